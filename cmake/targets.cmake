@@ -1,0 +1,28 @@
+# Defines the static library rankcast_<name> from the sources of the current directory.
+# The remaining arguments are its dependencies.
+function(rankcast_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
+  add_library(rankcast_${name} STATIC ${sources} CMakeLists.txt)
+  set_target_properties(rankcast_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(rankcast_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(rankcast_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program <name>_test from the sources of the current directory.
+# The remaining arguments are its dependencies.
+function(rankcast_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()
+
+# Adds each subdirectory of the current directory that has a CMakeLists.txt.
+function(rankcast_add_subdirectories)
+  file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()

@@ -1,0 +1,41 @@
+// Network addresses as plain values.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string>
+
+namespace rankcast {
+
+/// An IPv6 address, or an IPv4 address in its mapped form ::ffff:a.b.c.d. All zero means unspecified.
+struct IpAddress {
+  std::array<uint8_t, 16> bytes{};
+
+  /// `value` is in host byte order.
+  static IpAddress from_ipv4(uint32_t value);
+
+  [[nodiscard]] bool is_ipv4() const;
+  [[nodiscard]] std::string to_string() const;
+  auto operator<=>(const IpAddress&) const = default;
+};
+
+struct SocketAddress {
+  IpAddress ip;
+  uint16_t port = 0;
+
+  /// Returns HOST:PORT, with an IPv6 host in brackets.
+  [[nodiscard]] std::string to_string() const;
+  auto operator<=>(const SocketAddress&) const = default;
+};
+
+/// Both ends of a datagram's path. A reply uses the path of its request.
+struct NetworkPath {
+  SocketAddress remote;
+  IpAddress local;            ///< Unspecified lets the kernel choose the source address.
+  uint16_t socket_index = 0;  ///< A client has one socket per link. A daemon has only socket 0.
+
+  auto operator<=>(const NetworkPath&) const = default;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,52 @@
+#include "base/digest.hpp"
+
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+
+#include "base/result.hpp"
+
+namespace rankcast {
+namespace {
+
+// An explicit fetch avoids a provider lookup, under a global lock, for each digest.
+const EVP_MD* get_sha256_algorithm() {
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  return kAlgorithm;
+}
+
+}  // namespace
+
+Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  RANKCAST_ASSERT(context_ && EVP_DigestInit_ex2(context_.get(), get_sha256_algorithm(), nullptr) == 1);
+}
+
+void Sha256::add_bytes(ByteSpan bytes) {
+  RANKCAST_ASSERT(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
+}
+
+Digest Sha256::finish_digest() {
+  Digest digest{};
+  RANKCAST_ASSERT(EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr) == 1);
+  RANKCAST_ASSERT(EVP_DigestInit_ex2(context_.get(), nullptr, nullptr) == 1);
+  return digest;
+}
+
+Digest compute_sha256(ByteSpan bytes) {
+  Sha256 hash;
+  hash.add_bytes(bytes);
+  return hash.finish_digest();
+}
+
+Digest compute_hmac(ByteSpan key, ByteSpan message) {
+  Digest digest{};
+  RANKCAST_ASSERT(HMAC(get_sha256_algorithm(), key.data(), static_cast<int>(key.size()), message.data(),
+                       message.size(), digest.data(), nullptr) != nullptr);
+  return digest;
+}
+
+bool is_equal_constant_time(ByteSpan left, ByteSpan right) {
+  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,21 @@
+// Runs blocking work, such as disk I/O, outside the thread of a Node.
+#pragma once
+
+#include <functional>
+
+#include "base/time.hpp"
+
+namespace rankcast {
+
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  /// Runs `work` in the background, then `completion` on the node's thread. Tasks with the same `queue_index`
+  /// run and complete in submission order; other tasks may run concurrently. The driver stops the executor
+  /// before it destroys the node, and discards the completions that have not run.
+  virtual void submit_task(size_t queue_index, std::function<void()> work,
+                           std::function<void(TimePoint)> completion) = 0;
+};
+
+}  // namespace rankcast

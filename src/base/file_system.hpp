@@ -1,0 +1,67 @@
+// Blocking file operations, implemented by the operating system and by the simulator's disk.
+// A running Node calls them only inside Executor tasks. They are thread-safe. Errors name the path.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace rankcast {
+
+struct FileStatus {
+  uint64_t size_bytes = 0;
+  int64_t modification_time_ns = 0;
+  bool is_regular_file = false;
+  bool is_directory = false;
+  bool operator==(const FileStatus&) const = default;
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  /// Returns the number of bytes read, which is less than requested only at the end of the file.
+  virtual Result<size_t> read_at(uint64_t offset, MutableByteSpan destination) = 0;
+  virtual Result<> write_at(uint64_t offset, ByteSpan source) = 0;
+  virtual Result<> set_size(uint64_t size_bytes) = 0;
+  virtual Result<FileStatus> get_status() = 0;
+
+  /// Makes the contents and size durable, but not the directory entry.
+  virtual Result<> sync_data() = 0;
+
+  /// Starts writing a range to disk so that a later sync_data() is short. It guarantees nothing.
+  virtual void start_writeback(uint64_t offset, uint64_t size_bytes) = 0;
+
+  /// Takes an exclusive advisory lock until the file is closed. Returns false if it is held elsewhere.
+  virtual Result<bool> try_lock() = 0;
+};
+
+enum class OpenMode : uint8_t { kRead, kReadWrite, kReadWriteOrCreate };
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) = 0;
+
+  /// Returns nullopt if `path` does not exist.
+  virtual Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) = 0;
+
+  /// Returns the entry names in sorted order.
+  virtual Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) = 0;
+  virtual Result<> create_directories(const std::filesystem::path& path) = 0;
+
+  /// Replaces `destination` atomically.
+  virtual Result<> rename_file(const std::filesystem::path& source,
+                               const std::filesystem::path& destination) = 0;
+
+  /// Removes a file or an empty directory. A missing `path` is not an error.
+  virtual Result<> remove_file(const std::filesystem::path& path) = 0;
+
+  /// Makes the creations, renames and removals in the directory durable.
+  virtual Result<> sync_directory(const std::filesystem::path& path) = 0;
+};
+
+}  // namespace rankcast

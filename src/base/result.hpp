@@ -1,0 +1,51 @@
+// Expected failures and invariant checks.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <string>
+#include <tl/expected.hpp>
+
+namespace rankcast {
+
+/// Each value is the process exit code for that failure.
+enum class ErrorCode : uint8_t {
+  kOther = 1,
+  kInvalidArgument = 2,
+  kUnavailable = 3,
+  kNotFound = 4,
+  kUntrusted = 5,
+  kIo = 6,
+  kConflict = 7,
+};
+
+struct Error {
+  ErrorCode code = ErrorCode::kOther;
+  std::string message;
+};
+
+template <class Value = void>
+using Result = tl::expected<Value, Error>;
+
+template <class... Arguments>
+tl::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Arguments...> format,
+                                 Arguments&&... arguments) {
+  return tl::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+[[noreturn]] inline void report_failed_assertion(const char* condition, const char* file, int line) {
+  fmt::print(stderr, "{}:{}: assertion failed: {}\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace rankcast
+
+/// Guards an invariant in every build type. Peer input must never be able to violate it.
+#define RANKCAST_ASSERT(condition) \
+  ((condition) ? static_cast<void>(0) : ::rankcast::report_failed_assertion(#condition, __FILE__, __LINE__))
+
+/// Returns the error of `expression`, a Result, from the enclosing function.
+#define RANKCAST_RETURN_IF_ERROR(expression) \
+  if (auto&& checked_result = (expression); !checked_result) return tl::unexpected(checked_result.error())

@@ -1,0 +1,1 @@
+rankcast_add_library(client rankcast_consumer rankcast_routing)

@@ -1,0 +1,34 @@
+// What a face draws slices from when it answers an Interest.
+#pragma once
+
+#include <span>
+
+#include "base/geometry.hpp"
+
+namespace rankcast {
+
+/// One slice to build.
+struct SliceOutput {
+  CoefficientSeed seed = 0;
+  uint8_t* payload = nullptr;  ///< kSliceBytes, unaligned. Unused with PayloadMode::kOmitted.
+  uint8_t* coefficients =
+      nullptr;  ///< kGenerationSize bytes. Only a source that is not verified writes them.
+};
+
+/// An immutable subspace of one generation. Several threads may use it at once.
+class SliceSource {
+ public:
+  virtual ~SliceSource() = default;
+
+  /// A verified source has full rank and matches the manifest. The coefficients of its slices are the
+  /// expansion of their seeds.
+  [[nodiscard]] virtual bool is_verified() const = 0;
+
+  [[nodiscard]] virtual StripeCounts get_ranks() const = 0;
+
+  /// Builds one slice of `stripe` per output. For a source that is not verified, any r out of 224 consecutive
+  /// seeds give independent slices, where r is the rank of the stripe.
+  virtual void encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_library(congestion rankcast_base)

@@ -1,0 +1,58 @@
+// Receiver-side congestion control of one face.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/time.hpp"
+
+namespace rankcast {
+
+/// The arrival of one Data packet that is not a duplicate.
+struct DataArrival {
+  uint64_t sequence_number = 0;  ///< Consecutive from 0 at the sender, so gaps are losses or reordering.
+  Duration send_time{};          ///< On the sender's clock, which has an arbitrary offset. Resolution 4 us.
+  bool is_application_limited =
+      false;  ///< The sender had nothing to send at some time since the previous packet.
+};
+
+/// What the receiver tells the sender. All Data packets count as equal, about 1,220 IP bytes.
+struct SendAllowance {
+  double pacing_rate_pps = 0;    ///< Packets per second.
+  uint32_t window_packets = 0;   ///< Credit beyond the highest sequence number known to have been sent.
+  uint32_t burst_packets = 1;    ///< The sender waits until it can send this many back to back.
+  Duration feedback_interval{};  ///< While Data arrives, the time between two feedback packets.
+};
+
+class CongestionController {
+ public:
+  virtual ~CongestionController() = default;
+
+  /// Returns true to send feedback immediately.
+  virtual bool handle_data(TimePoint now, const DataArrival& arrival) = 0;
+
+  /// Reports packets that are still missing after the reordering window, tail losses included.
+  virtual void handle_loss(TimePoint now, uint64_t packet_count) = 0;
+
+  virtual void handle_rtt_sample(TimePoint now, Duration rtt) = 0;
+
+  /// The face responds again after an outage. The losses reported next do not indicate congestion.
+  virtual void handle_outage_end(TimePoint now) = 0;
+
+  /// Called once for each feedback packet, which can be lost.
+  virtual SendAllowance update_allowance(TimePoint now) = 0;
+
+  /// Returns the estimated rate at which packets arrive when the sender is not application-limited.
+  [[nodiscard]] virtual double get_delivery_rate_pps() const = 0;
+
+  /// Returns whether the capacity has not been reached yet, so that the delivery rate is only a lower bound.
+  [[nodiscard]] virtual bool is_in_startup() const = 0;
+
+  /// Returns the estimated probability that a packet is lost.
+  [[nodiscard]] virtual double get_loss_rate() const = 0;
+};
+
+std::unique_ptr<CongestionController> make_congestion_controller(TimePoint now, Duration handshake_rtt,
+                                                                 uint64_t seed);
+
+}  // namespace rankcast

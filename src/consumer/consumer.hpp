@@ -1,0 +1,105 @@
+// Multipath fetch of verified generations. Clients, routers and origins all fetch through it.
+#pragma once
+
+#include <memory>
+
+#include "face/face_table.hpp"
+
+namespace rankcast {
+
+class Generation;
+class PartialGeneration;
+struct Manifest;
+
+/// Callbacks run inside Consumer::poll() and may call the consumer.
+class ConsumerDelegate {
+ public:
+  virtual ~ConsumerDelegate() = default;
+
+  /// The result is cached until Consumer::invalidate_routes().
+  virtual Route get_route(const ContentId& content_id) = 0;
+
+  /// Delivers a requested generation that matches its manifest, and ends the request.
+  virtual void handle_generation(TimePoint now, const GenerationKey& key,
+                                 std::shared_ptr<const Generation> generation) = 0;
+
+  /// The required ranks are reached below full rank, and nothing is outstanding upstream. The request and its
+  /// decoder stay until cancel_generation(), or until request_generation() raises it to full rank.
+  virtual void handle_partial_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
+                                         const std::shared_ptr<const PartialGeneration>& /*generation*/) {}
+
+  /// The face has sent a wrong slice that it marked as verified. The consumer avoids it until `end_time`.
+  virtual void handle_quarantine(TimePoint /*now*/, FaceId /*face_id*/, TimePoint /*end_time*/) {}
+
+  /// Every next hop has rejected the generation. The consumer retries until cancel_generation().
+  virtual void handle_generation_rejected(TimePoint /*now*/, const GenerationKey& /*key*/,
+                                          const Nack& /*nack*/) {}
+};
+
+struct ConsumerOptions {
+  /// Bounds decoder memory, about 256 KiB each. Further requests wait in order, without a decoder.
+  size_t max_active_generations = 128;
+};
+
+struct ConsumerCounters {
+  uint64_t slices_received = 0;
+  uint64_t slices_non_innovative = 0;  ///< Late slices included.
+  uint64_t slices_corrupt = 0;
+  uint64_t interests_sent = 0;
+  uint64_t interests_retried = 0;  ///< Interests for demand that an earlier Interest did not satisfy.
+  uint64_t generations_verified = 0;
+  uint64_t verification_failures = 0;
+  uint64_t quarantines = 0;
+};
+
+/// What the consumer knows about one next hop, for error messages and status.
+struct NextHopStatus {
+  std::optional<NackReason> last_nack_reason;  ///< Cleared by the next slice.
+  bool is_quarantined = false;
+};
+
+class Consumer {
+ public:
+  /// Registers itself with `faces` as a listener and as the slice handler.
+  Consumer(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerOptions& options);
+  ~Consumer();
+
+  /// Requests one data generation or hash page; the hash pages that verify it are fetched automatically.
+  /// `required_ranks` below full rank permit a partial result, but spare upstream capacity still fills the
+  /// generation. nullopt means full rank. A repeated call can only raise the ranks.
+  void request_generation(const std::shared_ptr<const Manifest>& manifest, GenerationIndex index,
+                          std::optional<StripeCounts> required_ranks = std::nullopt);
+
+  /// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
+  /// ascending order. Ranges of different contents advance in turn.
+  void request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
+                     GenerationIndex end);
+
+  /// While paused, no further generation of the content's ranges starts. This is the disk's back-pressure.
+  void pause_ranges(const ContentId& content_id);
+  void resume_ranges(const ContentId& content_id);
+
+  /// Undoes request_generation().
+  void cancel_generation(const GenerationKey& key);
+
+  /// Cancels all generations and ranges of the content.
+  void cancel_content(const ContentId& content_id);
+
+  /// Makes the next poll() call get_route() again and move demand off the faces that are no longer next hops.
+  void invalidate_routes();
+
+  /// Call it before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+  /// Returns when the last innovative slice arrived.
+  [[nodiscard]] TimePoint get_last_progress_time() const;
+  [[nodiscard]] NextHopStatus get_next_hop_status(FaceId face_id) const;
+  [[nodiscard]] const ConsumerCounters& get_counters() const;
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_library(content rankcast_base)

@@ -1,0 +1,1 @@
+rankcast_add_library(face rankcast_coding rankcast_congestion rankcast_wire)

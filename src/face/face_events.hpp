@@ -1,0 +1,77 @@
+// The callbacks of a FaceTable. They run inside handle_datagram() and poll(), and may call any other method
+// of the table. No other method of the table invokes a callback.
+#pragma once
+
+#include "wire/protocol.hpp"
+
+namespace rankcast {
+
+enum class FaceState : uint8_t {
+  kConnecting,  ///< An outgoing face without a session. It repeats its handshake until it is closed.
+  kUp,
+  kSilent,  ///< No response for a few round trips. The session, its requests and its messages are intact.
+};
+
+class FaceListener {
+ public:
+  virtual ~FaceListener() = default;
+
+  /// A session has started. The neighbor has no state from any earlier session.
+  virtual void handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) {}
+
+  /// The session has ended, with its requests and undelivered messages. An outgoing face that was not closed
+  /// keeps its FaceId and reconnects; any other face no longer exists.
+  virtual void handle_face_down(TimePoint /*now*/, FaceId /*face_id*/) {}
+
+  /// The face has changed between kUp and kSilent.
+  virtual void handle_face_liveness(TimePoint /*now*/, FaceId /*face_id*/, FaceState /*state*/) {}
+
+  /// Messages of one session arrive once and in order. Every listener sees every channel. The table has
+  /// already refused channels that the neighbor's role may not use.
+  virtual void handle_message(TimePoint /*now*/, FaceId /*face_id*/, MessageChannel /*channel*/,
+                              ByteSpan /*message*/) {}
+};
+
+/// The serving side of a node.
+class InterestHandler {
+ public:
+  virtual ~InterestHandler() = default;
+
+  /// Called once per Interest, however often it is repeated. The handler calls answer_interest() or
+  /// reject_interest(), now or later. If later, the face tells the requester that the Interest is waiting.
+  virtual void handle_interest(TimePoint now, FaceId face_id, RequestId request_id,
+                               const Interest& interest) = 0;
+
+  /// An Interest that was still waiting was cancelled or lost its session. `request_id` is no longer valid.
+  virtual void handle_cancel(TimePoint now, FaceId face_id, RequestId request_id,
+                             const GenerationKey& key) = 0;
+};
+
+struct ReceivedSlice {
+  StripeIndex stripe = 0;
+  CoefficientSeed seed = 0;  ///< Valid if `coefficients` is empty.
+  ByteSpan coefficients;     ///< Empty if the sender claims to have verified the generation.
+  ByteSpan payload;
+};
+
+/// The requesting side of a node. `tag` is the value given to send_interest().
+class SliceHandler {
+ public:
+  virtual ~SliceHandler() = default;
+
+  virtual void handle_slice(TimePoint now, uint64_t tag, const ReceivedSlice& slice) = 0;
+
+  /// A slice has arrived for a request that has ended.
+  virtual void handle_late_slice(FaceId face_id) = 0;
+
+  /// The neighbor cannot answer yet.
+  virtual void handle_request_waiting(TimePoint now, uint64_t tag) = 0;
+
+  /// The neighbor has queued the answer to a request that was waiting.
+  virtual void handle_request_ready(TimePoint now, uint64_t tag) = 0;
+
+  /// The request has ended before all of its slices arrived.
+  virtual void handle_nack(TimePoint now, uint64_t tag, const Nack& nack) = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,55 @@
+// The configuration and the observable state of faces.
+#pragma once
+
+#include <functional>
+
+#include "base/address.hpp"
+#include "congestion/congestion_controller.hpp"
+#include "face/face_events.hpp"
+
+namespace rankcast {
+
+class SliceSource;
+
+struct FaceTableOptions {
+  Role role = Role::kClient;  ///< Only routers and origins accept incoming faces.
+  NodeId node_id{};
+  std::optional<NetworkKey> network_key;  ///< Required for every role but kClient.
+  Digest random_seed{};                   ///< Secret, and different for each table and each run.
+  size_t worker_index = 0;
+  size_t worker_count = 1;
+  size_t max_client_faces = 100'000;
+  size_t max_client_faces_per_address = 16'384;  ///< Many consoles can share one carrier NAT address.
+  PayloadMode payload_mode = PayloadMode::kIncluded;
+
+  std::function<std::unique_ptr<CongestionController>(TimePoint, Duration, uint64_t)> make_controller =
+      make_congestion_controller;
+
+  /// If set, replaces the source of every answer. The testbed injects faults and baselines through it.
+  std::function<std::shared_ptr<const SliceSource>(std::shared_ptr<const SliceSource>)> wrap_source;
+};
+
+/// Why the last handshake of an outgoing face failed.
+enum class HandshakeError : uint8_t { kNone, kWrongNetworkKey, kUnsupportedVersion, kOverloaded };
+
+struct FaceInfo {
+  FaceState state = FaceState::kConnecting;
+  NetworkPath path;
+  bool is_outgoing = false;
+  HandshakeError handshake_error = HandshakeError::kNone;
+  Role remote_role = Role::kClient;
+  NodeId remote_node_id{};
+  Duration smoothed_rtt{};
+  Duration min_rtt{};
+  uint64_t bytes_received = 0;  ///< UDP payload, over all sessions.
+  uint64_t bytes_sent = 0;
+};
+
+/// The congestion controller's model of the direction from the neighbor to this node.
+struct LinkEstimate {
+  double delivery_rate_pps = 0;
+  double loss_rate = 0;
+  bool is_in_startup = true;
+};
+
+}  // namespace rankcast

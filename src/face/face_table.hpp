@@ -1,0 +1,95 @@
+// All faces of one worker: handshakes, loss repair, pacing, congestion control and reliable messages.
+// One thread owns a table.
+#pragma once
+
+#include <memory>
+
+#include "base/metric.hpp"
+#include "base/node.hpp"
+#include "coding/slice_source.hpp"
+#include "face/face_options.hpp"
+
+namespace rankcast {
+
+inline constexpr size_t kMaxMessageBytes = 32 * size_t{1024};
+
+/// The largest message from a client. It bounds the memory that an anonymous face can occupy.
+inline constexpr size_t kMaxClientMessageBytes = 2048;
+
+/// A Node forwards handle_datagram() to its table, and calls the table's poll() last in its own poll().
+class FaceTable final : public Node {
+ public:
+  explicit FaceTable(FaceTableOptions options);
+  ~FaceTable() override;
+
+  /// Listeners are called in the order of their registration.
+  void add_listener(FaceListener& listener);
+
+  /// Without a handler, every Interest is rejected.
+  void set_interest_handler(InterestHandler& handler);
+  void set_slice_handler(SliceHandler& handler);
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+
+  /// Returns `now` if it has invoked a callback, so that the other modules of the node are polled again.
+  TimePoint poll(TimePoint now, DatagramSink& sink) override;
+
+  /// Creates an outgoing face.
+  FaceId open_face(const NetworkPath& path);
+
+  /// The next poll() notifies the neighbor, ends the session and removes the face.
+  void close_face(FaceId face_id);
+
+  /// Closes every face and accepts no more, so that consumers move their demand at once.
+  void close_all_faces();
+
+  /// Applies to later handshakes. Established sessions keep their keys.
+  void set_network_key(const NetworkKey& network_key);
+
+  /// Returns nullptr if the face does not exist. The pointer is valid until the face is removed.
+  [[nodiscard]] const FaceInfo* find_face(FaceId face_id) const;
+  [[nodiscard]] std::vector<FaceId> list_faces() const;
+  [[nodiscard]] const FaceTableOptions& get_options() const;
+  void collect_metrics(MetricList& metrics) const;
+
+  /// Queues a reliable message. It does nothing on a face without a session. A session whose backlog exceeds
+  /// 128 KiB (client) or 64 MiB (authenticated) is ended.
+  void send_message(FaceId face_id, MessageChannel channel, ByteSpan message);
+
+  /// Returns the bytes of messages that the neighbor has not acknowledged.
+  [[nodiscard]] size_t get_message_backlog(FaceId face_id) const;
+
+  /// Delivers min(requested count, rank of `source`) slices per stripe, and holds `source` until they have
+  /// arrived. If a source that is not verified falls short, the Interest keeps waiting for another call.
+  void answer_interest(FaceId face_id, RequestId request_id, std::shared_ptr<const SliceSource> source);
+
+  /// Ends an Interest, answered or not.
+  void reject_interest(FaceId face_id, RequestId request_id, const Nack& nack);
+
+  /// Ends all answered Interests of the face but the oldest `retained_count`, which releases their sources.
+  void shed_answers(FaceId face_id, size_t retained_count, const Nack& nack);
+
+  /// Returns the number of the neighbor's Interests that have not ended, answered or not.
+  [[nodiscard]] size_t get_open_interest_count(FaceId face_id) const;
+
+  /// Returns nullopt if the face has no session or too many open requests. The request ends when all of its
+  /// slices have arrived, with a Nack, with abandon_request(), or with its session.
+  std::optional<RequestId> send_interest(FaceId face_id, const Interest& interest, uint64_t tag);
+
+  /// Asks the neighbor to stop. Slices are still delivered until a Nack confirms it or the request completes.
+  void cancel_request(FaceId face_id, RequestId request_id);
+
+  /// Cancels the request and ends it at once.
+  void abandon_request(FaceId face_id, RequestId request_id);
+
+  /// Limits the rate at which the neighbor sends Data, in packets per second. nullopt removes the limit.
+  void set_receive_rate_limit(FaceId face_id, std::optional<double> rate_pps);
+
+  [[nodiscard]] LinkEstimate get_link_estimate(FaceId face_id) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_library(origin rankcast_consumer rankcast_routing)

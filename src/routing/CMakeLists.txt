@@ -1,0 +1,1 @@
+rankcast_add_library(routing rankcast_content rankcast_face)

@@ -1,0 +1,1 @@
+rankcast_add_library(wire rankcast_base PkgConfig::ISAL)
