@@ -1,0 +1,48 @@
+// The subcommands, and what they share. Each one is a file with an add_*_command() function that registers
+// its options and a callback. A callback reports failure by throwing CommandError.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <stdexcept>
+
+#include "base/address.hpp"
+#include "base/result.hpp"
+#include "base/time.hpp"
+
+namespace rankcast {
+
+void add_keygen_command(CLI::App& app);
+
+/// main() prints "error: MESSAGE" to stderr and exits with the error's code.
+class CommandError : public std::runtime_error {
+ public:
+  explicit CommandError(const Error& error) : std::runtime_error(error.message), code_(error.code) {}
+  [[nodiscard]] ErrorCode get_code() const { return code_; }
+
+ private:
+  ErrorCode code_;
+};
+
+template <class Value>
+Value get_or_throw(Result<Value> result) {
+  if (!result) throw CommandError(result.error());
+  if constexpr (!std::is_void_v<Value>) return std::move(*result);
+}
+
+/// Adds an option that is repeated for each value, so that it never consumes a positional argument.
+CLI::Option* add_repeated_option(CLI::App& command, const std::string& name, std::vector<std::string>& values,
+                                 const std::string& type_name, const std::string& description);
+
+/// Adds an option that takes a positive number of seconds. A nonzero `duration` is shown as the default.
+CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, Duration& duration,
+                                const std::string& description);
+
+/// Adds the required --trust option. load_trust_store() takes its values.
+CLI::Option* add_trust_option(CLI::App& command, std::vector<std::string>& specifications);
+
+/// Adds the required --network-key option.
+CLI::Option* add_network_key_option(CLI::App& command, std::string& path);
+
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_library(cli rankcast_io rankcast_content rankcast_face nlohmann_json::nlohmann_json)

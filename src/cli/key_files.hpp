@@ -1,0 +1,22 @@
+// Loads the key files that the commands take. Errors are ErrorCode::kInvalidArgument and name the file.
+#pragma once
+
+#include <filesystem>
+
+#include "content/keys.hpp"
+#include "content/trust_store.hpp"
+#include "face/face_options.hpp"
+
+namespace rankcast {
+
+Result<NetworkKey> load_network_key(const std::filesystem::path& path);
+Result<PrivateKey> load_private_key(const std::filesystem::path& path);
+
+/// Each specification is a value of --trust: FILE, or FILE=/PREFIX for a key that is limited to a name
+/// prefix.
+Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications);
+
+/// Returns options with a random node ID and a random seed from the kernel.
+FaceTableOptions make_face_options(Role role, const std::optional<NetworkKey>& network_key = std::nullopt);
+
+}  // namespace rankcast

@@ -1,0 +1,20 @@
+// Results go to stdout. Logs and progress go to stderr.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+namespace rankcast {
+
+/// Prints `text` and a newline to stdout, and flushes it. Throws std::system_error if the write fails.
+void print_line(std::string_view text);
+
+/// Prints `value` on one line. Invalid UTF-8 is replaced.
+void print_json(const nlohmann::json& value);
+
+/// Returns `rows` as lines with aligned columns, without a final newline. Control characters become '?'.
+std::string format_table(const std::vector<std::vector<std::string>>& rows,
+                         std::string_view indentation = "");
+
+}  // namespace rankcast

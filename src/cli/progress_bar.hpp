@@ -1,0 +1,66 @@
+// The progress display of fetch, publish and prefetch.
+#pragma once
+
+#include <cstdio>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace rankcast {
+
+enum class ProgressStyle : uint8_t {
+  kQuiet,
+  kPlainLines,  ///< One line every few seconds, and one when the label or the note changes.
+  kTerminal,    ///< One line that is redrawn in place.
+};
+
+/// Returns kTerminal if stderr is a capable terminal, and otherwise kPlainLines.
+ProgressStyle detect_progress_style();
+
+struct ProgressSample {
+  struct Path {
+    std::string name;
+    uint64_t transferred_bytes = 0;  ///< Cumulative.
+  };
+
+  std::string label;  ///< The phase, such as "fetching". A new label restarts the rate estimate.
+  uint64_t completed_bytes = 0;
+  uint64_t total_bytes = 0;  ///< 0 if unknown.
+  std::vector<Path> paths;
+  std::string note;  ///< If not empty, replaces the rates: the reason why the transfer waits.
+};
+
+/// Derives the rates and the remaining time from successive samples.
+class ProgressBar {
+ public:
+  explicit ProgressBar(ProgressStyle style, std::FILE* stream = stderr) : style_(style), stream_(stream) {}
+  ProgressBar(const ProgressBar&) = delete;
+  ProgressBar& operator=(const ProgressBar&) = delete;
+  ~ProgressBar() { clear_line(); }
+
+  /// Can be called at any frequency; the output is rate-limited.
+  void add_sample(TimePoint now, const ProgressSample& sample);
+
+  /// Erases the bar, so that other output starts on an empty line.
+  void clear_line();
+
+ private:
+  struct TimedSample {
+    TimePoint time;
+    ProgressSample sample;
+  };
+
+  [[nodiscard]] std::string format_rates() const;
+  [[nodiscard]] std::string format_line() const;
+
+  ProgressStyle style_;
+  std::FILE* stream_;
+  std::deque<TimedSample> window_;
+  TimePoint last_print_time_ = kNoDeadline;
+  std::string last_printed_state_;
+  bool is_line_drawn_ = false;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,52 @@
+// Drives one Node with real sockets and the real clock. Only the methods marked thread-safe may be called
+// from another thread while run() is active.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/metric.hpp"
+#include "base/node.hpp"
+#include "io/udp_socket.hpp"
+
+namespace rankcast {
+
+class EventLoop {
+ public:
+  using Task = std::function<void(TimePoint)>;
+
+  /// Throws std::system_error if the process has no free file descriptor.
+  EventLoop();
+  ~EventLoop();
+
+  /// Returns the socket's NetworkPath::socket_index. Indexes count from 0 and are not reused.
+  uint16_t add_socket(UdpSocket socket);
+
+  /// Closes the socket after the next Node::poll(). Later datagrams for it are dropped.
+  void remove_socket(uint16_t socket_index);
+
+  /// Runs `task` whenever `descriptor` is readable. The descriptor must stay open while run() is active.
+  void watch_descriptor(int descriptor, Task task);
+
+  /// Drives `node` until stop() is called or `is_finished`, which is evaluated after each Node::poll(),
+  /// returns true. Before it returns, it polls the node again, so that closing packets are sent. It can be
+  /// called again.
+  void run(Node& node, const std::function<bool()>& is_finished = {});
+
+  /// Thread-safe. Runs `task` on the loop's thread, in submission order, and then polls the node.
+  void post_task(Task task);
+
+  /// Runs `task` on the loop's thread once per `interval`.
+  void add_periodic_task(Duration interval, Task task);
+
+  /// Thread-safe. Makes run() return after the tasks that were posted earlier.
+  void stop();
+
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rankcast

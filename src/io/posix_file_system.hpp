@@ -1,0 +1,28 @@
+// The FileSystem of the operating system. All errors are ErrorCode::kIo.
+#pragma once
+
+#include "base/file_system.hpp"
+
+namespace rankcast {
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) override;
+  Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
+  Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
+  Result<> create_directories(const std::filesystem::path& path) override;
+  Result<> rename_file(const std::filesystem::path& source,
+                       const std::filesystem::path& destination) override;
+  Result<> remove_file(const std::filesystem::path& path) override;
+  Result<> sync_directory(const std::filesystem::path& path) override;
+};
+
+/// Reads a whole file or pipe, such as a key or a configuration file. Fails above `max_size_bytes`.
+Result<std::string> read_text_file(const std::filesystem::path& path,
+                                   size_t max_size_bytes = size_t{1} << 20);
+
+/// Writes `text` durably to a new file with the given permissions. Fails if `path` exists.
+Result<> create_text_file(const std::filesystem::path& path, std::string_view text,
+                          std::filesystem::perms permissions);
+
+}  // namespace rankcast

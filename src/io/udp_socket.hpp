@@ -1,0 +1,52 @@
+// A bound UDP socket. EventLoop sends and receives on it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/result.hpp"
+#include "io/file_descriptor.hpp"
+
+namespace rankcast {
+
+struct UdpSocketOptions {
+  /// The default, [::]:0, is an ephemeral port on all IPv4 and IPv6 addresses.
+  SocketAddress local_address;
+
+  /// If not empty, the socket sends and receives only through this network interface.
+  std::string interface_name;
+
+  /// The requested size of the receive buffer and of the send buffer. The kernel can grant less.
+  size_t buffer_bytes = size_t{8} << 20;
+};
+
+class UdpSocket {
+ public:
+  static Result<UdpSocket> open(const UdpSocketOptions& options);
+
+  /// Opens `count` sockets on one port. The kernel delivers each datagram to the socket with index
+  /// (datagram[steering_byte_offset] mod count). Fails if another socket, in any process, has the port.
+  static Result<std::vector<UdpSocket>> open_group(const UdpSocketOptions& options, size_t count,
+                                                   size_t steering_byte_offset);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+  /// Returns the bound address, with the port that the kernel has assigned.
+  [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
+
+  /// Returns the number of datagrams that the kernel has dropped because the receive buffer was full.
+  [[nodiscard]] uint64_t get_overflow_count() const;
+
+  /// Returns a message that names the sysctl to raise if the receive buffer is below `expected_bytes`.
+  [[nodiscard]] std::optional<std::string> check_buffer_size(size_t expected_bytes) const;
+
+ private:
+  UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address)
+      : descriptor_(std::move(descriptor)), local_address_(local_address) {}
+
+  FileDescriptor descriptor_;
+  SocketAddress local_address_;
+};
+
+}  // namespace rankcast
