@@ -1,0 +1,70 @@
+// A file system in memory that loses unsynced changes at a power loss, and can fail any operation.
+#pragma once
+
+#include <functional>
+
+#include "base/file_system.hpp"
+
+namespace rankcast::testbed {
+
+enum class DiskOperation : uint8_t {
+  kRead,
+  kWrite,
+  kSetSize,
+  kSyncData,
+  kCreate,
+  kRename,  ///< The path is the destination.
+  kRemove,
+  kSyncDirectory,
+};
+
+enum class DiskFault : uint8_t {
+  kNone,
+  kIoError,
+  kNoSpace,
+  kSkip,  ///< The operation reports success and has no effect.
+};
+
+/// Runs before each operation. It may call the file system, for example cut_power().
+using DiskFaultInjector = std::function<DiskFault(DiskOperation, const std::filesystem::path&)>;
+
+struct SimulatedDisk;
+
+/// Only the root directory exists at first, and relative paths start there. Files are sparse.
+/// One thread at a time may use it.
+class SimulatedFileSystem final : public FileSystem {
+ public:
+  SimulatedFileSystem();
+
+  Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) override;
+  Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
+  Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
+  Result<> create_directories(const std::filesystem::path& path) override;
+  Result<> rename_file(const std::filesystem::path& source,
+                       const std::filesystem::path& destination) override;
+  Result<> remove_file(const std::filesystem::path& path) override;
+  Result<> sync_directory(const std::filesystem::path& path) override;
+
+  /// Without `seed`, discards every unsynced change. With it, each unsynced 4 KiB block, file size and
+  /// directory operation survives with probability 1/2. Open files fail afterwards, and lose their locks.
+  void cut_power(std::optional<uint64_t> seed = std::nullopt);
+
+  /// Makes writes fail with "No space left on device" once files occupy `capacity_bytes`.
+  void set_capacity(std::optional<uint64_t> capacity_bytes);
+  void set_fault_injector(DiskFaultInjector injector);
+
+  /// Replaces all files with durable copies of the current files of `source`. The copies share memory.
+  void copy_from(const SimulatedFileSystem& source);
+
+  /// Creates or replaces a durable file, and its parent directories.
+  Result<> write_file(const std::filesystem::path& path, ByteSpan contents);
+  Result<Bytes> read_file(const std::filesystem::path& path);
+
+  /// Counts the allocated blocks, those of removed files that are still open included.
+  [[nodiscard]] uint64_t get_used_bytes() const;
+
+ private:
+  std::shared_ptr<SimulatedDisk> disk_;
+};
+
+}  // namespace rankcast::testbed
