@@ -1,0 +1,24 @@
+// A FetchOutput that stages the content beside the output path, and renames it once it is complete.
+#pragma once
+
+#include "base/executor.hpp"
+#include "base/file_system.hpp"
+#include "client/fetch_output.hpp"
+
+namespace rankcast {
+
+class FileOutput : public FetchOutput {
+ public:
+  /// Removes the staging files if they hold no data. It blocks, so call it after the executor has stopped.
+  virtual void remove_empty_staging() = 0;
+};
+
+/// Opens and locks the staging files for a fetch of `name`. It blocks, so call it before the node runs.
+/// The output needs PayloadMode::kIncluded, and uses the executor's queues 0 to kFileOutputQueueCount - 1.
+Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Executor& executor,
+                                                     const std::filesystem::path& output_path,
+                                                     const std::string& name);
+
+inline constexpr size_t kFileOutputQueueCount = 3;
+
+}  // namespace rankcast

@@ -1,0 +1,44 @@
+// The configuration and the observable state of one path of a fetch.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+
+namespace rankcast {
+
+/// Numbers the paths of a fetch from 0, in the order of their addition. A removed path keeps its index.
+using PathIndex = size_t;
+
+/// One local link.
+struct PathOptions {
+  /// The path uses one router at a time. It starts with the first, and moves to the next on a failure.
+  std::vector<NetworkPath> routers;
+
+  std::string label;       ///< For messages and statistics. The default is the address of the first router.
+  bool is_backup = false;  ///< A backup path is used only while no other path makes progress.
+
+  /// The path is closed before its IP bytes, in both directions, exceed this value.
+  std::optional<uint64_t> budget_bytes;
+};
+
+enum class PathState : uint8_t {
+  kConnecting,
+  kActive,
+  kSilent,   ///< The router has stopped responding.
+  kStandby,  ///< A backup path that is not needed, or any path of a paused fetch.
+  kBudgetExhausted,
+  kRemoved,
+};
+
+struct PathStatistics {
+  std::string label;
+  PathState state = PathState::kConnecting;
+  SocketAddress router;         ///< The router in use.
+  uint64_t bytes_received = 0;  ///< UDP payload.
+  uint64_t bytes_sent = 0;
+};
+
+}  // namespace rankcast
