@@ -1,0 +1,1 @@
+rankcast_add_library(testbed_record rankcast_base)

@@ -1,0 +1,80 @@
+// Turn packets and metric snapshots into records, in the same way on both back ends.
+// A meter borrows its record and its TimeSeries. One thread at a time uses each of them.
+#pragma once
+
+#include "base/metric.hpp"
+#include "testbed/record/duration_histogram.hpp"
+#include "testbed/record/run_record.hpp"
+
+namespace rankcast::testbed {
+
+/// Self-reported totals of one run of one client.
+struct FetchCounters {
+  uint64_t verified_bytes = 0;
+  uint64_t slices_received = 0;
+  uint64_t slices_non_innovative = 0;
+  uint64_t interests_sent = 0;
+  uint64_t interests_retried = 0;
+};
+
+class ClientMeter {
+ public:
+  /// `record.interfaces` must have its final size.
+  ClientMeter(ClientRecord& record, TimeSeries& series) : record_(&record), series_(&series) {}
+
+  /// The client has offered a packet to its uplink.
+  void count_sent_packet(double time_s, size_t interface_index, size_t ip_bytes);
+
+  /// The downlink has delivered a packet.
+  void count_received_packet(double time_s, size_t interface_index, size_t ip_bytes);
+
+  /// A packet has waited for `delay` in the queue of a downlink.
+  void add_queue_delay(Duration delay) { queue_delays_.add_duration(delay); }
+
+  /// The interface has a path to an origin again. Call it only while the fetch is active.
+  void start_recovery(double time_s, size_t interface_index);
+
+  /// Call it about once per kSeriesIntervalS, and when a run of the client ends.
+  void update_counters(double time_s, const FetchCounters& counters);
+
+  /// The client has restarted, so its counters start at 0 again.
+  void reset_counters() { last_counters_ = {}; }
+
+  /// Call it once, with Outcome::kUnfinished if the run ends first.
+  void finish_fetch(double time_s, Outcome outcome, std::string error_message = {});
+
+ private:
+  ClientRecord* record_;
+  TimeSeries* series_;
+  DurationHistogram queue_delays_;
+  FetchCounters last_counters_;
+
+  struct OpenRecovery {
+    size_t interface_index = 0;
+    size_t recovery_index = 0;
+    uint64_t target_bytes = 0;
+  };
+  std::vector<OpenRecovery> open_recoveries_;
+};
+
+class NodeMeter {
+ public:
+  NodeMeter(NodeRecord& record, TimeSeries& series) : record_(&record), series_(&series) {}
+
+  /// Call it once just before time 0, then once per kSeriesIntervalS. Returns the PIT size.
+  uint64_t update_metrics(double time_s, const MetricList& metrics);
+
+  /// The node has restarted, so its counters start at 0 again.
+  void reset_counters() { last_counters_.clear(); }
+
+ private:
+  NodeRecord* record_;
+  TimeSeries* series_;
+  std::map<std::string, double> last_counters_;
+  int64_t last_interval_index_ = -1;
+};
+
+/// Returns kUnavailable or kError.
+Outcome classify_error(ErrorCode code);
+
+}  // namespace rankcast::testbed

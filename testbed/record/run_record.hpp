@@ -1,0 +1,131 @@
+// What a back end observed during one run. The report derives every metric from it and from the scenario.
+// Times are seconds from the scenario's time 0. Link byte counts are IP bytes.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+
+namespace rankcast::testbed {
+
+/// kUnfinished: the operation was still running, or its process was down, when the run ended.
+enum class Outcome : uint8_t { kUnfinished, kSuccess, kUnavailable, kError, kCancelled };
+
+struct RecoveryRecord {
+  double restore_s = 0;
+  std::optional<double> recovered_s;  ///< When the interface had received 16 KiB since `restore_s`.
+};
+
+struct InterfaceRecord {
+  uint64_t bytes_received = 0;
+  uint64_t bytes_sent = 0;
+  std::vector<RecoveryRecord> recoveries;
+};
+
+/// Counters are summed over the client's restarts.
+struct ClientRecord {
+  size_t client_index = 0;
+  Outcome outcome = Outcome::kUnfinished;
+  std::string error_message;
+  double end_s = 0;  ///< Ignored with Outcome::kUnfinished.
+  bool has_corrupt_output = false;
+  bool has_partial_output = false;
+  uint64_t slices_received = 0;
+  uint64_t slices_non_innovative = 0;
+  std::optional<double> queue_delay_p95_ms;
+  std::optional<double> peak_rss_mib;
+  std::vector<InterfaceRecord> interfaces;
+};
+
+/// One origin or router. Counters start at time 0 and are summed over restarts.
+struct NodeRecord {
+  size_t node_index = 0;
+  uint64_t bytes_sent = 0;                 ///< Offered to any link, before loss.
+  uint64_t bytes_received_from_nodes = 0;  ///< Delivered by the links to routers and origins.
+  uint64_t peak_pending_entries = 0;
+  std::optional<uint64_t> residual_pending_entries;  ///< 10 s after the last fetch has ended.
+  std::optional<double> peak_rss_mib;
+  std::optional<double> cpu_s;
+  std::map<std::string, double> counters;  ///< Self-reported, by Prometheus name and labels.
+};
+
+/// One scheduled publish. Publishes during setup are not recorded.
+struct PublishRecord {
+  size_t object_index = 0;
+  Outcome outcome = Outcome::kUnfinished;
+  std::string error_message;
+  double end_s = 0;
+};
+
+enum class Series : uint8_t {
+  kClientBytesReceived,
+  kClientPacketsSent,
+  kVerifiedBytes,  ///< Content bytes that clients delivered to their outputs.
+  kOriginBytesSent,
+  kPendingEntries,  ///< Each router adds its PIT size once per interval.
+  kInterestsSent,   ///< By routers and clients.
+  kInterestsRetried,
+  kSlicesReceived,  ///< By clients.
+  kSlicesNonInnovative,
+};
+inline constexpr size_t kSeriesCount = 9;
+inline constexpr double kSeriesIntervalS = 0.5;
+
+/// Sums per interval of kSeriesIntervalS.
+struct TimeSeries {
+  std::array<std::vector<double>, kSeriesCount> values;
+
+  /// Ignores a negative `time_s`, which is in setup.
+  void add_value(Series series, double time_s, double value) {
+    if (time_s < 0) return;
+    std::vector<double>& sums = values[static_cast<size_t>(series)];
+    const auto index = static_cast<size_t>(time_s / kSeriesIntervalS);
+    if (index >= sums.size()) sums.resize(index + 1);
+    sums[index] += value;
+  }
+
+  [[nodiscard]] const std::vector<double>& get_values(Series series) const {
+    return values[static_cast<size_t>(series)];
+  }
+
+  void add_series(const TimeSeries& other);
+};
+
+/// How faithfully one machine emulated its links.
+struct EmulatorRecord {
+  size_t shard_index = 0;
+  uint64_t packet_count = 0;
+  uint64_t unintended_drop_count = 0;
+  double lag_p99_ms = 0;
+  double cpu_s = 0;  ///< Of the harness: link emulation and the hash_sink clients.
+  size_t core_count = 0;
+  std::optional<double> convergence_s;  ///< From the last node's start until every router had routes.
+};
+
+enum class BackEnd : uint8_t { kRun, kSimulate };
+
+struct RunRecord {
+  BackEnd back_end = BackEnd::kRun;
+  uint64_t seed = 0;
+  double end_s = 0;  ///< When the last fetch or publish ended, or timeout_s.
+  double wall_time_s = 0;
+  std::vector<ClientRecord> clients;
+  std::vector<NodeRecord> nodes;
+  std::vector<PublishRecord> publishes;
+  std::vector<std::string> unscheduled_exits;  ///< One description each.
+  TimeSeries series;
+  std::vector<EmulatorRecord> emulators;  ///< One per shard; empty in a simulation.
+
+  /// Sentences that the report shows, such as "Payload bytes were omitted."
+  std::vector<std::string> notes;
+};
+
+/// Adds the record of another shard of the same run to `total`.
+void merge_record(RunRecord& total, const RunRecord& shard);
+
+}  // namespace rankcast::testbed
