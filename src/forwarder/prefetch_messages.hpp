@@ -1,0 +1,32 @@
+// The messages of MessageChannel::kPrefetch: one request, then progress reports until a final state.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace rankcast {
+
+enum class PrefetchState : uint8_t {
+  kResolving,  ///< The router's catalog does not have the name yet.
+  kFetching,
+  kComplete,
+  kInvalidName,
+  kTooLarge,    ///< The content exceeds `capacity_bytes`.
+  kOverloaded,  ///< The router runs its maximum number of prefetches.
+};
+
+struct PrefetchProgress {
+  PrefetchState state = PrefetchState::kResolving;
+  uint64_t cached_bytes = 0;
+  uint64_t size_bytes = 0;
+  uint64_t capacity_bytes = 0;  ///< Of the router's largest cache tier.
+  bool operator==(const PrefetchProgress&) const = default;
+};
+
+Bytes encode_prefetch_request(std::string_view name);
+std::optional<std::string> parse_prefetch_request(ByteSpan message);
+
+Bytes encode_prefetch_progress(const PrefetchProgress& progress);
+std::optional<PrefetchProgress> parse_prefetch_progress(ByteSpan message);
+
+}  // namespace rankcast

@@ -1,0 +1,46 @@
+// The configuration of a router.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "base/executor.hpp"
+#include "base/file_system.hpp"
+#include "face/face_options.hpp"
+
+namespace rankcast {
+
+enum class AnswerPolicy : uint8_t {
+  /// Recodes below full rank once the required rank is reached and nothing is outstanding upstream.
+  kSettled,
+
+  /// Sends only slices of verified generations, so it never forwards a corrupt slice. It is not the default
+  /// because it halves the throughput where an upstream link is a shared bottleneck, as in the butterfly.
+  /// Select it to measure that difference (journal/answer-policy.md).
+  kFullRankOnly,
+};
+
+/// The optional second cache tier. `file_system` and `executor` outlive the router.
+struct DiskCacheOptions {
+  FileSystem* file_system = nullptr;
+  Executor* executor = nullptr;  ///< Runs its completions on the thread of worker 0.
+  std::filesystem::path directory;
+  uint64_t capacity_bytes = 0;
+};
+
+struct RouterOptions {
+  /// The router sets `role`, `worker_index` and `worker_count`, derives one seed per worker, and divides the
+  /// face limits among the workers.
+  FaceTableOptions faces;
+  size_t worker_count = 1;
+
+  /// Covers cached generations, generations that faces still send from, and decoders.
+  uint64_t cache_size_bytes = uint64_t{8} << 30;
+  std::optional<DiskCacheOptions> disk_cache;
+  AnswerPolicy answer_policy = AnswerPolicy::kSettled;
+
+  /// Makes the driver call poll() on a worker soon. Any worker's thread calls it. Unused with one worker.
+  std::function<void(size_t worker_index)> wake_worker;
+};
+
+}  // namespace rankcast
