@@ -1,0 +1,47 @@
+// The publisher's signed statement that binds a name to a content.
+#pragma once
+
+#include "base/serialization.hpp"
+#include "content/keys.hpp"
+#include "content/name.hpp"
+
+namespace rankcast {
+
+/// Identical bytes have one content ID under all of their names, so a publication is identified by the pair
+/// (name, content_id).
+struct Manifest {
+  std::string name;
+  uint64_t timestamp = 0;  ///< Microseconds since the Unix epoch, on the publisher's clock.
+  uint64_t size_bytes = 0;
+  Digest content_hash{};  ///< SHA-256 of the content.
+  Digest tree_root{};
+  PublicKey publisher_key;
+  Signature signature{};
+  ContentId content_id;  ///< Derived from size_bytes, content_hash and tree_root; not encoded.
+
+  bool operator==(const Manifest&) const = default;
+};
+
+ContentId compute_content_id(uint64_t size_bytes, const Digest& content_hash, const Digest& tree_root);
+
+/// Returns `manifest` with publisher_key, signature and content_id filled in.
+Manifest sign_manifest(Manifest manifest, const PrivateKey& private_key);
+
+/// Hashes and signs a content that is in memory.
+Manifest make_manifest(std::string name, uint64_t timestamp, ByteSpan content, const PrivateKey& private_key);
+
+/// Checks the signature against the embedded key only. TrustStore::verify_manifest() also checks the key.
+bool has_valid_signature(const Manifest& manifest);
+
+/// Returns whether `manifest` has the name of `reference` and, if that is pinned, its content ID.
+bool matches_reference(const Manifest& manifest, const ContentReference& reference);
+
+/// The encoding is self-delimiting and at most 691 bytes.
+void write_manifest(ByteWriter& writer, const Manifest& manifest);
+Bytes encode_manifest(const Manifest& manifest);
+
+/// Checks the version, name and size, but not the signature. A failure invalidates `reader`.
+Manifest read_manifest(ByteReader& reader);
+std::optional<Manifest> parse_manifest(ByteSpan bytes);
+
+}  // namespace rankcast

@@ -1,0 +1,41 @@
+// Content names, such as /cilverne/starfall/patch-1.2, and the text form of content IDs.
+#pragma once
+
+#include "base/identifiers.hpp"
+#include "base/result.hpp"
+
+namespace rankcast {
+
+inline constexpr size_t kMaxNameBytes = 512;
+
+/// A name, optionally pinned to one content: NAME or NAME@CONTENT_ID.
+struct ContentReference {
+  std::string name;
+  std::optional<ContentId> content_id;
+
+  auto operator<=>(const ContentReference&) const = default;
+};
+
+/// Accepts one or more components, each after a '/'. A component is UTF-8 without control characters, '@' or
+/// a space at either end, and is not "." or "..". All errors of this file are kInvalidArgument.
+Result<> validate_name(std::string_view name);
+
+/// The parse functions take user input: they ignore a byte order mark and surrounding whitespace.
+Result<std::string> parse_name(std::string_view text);
+
+/// Accepts "/" or a name, with or without a trailing '/'. Returns "/" or a name.
+Result<std::string> parse_name_prefix(std::string_view text);
+Result<ContentId> parse_content_id(std::string_view text);
+Result<ContentReference> parse_content_reference(std::string_view text);
+
+/// Compares whole components: "/a" is a prefix of "/a" and "/a/b", but not of "/ab".
+bool has_name_prefix(std::string_view name, std::string_view prefix);
+
+/// Returns 64 hexadecimal digits.
+std::string to_string(const ContentId& content_id);
+std::string to_string(const ContentReference& reference);
+
+/// Returns `text` without a leading UTF-8 byte order mark and surrounding whitespace.
+std::string_view trim_text(std::string_view text);
+
+}  // namespace rankcast

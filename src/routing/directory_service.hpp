@@ -1,0 +1,31 @@
+// Admits the kDirectory requests of one FaceTable. A RoutingAgent has one for its own table; each other
+// worker of a router creates one and connects it to RoutingAgent::answer_directory_request() through its
+// mailbox.
+#pragma once
+
+#include <unordered_map>
+
+#include "face/face_table.hpp"
+
+namespace rankcast {
+
+class DirectoryService final : public FaceListener {
+ public:
+  using RequestHandler = std::function<void(TimePoint now, FaceId face_id, Bytes request)>;
+
+  /// Registers itself with `faces`. `forward_request` receives the requests that are within the rate limit.
+  DirectoryService(FaceTable& faces, RequestHandler forward_request);
+
+  /// Drops the reply if the face is gone or is not acknowledging earlier replies.
+  void send_reply(FaceId face_id, ByteSpan reply);
+  void collect_metrics(MetricList& metrics) const;
+
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+
+ private:
+  FaceTable* faces_;
+  RequestHandler forward_request_;
+};
+
+}  // namespace rankcast
