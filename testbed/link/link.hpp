@@ -1,0 +1,84 @@
+// The link model of both back ends. It decides each packet's outcome when the packet is sent, and stores no
+// packets. One thread at a time uses a model.
+#pragma once
+
+#include "base/random.hpp"
+#include "testbed/link/delay_histogram.hpp"
+#include "testbed/link/link_parameters.hpp"
+
+namespace rankcast::testbed {
+
+/// The stages that can drop a packet, in the order in which they apply.
+enum class LinkDrop : uint8_t { kNone, kBlocked, kMtu, kPolicer, kQueue, kLoss };
+
+struct Transmission {
+  LinkDrop drop = LinkDrop::kNone;  ///< The other fields are valid only with kNone.
+  bool is_duplicated = false;       ///< The packet arrives twice.
+  bool is_corrupted = false;        ///< See LinkModel::damage_datagram().
+  bool is_truncated = false;
+  TimePoint arrival_time;  ///< Non-decreasing, except after a reordered packet.
+  Duration queue_delay{};
+};
+
+/// Bytes are IP bytes. Delivered counts include duplicates and packets that are still in flight.
+struct LinkCounters {
+  uint64_t packets_sent = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t packets_delivered = 0;
+  uint64_t bytes_delivered = 0;
+  std::array<uint64_t, 6> drops{};
+
+  [[nodiscard]] uint64_t get_drop_count(LinkDrop drop) const { return drops[static_cast<size_t>(drop)]; }
+};
+
+/// One direction of one link.
+class LinkModel {
+ public:
+  LinkModel(DirectionParameters parameters, uint64_t seed);
+
+  /// Sends an IP packet of `ip_size_bytes`. `now` must not decrease.
+  Transmission transmit_packet(TimePoint now, size_t ip_size_bytes);
+
+  /// Applies the corruption and truncation of `transmission` to the UDP payload, and returns its new size.
+  size_t damage_datagram(const Transmission& transmission, MutableByteSpan datagram);
+
+  /// Sets the reference of the rate and delay cycles. The default is TimePoint{}.
+  void set_time_zero(TimePoint time_zero) { time_zero_ = time_zero; }
+  void set_mtu(size_t mtu_bytes) { parameters_.mtu_bytes = mtu_bytes; }
+
+  /// Applies to later packets.
+  void set_parameters(DirectionParameters parameters);
+
+  /// Every packet is dropped while at least one block exists, so overlapping faults combine.
+  void add_block() { ++block_count_; }
+  void remove_block() { --block_count_; }
+  [[nodiscard]] bool is_blocked() const { return block_count_ > 0; }
+
+  [[nodiscard]] const DirectionParameters& get_parameters() const { return parameters_; }
+  [[nodiscard]] const LinkCounters& get_counters() const { return counters_; }
+  [[nodiscard]] const DelayHistogram& get_queue_delays() const { return queue_delays_; }
+
+ private:
+  Transmission drop_packet(LinkDrop drop);
+  void drain_queue(TimePoint now);
+  [[nodiscard]] Duration compute_service_time(TimePoint start_time, double size_bytes) const;
+  TimePoint compute_arrival_time(TimePoint departure_time);
+  bool sample_loss();
+  bool sample_event(double probability) { return probability > 0 && random_.sample_uniform() < probability; }
+
+  DirectionParameters parameters_;
+  Random random_;
+  TimePoint time_zero_;
+  TimePoint update_time_;
+  TimePoint last_arrival_time_;
+  double nanoseconds_per_byte_ = 0;
+  double buffer_bytes_ = 0;
+  double queue_bytes_ = 0;  ///< Cross traffic is included as a fluid.
+  double policer_tokens_bytes_ = 0;
+  int block_count_ = 0;
+  bool is_in_loss_burst_ = false;
+  LinkCounters counters_;
+  DelayHistogram queue_delays_;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,48 @@
+#include "testbed/link/link_parameters.hpp"
+
+#include <algorithm>
+
+namespace rankcast::testbed {
+namespace {
+
+/// Returns floor(time / interval).
+int64_t count_intervals(Duration time, Duration interval) {
+  return (time / interval) - (time % interval < Duration::zero() ? 1 : 0);
+}
+
+}  // namespace
+
+double MultiplierCycle::get_multiplier(Duration time) const {
+  if (multipliers.empty()) return 1;
+  const auto count = static_cast<int64_t>(multipliers.size());
+  const auto offset = static_cast<size_t>((count_intervals(time, interval) % count) + count);
+  return multipliers[(initial_index + offset) % multipliers.size()];
+}
+
+Duration MultiplierCycle::get_next_change(Duration time) const {
+  return multipliers.empty() ? Duration::max() : (count_intervals(time, interval) + 1) * interval;
+}
+
+double DirectionParameters::get_capacity_bps(Duration time) const {
+  const double available_bps = (rate_bps * rate_cycle.get_multiplier(time)) - cross_traffic_bps;
+  return loss_rate >= 1 ? 0 : std::clamp(available_bps, 0.0, policer_rate_bps) * (1 - loss_rate);
+}
+
+Duration DirectionParameters::get_min_delay() const {
+  if (delay_cycle.multipliers.empty()) return delay;
+  return std::chrono::duration_cast<Duration>(delay * std::ranges::min(delay_cycle.multipliers));
+}
+
+LinkParameters make_symmetric_link(double rate_mbps, Duration rtt, double loss_rate,
+                                   double mean_burst_packets) {
+  const DirectionParameters direction{
+      .rate_bps = rate_mbps * 1e6,
+      .delay = rtt / 2,
+      .loss_model = mean_burst_packets > 1 ? LossModel::kGilbert : LossModel::kBernoulli,
+      .loss_rate = loss_rate,
+      .mean_burst_packets = mean_burst_packets,
+      .buffer = rtt};
+  return {.downlink = direction, .uplink = direction};
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,81 @@
+// The sampled properties of one link. Both back ends and the ideal-time computation read them.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace rankcast::testbed {
+
+/// The IPv4 and UDP headers. Link rates and byte counts include them.
+inline constexpr size_t kIpOverheadBytes = 28;
+
+inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+
+/// kDownlink is towards the downstream host.
+enum class Direction : uint8_t { kDownlink, kUplink };
+
+enum class LossModel : uint8_t { kBernoulli, kGilbert };
+
+/// A factor that changes cyclically. Times are relative to time 0 and may be negative.
+struct MultiplierCycle {
+  std::vector<double> multipliers;  ///< Empty means a constant factor of 1.
+  Duration interval = 1s;
+  size_t initial_index = 0;  ///< The index that applies from time 0.
+
+  [[nodiscard]] double get_multiplier(Duration time) const;
+
+  /// Returns the first change after `time`, or Duration::max() for a constant factor.
+  [[nodiscard]] Duration get_next_change(Duration time) const;
+};
+
+/// One direction of a link. The default has no impairment but its delay.
+struct DirectionParameters {
+  double rate_bps = kUnlimitedRate;
+  Duration delay = 500us;  ///< One way, without queueing.
+  Duration jitter{};
+  LossModel loss_model = LossModel::kBernoulli;
+  double loss_rate = 0;
+  double mean_burst_packets = 1;
+  Duration buffer = 20ms;  ///< Queue size at `rate_bps`; at least 8 packets.
+  size_t mtu_bytes = 1500;
+  MultiplierCycle rate_cycle;  ///< At least one multiplier must be positive.
+  MultiplierCycle delay_cycle;
+  double cross_traffic_bps = 0;
+  double policer_rate_bps = kUnlimitedRate;  ///< A token bucket in front of the queue.
+  double policer_burst_bytes = 65'536;
+  double reorder_rate = 0;
+  Duration reorder_delay{};
+  double duplicate_rate = 0;
+  double corruption_rate = 0;
+  double truncation_rate = 0;
+
+  /// Returns min(current rate - cross traffic, policer rate) x (1 - loss), in bit/s.
+  [[nodiscard]] double get_capacity_bps(Duration time) const;
+
+  /// Returns a lower bound on the time from sending to arrival.
+  [[nodiscard]] Duration get_min_delay() const;
+};
+
+struct LinkParameters {
+  DirectionParameters downlink;
+  DirectionParameters uplink;
+  bool has_nat = false;  ///< The downstream host is behind a NAT. The back end applies the filter.
+  bool is_metered = false;
+
+  [[nodiscard]] const DirectionParameters& get_direction(Direction direction) const {
+    return direction == Direction::kDownlink ? downlink : uplink;
+  }
+};
+
+/// How long a NAT accepts inbound packets after the last outbound one.
+inline constexpr Duration kNatTimeout = 30s;
+
+/// Returns a link with equal directions and a buffer of one `rtt`. If `mean_burst_packets` exceeds 1, loss
+/// follows the Gilbert model.
+LinkParameters make_symmetric_link(double rate_mbps, Duration rtt, double loss_rate = 0,
+                                   double mean_burst_packets = 1);
+
+}  // namespace rankcast::testbed

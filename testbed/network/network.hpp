@@ -1,0 +1,148 @@
+// Joins Nodes by modelled links in virtual time. One seed gives one trace, whatever the thread count.
+//
+//   Network network;
+//   const HostId server = network.add_host();
+//   const HostId client = network.add_host();
+//   const LinkId link = network.add_link(client, server, make_symmetric_link(100, 20ms, 0.05));
+//   ServerNode server_node(network.get_executor(server));
+//   ClientNode client_node(network.get_uplink_path(link));
+//   network.start_node(server, server_node);
+//   network.start_node(client, client_node);
+//   const bool is_complete = network.run_until([&] { return client_node.is_complete(); }, 10s);
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/executor.hpp"
+#include "base/geometry.hpp"
+#include "base/node.hpp"
+#include "testbed/link/link.hpp"
+
+namespace rankcast::testbed {
+
+/// Hosts and links are numbered from 0 in the order of their creation.
+enum class HostId : uint32_t {};
+enum class LinkId : uint32_t {};
+
+/// Virtual time does not start at TimePoint{}, because a real monotonic clock does not.
+inline constexpr TimePoint kNetworkStartTime{1000s};
+
+struct NetworkOptions {
+  uint64_t seed = 1;
+  PayloadMode payload_mode =
+      PayloadMode::kIncluded;  ///< kOmitted: links add kSliceBytes to each Data packet.
+
+  /// An executor task takes from 1 to 2 times this. Tasks of different queues can overtake each other.
+  Duration task_latency = 100us;
+
+  /// Hosts wake only at multiples of this, and handle the packets that have arrived since as one batch.
+  Duration timer_resolution = 1ns;
+
+  /// Each host runs alone for this long, or for the smallest link delay if that is less. The value does not
+  /// change the trace. The default keeps hooks and run_until() conditions in exact global time order.
+  Duration max_window = 1ns;
+
+  /// With more than one thread, nodes must share no mutable state, and hooks must be thread-safe.
+  size_t thread_count = 1;
+};
+
+/// A datagram that is about to enter a link.
+struct SentPacket {
+  TimePoint time;
+  HostId source{};
+  HostId destination{};
+  LinkId link{};
+  Direction direction = Direction::kDownlink;
+  Bytes datagram;  ///< A filter may change it.
+};
+
+/// Returns false to drop the packet. It may call only the const methods of the network.
+using PacketFilter = std::function<bool(SentPacket&)>;
+
+/// Called when a running node receives a packet.
+using ArrivalObserver = std::function<void(TimePoint, LinkId, Direction, size_t ip_size_bytes)>;
+
+/// The methods that are not const may be called between runs and from scheduled actions, not from nodes.
+class Network {
+ public:
+  explicit Network(const NetworkOptions& options = {});
+  ~Network();
+
+  HostId add_host();
+
+  /// Joins socket `socket_index` of `downstream` to socket 0 of `upstream`. Each socket has its own address.
+  /// A datagram for an address that is not at the other end of one of its socket's links is dropped.
+  LinkId add_link(HostId downstream, HostId upstream, const LinkParameters& parameters = {},
+                  uint16_t socket_index = 0);
+
+  [[nodiscard]] SocketAddress get_address(HostId host, uint16_t socket_index = 0) const;
+
+  /// Returns the path on which the downstream host of `link` reaches the upstream host.
+  [[nodiscard]] NetworkPath get_uplink_path(LinkId link) const;
+
+  /// The executor stays valid across restarts of the host.
+  Executor& get_executor(HostId host);
+
+  /// Attaches and polls `node`, which the network borrows until stop_node() or its last run.
+  void start_node(HostId host, Node& node);
+
+  /// A crash: detaches the node and discards its executor tasks. Call it before constructing the next node.
+  void stop_node(HostId host);
+
+  /// A paused host runs nothing. Its socket buffer keeps the first packets that arrive.
+  void pause_node(HostId host);
+  void resume_node(HostId host);
+
+  /// Polls the node at the current time. A scheduled action needs this after it has called into a node.
+  void wake_node(HostId host);
+
+  /// Makes the next poll of the node its last. Unlike the other methods, the host's own node may call it.
+  void exit_node(HostId host);
+
+  /// Gives access to the counters, the MTU and one-way blocking.
+  LinkModel& get_link_model(LinkId link, Direction direction);
+  void set_link_parameters(LinkId link, const LinkParameters& parameters);
+
+  /// Both directions drop every packet until the matching unblock_link().
+  void block_link(LinkId link);
+  void unblock_link(LinkId link);
+
+  /// Blocks or unblocks all links of the host.
+  void partition_host(HostId host);
+  void reconnect_host(HostId host);
+
+  /// Makes `link` use the queues of `other_link`, so that they share one bottleneck. Requires the default
+  /// `max_window` and `thread_count`.
+  void share_bottleneck(LinkId link, LinkId other_link);
+
+  /// Gives the downstream socket of `link` a new address and port. Packets for the old one are dropped.
+  void rebind_nat(LinkId link);
+
+  /// Sends `datagram` as the sender of that direction would, without the filter.
+  void inject_datagram(LinkId link, Direction direction, ByteSpan datagram);
+
+  void set_packet_filter(PacketFilter filter);
+  void set_arrival_observer(ArrivalObserver observer);
+
+  /// Runs `action` at `time`, before the nodes' events of that time. Equal times run in scheduling order.
+  void schedule_action(TimePoint time, std::function<void()> action);
+
+  /// Each run first polls every node, so the caller may call into nodes between runs.
+  void run_for(Duration duration);
+
+  /// Returns whether `condition` became true within `timeout`. It is checked after each window.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+
+  [[nodiscard]] TimePoint get_time() const;
+  [[nodiscard]] Duration get_elapsed_time() const { return get_time() - kNetworkStartTime; }
+
+  /// Returns a hash of the time, link and bytes of every packet that a node has received.
+  [[nodiscard]] uint64_t get_trace_hash() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rankcast::testbed

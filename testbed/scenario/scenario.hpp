@@ -1,0 +1,180 @@
+// An expanded scenario: every host, link, object and fault, with all sampling done. Times are relative to
+// time 0. The same text and seed give the same scenario on both back ends and on every shard.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+#include "testbed/link/link_parameters.hpp"
+
+namespace rankcast::testbed {
+
+enum class Environment : uint8_t { kSingleHost, kCluster };
+
+struct RunSettings {
+  Environment environment = Environment::kSingleHost;
+  size_t cores = 1;
+  double memory_gib = 1;
+  Duration setup_timeout = 60s;
+  Duration timeout = 600s;
+  Duration unavailable_timeout = 60s;
+};
+
+enum class HostRole : uint8_t { kOrigin, kRouter, kClient };
+
+/// A node group or a client group: the hosts [first_host_index, first_host_index + count).
+struct HostGroup {
+  std::string name;
+  HostRole role = HostRole::kClient;
+  size_t first_host_index = 0;
+  size_t count = 0;
+};
+
+enum class OutputKind : uint8_t { kFile, kHashSink };
+enum class ExpectedResult : uint8_t { kSuccess, kUnavailable, kSuccessOrUnavailable, kError, kCancelled };
+
+struct FetchPlan {
+  size_t object_index = 0;
+  Duration arrival_time{};
+  OutputKind output = OutputKind::kHashSink;
+  ExpectedResult expected_result = ExpectedResult::kSuccess;
+};
+
+struct ScenarioHost {
+  HostRole role = HostRole::kClient;
+  size_t group_index = 0;
+  std::optional<size_t> region_index;
+
+  /// Indexed by `interface_index`: the links on which the host is downstream, then the others. A client's
+  /// interface i is its socket i.
+  std::vector<size_t> link_indices;
+  uint64_t cache_bytes = 0;  ///< Routers only.
+  FetchPlan fetch;           ///< Clients only.
+};
+
+struct ScenarioLink {
+  size_t downstream_host_index = 0;
+  size_t upstream_host_index = 0;
+  size_t class_index = 0;  ///< In Scenario::link_class_names.
+  LinkParameters parameters;
+  uint64_t downlink_seed = 0;  ///< For LinkModel.
+  uint64_t uplink_seed = 0;
+};
+
+/// A publish that happens after time 0.
+struct TimedPublish {
+  Duration start_time{};
+  Duration timeout = 60s;
+  bool is_success_expected = true;
+};
+
+/// One [[content]] table: the objects [first_object_index, first_object_index + count).
+struct ContentGroup {
+  std::string name;
+  std::string name_prefix;  ///< /NAME, for limiting an origin to the contents that it may store.
+  size_t first_object_index = 0;
+  size_t count = 0;
+  std::vector<size_t> origin_host_indices;
+  bool is_trusted = true;
+  std::optional<TimedPublish> timed_publish;  ///< nullopt: published in setup.
+};
+
+struct ContentObject {
+  std::string name;  ///< /NAME/INDEX
+  size_t content_index = 0;
+  uint64_t size_bytes = 0;
+  uint64_t seed = 0;
+};
+
+/// Writes the bytes of `object` from `offset`, at several GB/s and in any order.
+void generate_object_bytes(const ContentObject& object, uint64_t offset, MutableByteSpan destination);
+
+/// Returns whether `bytes` are the bytes of `object` from `offset`.
+bool matches_object_bytes(const ContentObject& object, uint64_t offset, ByteSpan bytes);
+
+enum class FaultAction : uint8_t {
+  kCrash,
+  kStart,
+  kPowerLoss,
+  kPause,
+  kPartition,
+  kLinkDown,
+  kNatRebind,
+  kSetMtu,
+  kCancel,
+  kCorruptPayload,
+  kCorruptStorage,
+};
+
+/// Returns the value of the `action` key.
+std::string_view to_string(FaultAction action);
+
+struct LinkDirection {
+  size_t link_index = 0;
+  Direction direction = Direction::kDownlink;
+  auto operator<=>(const LinkDirection&) const = default;
+};
+
+/// A [[faults]] table with `interval_s` becomes one Fault per target.
+struct Fault {
+  FaultAction action = FaultAction::kCrash;
+
+  /// If set, `start_time` counts from the acknowledgement of the last object of this timed content.
+  std::optional<size_t> after_publish_content_index;
+  Duration start_time{};
+  std::optional<Duration> duration;  ///< nullopt: permanent.
+  std::vector<size_t> host_indices;
+
+  /// kPartition and kLinkDown: the directions to block. kSetMtu: both directions of each link. kNatRebind:
+  /// the uplink of each link whose downstream end changes its address.
+  std::vector<LinkDirection> link_directions;
+  size_t mtu_bytes = 0;      ///< kSetMtu
+  double probability = 0;    ///< kCorruptPayload
+  size_t content_index = 0;  ///< kCorruptStorage
+  uint64_t byte_count = 0;   ///< kCorruptStorage: per target, over all objects of the content.
+  uint64_t seed = 0;
+};
+
+enum class Statistic : uint8_t { kMean, kMax, kP50, kP95, kP99 };
+
+/// Returns the value of the `statistic` key.
+std::string_view to_string(Statistic statistic);
+
+struct Criterion {
+  std::string metric;  ///< The parser accepts only known names.
+  std::optional<Statistic> statistic;
+  std::optional<double> min;
+  std::optional<double> max;
+  std::vector<size_t> group_indices;  ///< Empty: all applicable groups.
+};
+
+struct Scenario {
+  std::string name;
+  std::string description;
+  uint64_t seed = 0;
+  RunSettings run;
+  size_t region_count = 0;  ///< 0 without a [regions] table.
+  std::vector<std::string> link_class_names;
+  std::vector<HostGroup> groups;
+  std::vector<ScenarioHost> hosts;  ///< Origins and routers in file order, then clients.
+  std::vector<ScenarioLink> links;
+  std::vector<ContentGroup> contents;
+  std::vector<ContentObject> objects;
+  std::vector<Fault> faults;  ///< In file order.
+  std::vector<Criterion> criteria;
+
+  /// Returns GROUP-INDEX, such as edge-3. It is a valid file name.
+  [[nodiscard]] std::string get_host_name(size_t host_index) const;
+};
+
+/// Errors have ErrorCode::kInvalidArgument and name `source_name`, the line and the key. `seed` replaces the
+/// seed of the text.
+Result<Scenario> parse_scenario(std::string_view text, std::string_view source_name = "scenario",
+                                std::optional<uint64_t> seed = std::nullopt);
+Result<Scenario> load_scenario(const std::filesystem::path& path,
+                               std::optional<uint64_t> seed = std::nullopt);
+
+}  // namespace rankcast::testbed
