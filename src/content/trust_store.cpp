@@ -1,0 +1,44 @@
+#include "content/trust_store.hpp"
+
+#include <fmt/format.h>
+
+namespace rankcast {
+
+void TrustStore::add_key(const PublicKey& public_key, std::string name_prefix) {
+  entries_.push_back({.public_key = public_key, .name_prefix = std::move(name_prefix)});
+}
+
+bool TrustStore::is_key_trusted(const PublicKey& public_key, std::string_view name) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.public_key == public_key && has_name_prefix(name, entry.name_prefix);
+  });
+}
+
+Result<> TrustStore::verify_manifest(const Manifest& manifest) const {
+  RANKCAST_RETURN_IF_ERROR(verify_key(manifest.publisher_key, manifest.name));
+  if (has_valid_signature(manifest)) return {};
+  return make_error(ErrorCode::kUntrusted, "the manifest of {} has an invalid signature", manifest.name);
+}
+
+Result<> TrustStore::verify_tombstone(const Tombstone& tombstone) const {
+  RANKCAST_RETURN_IF_ERROR(verify_key(tombstone.publisher_key, tombstone.reference.name));
+  if (has_valid_signature(tombstone)) return {};
+  return make_error(ErrorCode::kUntrusted, "the tombstone of {} has an invalid signature",
+                    tombstone.reference.name);
+}
+
+Result<> TrustStore::verify_key(const PublicKey& public_key, std::string_view name) const {
+  if (is_key_trusted(public_key, name)) return {};
+  std::vector<std::string_view> prefixes;
+  for (const Entry& entry : entries_) {
+    if (entry.public_key == public_key) prefixes.emplace_back(entry.name_prefix);
+  }
+  if (prefixes.empty()) {
+    return make_error(ErrorCode::kUntrusted, "{} is signed with the untrusted key {} (see --trust)", name,
+                      format_hex(public_key.bytes));
+  }
+  return make_error(ErrorCode::kUntrusted, "{} is signed with a key that is trusted only for {}", name,
+                    fmt::join(prefixes, ", "));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include "content/certificate.hpp"
+#include "content/layout.hpp"
+#include "content/trust_store.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr PrivateKey kPrivateKey{{1}};
+constexpr PrivateKey kOtherPrivateKey{{2}};
+constexpr NetworkKey kNetworkKey{{3}};
+
+Manifest make_test_manifest(const std::string& name, uint64_t timestamp = 10,
+                            std::string_view content = "abc") {
+  return make_manifest(name, timestamp, as_byte_span(content), kPrivateKey);
+}
+
+TrustStore make_trust_store(const std::string& name_prefix) {
+  TrustStore trust_store;
+  trust_store.add_key(derive_public_key(kPrivateKey), name_prefix);
+  return trust_store;
+}
+
+TEST(Manifest, LargestManifestRoundTrips) {
+  const Manifest manifest = make_test_manifest(fmt::format("/{:a<{}}", "", kMaxNameBytes - 1));
+  EXPECT_EQ(encode_manifest(manifest).size(), 691U);
+  EXPECT_EQ(parse_manifest(encode_manifest(manifest)), manifest);
+}
+
+TEST(Manifest, ContentIdDependsOnlyOnTheBytes) {
+  EXPECT_EQ(make_test_manifest("/a", 1).content_id, make_test_manifest("/b", 2).content_id);
+  EXPECT_NE(make_test_manifest("/a").content_id, make_test_manifest("/a", 10, "abd").content_id);
+}
+
+TEST(Manifest, EveryAlteredOrTruncatedEncodingIsRefused) {
+  const TrustStore trust_store = make_trust_store("/");
+  const Bytes encoding = encode_manifest(make_test_manifest("/a/b"));
+  for (size_t index = 0; index < encoding.size(); ++index) {
+    Bytes altered = encoding;
+    altered[index] ^= 2;
+    const std::optional<Manifest> manifest = parse_manifest(altered);
+    EXPECT_FALSE(manifest && trust_store.verify_manifest(*manifest)) << index;
+    EXPECT_FALSE(parse_manifest(ByteSpan(encoding).first(index))) << index;
+  }
+}
+
+TEST(Manifest, RejectsSizeAboveTheLimit) {
+  EXPECT_TRUE(parse_manifest(encode_manifest({.name = "/a", .size_bytes = kMaxContentBytes})));
+  EXPECT_FALSE(parse_manifest(encode_manifest({.name = "/a", .size_bytes = kMaxContentBytes + 1})));
+}
+
+TEST(TrustStore, EnforcesKeyAndPrefix) {
+  const TrustStore trust_store = make_trust_store("/a");
+  EXPECT_TRUE(trust_store.verify_manifest(make_test_manifest("/a/b")));
+  EXPECT_THAT(trust_store.verify_manifest(make_test_manifest("/ab")).error().message,
+              testing::HasSubstr("only for /a"));
+  EXPECT_EQ(trust_store.verify_manifest(make_manifest("/a/b", 1, {}, kOtherPrivateKey)).error().code,
+            ErrorCode::kUntrusted);
+  EXPECT_TRUE(trust_store.verify_tombstone(make_tombstone({.name = "/a/b"}, 1, kPrivateKey)));
+  EXPECT_FALSE(trust_store.verify_tombstone(make_tombstone({.name = "/b"}, 1, kPrivateKey)));
+}
+
+TEST(Certificate, RequiresTwoDistinctStoresAndTheSamePublication) {
+  const Manifest manifest = make_test_manifest("/a");
+  const Receipt first = make_receipt(manifest, StoreId{{1}}, kNetworkKey);
+  const Certificate certificate{{first, make_receipt(manifest, StoreId{{2}}, kNetworkKey)}};
+  EXPECT_TRUE(is_certificate_valid(certificate, manifest, kNetworkKey));
+  EXPECT_TRUE(is_certificate_valid(certificate, make_test_manifest("/a", 11), kNetworkKey));
+  EXPECT_FALSE(is_certificate_valid({{first, first}}, manifest, kNetworkKey));
+  EXPECT_FALSE(is_certificate_valid(certificate, make_test_manifest("/b"), kNetworkKey));
+  EXPECT_FALSE(is_certificate_valid(certificate, make_test_manifest("/a", 10, "abd"), kNetworkKey));
+  EXPECT_FALSE(is_certificate_valid(certificate, manifest, NetworkKey{}));
+  EXPECT_TRUE(
+      is_certificate_valid(reissue_certificate(certificate, manifest, NetworkKey{}), manifest, NetworkKey{}));
+}
+
+TEST(Tombstone, RevokesOnlyMatchingManifestsUpToItsTimestamp) {
+  const Tombstone tombstone = make_tombstone({.name = "/a"}, 10, kPrivateKey);
+  EXPECT_TRUE(is_revoked_by(make_test_manifest("/a", 10), tombstone));
+  EXPECT_FALSE(is_revoked_by(make_test_manifest("/a", 11), tombstone));
+  EXPECT_FALSE(is_revoked_by(make_test_manifest("/a/b", 10), tombstone));
+  EXPECT_FALSE(is_revoked_by(make_test_manifest("/a"),
+                             make_tombstone({.name = "/a", .content_id = ContentId{}}, 10, kPrivateKey)));
+}
+
+TEST(Tombstone, EveryAlteredEncodingIsRefused) {
+  const Tombstone tombstone = make_tombstone({.name = "/a", .content_id = ContentId{}}, 10, kPrivateKey);
+  Bytes encoding;
+  ByteWriter writer(encoding);
+  write_tombstone(writer, tombstone);
+  ByteReader intact_reader(encoding);
+  EXPECT_EQ(read_tombstone(intact_reader), tombstone);
+  for (size_t index = 0; index < encoding.size(); ++index) {
+    Bytes altered = encoding;
+    altered[index] ^= 2;
+    ByteReader reader(altered);
+    EXPECT_FALSE(has_valid_signature(read_tombstone(reader)) && reader.is_complete()) << index;
+  }
+}
+
+}  // namespace
+}  // namespace rankcast

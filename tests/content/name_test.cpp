@@ -1,0 +1,58 @@
+#include "content/name.hpp"
+
+#include <gmock/gmock.h>
+
+namespace rankcast {
+namespace {
+
+TEST(Name, AcceptsValidNames) {
+  for (const char* name :
+       {"/a", "/cilverne/starfall/patch-1.2", "/a b/c+d", "/\u30B2\u30FC\u30E0/v1", "/a/...", "/.a"}) {
+    EXPECT_TRUE(validate_name(name)) << name;
+  }
+}
+
+TEST(Name, RejectsInvalidNames) {
+  for (const char* name :
+       {"", "/", "a/b", "/a/", "/a//b", "/..", "/a/./b", "/a@b", "/a\nb", "/a\x1B[2J", "/a /b", "/\xFF",
+        "/\xC0\xAF", "/\xC2\x9B", "/\xED\xA0\x80", "/\xF4\x90\x80\x80", "/\xE3\x82"}) {
+    const Result<> result = validate_name(name);
+    ASSERT_FALSE(result) << name;
+    EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
+    EXPECT_EQ(result.error().message.find_first_of("\n\x1B\xFF"), std::string::npos);
+  }
+  EXPECT_FALSE(validate_name(std::string_view("/a\0b", 4)));
+}
+
+TEST(Name, EnforcesTheSizeLimit) {
+  std::string name(kMaxNameBytes, 'a');
+  name[0] = '/';
+  EXPECT_TRUE(validate_name(name));
+  EXPECT_THAT(validate_name(name + 'a').error().message, testing::HasSubstr("513 bytes"));
+}
+
+TEST(Name, IgnoresByteOrderMarkAndSurroundingWhitespace) {
+  EXPECT_EQ(parse_name("\xEF\xBB\xBF /a/b \r\n").value(), "/a/b");
+  EXPECT_EQ(parse_name_prefix("/a/b/\n").value(), "/a/b");
+  EXPECT_EQ(parse_name_prefix(" / ").value(), "/");
+  EXPECT_FALSE(parse_name_prefix("//"));
+}
+
+TEST(Name, PrefixMatchesWholeComponents) {
+  EXPECT_TRUE(has_name_prefix("/a/b", "/"));
+  EXPECT_TRUE(has_name_prefix("/a/b", "/a"));
+  EXPECT_TRUE(has_name_prefix("/a", "/a"));
+  EXPECT_FALSE(has_name_prefix("/ab", "/a"));
+  EXPECT_FALSE(has_name_prefix("/a", "/a/b"));
+}
+
+TEST(Name, ParsesPinnedReferences) {
+  const ContentReference reference{.name = "/a", .content_id = ContentId{compute_sha256({})}};
+  EXPECT_EQ(parse_content_reference(to_string(reference) + "\r\n").value(), reference);
+  EXPECT_EQ(parse_content_reference("/a").value().content_id, std::nullopt);
+  EXPECT_FALSE(parse_content_reference("/a@"));
+  EXPECT_FALSE(parse_content_reference("/a@1234"));
+}
+
+}  // namespace
+}  // namespace rankcast
