@@ -1,0 +1,34 @@
+// Memory for payload bytes. Buffers of a whole generation come from a thread-safe, process-wide pool, so that
+// steady traffic causes no page faults.
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.hpp"
+
+namespace rankcast {
+
+/// Uninitialized bytes, followed by kKernelOverreadBytes readable bytes.
+class CodingBuffer {
+ public:
+  CodingBuffer() = default;
+  explicit CodingBuffer(size_t size_bytes);
+
+  /// Returns an empty span for a default-constructed or moved-from buffer.
+  [[nodiscard]] MutableByteSpan get_bytes() const {
+    return {bytes_.get(), bytes_ ? bytes_.get_deleter().size_bytes : 0};
+  }
+
+ private:
+  struct Deleter {
+    size_t size_bytes;
+    void operator()(uint8_t* bytes) const;
+  };
+
+  std::unique_ptr<uint8_t, Deleter> bytes_;
+};
+
+/// Returns the total size of the buffers of all generations, partial generations and decoders in the process.
+size_t get_live_buffer_bytes();
+
+}  // namespace rankcast

@@ -1,0 +1,106 @@
+// Kernels that multiply by looking up each half of a byte in a 16-entry table. ISA-L does the matrix
+// products.
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+#include "coding/galois_field.hpp"
+#include "coding/kernel_variants.hpp"
+
+namespace rankcast {
+namespace {
+
+/// The products of one factor with 0x00 to 0x0F, then with 0x00 to 0xF0: ISA-L's table format.
+using NibbleTable = std::array<uint8_t, 32>;
+
+const std::array<NibbleTable, 256>& get_nibble_tables() {
+  alignas(64) static const auto tables = [] {
+    std::array<NibbleTable, 256> result{};
+    for (size_t factor = 0; factor < result.size(); ++factor) {
+      gf_vect_mul_init(static_cast<uint8_t>(factor), result[factor].data());
+    }
+    return result;
+  }();
+  return tables;
+}
+
+template <auto kEncodeData>
+void multiply_matrix(const MatrixProduct& product) {
+  const auto& nibble_tables = get_nibble_tables();
+  alignas(64) std::array<NibbleTable, kGenerationSize * kGenerationSize> tables;
+  size_t table_count = 0;
+  for (const Coefficients& row : product.matrix) {
+    for (size_t column = 0; column < product.sources.size(); ++column) {
+      tables[table_count++] = nibble_tables[row[column]];
+    }
+  }
+  // ISA-L's prototypes lack const; it writes only through the output pointers.
+  kEncodeData(static_cast<int>(product.width_bytes), static_cast<int>(product.sources.size()),
+              static_cast<int>(product.matrix.size()), tables.front().data(),
+              const_cast<uint8_t**>(product.sources.data()), const_cast<uint8_t**>(product.outputs.data()));
+}
+
+void add_scaled_row(Coefficients& sum, const Coefficients& row, uint8_t factor) {
+  const NibbleTable& table = get_nibble_tables()[factor];
+  for (size_t column = 0; column < kGenerationSize; ++column) {
+    sum[column] ^= table[row[column] & 0x0F] ^ table[16 + (row[column] >> 4)];
+  }
+}
+
+void accumulate_rows(std::span<const Coefficients> rows, const Coefficients& factors, Coefficients& sum) {
+  for (size_t index = 0; index < rows.size(); ++index) {
+    add_scaled_row(sum, rows[index], factors[index]);
+  }
+}
+
+void eliminate_column(std::span<Coefficients> rows, size_t column, const Coefficients& addend) {
+  for (Coefficients& row : rows) {
+    add_scaled_row(row, addend, row[column]);
+  }
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx2")]] inline void add_scaled_row_avx2(Coefficients& sum, const Coefficients& row,
+                                                        const NibbleTable& table) {
+  const auto* halves = reinterpret_cast<const __m128i*>(table.data());
+  const __m256i nibble_mask = _mm256_set1_epi8(0x0F);
+  const __m256i bytes = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(row.data()));
+  const __m256i low = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(halves[0]), bytes & nibble_mask);
+  const __m256i high =
+      _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(halves[1]), _mm256_srli_epi16(bytes, 4) & nibble_mask);
+  auto* destination = reinterpret_cast<__m256i*>(sum.data());
+  _mm256_storeu_si256(destination, _mm256_loadu_si256(destination) ^ low ^ high);
+}
+
+[[gnu::target("avx2")]] void accumulate_rows_avx2(std::span<const Coefficients> rows,
+                                                  const Coefficients& factors, Coefficients& sum) {
+  const auto& tables = get_nibble_tables();
+  Coefficients accumulator = sum;  // A local cannot alias `rows`, so it stays in a register.
+  for (size_t index = 0; index < rows.size(); ++index) {
+    add_scaled_row_avx2(accumulator, rows[index], tables[factors[index]]);
+  }
+  sum = accumulator;
+}
+
+[[gnu::target("avx2")]] void eliminate_column_avx2(std::span<Coefficients> rows, size_t column,
+                                                   const Coefficients& addend) {
+  const auto& tables = get_nibble_tables();
+  for (Coefficients& row : rows) {
+    add_scaled_row_avx2(row, addend, tables[row[column]]);
+  }
+}
+#endif
+
+}  // namespace
+
+CodingKernel make_portable_kernel() {
+  return {"portable", multiply_matrix<ec_encode_data>, accumulate_rows, eliminate_column};
+}
+
+#ifdef __x86_64__
+CodingKernel make_avx2_kernel() {
+  return {"avx2", multiply_matrix<ec_encode_data_avx2>, accumulate_rows_avx2, eliminate_column_avx2};
+}
+#endif
+
+}  // namespace rankcast

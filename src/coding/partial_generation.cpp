@@ -1,0 +1,48 @@
+#include "coding/partial_generation.hpp"
+
+#include "coding/galois_field.hpp"
+#include "coding/stripe_view.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kCauchyRowCount = 256 - kGenerationSize;
+
+/// Returns a row of a 224 x 32 Cauchy matrix, restricted to `columns`. Every square submatrix is invertible.
+Coefficients make_cauchy_row(CoefficientSeed seed, uint32_t columns) {
+  const size_t row_element = kGenerationSize + (seed % kCauchyRowCount);
+  Coefficients row{};
+  for_each_bit(columns, [&](size_t column) {
+    row[column] = invert_element(static_cast<uint8_t>(row_element ^ column));
+  });
+  return row;
+}
+
+}  // namespace
+
+StripeCounts PartialGeneration::get_ranks() const {
+  StripeCounts ranks{};
+  std::ranges::transform(tableaus_, ranks.begin(), &StripeTableau::get_rank);
+  return ranks;
+}
+
+void PartialGeneration::encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const {
+  const StripeTableau& tableau = tableaus_[stripe];
+  std::optional<SliceBatch> batch;
+  if (stripe * kSliceBytes < buffer_.get_bytes().size()) {
+    batch.emplace(StripeView(buffer_.get_bytes(), stripe));
+  }
+  for (const SliceOutput& output : outputs) {
+    const auto combination =
+        tableau.combine_basis(make_cauchy_row(output.seed, tableau.get_occupied_slots()));
+    std::ranges::copy(combination.segment_factors, output.coefficients);
+    if (batch) {
+      batch->add_slice(combination.slot_factors, output.payload);
+    }
+  }
+  if (batch) {
+    batch->flush_slices();
+  }
+}
+
+}  // namespace rankcast
