@@ -1,0 +1,67 @@
+# shellcheck shell=bash
+# Functions that the scripts share. Sourcing this file changes to the repository root.
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
+tools_directory=$PWD/build/tools
+PATH=$PATH:/usr/sbin:/sbin:$tools_directory/usr/bin:$tools_directory/usr/sbin
+
+# One job per core, and at most one per GiB of memory, which is what a compiler process can need.
+get_default_job_count() {
+  awk -v cores="$(nproc)" '/^MemTotal:/ { gib = int($2 / 2^20) + 1; print (gib < cores ? gib : cores) }' /proc/meminfo
+}
+job_count=${JOBS:-$(get_default_job_count)}
+
+# Arguments: groups of scripts/packages.txt.
+list_packages() {
+  local group
+  for group in "$@"; do
+    awk -v group="$group" '$1 == group { for (field = 2; field <= NF; field++) print $field }' scripts/packages.txt
+  done
+}
+
+list_missing_packages() {
+  local package
+  for package in $(list_packages "$@"); do
+    if [[ ! -d $tools_directory/usr/share/doc/$package &&
+      $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+      echo "$package"
+    fi
+  done
+}
+
+run_apt_get() {
+  local command=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@")
+  if ((EUID == 0)); then "${command[@]}"; else sudo "${command[@]}"; fi
+}
+
+unpack_package() (
+  mkdir -p "$tools_directory"
+  cd "$tools_directory" || exit
+  apt-get -qq download "$1"
+  dpkg-deb --extract "$1"_*.deb .
+  rm "$1"_*.deb
+)
+
+# Arguments: groups of scripts/packages.txt. Needs root or sudo only if a package is missing.
+install_packages() {
+  local packages servers server
+  mapfile -t packages < <(list_missing_packages "$@")
+  mapfile -t servers < <(list_missing_packages "${@/%/-servers}")
+  ((${#packages[@]} + ${#servers[@]} > 0)) || return 0
+  echo "Installing ${packages[*]} ${servers[*]}" >&2
+  run_apt_get update
+  run_apt_get install --no-install-recommends "${packages[@]}"
+  for server in "${servers[@]}"; do unpack_package "$server"; done
+}
+
+# Arguments: build_directory, CMake options.
+configure_build() {
+  local launcher
+  launcher=$(command -v ccache || true)
+  CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$launcher cmake -S . -B "$1" --log-level=WARNING "${@:2}"
+}
+
+# Arguments: build_directory, targets.
+build_targets() {
+  cmake --build "$1" --parallel "$job_count" --target "${@:2}"
+}
