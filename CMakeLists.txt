@@ -31,3 +31,5 @@ if(RANKCAST_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
 endif()
+
+add_subdirectory(fuzz)

@@ -6,6 +6,7 @@ function(rankcast_add_library name)
   set_target_properties(rankcast_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(rankcast_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(rankcast_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY RANKCAST_LIBRARIES rankcast_${name})
 endfunction()
 
 # Defines the GoogleTest program <name>_test from the sources of the current directory.

@@ -1,18 +1,6 @@
 # Each NAME_fuzzer.cpp is one libFuzzer program, and may use any library of src/ and testbed/.
 # Without libFuzzer, the sources are only listed in compile_commands.json, for clang-tidy.
-file(GLOB list_files ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt ${PROJECT_SOURCE_DIR}/testbed/*/CMakeLists.txt)
-set(libraries "")
-foreach(list_file IN LISTS list_files)
-  cmake_path(GET list_file PARENT_PATH directory)
-  get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
-  foreach(target IN LISTS targets)
-    get_target_property(type ${target} TYPE)
-    if(type STREQUAL STATIC_LIBRARY)
-      list(APPEND libraries ${target})
-    endif()
-  endforeach()
-endforeach()
-
+get_property(libraries GLOBAL PROPERTY RANKCAST_LIBRARIES)
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 foreach(source IN LISTS sources)
   cmake_path(GET source STEM name)
