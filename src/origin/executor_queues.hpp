@@ -1,0 +1,23 @@
+// The Executor queues of an origin. Each kind of work has its own, so that an fsync never delays a read.
+#pragma once
+
+#include <cstddef>
+
+namespace rankcast {
+
+inline constexpr size_t kFirstReadQueue = 0;
+inline constexpr size_t kReadQueueCount = 8;
+
+/// Record writes, and the creation and removal of content files, which depend on each other's order.
+inline constexpr size_t kMetadataQueue = kFirstReadQueue + kReadQueueCount;
+inline constexpr size_t kScrubQueue = kMetadataQueue + 1;
+
+/// A transfer uses one group: a queue each for scanning, writing and hashing.
+inline constexpr size_t kFirstTransferQueue = kScrubQueue + 1;
+inline constexpr size_t kQueuesPerTransferGroup = 3;
+inline constexpr size_t kTransferGroupCount = 2;
+
+inline constexpr size_t kOriginQueueCount =
+    kFirstTransferQueue + (kQueuesPerTransferGroup * kTransferGroupCount);
+
+}  // namespace rankcast

@@ -1,0 +1,32 @@
+// The configuration of an origin.
+#pragma once
+
+#include <filesystem>
+
+#include "content/trust_store.hpp"
+#include "face/face_options.hpp"
+
+namespace rankcast {
+
+struct ScrubOptions {
+  Duration interval = 24h;  ///< From the start of one pass over the store to the start of the next.
+  uint64_t bytes_per_second = uint64_t{32} << 20;  ///< 0 disables the scrub.
+};
+
+struct OriginOptions {
+  FaceTableOptions faces;  ///< Needs Role::kOrigin and a network key. A new store's ID derives from the seed.
+  TrustStore trust_store;
+  std::vector<SocketAddress> peers;
+  std::filesystem::path store_directory;
+  uint16_t origin_count = 0;  ///< 0 if unknown.
+  std::string label;          ///< Shown in listings, such as the listen address.
+
+  /// The origin accepts and replicates only names under one of these results of parse_name_prefix().
+  std::vector<std::string> name_prefixes = {"/"};
+
+  /// Bounds the generations in memory for serving, those that are being read or sent included.
+  uint64_t cache_size_bytes = uint64_t{256} << 20;
+  ScrubOptions scrub;
+};
+
+}  // namespace rankcast

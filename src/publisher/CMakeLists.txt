@@ -1,0 +1,1 @@
+rankcast_add_library(publisher rankcast_origin)

@@ -1,0 +1,23 @@
+// How the publisher's commands name an origin, and what they report about it.
+#pragma once
+
+#include "base/address.hpp"
+#include "content/certificate.hpp"
+
+namespace rankcast {
+
+struct OriginEndpoint {
+  SocketAddress address;
+  std::string label;  ///< The address as the user typed it. If empty, the numeric address is shown.
+};
+
+struct OriginStatus {
+  std::string label;
+  std::optional<StoreId> store_id;
+  uint64_t stored_bytes = 0;
+  uint64_t sent_bytes = 0;    ///< UDP payload.
+  bool is_confirmed = false;  ///< The origin has made the operation durable.
+  std::string description;    ///< Such as "no response", "confirmed" or the origin's error message.
+};
+
+}  // namespace rankcast

@@ -1,0 +1,59 @@
+// The publisher role: hashes and signs a file, lets origins pull it, and has them store its certificate.
+#pragma once
+
+#include "base/executor.hpp"
+#include "base/file_system.hpp"
+#include "face/face_table.hpp"
+#include "origin/executor_queues.hpp"
+#include "publisher/origin_endpoint.hpp"
+
+namespace rankcast {
+
+inline constexpr size_t kPublisherQueueCount = kReadQueueCount;
+
+struct PublisherOptions {
+  FaceTableOptions faces;  ///< Needs Role::kPublisher and a network key.
+  std::vector<OriginEndpoint> origins;
+  std::filesystem::path source_path;
+  std::string name;
+  uint64_t timestamp = 1;  ///< Microseconds since the Unix epoch.
+  PrivateKey private_key;
+  Duration timeout = 60s;  ///< The longest time without progress.
+
+  /// With PayloadMode::kOmitted, replaces the file at source_path. See make_omitted_payload_manifest().
+  uint64_t omitted_size_bytes = 0;
+};
+
+enum class PublishPhase : uint8_t { kHashing, kUploading, kCertified };
+
+struct PublishProgress {
+  PublishPhase phase = PublishPhase::kHashing;
+  uint64_t size_bytes = 0;
+  uint64_t hashed_bytes = 0;
+  std::vector<OriginStatus> origins;
+};
+
+class PublisherNode final : public Node {
+ public:
+  /// Starts with the first poll(). `file_system` and `executor` must outlive the node.
+  PublisherNode(PublisherOptions options, FileSystem& file_system, Executor& executor);
+  ~PublisherNode() override;
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+  TimePoint poll(TimePoint now, DatagramSink& sink) override;
+
+  /// Ends the publish at the next poll(). It still succeeds if two stores have confirmed.
+  void cancel_publish();
+
+  /// Empty until the publish has ended. Success means that two distinct stores have synced the content and
+  /// its certificate. The node also waits for further origins while they respond and make progress.
+  [[nodiscard]] const std::optional<Result<Manifest>>& get_result() const;
+  [[nodiscard]] PublishProgress get_progress() const;
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,29 @@
+// The layout of a store directory. File names are hexadecimal digests, so no content name reaches a path.
+#pragma once
+
+#include <filesystem>
+
+#include "content/name.hpp"
+
+namespace rankcast {
+
+inline std::filesystem::path get_content_directory(const std::filesystem::path& store_directory) {
+  return store_directory / "content";
+}
+
+inline std::filesystem::path get_record_directory(const std::filesystem::path& store_directory) {
+  return store_directory / "records";
+}
+
+/// The file is a plain copy: byte i of the content is at offset i.
+inline std::filesystem::path get_payload_path(const std::filesystem::path& store_directory,
+                                              const ContentId& content_id) {
+  return get_content_directory(store_directory) / (to_string(content_id) + ".data");
+}
+
+inline std::filesystem::path get_hash_pages_path(const std::filesystem::path& store_directory,
+                                                 const ContentId& content_id) {
+  return get_content_directory(store_directory) / (to_string(content_id) + ".hashes");
+}
+
+}  // namespace rankcast
