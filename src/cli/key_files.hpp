@@ -16,6 +16,10 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& path);
 /// prefix.
 Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications);
 
+/// Loads one such specification. A relative FILE is relative to `base_directory`.
+Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification,
+                         const std::filesystem::path& base_directory);
+
 /// Returns options with a random node ID and a random seed from the kernel.
 FaceTableOptions make_face_options(Role role, const std::optional<NetworkKey>& network_key = std::nullopt);
 

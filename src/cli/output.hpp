@@ -10,7 +10,8 @@ namespace rankcast {
 /// Prints `text` and a newline to stdout, and flushes it. Throws std::system_error if the write fails.
 void print_line(std::string_view text);
 
-/// Prints `value` on one line. Invalid UTF-8 is replaced.
+/// Returns `value` as one line. Invalid UTF-8 is replaced.
+std::string format_json(const nlohmann::json& value);
 void print_json(const nlohmann::json& value);
 
 /// Returns `rows` as lines with aligned columns, without a final newline. Control characters become '?'.

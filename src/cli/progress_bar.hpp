@@ -13,7 +13,7 @@ namespace rankcast {
 enum class ProgressStyle : uint8_t {
   kQuiet,
   kPlainLines,  ///< One line every few seconds, and one when the label or the note changes.
-  kTerminal,    ///< One line that is redrawn in place.
+  kTerminal,    ///< A bar and one line per path, redrawn in place.
 };
 
 /// Returns kTerminal if stderr is a capable terminal, and otherwise kPlainLines.
@@ -52,15 +52,16 @@ class ProgressBar {
     ProgressSample sample;
   };
 
-  [[nodiscard]] std::string format_rates() const;
-  [[nodiscard]] std::string format_line() const;
+  [[nodiscard]] std::string format_completion() const;
+  [[nodiscard]] std::vector<std::string> format_lines() const;
+  void draw_lines(std::vector<std::string> lines);
+  void write_text(const std::string& text) const;
 
   ProgressStyle style_;
   std::FILE* stream_;
   std::deque<TimedSample> window_;
-  TimePoint last_print_time_ = kNoDeadline;
-  std::string last_printed_state_;
-  bool is_line_drawn_ = false;
+  TimePoint last_print_time_;
+  size_t drawn_line_count_ = 0;
 };
 
 }  // namespace rankcast

@@ -36,6 +36,9 @@ class EventLoop {
   /// Thread-safe. Runs `task` on the loop's thread, in submission order, and then polls the node.
   void post_task(Task task);
 
+  /// Thread-safe. Makes the loop poll the node.
+  void wake();
+
   /// Runs `task` on the loop's thread once per `interval`.
   void add_periodic_task(Duration interval, Task task);
 

@@ -42,6 +42,10 @@ class UdpSocket {
   [[nodiscard]] std::optional<std::string> check_buffer_size(size_t expected_bytes) const;
 
  private:
+  enum class PortSharing : uint8_t { kExclusive, kShared };
+
+  static Result<UdpSocket> open(const UdpSocketOptions& options, PortSharing sharing);
+
   UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address)
       : descriptor_(std::move(descriptor)), local_address_(local_address) {}
 

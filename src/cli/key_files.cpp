@@ -1,0 +1,67 @@
+#include "cli/key_files.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "content/name.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/system.hpp"
+
+namespace rankcast {
+namespace {
+
+template <class Key>
+Result<Key> load_key(const std::filesystem::path& path, Result<Key> (*parse_key)(std::string_view)) {
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return make_error(ErrorCode::kInvalidArgument, "{}", text.error().message);
+  Result<Key> key = parse_key(*text);
+  if (!key) return make_error(ErrorCode::kInvalidArgument, "{}: {}", path.native(), key.error().message);
+  return key;
+}
+
+template <class Key>
+Result<Key> load_secret_key(const std::filesystem::path& path, Result<Key> (*parse_key)(std::string_view)) {
+  using std::filesystem::perms;
+  Result<Key> key = load_key(path, parse_key);
+  std::error_code error;
+  if (key && (std::filesystem::status(path, error).permissions() & perms::others_read) != perms::none) {
+    spdlog::warn("every user can read the secret key {}; restrict it with chmod 600", path.native());
+  }
+  return key;
+}
+
+}  // namespace
+
+Result<NetworkKey> load_network_key(const std::filesystem::path& path) {
+  return load_secret_key(path, parse_network_key);
+}
+
+Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
+  return load_secret_key(path, parse_private_key_pem);
+}
+
+Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification,
+                         const std::filesystem::path& base_directory) {
+  const size_t separator_index = specification.find("=/");
+  const Result<std::string> name_prefix = parse_name_prefix(
+      separator_index == std::string_view::npos ? "/" : specification.substr(separator_index + 1));
+  RANKCAST_RETURN_IF_ERROR(name_prefix);
+  return load_key(base_directory / specification.substr(0, separator_index), parse_public_key_pem)
+      .map([&](const PublicKey& key) { trust_store.add_key(key, *name_prefix); });
+}
+
+Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications) {
+  TrustStore trust_store;
+  for (const std::string& specification : specifications) {
+    RANKCAST_RETURN_IF_ERROR(add_trusted_key(trust_store, specification, {}));
+  }
+  return trust_store;
+}
+
+FaceTableOptions make_face_options(Role role, const std::optional<NetworkKey>& network_key) {
+  return {.role = role,
+          .node_id = generate_node_id(),
+          .network_key = network_key,
+          .random_seed = generate_random_seed()};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,42 @@
+#include "cli/output.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace rankcast {
+
+void print_line(std::string_view text) {
+  fmt::print("{}\n", text);
+  if (std::fflush(stdout) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
+}
+
+std::string format_json(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void print_json(const nlohmann::json& value) { print_line(format_json(value)); }
+
+std::string format_table(const std::vector<std::vector<std::string>>& rows, std::string_view indentation) {
+  std::vector<size_t> column_widths;
+  for (const std::vector<std::string>& row : rows) {
+    column_widths.resize(std::max(column_widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      column_widths[column] = std::max(column_widths[column], row[column].size());
+    }
+  }
+  std::vector<std::string> lines;
+  for (const std::vector<std::string>& row : rows) {
+    std::string& line = lines.emplace_back(indentation);
+    for (size_t column = 0; column < row.size(); ++column) {
+      line += fmt::format("{:{}}", row[column], column_widths[column] + 2);
+    }
+    line.erase(line.find_last_not_of(' ') + 1);
+    std::ranges::replace_if(line, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,97 @@
+#include "io/address_resolution.hpp"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <charconv>
+#include <memory>
+
+#include "content/name.hpp"
+#include "io/native_address.hpp"
+
+namespace rankcast {
+namespace {
+
+bool is_bracketed(std::string_view text) { return text.starts_with('[') && text.ends_with(']'); }
+
+std::string_view remove_brackets(std::string_view text) {
+  return is_bracketed(text) ? text.substr(1, text.size() - 2) : text;
+}
+
+bool is_valid_host(std::string_view host) {
+  if (is_bracketed(host)) return parse_ip_address(host).has_value();
+  // getaddrinfo() would read a truncated address such as 10.1 as 10.0.0.1.
+  if (host.find_first_not_of("0123456789.") == std::string_view::npos)
+    return parse_ip_address(host).has_value();
+  return std::ranges::all_of(host, [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_';
+  });
+}
+
+Result<std::vector<SocketAddress>> look_up_host(const HostAndPort& target) {
+  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+  addrinfo* first_entry = nullptr;
+  if (const int status = ::getaddrinfo(target.host.c_str(), nullptr, &hints, &first_entry); status != 0) {
+    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", target.host, ::gai_strerror(status));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> entries(first_entry, ::freeaddrinfo);
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
+    NativeAddress native;
+    std::memcpy(&native.storage, entry->ai_addr, std::min(entry->ai_addrlen, native.size_bytes));
+    addresses.push_back({.ip = to_socket_address(native).ip, .port = target.port});
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Result<HostAndPort> parse_host_and_port(std::string_view text) {
+  text = trim_text(text);
+  const auto make_syntax_error = [text](std::string_view cause) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid address \"{}\": {}", text, cause);
+  };
+  const size_t colon_index = text.rfind(':');
+  if (colon_index == std::string_view::npos || text.ends_with(']'))
+    return make_syntax_error("expected HOST:PORT");
+  const std::string_view host = text.substr(0, colon_index);
+  if (!is_valid_host(host)) {
+    return make_syntax_error("HOST must be an IPv4 address, an IPv6 address in brackets or a DNS name");
+  }
+  HostAndPort result{.host = std::string(remove_brackets(host))};
+  const std::string_view port = text.substr(colon_index + 1);
+  const auto [end, error] = std::from_chars(port.begin(), port.end(), result.port);
+  if (error != std::errc{} || end != port.end()) return make_syntax_error("PORT must be from 0 to 65535");
+  return result;
+}
+
+Result<IpAddress> parse_ip_address(std::string_view text) {
+  const std::string host(remove_brackets(trim_text(text)));
+  if (host.find('\0') == std::string::npos) {
+    if (in_addr ipv4{}; ::inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return to_ip_address(ipv4);
+    if (in6_addr ipv6{}; ::inet_pton(AF_INET6, host.c_str(), &ipv6) == 1) return to_ip_address(ipv6);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an IPv4 or IPv6 address", text);
+}
+
+Result<std::vector<SocketAddress>> resolve_addresses(std::string_view text) {
+  const Result<HostAndPort> target = parse_host_and_port(text);
+  RANKCAST_RETURN_IF_ERROR(target);
+  if (const Result<IpAddress> ip = parse_ip_address(target->host)) {
+    return std::vector<SocketAddress>{{.ip = *ip, .port = target->port}};
+  }
+  Result<std::vector<SocketAddress>> addresses = look_up_host(*target);
+  if (addresses) {
+    std::ranges::stable_partition(*addresses,
+                                  [](const SocketAddress& address) { return address.ip.is_ipv4(); });
+  }
+  return addresses;
+}
+
+Result<SocketAddress> resolve_address(std::string_view text) {
+  return resolve_addresses(text).map(
+      [](const std::vector<SocketAddress>& addresses) { return addresses[0]; });
+}
+
+}  // namespace rankcast

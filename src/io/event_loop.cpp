@@ -1,0 +1,256 @@
+#include "io/event_loop.hpp"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <deque>
+#include <list>
+#include <mutex>
+
+#include "io/receive_batch.hpp"
+#include "io/send_batch.hpp"
+#include "io/system.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A flooded socket delays timers and the other sockets by at most this many batches.
+constexpr size_t kMaxReceiveBatchesPerPoll = 4;
+
+/// Bounds the final polls of run() for a node that always has work.
+constexpr size_t kMaxFinalPollCount = 8;
+
+constexpr size_t kMaxEventCount = 64;
+constexpr Duration kMaxWaitTime = 1h;
+
+enum class EventSource : uint8_t { kWakeup, kSocket, kWatch };
+
+/// The tasks that other threads post. A post makes a system call only if the loop is sleeping.
+class TaskQueue {
+ public:
+  [[nodiscard]] int get_wakeup_descriptor() const { return wakeup_descriptor_.get(); }
+
+  /// An empty `task` only wakes the loop.
+  void push_task(EventLoop::Task task) {
+    // The write is inside the critical section because the task can lead to the destruction of the queue.
+    const std::scoped_lock lock(mutex_);
+    if (task) tasks_.push_back(std::move(task));
+    is_notified_ = true;
+    if (std::exchange(is_sleeping_, false)) ::eventfd_write(wakeup_descriptor_.get(), 1);
+  }
+
+  /// Returns false if the loop has been woken since take_tasks(), and must not sleep.
+  bool try_begin_sleep() {
+    const std::scoped_lock lock(mutex_);
+    is_sleeping_ = !is_notified_;
+    return is_sleeping_;
+  }
+
+  std::vector<EventLoop::Task> take_tasks() {
+    const std::scoped_lock lock(mutex_);
+    is_sleeping_ = false;
+    is_notified_ = false;
+    return std::exchange(tasks_, {});
+  }
+
+ private:
+  FileDescriptor wakeup_descriptor_ = adopt_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
+  std::mutex mutex_;
+  std::vector<EventLoop::Task> tasks_;
+  bool is_sleeping_ = false;
+  bool is_notified_ = false;
+};
+
+}  // namespace
+
+class EventLoop::Implementation {
+ public:
+  // The eventfd is edge-triggered, so it never has to be read.
+  Implementation() {
+    register_descriptor(task_queue_.get_wakeup_descriptor(), EPOLLET, EventSource::kWakeup, 0);
+  }
+
+  uint16_t add_socket(UdpSocket socket) {
+    if (sockets_.size() > UINT16_MAX)
+      throw std::length_error("an event loop can open at most 65,536 sockets");
+    const auto socket_index = static_cast<uint16_t>(sockets_.size());
+    register_descriptor(socket.get_descriptor(), 0, EventSource::kSocket, socket_index);
+    send_batch_.set_socket(socket_index, socket.get_descriptor());
+    sockets_.emplace_back(std::move(socket));
+    return socket_index;
+  }
+
+  void remove_socket(uint16_t socket_index) { closing_socket_indexes_.push_back(socket_index); }
+
+  void watch_descriptor(int descriptor, Task task) {
+    register_descriptor(descriptor, 0, EventSource::kWatch, watch_tasks_.size());
+    watch_tasks_.push_back(std::move(task));
+  }
+
+  void add_periodic_task(Duration interval, Task task) {
+    periodic_tasks_.push_back(
+        {.interval = interval, .deadline = get_current_time() + interval, .task = std::move(task)});
+  }
+
+  void post_task(Task task) { task_queue_.push_task(std::move(task)); }
+
+  void stop() {
+    post_task([this](TimePoint /*now*/) { is_stopping_ = true; });
+  }
+
+  void run(Node& node, const std::function<bool()>& is_finished) {
+    while (true) {
+      const TimePoint deadline = poll_node(node, get_current_time());
+      if (std::exchange(is_stopping_, false) || (is_finished && is_finished())) break;
+      for (const epoll_event& event : wait_for_events(deadline)) handle_event(node, event.data.u64);
+      for (const Task& task : task_queue_.take_tasks()) task(get_current_time());
+      run_periodic_tasks();
+    }
+    for (size_t count = 0; count < kMaxFinalPollCount; ++count) {
+      if (const TimePoint now = get_current_time(); poll_node(node, now) > now) break;
+    }
+  }
+
+  void collect_metrics(MetricList& metrics) const {
+    const SendCounters& sent = send_batch_.get_counters();
+    const ReceiveCounters& received = receive_batch_.get_counters();
+    add_traffic_metrics(metrics, "sent", sent);
+    add_traffic_metrics(metrics, "received", received);
+    metrics.add_counter("rankcast_udp_segmentation_fallbacks_total",
+                        "Sockets on which segmentation offload failed and was disabled.",
+                        sent.segmentation_fallbacks);
+    uint64_t overflow_count = closed_socket_overflow_count_;
+    for (const std::optional<UdpSocket>& socket : sockets_) {
+      if (socket) overflow_count += socket->get_overflow_count();
+    }
+    for (const auto& [reason, count] : {std::pair{"receive_buffer_full", overflow_count},
+                                        {"send_buffer_full", sent.buffer_full_drops},
+                                        {"send_error", sent.error_drops}}) {
+      metrics.add_counter("rankcast_drops_total", "Packets and requests dropped, by reason.", count,
+                          {{"reason", reason}});
+    }
+  }
+
+ private:
+  struct PeriodicTask {
+    Duration interval;
+    TimePoint deadline;
+    Task task;
+  };
+
+  static void add_traffic_metrics(MetricList& metrics, const std::string& direction, const auto& counters) {
+    const std::map<std::string, std::string> labels{{"direction", direction}};
+    metrics.add_counter("rankcast_udp_datagrams_total", "UDP datagrams.", counters.datagrams, labels);
+    metrics.add_counter("rankcast_udp_bytes_total", "UDP payload bytes.", counters.bytes, labels);
+    metrics.add_counter("rankcast_udp_system_calls_total", "Calls of sendmmsg and recvmmsg.",
+                        counters.system_calls, labels);
+  }
+
+  void register_descriptor(int descriptor, uint32_t flags, EventSource source, uint64_t index) {
+    epoll_event event{.events = EPOLLIN | flags,
+                      .data = {.u64 = (index << 8) | static_cast<uint8_t>(source)}};
+    if (::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      throw std::system_error(errno, std::generic_category(), "epoll_ctl");
+    }
+  }
+
+  TimePoint poll_node(Node& node, TimePoint now) {
+    const TimePoint deadline = node.poll(now, send_batch_);
+    send_batch_.flush();
+    for (const uint16_t socket_index : closing_socket_indexes_) close_socket(socket_index);
+    closing_socket_indexes_.clear();
+    return deadline;
+  }
+
+  void close_socket(uint16_t socket_index) {
+    std::optional<UdpSocket>& socket = sockets_.at(socket_index);
+    if (!socket) return;
+    closed_socket_overflow_count_ += socket->get_overflow_count();
+    // close() alone leaves the registration in place while a forked child has a copy of the descriptor.
+    ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->get_descriptor(), nullptr);
+    send_batch_.set_socket(socket_index, -1);
+    socket.reset();
+  }
+
+  std::span<const epoll_event> wait_for_events(TimePoint deadline) {
+    for (const PeriodicTask& periodic : periodic_tasks_) deadline = std::min(deadline, periodic.deadline);
+    const TimePoint now = get_current_time();
+    const bool can_sleep = deadline > now && task_queue_.try_begin_sleep();
+    const Duration wait_time = can_sleep ? std::min(deadline - now, kMaxWaitTime) : Duration::zero();
+    const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
+    int count = ::epoll_pwait2(epoll_descriptor_.get(), events_.data(), kMaxEventCount, &timeout, nullptr);
+    // After SIGSTOP and SIGCONT, the queued datagrams must be handled before the timers that have expired.
+    if (count < 0 && errno == EINTR)
+      count = ::epoll_wait(epoll_descriptor_.get(), events_.data(), kMaxEventCount, 0);
+    if (count < 0) throw std::system_error(errno, std::generic_category(), "epoll_pwait2");
+    return std::span(events_).first(static_cast<size_t>(count));
+  }
+
+  void handle_event(Node& node, uint64_t event_data) {
+    const auto source = static_cast<EventSource>(event_data & 0xFF);
+    const size_t index = event_data >> 8;
+    if (source == EventSource::kSocket) receive_datagrams(node, static_cast<uint16_t>(index));
+    if (source == EventSource::kWatch) watch_tasks_[index](get_current_time());
+  }
+
+  void receive_datagrams(Node& node, uint16_t socket_index) {
+    const std::optional<UdpSocket>& socket = sockets_[socket_index];
+    if (!socket) return;
+    const int descriptor = socket->get_descriptor();
+    for (size_t count = 0; count < kMaxReceiveBatchesPerPoll; ++count) {
+      const std::span<const ReceivedMessage> messages =
+          receive_batch_.receive_messages(descriptor, socket_index);
+      const TimePoint now = get_current_time();
+      for (const ReceivedMessage& message : messages) {
+        message.visit_datagrams(
+            [&](ByteSpan datagram) { node.handle_datagram(now, message.path, datagram); });
+      }
+      if (receive_batch_.is_socket_drained()) break;
+    }
+  }
+
+  void run_periodic_tasks() {
+    for (PeriodicTask& periodic : periodic_tasks_) {
+      const TimePoint now = get_current_time();
+      if (now < periodic.deadline) continue;
+      periodic.deadline = now + periodic.interval;
+      periodic.task(now);
+    }
+  }
+
+  FileDescriptor epoll_descriptor_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
+  TaskQueue task_queue_;
+  std::array<epoll_event, kMaxEventCount> events_{};
+  std::vector<std::optional<UdpSocket>> sockets_;
+  std::vector<uint16_t> closing_socket_indexes_;
+  uint64_t closed_socket_overflow_count_ = 0;
+  std::deque<Task> watch_tasks_;  // A running task can add another, so elements must not move.
+  std::list<PeriodicTask> periodic_tasks_;
+  SendBatch send_batch_;
+  ReceiveBatch receive_batch_;
+  bool is_stopping_ = false;
+};
+
+EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
+EventLoop::~EventLoop() = default;
+
+uint16_t EventLoop::add_socket(UdpSocket socket) { return implementation_->add_socket(std::move(socket)); }
+void EventLoop::remove_socket(uint16_t socket_index) { implementation_->remove_socket(socket_index); }
+void EventLoop::post_task(Task task) { implementation_->post_task(std::move(task)); }
+void EventLoop::wake() { implementation_->post_task({}); }
+void EventLoop::stop() { implementation_->stop(); }
+void EventLoop::collect_metrics(MetricList& metrics) const { implementation_->collect_metrics(metrics); }
+
+void EventLoop::watch_descriptor(int descriptor, Task task) {
+  implementation_->watch_descriptor(descriptor, std::move(task));
+}
+
+void EventLoop::add_periodic_task(Duration interval, Task task) {
+  implementation_->add_periodic_task(interval, std::move(task));
+}
+
+void EventLoop::run(Node& node, const std::function<bool()>& is_finished) {
+  implementation_->run(node, is_finished);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,176 @@
+#include "io/posix_file_system.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "io/file_descriptor.hpp"
+
+namespace rankcast {
+namespace {
+
+using Path = std::filesystem::path;
+
+tl::unexpected<Error> make_file_error(std::string_view operation, const Path& path,
+                                      int error_number = errno) {
+  return make_error(ErrorCode::kIo, "cannot {} {}: {}", operation, path.native(),
+                    std::generic_category().message(error_number));
+}
+
+Result<> check_system_call(int result, std::string_view operation, const Path& path) {
+  if (result < 0) return make_file_error(operation, path);
+  return {};
+}
+
+/// The parent path of a bare file name is empty, and means the working directory.
+Path get_directory_path(const Path& path) { return path.empty() ? Path(".") : path; }
+
+FileStatus to_file_status(const struct stat& status) {
+  return {.size_bytes = static_cast<uint64_t>(status.st_size),
+          .modification_time_ns = (status.st_mtim.tv_sec * 1'000'000'000) + status.st_mtim.tv_nsec,
+          .is_regular_file = S_ISREG(status.st_mode),
+          .is_directory = S_ISDIR(status.st_mode)};
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, Path path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<size_t> read_at(uint64_t offset, MutableByteSpan destination) override {
+    size_t total_bytes = 0;
+    while (total_bytes < destination.size()) {
+      const ssize_t size_bytes = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &destination[total_bytes],
+                                                            destination.size() - total_bytes,
+                                                            static_cast<off_t>(offset + total_bytes)));
+      if (size_bytes < 0) return make_file_error("read", path_);
+      if (size_bytes == 0) break;
+      total_bytes += static_cast<size_t>(size_bytes);
+    }
+    return total_bytes;
+  }
+
+  Result<> write_at(uint64_t offset, ByteSpan source) override {
+    while (!source.empty()) {
+      const ssize_t size_bytes = TEMP_FAILURE_RETRY(
+          ::pwrite(descriptor_.get(), source.data(), source.size(), static_cast<off_t>(offset)));
+      if (size_bytes < 0) return make_file_error("write", path_);
+      source = source.subspan(static_cast<size_t>(size_bytes));
+      offset += static_cast<uint64_t>(size_bytes);
+    }
+    return {};
+  }
+
+  Result<> set_size(uint64_t size_bytes) override {
+    return check_system_call(::ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes)), "resize", path_);
+  }
+
+  Result<FileStatus> get_status() override {
+    struct stat status{};
+    if (::fstat(descriptor_.get(), &status) != 0) return make_file_error("stat", path_);
+    return to_file_status(status);
+  }
+
+  Result<> sync_data() override { return check_system_call(::fdatasync(descriptor_.get()), "sync", path_); }
+
+  void start_writeback(uint64_t offset, uint64_t size_bytes) override {
+    ::sync_file_range(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes),
+                      SYNC_FILE_RANGE_WRITE);
+  }
+
+  Result<bool> try_lock() override {
+    if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
+    if (errno == EWOULDBLOCK) return false;
+    return make_file_error("lock", path_);
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  Path path_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<File>> PosixFileSystem::open_file(const Path& path, OpenMode mode) {
+  // O_NONBLOCK has no effect on a regular file, and keeps open() from waiting for the other end of a FIFO.
+  const int flags = O_CLOEXEC | O_NONBLOCK | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
+                    (mode == OpenMode::kReadWriteOrCreate ? O_CREAT : 0);
+  FileDescriptor descriptor(::open(path.c_str(), flags, DEFFILEMODE));
+  if (!descriptor.is_valid()) return make_file_error("open", path);
+  return std::make_shared<PosixFile>(std::move(descriptor), path);
+}
+
+Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) {
+  struct stat status{};
+  if (::stat(get_directory_path(path).c_str(), &status) == 0) return to_file_status(status);
+  if (errno == ENOENT) return std::nullopt;
+  return make_file_error("stat", path);
+}
+
+Result<std::vector<std::string>> PosixFileSystem::list_directory(const Path& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  std::filesystem::directory_iterator entry(get_directory_path(path), error);
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_file_error("list directory", path, error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<> PosixFileSystem::create_directories(const Path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(get_directory_path(path), error);
+  if (error) return make_file_error("create directory", path, error.value());
+  return {};
+}
+
+Result<> PosixFileSystem::rename_file(const Path& source, const Path& destination) {
+  const std::string operation = fmt::format("rename {} to", source.native());
+  return check_system_call(::rename(source.c_str(), destination.c_str()), operation, destination);
+}
+
+Result<> PosixFileSystem::remove_file(const Path& path) {
+  if (::remove(path.c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path);
+  return {};
+}
+
+Result<> PosixFileSystem::sync_directory(const Path& path) {
+  const Path directory = get_directory_path(path);
+  const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_valid()) return make_file_error("open directory", directory);
+  return check_system_call(::fsync(descriptor.get()), "sync directory", directory);
+}
+
+Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {
+  const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_valid()) return make_file_error("open", path);
+  std::string text;
+  std::array<char, 4096> buffer{};
+  while (text.size() <= max_size_bytes) {
+    const ssize_t size_bytes = TEMP_FAILURE_RETRY(::read(descriptor.get(), buffer.data(), buffer.size()));
+    if (size_bytes < 0) return make_file_error("read", path);
+    if (size_bytes == 0) return text;
+    text.append(buffer.data(), static_cast<size_t>(size_bytes));
+  }
+  return make_error(ErrorCode::kIo, "{} exceeds the limit of {} bytes", path.native(), max_size_bytes);
+}
+
+Result<> create_text_file(const Path& path, std::string_view text, std::filesystem::perms permissions) {
+  FileDescriptor descriptor(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, static_cast<mode_t>(permissions)));
+  if (!descriptor.is_valid()) return make_file_error("create", path);
+  PosixFile file(std::move(descriptor), path);
+  Result<> result =
+      file.write_at(0, as_byte_span(text)).and_then([&] { return file.sync_data(); }).and_then([&] {
+        return PosixFileSystem().sync_directory(path.parent_path());
+      });
+  if (!result) ::unlink(path.c_str());
+  return result;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,174 @@
+#include "io/send_batch.hpp"
+
+#include <netinet/udp.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/result.hpp"
+
+namespace rankcast {
+namespace {
+
+/// The kernel copies the batch while it is still in the L2 cache. See journal/udp-io.md.
+constexpr size_t kBufferBytes = 128 * size_t{1024};
+constexpr size_t kFlushMessageCount = 64;
+constexpr size_t kMaxMessageCount = kFlushMessageCount + kMaxBurstDatagrams;
+
+/// The limits of one GSO message: 65,535 bytes with IPv6 and UDP headers, and the kernel's UDP_MAX_SEGMENTS.
+constexpr size_t kMaxSegmentedBytes = 65'535 - 40 - 8;
+constexpr size_t kMaxSegmentCount = 64;
+
+template <class Value>
+void append_control_message(msghdr& header, int level, int type, const Value& value) {
+  uint8_t* destination = static_cast<uint8_t*>(header.msg_control) + header.msg_controllen;
+  const cmsghdr control{.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(destination, &control, sizeof control);
+  std::memcpy(destination + CMSG_LEN(0), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+void append_source_address(msghdr& header, const IpAddress& source) {
+  if (source.is_ipv4()) {
+    append_control_message(header, IPPROTO_IP, IP_PKTINFO,
+                           in_pktinfo{.ipi_spec_dst = to_native_ipv4(source)});
+  } else {
+    append_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO,
+                           in6_pktinfo{.ipi6_addr = to_native_ipv6(source)});
+  }
+}
+
+}  // namespace
+
+int send_to_kernel(int descriptor, std::span<mmsghdr> messages) {
+  return ::sendmmsg(descriptor, messages.data(), static_cast<unsigned>(messages.size()), MSG_DONTWAIT);
+}
+
+SendBatch::SendBatch(SendFunction send_messages)
+    : send_messages_(std::move(send_messages)),
+      buffer_(kBufferBytes),
+      header_storage_(kMaxMessageCount),
+      headers_(kMaxMessageCount) {}
+
+void SendBatch::set_socket(uint16_t socket_index, int descriptor) {
+  flush();
+  if (socket_index >= sockets_.size()) sockets_.resize(socket_index + size_t{1});
+  sockets_[socket_index] = {.descriptor = descriptor};
+}
+
+MutableByteSpan SendBatch::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
+  RANKCAST_ASSERT(size_bytes > 0 && count <= kMaxBurstDatagrams && size_bytes * count <= kBufferBytes);
+  if (path.socket_index >= sockets_.size()) set_socket(path.socket_index, -1);
+  if (used_bytes_ + (size_bytes * count) > kBufferBytes || messages_.size() >= kFlushMessageCount) flush();
+  const MutableByteSpan storage = MutableByteSpan(buffer_).subspan(used_bytes_, size_bytes * count);
+  while (count > 0) {
+    size_t appended_count = std::min(count, get_appendable_count(path, size_bytes));
+    if (appended_count == 0) {
+      messages_.push_back({.path = path, .offset = used_bytes_, .datagram_bytes = size_bytes});
+      appended_count = 1;
+    }
+    messages_.back().datagram_count += appended_count;
+    messages_.back().size_bytes += appended_count * size_bytes;
+    used_bytes_ += appended_count * size_bytes;
+    count -= appended_count;
+  }
+  return storage;
+}
+
+size_t SendBatch::get_appendable_count(const NetworkPath& path, size_t datagram_bytes) const {
+  if (messages_.empty() || !sockets_[path.socket_index].supports_segmentation) return 0;
+  const Message& message = messages_.back();
+  const bool has_short_datagram = message.size_bytes != message.datagram_count * message.datagram_bytes;
+  if (has_short_datagram || datagram_bytes > message.datagram_bytes || message.path != path) return 0;
+  const size_t free_count = std::min(kMaxSegmentCount - message.datagram_count,
+                                     (kMaxSegmentedBytes - message.size_bytes) / datagram_bytes);
+  return datagram_bytes == message.datagram_bytes ? free_count : std::min<size_t>(free_count, 1);
+}
+
+void SendBatch::flush() {
+  size_t begin = 0;
+  for (size_t end = 1; end <= messages_.size(); ++end) {
+    headers_[end - 1] = build_header(messages_[end - 1], header_storage_[end - 1]);
+    if (end == messages_.size() || messages_[end].path.socket_index != messages_[begin].path.socket_index) {
+      send_range(std::exchange(begin, end), end);
+    }
+  }
+  messages_.clear();
+  used_bytes_ = 0;
+}
+
+mmsghdr SendBatch::build_header(const Message& message, HeaderStorage& storage) {
+  storage.destination = to_native_address(message.path.remote);
+  storage.payload = {.iov_base = &buffer_[message.offset], .iov_len = message.size_bytes};
+  msghdr header{.msg_name = storage.destination.get(),
+                .msg_namelen = storage.destination.size_bytes,
+                .msg_iov = &storage.payload,
+                .msg_iovlen = 1,
+                .msg_control = storage.control.data()};
+  if (message.path.local != IpAddress{}) append_source_address(header, message.path.local);
+  if (message.datagram_count > 1) {
+    append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(message.datagram_bytes));
+  }
+  return {.msg_hdr = header};
+}
+
+void SendBatch::send_range(size_t begin, size_t end) {
+  const int descriptor = sockets_[messages_[begin].path.socket_index].descriptor;
+  while (begin < end) {
+    ++counters_.system_calls;
+    const int sent_count = send_messages_(descriptor, std::span(headers_).subspan(begin, end - begin));
+    // After a partial send, the next call reports the error of the first message that was not sent.
+    if (sent_count <= 0) handle_send_error(messages_[begin++], errno);
+    for (int index = 0; index < sent_count; ++index) count_sent(messages_[begin++]);
+  }
+}
+
+void SendBatch::handle_send_error(const Message& message, int error_number) {
+  // EIO: the device has no checksum offload. EINVAL and EMSGSIZE: its MTU is below the datagram size, or the
+  // kernel refuses segmentation on this socket.
+  if (message.datagram_count == 1 ||
+      (error_number != EIO && error_number != EINVAL && error_number != EMSGSIZE)) {
+    count_dropped(message, error_number);
+    return;
+  }
+  // An invalid destination, which a peer can forge, also gives EINVAL. It fails without segmentation too.
+  Socket& socket = sockets_[message.path.socket_index];
+  if (send_unsegmented(message) && std::exchange(socket.supports_segmentation, false)) {
+    ++counters_.segmentation_fallbacks;
+    spdlog::warn("UDP segmentation offload failed ({}); sending single datagrams, which uses more CPU",
+                 std::generic_category().message(error_number));
+  }
+}
+
+bool SendBatch::send_unsegmented(const Message& message) {
+  bool is_any_sent = false;
+  for (size_t offset = 0; offset < message.size_bytes; offset += message.datagram_bytes) {
+    const Message datagram{.path = message.path,
+                           .offset = message.offset + offset,
+                           .size_bytes = std::min(message.datagram_bytes, message.size_bytes - offset),
+                           .datagram_count = 1};
+    HeaderStorage storage;
+    mmsghdr header = build_header(datagram, storage);
+    ++counters_.system_calls;
+    if (send_messages_(sockets_[message.path.socket_index].descriptor, {&header, 1}) == 1) {
+      count_sent(datagram);
+      is_any_sent = true;
+    } else {
+      count_dropped(datagram, errno);
+    }
+  }
+  return is_any_sent;
+}
+
+void SendBatch::count_sent(const Message& message) {
+  counters_.datagrams += message.datagram_count;
+  counters_.bytes += message.size_bytes;
+}
+
+void SendBatch::count_dropped(const Message& message, int error_number) {
+  const bool is_buffer_full = error_number == EAGAIN || error_number == ENOBUFS;
+  (is_buffer_full ? counters_.buffer_full_drops : counters_.error_drops) += message.datagram_count;
+}
+
+}  // namespace rankcast

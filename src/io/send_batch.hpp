@@ -1,0 +1,85 @@
+// Collects outgoing datagrams, and sends them with few system calls: one sendmmsg() for many paths, and one
+// segmentation-offload (GSO) message for consecutive datagrams of one path. One thread owns a batch.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <functional>
+
+#include "base/node.hpp"
+#include "io/native_address.hpp"
+
+namespace rankcast {
+
+struct SendCounters {
+  uint64_t datagrams = 0;
+  uint64_t bytes = 0;
+  uint64_t system_calls = 0;
+  uint64_t buffer_full_drops = 0;  ///< The socket buffer or the interface queue was full.
+  uint64_t error_drops = 0;        ///< No route, an interface that is down, a firewall, or a closed socket.
+  uint64_t segmentation_fallbacks = 0;
+};
+
+/// Has the contract of sendmmsg(): returns the number of messages sent, or -1 with errno set.
+using SendFunction = std::function<int(int descriptor, std::span<mmsghdr> messages)>;
+
+int send_to_kernel(int descriptor, std::span<mmsghdr> messages);
+
+class SendBatch final : public DatagramSink {
+ public:
+  explicit SendBatch(SendFunction send_messages = send_to_kernel);
+
+  /// Associates a NetworkPath::socket_index with a non-blocking UDP socket, or with none if `descriptor` is
+  /// -1.
+  void set_socket(uint16_t socket_index, int descriptor);
+
+  /// Flushes first if the batch is full.
+  MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
+
+  /// Sends all allocated datagrams. Those that the kernel refuses are dropped and counted.
+  void flush();
+
+  [[nodiscard]] const SendCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Socket {
+    int descriptor = -1;
+    bool supports_segmentation = true;
+  };
+
+  /// Consecutive datagrams of one path. All but the last have `datagram_bytes`; the last can be shorter.
+  struct Message {
+    NetworkPath path;
+    size_t offset = 0;
+    size_t size_bytes = 0;
+    size_t datagram_bytes = 0;
+    size_t datagram_count = 0;
+  };
+
+  /// What an mmsghdr points to.
+  struct HeaderStorage {
+    NativeAddress destination;
+    iovec payload{};
+    alignas(cmsghdr)
+        std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))> control{};
+  };
+
+  [[nodiscard]] size_t get_appendable_count(const NetworkPath& path, size_t datagram_bytes) const;
+  mmsghdr build_header(const Message& message, HeaderStorage& storage);
+  void send_range(size_t begin, size_t end);
+  void handle_send_error(const Message& message, int error_number);
+  bool send_unsegmented(const Message& message);
+  void count_sent(const Message& message);
+  void count_dropped(const Message& message, int error_number);
+
+  SendFunction send_messages_;
+  std::vector<Socket> sockets_;
+  Bytes buffer_;
+  size_t used_bytes_ = 0;
+  std::vector<Message> messages_;
+  std::vector<HeaderStorage> header_storage_;
+  std::vector<mmsghdr> headers_;
+  SendCounters counters_;
+};
+
+}  // namespace rankcast
