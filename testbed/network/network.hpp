@@ -140,6 +140,9 @@ class Network {
   /// Returns a hash of the time, link and bytes of every packet that a node has received.
   [[nodiscard]] uint64_t get_trace_hash() const;
 
+  /// Returns how often a node kept returning a due deadline, so that the network had to advance its time.
+  [[nodiscard]] uint64_t get_busy_loop_count() const;
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -1,0 +1,81 @@
+// Packets in flight on one channel, stored contiguously so that a packet costs no allocation.
+#pragma once
+
+#include <cstring>
+
+#include "testbed/network/topology.hpp"
+
+namespace rankcast::testbed {
+
+struct PacketRoute {
+  ChannelIndex channel_index = 0;
+  AddressIndex source_address_index = 0;
+  AddressIndex destination_address_index = 0;
+  bool operator==(const PacketRoute&) const = default;
+};
+
+/// A queue of packets with one route and non-decreasing arrival times.
+class PacketBatch {
+ public:
+  /// `sequence_number` orders the batches of one channel.
+  PacketBatch(const PacketRoute& route, uint64_t sequence_number)
+      : route_(route), sequence_number_(sequence_number) {}
+
+  [[nodiscard]] bool can_push_packet(const PacketRoute& route, TimePoint arrival_time) const {
+    return route == route_ && arrival_time >= back_time_ && records_.size() < kMaxRecordBytes;
+  }
+
+  void push_packet(TimePoint arrival_time, ByteSpan datagram) {
+    if (records_.empty()) front_time_ = arrival_time;
+    back_time_ = arrival_time;
+    const auto size_bytes = static_cast<uint16_t>(datagram.size());
+    const size_t offset = records_.size();
+    const size_t end_offset = offset + kHeaderBytes + size_bytes;
+    if (end_offset > records_.capacity())
+      records_.reserve(offset == 0 ? std::max<size_t>(end_offset, 256) : 4 * end_offset);
+    records_.resize(end_offset);
+    std::memcpy(&records_[offset], &arrival_time, sizeof arrival_time);
+    std::memcpy(&records_[offset + sizeof arrival_time], &size_bytes, sizeof size_bytes);
+    std::ranges::copy(datagram, records_.data() + offset + kHeaderBytes);
+  }
+
+  /// The result is valid until the batch is destroyed.
+  ByteSpan pop_packet() {
+    uint16_t size_bytes = 0;
+    std::memcpy(&size_bytes, &records_[read_offset_ + sizeof(TimePoint)], sizeof size_bytes);
+    const ByteSpan datagram(records_.data() + read_offset_ + kHeaderBytes, size_bytes);
+    read_offset_ += kHeaderBytes + size_bytes;
+    if (!is_empty()) std::memcpy(&front_time_, &records_[read_offset_], sizeof front_time_);
+    return datagram;
+  }
+
+  [[nodiscard]] bool is_empty() const { return read_offset_ == records_.size(); }
+  [[nodiscard]] TimePoint get_front_time() const { return front_time_; }
+  [[nodiscard]] const PacketRoute& get_route() const { return route_; }
+
+  /// Orders front packets totally, independently of how windows have divided packets into batches.
+  bool operator>(const PacketBatch& other) const {
+    return std::tie(front_time_, route_.channel_index, sequence_number_) >
+           std::tie(other.front_time_, other.route_.channel_index, other.sequence_number_);
+  }
+
+ private:
+  static constexpr size_t kHeaderBytes = sizeof(TimePoint) + sizeof(uint16_t);
+  static constexpr size_t kMaxRecordBytes = 32 * size_t{1024};
+
+  TimePoint front_time_;
+  TimePoint back_time_;
+  PacketRoute route_;
+  uint64_t sequence_number_;
+  size_t read_offset_ = 0;
+  Bytes records_;
+};
+
+/// What the hosts of one thread have sent during the current window.
+struct alignas(64) Outbox {
+  std::vector<std::unique_ptr<PacketBatch>> batches;
+  std::vector<PacketBatch*> open_batches;  ///< Indexed by ChannelIndex.
+  Bytes send_buffer;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,233 @@
+#include "testbed/network/virtual_host.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "wire/protocol.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// The packets that the socket buffer of a paused host keeps.
+constexpr size_t kSocketBufferPackets = 2048;
+
+/// A node that still reports work after this many polls at one instant would use a whole core in a daemon.
+constexpr size_t kMaxPollsPerInstant = 1000;
+
+constexpr auto kArrivesLater = [](const auto& left, const auto& right) { return *left > *right; };
+
+size_t get_ip_size(const NetworkOptions& options, ByteSpan datagram) {
+  const bool lacks_payload = options.payload_mode == PayloadMode::kOmitted && is_data_packet(datagram);
+  return kIpOverheadBytes + datagram.size() + (lacks_payload ? kSliceBytes : 0);
+}
+
+}  // namespace
+
+VirtualHost::VirtualHost(HostId id, Topology& topology, const TimePoint& network_time, uint64_t seed)
+    : id_(id), topology_(&topology), network_time_(&network_time), random_(seed), now_(network_time) {
+  open_socket(0);
+}
+
+SocketIndex VirtualHost::open_socket(uint16_t index_in_host) {
+  while (sockets_.size() <= index_in_host) {
+    topology_->sockets.push_back({.host = id_, .index_in_host = static_cast<uint16_t>(sockets_.size())});
+    sockets_.push_back(static_cast<SocketIndex>(topology_->sockets.size() - 1));
+    topology_->assign_new_address(sockets_.back());
+  }
+  return sockets_[index_in_host];
+}
+
+void VirtualHost::start_node(Node& node) {
+  node_ = &node;
+  wake_node();
+}
+
+void VirtualHost::stop_node() {
+  node_ = nullptr;
+  is_paused_ = false;
+  is_exiting_ = false;
+  now_ = std::max(now_, *network_time_);
+  deadline_ = kNoDeadline;
+  tasks_.clear();
+  task_queue_end_times_.clear();
+}
+
+void VirtualHost::resume_node() {
+  if (std::exchange(is_paused_, false)) delivery_limit_ = kSocketBufferPackets;
+  wake_node();
+}
+
+void VirtualHost::wake_node() {
+  now_ = std::max(now_, *network_time_);
+  if (node_ != nullptr) deadline_ = now_;
+}
+
+void VirtualHost::submit_task(size_t queue_index, std::function<void()> work,
+                              std::function<void(TimePoint)> completion) {
+  const Duration latency = topology_->options.task_latency;
+  TimePoint& end_time = task_queue_end_times_[queue_index];
+  end_time = std::max({end_time, now_, *network_time_}) + latency +
+             Duration(random_.sample_below(static_cast<uint64_t>(latency.count()) + 1));
+  tasks_.emplace(end_time, Task{std::move(work), std::move(completion)});
+}
+
+void VirtualHost::receive_batch(std::unique_ptr<PacketBatch> batch) {
+  arrivals_.push_back(std::move(batch));
+  std::ranges::push_heap(arrivals_, kArrivesLater);
+}
+
+TimePoint VirtualHost::get_next_event_time() const {
+  if (is_paused_) return kNoDeadline;
+  TimePoint time = deadline_;
+  if (!arrivals_.empty()) time = std::min(time, arrivals_.front()->get_front_time());
+  if (node_ != nullptr && !tasks_.empty()) time = std::min(time, tasks_.begin()->first);
+  const Duration resolution = topology_->options.timer_resolution;
+  if (time > kNoDeadline - resolution) return kNoDeadline;
+  time = std::max(time, now_) + (resolution - 1ns);
+  return time - (time.time_since_epoch() % resolution);
+}
+
+void VirtualHost::run_window(TimePoint end_time, Outbox& outbox) {
+  outbox_ = &outbox;
+  for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
+    now_ = time;
+    deliver_due_packets();
+    if (node_ == nullptr) continue;
+    run_due_tasks();
+    poll_node();
+  }
+}
+
+void VirtualHost::run_due_tasks() {
+  while (!tasks_.empty() && tasks_.begin()->first <= now_) {
+    const auto entry = tasks_.extract(tasks_.begin());
+    if (entry.mapped().work) entry.mapped().work();
+    if (entry.mapped().completion) entry.mapped().completion(now_);
+  }
+}
+
+void VirtualHost::deliver_due_packets() {
+  size_t remaining_count = std::exchange(delivery_limit_, SIZE_MAX);
+  while (!arrivals_.empty() && arrivals_.front()->get_front_time() <= now_) {
+    std::ranges::pop_heap(arrivals_, kArrivesLater);
+    PacketBatch& batch = *arrivals_.back();
+    const std::optional<NetworkPath> path = find_arrival_path(batch.get_route());
+    while (!batch.is_empty() && batch.get_front_time() <= now_ && !(batch > *arrivals_.front())) {
+      const ByteSpan datagram = batch.pop_packet();
+      if (!path || remaining_count == 0) continue;
+      --remaining_count;
+      deliver_packet(batch.get_route(), *path, datagram);
+    }
+    if (batch.is_empty()) {
+      arrivals_.pop_back();
+    } else {
+      std::ranges::push_heap(arrivals_, kArrivesLater);
+    }
+  }
+}
+
+std::optional<NetworkPath> VirtualHost::find_arrival_path(const PacketRoute& route) const {
+  const Channel& reverse_channel = topology_->channels[route.channel_index ^ 1U];
+  const Socket& socket = topology_->sockets[reverse_channel.source];
+  const bool is_filtered =
+      reverse_channel.is_source_behind_nat && now_ > reverse_channel.last_send_time + kNatTimeout;
+  if (node_ == nullptr || is_filtered || socket.address_index != route.destination_address_index) {
+    return std::nullopt;
+  }
+  return NetworkPath{.remote = make_socket_address(route.source_address_index),
+                     .socket_index = socket.index_in_host};
+}
+
+void VirtualHost::deliver_packet(const PacketRoute& route, const NetworkPath& path, ByteSpan datagram) {
+  const uint64_t packet_hash = std::hash<std::string_view>{}(as_string_view(datagram)) + route.channel_index;
+  trace_hash_ =
+      Random((trace_hash_ + static_cast<uint64_t>(now_.time_since_epoch().count())) ^ packet_hash)();
+  if (topology_->arrival_observer) {
+    topology_->arrival_observer(now_, get_link_id(route.channel_index), get_direction(route.channel_index),
+                                get_ip_size(topology_->options, datagram));
+  }
+  node_->handle_datagram(now_, path, datagram);
+}
+
+void VirtualHost::poll_node() {
+  deadline_ = now_;
+  for (size_t poll_count = 0; deadline_ <= now_ && poll_count < kMaxPollsPerInstant; ++poll_count) {
+    deadline_ = node_->poll(now_, *this);
+    send_allocated_datagrams();
+  }
+  if (deadline_ <= now_) {
+    if (busy_loop_count_++ == 0) {
+      spdlog::error("host {}: poll() returned a due deadline {} times at {:.6f} s",
+                    static_cast<uint32_t>(id_), kMaxPollsPerInstant, to_seconds(now_ - kNetworkStartTime));
+    }
+    deadline_ = now_ + 1ms;
+  }
+  if (is_exiting_) stop_node();
+}
+
+MutableByteSpan VirtualHost::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
+  send_allocated_datagrams();
+  allocated_route_ = find_route(path);
+  allocated_size_bytes_ = size_bytes;
+  allocated_count_ = count;
+  Bytes& buffer = outbox_->send_buffer;
+  if (buffer.size() < size_bytes * count) buffer.resize(size_bytes * count);
+  return {buffer.data(), size_bytes * count};
+}
+
+std::optional<PacketRoute> VirtualHost::find_route(const NetworkPath& path) const {
+  const std::optional<AddressIndex> address_index = topology_->find_address(path.remote);
+  if (!address_index || path.socket_index >= sockets_.size()) return std::nullopt;
+  const SocketIndex source = sockets_[path.socket_index];
+  const auto channel_index = topology_->find_channel(source, topology_->address_owners[*address_index]);
+  if (!channel_index) return std::nullopt;
+  return PacketRoute{*channel_index, topology_->sockets[source].address_index, *address_index};
+}
+
+void VirtualHost::send_allocated_datagrams() {
+  const std::optional<PacketRoute> route = std::exchange(allocated_route_, std::nullopt);
+  if (!route) return;
+  for (size_t index = 0; index < allocated_count_; ++index) {
+    const MutableByteSpan datagram =
+        MutableByteSpan(outbox_->send_buffer).subspan(index * allocated_size_bytes_, allocated_size_bytes_);
+    if (topology_->packet_filter) {
+      send_filtered_datagram(*route, datagram);
+    } else {
+      transmit_datagram(now_, *route, datagram, *outbox_);
+    }
+  }
+}
+
+void VirtualHost::send_filtered_datagram(const PacketRoute& route, ByteSpan datagram) {
+  SentPacket packet{
+      .time = now_,
+      .source = id_,
+      .destination = topology_->sockets[topology_->channels[route.channel_index].destination].host,
+      .link = get_link_id(route.channel_index),
+      .direction = get_direction(route.channel_index),
+      .datagram = Bytes(datagram.begin(), datagram.end())};
+  if (topology_->packet_filter(packet)) transmit_datagram(now_, route, packet.datagram, *outbox_);
+}
+
+void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, MutableByteSpan datagram,
+                                    Outbox& outbox) {
+  Channel& channel = topology_->channels[route.channel_index];
+  channel.last_send_time = now;
+  const Transmission transmission =
+      channel.model->transmit_packet(now, get_ip_size(topology_->options, datagram));
+  if (transmission.drop != LinkDrop::kNone) return;
+  if (transmission.is_corrupted || transmission.is_truncated) {
+    datagram = datagram.first(channel.model->damage_datagram(transmission, datagram));
+  }
+
+  const TimePoint arrival_time = std::max(transmission.arrival_time, now + 1ns);
+  PacketBatch*& batch = outbox.open_batches[route.channel_index];
+  if (batch == nullptr || !batch->can_push_packet(route, arrival_time)) {
+    batch = outbox.batches.emplace_back(std::make_unique<PacketBatch>(route, channel.batch_count++)).get();
+  }
+  batch->push_packet(arrival_time, datagram);
+  if (transmission.is_duplicated) batch->push_packet(arrival_time, datagram);
+}
+
+}  // namespace rankcast::testbed

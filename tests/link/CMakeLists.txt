@@ -1,0 +1,1 @@
+rankcast_add_test(link rankcast_link)

@@ -1,0 +1,134 @@
+#include "testbed/network/network.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace rankcast::testbed {
+namespace {
+
+/// Answers each datagram until the hop count in its first byte reaches zero.
+struct EchoNode : Node {
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    arrival_times.push_back(now - kNetworkStartTime);
+    last_path = path;
+    if (datagram[0] > 0) pending_sends.emplace_back(path, datagram[0] - 1);
+  }
+
+  TimePoint poll(TimePoint /*now*/, DatagramSink& sink) override {
+    for (const auto& [path, hop_count] : pending_sends) {
+      std::ranges::fill(sink.allocate_datagrams(path, 100, 1), hop_count);
+    }
+    pending_sends.clear();
+    return kNoDeadline;
+  }
+
+  std::vector<std::pair<NetworkPath, uint8_t>> pending_sends;
+  std::vector<Duration> arrival_times;
+  NetworkPath last_path;
+};
+
+struct NetworkTest : testing::Test {
+  NetworkTest() {
+    network.start_node(server, server_node);
+    network.start_node(client, client_node);
+  }
+
+  void send_request() {
+    client_node.pending_sends.emplace_back(network.get_uplink_path(link), 1);
+    network.run_for(1s);
+  }
+
+  Network network;
+  HostId server = network.add_host();
+  HostId client = network.add_host();
+  LinkId link = network.add_link(client, server, {{.delay = 10ms}, {.delay = 5ms}, true}, 1);
+  EchoNode server_node;
+  EchoNode client_node;
+};
+
+TEST_F(NetworkTest, DeliversAReplyToTheSocketOfItsRequest) {
+  send_request();
+  EXPECT_THAT(server_node.arrival_times, testing::ElementsAre(5ms));
+  EXPECT_THAT(client_node.arrival_times, testing::ElementsAre(15ms));
+  EXPECT_EQ(server_node.last_path.remote, network.get_address(client, 1));
+  EXPECT_EQ(client_node.last_path, network.get_uplink_path(link));
+}
+
+TEST_F(NetworkTest, APausedNodeReceivesBufferedPacketsWhenItResumes) {
+  network.pause_node(server);
+  send_request();
+  network.resume_node(server);
+  network.run_for(1s);
+  EXPECT_THAT(server_node.arrival_times, testing::ElementsAre(1s));
+}
+
+TEST_F(NetworkTest, AStoppedNodeLosesPacketsAndTasks) {
+  network.get_executor(server).submit_task(0, [] { FAIL(); }, {});
+  network.stop_node(server);
+  send_request();
+  network.start_node(server, server_node);
+  send_request();
+  EXPECT_THAT(server_node.arrival_times, testing::ElementsAre(1005ms));
+}
+
+TEST_F(NetworkTest, APartitionAndAFilterDropPackets) {
+  network.partition_host(server);
+  send_request();
+  network.reconnect_host(server);
+  network.set_packet_filter([&](const SentPacket& packet) { return packet.destination == server; });
+  send_request();
+  EXPECT_THAT(server_node.arrival_times, testing::ElementsAre(1005ms));
+  EXPECT_THAT(client_node.arrival_times, testing::IsEmpty());
+}
+
+TEST_F(NetworkTest, ANatDropsPacketsForAnOldOrExpiredMapping) {
+  send_request();
+  network.rebind_nat(link);
+  server_node.pending_sends.emplace_back(server_node.last_path, 0);
+  send_request();
+  network.run_for(kNatTimeout);
+  server_node.pending_sends.emplace_back(server_node.last_path, 0);
+  network.run_for(1s);
+  EXPECT_THAT(client_node.arrival_times, testing::ElementsAre(15ms, 1015ms));
+}
+
+TEST_F(NetworkTest, TasksOfOneQueueCompleteInOrder) {
+  std::vector<int> order;
+  for (int index = 0; index < 20; ++index) {
+    network.get_executor(server).submit_task(
+        3, [] {}, [&order, index](TimePoint) { order.push_back(index); });
+  }
+  ASSERT_TRUE(network.run_until([&] { return order.size() == 20; }, 1s));
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+uint64_t compute_ring_trace_hash(const NetworkOptions& options) {
+  constexpr uint32_t kHostCount = 100;
+  Network network(options);
+  std::deque<EchoNode> nodes(kHostCount);
+  for (EchoNode& node : nodes) network.start_node(network.add_host(), node);
+  LinkParameters parameters = make_symmetric_link(1, 10ms, 0.01);
+  parameters.downlink.reorder_rate = 0.2;
+  parameters.downlink.reorder_delay = 3ms;
+  parameters.uplink.jitter = 2ms;
+  for (uint32_t index = 0; index < kHostCount; ++index) {
+    const LinkId link = network.add_link(HostId{index}, HostId{(index + 1) % kHostCount}, parameters);
+    nodes[index].pending_sends.assign(5, {network.get_uplink_path(link), 50});
+  }
+  network.run_for(1s);
+  return network.get_trace_hash();
+}
+
+TEST(NetworkTraceTest, DependsOnTheSeedButNotOnWindowsOrThreads) {
+  for (const Duration resolution : {Duration(1ns), Duration(1ms)}) {
+    const uint64_t expected_hash = compute_ring_trace_hash({.timer_resolution = resolution});
+    EXPECT_NE(compute_ring_trace_hash({.seed = 2, .timer_resolution = resolution}), expected_hash);
+    EXPECT_EQ(compute_ring_trace_hash({.timer_resolution = resolution, .max_window = 1s}), expected_hash);
+    EXPECT_EQ(compute_ring_trace_hash({.timer_resolution = resolution, .max_window = 1s, .thread_count = 3}),
+              expected_hash);
+  }
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
