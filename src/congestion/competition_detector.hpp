@@ -1,0 +1,40 @@
+// Detects a flow that fills the queue regardless of delay, such as TCP CUBIC or BBR.
+#pragma once
+
+#include "congestion/queue_estimator.hpp"
+
+namespace rankcast {
+
+/// Delay-based control yields the whole link to such a flow. The evidence is a queue that does not drain
+/// although this flow's rate has fallen, and the response is a minimum share of the bottleneck.
+class CompetitionDetector {
+ public:
+  void add_sample(const PathSample& sample, const ControlState& state, double random_loss_rate);
+
+  /// Returns the fraction of the bottleneck's rate to use whatever the delay is; 0 without a competitor.
+  [[nodiscard]] double get_min_share() const { return remaining_time_s_ > 0 ? share_ : 0; }
+
+ private:
+  /// A period in which the queue never fell clearly below the target.
+  struct Episode {
+    double loop_count = 0;
+    double max_capacity_pps = 0;
+    double max_queue_delay_s = 0;
+  };
+
+  struct LossWindow {
+    double duration_s = 0;
+    double sent_count = 0;
+    double received_count = 0;
+  };
+
+  bool detect_competitor(const PathSample& sample, const ControlState& state);
+  void adapt_share(const PathSample& sample, const ControlState& state, double random_loss_rate);
+
+  Episode episode_;
+  LossWindow loss_window_;
+  double share_ = 0;
+  double remaining_time_s_ = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,250 @@
+// The controller paces at the measured capacity, corrected to hold a few milliseconds of queue at the
+// bottleneck. A queue that never empties keeps the link busy and makes the arrival rate equal to the
+// capacity. journal/congestion-control.md has the alternatives and their measurements.
+#include "congestion/congestion_controller.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "congestion/competition_detector.hpp"
+#include "congestion/loss_classifier.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr double kMinRatePps = 8;
+constexpr double kMaxRatePps = 1e7;
+constexpr double kInitialWindowPackets = 64;
+constexpr double kMinInitialRatePps = 200;
+constexpr double kMaxInitialRatePps = 4000;
+
+constexpr double kStartupGain = 2.5;
+constexpr double kMinGain = 0.5;
+constexpr double kMaxProbeGain = 1.75;
+constexpr double kInitialProbeIncrement =
+    0.02;  ///< Doubles with each loop delay in which the queue is empty.
+
+/// The target queue is a time plus a packet count. The count gives the slower of two flows the higher target,
+/// so that their rates converge.
+constexpr double kBaseTargetSeconds = 0.004;
+constexpr double kTargetPackets = 16;
+constexpr double kMaxTargetSeconds = 0.010;
+constexpr double kMinTargetSeconds = 0.0005;
+
+constexpr double kMinLoopDelaySeconds = 0.015;
+
+/// After an overflow the rate stays just below the capacity, where all remaining loss is random.
+constexpr double kHoldRateFactor = 0.98;
+constexpr double kHoldLoopDelays = 4;
+constexpr Duration kBufferEstimateLifetime = 20s;
+
+constexpr double kMaxBurstSeconds = 0.014;
+constexpr double kMaxBurstPackets = 48;
+constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported queue.
+
+/// One feedback packet per 24 Data packets is 0.3% of the content.
+constexpr double kPacketsPerFeedback = 24;
+constexpr double kMaxFeedbackIntervalSeconds = 0.25;
+constexpr double kUrgentRateChange = 0.15;
+
+/// The window lets the sender continue through this many consecutive lost feedback packets.
+constexpr double kFeedbackLossTolerance = 16;
+
+class QueueTargetController final : public CongestionController {
+ public:
+  explicit QueueTargetController(Duration handshake_rtt)
+      : base_rtt_s_(std::max(to_seconds(handshake_rtt), 1e-5)),
+        capacity_pps_(
+            std::clamp(kInitialWindowPackets / base_rtt_s_, kMinInitialRatePps, kMaxInitialRatePps) /
+            kStartupGain),
+        allowance_(compute_allowance()) {}
+
+  bool handle_data(TimePoint now, const DataArrival& arrival) override {
+    const auto sample = sampler_.add_arrival(now, arrival, allowance_, from_seconds(get_min_interval_s()));
+    if (!sample) {
+      return false;
+    }
+    handle_sample(now, *sample);
+    return std::abs((get_pacing_rate_pps() / allowance_.pacing_rate_pps) - 1) > kUrgentRateChange;
+  }
+
+  // The sampler counts losses from sequence numbers, in the interval in which they occurred.
+  void handle_loss(TimePoint /*now*/, uint64_t /*packet_count*/) override {}
+
+  void handle_rtt_sample(TimePoint /*now*/, Duration rtt) override {
+    const double unloaded_rtt_s =
+        std::clamp(to_seconds(rtt) - queue_delay_s_, base_rtt_s_ / 2, base_rtt_s_ * 2);
+    base_rtt_s_ = std::max(1e-5, std::min(to_seconds(rtt), std::lerp(base_rtt_s_, unloaded_rtt_s, 0.125)));
+  }
+
+  void handle_outage_end(TimePoint /*now*/) override { sampler_.ignore_next_gap(); }
+
+  SendAllowance update_allowance(TimePoint /*now*/) override { return allowance_ = compute_allowance(); }
+
+  [[nodiscard]] double get_delivery_rate_pps() const override {
+    return get_usable_rate_pps() * (1 - get_loss_rate());
+  }
+  [[nodiscard]] bool is_in_startup() const override { return is_in_startup_; }
+  [[nodiscard]] double get_loss_rate() const override { return loss_classifier_.get_random_loss_rate(); }
+
+ private:
+  void handle_sample(TimePoint now, const PathSample& sample) {
+    sample_duration_s_ = sample.active_duration_s;
+    update_queue_delay(now, sample);
+    classify_loss(now, sample);
+    update_capacity(now, sample);
+    competition_.add_sample(sample, get_control_state(), get_loss_rate());
+    update_gain(now, sample);
+  }
+
+  void update_queue_delay(TimePoint now, const PathSample& sample) {
+    queue_.add_sample(sample);
+    queue_delay_s_ = queue_.get_queue_delay_s(sample.min_delay_s);
+    if (const auto previous_capacity_pps = queue_.detect_base_increase(sample, get_control_state())) {
+      capacity_pps_ = std::max(capacity_pps_, *previous_capacity_pps);
+      empty_queue_loop_count_ = -1;
+      queue_delay_s_ = 0;
+      peak_queue_delay_s_ = 0;
+      competition_ = {};
+    }
+    peak_queue_delay_s_ = std::max(peak_queue_delay_s_, queue_.get_queue_delay_s(sample.max_delay_s));
+    is_buffer_size_known_ = is_buffer_size_known_ && now < hold_end_time_ + kBufferEstimateLifetime;
+  }
+
+  void classify_loss(TimePoint now, const PathSample& sample) {
+    if (now < recovery_end_time_) {
+      return;
+    }
+    const bool is_queue_partly_full =
+        !is_queue_empty() && queue_.get_queue_delay_s(sample.max_delay_s) < 0.7 * peak_queue_delay_s_ &&
+        queue_delay_s_ < 2 * get_target_delay_s();
+    if (now < hold_end_time_ || is_queue_partly_full) {
+      loss_classifier_.add_uncongested_sample(sample);
+    } else if (const auto overflow = loss_classifier_.detect_overflow(sample)) {
+      handle_overflow(now, *overflow);
+    }
+  }
+
+  void handle_overflow(TimePoint now, const Overflow& overflow) {
+    capacity_pps_ =
+        kHoldRateFactor * std::min(overflow.capacity_pps, std::max(capacity_pps_, get_pacing_rate_pps()));
+    peak_queue_delay_s_ = queue_.get_queue_delay_s(overflow.max_delay_s);
+    is_buffer_size_known_ = true;
+    is_in_startup_ = false;
+    recovery_end_time_ = now + from_seconds(get_loop_delay_s());
+    hold_end_time_ = now + from_seconds(kHoldLoopDelays * get_loop_delay_s());
+    queue_.handle_overflow();
+  }
+
+  void update_capacity(TimePoint now, const PathSample& sample) {
+    double estimate_pps = std::max(capacity_pps_, sample.sustained_rate_pps);
+    if (queue_delay_s_ > get_target_delay_s()) {
+      estimate_pps =
+          std::max(sample.arrival_rate_pps, std::min(capacity_pps_, sample.active_arrival_rate_pps));
+      is_in_startup_ = false;
+    }
+    const double limit_pps = now < hold_end_time_ ? capacity_pps_ : kMaxRatePps;
+    capacity_pps_ = std::max(kMinRatePps, std::min(estimate_pps, limit_pps));
+  }
+
+  void update_gain(TimePoint now, const PathSample& sample) {
+    if (is_in_startup_) {
+      return;
+    }
+    // Correcting the error over two loop delays is close to critical damping.
+    gain_ = 1 + ((get_target_delay_s() - queue_delay_s_) / (2 * get_loop_delay_s()));
+    const bool is_holding = now < hold_end_time_;
+    if (is_holding || !is_queue_empty()) {
+      empty_queue_loop_count_ = 0;
+    } else if (sample.sustained_rate_pps > 0.9 * capacity_pps_) {
+      empty_queue_loop_count_ += sample.duration_s / get_loop_delay_s();
+    }
+    if (empty_queue_loop_count_ > 1) {
+      gain_ += kInitialProbeIncrement * std::exp2(std::min(empty_queue_loop_count_ - 1, 10.0));
+    }
+    gain_ = std::clamp(gain_, kMinGain, is_holding ? 1 : kMaxProbeGain);
+  }
+
+  [[nodiscard]] bool is_queue_empty() const { return queue_delay_s_ < get_target_delay_s() / 4; }
+
+  [[nodiscard]] double get_target_delay_s() const {
+    double target_s = std::min(kBaseTargetSeconds + (kTargetPackets / capacity_pps_), kMaxTargetSeconds);
+    if (is_buffer_size_known_) {
+      target_s = std::clamp(0.35 * peak_queue_delay_s_, kMinTargetSeconds, target_s);
+    }
+    return target_s + queue_.get_jitter_s();
+  }
+
+  [[nodiscard]] double get_min_interval_s() const { return std::clamp(base_rtt_s_ / 4, 0.004, 0.05); }
+
+  [[nodiscard]] double get_feedback_interval_s() const {
+    return std::clamp(kPacketsPerFeedback / get_usable_rate_pps(), get_min_interval_s(),
+                      kMaxFeedbackIntervalSeconds);
+  }
+
+  [[nodiscard]] double get_loop_delay_s() const {
+    return std::max(kMinLoopDelaySeconds,
+                    base_rtt_s_ + queue_delay_s_ + sample_duration_s_ + get_feedback_interval_s());
+  }
+
+  [[nodiscard]] ControlState get_control_state() const {
+    return {queue_delay_s_, get_target_delay_s(), get_loop_delay_s(), capacity_pps_};
+  }
+
+  [[nodiscard]] double get_min_rate_pps() const {
+    return std::clamp(competition_.get_min_share() * sampler_.get_dispersion_rate_pps(), kMinRatePps,
+                      kMaxRatePps);
+  }
+
+  [[nodiscard]] double get_usable_rate_pps() const { return std::max(capacity_pps_, get_min_rate_pps()); }
+  [[nodiscard]] double get_pacing_rate_pps() const {
+    return std::max(gain_ * capacity_pps_, get_min_rate_pps());
+  }
+
+  [[nodiscard]] double get_burst_packets() const {
+    double burst_packets = std::clamp(kMaxBurstSeconds * get_usable_rate_pps(), 1.0, kMaxBurstPackets);
+    if (is_buffer_size_known_ || is_in_startup_) {
+      const double buffer_packets = peak_queue_delay_s_ * get_usable_rate_pps();
+      burst_packets = std::min(burst_packets, std::max(kSafeBurstPackets, 0.35 * buffer_packets));
+    }
+    return burst_packets;
+  }
+
+  [[nodiscard]] SendAllowance compute_allowance() const {
+    const double tolerance_s = std::min(1.0, kFeedbackLossTolerance * get_feedback_interval_s());
+    const double window_s = (1.25 * base_rtt_s_) + (is_in_startup_ ? 2 * get_min_interval_s() : tolerance_s);
+    const double window_packets = std::clamp(get_pacing_rate_pps() * window_s, kInitialWindowPackets, 1e7);
+    return {.pacing_rate_pps = get_pacing_rate_pps(),
+            .window_packets = static_cast<uint32_t>(window_packets),
+            .burst_packets = static_cast<uint32_t>(get_burst_packets()),
+            .feedback_interval = from_seconds(get_feedback_interval_s())};
+  }
+
+  PathSampler sampler_;
+  QueueEstimator queue_;
+  LossClassifier loss_classifier_;
+  CompetitionDetector competition_;
+
+  double base_rtt_s_;
+  double capacity_pps_;  ///< The send rate that keeps the queue constant. It includes randomly lost packets.
+  double gain_ = kStartupGain;
+  double queue_delay_s_ = 0;
+  double peak_queue_delay_s_ = 0;  ///< Since the last overflow. A lower bound on the size of the buffer.
+  double sample_duration_s_ = 0;
+  double empty_queue_loop_count_ = 0;
+  bool is_in_startup_ = true;
+  bool is_buffer_size_known_ = false;
+  TimePoint recovery_end_time_ =
+      TimePoint::min();  ///< Until then, samples show the rate before the overflow.
+  TimePoint hold_end_time_ = TimePoint::min();
+  SendAllowance allowance_;  ///< Declared last: its initializer reads the other members.
+};
+
+}  // namespace
+
+std::unique_ptr<CongestionController> make_congestion_controller(TimePoint /*now*/, Duration handshake_rtt,
+                                                                 uint64_t /*seed*/) {
+  return std::make_unique<QueueTargetController>(handshake_rtt);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,66 @@
+#include "congestion/loss_classifier.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rankcast {
+namespace {
+
+constexpr double kHistoryPackets = 5000;
+constexpr double kMaxRandomLossRate = 0.75;
+
+// The test tolerates an excess loss rate (the drift) and an excess count (the threshold). Both grow with the
+// standard deviation of random loss per packet: 0.35 at 10% independent loss, 0.8 with bursts of 4.
+constexpr double kMinDrift = 0.003;
+constexpr double kDriftPerDeviation = 0.06;
+constexpr double kMinThresholdPackets = 4;
+constexpr double kThresholdPacketsPerDeviation = 70;
+
+}  // namespace
+
+void LossClassifier::add_uncongested_sample(const PathSample& sample) {
+  extend_excursion(sample);
+  learn_from_excursion();
+}
+
+std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample) {
+  extend_excursion(sample);
+  const double deviation = std::sqrt(random_loss_.squared_gap_sum / random_loss_.sent_count);
+  const double tolerated_loss_rate = get_random_loss_rate() + kMinDrift + (kDriftPerDeviation * deviation);
+  excursion_.excess_loss_count += (sample.sent_count * (1 - tolerated_loss_rate)) - sample.received_count;
+  if (excursion_.excess_loss_count <= 0) {
+    learn_from_excursion();
+    return std::nullopt;
+  }
+  if (excursion_.excess_loss_count < kMinThresholdPackets + (kThresholdPacketsPerDeviation * deviation) ||
+      excursion_.active_duration_s <= 0) {
+    return std::nullopt;
+  }
+  const double delivery_rate_pps =
+      (excursion_.counts.sent_count - excursion_.counts.lost_count) / excursion_.active_duration_s;
+  excursion_ = {};
+  return Overflow{.capacity_pps = delivery_rate_pps / (1 - get_random_loss_rate()),
+                  .max_delay_s = sample.max_delay_s};
+}
+
+double LossClassifier::get_random_loss_rate() const {
+  return std::clamp(random_loss_.lost_count / random_loss_.sent_count, 0.0, kMaxRandomLossRate);
+}
+
+void LossClassifier::extend_excursion(const PathSample& sample) {
+  excursion_.counts.sent_count += sample.sent_count;
+  excursion_.counts.lost_count += sample.sent_count - sample.received_count;
+  excursion_.counts.squared_gap_sum += sample.squared_gap_sum;
+  excursion_.active_duration_s += sample.active_duration_s;
+}
+
+void LossClassifier::learn_from_excursion() {
+  const double weight = std::min(1.0, kHistoryPackets / random_loss_.sent_count);
+  const LossCounts& counts = excursion_.counts;
+  random_loss_ = {.sent_count = (weight * random_loss_.sent_count) + counts.sent_count,
+                  .lost_count = (weight * random_loss_.lost_count) + counts.lost_count,
+                  .squared_gap_sum = (weight * random_loss_.squared_gap_sum) + counts.squared_gap_sum};
+  excursion_ = {};
+}
+
+}  // namespace rankcast

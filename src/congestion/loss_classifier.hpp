@@ -1,0 +1,49 @@
+// Separates the random loss of a link from the loss that a full queue or a policer adds.
+#pragma once
+
+#include <optional>
+
+#include "congestion/path_sampler.hpp"
+
+namespace rankcast {
+
+/// A period in which significantly more packets were lost than random loss explains.
+struct Overflow {
+  double capacity_pps = 0;  ///< The send rate that would have had only random loss.
+  double max_delay_s = 0;
+};
+
+/// A cumulative sum (CUSUM) test against the learned mean and variance of random loss.
+class LossClassifier {
+ public:
+  /// Learns from a sample that is known to have no congestion loss.
+  void add_uncongested_sample(const PathSample& sample);
+
+  /// Tests any other sample.
+  std::optional<Overflow> detect_overflow(const PathSample& sample);
+
+  [[nodiscard]] double get_random_loss_rate() const;
+
+ private:
+  struct LossCounts {
+    double sent_count = 0;
+    double lost_count = 0;
+    double squared_gap_sum = 0;
+  };
+
+  /// The samples since the cumulative sum was last zero.
+  struct Excursion {
+    LossCounts counts;
+    double excess_loss_count = 0;
+    double active_duration_s = 0;
+  };
+
+  void extend_excursion(const PathSample& sample);
+  void learn_from_excursion();
+
+  /// The prior is bursty, so that one burst among the first packets does not end the start-up.
+  LossCounts random_loss_{.sent_count = 60, .lost_count = 3, .squared_gap_sum = 20};
+  Excursion excursion_;
+};
+
+}  // namespace rankcast

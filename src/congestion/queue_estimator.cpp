@@ -1,0 +1,48 @@
+#include "congestion/queue_estimator.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rankcast {
+namespace {
+
+constexpr double kJitterSmoothing = 1.0 / 16;
+constexpr double kMinPlateauToleranceSeconds = 0.0005;
+constexpr double kMinPlateauLoopDelays = 1.5;
+
+/// A plateau is a new base delay when a real queue would have drained by this multiple of the tolerance.
+constexpr double kExpectedDecreaseFactor = 6;
+
+}  // namespace
+
+void QueueEstimator::add_sample(const PathSample& sample) {
+  base_delay_s_ = std::min(base_delay_s_, sample.min_delay_s + sample.jitter_s);
+  // The limit keeps a draining queue or one stall of the receiver from counting as jitter.
+  jitter_s_ += kJitterSmoothing * (std::min(sample.jitter_s, (3 * jitter_s_) + 0.001) - jitter_s_);
+}
+
+std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sample,
+                                                           const ControlState& state) {
+  if (state.queue_delay_s <= state.target_delay_s) {
+    uncongested_capacity_pps_ = state.capacity_pps;
+    plateau_.reset();
+    return std::nullopt;
+  }
+  const double tolerance_s = kMinPlateauToleranceSeconds + (2 * jitter_s_);
+  if (!plateau_ || std::abs(sample.min_delay_s - plateau_->delay_s) > tolerance_s) {
+    plateau_ = {.delay_s = sample.min_delay_s};
+    return std::nullopt;
+  }
+  plateau_->duration_s += sample.duration_s;
+  plateau_->expected_decrease_s +=
+      sample.duration_s * (state.queue_delay_s - state.target_delay_s) / (2 * state.loop_delay_s);
+  if (plateau_->duration_s < kMinPlateauLoopDelays * state.loop_delay_s ||
+      plateau_->expected_decrease_s < kExpectedDecreaseFactor * tolerance_s) {
+    return std::nullopt;
+  }
+  base_delay_s_ = sample.min_delay_s + sample.jitter_s;
+  plateau_.reset();
+  return uncongested_capacity_pps_;
+}
+
+}  // namespace rankcast

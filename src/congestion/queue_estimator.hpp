@@ -1,0 +1,49 @@
+// Derives the queueing delay from one-way delays.
+#pragma once
+
+#include <limits>
+
+#include "congestion/path_sampler.hpp"
+
+namespace rankcast {
+
+/// The state of the control loop when a sample ends.
+struct ControlState {
+  double queue_delay_s = 0;
+  double target_delay_s = 0;
+  double loop_delay_s = 0;  ///< From a change of the pacing rate to the sample that shows its effect.
+  double capacity_pps = 0;
+};
+
+/// Tracks the base delay, which is the delay with an empty queue. It rises when the route changes or the
+/// clocks drift, which shows as a delay that stays constant while the send rate falls.
+class QueueEstimator {
+ public:
+  void add_sample(const PathSample& sample);
+
+  /// If the base delay has risen, adopts the new one and returns the capacity from before the rise.
+  std::optional<double> detect_base_increase(const PathSample& sample, const ControlState& state);
+
+  /// A full queue has a constant delay too, so an overflow restarts the detection.
+  void handle_overflow() { plateau_.reset(); }
+
+  [[nodiscard]] double get_queue_delay_s(double delay_s) const {
+    return std::max(0.0, delay_s - base_delay_s_);
+  }
+  [[nodiscard]] double get_jitter_s() const { return jitter_s_; }
+
+ private:
+  /// A period of constant delay above the target.
+  struct Plateau {
+    double delay_s = 0;
+    double duration_s = 0;
+    double expected_decrease_s = 0;  ///< How much of a real queue would have drained.
+  };
+
+  double base_delay_s_ = std::numeric_limits<double>::infinity();
+  double jitter_s_ = 0;
+  double uncongested_capacity_pps_ = 0;
+  std::optional<Plateau> plateau_;
+};
+
+}  // namespace rankcast
