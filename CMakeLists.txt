@@ -33,3 +33,4 @@ if(RANKCAST_BUILD_TESTS)
 endif()
 
 add_subdirectory(fuzz)
+add_subdirectory(bench)

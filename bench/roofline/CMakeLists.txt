@@ -1,0 +1,1 @@
+rankcast_add_benchmark(roofline rankcast_coding)
