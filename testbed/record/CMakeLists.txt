@@ -1,1 +1,1 @@
-rankcast_add_library(testbed_record rankcast_base)
+rankcast_add_library(testbed_record rankcast_base nlohmann_json::nlohmann_json)

@@ -18,6 +18,12 @@ std::string format_metric_key(const Metric& metric) {
 void ClientMeter::count_sent_packet(double time_s, size_t interface_index, size_t ip_bytes) {
   record_->interfaces[interface_index].bytes_sent += ip_bytes;
   series_->add_value(Series::kClientPacketsSent, time_s, 1);
+  std::vector<uint32_t>& counts = record_->packets_per_second;
+  const auto second = std::max(static_cast<size_t>(time_s), record_->first_packet_second);
+  if (counts.empty()) record_->first_packet_second = second;
+  const size_t index = second - record_->first_packet_second;
+  if (index >= counts.size()) counts.resize(index + 1);
+  ++counts[index];
 }
 
 void ClientMeter::count_received_packet(double time_s, size_t interface_index, size_t ip_bytes) {

@@ -13,6 +13,11 @@ void append_elements(std::vector<Element>& destination, const std::vector<Elemen
 
 }  // namespace
 
+std::string_view to_string(Outcome outcome) {
+  constexpr std::array kNames{"unfinished", "success", "unavailable", "error", "cancelled"};
+  return kNames.at(static_cast<size_t>(outcome));
+}
+
 void TimeSeries::add_series(const TimeSeries& other) {
   for (size_t index = 0; index < kSeriesCount; ++index) {
     std::vector<double>& sums = values[index];

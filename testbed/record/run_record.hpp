@@ -16,6 +16,8 @@ namespace rankcast::testbed {
 /// kUnfinished: the operation was still running, or its process was down, when the run ended.
 enum class Outcome : uint8_t { kUnfinished, kSuccess, kUnavailable, kError, kCancelled };
 
+std::string_view to_string(Outcome outcome);
+
 struct RecoveryRecord {
   double restore_s = 0;
   std::optional<double> recovered_s;  ///< When the interface had received 16 KiB since `restore_s`.
@@ -40,6 +42,8 @@ struct ClientRecord {
   std::optional<double> queue_delay_p95_ms;
   std::optional<double> peak_rss_mib;
   std::vector<InterfaceRecord> interfaces;
+  size_t first_packet_second = 0;
+  std::vector<uint32_t> packets_per_second;  ///< Sent, in each second from `first_packet_second`.
 };
 
 /// One origin or router. Counters start at time 0 and are summed over restarts.

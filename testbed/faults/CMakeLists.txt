@@ -1,0 +1,1 @@
+rankcast_add_library(testbed_faults rankcast_scenario)

@@ -1,0 +1,147 @@
+#include "testbed/faults/fault_state.hpp"
+
+#include <algorithm>
+
+namespace rankcast::testbed {
+namespace {
+
+std::vector<FaultEvent> list_triggered_events(const Scenario& scenario, std::optional<size_t> content_index,
+                                              Duration trigger_time) {
+  std::vector<FaultEvent> events;
+  for (size_t index = 0; index < scenario.faults.size(); ++index) {
+    const Fault& fault = scenario.faults[index];
+    if (fault.after_publish_content_index != content_index) continue;
+    const Duration start_time = trigger_time + fault.start_time;
+    events.push_back({.time = start_time, .fault_index = index});
+    if (fault.duration)
+      events.push_back({.time = start_time + *fault.duration, .fault_index = index, .is_revert = true});
+  }
+  std::ranges::stable_sort(events, {}, &FaultEvent::time);
+  return events;
+}
+
+}  // namespace
+
+std::vector<FaultEvent> list_fault_events(const Scenario& scenario) {
+  return list_triggered_events(scenario, std::nullopt, {});
+}
+
+std::vector<FaultEvent> list_fault_events(const Scenario& scenario, size_t content_index,
+                                          Duration publish_time) {
+  return list_triggered_events(scenario, content_index, publish_time);
+}
+
+size_t get_interface_index(const Scenario& scenario, size_t link_index) {
+  const auto& link_indices = scenario.hosts[scenario.links[link_index].downstream_host_index].link_indices;
+  return static_cast<size_t>(std::ranges::find(link_indices, link_index) - link_indices.begin());
+}
+
+FaultState::FaultState(const Scenario& scenario)
+    : scenario_(&scenario),
+      hosts_(scenario.hosts.size()),
+      block_counts_(scenario.links.size()),
+      has_path_(scenario.links.size()) {
+  const auto first_client = std::ranges::find(scenario.hosts, HostRole::kClient, &ScenarioHost::role);
+  backbone_links_.resize(static_cast<size_t>(first_client - scenario.hosts.begin()));
+  for (size_t index = 0; index < scenario.links.size(); ++index) {
+    const ScenarioLink& link = scenario.links[index];
+    if (link.downstream_host_index >= get_node_count()) continue;
+    backbone_links_[link.downstream_host_index].push_back(index);
+    backbone_links_[link.upstream_host_index].push_back(index);
+  }
+  is_reachable_.assign(scenario.contents.size(), std::vector<bool>(get_node_count()));
+  std::vector<size_t> affected_links;
+  update_reachability(affected_links);
+  update_paths(affected_links);
+}
+
+std::vector<size_t> FaultState::apply_event(const FaultEvent& event) {
+  const Fault& fault = scenario_->faults[event.fault_index];
+  update_hosts_and_links(fault, !event.is_revert);
+
+  std::vector<size_t> affected_links;
+  bool affects_backbone = false;
+  for (const size_t host_index : fault.host_indices) {
+    affects_backbone = affects_backbone || host_index < get_node_count();
+    std::ranges::copy(scenario_->hosts[host_index].link_indices, std::back_inserter(affected_links));
+  }
+  if (affects_backbone) {
+    ++backbone_version_;
+    update_reachability(affected_links);
+  }
+  return update_paths(affected_links);
+}
+
+bool FaultState::is_host_usable(size_t host_index) const {
+  const HostState& host = hosts_[host_index];
+  return !host.is_crashed && !host.is_paused && !host.is_corrupting;
+}
+
+bool FaultState::is_link_usable(size_t link_index) const {
+  const ScenarioLink& link = scenario_->links[link_index];
+  return block_counts_[link_index] == 0 && is_host_usable(link.downstream_host_index) &&
+         is_host_usable(link.upstream_host_index);
+}
+
+void FaultState::update_hosts_and_links(const Fault& fault, bool is_active) {
+  using enum FaultAction;
+  if (fault.action == kPartition || fault.action == kLinkDown) {
+    for (const LinkDirection& direction : fault.link_directions)
+      block_counts_[direction.link_index] += is_active ? 1 : -1;
+  }
+  for (const size_t host_index : fault.host_indices) {
+    HostState& host = hosts_[host_index];
+    if (fault.action == kCrash || fault.action == kPowerLoss) host.is_crashed = is_active;
+    if (fault.action == kStart) host.is_crashed = !is_active;
+    if (fault.action == kPause) host.is_paused = is_active;
+    if (fault.action == kCorruptPayload) host.is_corrupting = is_active && fault.probability > 0;
+    if (host.is_crashed) host.is_paused = false;
+  }
+}
+
+std::vector<bool> FaultState::find_reachable_nodes(const ContentGroup& content) const {
+  std::vector<bool> is_reachable(get_node_count());
+  std::vector<size_t> pending_nodes = content.origin_host_indices;
+  while (!pending_nodes.empty()) {
+    const size_t node_index = pending_nodes.back();
+    pending_nodes.pop_back();
+    if (is_reachable[node_index] || !is_host_usable(node_index)) continue;
+    is_reachable[node_index] = true;
+    for (const size_t link_index : backbone_links_[node_index]) {
+      const ScenarioLink& link = scenario_->links[link_index];
+      const size_t neighbor_index = link.downstream_host_index + link.upstream_host_index - node_index;
+      if (scenario_->hosts[neighbor_index].role == HostRole::kRouter && is_link_usable(link_index)) {
+        pending_nodes.push_back(neighbor_index);
+      }
+    }
+  }
+  return is_reachable;
+}
+
+void FaultState::update_reachability(std::vector<size_t>& affected_links) {
+  for (size_t content_index = 0; content_index < is_reachable_.size(); ++content_index) {
+    std::vector<bool> is_reachable = find_reachable_nodes(scenario_->contents[content_index]);
+    for (size_t node_index = 0; node_index < get_node_count(); ++node_index) {
+      if (is_reachable[node_index] == is_reachable_[content_index][node_index]) continue;
+      std::ranges::copy(scenario_->hosts[node_index].link_indices, std::back_inserter(affected_links));
+    }
+    is_reachable_[content_index] = std::move(is_reachable);
+  }
+}
+
+std::vector<size_t> FaultState::update_paths(const std::vector<size_t>& affected_links) {
+  std::vector<size_t> restored_links;
+  for (const size_t link_index : affected_links) {
+    const ScenarioLink& link = scenario_->links[link_index];
+    const ScenarioHost& host = scenario_->hosts[link.downstream_host_index];
+    if (host.role != HostRole::kClient) continue;
+    const size_t content_index = scenario_->objects[host.fetch.object_index].content_index;
+    const bool has_path =
+        is_link_usable(link_index) && is_reachable_[content_index][link.upstream_host_index];
+    if (has_path && !has_path_[link_index]) restored_links.push_back(link_index);
+    has_path_[link_index] = has_path;
+  }
+  return restored_links;
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,67 @@
+// The fault timeline, and which hosts, links and paths are usable at each point of it.
+#pragma once
+
+#include "testbed/scenario/scenario.hpp"
+
+namespace rankcast::testbed {
+
+struct FaultEvent {
+  Duration time{};
+  size_t fault_index = 0;
+  bool is_revert = false;
+};
+
+/// Returns the events of the faults with `at_s`, in time order.
+std::vector<FaultEvent> list_fault_events(const Scenario& scenario);
+
+/// Returns the events that the acknowledgement of a content at `publish_time` triggers, in time order.
+std::vector<FaultEvent> list_fault_events(const Scenario& scenario, size_t content_index,
+                                          Duration publish_time);
+
+/// Returns the index of the link in the ScenarioHost::link_indices of its downstream host.
+size_t get_interface_index(const Scenario& scenario, size_t link_index);
+
+class FaultState {
+ public:
+  /// `scenario` must outlive the state.
+  explicit FaultState(const Scenario& scenario);
+
+  /// Returns the indexes of the clients' links whose path to an origin the event has restored.
+  std::vector<size_t> apply_event(const FaultEvent& event);
+
+  /// Returns whether the host is neither crashed, paused nor corrupting.
+  [[nodiscard]] bool is_host_usable(size_t host_index) const;
+
+  /// Returns whether both directions are up and both ends are usable.
+  [[nodiscard]] bool is_link_usable(size_t link_index) const;
+
+  /// Changes with every event that affects an origin, a router or a link between them.
+  [[nodiscard]] uint64_t get_backbone_version() const { return backbone_version_; }
+
+  /// Returns the number of origins and routers, which are the first hosts.
+  [[nodiscard]] size_t get_node_count() const { return backbone_links_.size(); }
+
+ private:
+  struct HostState {
+    bool is_crashed = false;
+    bool is_paused = false;
+    bool is_corrupting = false;
+  };
+
+  void update_hosts_and_links(const Fault& fault, bool is_active);
+  [[nodiscard]] std::vector<bool> find_reachable_nodes(const ContentGroup& content) const;
+
+  /// Appends the links of each node whose reachability has changed to `affected_links`.
+  void update_reachability(std::vector<size_t>& affected_links);
+  std::vector<size_t> update_paths(const std::vector<size_t>& affected_links);
+
+  const Scenario* scenario_;
+  std::vector<HostState> hosts_;
+  std::vector<int> block_counts_;                    ///< By link.
+  std::vector<bool> has_path_;                       ///< By link.
+  std::vector<std::vector<size_t>> backbone_links_;  ///< By node.
+  std::vector<std::vector<bool>> is_reachable_;      ///< By content and node.
+  uint64_t backbone_version_ = 0;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,68 @@
+#include "testbed/report/flow_network.hpp"
+
+#include <algorithm>
+
+namespace rankcast::testbed {
+namespace {
+
+/// A smaller residual capacity is a rounding error.
+constexpr double kMinCapacity = 1e-3;
+
+}  // namespace
+
+void FlowNetwork::add_arc(size_t tail_index, size_t head_index, double capacity) {
+  vertices_[head_index].incoming_arcs.push_back(arcs_.size());
+  arcs_.push_back({tail_index, capacity, capacity});
+  vertices_[tail_index].incoming_arcs.push_back(arcs_.size());
+  arcs_.push_back({head_index, 0, 0});
+}
+
+double FlowNetwork::compute_max_flow(std::span<const SinkArc> sink_arcs) {
+  // An augmentation never makes a vertex reachable from the sources, so one pass over the arcs is enough.
+  double total_flow = 0;
+  for (const SinkArc& sink_arc : sink_arcs) {
+    for (double residual_capacity = sink_arc.capacity; residual_capacity > kMinCapacity;) {
+      const double flow = augment_flow(sink_arc.vertex_index, residual_capacity);
+      if (flow <= 0) break;
+      residual_capacity -= flow;
+      total_flow += flow;
+    }
+  }
+  for (const size_t index : changed_arcs_) arcs_[index].residual_capacity = arcs_[index].capacity;
+  changed_arcs_.clear();
+  return total_flow;
+}
+
+double FlowNetwork::augment_flow(size_t target_index, double limit) {
+  vertices_[target_index].last_search_id = ++search_id_;
+  search_queue_.assign(1, target_index);
+  for (size_t position = 0; position < search_queue_.size(); ++position) {
+    const size_t vertex_index = search_queue_[position];
+    if (vertices_[vertex_index].is_source) return push_along_path(vertex_index, target_index, limit);
+    for (const size_t arc_index : vertices_[vertex_index].incoming_arcs) {
+      const Arc& arc = arcs_[arc_index];
+      Vertex& tail = vertices_[arc.tail_index];
+      if (arc.residual_capacity <= kMinCapacity || tail.last_search_id == search_id_) continue;
+      tail.last_search_id = search_id_;
+      tail.arc_towards_target = arc_index;
+      search_queue_.push_back(arc.tail_index);
+    }
+  }
+  return 0;
+}
+
+double FlowNetwork::push_along_path(size_t source_index, size_t target_index, double limit) {
+  std::vector<size_t> path;
+  for (size_t index = source_index; index != target_index; index = arcs_[path.back() ^ 1U].tail_index) {
+    path.push_back(vertices_[index].arc_towards_target);
+    limit = std::min(limit, arcs_[path.back()].residual_capacity);
+  }
+  for (const size_t arc_index : path) {
+    arcs_[arc_index].residual_capacity -= limit;
+    arcs_[arc_index ^ 1U].residual_capacity += limit;
+    changed_arcs_.insert(changed_arcs_.end(), {arc_index, arc_index ^ 1U});
+  }
+  return limit;
+}
+
+}  // namespace rankcast::testbed

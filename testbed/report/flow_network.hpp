@@ -1,0 +1,53 @@
+// Maximum flow by shortest augmenting paths, for many queries with different sinks on one graph.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace rankcast::testbed {
+
+/// An arc from a vertex to the sink of one query.
+struct SinkArc {
+  size_t vertex_index = 0;
+  double capacity = 0;
+};
+
+class FlowNetwork {
+ public:
+  explicit FlowNetwork(size_t vertex_count) : vertices_(vertex_count) {}
+
+  /// Gives the vertex an unlimited supply.
+  void add_source(size_t vertex_index) { vertices_[vertex_index].is_source = true; }
+  void add_arc(size_t tail_index, size_t head_index, double capacity);
+
+  /// Leaves the network unchanged. The capacities of `sink_arcs` must be finite.
+  double compute_max_flow(std::span<const SinkArc> sink_arcs);
+
+ private:
+  /// Arc i and arc i ^ 1 are each other's reverse.
+  struct Arc {
+    size_t tail_index = 0;
+    double capacity = 0;
+    double residual_capacity = 0;
+  };
+
+  struct Vertex {
+    std::vector<size_t> incoming_arcs;
+    bool is_source = false;
+    uint64_t last_search_id = 0;
+    size_t arc_towards_target = 0;
+  };
+
+  /// Sends at most `limit` along one path from a source to the vertex, and returns the amount.
+  double augment_flow(size_t target_index, double limit);
+  double push_along_path(size_t source_index, size_t target_index, double limit);
+
+  std::vector<Vertex> vertices_;
+  std::vector<Arc> arcs_;
+  std::vector<size_t> changed_arcs_;
+  std::vector<size_t> search_queue_;
+  uint64_t search_id_ = 0;
+};
+
+}  // namespace rankcast::testbed

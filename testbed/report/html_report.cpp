@@ -1,0 +1,166 @@
+// The HTML report: one file, with no script and no external resource.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "testbed/report/report.hpp"
+#include "testbed/report/svg_chart.hpp"
+#include "testbed/report/tables.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr size_t kMaxPointCount = 500;
+constexpr size_t kMaxMarkerCount = 100;
+
+constexpr std::string_view kHead = R"(<!DOCTYPE html>
+<html lang="en"><head><meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<style>
+body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; background: #f5f6f8; max-width: 1200px;
+       margin: 0 auto; padding: 16px 24px 48px; }
+h1 { margin-bottom: 0; overflow-wrap: anywhere; }
+h2 { font-size: 18px; margin: 28px 0 8px; }
+h3 { font-size: 15px; margin: 0; color: #1c2430; }
+.verdict { padding: 10px 14px; border-radius: 6px; font-weight: 600; color: #fff; }
+.passed { background: #1a7f37; } .failed { background: #c62828; } .invalid { background: #9a6700; }
+figure, .table { background: #fff; border: 1px solid #dde1e6; border-radius: 6px; margin: 0; padding: 10px 14px;
+                 overflow-x: auto; }
+table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums; }
+th, td { text-align: left; padding: 4px 16px 4px 0; vertical-align: top; }
+td { border-top: 1px solid #eceef1; } td:first-child { white-space: nowrap; }
+.PASS td:first-child { color: #1a7f37; font-weight: 600; } .FAIL { color: #c62828; font-weight: 600; }
+.charts { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(460px, 100%), 1fr)); gap: 14px; }
+figcaption { color: #5b6675; font-size: 13px; }
+.key::before { content: ""; display: inline-block; width: 14px; height: 3px; margin: 0 5px 3px 14px;
+               background: var(--line); }
+.line0 { --line: #0b62d6; } .line1 { --line: #e08600; }
+polyline { fill: none; stroke: var(--line); stroke-width: 1.8; stroke-linejoin: round; }
+text { font-size: 12px; fill: #5b6675; } .middle { text-anchor: middle; } .end { text-anchor: end; }
+.grid { stroke: #e4e7eb; }
+.marker rect { fill: #c62828; opacity: 0.07; } .marker path { stroke: #c62828; stroke-dasharray: 3 3; }
+.marker-label { fill: #c62828; }
+</style>)";
+
+std::string render_table(std::string_view title, const Table& table) {
+  if (table.size() <= 1) return {};
+  std::string rows;
+  for (const std::vector<std::string>& row : table) {
+    const std::string_view tag = rows.empty() ? "th" : "td";
+    rows += row.front() == "PASS" || row.front() == "FAIL" ? fmt::format(R"(<tr class="{}">)", row.front())
+                                                           : "<tr>";
+    for (const std::string& cell : row) rows += fmt::format("<{0}>{1}</{0}>", tag, escape_html(cell));
+    rows += "</tr>\n";
+  }
+  return fmt::format(R"(<h2>{}</h2><div class="table"><table>{}</table></div>)", title, rows);
+}
+
+std::vector<ChartMarker> make_fault_markers(const Scenario& scenario, const RunRecord& record) {
+  std::vector<ChartMarker> markers;
+  for (const FaultEvent& event : list_fault_events(scenario, record)) {
+    if (event.is_revert || to_seconds(event.time) > record.end_s) continue;
+    const Fault& fault = scenario.faults[event.fault_index];
+    markers.push_back({to_seconds(event.time), to_seconds(event.time + fault.duration.value_or(0s)),
+                       std::to_string(markers.size() + 1), describe_fault(scenario, fault)});
+    if (markers.size() == kMaxMarkerCount) break;
+  }
+  return markers;
+}
+
+std::string render_fault_table(const std::vector<ChartMarker>& markers) {
+  Table table{{"marker", "start s", "reverted s", "fault"}};
+  for (const ChartMarker& marker : markers) {
+    table.push_back({marker.label, format_number(marker.start_x),
+                     marker.end_x > marker.start_x ? format_number(marker.end_x) : "-", marker.tooltip});
+  }
+  return render_table(
+      markers.size() < kMaxMarkerCount ? "Faults" : fmt::format("First {} faults", kMaxMarkerCount), table);
+}
+
+/// Returns the series times `scale`, averaged over enough intervals to stay within kMaxPointCount points.
+std::vector<ChartPoint> resample_series(const RunRecord& record, Series series, double scale) {
+  const size_t interval_count = static_cast<size_t>(record.end_s / kSeriesIntervalS) + 2;
+  const size_t stride = (interval_count / kMaxPointCount) + 1;
+  std::vector<ChartPoint> points((interval_count + stride - 1) / stride);
+  for (size_t index = 0; index < points.size(); ++index) {
+    points[index].x = (static_cast<double>(index) + 0.5) * static_cast<double>(stride) * kSeriesIntervalS;
+  }
+  const std::vector<double>& values = record.series.get_values(series);
+  for (size_t index = 0; index < std::min(values.size(), interval_count); ++index) {
+    points[index / stride].y += values[index] * scale / static_cast<double>(stride);
+  }
+  return points;
+}
+
+std::vector<ChartPoint> compute_rank_waste_percent(const RunRecord& record) {
+  std::vector<ChartPoint> points = resample_series(record, Series::kSlicesNonInnovative, 100);
+  const std::vector<ChartPoint> totals = resample_series(record, Series::kSlicesReceived, 1);
+  for (size_t index = 0; index < points.size(); ++index) {
+    if (totals[index].y > 0) points[index].y /= totals[index].y;
+  }
+  return points;
+}
+
+Chart make_stretch_chart(const Evaluation& evaluation) {
+  const std::vector<double>& samples = evaluation.get_sorted_samples("stretch");
+  ChartLine line{.label = "no fetches"};
+  if (!samples.empty()) {
+    line.label = fmt::format("p50 {}, p99 {}, max {}", format_number(get_percentile(samples, 500)),
+                             format_number(get_percentile(samples, 990)), format_number(samples.back()));
+    for (size_t per_mille = 0; per_mille <= 1000; ++per_mille) {
+      const double stretch = get_percentile(samples, per_mille);
+      if (std::isfinite(stretch)) line.points.push_back({stretch, static_cast<double>(per_mille) / 10});
+    }
+  }
+  return {.title = "Stretch distribution",
+          .x_label = "stretch",
+          .y_label = "cumulative % of fetches",
+          .lines = {line}};
+}
+
+std::string render_charts(const RunRecord& record, const Evaluation& evaluation,
+                          const std::vector<ChartMarker>& markers) {
+  constexpr double kPerSecond = 1 / kSeriesIntervalS;
+  constexpr double kGbps = 8e-9 * kPerSecond;
+  std::string html = render_chart(make_stretch_chart(evaluation));
+  const auto add_chart = [&](const char* title, const char* y_label, std::vector<ChartLine> lines) {
+    html += render_chart({title, "time (s)", y_label, std::move(lines), markers});
+  };
+  add_chart("Throughput", "Gbit/s, all clients",
+            {{"verified", resample_series(record, Series::kVerifiedBytes, kGbps)},
+             {"received at the links", resample_series(record, Series::kClientBytesReceived, kGbps)}});
+  add_chart("Rank waste", "% of the clients' slices",
+            {{"not innovative", compute_rank_waste_percent(record)}});
+  add_chart("PIT size", "entries", {{"all routers", resample_series(record, Series::kPendingEntries, 1)}});
+  add_chart("Retry rate", "Interests per second, clients and routers",
+            {{"retried", resample_series(record, Series::kInterestsRetried, kPerSecond)},
+             {"all", resample_series(record, Series::kInterestsSent, kPerSecond)}});
+  add_chart("Origin load", "Gbit/s",
+            {{"sent by all origins", resample_series(record, Series::kOriginBytesSent, kGbps)}});
+  return fmt::format(R"(<h2>Charts</h2><div class="charts">{}</div>)", html);
+}
+
+}  // namespace
+
+std::string format_html_report(const Scenario& scenario, const RunRecord& record,
+                               const Evaluation& evaluation) {
+  const std::vector<ChartMarker> markers = make_fault_markers(scenario, record);
+  std::string html =
+      fmt::format(R"({0}<title>{1} - rankcast testbed</title></head><body><h1>{1}</h1><p>{2}</p>)"
+                  R"(<p class="verdict {3}">{4}</p>)",
+                  kHead, escape_html(scenario.name), escape_html(scenario.description),
+                  to_string(evaluation.verdict), describe_verdict(evaluation));
+  html += render_table("Criteria", make_criteria_table(scenario, evaluation));
+  html += render_table("Problems", make_problem_table(scenario, record, evaluation));
+  html += render_table("Run", make_overview_table(scenario, record));
+  html += render_charts(record, evaluation, markers);
+  html += render_fault_table(markers);
+  html += render_table("Metrics", make_metric_table(evaluation));
+  html += render_table("Origins and routers", make_node_table(scenario, record));
+  html += render_table("Slowest clients", make_slowest_client_table(scenario, record, evaluation));
+  return html + "</body></html>\n";
+}
+
+}  // namespace rankcast::testbed

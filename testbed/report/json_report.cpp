@@ -1,0 +1,107 @@
+// The JSON report. docs/testbed-reports.md describes its fields.
+#include <cmath>
+
+#include "cli/output.hpp"
+#include "testbed/record/record_json.hpp"
+#include "testbed/report/report.hpp"
+#include "testbed/report/tables.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kReportVersion = 1;
+
+/// JSON has no infinity.
+json encode_number(double value) { return std::isinf(value) ? json("inf") : json(value); }
+
+json encode_criterion(const Scenario& scenario, const CriterionResult& result) {
+  const Criterion& criterion = result.criterion;
+  json object{{"metric", criterion.metric},
+              {"value", nullptr},
+              {"passed", nullptr},
+              {"sample_count", result.sample_count}};
+  if (result.value) object["value"] = encode_number(*result.value);
+  if (result.status != CriterionStatus::kSkipped)
+    object["passed"] = result.status == CriterionStatus::kPassed;
+  if (!result.note.empty()) object["note"] = result.note;
+  if (criterion.statistic) object["statistic"] = to_string(*criterion.statistic);
+  if (criterion.min) object["min"] = *criterion.min;
+  if (criterion.max) object["max"] = *criterion.max;
+  for (const size_t index : criterion.group_indices) object["groups"].push_back(scenario.groups[index].name);
+  return object;
+}
+
+json encode_metric(const std::vector<double>& sorted_samples) {
+  json object{{"sample_count", sorted_samples.size()}};
+  if (sorted_samples.empty()) return object;
+  object["min"] = encode_number(sorted_samples.front());
+  for (const Statistic statistic : kReportedStatistics) {
+    object[std::string(to_string(statistic))] = encode_number(compute_statistic(sorted_samples, statistic));
+  }
+  return object;
+}
+
+void annotate_client(json& object, const Scenario& scenario, const ClientRecord& client,
+                     const IdealFetch& ideal) {
+  const ScenarioHost& host = scenario.hosts[client.client_index];
+  object["name"] = scenario.get_host_name(client.client_index);
+  object["object"] = scenario.objects[host.fetch.object_index].name;
+  object["arrival_s"] = to_seconds(host.fetch.arrival_time);
+  object["completion_time_s"] = encode_number(get_completion_time_s(scenario, client));
+  object["ideal_time_s"] = encode_number(ideal.ideal_time_s);
+  object["stretch"] = encode_number(compute_stretch(scenario, client, ideal));
+  for (size_t index = 0; index < client.interfaces.size(); ++index) {
+    const ScenarioLink& link = scenario.links[host.link_indices[index]];
+    object["interfaces"][index]["link_class"] = scenario.link_class_names[link.class_index];
+    object["interfaces"][index]["router"] = scenario.get_host_name(link.upstream_host_index);
+  }
+}
+
+json encode_fault_events(const Scenario& scenario, const RunRecord& record) {
+  json events = json::array();
+  for (const FaultEvent& event : list_fault_events(scenario, record)) {
+    const Fault& fault = scenario.faults[event.fault_index];
+    json object{{"time_s", to_seconds(event.time)},
+                {"action", to_string(fault.action)},
+                {"is_revert", event.is_revert}};
+    for (const size_t index : fault.host_indices) object["targets"].push_back(scenario.get_host_name(index));
+    events.push_back(std::move(object));
+  }
+  return events;
+}
+
+}  // namespace
+
+std::string format_json_report(const Scenario& scenario, const RunRecord& record,
+                               const Evaluation& evaluation) {
+  json report = encode_record(record);
+  report["report_version"] = kReportVersion;
+  report["scenario"] = scenario.name;
+  report["description"] = scenario.description;
+  report["result"] = to_string(evaluation.verdict);
+  report["passed"] = evaluation.verdict == Verdict::kPassed;
+  report["invalid_reasons"] = evaluation.invalid_reasons;
+  report["fault_events"] = encode_fault_events(scenario, record);
+  report["criteria"] = json::array();
+  for (const CriterionResult& result : evaluation.criteria)
+    report["criteria"].push_back(encode_criterion(scenario, result));
+  for (const auto& [name, samples] : evaluation.metrics)
+    report["metrics"][std::string(name)] = encode_metric(samples);
+  for (const auto& [name, traffic] : sum_link_class_traffic(scenario, record)) {
+    report["client_link_classes"][name] = {{"metered", traffic.is_metered},
+                                           {"bytes_received", traffic.bytes_received},
+                                           {"bytes_sent", traffic.bytes_sent}};
+  }
+  for (size_t index = 0; index < record.clients.size(); ++index) {
+    annotate_client(report["clients"][index], scenario, record.clients[index],
+                    evaluation.ideal_fetches[index]);
+  }
+  for (size_t index = 0; index < record.nodes.size(); ++index) {
+    report["nodes"][index]["name"] = scenario.get_host_name(record.nodes[index].node_index);
+  }
+  return format_json(report) + "\n";
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,43 @@
+// The metrics that criteria can name. docs/testbed-reports.md defines them.
+#pragma once
+
+#include <span>
+
+#include "testbed/report/ideal_time.hpp"
+
+namespace rankcast::testbed {
+
+struct MetricInput {
+  const Scenario* scenario = nullptr;
+  const RunRecord* record = nullptr;
+  std::span<const IdealFetch> ideal_fetches;  ///< One per element of RunRecord::clients.
+  std::span<const size_t> group_indices;      ///< Empty: all applicable groups.
+};
+
+enum class MetricKind : uint8_t {
+  kTotal,  ///< One value for the run.
+  kPerHost,
+  kPerEvent,  ///< A correct run can have no samples.
+  kResource,  ///< Only real processes have it.
+};
+
+struct MetricDefinition {
+  std::string_view name;
+  MetricKind kind = MetricKind::kTotal;
+  std::vector<double> (*collect_samples)(const MetricInput&) = nullptr;
+};
+
+std::span<const MetricDefinition> get_metric_definitions();
+
+/// `sorted_samples` must not be empty.
+double compute_statistic(std::span<const double> sorted_samples, Statistic statistic);
+
+/// Returns the nearest-rank percentile. `sorted_samples` must not be empty.
+double get_percentile(std::span<const double> sorted_samples, size_t per_mille);
+
+/// Returns infinity unless the fetch has succeeded.
+double get_completion_time_s(const Scenario& scenario, const ClientRecord& client);
+double compute_stretch(const Scenario& scenario, const ClientRecord& client, const IdealFetch& ideal);
+bool has_expected_outcome(const Scenario& scenario, const ClientRecord& client);
+
+}  // namespace rankcast::testbed
