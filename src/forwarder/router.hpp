@@ -31,7 +31,7 @@ class RouterWorker : public Node {
 class Router {
  public:
   /// Fails if an option is out of range or the disk cache cannot be opened. It blocks on that disk.
-  static Result<std::unique_ptr<Router>> create(RouterOptions options, const TrustStore& trust_store);
+  static Result<std::unique_ptr<Router>> create(const RouterOptions& options, const TrustStore& trust_store);
   ~Router();
 
   [[nodiscard]] size_t get_worker_count() const;

@@ -28,6 +28,13 @@ struct DiskCacheOptions {
   uint64_t capacity_bytes = 0;
 };
 
+/// Limits on the Interests that wait in the PIT. Each occupies about 400 bytes.
+struct PitLimits {
+  size_t max_demands = 65'536;
+  size_t max_demands_per_address = 49'152;   ///< Many consoles can share one carrier NAT address.
+  size_t max_demands_per_client_face = 512;  ///< 2.5 Gbit/s with 400 ms from Interest to Data.
+};
+
 struct RouterOptions {
   /// The router sets `role`, `worker_index` and `worker_count`, derives one seed per worker, and divides the
   /// face limits among the workers.
@@ -38,6 +45,7 @@ struct RouterOptions {
   uint64_t cache_size_bytes = uint64_t{8} << 30;
   std::optional<DiskCacheOptions> disk_cache;
   AnswerPolicy answer_policy = AnswerPolicy::kSettled;
+  PitLimits pit_limits;
 
   /// Makes the driver call poll() on a worker soon. Any worker's thread calls it. Unused with one worker.
   std::function<void(size_t worker_index)> wake_worker;

@@ -1,0 +1,99 @@
+// Decides which PIT entries hold memory. An entry without memory is only a record of demand: it waits here in
+// an order that is fair between faces, and its Interests are acknowledged as waiting, so overload causes no
+// retries.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "forwarder/content_store.hpp"
+#include "forwarder/demand.hpp"
+
+namespace rankcast {
+
+/// Callbacks run inside AdmissionQueue::poll().
+class AdmissionDelegate {
+ public:
+  virtual ~AdmissionDelegate() = default;
+
+  /// The entry has memory, so its fetch may start.
+  virtual void handle_admission(TimePoint now, const GenerationKey& key) = 0;
+
+  /// The entry has lost its memory and is queued again.
+  virtual void handle_preemption(const GenerationKey& key) = 0;
+
+  /// An idle entry has been removed.
+  virtual void handle_expiry(const GenerationKey& key) = 0;
+
+  /// Entries are waiting for memory that faces have pinned. `is_stalled` says that none was released lately.
+  virtual void handle_memory_pressure(bool is_stalled) = 0;
+};
+
+class AdmissionQueue {
+ public:
+  /// Hash pages are admitted ahead of data and beyond the memory limit, because data entries wait on them.
+  static constexpr size_t kMaxAdmittedPages = 512;
+
+  /// How long an entry without demand keeps its decoder, for a requester that lags or retries.
+  static constexpr Duration kIdleLifetime = 5s;
+
+  AdmissionQueue(ContentStore& store, AdmissionDelegate& delegate);
+
+  /// Queues the entry, or ends its idle state. `face` is the requester on whose turn a new entry is admitted.
+  void add_demand(const GenerationKey& key, const WorkerFaceId& face, size_t size_bytes, bool is_hash_page);
+
+  /// Starts the idle lifetime of an admitted entry. It expires earlier if a queued entry needs its memory.
+  void mark_idle(TimePoint now, const GenerationKey& key);
+
+  /// Releases the entry's memory without a callback.
+  void remove_entry(const GenerationKey& key);
+
+  /// Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+  /// Returns nullopt unless the entry is admitted.
+  [[nodiscard]] std::optional<TimePoint> get_admission_time(const GenerationKey& key) const;
+  [[nodiscard]] size_t get_max_admitted_count() const { return data_.max_admitted_count; }
+  [[nodiscard]] size_t get_queued_count() const { return data_.queue.size() + pages_.queue.size(); }
+  [[nodiscard]] size_t get_idle_count() const { return idle_entries_.size(); }
+
+ private:
+  /// Start-time fair queueing: a face's consecutive entries get consecutive rounds.
+  using Round = uint64_t;
+
+  struct PriorityClass {
+    size_t max_admitted_count = 0;
+    size_t admitted_count = 0;
+    std::set<std::pair<Round, GenerationKey>> queue;
+  };
+
+  struct Entry {
+    PriorityClass* priority_class = nullptr;
+    uint64_t footprint_bytes = 0;
+    Round round = 0;
+    MemoryBudget::Charge charge;  ///< Set while the entry is admitted.
+    TimePoint admission_time;
+    TimePoint expiry_time = kNoDeadline;
+  };
+
+  Round assign_round(const WorkerFaceId& face);
+  void admit_pages(TimePoint now);
+  void admit_data(TimePoint now);
+  void admit_entry(TimePoint now, GenerationKey key, MemoryBudget::Charge charge);
+  void expire_oldest_entry();
+  TimePoint relieve_pressure(TimePoint now);
+  void preempt_for_starved_contents();
+
+  ContentStore* store_;
+  AdmissionDelegate* delegate_;
+  std::map<GenerationKey, Entry> entries_;
+  PriorityClass data_;
+  PriorityClass pages_{.max_admitted_count = kMaxAdmittedPages};
+  std::set<std::pair<TimePoint, GenerationKey>> idle_entries_;
+  std::map<WorkerFaceId, Round> last_rounds_;
+  Round current_round_ = 0;
+  TimePoint last_progress_time_;
+  TimePoint next_relief_time_ = kNoDeadline;
+};
+
+}  // namespace rankcast

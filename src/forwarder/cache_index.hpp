@@ -1,0 +1,100 @@
+// The lookup table and the eviction policy of both cache tiers (journal/cache-eviction.md).
+#pragma once
+
+#include <atomic>
+#include <unordered_map>
+
+#include "base/identifiers.hpp"
+#include "base/random.hpp"
+
+namespace rankcast {
+
+/// Several threads may call the const methods at once.
+template <class Value>
+class CacheIndex {
+ public:
+  explicit CacheIndex(uint64_t seed) : random_(seed) {}
+
+  [[nodiscard]] const Value* find_value(const GenerationKey& key) const {
+    const auto found = entries_.find(key);
+    return found == entries_.end() ? nullptr : &found->second.value;
+  }
+
+  /// Like find_value(), but counts as a hit.
+  [[nodiscard]] const Value* access_value(const GenerationKey& key) const {
+    const auto found = entries_.find(key);
+    if (found == entries_.end()) return nullptr;
+    found->second.access_count.fetch_add(1, std::memory_order_relaxed);
+    return &found->second.value;
+  }
+
+  /// Does nothing if `key` is present.
+  void insert_value(const GenerationKey& key, Value value) {
+    const auto [position, is_new] = entries_.try_emplace(key);
+    if (!is_new) return;
+    position->second.value = std::move(value);
+    position->second.insertion_number = insertion_count_++;
+    position->second.sample_index = samples_.size();
+    samples_.push_back(&*position);
+  }
+
+  /// Returns the removed value, or nullopt if `key` is absent.
+  std::optional<Value> remove_value(const GenerationKey& key) {
+    auto node = entries_.extract(key);
+    if (node.empty()) return std::nullopt;
+    samples_.back()->second.sample_index = node.mapped().sample_index;
+    samples_[node.mapped().sample_index] = samples_.back();
+    samples_.pop_back();
+    return std::move(node.mapped().value);
+  }
+
+  /// Returns the least valuable of a sample of the entries that `is_evictable` accepts, or nullopt if it
+  /// accepts none. It may run concurrently with the const methods.
+  template <class Predicate>
+  std::optional<GenerationKey> select_victim(Predicate is_evictable) {
+    const Item* victim = nullptr;
+    for (size_t count = 0; count < kSampleSize && !samples_.empty(); ++count) {
+      const Item* item = samples_[random_.sample_below(samples_.size())];
+      if (victim != nullptr && get_priority(item->second) >= get_priority(victim->second)) continue;
+      if (is_evictable(item->second.value)) victim = item;
+    }
+    if (victim != nullptr) return victim->first;
+    for (const Item* item : samples_) {
+      if (is_evictable(item->second.value)) return item->first;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentId& content_id) const {
+    std::vector<GenerationKey> keys;
+    for (const Item* item : samples_) {
+      if (item->first.content_id == content_id) keys.push_back(item->first);
+    }
+    return keys;
+  }
+
+  [[nodiscard]] size_t get_size() const { return entries_.size(); }
+
+ private:
+  static constexpr size_t kSampleSize = 32;
+
+  struct Entry {
+    Value value{};
+    size_t sample_index = 0;
+    uint64_t insertion_number = 0;
+    mutable std::atomic<uint64_t> access_count = 1;
+  };
+  using Item = std::pair<const GenerationKey, Entry>;
+
+  [[nodiscard]] double get_priority(const Entry& entry) const {
+    return static_cast<double>(entry.access_count.load(std::memory_order_relaxed)) /
+           static_cast<double>(insertion_count_ - entry.insertion_number);
+  }
+
+  std::unordered_map<GenerationKey, Entry> entries_;
+  std::vector<Item*> samples_;  ///< Every entry, for random access.
+  uint64_t insertion_count_ = 0;
+  Random random_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,54 @@
+#include "forwarder/content_store.hpp"
+
+namespace rankcast {
+
+uint64_t get_generation_footprint(size_t size_bytes) {
+  constexpr uint64_t kOverheadBytes = 512;
+  return (get_full_ranks(size_bytes)[0] * kSegmentBytes) + kOverheadBytes;
+}
+
+ContentStore::ContentStore(uint64_t capacity_bytes, size_t worker_count, uint64_t seed)
+    : budget_(capacity_bytes), reader_mutexes_(worker_count), index_(seed) {}
+
+GenerationPointer ContentStore::find_generation(size_t worker_index, const GenerationKey& key) const {
+  const std::scoped_lock lock(reader_mutexes_[worker_index]);
+  const GenerationPointer* generation = index_.access_value(key);
+  return generation == nullptr ? nullptr : *generation;
+}
+
+MemoryBudget::Charge ContentStore::reserve_memory(uint64_t size_bytes) {
+  while (!budget_.can_fit(size_bytes)) {
+    // A victim that another worker pins after this check keeps its charge, and the loop evicts another.
+    const auto victim =
+        index_.select_victim([](const GenerationPointer& generation) { return generation.use_count() == 1; });
+    if (!victim) return nullptr;
+    remove_generation(*victim);
+    ++eviction_count_;
+  }
+  return budget_.charge_bytes(size_bytes);
+}
+
+GenerationPointer ContentStore::insert_generation(const GenerationKey& key, GenerationPointer generation) {
+  MemoryBudget::Charge charge = budget_.charge_bytes(get_generation_footprint(generation->get_size()));
+  GenerationPointer charged_generation = attach_charge(std::move(generation), std::move(charge));
+  const auto locks = lock_readers();
+  index_.insert_value(key, charged_generation);
+  return charged_generation;
+}
+
+void ContentStore::remove_generation(const GenerationKey& key) {
+  std::optional<GenerationPointer> removed_generation;  // Freed after the locks are released.
+  const auto locks = lock_readers();
+  removed_generation = index_.remove_value(key);
+}
+
+void ContentStore::remove_content(const ContentId& content_id) {
+  for (const GenerationKey& key : index_.list_keys(content_id)) remove_generation(key);
+}
+
+std::vector<std::unique_lock<std::mutex>> ContentStore::lock_readers() {
+  // Worker 0 is the calling thread.
+  return {reader_mutexes_.begin() + 1, reader_mutexes_.end()};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,51 @@
+// The memory cache of verified generations, shared by all workers.
+// Each worker reads under a mutex of its own, so readers never contend with each other. Worker 0 is the only
+// writer, and takes all the mutexes for the duration of one hash table update.
+#pragma once
+
+#include <mutex>
+
+#include "coding/generation.hpp"
+#include "forwarder/cache_index.hpp"
+#include "forwarder/memory_budget.hpp"
+
+namespace rankcast {
+
+using GenerationPointer = std::shared_ptr<const Generation>;
+
+/// Returns the memory that a generation of `size_bytes` occupies, with its padding and table entries.
+uint64_t get_generation_footprint(size_t size_bytes);
+
+/// Only worker 0 calls the methods other than find_generation().
+class ContentStore {
+ public:
+  ContentStore(uint64_t capacity_bytes, size_t worker_count, uint64_t seed);
+
+  /// Returns nullptr on a miss. The generation is pinned, and cannot be evicted, while the result is held.
+  [[nodiscard]] GenerationPointer find_generation(size_t worker_index, const GenerationKey& key) const;
+
+  /// Evicts until `size_bytes` fit. Returns nullptr if the remaining memory is pinned or reserved.
+  MemoryBudget::Charge reserve_memory(uint64_t size_bytes);
+
+  /// Returns the pointer to hand to faces. The caller has just released a reservation for the generation.
+  GenerationPointer insert_generation(const GenerationKey& key, GenerationPointer generation);
+  void remove_generation(const GenerationKey& key);
+  void remove_content(const ContentId& content_id);
+
+  [[nodiscard]] MemoryBudget& get_budget() { return budget_; }
+  [[nodiscard]] const MemoryBudget& get_budget() const { return budget_; }
+  [[nodiscard]] size_t get_generation_count() const { return index_.get_size(); }
+  [[nodiscard]] uint64_t get_eviction_count() const { return eviction_count_; }
+
+ private:
+  struct alignas(64) ReaderMutex : std::mutex {};
+
+  [[nodiscard]] std::vector<std::unique_lock<std::mutex>> lock_readers();
+
+  MemoryBudget budget_;
+  mutable std::vector<ReaderMutex> reader_mutexes_;
+  CacheIndex<GenerationPointer> index_;
+  uint64_t eviction_count_ = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,217 @@
+#include "forwarder/disk_cache.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "forwarder/disk_cache_format.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint64_t kIndexBytesPerSlot = 128;
+
+/// All operations on a slot use one executor queue, so a read never overtakes the write before it.
+constexpr size_t kQueueCount = 4;
+constexpr size_t kRecordsPerRead = 4096;
+
+uint64_t get_record_offset(uint64_t slot_index) { return kDiskHeaderBytes + (slot_index * kSlotRecordBytes); }
+
+Result<> truncate_file(File& file, uint64_t max_size_bytes) {
+  return file.get_status().and_then(
+      [&](const FileStatus& status) { return file.set_size(std::min(status.size_bytes, max_size_bytes)); });
+}
+
+/// Starts an empty index unless the file has the current version.
+Result<> prepare_index_file(File& file, const std::filesystem::path& path) {
+  std::array<uint8_t, kDiskHeaderBytes> header{};
+  RANKCAST_RETURN_IF_ERROR(file.read_at(0, header));
+  const std::optional<uint32_t> version = parse_disk_header(header);
+  if (version == kDiskCacheVersion) return {};
+  if (header != decltype(header){}) {
+    spdlog::warn("{} is not a disk cache index of version {}; starting with an empty cache", path.string(),
+                 kDiskCacheVersion);
+  }
+  RANKCAST_RETURN_IF_ERROR(file.set_size(0));
+  return file.write_at(0, encode_disk_header());
+}
+
+/// Returns nullptr if the slot does not hold bytes with `expected_hash`.
+Result<GenerationPointer> read_slot(File& file, uint64_t slot_index, std::shared_ptr<Generation> generation,
+                                    const Digest& expected_hash) {
+  const auto size_bytes = file.read_at(slot_index * kGenerationBytes, generation->get_mutable_bytes());
+  RANKCAST_RETURN_IF_ERROR(size_bytes);
+  if (*size_bytes != generation->get_size() || compute_sha256(generation->get_bytes()) != expected_hash) {
+    return nullptr;
+  }
+  return generation;
+}
+
+}  // namespace
+
+DiskCache::DiskCache(const DiskCacheOptions& options, MemoryBudget& budget, uint64_t seed)
+    : executor_(options.executor),
+      slot_count_(options.capacity_bytes / kGenerationBytes),
+      max_pending_writes_(budget.get_capacity_bytes() / 4 / kGenerationBytes),
+      index_charge_(budget.charge_bytes(slot_count_ * kIndexBytesPerSlot)),
+      index_(seed) {}
+
+Result<std::unique_ptr<DiskCache>> DiskCache::open(const DiskCacheOptions& options, MemoryBudget& budget,
+                                                   uint64_t seed) {
+  const uint64_t max_slot_count =
+      std::min<uint64_t>(budget.get_capacity_bytes() / 4 / kIndexBytesPerSlot, UINT32_MAX);
+  if (options.capacity_bytes < kGenerationBytes ||
+      options.capacity_bytes > max_slot_count * kGenerationBytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--disk-cache-size is {} bytes, but must be from {} to {} bytes, so that its index fits "
+        "a quarter of --cache-size",
+        options.capacity_bytes, kGenerationBytes, max_slot_count * kGenerationBytes);
+  }
+  std::unique_ptr<DiskCache> cache(new DiskCache(options, budget, seed));
+  RANKCAST_RETURN_IF_ERROR(cache->open_files(options));
+  RANKCAST_RETURN_IF_ERROR(cache->load_index());
+  return cache;
+}
+
+Result<> DiskCache::open_files(const DiskCacheOptions& options) {
+  const auto open_file = [&](const std::filesystem::path& path, std::shared_ptr<File>& destination) {
+    return options.file_system->open_file(path, OpenMode::kReadWriteOrCreate)
+        .map([&](std::shared_ptr<File> file) { destination = std::move(file); });
+  };
+  const std::filesystem::path index_path = options.directory / "rankcast-cache.index";
+  RANKCAST_RETURN_IF_ERROR(options.file_system->create_directories(options.directory));
+  RANKCAST_RETURN_IF_ERROR(open_file(index_path, index_file_));
+  const Result<bool> is_locked = index_file_->try_lock();
+  RANKCAST_RETURN_IF_ERROR(is_locked);
+  if (!*is_locked) {
+    return make_error(ErrorCode::kIo, "disk cache {} is in use by another router",
+                      options.directory.string());
+  }
+  RANKCAST_RETURN_IF_ERROR(open_file(options.directory / "rankcast-cache.data", data_file_));
+  RANKCAST_RETURN_IF_ERROR(prepare_index_file(*index_file_, index_path));
+  RANKCAST_RETURN_IF_ERROR(truncate_file(*index_file_, get_record_offset(slot_count_)));
+  return truncate_file(*data_file_, slot_count_ * kGenerationBytes);
+}
+
+Result<> DiskCache::load_index() {
+  Bytes records;
+  for (SlotIndex slot_index = 0; slot_index < slot_count_; ++slot_index) {
+    const size_t record_index = slot_index % kRecordsPerRead;
+    if (record_index == 0) {
+      records.assign(kRecordsPerRead * kSlotRecordBytes, 0);
+      RANKCAST_RETURN_IF_ERROR(index_file_->read_at(get_record_offset(slot_index), records));
+    }
+    const auto key =
+        parse_slot_record(ByteSpan(records).subspan(record_index * kSlotRecordBytes, kSlotRecordBytes));
+    if (key && !has_generation(*key)) {
+      index_.insert_value(*key, slot_index);
+    } else {
+      free_slots_.push_back(slot_index);
+    }
+  }
+  std::ranges::reverse(free_slots_);  // The data file then grows sequentially.
+  return {};
+}
+
+void DiskCache::read_generation(const GenerationKey& key, size_t size_bytes, const Digest& expected_hash,
+                                ReadHandler handler) {
+  const SlotIndex slot_index = *index_.access_value(key);
+  const auto result = std::make_shared<Result<GenerationPointer>>();
+  executor_->submit_task(
+      slot_index % kQueueCount,
+      [result, file = data_file_, slot_index, buffer = Generation::allocate(size_bytes),
+       expected_hash]() mutable { *result = read_slot(*file, slot_index, std::move(buffer), expected_hash); },
+      [this, result, key, handler = std::move(handler)](TimePoint now) {
+        GenerationPointer generation = result->value_or(nullptr);
+        if (!*result) {
+          record_io_error(result->error());
+        } else {
+          ++(generation ? hit_count_ : corrupt_count_);
+        }
+        if (!generation) remove_generation(key);
+        handler(now, std::move(generation));
+      });
+}
+
+void DiskCache::write_generation(const GenerationKey& key, const GenerationPointer& generation) {
+  if (has_generation(key)) return;
+  if (get_free_write_count() == 0) {
+    ++skipped_write_count_;
+    return;
+  }
+  const SlotIndex slot_index = allocate_slot();
+  index_.insert_value(key, slot_index);
+  const auto result = std::make_shared<Result<>>();
+  executor_->submit_task(
+      slot_index % kQueueCount,
+      [this, result, key, slot_index, bytes = generation->get_bytes()] {
+        *result = data_file_->write_at(slot_index * kGenerationBytes, bytes).and_then([&] {
+          return index_file_->write_at(get_record_offset(slot_index), encode_slot_record(key));
+        });
+      },
+      [this, result, key, pin = pending_writes_.insert(pending_writes_.end(), generation)](TimePoint) {
+        pending_writes_.erase(pin);
+        if (*result) {
+          ++write_count_;
+        } else {
+          record_io_error(result->error());
+          remove_generation(key);
+        }
+      });
+}
+
+DiskCache::SlotIndex DiskCache::allocate_slot() {
+  if (free_slots_.empty()) {
+    if (const auto victim = index_.select_victim([](SlotIndex) { return true; })) remove_generation(*victim);
+  }
+  const SlotIndex slot_index = free_slots_.back();
+  free_slots_.pop_back();
+  return slot_index;
+}
+
+void DiskCache::remove_generation(const GenerationKey& key) {
+  const std::optional<SlotIndex> slot_index = index_.remove_value(key);
+  if (!slot_index) return;
+  free_slots_.push_back(*slot_index);
+  executor_->submit_task(
+      *slot_index % kQueueCount,
+      // A record that survives a failed write costs one failed verification after a restart.
+      [this, offset = get_record_offset(*slot_index)] {
+        std::ignore = index_file_->write_at(offset, encode_slot_record(std::nullopt));
+      },
+      [](TimePoint) {});
+}
+
+void DiskCache::remove_content(const ContentId& content_id) {
+  for (const GenerationKey& key : index_.list_keys(content_id)) remove_generation(key);
+}
+
+void DiskCache::record_io_error(const Error& error) {
+  if (std::has_single_bit(++io_error_count_)) {
+    spdlog::warn("disk cache: {} (I/O error {} of this run)", error.message, io_error_count_);
+  }
+}
+
+nlohmann::json DiskCache::get_status() const {
+  return {{"capacity_bytes", slot_count_ * kGenerationBytes},
+          {"generations", index_.get_size()},
+          {"pending_writes", pending_writes_.size()},
+          {"hits", hit_count_},
+          {"corrupt_generations", corrupt_count_},
+          {"io_errors", io_error_count_}};
+}
+
+void DiskCache::collect_metrics(MetricList& metrics) const {
+  metrics.add_gauge("rankcast_disk_cache_generations", "Generations in the disk cache.", index_.get_size());
+  metrics.add_counter("rankcast_disk_cache_hits_total", "Generations read from disk and verified.",
+                      hit_count_);
+  metrics.add_counter("rankcast_disk_cache_writes_total", "Generations written to disk.", write_count_);
+  metrics.add_counter("rankcast_disk_cache_corrupt_total", "Generations on disk that failed verification.",
+                      corrupt_count_);
+  metrics.add_counter("rankcast_disk_cache_io_errors_total", "Failed disk cache reads and writes.",
+                      io_error_count_);
+  metrics.add_drop_counter("disk_write_backlog", skipped_write_count_);
+}
+
+}  // namespace rankcast

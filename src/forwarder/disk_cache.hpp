@@ -1,0 +1,68 @@
+// The second cache tier: one generation per slot of a data file, written through from the memory tier.
+// Worker 0 calls it; reads, writes and hashing run on the executor.
+#pragma once
+
+#include <list>
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/metric.hpp"
+#include "forwarder/content_store.hpp"
+#include "forwarder/router_options.hpp"
+
+namespace rankcast {
+
+class DiskCache {
+ public:
+  /// The generation is nullptr if it is absent, unreadable or corrupt.
+  using ReadHandler = std::function<void(TimePoint, GenerationPointer)>;
+
+  /// Loads the index of an earlier run, and charges the memory of a full index to `budget`. It blocks.
+  static Result<std::unique_ptr<DiskCache>> open(const DiskCacheOptions& options, MemoryBudget& budget,
+                                                 uint64_t seed);
+
+  [[nodiscard]] bool has_generation(const GenerationKey& key) const {
+    return index_.find_value(key) != nullptr;
+  }
+
+  /// Reads a generation that has_generation() reports, and removes it unless it has `expected_hash`.
+  void read_generation(const GenerationKey& key, size_t size_bytes, const Digest& expected_hash,
+                       ReadHandler handler);
+
+  /// Does nothing if the generation is present or get_free_write_count() is 0.
+  void write_generation(const GenerationKey& key, const GenerationPointer& generation);
+  void remove_content(const ContentId& content_id);
+
+  /// Returns how many more writes may be queued. A slow disk loses writes instead of delaying consoles.
+  [[nodiscard]] size_t get_free_write_count() const { return max_pending_writes_ - pending_writes_.size(); }
+  [[nodiscard]] size_t get_slot_count() const { return slot_count_; }
+  [[nodiscard]] nlohmann::json get_status() const;
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  using SlotIndex = uint32_t;
+
+  DiskCache(const DiskCacheOptions& options, MemoryBudget& budget, uint64_t seed);
+
+  Result<> open_files(const DiskCacheOptions& options);
+  Result<> load_index();
+  SlotIndex allocate_slot();
+  void remove_generation(const GenerationKey& key);
+  void record_io_error(const Error& error);
+
+  Executor* executor_;
+  size_t slot_count_;
+  size_t max_pending_writes_;
+  MemoryBudget::Charge index_charge_;
+  std::shared_ptr<File> index_file_;
+  std::shared_ptr<File> data_file_;
+  CacheIndex<SlotIndex> index_;
+  std::vector<SlotIndex> free_slots_;
+  std::list<GenerationPointer> pending_writes_;  ///< Not owned by the tasks, which can outlive the budget.
+  uint64_t hit_count_ = 0;
+  uint64_t write_count_ = 0;
+  uint64_t skipped_write_count_ = 0;
+  uint64_t corrupt_count_ = 0;
+  uint64_t io_error_count_ = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,101 @@
+#include "forwarder/pit.hpp"
+
+#include "content/layout.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Bounds the records of a partial entry that keeps attracting requesters. Further ones wait for full rank.
+constexpr size_t kMaxRequesterRecords = 256;
+
+}  // namespace
+
+PitEntry::PitEntry(std::shared_ptr<const Manifest> manifest, GenerationIndex index)
+    : manifest_(std::move(manifest)),
+      full_ranks_(get_full_ranks(ContentLayout(manifest_->size_bytes).get_generation_size(index))) {}
+
+const PendingDemand& PitEntry::add_demand(Demand demand) {
+  if (requester_counts_.size() >= kMaxRequesterRecords) demand.interest.verified_only = true;
+  StripeCounts ranks = full_ranks_;
+  if (!demand.interest.verified_only) {
+    CumulativeCounts& counts = requester_counts_[demand.requester];
+    for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+      counts[stripe] += demand.interest.counts[stripe];
+      ranks[stripe] = static_cast<Rank>(std::min<uint32_t>(counts[stripe], full_ranks_[stripe]));
+    }
+  }
+  std::ranges::transform(required_ranks_, ranks, required_ranks_.begin(), std::ranges::max);
+  return demands_.try_emplace(demand.id, PendingDemand{demand, ranks}).first->second;
+}
+
+void PitEntry::withdraw_counts(const DemandId& id) {
+  const Demand& demand = demands_.at(id).demand;
+  const auto record = requester_counts_.find(demand.requester);
+  if (demand.interest.verified_only || record == requester_counts_.end()) return;
+  std::ranges::transform(record->second, demand.interest.counts, record->second.begin(), std::minus{});
+  if (record->second == CumulativeCounts{}) requester_counts_.erase(record);
+}
+
+bool PitEntry::can_answer_partially(const PendingDemand& pending) const {
+  return partial_source_ && !pending.demand.interest.verified_only &&
+         std::ranges::equal(partial_source_->get_ranks(), pending.required_ranks, std::greater_equal{});
+}
+
+const PendingDemand& Pit::add_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest) {
+  const GenerationKey& key = demand.interest.key;
+  const auto entry = entries_.try_emplace(key, manifest, key.index).first;
+  auto& demands = face_demands_[demand.id.face];
+  demands.emplace(demand.id, entry);
+  update_face_load(demand.id.face, demands.size() - 1, demands.size());
+  if (demand.client_address) ++address_demand_counts_[*demand.client_address];
+  ++demand_count_;
+  return entry->second.add_demand(demand);
+}
+
+std::optional<GenerationKey> Pit::remove_demand(const DemandId& id, DemandOutcome outcome) {
+  const auto face = face_demands_.find(id.face);
+  if (face == face_demands_.end()) return std::nullopt;
+  const auto node = face->second.extract(id);
+  if (node.empty()) return std::nullopt;
+  update_face_load(id.face, face->second.size() + 1, face->second.size());
+  if (face->second.empty()) face_demands_.erase(face);
+
+  auto& [key, entry] = *node.mapped();
+  const std::optional<IpAddress> address = entry.get_demands().at(id).demand.client_address;
+  if (address && --address_demand_counts_[*address] == 0) address_demand_counts_.erase(*address);
+  if (outcome == DemandOutcome::kWithdrawn) entry.withdraw_counts(id);
+  entry.remove_demand(node.key());
+  --demand_count_;
+  return key;
+}
+
+void Pit::remove_entry(const GenerationKey& key) {
+  const auto node = entries_.extract(key);
+  RANKCAST_ASSERT(node.empty() || node.mapped().get_demands().empty());
+}
+
+PitEntry* Pit::find_entry(const GenerationKey& key) {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+size_t Pit::get_demand_count(const WorkerFaceId& face) const {
+  const auto found = face_demands_.find(face);
+  return found == face_demands_.end() ? 0 : found->second.size();
+}
+
+size_t Pit::get_demand_count(const IpAddress& client_address) const {
+  const auto found = address_demand_counts_.find(client_address);
+  return found == address_demand_counts_.end() ? 0 : found->second;
+}
+
+DemandId Pit::find_heaviest_demand() const {
+  return face_demands_.at(faces_by_load_.rbegin()->second).rbegin()->first;
+}
+
+void Pit::update_face_load(const WorkerFaceId& face, size_t old_count, size_t new_count) {
+  faces_by_load_.erase({old_count, face});
+  if (new_count > 0) faces_by_load_.emplace(new_count, face);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,53 @@
+#include "forwarder/prefetch_messages.hpp"
+
+#include "base/serialization.hpp"
+
+namespace rankcast {
+namespace {
+
+// The first byte of a message. A changed layout gets a new value, which older nodes ignore.
+constexpr uint8_t kRequestType = 1;
+constexpr uint8_t kProgressType = 2;
+
+}  // namespace
+
+Bytes encode_prefetch_request(std::string_view name) {
+  Bytes message;
+  ByteWriter writer(message);
+  writer.write_varint(kRequestType);
+  writer.write_string(name);
+  return message;
+}
+
+std::optional<std::string> parse_prefetch_request(ByteSpan message) {
+  ByteReader reader(message);
+  if (reader.read_integer<uint8_t>() != kRequestType) return std::nullopt;
+  std::string name = reader.read_string();
+  if (!reader.is_complete()) return std::nullopt;
+  return name;
+}
+
+Bytes encode_prefetch_progress(const PrefetchProgress& progress) {
+  Bytes message;
+  ByteWriter writer(message);
+  writer.write_varint(kProgressType);
+  writer.write_varint(static_cast<uint8_t>(progress.state));
+  writer.write_varint(progress.cached_bytes);
+  writer.write_varint(progress.size_bytes);
+  writer.write_varint(progress.capacity_bytes);
+  return message;
+}
+
+std::optional<PrefetchProgress> parse_prefetch_progress(ByteSpan message) {
+  ByteReader reader(message);
+  if (reader.read_integer<uint8_t>() != kProgressType) return std::nullopt;
+  const PrefetchProgress progress{
+      .state = PrefetchState{reader.read_varint<uint8_t>(static_cast<uint8_t>(PrefetchState::kOverloaded))},
+      .cached_bytes = reader.read_varint(),
+      .size_bytes = reader.read_varint(),
+      .capacity_bytes = reader.read_varint()};
+  if (!reader.is_complete()) return std::nullopt;
+  return progress;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,118 @@
+#include "forwarder/prefetch_service.hpp"
+
+#include "content/layout.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxJobs = 64;
+
+/// 64 MiB in flight fill 10 Gbit/s at a round trip of 50 ms.
+constexpr size_t kMaxPendingGenerations = 256;
+constexpr Duration kReportInterval = 200ms;
+constexpr Duration kRetryDelay = 200ms;
+
+}  // namespace
+
+PrefetchService::PrefetchService(FaceTable& faces, const RoutingAgent& routing, LocalFetcher& fetcher,
+                                 const MemoryBudget& budget, DiskCache* disk_cache)
+    : faces_(&faces),
+      routing_(&routing),
+      fetcher_(&fetcher),
+      disk_cache_(disk_cache),
+      capacity_generations_(std::max(budget.get_capacity_bytes() / get_generation_footprint(kGenerationBytes),
+                                     disk_cache == nullptr ? 0 : disk_cache->get_slot_count())) {
+  faces.add_listener(*this);
+}
+
+void PrefetchService::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
+                                     ByteSpan message) {
+  const auto name = channel == MessageChannel::kPrefetch ? parse_prefetch_request(message) : std::nullopt;
+  if (!name) return;
+  const Result<ContentReference> reference = parse_content_reference(*name);
+  if (!reference) {
+    send_progress(face_id, {.state = PrefetchState::kInvalidName});
+  } else if (jobs_.size() >= kMaxJobs) {
+    send_progress(face_id, {.state = PrefetchState::kOverloaded});
+  } else {
+    jobs_[face_id] = std::make_shared<Job>(Job{.reference = *reference});
+  }
+}
+
+void PrefetchService::handle_face_down(TimePoint /*now*/, FaceId face_id) { jobs_.erase(face_id); }
+
+TimePoint PrefetchService::poll(TimePoint now) {
+  TimePoint deadline = kNoDeadline;
+  for (auto position = jobs_.begin(); position != jobs_.end();) {
+    const auto& [face_id, job] = *position;
+    const PrefetchState& state = job->progress.state;
+    if (state == PrefetchState::kResolving) resolve_name(*job);
+    if (state == PrefetchState::kFetching) advance_job(now, job);
+    const bool has_ended = state != PrefetchState::kResolving && state != PrefetchState::kFetching;
+    if (has_ended || now >= job->report_time) {
+      send_progress(face_id, job->progress);
+      job->report_time = now + kReportInterval;
+    }
+    deadline = std::min(deadline, job->report_time);
+    position = has_ended ? jobs_.erase(position) : std::next(position);
+  }
+  return deadline;
+}
+
+void PrefetchService::resolve_name(Job& job) const {
+  for (const Publication& publication : routing_->find_publications(job.reference.name)) {
+    if (!matches_reference(*publication.manifest, job.reference)) continue;
+    job.manifest = publication.manifest;
+    const bool can_fit =
+        ContentLayout(job.manifest->size_bytes).get_generation_count() <= capacity_generations_;
+    job.progress = {.state = can_fit ? PrefetchState::kFetching : PrefetchState::kTooLarge,
+                    .size_bytes = job.manifest->size_bytes,
+                    .capacity_bytes = capacity_generations_ * kGenerationBytes};
+    return;
+  }
+}
+
+void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job) {
+  const GenerationIndex generation_count = ContentLayout(job->manifest->size_bytes).get_generation_count();
+  // Every pending generation must find room in the disk's write queue when it arrives.
+  const size_t window =
+      std::min(kMaxPendingGenerations,
+               disk_cache_ == nullptr ? capacity_generations_ : disk_cache_->get_free_write_count());
+  while (pending_count_ < window && now >= job->retry_time) {
+    if (!job->rejected_indexes.empty()) {
+      request_generation(job, job->rejected_indexes.front());
+      job->rejected_indexes.pop_front();
+    } else if (job->next_index < generation_count) {
+      request_generation(job, job->next_index++);
+    } else {
+      if (job->pending_count == 0) job->progress.state = PrefetchState::kComplete;
+      return;
+    }
+  }
+}
+
+void PrefetchService::request_generation(const std::shared_ptr<Job>& job, GenerationIndex index) {
+  ++pending_count_;
+  ++job->pending_count;
+  const GenerationKey key{job->manifest->content_id, index};
+  fetcher_->fetch_generation(key, [this, job, key](TimePoint now, const GenerationPointer& generation) {
+    --pending_count_;
+    --job->pending_count;
+    if (!generation) {
+      job->rejected_indexes.push_back(key.index);
+      job->retry_time = now + kRetryDelay;
+      return;
+    }
+    // A generation that was already in memory may be missing from the disk.
+    if (disk_cache_ != nullptr) disk_cache_->write_generation(key, generation);
+    if (!ContentLayout(job->manifest->size_bytes).is_hash_page(key.index)) {
+      job->progress.cached_bytes += generation->get_size();
+    }
+  });
+}
+
+void PrefetchService::send_progress(FaceId face_id, const PrefetchProgress& progress) {
+  faces_->send_message(face_id, MessageChannel::kPrefetch, encode_prefetch_progress(progress));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,91 @@
+#include "forwarder/router.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "forwarder/forwarder.hpp"
+#include "forwarder/serving_worker.hpp"
+
+namespace rankcast {
+namespace {
+
+Result<> validate_options(const RouterOptions& options) {
+  if (options.worker_count < 1 || options.worker_count > kMaxRouterWorkers) {
+    return make_error(ErrorCode::kInvalidArgument, "--threads is {}, but must be from 1 to {}",
+                      options.worker_count, kMaxRouterWorkers);
+  }
+  if (options.cache_size_bytes < kMinCacheSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--cache-size is {} bytes, but must be at least {} bytes",
+                      options.cache_size_bytes, kMinCacheSizeBytes);
+  }
+  return {};
+}
+
+FaceTableOptions make_face_options(const RouterOptions& options, size_t worker_index, const Digest& seed) {
+  const auto divide_limit = [&](size_t limit) {
+    return (limit + options.worker_count - 1) / options.worker_count;
+  };
+  FaceTableOptions face_options = options.faces;
+  face_options.role = Role::kRouter;
+  face_options.random_seed = seed;
+  face_options.worker_index = worker_index;
+  face_options.worker_count = options.worker_count;
+  face_options.max_client_faces = divide_limit(options.faces.max_client_faces);
+  face_options.max_client_faces_per_address = divide_limit(options.faces.max_client_faces_per_address);
+  return face_options;
+}
+
+}  // namespace
+
+/// The store comes first, because every other member holds charges against its budget.
+struct Router::State {
+  State(const RouterOptions& options, uint64_t seed)
+      : store(options.cache_size_bytes, options.worker_count, seed),
+        channels(options.worker_count, options.wake_worker) {}
+
+  ContentStore store;
+  WorkerChannels channels;
+  std::unique_ptr<DiskCache> disk_cache;
+  std::vector<std::unique_ptr<ServingWorker>> workers;
+  std::unique_ptr<Forwarder> forwarder;
+};
+
+Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, const TrustStore& trust_store) {
+  RANKCAST_RETURN_IF_ERROR(validate_options(options));
+  SecureRandom random(options.faces.random_seed);
+  auto state = std::make_unique<State>(options, random.generate_integer());
+  if (options.disk_cache) {
+    auto disk_cache =
+        DiskCache::open(*options.disk_cache, state->store.get_budget(), random.generate_integer());
+    RANKCAST_RETURN_IF_ERROR(disk_cache);
+    state->disk_cache = std::move(*disk_cache);
+  }
+  for (size_t worker_index = 0; worker_index < options.worker_count; ++worker_index) {
+    state->workers.push_back(std::make_unique<ServingWorker>(
+        make_face_options(options, worker_index, random.generate_digest()), state->store, state->channels));
+  }
+  ServingWorker& first_worker = *state->workers.front();
+  state->forwarder = std::make_unique<Forwarder>(options, trust_store, first_worker.get_faces(),
+                                                 state->channels, state->store, state->disk_cache.get());
+  first_worker.attach_forwarder(*state->forwarder);
+  return std::unique_ptr<Router>(new Router(std::move(state)));
+}
+
+Router::Router(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Router::~Router() = default;
+
+size_t Router::get_worker_count() const { return state_->workers.size(); }
+
+RouterWorker& Router::get_worker(size_t worker_index) const { return *state_->workers.at(worker_index); }
+
+void Router::set_peers(const std::vector<SocketAddress>& peers) {
+  state_->forwarder->get_routing_agent().set_peers(peers);
+}
+
+void Router::set_trust_store(const TrustStore& trust_store) {
+  state_->forwarder->get_routing_agent().set_trust_store(trust_store);
+}
+
+nlohmann::json Router::get_status() const { return state_->forwarder->get_status(); }
+
+}  // namespace rankcast

@@ -1,0 +1,132 @@
+#include "forwarder/serving_worker.hpp"
+
+#include "forwarder/forwarder.hpp"
+#include "wire/mismatch_report.hpp"
+
+namespace rankcast {
+
+ServingWorker::ServingWorker(const FaceTableOptions& face_options, const ContentStore& store,
+                             WorkerChannels& channels)
+    : worker_index_(face_options.worker_index), store_(&store), channels_(&channels), faces_(face_options) {
+  faces_.set_interest_handler(*this);
+  faces_.add_listener(*this);
+  if (worker_index_ == 0) return;
+  directory_service_.emplace(faces_, [this](TimePoint, FaceId face_id, Bytes request) {
+    forward_request(DirectoryMessage{{worker_index_, face_id}, std::move(request)});
+  });
+}
+
+void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  faces_.handle_datagram(now, path, datagram);
+}
+
+TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
+  const TimePoint deadline = forwarder_ == nullptr ? kNoDeadline : forwarder_->poll(now);
+  for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
+    std::visit([&](const auto& alternative) { handle_forwarder_message(alternative); }, message);
+  }
+  return std::min(deadline, faces_.poll(now, sink));
+}
+
+void ServingWorker::collect_metrics(MetricList& metrics) const {
+  metrics.add_counter("rankcast_cache_hits_total", "Interests answered from the memory cache.", hit_count_);
+  metrics.add_counter("rankcast_cache_misses_total", "Interests that missed the memory cache.", miss_count_);
+  metrics.add_drop_counter("forwarder_backlog", backlog_drop_count_);
+  metrics.add_drop_counter("pinned_memory", shed_answer_count_);
+  faces_.collect_metrics(metrics);
+  if (directory_service_) directory_service_->collect_metrics(metrics);
+  if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);
+}
+
+void ServingWorker::set_network_key(const NetworkKey& network_key) {
+  faces_.set_network_key(network_key);
+  if (forwarder_ != nullptr) forwarder_->get_routing_agent().set_network_key(network_key);
+}
+
+void ServingWorker::shut_down() { faces_.close_all_faces(); }
+
+void ServingWorker::handle_interest(TimePoint /*now*/, FaceId face_id, RequestId request_id,
+                                    const Interest& interest) {
+  if (GenerationPointer generation = store_->find_generation(worker_index_, interest.key)) {
+    ++hit_count_;
+    faces_.answer_interest(face_id, request_id, std::move(generation));
+    return;
+  }
+  const FaceInfo& face = *faces_.find_face(face_id);
+  Demand demand{.id = {{worker_index_, face_id}, ++miss_count_, request_id},
+                .interest = interest,
+                .requester = face.remote_node_id};
+  if (face.remote_role == Role::kClient) demand.client_address = face.path.remote.ip;
+  if (forward_request(demand)) {
+    waiting_serial_numbers_[{face_id, request_id}] = demand.id.serial_number;
+  } else {
+    faces_.reject_interest(face_id, request_id, kOverloadNack);
+  }
+}
+
+void ServingWorker::handle_cancel(TimePoint /*now*/, FaceId face_id, RequestId request_id,
+                                  const GenerationKey& /*key*/) {
+  const auto waiting = waiting_serial_numbers_.extract({face_id, request_id});
+  if (waiting.empty()) return;
+  channels_->send_to_forwarder(worker_index_,
+                               DemandCancellation{{{worker_index_, face_id}, waiting.mapped(), request_id}});
+}
+
+void ServingWorker::handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) { channels_->add_face(); }
+
+void ServingWorker::handle_face_down(TimePoint /*now*/, FaceId /*face_id*/) { channels_->remove_face(); }
+
+void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
+                                   ByteSpan message) {
+  if (channel != MessageChannel::kIntegrity) return;
+  if (const std::optional<GenerationKey> key = parse_mismatch_report(message)) {
+    forward_request(MismatchNotice{{worker_index_, face_id}, *key});
+  }
+}
+
+void ServingWorker::handle_forwarder_message(const DemandReply& reply) {
+  const FaceId face_id = reply.id.face.face_id;
+  const auto waiting = waiting_serial_numbers_.find({face_id, reply.id.request_id});
+  if (waiting == waiting_serial_numbers_.end() || waiting->second != reply.id.serial_number) return;
+  waiting_serial_numbers_.erase(waiting);
+  if (reply.source) {
+    faces_.answer_interest(face_id, reply.id.request_id, reply.source);
+  } else {
+    faces_.reject_interest(face_id, reply.id.request_id, reply.nack);
+  }
+}
+
+void ServingWorker::handle_forwarder_message(const DirectoryMessage& reply) {
+  if (directory_service_) directory_service_->send_reply(reply.face.face_id, reply.bytes);
+}
+
+void ServingWorker::handle_forwarder_message(const ShedRequest& request) {
+  std::pair<size_t, FaceId> heaviest{};
+  for (const FaceId face_id : faces_.list_faces()) {
+    heaviest = std::max(heaviest, {count_answered_interests(face_id), face_id});
+  }
+  const auto [answer_count, face_id] = heaviest;
+  if (answer_count <= request.fair_share) return;
+  const size_t retained_count = std::max(request.fair_share, answer_count / 2);
+  shed_answer_count_ += answer_count - retained_count;
+  faces_.shed_answers(face_id, retained_count, kOverloadNack);
+}
+
+bool ServingWorker::forward_request(ForwarderMessage message) {
+  if (channels_->is_forwarder_backlogged()) {
+    ++backlog_drop_count_;
+    return false;
+  }
+  channels_->send_to_forwarder(worker_index_, std::move(message));
+  return true;
+}
+
+size_t ServingWorker::count_answered_interests(FaceId face_id) const {
+  const auto waiting_count =
+      std::distance(waiting_serial_numbers_.lower_bound({face_id, RequestId{0}}),
+                    waiting_serial_numbers_.upper_bound({face_id, RequestId{UINT16_MAX}}));
+  const size_t open_count = faces_.get_open_interest_count(face_id);
+  return open_count - std::min(open_count, static_cast<size_t>(waiting_count));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,57 @@
+// One worker of a router: answers its faces' Interests from the content store and hands misses to the
+// forwarder. Only the worker's own thread calls it.
+#pragma once
+
+#include "forwarder/content_store.hpp"
+#include "forwarder/router.hpp"
+#include "forwarder/worker_channels.hpp"
+#include "routing/directory_service.hpp"
+
+namespace rankcast {
+
+class Forwarder;
+
+class ServingWorker final : public RouterWorker, private InterestHandler, private FaceListener {
+ public:
+  ServingWorker(const FaceTableOptions& face_options, const ContentStore& store, WorkerChannels& channels);
+
+  /// Makes worker 0 drive the forwarder.
+  void attach_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
+  [[nodiscard]] FaceTable& get_faces() { return faces_; }
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+  TimePoint poll(TimePoint now, DatagramSink& sink) override;
+  void collect_metrics(MetricList& metrics) const override;
+  void set_network_key(const NetworkKey& network_key) override;
+  void shut_down() override;
+
+ private:
+  void handle_interest(TimePoint now, FaceId face_id, RequestId request_id,
+                       const Interest& interest) override;
+  void handle_cancel(TimePoint now, FaceId face_id, RequestId request_id, const GenerationKey& key) override;
+  void handle_face_up(TimePoint now, FaceId face_id) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
+
+  void handle_forwarder_message(const DemandReply& reply);
+  void handle_forwarder_message(const DirectoryMessage& reply);
+  void handle_forwarder_message(const ShedRequest& request);
+
+  /// Returns false, and counts a drop, if the forwarder's mailbox is full.
+  bool forward_request(ForwarderMessage message);
+  [[nodiscard]] size_t count_answered_interests(FaceId face_id) const;
+
+  size_t worker_index_;
+  const ContentStore* store_;
+  WorkerChannels* channels_;
+  Forwarder* forwarder_ = nullptr;
+  FaceTable faces_;
+  std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.
+  std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;
+  uint64_t hit_count_ = 0;
+  uint64_t miss_count_ = 0;
+  uint64_t backlog_drop_count_ = 0;
+  uint64_t shed_answer_count_ = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,84 @@
+// The messages between the workers and the forwarder, which runs on the thread of worker 0. Thread-safe.
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "coding/slice_source.hpp"
+#include "forwarder/demand.hpp"
+#include "forwarder/mailbox.hpp"
+
+namespace rankcast {
+
+struct DemandCancellation {
+  DemandId id;
+};
+
+struct DirectoryMessage {
+  WorkerFaceId face;
+  Bytes bytes;
+};
+
+struct MismatchNotice {
+  WorkerFaceId face;
+  GenerationKey key;
+};
+
+struct DemandReply {
+  DemandId id;
+  std::shared_ptr<const SliceSource> source;
+  Nack nack;  ///< Applies if `source` is nullptr.
+};
+
+/// Asks a worker to release generations that its heaviest face has pinned.
+struct ShedRequest {
+  size_t fair_share = 0;  ///< A face with at most this many answered Interests keeps them.
+};
+
+using ForwarderMessage = std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice>;
+using WorkerMessage = std::variant<DemandReply, DirectoryMessage, ShedRequest>;
+
+inline constexpr Nack kOverloadNack{NackReason::kOverloaded, 200ms};
+
+class WorkerChannels {
+ public:
+  WorkerChannels(size_t worker_count, std::function<void(size_t)> wake_worker)
+      : worker_mailboxes_(worker_count), wake_worker_(std::move(wake_worker)) {}
+
+  void send_to_forwarder(size_t sender_index, ForwarderMessage message) {
+    if (forwarder_mailbox_.push_message(std::move(message)) && sender_index != 0) wake_worker_(0);
+  }
+
+  void send_to_worker(size_t worker_index, WorkerMessage message) {
+    if (worker_mailboxes_[worker_index].push_message(std::move(message)) && worker_index != 0) {
+      wake_worker_(worker_index);
+    }
+  }
+
+  /// While this is true, workers send only cancellations. Every cancellation and reply follows an accepted
+  /// request, so this bounds all mailboxes.
+  [[nodiscard]] bool is_forwarder_backlogged() const { return forwarder_mailbox_.get_size() >= kMaxBacklog; }
+
+  std::vector<ForwarderMessage> take_forwarder_messages() { return forwarder_mailbox_.take_messages(); }
+  std::vector<WorkerMessage> take_worker_messages(size_t worker_index) {
+    return worker_mailboxes_[worker_index].take_messages();
+  }
+
+  [[nodiscard]] size_t get_worker_count() const { return worker_mailboxes_.size(); }
+
+  void add_face() { ++face_count_; }
+  void remove_face() { --face_count_; }
+
+  /// Returns the number of faces with a session, over all workers.
+  [[nodiscard]] size_t get_face_count() const { return face_count_; }
+
+ private:
+  static constexpr size_t kMaxBacklog = 32'768;
+
+  Mailbox<ForwarderMessage> forwarder_mailbox_;
+  std::vector<Mailbox<WorkerMessage>> worker_mailboxes_;
+  std::function<void(size_t)> wake_worker_;
+  std::atomic<size_t> face_count_ = 0;
+};
+
+}  // namespace rankcast
