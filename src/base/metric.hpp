@@ -28,6 +28,11 @@ struct MetricList {
                        std::move(labels)});
   }
 
+  void add_drop_counter(std::string reason, uint64_t value) {
+    add_counter("rankcast_drops_total", "Packets and requests dropped, by reason.", value,
+                {{"reason", std::move(reason)}});
+  }
+
   void add_gauge(std::string name, std::string help, uint64_t value,
                  std::map<std::string, std::string> labels = {}) {
     metrics.push_back({std::move(name), std::move(help), MetricType::kGauge, static_cast<double>(value),

@@ -1,5 +1,7 @@
 #include "forwarder/admission_queue.hpp"
 
+#include <utility>
+
 namespace rankcast {
 namespace {
 

@@ -3,7 +3,7 @@
 namespace rankcast {
 
 uint64_t get_generation_footprint(size_t size_bytes) {
-  constexpr uint64_t kOverheadBytes = 512;
+  constexpr uint64_t kOverheadBytes = 4608;  // One page of a pooled buffer, and the table entries.
   return (get_full_ranks(size_bytes)[0] * kSegmentBytes) + kOverheadBytes;
 }
 
