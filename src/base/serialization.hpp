@@ -81,6 +81,15 @@ class ByteReader {
     return static_cast<Integer>(read_bounded_varint(max_value));
   }
 
+  /// Reads one byte, and fails if it exceeds `max_value`.
+  template <class Enum>
+  Enum read_enum(Enum max_value) {
+    const auto value = read_integer<uint8_t>();
+    if (value <= static_cast<uint8_t>(max_value)) return static_cast<Enum>(value);
+    set_invalid();
+    return max_value;
+  }
+
   template <size_t kSize>
   std::array<uint8_t, kSize> read_array() {
     std::array<uint8_t, kSize> array{};
@@ -102,6 +111,13 @@ class ByteReader {
 
   /// Returns whether every read succeeded and no input remains.
   [[nodiscard]] bool is_complete() const { return is_valid_ && input_.empty(); }
+
+  /// Returns `value`, which was parsed from this reader, if is_complete().
+  template <class Value>
+  [[nodiscard]] std::optional<Value> accept_if_complete(Value value) const {
+    if (!is_complete()) return std::nullopt;
+    return value;
+  }
 
  private:
   uint64_t read_bounded_varint(uint64_t max_value);

@@ -61,6 +61,7 @@ class FaceTable final : public Node {
 
   /// Delivers min(requested count, rank of `source`) slices per stripe, and holds `source` until they have
   /// arrived. If a source that is not verified falls short, the Interest keeps waiting for another call.
+  /// An Interest that exceeds the rank of a verified source is rejected as invalid.
   void answer_interest(FaceId face_id, RequestId request_id, std::shared_ptr<const SliceSource> source);
 
   /// Ends an Interest, answered or not.

@@ -1,0 +1,134 @@
+#include "face/data_receiver.hpp"
+
+#include <cmath>
+
+#include "base/node.hpp"
+
+namespace rankcast {
+namespace {
+
+// Keeps the packets in flight within a quarter of the range of a truncated sequence number.
+constexpr uint32_t kMaxWindowPackets = kTruncatedMask / 4;
+constexpr double kMaxPacingRatePps = 1e9;
+constexpr double kRateLimitedBurstSeconds = 0.01;
+
+}  // namespace
+
+DataReceiver::DataReceiver(TimePoint now, FaceContext& context, FaceId face_id, Duration rtt)
+    : context_(&context),
+      face_id_(face_id),
+      controller_(context.options.make_controller(now, rtt, context.random())) {}
+
+RequestId DataReceiver::add_request(const StripeCounts& counts, uint64_t tag) {
+  const Request request{tag, counts, static_cast<uint16_t>(sum_counts(counts))};
+  while (true) {
+    const RequestId request_id{next_request_id_++};
+    if (requests_.try_emplace(request_id, request).second) return request_id;
+  }
+}
+
+std::optional<uint64_t> DataReceiver::find_tag(RequestId request_id) const {
+  const auto request = requests_.find(request_id);
+  if (request == requests_.end()) return std::nullopt;
+  return request->second.tag;
+}
+
+void DataReceiver::remove_request(RequestId request_id) {
+  requests_.erase(request_id);
+  recent_request_ = requests_.end();
+}
+
+bool DataReceiver::accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number) {
+  if (sequence_number >= max_sequence_limit_) {
+    context_->counters.count_drop(FaceDropReason::kCreditExceeded);
+    return false;
+  }
+  const int64_t local_ticks = now.time_since_epoch() / kTimestampUnit;
+  const int64_t sender_ticks =
+      clock_offset_ ? expand_truncated(header.timestamp, local_ticks + *clock_offset_) : header.timestamp;
+  const Duration send_time = sender_ticks * kTimestampUnit;
+  const bool is_newest = sequence_number >= loss_detector_.get_next_number();
+  if (!loss_detector_.add_packet(now, sequence_number, now.time_since_epoch() - send_time)) {
+    context_->counters.count_drop(FaceDropReason::kDuplicate);
+    return false;
+  }
+  clock_offset_ = sender_ticks - local_ticks;
+  is_sender_active_ = is_sender_active_ || is_newest;
+  const bool is_urgent = controller_->handle_data(
+      now, {sequence_number, send_time, header.is_application_limited || is_rate_limited_});
+  feedback_time_ = std::min(
+      feedback_time_, is_urgent || sequence_number >= credit_refresh_number_ ? now : periodic_feedback_time_);
+  return true;
+}
+
+void DataReceiver::deliver_slice(TimePoint now, const DataPacket& packet) {
+  const DataHeader& header = packet.header;
+  if (recent_request_ == requests_.end() || recent_request_->first != header.request_id) {
+    recent_request_ = requests_.find(header.request_id);
+  }
+  if (recent_request_ == requests_.end() || recent_request_->second.remaining_counts[header.stripe] == 0) {
+    context_->slice_handler->handle_late_slice(face_id_);
+    return;
+  }
+  Request& request = recent_request_->second;
+  const uint64_t tag = request.tag;
+  --request.remaining_counts[header.stripe];
+  if (--request.remaining_total == 0) remove_request(header.request_id);
+  context_->slice_handler->handle_slice(now, tag,
+                                        {header.stripe, header.seed, packet.coefficients, packet.payload});
+}
+
+void DataReceiver::handle_sender_status(TimePoint now, const ControlPacket& packet) {
+  is_sender_active_ = packet.has_queued_data;
+  if (!packet.next_sequence_number) return;
+  loss_detector_.mark_sent(now, std::min(*packet.next_sequence_number, max_sequence_limit_));
+  const TimePoint loss_time = loss_detector_.get_loss_time();
+  feedback_time_ =
+      std::min(feedback_time_, is_sender_active_ ? std::max(loss_time, periodic_feedback_time_) : loss_time);
+}
+
+std::optional<LossReportFrame> DataReceiver::take_loss_report(TimePoint now) {
+  if (!loss_detector_.has_unreported_packets()) return std::nullopt;
+  auto report = loss_detector_.take_report(now);
+  if (!report) return std::nullopt;
+  uint64_t lost_count = 0;
+  for (size_t index = 1; index < report->run_lengths.size(); index += 2)
+    lost_count += report->run_lengths[index];
+  if (lost_count > 0) controller_->handle_loss(now, lost_count);
+  context_->counters.slices_lost += lost_count;
+  return report;
+}
+
+std::optional<Feedback> DataReceiver::take_feedback(TimePoint now) {
+  feedback_time_ = loss_detector_.get_loss_time();
+  if (requests_.empty()) {
+    // Late Data is still settled, but without one Control packet for each Data packet.
+    periodic_feedback_time_ = now + 10ms;
+    credit_refresh_number_ = max_sequence_limit_;
+    return std::nullopt;
+  }
+  const SendAllowance allowance = controller_->update_allowance(now);
+  periodic_feedback_time_ = now + allowance.feedback_interval;
+  if (is_sender_active_) feedback_time_ = std::max(feedback_time_, periodic_feedback_time_);
+
+  const double rate_pps = std::min(allowance.pacing_rate_pps, rate_limit_pps_.value_or(kMaxPacingRatePps));
+  is_rate_limited_ = rate_pps < allowance.pacing_rate_pps;
+  size_t burst_packets = allowance.burst_packets;
+  if (is_rate_limited_)
+    burst_packets = std::min(burst_packets, static_cast<size_t>(rate_pps * kRateLimitedBurstSeconds));
+
+  const uint32_t window_packets = std::min(allowance.window_packets, kMaxWindowPackets);
+  const uint64_t sequence_limit = loss_detector_.get_next_number() + window_packets;
+  max_sequence_limit_ = std::max(max_sequence_limit_, sequence_limit);
+  credit_refresh_number_ = loss_detector_.get_next_number() + (window_packets / 2);
+  return Feedback{sequence_limit,
+                  static_cast<uint32_t>(std::lround(std::clamp(rate_pps, 1.0, kMaxPacingRatePps))),
+                  static_cast<uint8_t>(std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams))};
+}
+
+LinkEstimate DataReceiver::get_link_estimate() const {
+  return {std::min(controller_->get_delivery_rate_pps(), rate_limit_pps_.value_or(kMaxPacingRatePps)),
+          controller_->get_loss_rate(), controller_->is_in_startup() && !is_rate_limited_};
+}
+
+}  // namespace rankcast

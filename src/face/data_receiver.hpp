@@ -1,0 +1,82 @@
+// The requesting half of a session: open requests, arriving Data, loss reports and congestion feedback.
+#pragma once
+
+#include <map>
+
+#include "face/face_context.hpp"
+#include "face/loss_detector.hpp"
+#include "wire/control_packet.hpp"
+#include "wire/data_packet.hpp"
+
+namespace rankcast {
+
+class DataReceiver {
+ public:
+  DataReceiver(TimePoint now, FaceContext& context, FaceId face_id, Duration rtt);
+
+  RequestId add_request(const StripeCounts& counts, uint64_t tag);
+
+  /// Returns the tag of the request, or nullopt if it has ended.
+  [[nodiscard]] std::optional<uint64_t> find_tag(RequestId request_id) const;
+  void remove_request(RequestId request_id);
+
+  /// Returns the full sequence number of a packet.
+  [[nodiscard]] uint64_t expand_sequence_number(const DataHeader& header) const {
+    return static_cast<uint64_t>(expand_truncated(header.truncated_sequence_number,
+                                                  static_cast<int64_t>(loss_detector_.get_next_number())));
+  }
+
+  /// Records the arrival of an authentic packet. Returns false if it is a duplicate or exceeds the credit.
+  bool accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number);
+
+  /// Passes an accepted packet to the slice handler.
+  void deliver_slice(TimePoint now, const DataPacket& packet);
+
+  /// Applies the sender's state from its latest Control packet.
+  void handle_sender_status(TimePoint now, const ControlPacket& packet);
+
+  std::optional<LossReportFrame> take_loss_report(TimePoint now);
+
+  /// Call it for each Control packet, after take_loss_report(). Returns nullopt if no request is open.
+  std::optional<Feedback> take_feedback(TimePoint now);
+
+  void set_rate_limit(std::optional<double> rate_pps) { rate_limit_pps_ = rate_pps; }
+
+  [[nodiscard]] TimePoint get_feedback_time() const { return feedback_time_; }
+  [[nodiscard]] size_t get_request_count() const { return requests_.size(); }
+  [[nodiscard]] bool is_sender_active() const { return is_sender_active_; }
+
+  /// Returns whether a loss is unreported and no further Data will trigger feedback.
+  [[nodiscard]] bool has_tail_loss() const {
+    return !is_sender_active_ && loss_detector_.get_loss_time() != kNoDeadline;
+  }
+  [[nodiscard]] LinkEstimate get_link_estimate() const;
+  CongestionController& get_controller() { return *controller_; }
+
+ private:
+  struct Request {
+    uint64_t tag = 0;
+    StripeCounts remaining_counts{};
+    uint16_t remaining_total = 0;
+  };
+
+  FaceContext* context_;
+  FaceId face_id_;
+  std::unique_ptr<CongestionController> controller_;
+  LossDetector loss_detector_;
+  std::map<RequestId, Request> requests_;
+  std::map<RequestId, Request>::iterator recent_request_ =
+      requests_.end();  // Saves a lookup for most packets.
+  uint16_t next_request_id_ = 0;
+  std::optional<int64_t>
+      clock_offset_;  // The sender's clock minus ours at the last packet, in kTimestampUnit.
+  uint64_t max_sequence_limit_ = 0;
+  uint64_t credit_refresh_number_ = 0;
+  std::optional<double> rate_limit_pps_;
+  bool is_rate_limited_ = false;
+  bool is_sender_active_ = false;
+  TimePoint periodic_feedback_time_;
+  TimePoint feedback_time_ = kNoDeadline;
+};
+
+}  // namespace rankcast

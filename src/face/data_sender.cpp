@@ -1,0 +1,192 @@
+#include "face/data_sender.hpp"
+
+#include <utility>
+
+#include "wire/data_packet.hpp"
+
+namespace rankcast {
+namespace {
+
+// Bounds the memory for a receiver that grants credit and never settles packets.
+constexpr size_t kMaxUnsettledRuns = 16384;
+
+// Adding a 16-bit offset to a first seed must not wrap into the seeds of the source segments.
+constexpr uint64_t kFirstSeedRange = UINT32_MAX - UINT16_MAX - kGenerationSize;
+
+}  // namespace
+
+bool DataSender::add_interest(RequestId request_id, const Interest& interest) {
+  const auto first_seed =
+      static_cast<CoefficientSeed>(kGenerationSize + output_->context->random.sample_below(kFirstSeedRange));
+  return interests_
+      .try_emplace(request_id,
+                   OpenInterest{.request_id = request_id,
+                                .serial_number = next_serial_number_++,
+                                .interest = interest,
+                                .first_seed = first_seed,
+                                .undelivered_count = static_cast<uint16_t>(sum_counts(interest.counts))})
+      .second;
+}
+
+OpenInterest* DataSender::find_interest(RequestId request_id) {
+  const auto entry = interests_.find(request_id);
+  return entry == interests_.end() ? nullptr : &entry->second;
+}
+
+DataSender::Queue& DataSender::get_initial_queue(const OpenInterest& open_interest) {
+  return open_interest.interest.is_urgent ? urgent_queue_ : normal_queue_;
+}
+
+void DataSender::answer_interest(OpenInterest& open_interest, std::shared_ptr<const SliceSource> source) {
+  const bool was_queued = open_interest.sent_counts != open_interest.answered_counts;
+  const StripeCounts ranks = source->get_ranks();
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    uint8_t& answered_count = open_interest.answered_counts[stripe];
+    const uint8_t new_count =
+        std::clamp(ranks[stripe], answered_count, open_interest.interest.counts[stripe]);
+    queued_count_ += new_count - answered_count;
+    answered_count = new_count;
+  }
+  open_interest.source = std::move(source);
+  if (!was_queued && open_interest.sent_counts != open_interest.answered_counts) {
+    get_initial_queue(open_interest).push_back(&open_interest);
+  }
+}
+
+void DataSender::remove_interest(OpenInterest& open_interest) {
+  const size_t initial_count =
+      sum_counts(open_interest.answered_counts) - sum_counts(open_interest.sent_counts);
+  const size_t repair_count = sum_counts(open_interest.repair_counts);
+  if (initial_count > 0) std::erase(get_initial_queue(open_interest), &open_interest);
+  if (repair_count > 0) std::erase(repair_queue_, &open_interest);
+  queued_count_ -= initial_count + repair_count;
+  was_idle_ = was_idle_ || queued_count_ == 0;
+  const RequestId request_id = open_interest.request_id;
+  interests_.erase(request_id);
+}
+
+void DataSender::handle_feedback(TimePoint now, const Feedback& feedback) {
+  sequence_limit_ = feedback.sequence_limit;
+  pacer_.set_rate(now, feedback.pacing_rate_pps, feedback.burst_packets);
+}
+
+bool DataSender::handle_loss_report(const LossReportFrame& report) {
+  bool is_lost = false;
+  for (uint32_t remaining_count : report.run_lengths) {
+    while (remaining_count > 0) {
+      if (unsettled_runs_.empty()) return false;
+      const SentRun run = unsettled_runs_.front();
+      const auto count = static_cast<uint8_t>(std::min<uint32_t>(remaining_count, run.count));
+      remaining_count -= count;
+      unsettled_runs_.front().count -= count;
+      if (count == run.count) unsettled_runs_.pop_front();
+
+      OpenInterest* open_interest = find_interest(run.request_id);
+      if (open_interest == nullptr || open_interest->serial_number != run.serial_number) continue;
+      if (is_lost) {
+        if (sum_counts(open_interest->repair_counts) == 0) repair_queue_.push_back(open_interest);
+        open_interest->repair_counts[run.stripe] += count;
+        queued_count_ += count;
+      } else {
+        open_interest->undelivered_count -= count;
+        if (open_interest->undelivered_count == 0) remove_interest(*open_interest);
+      }
+    }
+    is_lost = !is_lost;
+  }
+  return true;
+}
+
+size_t DataSender::get_sendable_count() const {
+  if (next_sequence_number_ >= sequence_limit_ || unsettled_runs_.size() >= kMaxUnsettledRuns) return 0;
+  return std::min({queued_count_, sequence_limit_ - next_sequence_number_, kMaxBurstDatagrams});
+}
+
+TimePoint DataSender::get_send_time() const {
+  const size_t count = get_sendable_count();
+  return count == 0 ? kNoDeadline : pacer_.get_send_time(count);
+}
+
+void DataSender::send_burst(TimePoint now, DatagramSink& sink) {
+  size_t count = pacer_.take_tokens(now, get_sendable_count());
+  queued_count_ -= count;
+  while (count > 0) count -= send_next_run(now, sink, count);
+  was_idle_ = was_idle_ || queued_count_ == 0;
+}
+
+size_t DataSender::send_next_run(TimePoint now, DatagramSink& sink, size_t max_count) {
+  const SliceKind kind = repair_queue_.empty() ? SliceKind::kInitial : SliceKind::kRepair;
+  Queue& initial_queue = urgent_queue_.empty() ? normal_queue_ : urgent_queue_;
+  Queue& queue = kind == SliceKind::kRepair ? repair_queue_ : initial_queue;
+  OpenInterest& open_interest = *queue.front();
+  const auto get_queued_count = [&](StripeIndex stripe) -> size_t {
+    return kind == SliceKind::kRepair
+               ? open_interest.repair_counts[stripe]
+               : open_interest.answered_counts[stripe] - open_interest.sent_counts[stripe];
+  };
+  const auto find_queued_stripe = [&] {
+    StripeIndex stripe = 0;
+    while (stripe < kStripeCount && get_queued_count(stripe) == 0) ++stripe;
+    return stripe;
+  };
+
+  const StripeIndex stripe = find_queued_stripe();
+  const auto count = static_cast<uint8_t>(std::min(max_count, get_queued_count(stripe)));
+  send_run(now, sink, open_interest, {open_interest.serial_number, open_interest.request_id, stripe, count},
+           kind);
+  FaceCounters& counters = output_->context->counters;
+  counters.slices_sent += count;
+  if (kind == SliceKind::kRepair) {
+    open_interest.repair_counts[stripe] -= count;
+    counters.repair_slices_sent += count;
+  } else {
+    open_interest.sent_counts[stripe] += count;
+  }
+  if (find_queued_stripe() == kStripeCount) queue.erase(queue.begin());
+  return count;
+}
+
+void DataSender::send_run(TimePoint now, DatagramSink& sink, OpenInterest& open_interest, const SentRun& run,
+                          SliceKind kind) {
+  const SliceSource& source = *open_interest.source;
+  DataHeader header{.token = output_->remote_token,
+                    .timestamp = make_timestamp(now),
+                    .request_id = run.request_id,
+                    .stripe = run.stripe,
+                    .has_explicit_coefficients = !source.is_verified()};
+  const size_t packet_size =
+      get_data_body_size(header, output_->context->options.payload_mode) + output_->protection.get_tag_size();
+  const MutableByteSpan packets =
+      output_->allocate_packets(sink, output_->info->path, packet_size, run.count);
+
+  const size_t segment_count =
+      kind == SliceKind::kInitial && source.is_verified() ? source.get_ranks()[run.stripe] : 0;
+  size_t segment =
+      open_interest.interest.first_segment.value_or(kGenerationSize) + open_interest.sent_counts[run.stripe];
+  std::array<SliceOutput, kGenerationSize> slices;
+  for (size_t index = 0; index < run.count; ++index, ++segment) {
+    uint8_t* packet = &packets[index * packet_size];
+    header.truncated_sequence_number = (next_sequence_number_ + index) & kTruncatedMask;
+    header.is_application_limited = std::exchange(was_idle_, false);
+    header.seed = segment < segment_count
+                      ? static_cast<CoefficientSeed>(segment)
+                      : open_interest.first_seed + open_interest.seed_offsets[run.stripe]++;
+    write_data_header(header, packet);
+    slices[index] = {header.seed, packet + get_payload_offset(header), packet + kDataCoefficientsOffset};
+  }
+  source.encode_slices(run.stripe, std::span(slices).first(run.count));
+  for (size_t index = 0; index < run.count; ++index) {
+    output_->protection.seal_packet(packets.subspan(index * packet_size, packet_size),
+                                    next_sequence_number_++);
+  }
+
+  // A stripe of one Interest has at most kGenerationSize unsettled packets, so the sum fits.
+  if (!unsettled_runs_.empty() && unsettled_runs_.back().serial_number == run.serial_number &&
+      unsettled_runs_.back().stripe == run.stripe) {
+    unsettled_runs_.back().count += run.count;
+  } else {
+    unsettled_runs_.push_back(run);
+  }
+}
+
+}  // namespace rankcast

@@ -1,0 +1,26 @@
+#include "face/face_context.hpp"
+
+namespace rankcast {
+
+void FaceCounters::collect_metrics(MetricList& metrics) const {
+  constexpr std::array<const char*, kFaceDropReasonCount> kReasonLabels = {
+      "malformed_packet", "invalid_tag",        "duplicate_packet", "unknown_session",
+      "invalid_cookie",   "invalid_proof",      "face_limit",       "credit_exceeded",
+      "interest_limit",   "protocol_violation", "backlog_limit"};
+  metrics.add_counter("rankcast_received_bytes_total", "UDP payload bytes received in sessions.",
+                      bytes_received);
+  metrics.add_counter("rankcast_sent_bytes_total", "UDP payload bytes sent in sessions.", bytes_sent);
+  metrics.add_counter("rankcast_slices_sent_total", "Slices sent, repairs included.", slices_sent);
+  metrics.add_counter("rankcast_repair_slices_sent_total", "Slices sent to replace lost ones.",
+                      repair_slices_sent);
+  metrics.add_counter("rankcast_slices_lost_total", "Slices that this node reported as lost.", slices_lost);
+  metrics.add_counter("rankcast_sessions_started_total", "Completed handshakes.", sessions_started);
+  metrics.add_counter("rankcast_sessions_reset_total", "Sessions that the neighbor had lost.",
+                      sessions_reset);
+  for (size_t index = 0; index < drops.size(); ++index) {
+    metrics.add_counter("rankcast_drops_total", "Packets and requests dropped, by reason.", drops[index],
+                        {{"reason", kReasonLabels[index]}});
+  }
+}
+
+}  // namespace rankcast

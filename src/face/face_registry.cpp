@@ -1,0 +1,142 @@
+#include "face/face_registry.hpp"
+
+namespace rankcast {
+namespace {
+
+// Beyond this, the tokens of client sessions are not kept: a replayed client session has no secret to expose.
+constexpr size_t kMaxRetiredClientTokens = 65536;
+
+bool is_incoming_client(const Face& face) {
+  return !face.info.is_outgoing && face.info.remote_role == Role::kClient;
+}
+
+// One IPv6 subscriber controls a whole /64.
+IpAddress get_quota_address(IpAddress address) {
+  if (!address.is_ipv4()) std::fill(address.bytes.begin() + 8, address.bytes.end(), 0);
+  return address;
+}
+
+}  // namespace
+
+Face& FaceRegistry::add_face(const FaceInfo& info) {
+  const FaceId face_id{next_face_id_++};
+  Face& face = *faces_.emplace(face_id, std::make_unique<Face>()).first->second;
+  face.id = face_id;
+  face.info = info;
+  face.timer = timers_.emplace(kNoDeadline, &face);
+  if (is_incoming_client(face)) {
+    face.admitted_address = get_quota_address(info.path.remote.ip);
+    ++client_counts_[face.admitted_address];
+    ++client_count_;
+  }
+  return face;
+}
+
+void FaceRegistry::remove_face(Face& face) {
+  if (is_incoming_client(face)) {
+    if (--client_counts_[face.admitted_address] == 0) client_counts_.erase(face.admitted_address);
+    --client_count_;
+  }
+  release_token(face);
+  timers_.erase(face.timer);
+  const FaceId face_id = face.id;
+  faces_.erase(face_id);
+}
+
+bool FaceRegistry::assign_token(Face& face, SessionToken token) {
+  if (!faces_by_local_token_.try_emplace(token, &face).second) return false;
+  face.local_token = token;
+  return true;
+}
+
+void FaceRegistry::release_token(Face& face) {
+  if (face.local_token) faces_by_local_token_.erase(*face.local_token);
+  face.local_token.reset();
+}
+
+void FaceRegistry::start_session(TimePoint now, Face& face, const Confirm& confirm, const SessionKeys& keys,
+                                 Duration handshake_rtt) {
+  face.info.state = FaceState::kUp;
+  face.info.handshake_error = HandshakeError::kNone;
+  face.session = std::make_unique<Session>(now, *context_, face.id, face.info, confirm, keys);
+  face.session->add_rtt_sample(now, handshake_rtt);
+  if (face.receive_rate_limit_pps) face.session->set_receive_rate_limit(now, face.receive_rate_limit_pps);
+
+  // Clients choose their tokens, so indexing them would let one Reset cost a check of many faces.
+  if (!is_incoming_client(face))
+    resettable_faces_.emplace(std::pair(face.session->get_remote_token(), face.id), &face);
+  ++context_->counters.sessions_started;
+  set_deadline(face, now);
+  context_->notify_listeners(&FaceListener::handle_face_up, now, face.id);
+}
+
+void FaceRegistry::end_session(TimePoint now, Face& face) {
+  const FaceId face_id = face.id;
+  const std::unique_ptr<Session> session = std::move(face.session);
+  face.info.state = FaceState::kConnecting;
+  session->cancel_waiting_interests(now);
+  resettable_faces_.erase({session->get_remote_token(), face_id});
+  if (!face.info.is_outgoing) retire_token(now, face);
+  if (face.info.is_outgoing && !face.is_closing) {
+    release_token(face);
+    set_deadline(face, now);
+  } else {
+    remove_face(face);
+  }
+  context_->notify_listeners(&FaceListener::handle_face_down, now, face_id);
+}
+
+void FaceRegistry::retire_token(TimePoint now, const Face& face) {
+  if (!face.local_token || (is_incoming_client(face) && retired_tokens_.size() >= kMaxRetiredClientTokens))
+    return;
+  retired_tokens_.insert(*face.local_token);
+  retirement_queue_.emplace_back(now + kCookieLifetime, *face.local_token);
+}
+
+bool FaceRegistry::is_token_used(TimePoint now, SessionToken token) {
+  for (; !retirement_queue_.empty() && retirement_queue_.front().first <= now;
+       retirement_queue_.pop_front()) {
+    retired_tokens_.erase(retirement_queue_.front().second);
+  }
+  return faces_by_local_token_.contains(token) || retired_tokens_.contains(token);
+}
+
+void FaceRegistry::set_deadline(Face& face, TimePoint deadline) {
+  auto node = timers_.extract(face.timer);
+  node.key() = deadline;
+  face.timer = timers_.insert(std::move(node));
+}
+
+Face* FaceRegistry::find_face(FaceId face_id) const {
+  const auto entry = faces_.find(face_id);
+  return entry == faces_.end() ? nullptr : entry->second.get();
+}
+
+Face* FaceRegistry::find_by_local_token(SessionToken token) const {
+  const auto entry = faces_by_local_token_.find(token);
+  return entry == faces_by_local_token_.end() ? nullptr : entry->second;
+}
+
+Face* FaceRegistry::find_by_reset(SessionToken remote_token, ByteSpan reset) const {
+  for (auto entry = resettable_faces_.lower_bound({remote_token, FaceId{}});
+       entry != resettable_faces_.end() && entry->first.first == remote_token; ++entry) {
+    if (entry->second->session->is_valid_reset(reset)) return entry->second;
+  }
+  return nullptr;
+}
+
+std::vector<FaceId> FaceRegistry::list_faces() const {
+  std::vector<FaceId> face_ids;
+  face_ids.reserve(faces_.size());
+  for (const auto& [face_id, face] : faces_) face_ids.push_back(face_id);
+  std::ranges::sort(face_ids);
+  return face_ids;
+}
+
+bool FaceRegistry::can_admit_client(const IpAddress& address) const {
+  const auto count = client_counts_.find(get_quota_address(address));
+  return client_count_ < context_->options.max_client_faces &&
+         (count == client_counts_.end() || count->second < context_->options.max_client_faces_per_address);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,90 @@
+// Owns the faces of a table: their indexes, their sessions' life cycle, and the queue of their deadlines.
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "face/session.hpp"
+
+namespace rankcast {
+
+struct Face {
+  FaceId id{};
+  FaceInfo info;
+  std::unique_ptr<Session> session;
+  std::multimap<TimePoint, Face*>::iterator timer;
+  std::optional<SessionToken> local_token;  ///< Unset between a session and the next Hello.
+
+  IpAddress admitted_address;  ///< The address whose quota an incoming client face uses.
+  std::optional<double> receive_rate_limit_pps;
+  bool is_closing = false;
+
+  // The handshake of an outgoing face.
+  Hello hello;
+  TimePoint first_hello_time;
+  TimePoint next_hello_time;
+};
+
+class FaceRegistry {
+ public:
+  explicit FaceRegistry(FaceContext& context) : context_(&context) {}
+
+  Face& add_face(const FaceInfo& info);
+
+  /// Requires that the face has no session.
+  void remove_face(Face& face);
+
+  /// Returns false if another face has the token.
+  bool assign_token(Face& face, SessionToken token);
+  void release_token(Face& face);
+
+  /// Creates the session and notifies the listeners.
+  void start_session(TimePoint now, Face& face, const Confirm& confirm, const SessionKeys& keys,
+                     Duration handshake_rtt);
+
+  /// Destroys the session, removes the face unless it reconnects, and notifies the handlers.
+  void end_session(TimePoint now, Face& face);
+
+  /// Sets the face's deadline. Faces with equal deadlines are served in the order of these calls.
+  void set_deadline(Face& face, TimePoint deadline);
+
+  /// Lowers the face's deadline to `deadline`, but not below `now`, which would overtake faces that are due.
+  void advance_deadline(TimePoint now, Face& face, TimePoint deadline) {
+    deadline = std::max(deadline, now);
+    if (deadline < face.timer->first) set_deadline(face, deadline);
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return timers_.empty() ? kNoDeadline : timers_.begin()->first;
+  }
+  [[nodiscard]] Face& get_next_due_face() const { return *timers_.begin()->second; }
+
+  [[nodiscard]] Face* find_face(FaceId face_id) const;
+  [[nodiscard]] Face* find_by_local_token(SessionToken token) const;
+
+  /// Returns the face whose session sent the Control packet that `reset` quotes.
+  [[nodiscard]] Face* find_by_reset(SessionToken remote_token, ByteSpan reset) const;
+  [[nodiscard]] std::vector<FaceId> list_faces() const;
+
+  /// Returns whether a session has, or within a cookie's lifetime had, this token. A replayed Confirm would
+  /// otherwise start a second session with the same keys.
+  bool is_token_used(TimePoint now, SessionToken token);
+  [[nodiscard]] bool can_admit_client(const IpAddress& address) const;
+
+ private:
+  void retire_token(TimePoint now, const Face& face);
+
+  FaceContext* context_;
+  uint64_t next_face_id_ = 1;
+  std::unordered_map<FaceId, std::unique_ptr<Face>> faces_;
+  std::unordered_map<SessionToken, Face*> faces_by_local_token_;
+  std::map<std::pair<SessionToken, FaceId>, Face*> resettable_faces_;
+  std::multimap<TimePoint, Face*> timers_;
+  std::map<IpAddress, size_t> client_counts_;
+  size_t client_count_ = 0;
+  std::unordered_set<SessionToken> retired_tokens_;
+  std::deque<std::pair<TimePoint, SessionToken>> retirement_queue_;
+};
+
+}  // namespace rankcast

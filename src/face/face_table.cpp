@@ -1,0 +1,209 @@
+#include "face/face_table.hpp"
+
+#include <utility>
+
+#include "base/result.hpp"
+#include "face/handshake_endpoint.hpp"
+
+namespace rankcast {
+namespace {
+
+// An overloaded table returns to its driver after this many faces, so that feedback is still received.
+constexpr size_t kMaxFacesPerPoll = 32;
+
+}  // namespace
+
+class FaceTable::Implementation {
+ public:
+  explicit Implementation(FaceTableOptions options)
+      : context(std::move(options)), registry(context), endpoint(context, registry) {}
+
+  [[nodiscard]] Session* find_session(FaceId face_id) const {
+    const Face* face = registry.find_face(face_id);
+    return face == nullptr ? nullptr : face->session.get();
+  }
+
+  // Returns the session for an operation, and makes the next poll() serve it.
+  Session* activate_session(FaceId face_id) {
+    Face* face = registry.find_face(face_id);
+    if (face == nullptr) return nullptr;
+    registry.advance_deadline(now, *face, now);
+    return face->session.get();
+  }
+
+  void poll_face(Face& face, DatagramSink& sink) {
+    if (!face.session) {
+      if (face.is_closing) {
+        registry.remove_face(face);
+      } else {
+        registry.set_deadline(face, endpoint.poll_face(now, face, sink));
+      }
+      return;
+    }
+    if (!face.is_closing) face.session->poll(now, sink);
+    if (face.is_closing || face.session->has_ended()) {
+      face.session->send_close(now, sink);
+      registry.end_session(now, face);
+    } else {
+      registry.set_deadline(face, std::max(now, face.session->get_deadline()));
+    }
+  }
+
+  FaceContext context;
+  FaceRegistry registry;
+  HandshakeEndpoint endpoint;
+  TimePoint now;  // Of the latest call from the driver.
+};
+
+FaceTable::FaceTable(FaceTableOptions options)
+    : implementation_(std::make_unique<Implementation>(std::move(options))) {
+  RANKCAST_ASSERT(get_options().role == Role::kClient || get_options().network_key);
+}
+
+FaceTable::~FaceTable() = default;
+
+void FaceTable::add_listener(FaceListener& listener) {
+  implementation_->context.listeners.push_back(&listener);
+}
+void FaceTable::set_interest_handler(InterestHandler& handler) {
+  implementation_->context.interest_handler = &handler;
+}
+void FaceTable::set_slice_handler(SliceHandler& handler) {
+  implementation_->context.slice_handler = &handler;
+}
+
+void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  Implementation& table = *implementation_;
+  table.now = now;
+  const auto header = parse_packet_header(datagram);
+  if (!header || datagram.size() > kMaxDatagramBytes) {
+    table.context.counters.count_drop(FaceDropReason::kMalformed);
+    return;
+  }
+  const bool is_session_packet = header->type == PacketType::kData || header->type == PacketType::kControl;
+  Face* face = is_session_packet ? table.registry.find_by_local_token(header->token) : nullptr;
+  if (face == nullptr || !face->session) {
+    table.endpoint.handle_packet(now, path, *header, datagram);
+  } else if (header->type == PacketType::kData) {
+    table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram));
+  } else {
+    face->session->handle_control_packet(now, path, datagram);
+    table.registry.advance_deadline(now, *face, face->session->get_deadline());
+  }
+}
+
+TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
+  Implementation& table = *implementation_;
+  table.now = now;
+  table.context.has_notified_listeners = false;
+  table.endpoint.send_replies(sink);
+  for (size_t count = 0; count < kMaxFacesPerPoll && table.registry.get_next_deadline() <= now; ++count) {
+    table.poll_face(table.registry.get_next_due_face(), sink);
+  }
+  return table.context.has_notified_listeners ? now : table.registry.get_next_deadline();
+}
+
+FaceId FaceTable::open_face(const NetworkPath& path) {
+  const FaceId face_id = implementation_->registry.add_face({.path = path, .is_outgoing = true}).id;
+  implementation_->activate_session(face_id);
+  return face_id;
+}
+
+void FaceTable::close_face(FaceId face_id) {
+  if (Face* face = implementation_->registry.find_face(face_id)) face->is_closing = true;
+  implementation_->activate_session(face_id);
+}
+
+void FaceTable::close_all_faces() {
+  implementation_->endpoint.stop_accepting();
+  for (const FaceId face_id : list_faces()) close_face(face_id);
+}
+
+void FaceTable::set_network_key(const NetworkKey& network_key) {
+  implementation_->context.options.network_key = network_key;
+}
+
+const FaceInfo* FaceTable::find_face(FaceId face_id) const {
+  const Face* face = implementation_->registry.find_face(face_id);
+  return face == nullptr ? nullptr : &face->info;
+}
+
+std::vector<FaceId> FaceTable::list_faces() const { return implementation_->registry.list_faces(); }
+const FaceTableOptions& FaceTable::get_options() const { return implementation_->context.options; }
+
+void FaceTable::collect_metrics(MetricList& metrics) const {
+  implementation_->context.counters.collect_metrics(metrics);
+  std::map<Role, uint64_t> up_counts = {
+      {Role::kClient, 0}, {Role::kRouter, 0}, {Role::kOrigin, 0}, {Role::kPublisher, 0}};
+  uint64_t unresponsive_count = 0;
+  for (const FaceId face_id : list_faces()) {
+    const FaceInfo& info = *find_face(face_id);
+    ++(info.state == FaceState::kUp ? up_counts[info.remote_role] : unresponsive_count);
+  }
+  for (const auto& [role, count] : up_counts) {
+    metrics.add_gauge("rankcast_faces", "Faces that are up, by the neighbor's role.", count,
+                      {{"role", std::string(to_string(role))}});
+  }
+  metrics.add_gauge("rankcast_unresponsive_faces", "Faces that are connecting or silent.",
+                    unresponsive_count);
+}
+
+void FaceTable::send_message(FaceId face_id, MessageChannel channel, ByteSpan message) {
+  if (Session* session = implementation_->activate_session(face_id))
+    session->send_message(implementation_->now, channel, message);
+}
+
+size_t FaceTable::get_message_backlog(FaceId face_id) const {
+  const Session* session = implementation_->find_session(face_id);
+  return session == nullptr ? 0 : session->get_message_backlog();
+}
+
+void FaceTable::answer_interest(FaceId face_id, RequestId request_id,
+                                std::shared_ptr<const SliceSource> source) {
+  if (Session* session = implementation_->activate_session(face_id))
+    session->answer_interest(implementation_->now, request_id, std::move(source));
+}
+
+void FaceTable::reject_interest(FaceId face_id, RequestId request_id, const Nack& nack) {
+  if (Session* session = implementation_->activate_session(face_id))
+    session->reject_interest(implementation_->now, request_id, nack);
+}
+
+void FaceTable::shed_answers(FaceId face_id, size_t retained_count, const Nack& nack) {
+  if (Session* session = implementation_->activate_session(face_id))
+    session->shed_answers(implementation_->now, retained_count, nack);
+}
+
+size_t FaceTable::get_open_interest_count(FaceId face_id) const {
+  const Session* session = implementation_->find_session(face_id);
+  return session == nullptr ? 0 : session->get_open_interest_count();
+}
+
+std::optional<RequestId> FaceTable::send_interest(FaceId face_id, const Interest& interest, uint64_t tag) {
+  Session* session = implementation_->activate_session(face_id);
+  return session == nullptr ? std::nullopt : session->send_interest(implementation_->now, interest, tag);
+}
+
+void FaceTable::cancel_request(FaceId face_id, RequestId request_id) {
+  if (Session* session = implementation_->activate_session(face_id))
+    session->cancel_request(implementation_->now, request_id);
+}
+
+void FaceTable::abandon_request(FaceId face_id, RequestId request_id) {
+  if (Session* session = implementation_->activate_session(face_id))
+    session->abandon_request(implementation_->now, request_id);
+}
+
+void FaceTable::set_receive_rate_limit(FaceId face_id, std::optional<double> rate_pps) {
+  Face* face = implementation_->registry.find_face(face_id);
+  if (face == nullptr) return;
+  face->receive_rate_limit_pps = rate_pps;
+  if (face->session) face->session->set_receive_rate_limit(implementation_->now, rate_pps);
+}
+
+LinkEstimate FaceTable::get_link_estimate(FaceId face_id) const {
+  Session* session = implementation_->find_session(face_id);
+  return session == nullptr ? LinkEstimate{} : session->get_link_estimate(implementation_->now);
+}
+
+}  // namespace rankcast

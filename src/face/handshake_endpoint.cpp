@@ -1,0 +1,202 @@
+#include "face/handshake_endpoint.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxQueuedReplies = 4096;
+constexpr int kFirstHelloCopyCount = 3;
+
+// A Challenge that was delayed for longer carries a cookie that is about to expire.
+constexpr Duration kNonceLifetime = kCookieLifetime / 2;
+
+void send_datagram(DatagramSink& sink, const NetworkPath& path, ByteSpan datagram) {
+  std::ranges::copy(datagram, sink.allocate_datagrams(path, datagram.size(), 1).begin());
+}
+
+}  // namespace
+
+HandshakeEndpoint::HandshakeEndpoint(FaceContext& context, FaceRegistry& registry)
+    : context_(&context),
+      registry_(&registry),
+      cookie_issuer_(context.secure_random),
+      is_accepting_(context.options.role == Role::kRouter || context.options.role == Role::kOrigin) {}
+
+void HandshakeEndpoint::handle_packet(TimePoint now, const NetworkPath& path, const PacketHeader& header,
+                                      ByteSpan datagram) {
+  if (const Outcome drop_reason = dispatch_packet(now, path, header, datagram))
+    context_->counters.count_drop(*drop_reason);
+}
+
+HandshakeEndpoint::Outcome HandshakeEndpoint::dispatch_packet(TimePoint now, const NetworkPath& path,
+                                                              const PacketHeader& header, ByteSpan datagram) {
+  switch (header.type) {
+    case PacketType::kHello:
+      return handle_hello(now, path, datagram);
+    case PacketType::kChallenge:
+      return handle_challenge(now, datagram);
+    case PacketType::kConfirm:
+      return handle_confirm(now, path, datagram);
+    case PacketType::kRefusal:
+      return handle_refusal(now, datagram);
+    case PacketType::kReset:
+      return handle_reset(now, header.token, datagram);
+    case PacketType::kControl:
+      queue_reset(path, datagram);
+      return FaceDropReason::kUnknownSession;
+    case PacketType::kData:
+      return FaceDropReason::kUnknownSession;
+  }
+  return FaceDropReason::kMalformed;
+}
+
+TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) {
+  if (now < face.next_hello_time) return face.next_hello_time;
+  const int copy_count = face.local_token ? 1 : kFirstHelloCopyCount;
+  if (now >= face.first_hello_time + kNonceLifetime) registry_->release_token(face);
+  while (!face.local_token) {
+    face.hello = make_hello(context_->options.role, context_->options.node_id, context_->secure_random);
+    face.first_hello_time = now;
+    registry_->assign_token(face, face.hello.initiator_token);
+  }
+  face.hello.timestamp = make_timestamp(now);
+  const Bytes datagram = encode_hello(face.hello);
+  for (int copy = 0; copy < copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
+  // A neighbor that refuses is reachable, so there is no outage whose end must be detected quickly.
+  const int interval_factor = face.info.handshake_error == HandshakeError::kNone ? 1 : 10;
+  face.next_hello_time = now + (interval_factor * sample_outage_probe_interval(context_->random));
+  return face.next_hello_time;
+}
+
+Challenge HandshakeEndpoint::make_challenge(const Confirm& confirm) const {
+  return {confirm.hello.initiator_token, context_->options.role, context_->options.node_id,
+          confirm.hello.timestamp, confirm.cookie};
+}
+
+bool HandshakeEndpoint::check_admission(const NetworkPath& path, const Hello& hello) {
+  if (!is_accepting_) return false;
+  if (hello.role != Role::kClient || registry_->can_admit_client(path.remote.ip)) return true;
+  queue_refusal(path, hello, RefusalReason::kOverloaded);
+  return false;
+}
+
+HandshakeEndpoint::Outcome HandshakeEndpoint::handle_hello(TimePoint now, const NetworkPath& path,
+                                                           ByteSpan datagram) {
+  const auto hello = parse_hello(datagram);
+  if (!hello) return FaceDropReason::kMalformed;
+  if (hello->version != kWireVersion) {
+    queue_refusal(path, *hello, RefusalReason::kUnsupportedVersion);
+    return FaceDropReason::kMalformed;
+  }
+  if (!check_admission(path, *hello)) return FaceDropReason::kFaceLimit;
+  Challenge challenge = make_challenge({*hello, cookie_issuer_.issue_cookie(now, *hello, path.remote)});
+  challenge.proof = derive_session_keys(*hello, challenge, context_->options.network_key).proof;
+  queue_reply(path, encode_challenge(challenge));
+  return std::nullopt;
+}
+
+HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan datagram) {
+  const auto challenge = parse_challenge(datagram);
+  if (!challenge) return FaceDropReason::kMalformed;
+  Face* face = registry_->find_by_local_token(challenge->initiator_token);
+  if (face == nullptr || face->is_closing) return FaceDropReason::kUnknownSession;
+  if (face->session) return std::nullopt;  // The reply to a redundant Hello.
+  face->hello.timestamp = challenge->timestamp_echo;
+  const SessionKeys keys = derive_session_keys(face->hello, *challenge, context_->options.network_key);
+  if (!is_equal_constant_time(keys.proof, challenge->proof)) {
+    if (keys.mode == ProtectionMode::kGmac) face->info.handshake_error = HandshakeError::kWrongNetworkKey;
+    return FaceDropReason::kInvalidProof;
+  }
+  face->info.remote_role = challenge->role;
+  face->info.remote_node_id = challenge->node_id;
+  registry_->start_session(now, *face, {face->hello, challenge->cookie}, keys,
+                           get_timestamp_age(now, challenge->timestamp_echo));
+  return std::nullopt;
+}
+
+HandshakeEndpoint::Outcome HandshakeEndpoint::handle_confirm(TimePoint now, const NetworkPath& path,
+                                                             ByteSpan datagram) {
+  const auto confirm = parse_confirm(datagram);
+  if (!confirm) return FaceDropReason::kMalformed;
+  const ByteSpan control_packet = datagram.subspan(kConfirmBytes);
+  const SessionToken token = get_responder_token(*confirm);
+  Face* face = registry_->find_by_local_token(token);
+  if (face == nullptr || face->info.is_outgoing || face->hello != confirm->hello) {
+    if (const Outcome drop_reason = accept_face(now, path, *confirm, control_packet)) return drop_reason;
+    face = registry_->find_by_local_token(token);
+  }
+  face->session->handle_control_packet(now, path, control_packet);
+  registry_->advance_deadline(now, *face, now);
+  return std::nullopt;
+}
+
+HandshakeEndpoint::Outcome HandshakeEndpoint::accept_face(TimePoint now, const NetworkPath& path,
+                                                          const Confirm& confirm, ByteSpan control_packet) {
+  const SessionToken token = get_responder_token(confirm);
+  const auto cookie_age = cookie_issuer_.validate_cookie(now, confirm, path.remote);
+  if (!cookie_age || registry_->is_token_used(now, token)) {
+    queue_refusal(path, confirm.hello, RefusalReason::kInvalidCookie);
+    return FaceDropReason::kInvalidCookie;
+  }
+  if (!check_admission(path, confirm.hello)) return FaceDropReason::kFaceLimit;
+  const SessionKeys keys =
+      derive_session_keys(confirm.hello, make_challenge(confirm), context_->options.network_key);
+  PacketProtection protection(keys.mode, keys.initiator_key);
+  if (!open_control_packet(control_packet, protection)) return FaceDropReason::kInvalidTag;
+
+  Face& face = registry_->add_face(
+      {.path = path, .remote_role = confirm.hello.role, .remote_node_id = confirm.hello.node_id});
+  face.hello = confirm.hello;
+  registry_->assign_token(face, token);
+  registry_->start_session(now, face, confirm, keys, *cookie_age);
+  return std::nullopt;
+}
+
+HandshakeEndpoint::Outcome HandshakeEndpoint::handle_refusal(TimePoint now, ByteSpan datagram) {
+  const auto refusal = parse_refusal(datagram);
+  if (!refusal) return FaceDropReason::kMalformed;
+  Face* face = registry_->find_by_local_token(refusal->initiator_token);
+  if (face == nullptr || face->hello.nonce != refusal->nonce ||
+      (face->session && face->session->is_confirmed())) {
+    return FaceDropReason::kUnknownSession;
+  }
+  if (refusal->reason == RefusalReason::kUnsupportedVersion)
+    face->info.handshake_error = HandshakeError::kUnsupportedVersion;
+  if (refusal->reason == RefusalReason::kOverloaded) face->info.handshake_error = HandshakeError::kOverloaded;
+  if (face->session) registry_->end_session(now, *face);
+  return std::nullopt;
+}
+
+HandshakeEndpoint::Outcome HandshakeEndpoint::handle_reset(TimePoint now, SessionToken remote_token,
+                                                           ByteSpan datagram) {
+  Face* face = registry_->find_by_reset(remote_token, datagram);
+  if (face == nullptr) return FaceDropReason::kUnknownSession;
+  ++context_->counters.sessions_reset;
+  registry_->end_session(now, *face);
+  return std::nullopt;
+}
+
+void HandshakeEndpoint::queue_refusal(const NetworkPath& path, const Hello& hello, RefusalReason reason) {
+  queue_reply(path, encode_refusal({hello.initiator_token, hello.nonce, reason}));
+}
+
+void HandshakeEndpoint::queue_reset(const NetworkPath& path, ByteSpan control_packet) {
+  Bytes reset(control_packet.begin(), control_packet.end());
+  reset.at(0) = static_cast<uint8_t>(PacketType::kReset);
+  queue_reply(path, std::move(reset));
+}
+
+void HandshakeEndpoint::queue_reply(const NetworkPath& path, Bytes datagram) {
+  if (!is_accepting_) return;
+  if (replies_.size() < kMaxQueuedReplies) {
+    replies_.emplace_back(path, std::move(datagram));
+  } else {
+    context_->counters.count_drop(FaceDropReason::kBacklogLimit);
+  }
+}
+
+void HandshakeEndpoint::send_replies(DatagramSink& sink) {
+  for (const auto& [path, datagram] : replies_) send_datagram(sink, path, datagram);
+  replies_.clear();
+}
+
+}  // namespace rankcast

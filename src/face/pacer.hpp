@@ -1,0 +1,50 @@
+// A token bucket that spaces the Data packets of one session.
+#pragma once
+
+#include <algorithm>
+
+#include "base/node.hpp"
+
+namespace rankcast {
+
+class Pacer {
+ public:
+  void set_rate(TimePoint now, double rate_pps, size_t burst_packets) {
+    update_tokens(now);
+    const bool is_first_rate = rate_pps_ == 0;
+    rate_pps_ = std::max(rate_pps, 1.0);
+    burst_packets_ = std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams);
+    if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
+  }
+
+  /// Returns when a burst, or all `queued_count` packets if they are fewer, may be sent. Requires a rate.
+  [[nodiscard]] TimePoint get_send_time(size_t queued_count) const {
+    const double deficit = static_cast<double>(std::min(queued_count, burst_packets_)) - tokens_;
+    return deficit <= 0 ? update_time_ : update_time_ + from_seconds(deficit / rate_pps_) + 2ns;
+  }
+
+  /// Consumes the tokens for up to `max_count` packets, and returns their number.
+  size_t take_tokens(TimePoint now, size_t max_count) {
+    update_tokens(now);
+    const size_t count = std::min(max_count, static_cast<size_t>(tokens_));
+    tokens_ -= static_cast<double>(count);
+    return count;
+  }
+
+ private:
+  // Without this allowance, every late wake-up of the event loop would lower the rate.
+  static constexpr Duration kMaxLateness = 3ms;
+
+  void update_tokens(TimePoint now) {
+    const double capacity = static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(kMaxLateness));
+    tokens_ = std::min(capacity, tokens_ + (rate_pps_ * to_seconds(now - update_time_)));
+    update_time_ = now;
+  }
+
+  double rate_pps_ = 0;
+  double tokens_ = 0;
+  size_t burst_packets_ = 1;
+  TimePoint update_time_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,120 @@
+#include "wire/handshake_packet.hpp"
+
+#include "wire/packet_protection.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint32_t kChecksumInitialValue = 0xFFFFFFFF;
+
+template <class WriteFields>
+Bytes encode_packet(PacketType type, SessionToken token, WriteFields write_fields) {
+  Bytes packet;
+  ByteWriter writer(packet);
+  write_packet_header(writer, type, token);
+  write_fields(writer);
+  writer.write_integer(compute_crc32c(packet, kChecksumInitialValue));
+  return packet;
+}
+
+// Returns a reader from the token to the checksum. It is empty if the type or the checksum is wrong.
+ByteReader open_packet(PacketType type, ByteSpan packet) {
+  if (packet.size() < kPacketHeaderBytes + kChecksumBytes || PacketType{packet[0]} != type)
+    return ByteReader({});
+  const ByteSpan body = packet.first(packet.size() - kChecksumBytes);
+  const bool is_intact =
+      compute_crc32c(body, kChecksumInitialValue) == load_big_endian(&packet[body.size()], kChecksumBytes);
+  return ByteReader(is_intact ? body.subspan(1) : ByteSpan{});
+}
+
+void write_identity(ByteWriter& writer, Role role, NodeId node_id) {
+  writer.write_integer(static_cast<uint8_t>(role));
+  writer.write_integer(static_cast<uint64_t>(node_id));
+}
+
+void write_hello(ByteWriter& writer, const Hello& hello) {
+  writer.write_integer(hello.version);
+  writer.write_bytes(hello.nonce);
+  write_identity(writer, hello.role, hello.node_id);
+  write_timestamp(writer, hello.timestamp);
+}
+
+Hello read_hello(ByteReader& reader) {
+  Hello hello{SessionToken{reader.read_integer<uint32_t>()}, reader.read_integer<uint8_t>(),
+              reader.read_array<kHandshakeValueBytes>()};
+  if (hello.version != kWireVersion) {
+    reader.read_remainder();
+    return hello;
+  }
+  hello.role = reader.read_enum(Role::kPublisher);
+  hello.node_id = NodeId{reader.read_integer<uint64_t>()};
+  hello.timestamp = read_timestamp(reader);
+  return hello;
+}
+
+void write_cookie(ByteWriter& writer, const Cookie& cookie) {
+  writer.write_integer(cookie.issue_time);
+  writer.write_bytes(cookie.mac);
+}
+
+Cookie read_cookie(ByteReader& reader) {
+  return {reader.read_integer<uint64_t>(), reader.read_array<kHandshakeValueBytes>()};
+}
+
+}  // namespace
+
+Bytes encode_hello(const Hello& hello) {
+  return encode_packet(PacketType::kHello, hello.initiator_token,
+                       [&](ByteWriter& writer) { write_hello(writer, hello); });
+}
+
+Bytes encode_challenge(const Challenge& challenge) {
+  return encode_packet(PacketType::kChallenge, challenge.initiator_token, [&](ByteWriter& writer) {
+    write_identity(writer, challenge.role, challenge.node_id);
+    write_timestamp(writer, challenge.timestamp_echo);
+    write_cookie(writer, challenge.cookie);
+    writer.write_bytes(challenge.proof);
+  });
+}
+
+Bytes encode_confirm(const Confirm& confirm) {
+  return encode_packet(PacketType::kConfirm, confirm.hello.initiator_token, [&](ByteWriter& writer) {
+    write_hello(writer, confirm.hello);
+    write_cookie(writer, confirm.cookie);
+  });
+}
+
+Bytes encode_refusal(const Refusal& refusal) {
+  return encode_packet(PacketType::kRefusal, refusal.initiator_token, [&](ByteWriter& writer) {
+    writer.write_bytes(refusal.nonce);
+    writer.write_integer(static_cast<uint8_t>(refusal.reason));
+  });
+}
+
+std::optional<Hello> parse_hello(ByteSpan datagram) {
+  ByteReader reader = open_packet(PacketType::kHello, datagram);
+  return reader.accept_if_complete(read_hello(reader));
+}
+
+std::optional<Challenge> parse_challenge(ByteSpan datagram) {
+  ByteReader reader = open_packet(PacketType::kChallenge, datagram);
+  return reader.accept_if_complete(Challenge{SessionToken{reader.read_integer<uint32_t>()},
+                                             reader.read_enum(Role::kPublisher),
+                                             NodeId{reader.read_integer<uint64_t>()}, read_timestamp(reader),
+                                             read_cookie(reader), reader.read_array<kHandshakeValueBytes>()});
+}
+
+std::optional<Confirm> parse_confirm(ByteSpan datagram) {
+  ByteReader reader =
+      open_packet(PacketType::kConfirm, datagram.first(std::min(datagram.size(), kConfirmBytes)));
+  return reader.accept_if_complete(Confirm{read_hello(reader), read_cookie(reader)});
+}
+
+std::optional<Refusal> parse_refusal(ByteSpan datagram) {
+  ByteReader reader = open_packet(PacketType::kRefusal, datagram);
+  return reader.accept_if_complete(Refusal{SessionToken{reader.read_integer<uint32_t>()},
+                                           reader.read_array<kHandshakeValueBytes>(),
+                                           reader.read_enum(RefusalReason::kInvalidCookie)});
+}
+
+}  // namespace rankcast

@@ -1,0 +1,54 @@
+#include "wire/packet_protection.hpp"
+
+#include <isa-l/crc.h>
+#include <openssl/evp.h>
+
+#include "base/result.hpp"
+
+namespace rankcast {
+
+uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): ISA-L only reads the buffer.
+  return crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), initial_value);
+}
+
+PacketProtection::PacketProtection(ProtectionMode mode, const Digest& key)
+    : checksum_key_(static_cast<uint32_t>(load_big_endian(key.data(), kChecksumBytes))),
+      cipher_(nullptr, EVP_CIPHER_CTX_free) {
+  if (mode == ProtectionMode::kChecksum) return;
+  cipher_.reset(EVP_CIPHER_CTX_new());
+  RANKCAST_ASSERT(cipher_ &&
+                  EVP_EncryptInit_ex2(cipher_.get(), EVP_aes_128_gcm(), key.data(), nullptr, nullptr) == 1);
+}
+
+void PacketProtection::seal_packet(MutableByteSpan packet, uint64_t number) {
+  compute_tag(get_body(packet), number, packet.last(get_tag_size()).data());
+}
+
+bool PacketProtection::verify_packet(ByteSpan packet, uint64_t number) {
+  const size_t tag_size = get_tag_size();
+  if (packet.size() <= tag_size) return false;
+  std::array<uint8_t, kGmacBytes> tag{};
+  compute_tag(get_body(packet), number, tag.data());
+  return is_equal_constant_time(packet.last(tag_size), ByteSpan(tag).first(tag_size));
+}
+
+void PacketProtection::compute_tag(ByteSpan body, uint64_t number, uint8_t* tag) {
+  if (!cipher_) {
+    // The bits of `number` that a Data packet omits make a replay from an earlier wrap fail.
+    const auto omitted_bits = static_cast<uint32_t>(number >> (8 * kTruncatedBytes));
+    store_big_endian(tag, compute_crc32c(body, checksum_key_ ^ omitted_bits), kChecksumBytes);
+    return;
+  }
+  std::array<uint8_t, 12> nonce{};
+  nonce[0] = is_data_packet(body) ? 1 : 0;
+  store_big_endian(&nonce[4], number, sizeof number);
+  int output_size = 0;
+  RANKCAST_ASSERT(EVP_EncryptInit_ex2(cipher_.get(), nullptr, nullptr, nonce.data(), nullptr) == 1);
+  RANKCAST_ASSERT(EVP_EncryptUpdate(cipher_.get(), nullptr, &output_size, body.data(),
+                                    static_cast<int>(body.size())) == 1);
+  RANKCAST_ASSERT(EVP_EncryptFinal_ex(cipher_.get(), tag, &output_size) == 1);
+  RANKCAST_ASSERT(EVP_CIPHER_CTX_ctrl(cipher_.get(), EVP_CTRL_AEAD_GET_TAG, kGmacBytes, tag) == 1);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,48 @@
+// The tag that ends every Data and Control packet.
+#pragma once
+
+#include <memory>
+
+#include "wire/packet_header.hpp"
+
+struct evp_cipher_ctx_st;
+
+namespace rankcast {
+
+enum class ProtectionMode : uint8_t {
+  kChecksum,  ///< Keyed CRC32C, on client faces. It stops damage and off-path forgery.
+  kGmac,      ///< AES-128-GMAC, on faces between holders of the network key.
+};
+
+inline constexpr size_t kChecksumBytes = 4;
+inline constexpr size_t kGmacBytes = 16;
+
+/// Returns the CRC32C register after `bytes`, without a final inversion.
+uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value);
+
+/// Protects one direction of one session. `number` is the full sequence number of a Data packet or the packet
+/// number of a Control packet. A sender must not seal two different packets of one type with the same number.
+class PacketProtection {
+ public:
+  PacketProtection(ProtectionMode mode, const Digest& key);
+
+  [[nodiscard]] size_t get_tag_size() const { return cipher_ ? kGmacBytes : kChecksumBytes; }
+
+  /// Returns `packet` without its tag, or nothing if it is too short.
+  [[nodiscard]] ByteSpan get_body(ByteSpan packet) const {
+    return packet.first(packet.size() - std::min(packet.size(), get_tag_size()));
+  }
+
+  /// Overwrites the last get_tag_size() bytes of `packet`.
+  void seal_packet(MutableByteSpan packet, uint64_t number);
+
+  [[nodiscard]] bool verify_packet(ByteSpan packet, uint64_t number);
+
+ private:
+  void compute_tag(ByteSpan body, uint64_t number, uint8_t* tag);
+
+  uint32_t checksum_key_;
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;
+};
+
+}  // namespace rankcast
