@@ -14,13 +14,24 @@ namespace rankcast::testbed {
 
 enum class Environment : uint8_t { kSingleHost, kCluster };
 
+/// A design to compare with. Each replaces one mechanism of the product.
+enum class Baseline : uint8_t {
+  kNone,
+  kFullRankOnly,
+  kUnmixedForwarding,
+  kCounterRule,
+  kUncodedMultipath,
+  kPerRequestTimers,
+};
+
 struct RunSettings {
   Environment environment = Environment::kSingleHost;
   size_t cores = 1;
-  double memory_gib = 1;
+  double memory_gib = 8;
   Duration setup_timeout = 60s;
   Duration timeout = 600s;
   Duration unavailable_timeout = 60s;
+  Baseline baseline = Baseline::kNone;
 };
 
 enum class HostRole : uint8_t { kOrigin, kRouter, kClient };
@@ -46,12 +57,12 @@ struct FetchPlan {
 struct ScenarioHost {
   HostRole role = HostRole::kClient;
   size_t group_index = 0;
-  std::optional<size_t> region_index;
+  std::optional<size_t> region_index;  ///< A client is in the region of its first router.
 
   /// Indexed by `interface_index`: the links on which the host is downstream, then the others. A client's
   /// interface i is its socket i.
   std::vector<size_t> link_indices;
-  uint64_t cache_bytes = 0;  ///< Routers only.
+  uint64_t cache_bytes = 0;  ///< 0: the default of the daemon.
   FetchPlan fetch;           ///< Clients only.
 };
 
@@ -80,6 +91,7 @@ struct ContentGroup {
   std::vector<size_t> origin_host_indices;
   bool is_trusted = true;
   std::optional<TimedPublish> timed_publish;  ///< nullopt: published in setup.
+  double zipf_exponent = 0;
 };
 
 struct ContentObject {
@@ -136,6 +148,11 @@ struct Fault {
   size_t content_index = 0;  ///< kCorruptStorage
   uint64_t byte_count = 0;   ///< kCorruptStorage: per target, over all objects of the content.
   uint64_t seed = 0;
+
+  /// kPartition: the directions to block on the targets' links to publishers, which are not in
+  /// Scenario::links.
+  bool blocks_outbound = false;
+  bool blocks_inbound = false;
 };
 
 enum class Statistic : uint8_t { kMean, kMax, kP50, kP95, kP99 };
@@ -156,7 +173,7 @@ struct Scenario {
   std::string description;
   uint64_t seed = 0;
   RunSettings run;
-  size_t region_count = 0;  ///< 0 without a [regions] table.
+  size_t region_count = 0;  ///< The largest `region_count` of a node group.
   std::vector<std::string> link_class_names;
   std::vector<HostGroup> groups;
   std::vector<ScenarioHost> hosts;  ///< Origins and routers in file order, then clients.
@@ -165,10 +182,14 @@ struct Scenario {
   std::vector<ContentObject> objects;
   std::vector<Fault> faults;  ///< In file order.
   std::vector<Criterion> criteria;
+  std::vector<std::string> warnings;  ///< One per key that has no effect. load_scenario() logs them.
 
   /// Returns GROUP-INDEX, such as edge-3. It is a valid file name.
   [[nodiscard]] std::string get_host_name(size_t host_index) const;
 };
+
+/// Returns `name` as a file name or name component. Unusual characters are percent-encoded.
+std::string escape_name(std::string_view name);
 
 /// Errors have ErrorCode::kInvalidArgument and name `source_name`, the line and the key. `seed` replaces the
 /// seed of the text.

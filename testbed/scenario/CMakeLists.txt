@@ -1,0 +1,2 @@
+rankcast_add_library(scenario rankcast_link rankcast_io)
+target_link_libraries(rankcast_scenario PRIVATE tomlplusplus::tomlplusplus)

@@ -1,0 +1,171 @@
+// [[faults]].
+#include "testbed/scenario/sampling.hpp"
+#include "testbed/scenario/sections.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr std::array<std::string_view, 11> kActionNames = {
+    "crash",      "start",   "power_loss", "pause",           "partition",      "link_down",
+    "nat_rebind", "set_mtu", "cancel",     "corrupt_payload", "corrupt_storage"};
+
+constexpr size_t kMaxFaultCount = 2'000'000;
+
+/// The values of `direction`: "both", then one name for each single direction.
+enum class Selection : uint8_t { kBoth, kFirst, kSecond };
+
+/// Returns whether each region is selected, or an empty vector without the `regions` key.
+std::vector<bool> read_regions(TableReader& table, const Scenario& scenario) {
+  if (!table.has_key("regions")) return {};
+  if (scenario.region_count == 0) table.throw_error("regions", "requires a node group with region_count");
+  std::vector<bool> regions(scenario.region_count);
+  for (const size_t index : table.get_indices("regions", regions.size())) regions[index] = true;
+  return regions;
+}
+
+bool is_in_regions(const ScenarioHost& host, const std::vector<bool>& regions) {
+  return !regions.empty() && host.region_index && regions[*host.region_index];
+}
+
+void check_target_role(const TableReader& table, FaultAction action, HostRole role) {
+  const auto require_role = [&](FaultAction limited_action, HostRole required_role,
+                                std::string_view role_name) {
+    if (action == limited_action && role != required_role) {
+      table.throw_error("group", fmt::format("must name a group of {} for {}", role_name, to_string(action)));
+    }
+  };
+  require_role(FaultAction::kCancel, HostRole::kClient, "clients");
+  require_role(FaultAction::kCorruptPayload, HostRole::kRouter, "routers");
+  require_role(FaultAction::kCorruptStorage, HostRole::kOrigin, "origins");
+}
+
+std::vector<size_t> read_targets(TableReader& table, ExpansionState& state, FaultAction action) {
+  const Scenario& scenario = state.scenario;
+  const HostGroup& group = scenario.groups[table.get_choice<size_t>("group", list_names(scenario.groups))];
+  check_target_role(table, action, group.role);
+  std::vector<size_t> targets = table.get_indices("indices", group.count);
+  for (size_t& target : targets) target += group.first_host_index;
+  if (const std::vector<bool> regions = read_regions(table, scenario); !regions.empty()) {
+    std::erase_if(targets, [&](size_t target) { return !is_in_regions(scenario.hosts[target], regions); });
+    if (targets.empty()) table.throw_error("regions", "selects no member of the group");
+  }
+  if (!table.has_key("fraction")) return targets;
+  const double exact_count = table.get_number("fraction", {0, 1}) * static_cast<double>(targets.size());
+  const auto count = static_cast<size_t>(exact_count < 1 ? std::ceil(exact_count) : std::round(exact_count));
+  return sample_subset(state.random, std::move(targets), count);
+}
+
+void add_partition_directions(TableReader& table, const Scenario& scenario, Fault& fault) {
+  const auto selection =
+      table.get_choice<Selection>("direction", {"both", "outbound", "inbound"}, Selection::kBoth);
+  const std::vector<bool> regions = read_regions(table, scenario);
+  std::set<size_t> members(fault.host_indices.begin(), fault.host_indices.end());
+  for (size_t index = 0; index < scenario.hosts.size() && !regions.empty(); ++index) {
+    const ScenarioHost& host = scenario.hosts[index];
+    if (host.role == HostRole::kClient && is_in_regions(host, regions)) members.insert(index);
+  }
+  for (const size_t host_index : members) {
+    for (const size_t link_index : scenario.hosts[host_index].link_indices) {
+      const ScenarioLink& link = scenario.links[link_index];
+      if (members.contains(link.downstream_host_index) && members.contains(link.upstream_host_index))
+        continue;
+      Direction outbound = Direction::kUplink;
+      Direction inbound = Direction::kDownlink;
+      if (link.upstream_host_index == host_index) std::swap(outbound, inbound);
+      if (selection != Selection::kSecond) fault.link_directions.push_back({link_index, outbound});
+      if (selection != Selection::kFirst) fault.link_directions.push_back({link_index, inbound});
+    }
+  }
+  fault.blocks_outbound = selection != Selection::kSecond;
+  fault.blocks_inbound = selection != Selection::kFirst;
+}
+
+void add_interface_directions(TableReader& table, const Scenario& scenario, Selection selection,
+                              Fault& fault) {
+  for (const size_t host_index : fault.host_indices) {
+    std::span<const size_t> link_indices = scenario.hosts[host_index].link_indices;
+    if (table.has_key("interface_index")) {
+      const Interval limits{0, static_cast<double>(link_indices.size()) - 1};
+      link_indices = link_indices.subspan(table.get_integer("interface_index", limits), 1);
+    }
+    for (const size_t link_index : link_indices) {
+      if (selection != Selection::kSecond) fault.link_directions.push_back({link_index, Direction::kUplink});
+      if (selection != Selection::kFirst) fault.link_directions.push_back({link_index, Direction::kDownlink});
+    }
+  }
+}
+
+void read_action_parameters(TableReader& table, const Scenario& scenario, Fault& fault) {
+  switch (fault.action) {
+    case FaultAction::kPartition:
+      add_partition_directions(table, scenario, fault);
+      break;
+    case FaultAction::kLinkDown:
+      add_interface_directions(
+          table, scenario,
+          table.get_choice<Selection>("direction", {"both", "uplink", "downlink"}, Selection::kBoth), fault);
+      break;
+    case FaultAction::kNatRebind:
+      add_interface_directions(table, scenario, Selection::kFirst, fault);
+      break;
+    case FaultAction::kSetMtu:
+      add_interface_directions(table, scenario, Selection::kBoth, fault);
+      fault.mtu_bytes = table.get_integer("mtu_bytes", {68, 65'536});
+      break;
+    case FaultAction::kCorruptPayload:
+      fault.probability = table.get_number("probability", {0, 1});
+      break;
+    case FaultAction::kCorruptStorage:
+      fault.content_index = table.get_choice<size_t>("content", list_names(scenario.contents));
+      fault.byte_count = table.get_integer("byte_count", {1, 1e7});
+      break;
+    default:
+      break;
+  }
+}
+
+bool is_reversible(FaultAction action) {
+  return action != FaultAction::kNatRebind && action != FaultAction::kCancel &&
+         action != FaultAction::kCorruptStorage && action != FaultAction::kStart;
+}
+
+void read_schedule(TableReader& table, const Scenario& scenario, Fault& fault) {
+  if (table.has_key("after_publish")) {
+    const auto content_index = table.get_choice<size_t>("after_publish", list_names(scenario.contents));
+    if (scenario.contents[content_index].timed_publish) fault.after_publish_content_index = content_index;
+    fault.start_time = table.get_seconds("at_s", 0s);
+  } else {
+    fault.start_time = table.get_seconds("at_s");
+  }
+  if (table.has_key("duration_s") && is_reversible(fault.action))
+    fault.duration = table.get_seconds("duration_s");
+}
+
+}  // namespace
+
+std::string_view to_string(FaultAction action) { return kActionNames[static_cast<size_t>(action)]; }
+
+void expand_fault(TableReader& table, ExpansionState& state) {
+  table.reject_unknown_keys({"action", "at_s", "after_publish", "duration_s", "interval_s", "group",
+                             "indices", "fraction", "regions", "direction", "interface_index", "mtu_bytes",
+                             "probability", "content", "byte_count"});
+  Scenario& scenario = state.scenario;
+  Fault prototype{.action = table.get_choice<FaultAction>("action", kActionNames)};
+  read_schedule(table, scenario, prototype);
+  const std::vector<size_t> targets = read_targets(table, state, prototype.action);
+  const Duration interval = table.get_seconds("interval_s", 0s);
+  const size_t targets_per_fault = interval > 0s ? 1 : targets.size();
+  for (size_t index = 0; index < targets.size(); index += targets_per_fault) {
+    if (scenario.faults.size() == kMaxFaultCount || prototype.start_time > 10'000'000s) {
+      table.throw_error("interval_s",
+                        fmt::format("exceeds the limit of {} faults or 10^7 s", kMaxFaultCount));
+    }
+    Fault& fault = scenario.faults.emplace_back(prototype);
+    fault.host_indices.assign(targets.begin() + index, targets.begin() + index + targets_per_fault);
+    fault.seed = state.random();
+    read_action_parameters(table, scenario, fault);
+    prototype.start_time += interval;
+  }
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,41 @@
+// Expands each kind of table into the Scenario. A table may refer only to the kinds that are declared above
+// it.
+#pragma once
+
+#include "testbed/scenario/link_class.hpp"
+#include "testbed/scenario/scenario.hpp"
+
+namespace rankcast::testbed {
+
+inline constexpr size_t kMaxHostCount = 1'000'000;
+inline constexpr size_t kMaxLinkCount = 2'000'000;
+inline constexpr Interval kZipfExponentLimits{0, 100};
+
+struct ExpansionState {
+  Scenario scenario;
+  std::vector<LinkClass> link_classes;
+  std::vector<size_t> region_counts;  ///< Per node group; 0 without regions.
+
+  /// Reseeded for each table, so that changing one table does not resample the others.
+  Random random{0};
+};
+
+void expand_node_group(TableReader& table, ExpansionState& state);
+void assign_regions(ExpansionState& state);
+void expand_links(TableReader& table, ExpansionState& state);
+void expand_content(TableReader& table, ExpansionState& state);
+void expand_client_group(TableReader& table, ExpansionState& state);
+void expand_fault(TableReader& table, ExpansionState& state);
+void expand_criterion(TableReader& table, ExpansionState& state);
+
+template <class Named>
+std::vector<std::string_view> list_names(const std::vector<Named>& values) {
+  std::vector<std::string_view> names(values.size());
+  std::ranges::transform(values, names.begin(), &Named::name);
+  return names;
+}
+
+/// Reads the `name` key.
+std::string read_unique_name(TableReader& table, const std::vector<std::string_view>& existing_names);
+
+}  // namespace rankcast::testbed

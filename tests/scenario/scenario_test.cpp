@@ -1,0 +1,165 @@
+#include "testbed/scenario/scenario.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace rankcast::testbed {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Hosts 0 to 2 are origins, 3 to 6 are routers, and the clients follow. The text has 15 lines.
+constexpr std::string_view kBaseText = R"(schema_version = 1
+node_groups = [{name = "origin", role = "origin", count = 3},
+               {name = "edge", role = "router", count = 4, cache_mib = 16, region_count = 2}]
+[link_classes]
+lan = {downlink_mbps = [10, 1000], uplink_mbps = 5, rtt_ms = 20}
+[[links]]
+downstream = "edge"
+upstream = "origin"
+link_class = "lan"
+degree = 2
+offset = 1
+[[content]]
+name = "patch"
+sizes_bytes = [0, 100, 200]
+zipf_exponent = 1
+)";
+constexpr size_t kFirstClientIndex = 7;
+
+constexpr std::string_view kClientText = R"([[client_groups]]
+name = "console"
+count = 10000
+content = "patch"
+arrival = {process = "truncated_exponential", start_s = 5, end_s = 15, scale_s = 1}
+interfaces = [{link_class = "lan", router_group = "edge", zipf_exponent = 1},
+              {link_class = "lan", router_group = "edge", same_region = true}]
+)";
+
+Scenario expand_text(std::string_view text, std::string_view more_text = "", uint64_t seed = 1) {
+  Result<Scenario> scenario = parse_scenario(fmt::format("{}{}{}", kBaseText, text, more_text), "test", seed);
+  if (!scenario) throw std::runtime_error(scenario.error().message);
+  return *scenario;
+}
+
+std::string get_error(std::string_view text) {
+  const Result<Scenario> scenario = parse_scenario(fmt::format("{}{}", kBaseText, text), "test");
+  return scenario ? "no error" : scenario.error().message;
+}
+
+template <class Predicate>
+double get_client_share(const Scenario& scenario, Predicate predicate) {
+  const auto clients = std::span(scenario.hosts).subspan(kFirstClientIndex);
+  return static_cast<double>(std::ranges::count_if(clients, predicate)) / static_cast<double>(clients.size());
+}
+
+size_t get_upstream(const Scenario& scenario, const ScenarioHost& host, size_t interface_index) {
+  return scenario.links[host.link_indices[interface_index]].upstream_host_index;
+}
+
+TEST(ScenarioTest, ShippedScenariosLoadWithoutWarnings) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(RANKCAST_SCENARIO_DIRECTORY)) {
+    if (entry.path().extension() != ".toml") continue;
+    const Result<Scenario> scenario = load_scenario(entry.path());
+    ASSERT_TRUE(scenario) << scenario.error().message;
+    EXPECT_THAT(scenario->warnings, testing::IsEmpty()) << entry.path();
+  }
+}
+
+TEST(ScenarioTest, LinksFollowOffsetAndDegree) {
+  const Scenario scenario = expand_text("");
+  EXPECT_EQ(scenario.links.size(), 8);
+  EXPECT_EQ(get_upstream(scenario, scenario.hosts[4], 0), 2);
+  EXPECT_EQ(get_upstream(scenario, scenario.hosts[4], 1), 0);
+  EXPECT_EQ(scenario.get_host_name(4), "edge-1");
+}
+
+TEST(ScenarioTest, ClientsFollowTheirDistributions) {
+  const Scenario scenario = expand_text(kClientText);
+  using Host = const ScenarioHost&;
+  EXPECT_NEAR(get_client_share(scenario, [](Host host) { return host.fetch.object_index == 0; }), 6.0 / 11,
+              0.02);
+  EXPECT_NEAR(get_client_share(scenario, [](Host host) { return host.fetch.arrival_time < 6s; }), 0.632,
+              0.02);
+  EXPECT_NEAR(get_client_share(scenario, [&](Host host) { return get_upstream(scenario, host, 0) == 3; }),
+              0.48, 0.02);
+  const auto is_below_geometric_mean = [&](Host host) {
+    return scenario.links[host.link_indices[0]].parameters.downlink.rate_bps < 100e6;
+  };
+  EXPECT_NEAR(get_client_share(scenario, is_below_geometric_mean), 0.5, 0.02);
+  const auto is_in_one_region = [&](Host host) {
+    return scenario.hosts[get_upstream(scenario, host, 1)].region_index == host.region_index;
+  };
+  EXPECT_EQ(get_client_share(scenario, is_in_one_region), 1);
+}
+
+TEST(ScenarioTest, TheSeedChangesSamplingButNotContent) {
+  const Scenario scenario = expand_text(kClientText);
+  const Scenario other = expand_text(kClientText, "", 2);
+  EXPECT_EQ(scenario.hosts.back().fetch.arrival_time,
+            expand_text(kClientText).hosts.back().fetch.arrival_time);
+  EXPECT_NE(scenario.hosts.back().fetch.arrival_time, other.hosts.back().fetch.arrival_time);
+  EXPECT_EQ(scenario.objects[1].seed, other.objects[1].seed);
+}
+
+TEST(ScenarioTest, AnIntervalStaggersASampledFraction) {
+  const Scenario scenario = expand_text(
+      "[[faults]]\nat_s = 1\naction = 'crash'\ngroup = 'edge'\nfraction = 0.5\ninterval_s = 2\nduration_s = "
+      "4");
+  ASSERT_EQ(scenario.faults.size(), 2);
+  EXPECT_NE(scenario.faults[0].host_indices, scenario.faults[1].host_indices);
+  EXPECT_EQ(scenario.faults[1].start_time, 3s);
+  EXPECT_EQ(scenario.faults[1].duration, 4s);
+}
+
+TEST(ScenarioTest, AnOutboundPartitionBlocksOnlyWhatTheTargetsSend) {
+  const Scenario scenario = expand_text(
+      "[[faults]]\nat_s = 1\naction = 'partition'\ngroup = 'edge'\nindices = [1]\ndirection = 'outbound'");
+  EXPECT_THAT(scenario.faults[0].link_directions,
+              ElementsAre(LinkDirection{2, Direction::kUplink}, LinkDirection{3, Direction::kUplink}));
+}
+
+TEST(ScenarioTest, APartitionedRegionKeepsItsClients) {
+  const Scenario scenario =
+      expand_text(kClientText, "[[faults]]\nat_s = 1\naction = 'partition'\ngroup = 'edge'\nregions = [1]");
+  EXPECT_THAT(scenario.faults[0].host_indices, ElementsAre(5, 6));
+  EXPECT_EQ(scenario.faults[0].link_directions.size(), 8);
+}
+
+TEST(ScenarioTest, ErrorsNameTheKeyAndTheLine) {
+  EXPECT_THAT(get_error("sed = 1"), HasSubstr(R"(test: line 16: "content.sed" is an unknown key)"));
+  EXPECT_THAT(get_error("count = 2"), HasSubstr(R"(line 14: "content.sizes_bytes" has 3 elements)"));
+  EXPECT_THAT(get_error("origin_indices = [3]"), HasSubstr("must be a number from 0 to 2"));
+  EXPECT_THAT(get_error("[run]\ntimeout_s = nan"), HasSubstr(R"(line 17: "run.timeout_s" must be a number)"));
+  EXPECT_THAT(get_error("[[faults]]\naction = 'crash'"), HasSubstr(R"(line 16: "faults.at_s" is required)"));
+  EXPECT_THAT(get_error("[[criteria]]\nmetric = 'speed'"), HasSubstr(R"("criteria.metric" is "speed")"));
+  EXPECT_THAT(get_error("\n[run"), HasSubstr("line 17"));
+}
+
+TEST(ScenarioTest, AKeyWithoutEffectGivesAWarning) {
+  EXPECT_THAT(expand_text("publish_timeout_s = 1").warnings,
+              ElementsAre(HasSubstr(R"(line 16: "content.publish_timeout_s" has no effect)")));
+}
+
+TEST(ScenarioTest, AcceptsAByteOrderMarkAndCrlf) {
+  std::string text = "\xEF\xBB\xBF";
+  for (const char character : kBaseText) text += character == '\n' ? " \r\n" : std::string(1, character);
+  EXPECT_TRUE(parse_scenario(text));
+}
+
+TEST(ScenarioTest, NamesCannotFormPaths) { EXPECT_EQ(escape_name("../a b"), "%2E.%2Fa%20b"); }
+
+TEST(ObjectBytesTest, AnyRangeMatchesTheWholeObject) {
+  const ContentObject object{.size_bytes = 20'000, .seed = 7};
+  Bytes bytes(object.size_bytes);
+  generate_object_bytes(object, 0, bytes);
+  EXPECT_EQ(std::set(bytes.begin(), bytes.end()).size(), 256);
+  EXPECT_TRUE(matches_object_bytes(object, 4001, ByteSpan(bytes).subspan(4001, 9000)));
+  bytes.back() ^= 1U;
+  EXPECT_FALSE(matches_object_bytes(object, 0, bytes));
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
