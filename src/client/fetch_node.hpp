@@ -18,7 +18,7 @@ struct FetchOptions {
   std::vector<PathOptions> paths;
   Duration timeout = 60s;                ///< The longest time without progress.
   std::optional<Duration> deadline;      ///< The longest total time, pauses included.
-  std::optional<double> rate_limit_bps;  ///< Limits the IP bits received per second, over all paths.
+  std::optional<double> rate_limit_bps;  ///< Limits the IP bits per second that all routers send.
 };
 
 struct FetchProgress {
@@ -42,6 +42,9 @@ class FetchNode final : public Node {
   PathIndex add_path(PathOptions path);
   void remove_path(PathIndex index);
   void set_rate_limit(std::optional<double> rate_limit_bps);
+
+  /// Replaces the routers of a path. While there are none, `problem` says why.
+  void set_path_routers(PathIndex index, std::vector<NetworkPath> routers, std::string problem = {});
 
   /// Closes all faces and stops the timeout until resume_fetch().
   void pause_fetch();

@@ -49,6 +49,9 @@ class FetchOutput {
 
   /// While it returns true, the fetch waits for the output and not for the network, so it cannot time out.
   [[nodiscard]] virtual bool has_pending_work() const { return false; }
+
+  /// Once it returns true, the content can become visible at any time, so only the output can end the fetch.
+  [[nodiscard]] virtual bool is_committing() const { return false; }
 };
 
 /// Passes each data generation to a function and stores nothing.

@@ -1,0 +1,169 @@
+// The C++ API of librankcast: fetches one name into one file, in the background. It needs C++17.
+//
+//   rankcast::client::Options options;
+//   options.name = "/cilverne/starfall/patch-1.2";
+//   options.output_path = "patch.bin";
+//   options.trusted_key_files = {"publisher.pub"};
+//   options.paths = {rankcast::client::parse_path("192.0.2.1:6363,interface=eth0")};
+//   rankcast::client::Fetch fetch(options);
+//   const rankcast::client::Outcome outcome = fetch.wait_for_outcome();
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#pragma GCC visibility push(default)
+namespace rankcast::client {
+
+/// The values up to kIoError are the exit codes of `rankcast fetch`.
+enum class Status {
+  kOk = 0,
+  kOtherError = 1,
+  kInvalidArgument = 2,
+  kUnavailable = 3,  ///< The timeout or the deadline has expired. A later fetch resumes.
+  kNotFound = 4,
+  kUntrusted = 5,  ///< No trusted key has signed the name.
+  kIoError = 6,    ///< A local file operation has failed, or another fetch has the same output.
+  kCancelled = 8,
+};
+
+/// Thrown for the errors that a call detects before it returns.
+class Exception : public std::runtime_error {
+ public:
+  Exception(Status status, const std::string& message) : std::runtime_error(message), status_(status) {}
+  [[nodiscard]] Status get_status() const { return status_; }
+
+ private:
+  Status status_;
+};
+
+/// One local link. A fetch uses all of its paths at once.
+struct Path {
+  /// HOST:PORT each. The path starts with the first router, and tries the others while it receives no data.
+  std::vector<std::string> routers;
+
+  std::string interface_name;  ///< If not empty, the path uses only this network interface.
+  std::string source_address;  ///< If not empty, the path uses only this local IP address.
+  std::string label;           ///< For messages and progress. The default is the first router.
+  bool is_backup = false;      ///< A backup path is used only while no other path delivers data.
+
+  /// The path is closed before its IP bytes, in both directions, exceed this value.
+  std::optional<std::uint64_t> budget_bytes;
+};
+
+/// Parses the syntax of --via: ADDRESS[,ADDRESS]...[,interface=NAME][,source=IP][,budget=SIZE][,backup]
+Path parse_path(std::string_view text);
+
+struct TrustedKey {
+  std::string pem;                ///< An Ed25519 public key.
+  std::string name_prefix = "/";  ///< The key is trusted only for the names under this prefix.
+};
+
+enum class PathState {
+  kConnecting,
+  kActive,
+  kSilent,   ///< The router has stopped responding.
+  kStandby,  ///< A backup path that is not needed, or any path of a paused or finished fetch.
+  kBudgetExhausted,
+  kRemoved,
+};
+
+struct PathProgress {
+  std::string label;
+  PathState state = PathState::kConnecting;
+  std::string router;   ///< The numeric address of the router in use. Empty until it is resolved.
+  std::string problem;  ///< Why the path delivers nothing, such as "no response". Empty if it works.
+  std::uint64_t bytes_received = 0;  ///< UDP payload.
+  std::uint64_t bytes_sent = 0;
+};
+
+struct Progress {
+  // Empty until the name is resolved.
+  std::optional<std::uint64_t> size_bytes;
+  std::string content_id;  ///< Hexadecimal.
+  std::string sha256;      ///< Hexadecimal.
+
+  std::uint64_t verified_bytes = 0;
+  std::uint64_t resumed_bytes = 0;  ///< The part of `verified_bytes` that an earlier fetch has left on disk.
+  std::uint64_t slices_received = 0;
+  std::uint64_t slices_non_innovative = 0;
+  std::uint64_t slices_corrupt = 0;
+  std::chrono::duration<double> elapsed_time{};
+  std::vector<PathProgress> paths;  ///< In the order of their addition. A removed path keeps its index.
+};
+
+/// With Status::kOk, the output file is complete, verified and durable.
+struct Outcome {
+  Status status = Status::kOk;
+  std::string message;  ///< Empty on success. It can have several lines.
+};
+
+struct Options {
+  std::string name;  ///< NAME or NAME@CONTENT_ID.
+  std::filesystem::path output_path;
+  std::vector<Path> paths;  ///< Can be empty if Fetch::add_path() follows.
+
+  // At least one key is required.
+  std::vector<TrustedKey> trusted_keys;
+  std::vector<std::string> trusted_key_files;  ///< FILE or FILE=/NAME_PREFIX each.
+
+  std::chrono::duration<double> timeout = std::chrono::seconds(60);  ///< The longest time without progress.
+  std::optional<std::chrono::duration<double>> deadline;  ///< The longest total time, pauses included.
+  std::optional<double> rate_limit_bps;  ///< IP bits per second over all paths; at least 100,000.
+
+  // The callbacks run on the fetch's thread, one at a time. They must return quickly, and must not throw,
+  // destroy the fetch or wait for it. They can run before the constructor of Fetch has returned.
+  std::function<void(const Progress&)> on_progress;  ///< Ten times per second, and once at the end.
+  std::function<void(const Outcome&)> on_outcome;    ///< Exactly once, as the last callback.
+};
+
+/// A running fetch. All methods are thread-safe, and have no effect after the fetch has ended.
+class Fetch {
+ public:
+  /// Reads the keys, locks the staging files and starts the fetch. It never waits for the network.
+  /// A fetch with the name and output path of an interrupted one resumes it. Throws Exception.
+  explicit Fetch(Options options);
+
+  /// Cancels the fetch and waits for its thread.
+  ~Fetch();
+
+  /// Returns the path's index in Progress::paths. Throws Exception for an invalid path. A missing interface
+  /// or a failed DNS lookup is not an error: the path reports it as its problem, and retries.
+  std::size_t add_path(const Path& path);
+
+  /// Throws Exception if `index` has never been a path.
+  void remove_path(std::size_t index);
+
+  /// nullopt removes the limit. Throws Exception for a value below the minimum.
+  void set_rate_limit(std::optional<double> rate_limit_bps);
+
+  /// Stops all traffic and the timeout until resume_transfer().
+  void pause_transfer();
+  void resume_transfer();
+
+  /// Ends the fetch with Status::kCancelled, unless it is already complete. The staged data stays.
+  void cancel_transfer();
+
+  /// Returns a snapshot that is at most 100 ms old, or the final one.
+  [[nodiscard]] Progress get_progress() const;
+
+  Outcome wait_for_outcome() const;
+
+  /// Returns nullopt if the fetch still runs after `timeout`.
+  std::optional<Outcome> wait_for_outcome(std::chrono::milliseconds timeout) const;
+
+ private:
+  class __attribute__((visibility("hidden"))) Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rankcast::client
+#pragma GCC visibility pop

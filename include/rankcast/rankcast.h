@@ -1,0 +1,114 @@
+/* The C API of librankcast: fetches one name into one file, in the background.
+ * It mirrors fetch.hpp, whose comments apply. Strings are UTF-8, and each call copies those it receives. */
+#ifndef RANKCAST_RANKCAST_H
+#define RANKCAST_RANKCAST_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+typedef enum rankcast_status {
+  RANKCAST_OK = 0,
+  RANKCAST_OTHER_ERROR = 1,
+  RANKCAST_INVALID_ARGUMENT = 2,
+  RANKCAST_UNAVAILABLE = 3,
+  RANKCAST_NOT_FOUND = 4,
+  RANKCAST_UNTRUSTED = 5,
+  RANKCAST_IO_ERROR = 6,
+  RANKCAST_CANCELLED = 8,
+  RANKCAST_RUNNING = 9 /* Only from rankcast_wait_for_fetch(). */
+} rankcast_status;
+
+typedef enum rankcast_path_state {
+  RANKCAST_PATH_CONNECTING,
+  RANKCAST_PATH_ACTIVE,
+  RANKCAST_PATH_SILENT,
+  RANKCAST_PATH_STANDBY,
+  RANKCAST_PATH_BUDGET_EXHAUSTED,
+  RANKCAST_PATH_REMOVED
+} rankcast_path_state;
+
+typedef struct rankcast_progress {
+  bool is_resolved; /* size_bytes, content_id and sha256 are valid. */
+  uint64_t size_bytes;
+  uint64_t verified_bytes;
+  uint64_t resumed_bytes;
+  double elapsed_s;
+  size_t path_count;
+  char content_id[65];
+  char sha256[65];
+} rankcast_progress;
+
+typedef struct rankcast_path_progress {
+  rankcast_path_state state;
+  uint64_t bytes_received;
+  uint64_t bytes_sent;
+  char problem[256]; /* Empty if the path works. */
+} rankcast_path_progress;
+
+/* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */
+typedef struct rankcast_options {
+  size_t struct_size; /* Lets later releases append fields. */
+  const char* name;
+  const char* output_path;
+
+  /* Each list ends with NULL. */
+  const char* const* paths;             /* The syntax of --via. */
+  const char* const* trusted_key_files; /* FILE or FILE=/NAME_PREFIX. */
+  const char* const* trusted_key_pems;  /* PEM text, for keys that are compiled into the program. */
+
+  double timeout_s;      /* Default: 60. */
+  double deadline_s;     /* Default: none. */
+  double rate_limit_bps; /* Default: none. */
+
+  /* The callbacks run on the fetch's thread. Their pointer arguments are valid only during the call. */
+  void (*on_progress)(void* user_data, const rankcast_progress* progress);
+  void (*on_outcome)(void* user_data, rankcast_status status, const char* message);
+  void* user_data;
+} rankcast_options;
+
+#define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
+
+typedef struct rankcast_fetch rankcast_fetch;
+
+/* Returns MAJOR.MINOR.PATCH. */
+const char* rankcast_get_version(void);
+
+/* Returns the message of the calling thread's last error. It is valid until that thread's next call. */
+const char* rankcast_get_error_message(void);
+
+/* Sets *fetch to a running fetch, or to NULL on an error. */
+rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);
+
+/* Cancels the fetch if it still runs, and waits for its callbacks. NULL is ignored. */
+void rankcast_destroy_fetch(rankcast_fetch* fetch);
+
+/* Returns the outcome of the fetch, or RANKCAST_RUNNING after timeout_ms. A negative timeout_ms is infinite.
+ */
+rankcast_status rankcast_wait_for_fetch(const rankcast_fetch* fetch, int timeout_ms);
+
+rankcast_status rankcast_pause_fetch(rankcast_fetch* fetch);
+rankcast_status rankcast_resume_fetch(rankcast_fetch* fetch);
+rankcast_status rankcast_cancel_fetch(rankcast_fetch* fetch);
+
+/* path_index may be NULL. */
+rankcast_status rankcast_add_path(rankcast_fetch* fetch, const char* path, size_t* path_index);
+rankcast_status rankcast_remove_path(rankcast_fetch* fetch, size_t path_index);
+
+/* 0 removes the limit. */
+rankcast_status rankcast_set_rate_limit(rankcast_fetch* fetch, double rate_limit_bps);
+
+rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress);
+rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,
+                                           rankcast_path_progress* progress);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,318 @@
+#include "client/fetch_node.hpp"
+
+#include <utility>
+
+#include "client/path_set.hpp"
+#include "coding/generation.hpp"
+#include "content/layout.hpp"
+#include "routing/resolver.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A poll this late means that the process was stopped, which says nothing about the network.
+constexpr Duration kSuspensionThreshold = 1s;
+
+/// Returns a text such as "4.1 of 6.0 GB".
+std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
+  constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
+  const auto part = static_cast<double>(part_bytes);
+  const auto total = static_cast<double>(total_bytes);
+  for (const auto& [unit_bytes, unit_name] : kUnits) {
+    if (total >= unit_bytes) {
+      return fmt::format("{:.1f} of {:.1f} {}", part / unit_bytes, total / unit_bytes, unit_name);
+    }
+  }
+  return fmt::format("{} of {} B", part_bytes, total_bytes);
+}
+
+std::string describe_nack(NackReason reason) {
+  switch (reason) {
+    case NackReason::kNoRoute:
+    case NackReason::kNotCloser:
+      return "no route to an origin";
+    case NackReason::kOverloaded:
+      return "the router is overloaded";
+    case NackReason::kUnavailable:
+    case NackReason::kInvalid:
+      return "the router cannot supply part of the content";
+    case NackReason::kCancelled:
+      break;
+  }
+  return "";
+}
+
+class CountingSink final : public DatagramSink {
+ public:
+  CountingSink(DatagramSink& sink, PathSet& paths) : sink_(&sink), paths_(&paths) {}
+
+  MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override {
+    paths_->count_sent_datagrams(path, size_bytes, count);
+    return sink_->allocate_datagrams(path, size_bytes, count);
+  }
+
+ private:
+  DatagramSink* sink_;
+  PathSet* paths_;
+};
+
+}  // namespace
+
+class FetchNode::Implementation final : public ConsumerDelegate, public FetchOutputListener {
+ public:
+  Implementation(FetchOptions options, FetchOutput& output)
+      : name_(std::move(options.name)),
+        timeout_(options.timeout),
+        deadline_(options.deadline),
+        output_(&output),
+        faces_(std::move(options.faces)),
+        resolver_(faces_, *options.trust_store),
+        consumer_(faces_, *this, {}),
+        paths_(faces_, consumer_) {
+    for (PathOptions& path : options.paths) paths_.add_path(std::move(path));
+    paths_.set_rate_limit(options.rate_limit_bps);
+    resolve_name();
+  }
+
+  TimePoint poll(TimePoint now, DatagramSink& sink) {
+    if (!start_time_) start_time_ = now;
+    if (now - kSuspensionThreshold > next_poll_time_) reset_timeout(now);
+    next_poll_time_ = result_ ? kNoDeadline : poll_transfer(now);
+    if (result_ && !std::exchange(are_faces_closed_, true)) {
+      paths_.pause_paths();
+      paths_.poll(now);
+    }
+    CountingSink counting_sink(sink, paths_);
+    next_poll_time_ = std::max(now, std::min(next_poll_time_, faces_.poll(now, counting_sink)));
+    return next_poll_time_;
+  }
+
+  [[nodiscard]] std::string describe_path_problem(PathIndex index) const {
+    const PathState state = paths_.get_statistics(index).state;
+    if (state == PathState::kBudgetExhausted) return "the byte budget is exhausted";
+    const auto face_id = paths_.find_face(index);
+    if (!face_id) return paths_.get_local_problem(index);
+    const NextHopStatus status = consumer_.get_next_hop_status(*face_id);
+    if (status.is_quarantined) return "the router has sent corrupt data";
+    if (!manifest_ || state != PathState::kActive) return resolver_.get_path_status(*face_id);
+    return status.last_nack_reason ? describe_nack(*status.last_nack_reason) : "";
+  }
+
+  Route get_route(const ContentId& /*content_id*/) override { return {.next_hops = paths_.list_faces()}; }
+
+  void handle_generation(TimePoint now, const GenerationKey& key,
+                         std::shared_ptr<const Generation> generation) override {
+    if (result_) return;
+    last_progress_time_ = now;
+    failure_count_at_last_generation_ = consumer_.get_counters().verification_failures;
+    if (key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
+    output_->handle_generation(now, key.index, std::move(generation));
+    apply_back_pressure();
+  }
+
+  void request_range(GenerationIndex begin, GenerationIndex end) override {
+    if (!result_) consumer_.request_range(manifest_, begin, end);
+  }
+
+  void request_hash_page(GenerationIndex index) override {
+    if (!result_) consumer_.request_generation(manifest_, index);
+  }
+
+  void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override {
+    last_progress_time_ = now;
+    progress_.resumed_bytes += resumed_bytes;
+    progress_.verified_bytes += resumed_bytes;
+  }
+
+  void handle_output_result(TimePoint /*now*/, Result<> result) override {
+    if (result_) return;
+    if (!result) result.error().message += "\n  fix the cause, then run the same command to resume";
+    result_ = std::move(result);
+  }
+
+ private:
+  friend class FetchNode;
+
+  void resolve_name() {
+    auto reference = parse_content_reference(name_);
+    if (!reference) {
+      result_ = tl::unexpected(reference.error());
+      return;
+    }
+    if (!reference->content_id) reference->content_id = output_->get_pinned_content_id();
+    resolver_.resolve_name(
+        *reference, [this](TimePoint now, Result<std::shared_ptr<const Manifest>> manifest) {
+          if (!manifest) {
+            fail_fetch(manifest.error().code, manifest.error().message);
+            return;
+          }
+          manifest_ = std::move(*manifest);
+          progress_.size_bytes = manifest_->size_bytes;
+          data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
+          last_progress_time_ = now;
+          output_->begin_content(now, manifest_, *this);
+        });
+  }
+
+  TimePoint poll_transfer(TimePoint now) {
+    const bool is_idle = paths_.is_paused() || output_->is_backlogged() || output_->is_committing();
+    if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
+    apply_back_pressure();
+    const TimePoint deadline = std::min({paths_.poll(now), resolver_.poll(now), consumer_.poll(now)});
+    if (result_ || output_->is_committing()) return deadline;
+    return std::min({deadline, check_deadline(now), check_timeout(now)});
+  }
+
+  void reset_timeout(TimePoint now) {
+    last_progress_time_ = now;
+    paths_.handle_idle_fetch(now);
+  }
+
+  void apply_back_pressure() {
+    if (is_backlogged_ == output_->is_backlogged()) return;
+    is_backlogged_ = !is_backlogged_;
+    if (is_backlogged_) {
+      consumer_.pause_ranges(manifest_->content_id);
+    } else {
+      consumer_.resume_ranges(manifest_->content_id);
+    }
+  }
+
+  [[nodiscard]] bool is_receiving_corrupt_data() const {
+    return consumer_.get_counters().verification_failures > failure_count_at_last_generation_;
+  }
+
+  TimePoint check_timeout(TimePoint now) {
+    // Slices count as progress, because a generation can take longer than the timeout on a slow path. Corrupt
+    // slices must not, or a router could prolong the fetch without limit.
+    if (!is_receiving_corrupt_data()) {
+      last_progress_time_ = std::max(last_progress_time_, consumer_.get_last_progress_time());
+    }
+    if (result_ || paths_.is_paused() || output_->has_pending_work()) return kNoDeadline;
+    if (now < last_progress_time_ + timeout_) return last_progress_time_ + timeout_;
+    fail_as_unavailable(fmt::format("no progress for {:g} s (--timeout)", to_seconds(timeout_)));
+    return kNoDeadline;
+  }
+
+  TimePoint check_deadline(TimePoint now) {
+    if (!deadline_) return kNoDeadline;
+    if (now < *start_time_ + *deadline_) return *start_time_ + *deadline_;
+    fail_as_unavailable(fmt::format("not complete after {:g} s (--deadline)", to_seconds(*deadline_)));
+    return kNoDeadline;
+  }
+
+  void fail_as_unavailable(const std::string& cause) {
+    const ErrorCode code = manifest_ ? ErrorCode::kUnavailable : resolver_.get_timeout_error_code();
+    const char* outcome = "is unavailable";
+    if (code == ErrorCode::kNotFound) outcome = "is not found";
+    if (code == ErrorCode::kUntrusted) outcome = "has no trusted manifest";
+    std::string message = fmt::format("{} {}: {}", name_, outcome, cause);
+    for (PathIndex index = 0; index < paths_.get_path_count(); ++index) {
+      const PathStatistics path = paths_.get_statistics(index);
+      if (path.state == PathState::kRemoved || path.state == PathState::kStandby) continue;
+      std::string problem = describe_path_problem(index);
+      if (problem.empty()) problem = is_receiving_corrupt_data() ? "data fails verification" : "connected";
+      message += fmt::format("\n  via {}: {}", path.label, problem);
+    }
+    fail_fetch(code, std::move(message));
+  }
+
+  void fail_fetch(ErrorCode code, std::string message) {
+    if (progress_.verified_bytes > 0) {
+      message += fmt::format("\n  {} is verified; run the same command to resume",
+                             format_fraction(progress_.verified_bytes, manifest_->size_bytes));
+    } else if (const auto content_id = output_->get_pinned_content_id(); content_id && !manifest_) {
+      message += fmt::format(
+          "\n  an interrupted fetch has pinned content {}; to resolve the name again, remove the "
+          ".rankcast-state file",
+          to_string(*content_id));
+    }
+    result_ = tl::unexpected(Error{code, std::move(message)});
+  }
+
+  std::string name_;
+  Duration timeout_;
+  std::optional<Duration> deadline_;
+  FetchOutput* output_;
+  FaceTable faces_;
+  Resolver resolver_;
+  Consumer consumer_;
+  PathSet paths_;
+
+  std::shared_ptr<const Manifest> manifest_;
+  GenerationIndex data_generation_count_ = 0;
+  FetchProgress progress_;
+  std::optional<Result<>> result_;
+  std::optional<TimePoint> start_time_;
+  TimePoint last_progress_time_;
+  TimePoint next_poll_time_ = kNoDeadline;
+  uint64_t failure_count_at_last_generation_ = 0;
+  bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
+  bool is_backlogged_ = false;
+  bool is_cancelled_ = false;
+  bool are_faces_closed_ = false;
+};
+
+FetchNode::FetchNode(FetchOptions options, FetchOutput& output)
+    : implementation_(std::make_unique<Implementation>(std::move(options), output)) {}
+
+FetchNode::~FetchNode() = default;
+
+void FetchNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  implementation_->faces_.handle_datagram(now, path, datagram);
+  implementation_->paths_.count_received_datagram(now, path, datagram);
+}
+
+TimePoint FetchNode::poll(TimePoint now, DatagramSink& sink) { return implementation_->poll(now, sink); }
+
+PathIndex FetchNode::add_path(PathOptions path) { return implementation_->paths_.add_path(std::move(path)); }
+
+void FetchNode::remove_path(PathIndex index) { implementation_->paths_.remove_path(index); }
+
+void FetchNode::set_rate_limit(std::optional<double> rate_limit_bps) {
+  implementation_->paths_.set_rate_limit(rate_limit_bps);
+}
+
+void FetchNode::set_path_routers(PathIndex index, std::vector<NetworkPath> routers, std::string problem) {
+  implementation_->paths_.set_routers(index, std::move(routers), std::move(problem));
+}
+
+void FetchNode::pause_fetch() { implementation_->paths_.pause_paths(); }
+
+void FetchNode::resume_fetch() { implementation_->paths_.resume_paths(); }
+
+void FetchNode::cancel_fetch() {
+  if (get_result() || implementation_->output_->is_committing()) return;
+  implementation_->is_cancelled_ = true;
+  implementation_->fail_fetch(ErrorCode::kOther,
+                              fmt::format("the fetch of {} is cancelled", implementation_->name_));
+}
+
+const std::optional<Result<>>& FetchNode::get_result() const { return implementation_->result_; }
+
+bool FetchNode::is_cancelled() const { return implementation_->is_cancelled_; }
+
+const std::shared_ptr<const Manifest>& FetchNode::get_manifest() const { return implementation_->manifest_; }
+
+const FetchProgress& FetchNode::get_progress() const { return implementation_->progress_; }
+
+const ConsumerCounters& FetchNode::get_counters() const { return implementation_->consumer_.get_counters(); }
+
+std::vector<PathStatistics> FetchNode::get_path_statistics() const {
+  std::vector<PathStatistics> statistics(implementation_->paths_.get_path_count());
+  for (PathIndex index = 0; index < statistics.size(); ++index) {
+    statistics[index] = implementation_->paths_.get_statistics(index);
+  }
+  return statistics;
+}
+
+std::string FetchNode::describe_path_problem(PathIndex index) const {
+  return implementation_->describe_path_problem(index);
+}
+
+void FetchNode::collect_metrics(MetricList& metrics) const {
+  implementation_->faces_.collect_metrics(metrics);
+  implementation_->consumer_.collect_metrics(metrics);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,25 @@
+#include "client/fetch_output.hpp"
+
+#include "content/layout.hpp"
+#include "content/manifest.hpp"
+
+namespace rankcast {
+
+void CallbackOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                                   FetchOutputListener& listener) {
+  listener_ = &listener;
+  missing_count_ = ContentLayout(manifest->size_bytes).get_data_generation_count();
+  if (missing_count_ == 0) {
+    listener.handle_output_result(now, {});
+  } else {
+    listener.request_range(0, missing_count_);
+  }
+}
+
+void CallbackOutput::handle_generation(TimePoint now, GenerationIndex index,
+                                       std::shared_ptr<const Generation> generation) {
+  callback_(index, *generation);
+  if (--missing_count_ == 0) listener_->handle_output_result(now, {});
+}
+
+}  // namespace rankcast

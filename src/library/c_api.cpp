@@ -1,0 +1,163 @@
+// The C API, as a wrapper of the C++ API. No exception leaves this file.
+#include "library/exception.hpp"
+#include "rankcast/rankcast.h"
+
+struct rankcast_fetch : rankcast::client::Fetch {
+  using Fetch::Fetch;
+};
+
+namespace rankcast::client {
+namespace {
+
+thread_local std::string last_error_message;
+
+template <class Function>
+rankcast_status catch_errors(const Function& function) {
+  try {
+    function();
+    return RANKCAST_OK;
+  } catch (const Exception& error) {
+    last_error_message = error.what();
+    return static_cast<rankcast_status>(error.get_status());
+  } catch (const std::exception& error) {
+    last_error_message = error.what();
+    return RANKCAST_OTHER_ERROR;
+  }
+}
+
+template <class Value>
+Value* check_pointer(Value* pointer, const char* parameter_name) {
+  check_argument(pointer != nullptr, "{} is NULL", parameter_name);
+  return pointer;
+}
+
+std::vector<std::string> convert_list(const char* const* list) {
+  std::vector<std::string> strings;
+  for (; list != nullptr && *list != nullptr; ++list) strings.emplace_back(*list);
+  return strings;
+}
+
+std::optional<double> convert_rate_limit(double rate_limit_bps) {
+  return rate_limit_bps == 0 ? std::nullopt : std::optional(rate_limit_bps);
+}
+
+rankcast_progress convert_progress(const Progress& progress) {
+  rankcast_progress converted{.is_resolved = progress.size_bytes.has_value(),
+                              .size_bytes = progress.size_bytes.value_or(0),
+                              .verified_bytes = progress.verified_bytes,
+                              .resumed_bytes = progress.resumed_bytes,
+                              .elapsed_s = progress.elapsed_time.count(),
+                              .path_count = progress.paths.size()};
+  progress.content_id.copy(converted.content_id, sizeof converted.content_id - 1);
+  progress.sha256.copy(converted.sha256, sizeof converted.sha256 - 1);
+  return converted;
+}
+
+Options convert_options(const rankcast_options& options) {
+  check_argument(options.struct_size == sizeof options,
+                 "struct_size is {}, but this library expects {}; use RANKCAST_OPTIONS_INITIALIZER",
+                 options.struct_size, sizeof options);
+  Options converted{.name = check_pointer(options.name, "name"),
+                    .output_path = check_pointer(options.output_path, "output_path"),
+                    .trusted_key_files = convert_list(options.trusted_key_files),
+                    .rate_limit_bps = convert_rate_limit(options.rate_limit_bps)};
+  for (const std::string& path : convert_list(options.paths)) converted.paths.push_back(parse_path(path));
+  for (const std::string& pem : convert_list(options.trusted_key_pems))
+    converted.trusted_keys.push_back({pem});
+  if (options.timeout_s != 0) converted.timeout = std::chrono::duration<double>(options.timeout_s);
+  if (options.deadline_s != 0) converted.deadline.emplace(options.deadline_s);
+  if (options.on_progress != nullptr) {
+    converted.on_progress = [options](const Progress& progress) {
+      const rankcast_progress converted_progress = convert_progress(progress);
+      options.on_progress(options.user_data, &converted_progress);
+    };
+  }
+  if (options.on_outcome != nullptr) {
+    converted.on_outcome = [options](const Outcome& outcome) {
+      options.on_outcome(options.user_data, static_cast<rankcast_status>(outcome.status),
+                         outcome.message.c_str());
+    };
+  }
+  return converted;
+}
+
+}  // namespace
+}  // namespace rankcast::client
+
+namespace client = rankcast::client;
+using client::catch_errors;
+using client::check_pointer;
+
+const char* rankcast_get_version() { return RANKCAST_VERSION; }
+
+const char* rankcast_get_error_message() { return client::last_error_message.c_str(); }
+
+rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch) {
+  return catch_errors([&] {
+    *check_pointer(fetch, "fetch") = nullptr;
+    *fetch = new rankcast_fetch(client::convert_options(*check_pointer(options, "options")));
+  });
+}
+
+void rankcast_destroy_fetch(rankcast_fetch* fetch) { delete fetch; }
+
+rankcast_status rankcast_wait_for_fetch(const rankcast_fetch* fetch, int timeout_ms) {
+  std::optional<client::Outcome> outcome;
+  const rankcast_status status = catch_errors([&] {
+    check_pointer(fetch, "fetch");
+    outcome = timeout_ms < 0 ? fetch->wait_for_outcome()
+                             : fetch->wait_for_outcome(std::chrono::milliseconds(timeout_ms));
+    if (outcome) client::last_error_message = outcome->message;
+  });
+  if (status != RANKCAST_OK) return status;
+  return outcome ? static_cast<rankcast_status>(outcome->status) : RANKCAST_RUNNING;
+}
+
+rankcast_status rankcast_pause_fetch(rankcast_fetch* fetch) {
+  return catch_errors([&] { check_pointer(fetch, "fetch")->pause_transfer(); });
+}
+
+rankcast_status rankcast_resume_fetch(rankcast_fetch* fetch) {
+  return catch_errors([&] { check_pointer(fetch, "fetch")->resume_transfer(); });
+}
+
+rankcast_status rankcast_cancel_fetch(rankcast_fetch* fetch) {
+  return catch_errors([&] { check_pointer(fetch, "fetch")->cancel_transfer(); });
+}
+
+rankcast_status rankcast_add_path(rankcast_fetch* fetch, const char* path, size_t* path_index) {
+  return catch_errors([&] {
+    const size_t index =
+        check_pointer(fetch, "fetch")->add_path(client::parse_path(check_pointer(path, "path")));
+    if (path_index != nullptr) *path_index = index;
+  });
+}
+
+rankcast_status rankcast_remove_path(rankcast_fetch* fetch, size_t path_index) {
+  return catch_errors([&] { check_pointer(fetch, "fetch")->remove_path(path_index); });
+}
+
+rankcast_status rankcast_set_rate_limit(rankcast_fetch* fetch, double rate_limit_bps) {
+  return catch_errors(
+      [&] { check_pointer(fetch, "fetch")->set_rate_limit(client::convert_rate_limit(rate_limit_bps)); });
+}
+
+rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress) {
+  return catch_errors([&] {
+    *check_pointer(progress, "progress") =
+        client::convert_progress(check_pointer(fetch, "fetch")->get_progress());
+  });
+}
+
+rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,
+                                           rankcast_path_progress* progress) {
+  return catch_errors([&] {
+    const std::vector<client::PathProgress> paths = check_pointer(fetch, "fetch")->get_progress().paths;
+    client::check_argument(path_index < paths.size(), "the fetch has no path with index {}", path_index);
+    const client::PathProgress& path = paths[path_index];
+    *check_pointer(progress, "progress") = {.state = static_cast<rankcast_path_state>(path.state),
+                                            .bytes_received = path.bytes_received,
+                                            .bytes_sent = path.bytes_sent};
+    path.problem.copy(progress->problem, sizeof progress->problem - 1);
+  });
+}

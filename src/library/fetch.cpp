@@ -1,0 +1,137 @@
+// Runs a FetchSession on its own thread. Calls from other threads become tasks of its event loop.
+#include "rankcast/fetch.hpp"
+
+#include <future>
+#include <thread>
+
+#include "library/exception.hpp"
+#include "library/fetch_session.hpp"
+#include "library/path_syntax.hpp"
+
+namespace rankcast::client {
+namespace {
+
+constexpr Duration kProgressInterval = 100ms;
+
+/// Includes removed paths.
+constexpr size_t kMaxPathCount = 1024;
+
+void validate_path_count(size_t path_count) {
+  check_argument(path_count <= kMaxPathCount, "a fetch can have at most {} paths", kMaxPathCount);
+}
+
+}  // namespace
+
+class Fetch::Implementation {
+ public:
+  explicit Implementation(Options options)
+      : options_(std::move(options)), path_count_(options_.paths.size()) {
+    validate_path_count(path_count_);
+    std::ranges::for_each(options_.paths, validate_path);
+    session_.emplace(loop_, options_);
+    progress_ = session_->get_progress();
+    loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) { publish_progress(); });
+    thread_ = std::thread([this] { run_thread(); });
+  }
+
+  /// Runs `command` on the fetch's thread, unless the fetch has ended.
+  void post_command(std::function<void(FetchSession&)> command) {
+    if (outcome_.wait_for(0s) == std::future_status::ready) return;
+    loop_.post_task([this, command = std::move(command)](TimePoint /*now*/) { command(*session_); });
+  }
+
+ private:
+  friend class Fetch;
+
+  void run_thread() {
+    Outcome outcome;
+    try {
+      outcome = session_->run_fetch();
+      publish_progress();
+    } catch (const std::exception& error) {
+      outcome = {Status::kOtherError, error.what()};
+    }
+    // Whoever sees the outcome may start another fetch with the same output.
+    session_.reset();
+    outcome_promise_.set_value(outcome);
+    if (options_.on_outcome) options_.on_outcome(outcome);
+  }
+
+  void publish_progress() {
+    const Progress progress = session_->get_progress();
+    {
+      const std::scoped_lock lock(mutex_);
+      progress_ = progress;
+    }
+    if (options_.on_progress) options_.on_progress(progress);
+  }
+
+  Options options_;
+  EventLoop loop_;
+  std::optional<FetchSession> session_;
+  std::promise<Outcome> outcome_promise_;
+  std::shared_future<Outcome> outcome_ = outcome_promise_.get_future();
+
+  std::mutex mutex_;  ///< Guards the next two members.
+  Progress progress_;
+  size_t path_count_;
+
+  std::thread thread_;
+};
+
+Fetch::Fetch(Options options) : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+
+Fetch::~Fetch() {
+  cancel_transfer();
+  implementation_->thread_.join();  // The callbacks may use this object until they return.
+}
+
+size_t Fetch::add_path(const Path& path) {
+  validate_path(path);
+  const std::scoped_lock lock(implementation_->mutex_);
+  validate_path_count(implementation_->path_count_ + 1);
+  implementation_->post_command(
+      [path](FetchSession& session) { std::ignore = session.get_connector().add_path(path); });
+  return implementation_->path_count_++;
+}
+
+void Fetch::remove_path(size_t index) {
+  const std::scoped_lock lock(implementation_->mutex_);
+  check_argument(index < implementation_->path_count_, "the fetch has no path with index {}", index);
+  implementation_->post_command(
+      [index](FetchSession& session) { session.get_connector().remove_path(index); });
+}
+
+void Fetch::set_rate_limit(std::optional<double> rate_limit_bps) {
+  validate_rate_limit(rate_limit_bps);
+  implementation_->post_command(
+      [rate_limit_bps](FetchSession& session) { session.get_node().set_rate_limit(rate_limit_bps); });
+}
+
+void Fetch::pause_transfer() {
+  implementation_->post_command([](FetchSession& session) { session.get_node().pause_fetch(); });
+}
+
+void Fetch::resume_transfer() {
+  implementation_->post_command([](FetchSession& session) { session.get_node().resume_fetch(); });
+}
+
+void Fetch::cancel_transfer() {
+  implementation_->post_command([](FetchSession& session) { session.get_node().cancel_fetch(); });
+}
+
+Progress Fetch::get_progress() const {
+  const std::scoped_lock lock(implementation_->mutex_);
+  Progress progress = implementation_->progress_;
+  progress.paths.resize(implementation_->path_count_);  // A path can be newer than the snapshot.
+  return progress;
+}
+
+Outcome Fetch::wait_for_outcome() const { return implementation_->outcome_.get(); }
+
+std::optional<Outcome> Fetch::wait_for_outcome(std::chrono::milliseconds timeout) const {
+  if (implementation_->outcome_.wait_for(timeout) != std::future_status::ready) return std::nullopt;
+  return wait_for_outcome();
+}
+
+}  // namespace rankcast::client

@@ -1,0 +1,121 @@
+#include "library/fetch_session.hpp"
+
+#include "cli/key_files.hpp"
+#include "library/exception.hpp"
+
+namespace rankcast::client {
+namespace {
+
+/// Below ten packets per second, a working path cannot be distinguished from a stalled one.
+constexpr double kMinRateLimitBps = 100'000;
+
+/// Keeps sums of times far from the overflow of Duration.
+constexpr double kMaxSeconds = 1e9;
+
+Duration convert_duration(const char* option_name, std::chrono::duration<double> duration) {
+  check_argument(duration.count() > 0 && duration.count() <= kMaxSeconds,
+                 "the {} is {:g} s, but must be above 0 and at most {:g} s", option_name, duration.count(),
+                 kMaxSeconds);
+  return from_seconds(duration.count());
+}
+
+TrustStore load_trusted_keys(const Options& options) {
+  check_argument(!options.trusted_keys.empty() || !options.trusted_key_files.empty(),
+                 "a fetch needs at least one trusted key");
+  TrustStore trust_store = unwrap_result(load_trust_store(options.trusted_key_files));
+  for (const TrustedKey& key : options.trusted_keys) {
+    trust_store.add_key(unwrap_result(parse_public_key_pem(key.pem)),
+                        unwrap_result(parse_name_prefix(key.name_prefix)));
+  }
+  return trust_store;
+}
+
+FetchOptions convert_options(const Options& options) {
+  validate_rate_limit(options.rate_limit_bps);
+  FetchOptions converted{.faces = make_face_options(Role::kClient),
+                         .name = to_string(unwrap_result(parse_content_reference(options.name))),
+                         .trust_store = std::make_shared<TrustStore>(load_trusted_keys(options)),
+                         .timeout = convert_duration("timeout", options.timeout),
+                         .rate_limit_bps = options.rate_limit_bps};
+  if (options.deadline) converted.deadline = convert_duration("deadline", *options.deadline);
+  return converted;
+}
+
+/// Follows symbolic links, so that the final rename replaces the target of a link, on that target's file
+/// system. The result is absolute, because the application can change its working directory.
+std::filesystem::path resolve_output_path(const std::filesystem::path& path) {
+  check_argument(!path.empty(), "the output path is empty");
+  try {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw Exception(Status::kIoError,
+                    fmt::format("cannot write {}: {}", path.string(), error.code().message()));
+  }
+}
+
+}  // namespace
+
+void validate_rate_limit(std::optional<double> rate_limit_bps) {
+  if (!rate_limit_bps) return;
+  check_argument(*rate_limit_bps >= kMinRateLimitBps,
+                 "the rate limit is {:g} bit/s, but must be at least {:g}", *rate_limit_bps,
+                 kMinRateLimitBps);
+}
+
+FetchSession::FetchSession(EventLoop& loop, FetchOptions options, const std::filesystem::path& output_path)
+    : loop_(&loop),
+      executor_(loop, kFileOutputQueueCount),
+      output_(unwrap_result(
+          open_file_output(file_system_, executor_, resolve_output_path(output_path), options.name))),
+      node_(std::move(options), *output_),
+      connector_(loop, node_) {}
+
+FetchSession::FetchSession(EventLoop& loop, const Options& options)
+    : FetchSession(loop, convert_options(options), options.output_path) {
+  // One missing interface is a link that can appear later. If all are missing, the configuration is wrong.
+  Result<> result;
+  bool has_socket = false;
+  for (const Path& path : options.paths) {
+    result = connector_.add_path(path);
+    has_socket = has_socket || result.has_value();
+  }
+  if (!has_socket && !result) throw Exception(Status::kInvalidArgument, result.error().message);
+}
+
+FetchSession::~FetchSession() {
+  executor_.stop();
+  output_->remove_empty_staging();
+}
+
+Outcome FetchSession::run_fetch() {
+  loop_->run(node_, [this] { return node_.get_result().has_value(); });
+  const Result<>& result = *node_.get_result();
+  if (result) return {};
+  return {node_.is_cancelled() ? Status::kCancelled : to_status(result.error().code), result.error().message};
+}
+
+Progress FetchSession::get_progress() const {
+  const ConsumerCounters& counters = node_.get_counters();
+  Progress progress{.size_bytes = node_.get_progress().size_bytes,
+                    .verified_bytes = node_.get_progress().verified_bytes,
+                    .resumed_bytes = node_.get_progress().resumed_bytes,
+                    .slices_received = counters.slices_received,
+                    .slices_non_innovative = counters.slices_non_innovative,
+                    .slices_corrupt = counters.slices_corrupt,
+                    .elapsed_time = get_current_time() - start_time_};
+  if (const auto& manifest = node_.get_manifest()) {
+    progress.content_id = to_string(manifest->content_id);
+    progress.sha256 = format_hex(manifest->content_hash);
+  }
+  for (const PathStatistics& path : node_.get_path_statistics()) {
+    progress.paths.push_back({.label = path.label,
+                              .state = static_cast<PathState>(path.state),
+                              .router = path.router.port == 0 ? "" : path.router.to_string(),
+                              .problem = node_.describe_path_problem(progress.paths.size()),
+                              .bytes_received = path.bytes_received,
+                              .bytes_sent = path.bytes_sent});
+  }
+  return progress;
+}
+
+}  // namespace rankcast::client

@@ -1,0 +1,58 @@
+// Gives each path of a FetchNode a socket and numeric router addresses, and retries while either is missing.
+// It runs on the thread of its event loop.
+#pragma once
+
+#include <mutex>
+
+#include "client/fetch_node.hpp"
+#include "io/event_loop.hpp"
+#include "rankcast/fetch.hpp"
+
+namespace rankcast::client {
+
+class PathConnector {
+ public:
+  PathConnector(EventLoop& loop, FetchNode& node);
+  PathConnector(const PathConnector&) = delete;
+  PathConnector& operator=(const PathConnector&) = delete;
+  ~PathConnector();
+
+  /// `path` has passed validate_path(). It is added even if its socket cannot be opened, which is the error.
+  Result<> add_path(const Path& path);
+  void remove_path(PathIndex index);
+
+ private:
+  struct Connection {
+    Path path;
+    std::optional<uint16_t> socket_index;
+    unsigned interface_index = 0;  ///< Changes if the interface is created again, as a USB tether is.
+    bool needs_lookup = false;
+    bool is_removed = false;
+  };
+
+  struct LookupResult {
+    std::vector<SocketAddress> addresses;
+    std::string error_message;  ///< Not empty if the lookup of any router has failed.
+  };
+
+  /// A DNS lookup cannot be interrupted, so its thread can outlive the connector.
+  struct SharedOwner {
+    std::mutex mutex;
+    PathConnector* connector = nullptr;
+  };
+
+  static LookupResult resolve_routers(const std::vector<std::string>& routers);
+
+  Result<> update_connection(PathIndex index);
+  Result<> open_socket(Connection& connection);
+  void close_socket(Connection& connection);
+  void start_lookup(PathIndex index);
+  void apply_lookup(PathIndex index, const LookupResult& result);
+
+  EventLoop* loop_;
+  FetchNode* node_;
+  std::vector<Connection> connections_;
+  std::shared_ptr<SharedOwner> owner_ = std::make_shared<SharedOwner>();
+};
+
+}  // namespace rankcast::client

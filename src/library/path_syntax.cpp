@@ -1,0 +1,69 @@
+#include "library/path_syntax.hpp"
+
+#include <net/if.h>
+
+#include <ranges>
+
+#include "cli/units.hpp"
+#include "content/name.hpp"
+#include "io/address_resolution.hpp"
+#include "library/exception.hpp"
+
+namespace rankcast::client {
+namespace {
+
+void parse_path_field(std::string_view field, Path& path) {
+  if (field == "backup") {
+    path.is_backup = true;
+    return;
+  }
+  const size_t separator = field.find('=');
+  if (separator == std::string_view::npos) {
+    path.routers.emplace_back(field);
+    return;
+  }
+  const std::string_view key = trim_text(field.substr(0, separator));
+  const std::string_view value = trim_text(field.substr(separator + 1));
+  check_argument(!value.empty(), "the path option '{}' has no value", key);
+  if (key == "interface" && path.interface_name.empty()) {
+    path.interface_name = value;
+  } else if (key == "source" && path.source_address.empty()) {
+    path.source_address = value;
+  } else if (key == "budget" && !path.budget_bytes) {
+    path.budget_bytes = unwrap_result(parse_size(value));
+  } else {
+    check_argument(false,
+                   "the path option '{}' is unknown or repeated; the options are interface=NAME, source=IP, "
+                   "budget=SIZE and backup",
+                   key);
+  }
+}
+
+}  // namespace
+
+Path parse_path(std::string_view text) {
+  Path path{.label = std::string(trim_text(text))};
+  for (const auto field : std::views::split(text, ',')) {
+    parse_path_field(trim_text({field.begin(), field.end()}), path);
+  }
+  validate_path(path);
+  return path;
+}
+
+void validate_path(const Path& path) {
+  check_argument(!path.routers.empty() && path.routers.size() <= kMaxRoutersPerPath,
+                 "a path needs 1 to {} router addresses, but has {}", kMaxRoutersPerPath,
+                 path.routers.size());
+  check_argument(path.interface_name.size() < IFNAMSIZ, "the interface name '{}' exceeds {} bytes",
+                 path.interface_name, IFNAMSIZ - 1);
+  std::optional<IpAddress> source;
+  if (!path.source_address.empty()) source = unwrap_result(parse_ip_address(path.source_address));
+  for (const std::string& router : path.routers) {
+    const auto address = parse_ip_address(unwrap_result(parse_host_and_port(router)).host);
+    check_argument(!source || !address || source->is_ipv4() == address->is_ipv4(),
+                   "the source address {} and the router {} differ in their IP version", path.source_address,
+                   router);
+  }
+}
+
+}  // namespace rankcast::client
