@@ -1,0 +1,179 @@
+// Joins two network namespaces by the testbed's link model, for any IP traffic.
+// SIGUSR1 makes the link drop everything, SIGUSR2 resets the counters, and SIGTERM prints them and exits.
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
+#include <CLI/CLI.hpp>
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "base/address.hpp"
+#include "io/signal_receiver.hpp"
+#include "io/system.hpp"
+#include "testbed/link/link.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr size_t kMtuBytes = 1500;
+constexpr size_t kIpv4DestinationOffset = 16;
+constexpr int kMaxReadsPerPoll = 32;
+
+/// A packet that leaves this long after its arrival time shows that the machine is overloaded.
+constexpr Duration kMaxLag = 5ms;
+
+struct LinkArguments {
+  std::string server_namespace;
+  std::string client_namespace;
+  std::string device_name;
+  double rate_mbps = 0;
+  double rtt_ms = 0;
+  double buffer_ms = 0;
+  double loss_rate = 0;
+  double mean_burst_packets = 1;
+  uint64_t seed = 1;
+};
+
+void check_system_call(int result, const char* function_name) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), function_name);
+}
+
+FileDescriptor open_tun_device(const std::string& namespace_name, const std::string& device_name) {
+  const std::string path = "/run/netns/" + namespace_name;
+  check_system_call(setns(adopt_descriptor(open(path.c_str(), O_RDONLY), path.c_str()).get(), CLONE_NEWNET),
+                    "setns");
+  FileDescriptor device = adopt_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK), "/dev/net/tun");
+  ifreq request{};
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  device_name.copy(request.ifr_name, IFNAMSIZ - 1);
+  check_system_call(ioctl(device.get(), TUNSETIFF, &request), "TUNSETIFF");
+  return device;
+}
+
+/// One direction of the link.
+class PacketForwarder {
+ public:
+  PacketForwarder(int input, int output, LinkModel model)
+      : input_(input), output_(output), model_(std::move(model)) {}
+
+  void read_packets() {
+    std::array<uint8_t, kMtuBytes> buffer{};
+    for (int count = 0; count < kMaxReadsPerPoll; ++count) {
+      const ssize_t size_bytes = read(input_, buffer.data(), buffer.size());
+      if (size_bytes < 0) return;
+      const Transmission transmission = model_.transmit_packet(get_current_time(), size_bytes);
+      if (transmission.drop != LinkDrop::kNone) continue;
+      in_flight_.push_back({transmission.arrival_time, Bytes(buffer.begin(), buffer.begin() + size_bytes)});
+    }
+  }
+
+  /// Returns the next deadline.
+  TimePoint deliver_packets(TimePoint now) {
+    for (; !in_flight_.empty() && in_flight_.front().arrival_time <= now; in_flight_.pop_front()) {
+      const auto& [arrival_time, packet] = in_flight_.front();
+      if (write(output_, packet.data(), packet.size()) < 0) continue;
+      ++packet_count_;
+      if (now - arrival_time > kMaxLag) ++late_packet_count_;
+      bytes_by_destination_[load_big_endian(&packet[kIpv4DestinationOffset], sizeof(uint32_t))] +=
+          packet.size();
+    }
+    return in_flight_.empty() ? kNoDeadline : in_flight_.front().arrival_time;
+  }
+
+  void block_packets() { model_.add_block(); }
+  void reset_byte_counts() { bytes_by_destination_.clear(); }
+
+  [[nodiscard]] nlohmann::json get_counters() const {
+    nlohmann::json bytes = nlohmann::json::object();
+    for (const auto& [address, count] : bytes_by_destination_)
+      bytes[IpAddress::from_ipv4(address).to_string()] = count;
+    return {{"packets", packet_count_},
+            {"late_packets", late_packet_count_},
+            {"queue_drops", model_.get_counters().get_drop_count(LinkDrop::kQueue)},
+            {"bytes", bytes}};
+  }
+
+ private:
+  struct Packet {
+    TimePoint arrival_time;
+    Bytes bytes;
+  };
+
+  int input_;
+  int output_;
+  LinkModel model_;
+  std::deque<Packet> in_flight_;
+  std::map<uint32_t, uint64_t> bytes_by_destination_;
+  uint64_t packet_count_ = 0;
+  uint64_t late_packet_count_ = 0;
+};
+
+/// Returns the next signal.
+int forward_packets(std::array<PacketForwarder, 2>& forwarders, std::array<pollfd, 3>& events,
+                    const SignalReceiver& signals) {
+  do {
+    const TimePoint now = get_current_time();
+    const TimePoint deadline =
+        std::min(forwarders[0].deliver_packets(now), forwarders[1].deliver_packets(now));
+    const timespec timeout{0, std::clamp<Duration>(deadline - get_current_time(), 0ns, 500ms).count()};
+    check_system_call(ppoll(events.data(), events.size(), &timeout, nullptr), "ppoll");
+    for (size_t index = 0; index < forwarders.size(); ++index) {
+      if (events[index].revents != 0) forwarders[index].read_packets();
+    }
+  } while (events[2].revents == 0);
+  return signals.wait_for_signal();
+}
+
+void run_link(const LinkArguments& arguments) {
+  const SignalReceiver signals({SIGTERM, SIGUSR1, SIGUSR2});
+  const FileDescriptor server = open_tun_device(arguments.server_namespace, arguments.device_name);
+  const FileDescriptor client = open_tun_device(arguments.client_namespace, arguments.device_name);
+  DirectionParameters parameters =
+      make_symmetric_link(arguments.rate_mbps, from_seconds(arguments.rtt_ms / 1000), arguments.loss_rate,
+                          arguments.mean_burst_packets)
+          .downlink;
+  parameters.buffer = from_seconds(arguments.buffer_ms / 1000);
+  std::array forwarders{PacketForwarder(server.get(), client.get(), {parameters, 2 * arguments.seed}),
+                        PacketForwarder(client.get(), server.get(), {parameters, (2 * arguments.seed) + 1})};
+  std::array<pollfd, 3> events{
+      {{server.get(), POLLIN}, {client.get(), POLLIN}, {signals.get_descriptor(), POLLIN}}};
+  std::cout << "ready\n" << std::flush;
+  for (int signal_number = 0; signal_number != SIGTERM;) {
+    signal_number = forward_packets(forwarders, events, signals);
+    for (PacketForwarder& forwarder : forwarders) {
+      if (signal_number == SIGUSR1) forwarder.block_packets();
+      if (signal_number == SIGUSR2) forwarder.reset_byte_counts();
+    }
+  }
+  std::cout << nlohmann::json{{"downlink", forwarders[0].get_counters()},
+                              {"uplink", forwarders[1].get_counters()}}
+            << '\n';
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
+
+int main(int argc, char** argv) {
+  rankcast::testbed::LinkArguments arguments;
+  CLI::App app("Joins two network namespaces by an emulated link.");
+  app.add_option("SERVER_NAMESPACE", arguments.server_namespace)->required();
+  app.add_option("CLIENT_NAMESPACE", arguments.client_namespace)->required();
+  app.add_option("DEVICE", arguments.device_name)->required();
+  app.add_option("--rate-mbps", arguments.rate_mbps)->required()->check(CLI::PositiveNumber);
+  app.add_option("--rtt-ms", arguments.rtt_ms)->required()->check(CLI::PositiveNumber);
+  app.add_option("--buffer-ms", arguments.buffer_ms)->required()->check(CLI::PositiveNumber);
+  app.add_option("--loss-rate", arguments.loss_rate)->check(CLI::Range(0.0, 1.0));
+  app.add_option("--mean-burst-packets", arguments.mean_burst_packets)->check(CLI::PositiveNumber);
+  app.add_option("--seed", arguments.seed);
+  CLI11_PARSE(app, argc, argv);
+  try {
+    run_link(arguments);
+  } catch (const std::system_error& error) {
+    std::cerr << "error: " << error.what() << '\n';
+    return 1;
+  }
+}
