@@ -1,0 +1,33 @@
+# Install rules and the Debian package. scripts/package uses them.
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+install(TARGETS rankcast_program rankcast_testbed_program)
+install(TARGETS rankcast_shared EXPORT rankcast INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY ../include/rankcast TYPE INCLUDE)
+install(DIRECTORY ../docs ../examples TYPE DOC)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
+install(FILES ../LICENSE TYPE DOC RENAME copyright)
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+
+set(cmake_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rankcast)
+install(EXPORT rankcast NAMESPACE rankcast:: FILE rankcast-config.cmake DESTINATION ${cmake_directory})
+write_basic_package_version_file(rankcast-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rankcast-config-version.cmake DESTINATION ${cmake_directory})
+
+file(RELATIVE_PATH pkgconfig_to_prefix /${CMAKE_INSTALL_LIBDIR}/pkgconfig /)
+configure_file(rankcast.pc.in rankcast.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rankcast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The rankcast project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Coded multipath content network")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Origin, router, client, client library and testbed.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)
