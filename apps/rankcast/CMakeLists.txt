@@ -6,4 +6,5 @@ target_link_libraries(
   rankcast_program
   PRIVATE CLI11::CLI11
           rankcast_cli
+          rankcast_library
 )

@@ -13,6 +13,7 @@
 
 namespace rankcast {
 
+void add_fetch_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 
 /// main() prints "error: MESSAGE" to stderr and exits with the error's code.

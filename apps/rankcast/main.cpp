@@ -10,6 +10,7 @@ namespace {
 
 void add_commands(CLI::App& app) {
   // The order is that of the help text.
+  add_fetch_command(app);
   add_keygen_command(app);
 }
 

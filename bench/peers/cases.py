@@ -66,8 +66,8 @@ class TransferCase(Case):
         peer = create_peer(peer_name, topology, content, directory / "peer")
         server = peer.start_server()
         time.sleep(SERVER_START_TIME_S)
-        command = peer.get_client_command([get_client_address(index + 1) for index in range(len(self.links))],
-                                          expects_faults=bool(self.failed_link_number or self.restarts_server))
+        expects_faults = bool(self.failed_link_number or self.restarts_server)
+        command = peer.get_client_command([get_client_address(1), get_client_address(2)], expects_faults)
         start_time = time.monotonic()
         client = topology.client.start_process(command)
         if self.failed_link_number:
@@ -122,7 +122,8 @@ def list_cases() -> list[Case]:
     typical_links = make_console_links((2, 6))
     return [
         *(TransferCase(f"{label}/loss-{pair[0]}-{pair[1]}", make_console_links(pair), size_bytes)
-          for label, size_bytes in (("100MB", small_bytes), ("1GB", large_bytes)) for pair in LOSS_PERCENT_PAIRS),
+          for label, size_bytes in (("100MB", small_bytes), ("1GB", large_bytes))
+          for pair in LOSS_PERCENT_PAIRS),
         *(TransferCase(f"burst/loss-{pair[0]}-{pair[1]}", make_console_links(pair, 8), small_bytes)
           for pair in ((2, 6), (10, 10))),
         *(TransferCase(f"fault/link-{number}-fails", typical_links, small_bytes, failed_link_number=number)

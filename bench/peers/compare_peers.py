@@ -1,7 +1,7 @@
 """Runs rankcast and TCP downloaders over the same emulated links, and prints a Markdown table.
 
-Each cell is the median and the range of its runs. A run that fails, or exceeds three times its ideal time plus
-20 s, counts as 0. A cell is marked with ! if a link has delivered over 1% of a run's packets more than 5 ms late.
+Each cell is the median and the range of its runs. A run that fails, or exceeds three times its ideal time
+plus 20 s, counts as 0. A ! marks a cell in which a link has delivered over 1% of its packets over 5 ms late.
 """
 
 import argparse
@@ -71,7 +71,8 @@ def print_table(cases: list[Case], peer_names: list[str], records: list[Record])
     print(f"| Case | Ideal | {' | '.join(peer_names)} |")
     print("|---" * (2 + len(peer_names)) + "|")
     for case in cases:
-        cells = [format_cell([record for record in records if (record["case"], record["peer"]) == (case.name, name)])
+        case_records = [record for record in records if record["case"] == case.name]
+        cells = [format_cell([record for record in case_records if record["peer"] == name])
                  for name in peer_names]
         print(f"| {case.name} | {case.describe_value()} | {' | '.join(cells)} |")
 

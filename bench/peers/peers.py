@@ -9,8 +9,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from topology import (BUILD_DIRECTORY, SERVER_ADDRESS, Command, Namespace, Process, Topology, get_client_address,
-                      read_line)
+from topology import (BUILD_DIRECTORY, SERVER_ADDRESS, Command, Namespace, Process, Topology,
+                      get_client_address, read_line)
 
 RANKCAST = Path(os.environ.get("RANKCAST", BUILD_DIRECTORY / "bin/rankcast"))
 CONTENT_NAME = "/bench/patch"
@@ -40,8 +40,9 @@ class Content:
                  self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
 
     def start_origin(self, namespace: Namespace, address: str, store_directory: Path) -> None:
-        read_line(namespace.start_process([RANKCAST, "origin", "--listen", address, "--store", store_directory,
-                                           self.trust_option, self.network_key_option]))
+        read_line(namespace.start_process(
+            [RANKCAST, "origin", "--listen", address, "--store", store_directory, self.trust_option,
+             self.network_key_option]))
 
 
 @dataclasses.dataclass
@@ -77,7 +78,8 @@ class Rankcast(Peer):
     def start_server(self) -> Process:
         store_directory = self.directory / "store"
         if not store_directory.exists():
-            shutil.copytree(self.content.directory / "store0", store_directory, copy_function=link_or_copy_file)
+            shutil.copytree(self.content.directory / "store0", store_directory,
+                            copy_function=link_or_copy_file)
             self.content.start_origin(self.topology.server, ORIGIN_ADDRESSES[0], store_directory)
         router = self.topology.server.start_process(
             [RANKCAST, "router", "--listen", ROUTER_ADDRESS, "--peer", ORIGIN_ADDRESSES[0], "--threads=1",

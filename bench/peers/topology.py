@@ -55,13 +55,14 @@ class Namespace:
         self._cleanup = cleanup
         self._log = cleanup.enter_context(log_path.open("a"))
         subprocess.run(["ip", "netns", "add", self.name], check=True)
-        cleanup.callback(subprocess.run, ["ip", "netns", "delete", self.name])
+        cleanup.callback(subprocess.call, ["ip", "netns", "delete", self.name])
         self.start_process(["sysctl", "-q", "net.ipv6.conf.default.disable_ipv6=1",
                             "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.default.rp_filter=0"]).wait()
         self.run_ip_commands("link set lo up")
 
     def run_ip_commands(self, *commands: str) -> None:
-        subprocess.run(["ip", "-n", self.name, "-batch", "-"], input="\n".join(commands), text=True, check=True)
+        subprocess.run(["ip", "-n", self.name, "-batch", "-"], input="\n".join(commands), text=True,
+                       check=True)
 
     def start_process(self, command: Command) -> Process:
         process = self._cleanup.enter_context(subprocess.Popen(
@@ -84,8 +85,8 @@ class Topology:
         device = f"link{number}"
         options = [f"--{key.replace('_', '-')}={value}" for key, value in dataclasses.asdict(link).items()]
         self._links.append(self.server.start_process(
-            [BUILD_DIRECTORY / "bench/bin/tun_link_benchmark", self.server.name, self.client.name, device, *options,
-             f"--seed={seed * 10 + number}"]))
+            [BUILD_DIRECTORY / "bench/bin/tun_link_benchmark", self.server.name, self.client.name, device,
+             *options, f"--seed={seed * 10 + number}"]))
         read_line(self._links[-1])
         for host, namespace in enumerate((self.server, self.client), start=1):
             namespace.run_ip_commands(f"address add 198.18.{number}.{host}/24 dev {device}",
