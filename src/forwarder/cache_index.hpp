@@ -1,4 +1,6 @@
 // The lookup table and the eviction policy of both cache tiers (journal/cache-eviction.md).
+// The generation that a current reader reaches last is evicted first. Among those that no reader approaches,
+// it is the one with the fewest hits per time in the cache.
 #pragma once
 
 #include <atomic>
@@ -6,6 +8,7 @@
 
 #include "base/identifiers.hpp"
 #include "base/random.hpp"
+#include "forwarder/reader_tracker.hpp"
 
 namespace rankcast {
 
@@ -13,7 +16,7 @@ namespace rankcast {
 template <class Value>
 class CacheIndex {
  public:
-  explicit CacheIndex(uint64_t seed) : random_(seed) {}
+  CacheIndex(const ReaderTracker& readers, uint64_t seed) : readers_(&readers), random_(seed) {}
 
   [[nodiscard]] const Value* find_value(const GenerationKey& key) const {
     const auto found = entries_.find(key);
@@ -53,10 +56,14 @@ class CacheIndex {
   template <class Predicate>
   std::optional<GenerationKey> select_victim(Predicate is_evictable) {
     const Item* victim = nullptr;
+    double victim_priority = 0;
     for (size_t count = 0; count < kSampleSize && !samples_.empty(); ++count) {
       const Item* item = samples_[random_.sample_below(samples_.size())];
-      if (victim != nullptr && get_priority(item->second) >= get_priority(victim->second)) continue;
-      if (is_evictable(item->second.value)) victim = item;
+      const double priority = get_priority(*item);
+      if ((victim == nullptr || priority < victim_priority) && is_evictable(item->second.value)) {
+        victim = item;
+        victim_priority = priority;
+      }
     }
     if (victim != nullptr) return victim->first;
     for (const Item* item : samples_) {
@@ -86,11 +93,14 @@ class CacheIndex {
   };
   using Item = std::pair<const GenerationKey, Entry>;
 
-  [[nodiscard]] double get_priority(const Entry& entry) const {
-    return static_cast<double>(entry.access_count.load(std::memory_order_relaxed)) /
-           static_cast<double>(insertion_count_ - entry.insertion_number);
+  [[nodiscard]] double get_priority(const Item& item) const {
+    const auto& [key, entry] = item;
+    if (const auto distance = readers_->find_reader_distance(key)) return 1.0 / *distance;
+    return -static_cast<double>(insertion_count_ - entry.insertion_number) /
+           static_cast<double>(entry.access_count.load(std::memory_order_relaxed));
   }
 
+  const ReaderTracker* readers_;
   std::unordered_map<GenerationKey, Entry> entries_;
   std::vector<Item*> samples_;  ///< Every entry, for random access.
   uint64_t insertion_count_ = 0;

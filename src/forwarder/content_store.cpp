@@ -8,7 +8,7 @@ uint64_t get_generation_footprint(size_t size_bytes) {
 }
 
 ContentStore::ContentStore(uint64_t capacity_bytes, size_t worker_count, uint64_t seed)
-    : budget_(capacity_bytes), reader_mutexes_(worker_count), index_(seed) {}
+    : budget_(capacity_bytes), reader_mutexes_(worker_count), index_(readers_, seed) {}
 
 GenerationPointer ContentStore::find_generation(size_t worker_index, const GenerationKey& key) const {
   const std::scoped_lock lock(reader_mutexes_[worker_index]);

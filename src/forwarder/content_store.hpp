@@ -16,7 +16,7 @@ using GenerationPointer = std::shared_ptr<const Generation>;
 /// Returns the memory that a generation of `size_bytes` occupies, with its padding and table entries.
 uint64_t get_generation_footprint(size_t size_bytes);
 
-/// Only worker 0 calls the methods other than find_generation().
+/// Only worker 0 calls the methods other than find_generation() and get_readers().
 class ContentStore {
  public:
   ContentStore(uint64_t capacity_bytes, size_t worker_count, uint64_t seed);
@@ -32,6 +32,7 @@ class ContentStore {
   void remove_generation(const GenerationKey& key);
   void remove_content(const ContentId& content_id);
 
+  [[nodiscard]] ReaderTracker& get_readers() { return readers_; }
   [[nodiscard]] MemoryBudget& get_budget() { return budget_; }
   [[nodiscard]] const MemoryBudget& get_budget() const { return budget_; }
   [[nodiscard]] size_t get_generation_count() const { return index_.get_size(); }
@@ -43,6 +44,7 @@ class ContentStore {
   [[nodiscard]] std::vector<std::unique_lock<std::mutex>> lock_readers();
 
   MemoryBudget budget_;
+  ReaderTracker readers_;
   mutable std::vector<ReaderMutex> reader_mutexes_;
   CacheIndex<GenerationPointer> index_;
   uint64_t eviction_count_ = 0;

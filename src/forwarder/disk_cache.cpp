@@ -49,17 +49,17 @@ Result<GenerationPointer> read_slot(File& file, uint64_t slot_index, std::shared
 
 }  // namespace
 
-DiskCache::DiskCache(const DiskCacheOptions& options, MemoryBudget& budget, uint64_t seed)
+DiskCache::DiskCache(const DiskCacheOptions& options, ContentStore& store, uint64_t seed)
     : executor_(options.executor),
       slot_count_(options.capacity_bytes / kGenerationBytes),
-      max_pending_writes_(budget.get_capacity_bytes() / 4 / kGenerationBytes),
-      index_charge_(budget.charge_bytes(slot_count_ * kIndexBytesPerSlot)),
-      index_(seed) {}
+      max_pending_writes_(store.get_budget().get_capacity_bytes() / 4 / kGenerationBytes),
+      index_charge_(store.get_budget().charge_bytes(slot_count_ * kIndexBytesPerSlot)),
+      index_(store.get_readers(), seed) {}
 
-Result<std::unique_ptr<DiskCache>> DiskCache::open(const DiskCacheOptions& options, MemoryBudget& budget,
+Result<std::unique_ptr<DiskCache>> DiskCache::open(const DiskCacheOptions& options, ContentStore& store,
                                                    uint64_t seed) {
   const uint64_t max_slot_count =
-      std::min<uint64_t>(budget.get_capacity_bytes() / 4 / kIndexBytesPerSlot, UINT32_MAX);
+      std::min<uint64_t>(store.get_budget().get_capacity_bytes() / 4 / kIndexBytesPerSlot, UINT32_MAX);
   if (options.capacity_bytes < kGenerationBytes ||
       options.capacity_bytes > max_slot_count * kGenerationBytes) {
     return make_error(

@@ -16,8 +16,8 @@ class DiskCache {
   /// The generation is nullptr if it is absent, unreadable or corrupt.
   using ReadHandler = std::function<void(TimePoint, GenerationPointer)>;
 
-  /// Loads the index of an earlier run, and charges the memory of a full index to `budget`. It blocks.
-  static Result<std::unique_ptr<DiskCache>> open(const DiskCacheOptions& options, MemoryBudget& budget,
+  /// Loads the index of an earlier run, and charges the memory of a full index to `store`. It blocks.
+  static Result<std::unique_ptr<DiskCache>> open(const DiskCacheOptions& options, ContentStore& store,
                                                  uint64_t seed);
 
   [[nodiscard]] bool has_generation(const GenerationKey& key) const {
@@ -41,7 +41,7 @@ class DiskCache {
  private:
   using SlotIndex = uint32_t;
 
-  DiskCache(const DiskCacheOptions& options, MemoryBudget& budget, uint64_t seed);
+  DiskCache(const DiskCacheOptions& options, ContentStore& store, uint64_t seed);
 
   Result<> open_files(const DiskCacheOptions& options);
   Result<> load_index();

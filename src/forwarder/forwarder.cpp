@@ -269,8 +269,7 @@ void Forwarder::handle_partial_generation(TimePoint now, const GenerationKey& ke
                                           const std::shared_ptr<const PartialGeneration>& generation) {
   PitEntry* entry = pit_.find_entry(key);
   if (entry == nullptr) return;
-  auto charge =
-      store_->reserve_memory(get_generation_footprint(sum_counts(generation->get_ranks()) * kSliceBytes));
+  auto charge = store_->reserve_memory(get_generation_footprint(kGenerationBytes));
   if (!charge) {
     entry->require_full_rank();  // The decoder's own reservation is enough for that.
     request_upstream(key, *entry);

@@ -54,8 +54,7 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
   SecureRandom random(options.faces.random_seed);
   auto state = std::make_unique<State>(options, random.generate_integer());
   if (options.disk_cache) {
-    auto disk_cache =
-        DiskCache::open(*options.disk_cache, state->store.get_budget(), random.generate_integer());
+    auto disk_cache = DiskCache::open(*options.disk_cache, state->store, random.generate_integer());
     RANKCAST_RETURN_IF_ERROR(disk_cache);
     state->disk_cache = std::move(*disk_cache);
   }

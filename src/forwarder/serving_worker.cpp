@@ -5,7 +5,7 @@
 
 namespace rankcast {
 
-ServingWorker::ServingWorker(const FaceTableOptions& face_options, const ContentStore& store,
+ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore& store,
                              WorkerChannels& channels)
     : worker_index_(face_options.worker_index), store_(&store), channels_(&channels), faces_(face_options) {
   faces_.set_interest_handler(*this);
@@ -45,8 +45,9 @@ void ServingWorker::set_network_key(const NetworkKey& network_key) {
 
 void ServingWorker::shut_down() { faces_.close_all_faces(); }
 
-void ServingWorker::handle_interest(TimePoint /*now*/, FaceId face_id, RequestId request_id,
+void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId request_id,
                                     const Interest& interest) {
+  store_->get_readers().record_request(now, interest.key);
   if (GenerationPointer generation = store_->find_generation(worker_index_, interest.key)) {
     ++hit_count_;
     faces_.answer_interest(face_id, request_id, std::move(generation));

@@ -13,7 +13,7 @@ class Forwarder;
 
 class ServingWorker final : public RouterWorker, private InterestHandler, private FaceListener {
  public:
-  ServingWorker(const FaceTableOptions& face_options, const ContentStore& store, WorkerChannels& channels);
+  ServingWorker(const FaceTableOptions& face_options, ContentStore& store, WorkerChannels& channels);
 
   /// Makes worker 0 drive the forwarder.
   void attach_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
@@ -42,7 +42,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   [[nodiscard]] size_t count_answered_interests(FaceId face_id) const;
 
   size_t worker_index_;
-  const ContentStore* store_;
+  ContentStore* store_;
   WorkerChannels* channels_;
   Forwarder* forwarder_ = nullptr;
   FaceTable faces_;

@@ -1,0 +1,1 @@
+rankcast_add_benchmark(eviction rankcast_forwarder)
