@@ -34,11 +34,7 @@ class ByteWriter {
     store_big_endian(output_->data() + output_->size() - sizeof(Integer), value, sizeof(Integer));
   }
 
-  void write_varint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) output_->push_back(static_cast<uint8_t>(value | 0x80));
-    output_->push_back(static_cast<uint8_t>(value));
-  }
-
+  void write_varint(uint64_t value);
   void write_bytes(ByteSpan bytes);
 
   /// Writes a varint size, then `bytes`.

@@ -39,6 +39,9 @@ class ConsumerDelegate {
 struct ConsumerOptions {
   /// Bounds decoder memory, about 256 KiB each. Further requests wait in order, without a decoder.
   size_t max_active_generations = 128;
+
+  /// If false, every slice is a random combination. Only benchmarks clear it; see journal/slice-coding.md.
+  bool requests_source_segments = true;
 };
 
 struct ConsumerCounters {

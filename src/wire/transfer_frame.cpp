@@ -104,7 +104,7 @@ Bytes encode_transfer_frame(const TransferFrame& frame) {
   Bytes record;
   record.reserve(1 + kDigestBytes);
   ByteWriter writer(record);
-  writer.write_varint(frame.index());
+  writer.write_integer(static_cast<uint8_t>(frame.index()));
   std::visit([&writer](const auto& fields) { write_fields(writer, fields); }, frame);
   return record;
 }

@@ -1,0 +1,178 @@
+// The records that the parts of the consumer share.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "coding/decoder.hpp"
+#include "content/layout.hpp"
+#include "content/manifest.hpp"
+#include "face/face_options.hpp"
+
+namespace rankcast {
+
+/// Random combinations are dependent in about 3% of generations. More non-innovative slices than this in one
+/// generation come from a source that lacks the rank.
+inline constexpr uint32_t kMaxChanceDependencies = 2;
+
+/// A face on which the consumer requests slices.
+struct NextHop {
+  FaceId face_id{};
+  bool is_up = false;
+  NodeId node_id{};
+  LinkEstimate link;
+  Duration smoothed_rtt{};
+  Duration min_rtt{};
+
+  size_t request_count = 0;
+  size_t outstanding_slices = 0;
+  size_t window_slices = 0;  ///< New generations start while `outstanding_slices` is below it.
+  Duration mean_wait{};      ///< How long requests have recently waited for the neighbor's upstream.
+  Duration oldest_wait{};    ///< How long the oldest request that is still waiting has waited.
+  double split_credit = 0;   ///< Rounding remainder of its shares of generations, in pieces.
+
+  std::optional<NackReason> last_nack_reason;
+  TimePoint quarantine_end_time;
+  int quarantine_count = 0;
+  TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
+};
+
+/// The faces that are not asked again until the retry delays of their Nacks have passed.
+class RejectionList {
+ public:
+  struct Rejection {
+    Nack nack;
+    TimePoint end_time;
+  };
+
+  void add_rejection(TimePoint now, FaceId face_id, const Nack& nack) {
+    std::erase_if(rejections_, [now](const auto& entry) { return entry.second.end_time <= now; });
+    rejections_[face_id] = {nack, now + std::max<Duration>(nack.retry_delay, 10ms)};
+  }
+
+  [[nodiscard]] const Rejection* find_rejection(TimePoint now, FaceId face_id) const {
+    const auto entry = rejections_.find(face_id);
+    return entry != rejections_.end() && now < entry->second.end_time ? &entry->second : nullptr;
+  }
+
+ private:
+  std::map<FaceId, Rejection> rejections_;
+};
+
+/// One try at decoding a generation.
+struct DecodeAttempt {
+  struct Source {
+    FaceId face_id{};
+    bool is_verified = false;
+    bool operator==(const Source&) const = default;
+  };
+
+  DecodeAttempt(size_t size_bytes, PayloadMode mode) : decoder(size_bytes, mode) {}
+
+  Decoder decoder;
+  std::vector<Source> sources;                ///< Indexed by the decoder's source tags.
+  std::shared_ptr<const Generation> decoded;  ///< Set at full rank, before verification.
+};
+
+struct ContentFetch;
+
+struct GenerationFetch {
+  enum class Stage : uint8_t {
+    kPending,  ///< Waits in its content's queue.
+    kActive,
+    kSettled,  ///< Has delivered a partial result.
+  };
+
+  ContentFetch* content = nullptr;
+  GenerationKey key;
+  Stage stage = Stage::kPending;
+  std::list<GenerationFetch*>::iterator pending_position;
+  StripeCounts full_ranks{};
+  StripeCounts target_ranks{};
+  StripeCounts outstanding_counts{};
+  std::vector<uint64_t> request_tags;
+  std::unique_ptr<DecodeAttempt> attempt;
+
+  // The fetch exists while one of these needs it.
+  bool is_requested = false;
+  bool is_in_range = false;
+  std::vector<GenerationFetch*> dependents;  ///< The generations whose hashes this page holds.
+
+  bool is_queued_for_update = false;
+  bool has_sent_interest = false;
+  bool is_rejection_reported = false;
+  uint32_t non_innovative_count = 0;
+  uint32_t move_count = 0;
+  std::optional<FaceId> moved_from;  ///< The face that the next assignment avoids.
+  RejectionList rejections;
+
+  std::shared_ptr<const Generation> cached_page;  ///< Set if this hash page is already verified.
+  GenerationFetch* page_fetch = nullptr;          ///< Set while `expected_hash` waits for its page.
+  size_t page_slot_index = 0;
+  std::optional<Digest> expected_hash;
+  uint32_t failure_count = 0;  ///< After a failed verification, one face at a time supplies all slices.
+  TimePoint retry_time;
+  std::unique_ptr<DecodeAttempt> failed_attempt;
+
+  [[nodiscard]] StripeCounts get_ranks() const {
+    return attempt ? attempt->decoder.get_ranks() : StripeCounts{};
+  }
+
+  /// Returns the slices that are neither received nor requested.
+  [[nodiscard]] StripeCounts get_unassigned_counts() const {
+    StripeCounts counts = get_ranks();
+    for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+      counts[stripe] = static_cast<uint8_t>(
+          std::max(0, target_ranks[stripe] - counts[stripe] - outstanding_counts[stripe]));
+    }
+    return counts;
+  }
+};
+
+struct ContentFetch {
+  struct Range {
+    GenerationIndex begin = 0;
+    GenerationIndex end = 0;
+  };
+
+  explicit ContentFetch(const std::shared_ptr<const Manifest>& content_manifest)
+      : manifest(content_manifest), layout(content_manifest->size_bytes) {}
+
+  [[nodiscard]] bool has_startable_generation() const {
+    return !pending.empty() || (!ranges.empty() && !is_paused);
+  }
+
+  std::shared_ptr<const Manifest> manifest;
+  ContentLayout layout;
+  std::optional<Route> route;
+  RejectionList rejections;
+  std::map<GenerationIndex, GenerationFetch> generations;
+  std::list<GenerationFetch*> pending;
+  std::deque<Range> ranges;
+  size_t active_count = 0;
+  bool is_paused = false;
+};
+
+/// One Interest that has not ended.
+struct OutstandingRequest {
+  enum class State : uint8_t { kSent, kWaiting, kAnswered };
+
+  GenerationFetch* fetch = nullptr;
+  NextHop* hop = nullptr;
+  RequestId request_id{};
+  StripeCounts remaining_counts{};
+  size_t remaining_total = 0;
+  TimePoint send_time;
+  State state = State::kSent;
+  bool is_urgent = false;
+  bool verified_only = false;
+  bool is_cancelled = false;  ///< The neighbor has not confirmed the Cancel yet.
+
+  /// Returns the time since the Interest was sent, less one round trip.
+  [[nodiscard]] Duration get_wait(TimePoint now) const {
+    return std::max(Duration{}, now - send_time - hop->smoothed_rtt);
+  }
+};
+
+}  // namespace rankcast

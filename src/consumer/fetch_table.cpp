@@ -1,0 +1,171 @@
+#include "consumer/fetch_table.hpp"
+
+#include "base/result.hpp"
+
+namespace rankcast {
+namespace {
+
+// A content may have this many active generations although stalled contents occupy all decoders.
+constexpr size_t kGuaranteedGenerations = 8;
+
+Digest read_hash(const Generation& page, size_t slot_index) {
+  ByteReader reader(page.get_bytes());
+  reader.read_bytes(slot_index * kDigestBytes);
+  return reader.read_array<kDigestBytes>();
+}
+
+}  // namespace
+
+ContentFetch& FetchTable::find_or_add_content(const std::shared_ptr<const Manifest>& manifest) {
+  return contents_.try_emplace(manifest->content_id, manifest).first->second;
+}
+
+ContentFetch* FetchTable::find_content(const ContentId& content_id) {
+  const auto entry = contents_.find(content_id);
+  return entry == contents_.end() ? nullptr : &entry->second;
+}
+
+void FetchTable::remove_content(ContentFetch& content) {
+  while (!content.generations.empty()) remove_fetch(content.generations.begin()->second);
+  const ContentId content_id = content.manifest->content_id;
+  contents_.erase(content_id);
+}
+
+void FetchTable::remove_idle_contents() {
+  std::erase_if(contents_, [](const auto& entry) {
+    const ContentFetch& content = entry.second;
+    return content.generations.empty() && content.ranges.empty();
+  });
+}
+
+GenerationFetch& FetchTable::find_or_add_fetch(ContentFetch& content, GenerationIndex index) {
+  RANKCAST_ASSERT(index < content.layout.get_generation_count());
+  const auto [entry, is_new] = content.generations.try_emplace(index);
+  GenerationFetch& fetch = entry->second;
+  if (!is_new) return fetch;
+  fetch.content = &content;
+  fetch.key = {content.manifest->content_id, index};
+  fetch.full_ranks = get_full_ranks(content.layout.get_generation_size(index));
+  fetch.pending_position = content.pending.insert(content.pending.end(), &fetch);
+  if (content.layout.is_hash_page(index)) {
+    fetch.target_ranks = fetch.full_ranks;
+    set_stage(fetch, GenerationFetch::Stage::kActive);
+    fetch.cached_page = find_page(fetch.key);
+    if (!fetch.cached_page) request_expected_hash(fetch);
+    queue_update(fetch);
+  }
+  return fetch;
+}
+
+GenerationFetch* FetchTable::find_fetch(const GenerationKey& key) {
+  ContentFetch* content = find_content(key.content_id);
+  if (content == nullptr) return nullptr;
+  const auto entry = content->generations.find(key.index);
+  return entry == content->generations.end() ? nullptr : &entry->second;
+}
+
+void FetchTable::request_expected_hash(GenerationFetch& fetch) {
+  ContentFetch& content = *fetch.content;
+  const auto location = content.layout.get_hash_location(fetch.key.index);
+  if (!location) {
+    fetch.expected_hash = content.manifest->tree_root;
+  } else if (const auto page = find_page({fetch.key.content_id, location->page_index})) {
+    fetch.expected_hash = read_hash(*page, location->slot_index);
+  } else {
+    fetch.page_fetch = &find_or_add_fetch(content, location->page_index);
+    fetch.page_slot_index = location->slot_index;
+    fetch.page_fetch->dependents.push_back(&fetch);
+  }
+}
+
+void FetchTable::complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation) {
+  for (GenerationFetch* dependent : fetch.dependents) {
+    dependent->expected_hash = read_hash(*generation, dependent->page_slot_index);
+    dependent->page_fetch = nullptr;
+    queue_update(*dependent);
+  }
+  if (fetch.content->layout.is_hash_page(fetch.key.index) && pages_.emplace(fetch.key, generation).second) {
+    page_order_.push_back(fetch.key);
+    if (page_order_.size() > max_active_generations_) {
+      pages_.erase(page_order_.front());
+      page_order_.pop_front();
+    }
+  }
+  remove_fetch(fetch);
+}
+
+void FetchTable::remove_fetch_if_unused(GenerationFetch& fetch) {
+  if (!fetch.is_requested && !fetch.is_in_range && fetch.dependents.empty()) remove_fetch(fetch);
+}
+
+void FetchTable::remove_fetch(GenerationFetch& fetch) {
+  release_fetch_(fetch);
+  set_stage(fetch, GenerationFetch::Stage::kSettled);
+  if (fetch.page_fetch != nullptr) {
+    std::erase(fetch.page_fetch->dependents, &fetch);
+    remove_fetch_if_unused(*fetch.page_fetch);
+  }
+  const GenerationIndex index = fetch.key.index;
+  fetch.content->generations.erase(index);
+}
+
+bool FetchTable::can_start_generation(const ContentFetch& content) const {
+  const bool is_guaranteed = content.active_count < std::min(kGuaranteedGenerations, max_active_generations_);
+  return content.has_startable_generation() &&
+         active_count_ < (is_guaranteed ? 2 : 1) * max_active_generations_;
+}
+
+GenerationFetch& FetchTable::start_generation(ContentFetch& content) {
+  GenerationFetch* fetch = nullptr;
+  if (content.pending.empty()) {
+    ContentFetch::Range& range = content.ranges.front();
+    fetch = &find_or_add_fetch(content, range.begin++);
+    fetch->is_in_range = true;
+    fetch->target_ranks = fetch->full_ranks;
+    if (range.begin == range.end) content.ranges.pop_front();
+  } else {
+    fetch = content.pending.front();
+  }
+  if (fetch->stage == GenerationFetch::Stage::kPending) request_expected_hash(*fetch);
+  set_stage(*fetch, GenerationFetch::Stage::kActive);
+  return *fetch;
+}
+
+void FetchTable::set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage) {
+  ContentFetch& content = *fetch.content;
+  if (fetch.stage == stage) return;
+  if (fetch.stage == GenerationFetch::Stage::kPending) content.pending.erase(fetch.pending_position);
+  const bool is_counted = !content.layout.is_hash_page(fetch.key.index);
+  if (is_counted && stage == GenerationFetch::Stage::kActive) {
+    ++content.active_count;
+    ++active_count_;
+  } else if (is_counted && fetch.stage == GenerationFetch::Stage::kActive) {
+    --content.active_count;
+    --active_count_;
+  }
+  fetch.stage = stage;
+}
+
+std::shared_ptr<const Generation> FetchTable::find_page(const GenerationKey& key) const {
+  const auto entry = pages_.find(key);
+  return entry == pages_.end() ? nullptr : entry->second;
+}
+
+void FetchTable::queue_update(GenerationFetch& fetch) {
+  if (fetch.is_queued_for_update || fetch.stage != GenerationFetch::Stage::kActive) return;
+  fetch.is_queued_for_update = true;
+  update_queue_.push_back(fetch.key);
+}
+
+GenerationFetch* FetchTable::take_update() {
+  while (!update_queue_.empty()) {
+    GenerationFetch* fetch = find_fetch(update_queue_.front());
+    update_queue_.pop_front();
+    if (fetch == nullptr || !fetch->is_queued_for_update) continue;
+    fetch->is_queued_for_update = false;
+    return fetch;
+  }
+  return nullptr;
+}
+
+}  // namespace rankcast

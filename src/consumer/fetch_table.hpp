@@ -1,0 +1,57 @@
+// The contents and generations that the consumer is fetching, their order, and their hash page dependencies.
+#pragma once
+
+#include "consumer/fetch_state.hpp"
+
+namespace rankcast {
+
+class FetchTable {
+ public:
+  /// `release_fetch` is called before a fetch is destroyed.
+  FetchTable(size_t max_active_generations, std::function<void(GenerationFetch&)> release_fetch)
+      : max_active_generations_(max_active_generations), release_fetch_(std::move(release_fetch)) {}
+
+  ContentFetch& find_or_add_content(const std::shared_ptr<const Manifest>& manifest);
+  ContentFetch* find_content(const ContentId& content_id);
+  void remove_content(ContentFetch& content);
+
+  /// Removes the contents that have no demand.
+  void remove_idle_contents();
+
+  /// A new data generation is pending. A new hash page is active at once, because generations wait for it.
+  GenerationFetch& find_or_add_fetch(ContentFetch& content, GenerationIndex index);
+  GenerationFetch* find_fetch(const GenerationKey& key);
+  void remove_fetch_if_unused(GenerationFetch& fetch);
+
+  /// Gives the hashes in a verified page to its dependents, and removes the fetch.
+  void complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation);
+
+  [[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
+
+  /// Activates the content's next generation. Requires can_start_generation().
+  GenerationFetch& start_generation(ContentFetch& content);
+  void set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage);
+
+  /// Queues an active fetch for the consumer's next poll().
+  void queue_update(GenerationFetch& fetch);
+  GenerationFetch* take_update();
+  [[nodiscard]] bool has_update() const { return !update_queue_.empty(); }
+
+  std::map<ContentId, ContentFetch>& get_contents() { return contents_; }
+  [[nodiscard]] size_t get_active_count() const { return active_count_; }
+
+ private:
+  [[nodiscard]] std::shared_ptr<const Generation> find_page(const GenerationKey& key) const;
+  void request_expected_hash(GenerationFetch& fetch);
+  void remove_fetch(GenerationFetch& fetch);
+
+  size_t max_active_generations_;
+  std::function<void(GenerationFetch&)> release_fetch_;
+  std::map<ContentId, ContentFetch> contents_;
+  size_t active_count_ = 0;  // Data generations only.
+  std::deque<GenerationKey> update_queue_;
+  std::map<GenerationKey, std::shared_ptr<const Generation>> pages_;
+  std::deque<GenerationKey> page_order_;
+};
+
+}  // namespace rankcast

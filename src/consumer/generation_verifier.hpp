@@ -1,0 +1,35 @@
+// Checks decoded generations against their hashes, identifies the faces that sent wrong slices, and
+// quarantines them.
+#pragma once
+
+#include "consumer/next_hop_table.hpp"
+
+namespace rankcast {
+
+class GenerationVerifier {
+ public:
+  struct Outcome {
+    bool is_correct = false;
+    std::vector<const NextHop*> quarantined_hops;
+  };
+
+  GenerationVerifier(FaceTable& faces, NextHopTable& hops, ConsumerCounters& counters)
+      : faces_(&faces), hops_(&hops), counters_(&counters) {}
+
+  /// Verifies `fetch.attempt->decoded`. After a mismatch the fetch has no attempt and starts again.
+  Outcome verify_generation(TimePoint now, GenerationFetch& fetch, const Digest& expected_hash);
+
+  /// Call it before `fetch` is destroyed.
+  void release_failed_attempt(GenerationFetch& fetch);
+
+ private:
+  void handle_mismatch(TimePoint now, GenerationFetch& fetch, Outcome& outcome);
+  void blame_source(TimePoint now, const DecodeAttempt::Source& source, Outcome& outcome);
+
+  FaceTable* faces_;
+  NextHopTable* hops_;
+  ConsumerCounters* counters_;
+  size_t failed_attempt_count_ = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,85 @@
+#include "consumer/next_hop_table.hpp"
+
+#include "consumer/path_scheduler.hpp"
+
+namespace rankcast {
+
+NextHop* NextHopTable::find_or_add_hop(FaceId face_id) {
+  if (const auto entry = hops_.find(face_id); entry != hops_.end()) return &entry->second;
+  const FaceInfo* info = faces_->find_face(face_id);
+  if (info == nullptr) return nullptr;
+  NextHop& hop = hops_[face_id];
+  hop.face_id = face_id;
+  refresh_hop(hop, *info);
+  return &hop;
+}
+
+const NextHop* NextHopTable::find_hop(FaceId face_id) const {
+  const auto entry = hops_.find(face_id);
+  return entry == hops_.end() ? nullptr : &entry->second;
+}
+
+void NextHopTable::refresh_hop(NextHop& hop, const FaceInfo& info) const {
+  hop.is_up = info.state == FaceState::kUp;
+  hop.node_id = info.remote_node_id;
+  hop.link = faces_->get_link_estimate(hop.face_id);
+  hop.smoothed_rtt = info.smoothed_rtt;
+  hop.min_rtt = info.min_rtt;
+  hop.window_slices = compute_request_window(hop);
+}
+
+void NextHopTable::refresh_hops() {
+  for (auto entry = hops_.begin(); entry != hops_.end();) {
+    if (const FaceInfo* info = faces_->find_face(entry->first)) {
+      refresh_hop(entry++->second, *info);
+    } else {
+      entry = hops_.erase(entry);
+    }
+  }
+}
+
+void NextHopTable::update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests) {
+  for (auto& [face_id, hop] : hops_) hop.oldest_wait = {};
+  for (const auto& [tag, request] : requests) {
+    if (request.state == OutstandingRequest::State::kWaiting)
+      request.hop->oldest_wait = std::max(request.hop->oldest_wait, request.get_wait(now));
+  }
+}
+
+const Route& NextHopTable::get_route(ContentFetch& content) {
+  if (!content.route) content.route = delegate_->get_route(content.manifest->content_id);
+  return *content.route;
+}
+
+std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, ContentFetch& content) {
+  std::vector<NextHop*> hops;
+  for (const FaceId face_id : get_route(content).next_hops) {
+    NextHop* hop = find_or_add_hop(face_id);
+    if (hop != nullptr && hop->is_up && content.rejections.find_rejection(now, face_id) == nullptr)
+      hops.push_back(hop);
+  }
+  const auto is_quarantined = [now](const NextHop* hop) { return now < hop->quarantine_end_time; };
+  if (!std::ranges::all_of(hops, is_quarantined)) std::erase_if(hops, is_quarantined);
+  return hops;
+}
+
+std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, const GenerationFetch& fetch) {
+  std::vector<NextHop*> hops = list_usable_hops(now, *fetch.content);
+  std::erase_if(hops, [&](const NextHop* hop) {
+    return fetch.rejections.find_rejection(now, hop->face_id) != nullptr;
+  });
+  return hops;
+}
+
+std::optional<Nack> NextHopTable::find_common_rejection(TimePoint now, const GenerationFetch& fetch) {
+  std::optional<Nack> nack;
+  for (const FaceId face_id : get_route(*fetch.content).next_hops) {
+    const auto* rejection = fetch.rejections.find_rejection(now, face_id);
+    if (rejection == nullptr) rejection = fetch.content->rejections.find_rejection(now, face_id);
+    if (rejection == nullptr) return std::nullopt;
+    nack = rejection->nack;
+  }
+  return nack;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,43 @@
+// The consumer's next hops, and which of them may serve a content.
+#pragma once
+
+#include "consumer/consumer.hpp"
+#include "consumer/fetch_state.hpp"
+
+namespace rankcast {
+
+class NextHopTable {
+ public:
+  NextHopTable(FaceTable& faces, ConsumerDelegate& delegate) : faces_(&faces), delegate_(&delegate) {}
+
+  /// Returns nullptr if the face does not exist.
+  NextHop* find_or_add_hop(FaceId face_id);
+  [[nodiscard]] const NextHop* find_hop(FaceId face_id) const;
+
+  /// Copies the state of every hop's face, and removes the hops whose faces are gone.
+  void refresh_hops();
+
+  /// Recomputes each hop's `oldest_wait`.
+  void update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests);
+
+  const Route& get_route(ContentFetch& content);
+
+  /// Returns the next hops that are up and have not rejected the content. Quarantined hops are returned only
+  /// if there is no other: their slices are still verified, and a rarely faulty router is better than none.
+  std::vector<NextHop*> list_usable_hops(TimePoint now, ContentFetch& content);
+
+  /// The same, without those that have rejected this generation.
+  std::vector<NextHop*> list_usable_hops(TimePoint now, const GenerationFetch& fetch);
+
+  /// Returns one of the Nacks if every next hop has rejected the generation.
+  std::optional<Nack> find_common_rejection(TimePoint now, const GenerationFetch& fetch);
+
+ private:
+  void refresh_hop(NextHop& hop, const FaceInfo& info) const;
+
+  FaceTable* faces_;
+  ConsumerDelegate* delegate_;
+  std::map<FaceId, NextHop> hops_;
+};
+
+}  // namespace rankcast

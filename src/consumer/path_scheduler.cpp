@@ -1,0 +1,156 @@
+#include "consumer/path_scheduler.hpp"
+
+#include <ranges>
+
+namespace rankcast {
+namespace {
+
+// Covers a lost Interest and scheduling delays at both ends.
+constexpr Duration kWindowMargin = 40ms;
+
+// A longer wait means that the neighbor's upstream is the bottleneck, which a larger window does not relieve.
+constexpr Duration kMaxCoveredWait = 500ms;
+constexpr size_t kMinWindowSlices = 2 * kStripeCount;
+constexpr double kSpareUtilization = 0.75;
+constexpr Duration kMinMoveGain = 15ms;
+
+double get_rate(const NextHop& hop) { return std::max(hop.link.delivery_rate_pps, 1.0); }
+Duration get_wait(const NextHop& hop) { return std::max(hop.mean_wait, hop.oldest_wait); }
+Duration get_latency(const NextHop& hop) { return hop.smoothed_rtt + get_wait(hop); }
+Duration get_transfer_time(const NextHop& hop, size_t slice_count) {
+  return from_seconds(static_cast<double>(slice_count) / get_rate(hop));
+}
+bool has_open_window(const NextHop* hop) { return hop->outstanding_slices < hop->window_slices; }
+
+// Gives each piece, one slice of every stripe that still needs one, to the assignment that `select` returns.
+template <class Select>
+std::vector<Assignment> assign_pieces(std::span<NextHop* const> hops, const StripeCounts& counts,
+                                      Select select) {
+  std::vector<Assignment> assignments;
+  for (NextHop* hop : hops) assignments.push_back({hop, {}});
+  for (uint8_t piece = 0; piece < std::ranges::max(counts); ++piece) {
+    Assignment& assignment = select(assignments);
+    for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
+      assignment.counts[stripe] += counts[stripe] > piece ? 1 : 0;
+  }
+  std::erase_if(assignments, [](const Assignment& assignment) { return sum_counts(assignment.counts) == 0; });
+  return assignments;
+}
+
+bool has_waiting_request(const RequestTable::Requests& requests, const GenerationFetch& fetch,
+                         const NextHop* hop) {
+  return std::ranges::any_of(fetch.request_tags, [&](uint64_t tag) {
+    const OutstandingRequest& request = requests.at(tag);
+    return request.hop == hop &&
+           (request.state == OutstandingRequest::State::kWaiting || request.is_cancelled);
+  });
+}
+
+}  // namespace
+
+size_t compute_request_window(const NextHop& hop) {
+  const Duration covered_time = (hop.smoothed_rtt * (hop.link.is_in_startup ? 8 : 3) / 2) + kWindowMargin +
+                                std::min(hop.mean_wait, kMaxCoveredWait);
+  return std::max(kMinWindowSlices, static_cast<size_t>(get_rate(hop) * to_seconds(covered_time)));
+}
+
+std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
+                                                     size_t max_active_generations) {
+  if (std::ranges::none_of(hops, has_open_window)) return {};
+  double total_rate = 0;
+  Duration best_latency = Duration::max();
+  for (const NextHop* hop : hops) {
+    total_rate += get_rate(*hop);
+    best_latency = std::min(best_latency, get_latency(*hop));
+  }
+  // A share of every generation on a hop with a long latency would occupy all decoders. Such a hop gets a few
+  // whole generations instead.
+  const Duration buffer_time =
+      from_seconds(static_cast<double>(max_active_generations * kGenerationSize * kStripeCount) / total_rate);
+  const Duration max_latency = std::max(buffer_time / 4, (2 * best_latency) + kWindowMargin);
+  const auto is_lagging = [max_latency](const NextHop* hop) { return get_latency(*hop) > max_latency; };
+  for (NextHop* hop : hops) {
+    if (is_lagging(hop) && has_open_window(hop) && 4 * hop->request_count < max_active_generations)
+      return {hop};
+  }
+  std::erase_if(hops, is_lagging);
+  if (std::ranges::none_of(hops, has_open_window)) return {};
+  return hops;
+}
+
+bool has_spare_capacity(std::span<NextHop* const> hops) {
+  double spare_slices = 0;
+  for (const NextHop* hop : hops) {
+    if (hop->link.is_in_startup) return true;
+    // By Little's law, a saturated hop has at least rate x latency slices outstanding.
+    spare_slices += (kSpareUtilization * get_rate(*hop) * to_seconds(hop->min_rtt + hop->mean_wait + 10ms)) -
+                    static_cast<double>(hop->outstanding_slices);
+  }
+  return spare_slices > 0;
+}
+
+std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts) {
+  const auto get_weight = [](const NextHop* hop) {
+    return get_rate(*hop) * std::max(1e-6, 2 - (static_cast<double>(hop->outstanding_slices) /
+                                                static_cast<double>(hop->window_slices)));
+  };
+  double total_weight = 0;
+  for (const NextHop* hop : hops) total_weight += get_weight(hop);
+  for (NextHop* hop : hops) hop->split_credit += std::ranges::max(counts) * get_weight(hop) / total_weight;
+  return assign_pieces(hops, counts, [](std::vector<Assignment>& assignments) -> Assignment& {
+    Assignment& selected = *std::ranges::max_element(
+        assignments, {}, [](const Assignment& assignment) { return assignment.hop->split_credit; });
+    selected.hop->split_credit -= 1;
+    return selected;
+  });
+}
+
+std::vector<Assignment> split_by_finish_time(std::span<NextHop* const> hops, const StripeCounts& counts) {
+  return assign_pieces(hops, counts, [](std::vector<Assignment>& assignments) -> Assignment& {
+    return *std::ranges::min_element(assignments, {}, [](const Assignment& assignment) {
+      return get_latency(*assignment.hop) +
+             get_transfer_time(*assignment.hop, sum_counts(assignment.counts) + kStripeCount);
+    });
+  });
+}
+
+std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
+                                              const HopLister& list_hops) {
+  std::vector<uint64_t> tags;
+  std::map<FaceId, size_t> later_slices;  // Per hop, those of the requests after the current one.
+  size_t moving_slices = 0;
+  for (const auto& [tag, request] : requests)
+    moving_slices += request.is_cancelled ? request.remaining_total : 0;
+
+  // The newest requests move first, because the neighbor is about to serve the oldest.
+  for (const auto& [tag, request] : std::views::reverse(requests)) {
+    const NextHop& source = *request.hop;
+    const size_t queued_slices = request.is_urgent ? request.remaining_total
+                                                   : source.outstanding_slices - later_slices[source.face_id];
+    later_slices[source.face_id] += request.remaining_total;
+    if (request.is_cancelled) continue;
+    // A request that has waited for some time is expected to wait as long again.
+    const Duration finish_time =
+        get_transfer_time(source, queued_slices) +
+        (request.state == OutstandingRequest::State::kWaiting ? request.get_wait(now) : Duration{});
+    const Duration min_gain = kMinMoveGain * (1U << std::min(request.fetch->move_count, 6U));
+    if (finish_time < source.smoothed_rtt + min_gain) continue;
+
+    for (const NextHop* target : list_hops(*request.fetch)) {
+      if (target == &source || target->outstanding_slices + moving_slices >= target->window_slices ||
+          has_waiting_request(requests, *request.fetch, target))
+        continue;
+      const Duration start_time = std::max(get_transfer_time(*target, target->outstanding_slices),
+                                           source.smoothed_rtt + get_latency(*target));
+      if (start_time + get_transfer_time(*target, moving_slices + request.remaining_total) + min_gain >
+          finish_time)
+        continue;
+      moving_slices += request.remaining_total;
+      tags.push_back(tag);
+      break;
+    }
+  }
+  return tags;
+}
+
+}  // namespace rankcast

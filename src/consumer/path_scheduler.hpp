@@ -1,0 +1,37 @@
+// The multipath policy: request windows, the split of each generation, filling, and moves between faces.
+// These functions decide; the consumer acts.
+#pragma once
+
+#include "consumer/request_table.hpp"
+
+namespace rankcast {
+
+struct Assignment {
+  NextHop* hop = nullptr;
+  StripeCounts counts{};
+};
+
+/// Returns the number of outstanding slices that keeps the hop busy.
+size_t compute_request_window(const NextHop& hop);
+
+/// Returns the hops that share the next new generation, or none if all windows are full.
+std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
+                                                     size_t max_active_generations);
+
+/// Returns whether the hops can fill a generation to full rank without delaying required slices.
+bool has_spare_capacity(std::span<NextHop* const> hops);
+
+/// Splits a new generation in proportion to the hops' rates, corrected for their backlogs.
+std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts);
+
+/// Splits urgent demand so that its last slice arrives as early as possible.
+std::vector<Assignment> split_by_finish_time(std::span<NextHop* const> hops, const StripeCounts& counts);
+
+/// Returns the hops that may serve a generation now.
+using HopLister = std::function<std::vector<NextHop*>(const GenerationFetch&)>;
+
+/// Returns the tags of the requests that a hop with an unused window would finish clearly earlier.
+std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
+                                              const HopLister& list_hops);
+
+}  // namespace rankcast

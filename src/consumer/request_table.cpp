@@ -1,0 +1,55 @@
+#include "consumer/request_table.hpp"
+
+#include <utility>
+
+namespace rankcast {
+
+bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& hop,
+                                const Interest& interest) {
+  const uint64_t tag = next_tag_++;
+  const auto request_id = faces_->send_interest(hop.face_id, interest, tag);
+  if (!request_id) return false;
+  const size_t total = sum_counts(interest.counts);
+  requests_.emplace_hint(requests_.end(), tag,
+                         OutstandingRequest{.fetch = &fetch,
+                                            .hop = &hop,
+                                            .request_id = *request_id,
+                                            .remaining_counts = interest.counts,
+                                            .remaining_total = total,
+                                            .send_time = now,
+                                            .is_urgent = interest.is_urgent,
+                                            .verified_only = interest.verified_only});
+  fetch.request_tags.push_back(tag);
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
+    fetch.outstanding_counts[stripe] += interest.counts[stripe];
+  ++hop.request_count;
+  hop.outstanding_slices += total;
+  return true;
+}
+
+void RequestTable::count_slice(uint64_t tag, StripeIndex stripe) {
+  OutstandingRequest& request = get_request(tag);
+  --request.remaining_counts[stripe];
+  --request.fetch->outstanding_counts[stripe];
+  --request.hop->outstanding_slices;
+  if (--request.remaining_total == 0) remove_request(tag);
+}
+
+void RequestTable::cancel_request(uint64_t tag) {
+  OutstandingRequest& request = get_request(tag);
+  if (!std::exchange(request.is_cancelled, true))
+    faces_->cancel_request(request.hop->face_id, request.request_id);
+}
+
+void RequestTable::remove_request(uint64_t tag) {
+  const OutstandingRequest& request = get_request(tag);
+  if (request.remaining_total > 0) faces_->abandon_request(request.hop->face_id, request.request_id);
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
+    request.fetch->outstanding_counts[stripe] -= request.remaining_counts[stripe];
+  std::erase(request.fetch->request_tags, tag);
+  --request.hop->request_count;
+  request.hop->outstanding_slices -= request.remaining_total;
+  requests_.erase(std::exchange(recent_request_, requests_.end()));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,44 @@
+// The consumer's outstanding Interests. It keeps the counts of their generations and next hops consistent.
+#pragma once
+
+#include "consumer/fetch_state.hpp"
+#include "face/face_table.hpp"
+
+namespace rankcast {
+
+class RequestTable {
+ public:
+  /// By tag, which is the order of sending.
+  using Requests = std::map<uint64_t, OutstandingRequest>;
+
+  explicit RequestTable(FaceTable& faces) : faces_(&faces) {}
+
+  /// Returns false if the face takes no further request.
+  bool send_request(TimePoint now, GenerationFetch& fetch, NextHop& hop, const Interest& interest);
+
+  /// `tag` must belong to an outstanding request.
+  OutstandingRequest& get_request(uint64_t tag) {
+    if (recent_request_ == requests_.end() || recent_request_->first != tag)
+      recent_request_ = requests_.find(tag);
+    return recent_request_->second;
+  }
+
+  /// Counts one slice, and removes the request if it was the last.
+  void count_slice(uint64_t tag, StripeIndex stripe);
+
+  /// Sends a Cancel. The request stays until the neighbor confirms it.
+  void cancel_request(uint64_t tag);
+
+  /// Removes a request, and cancels it at its face unless it has ended there.
+  void remove_request(uint64_t tag);
+
+  [[nodiscard]] const Requests& get_requests() const { return requests_; }
+
+ private:
+  FaceTable* faces_;
+  Requests requests_;
+  Requests::iterator recent_request_ = requests_.end();  // Saves a lookup for most slices.
+  uint64_t next_tag_ = 0;
+};
+
+}  // namespace rankcast
