@@ -29,4 +29,9 @@ struct OriginOptions {
   ScrubOptions scrub;
 };
 
+inline bool accepts_name(const OriginOptions& options, std::string_view name) {
+  return std::ranges::any_of(options.name_prefixes,
+                             [&](const std::string& prefix) { return has_name_prefix(name, prefix); });
+}
+
 }  // namespace rankcast

@@ -1,1 +1,1 @@
-rankcast_add_library(store rankcast_content rankcast_coding)
+rankcast_add_library(store rankcast_content)

@@ -22,7 +22,7 @@ struct ImportRequest {
   std::string name;
   uint64_t timestamp = 1;
   uint64_t size_bytes = 0;
-  ContentReader read_content;  ///< Called once per generation, in order. Unused with PayloadMode::kOmitted.
+  ContentReader read_content;  ///< Called twice per generation. Unused with PayloadMode::kOmitted.
 };
 
 /// Hashes and signs each content, and stores it durably with a certificate in every target. With a single

@@ -1,0 +1,192 @@
+#include "origin/origin_node.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "origin/generation_server.hpp"
+#include "origin/publish_service.hpp"
+#include "origin/scrubber.hpp"
+
+namespace rankcast {
+namespace {
+
+Digest derive_seed(const OriginOptions& options, std::string_view purpose) {
+  return compute_hmac(options.faces.random_seed, as_byte_span(purpose));
+}
+
+ScrubOptions get_scrub_options(const OriginOptions& options) {
+  return options.faces.payload_mode == PayloadMode::kIncluded ? options.scrub
+                                                              : ScrubOptions{.bytes_per_second = 0};
+}
+
+}  // namespace
+
+/// Owns the modules of an origin and connects their callbacks.
+class OriginNode::Implementation final : public RoutingDelegate, public GenerationServerDelegate {
+ public:
+  Implementation(OriginOptions options, Store store, const StoreRecords& records, Executor& executor)
+      : options_(std::move(options)),
+        store_(std::move(store)),
+        faces_(options_.faces),
+        routing_(faces_, *this, options_.trust_store),
+        inventory_(store_, executor, routing_, options_.trust_store),
+        transfers_(faces_, routing_, inventory_, store_, executor),
+        replicator_(options_, routing_, inventory_, transfers_),
+        scrubber_(get_scrub_options(options_),
+                  SecureRandom(derive_seed(options_, "scrub order")).generate_integer(), store_, executor,
+                  inventory_, replicator_),
+        publish_service_(options_, store_.get_id(), faces_, routing_, inventory_, transfers_),
+        server_(faces_, executor, *this, options_.cache_size_bytes) {
+    routing_.start_origin({store_.get_id(), options_.origin_count, options_.label});
+    inventory_.load_records(records);
+    routing_.set_peers(options_.peers);
+  }
+
+  void handle_routes_changed(TimePoint /*now*/) override {
+    transfers_.handle_routes_changed();
+    replicator_.handle_routes_changed();
+  }
+
+  void handle_publication(TimePoint /*now*/, const Publication& publication) override {
+    replicator_.handle_publication(publication);
+  }
+
+  void handle_tombstone(TimePoint /*now*/, const Tombstone& tombstone) override {
+    inventory_.add_tombstone(tombstone, log_store_error);
+  }
+
+  std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) override {
+    return inventory_.find_served_manifest(content_id);
+  }
+
+  ReadFunction make_read_function(const std::shared_ptr<const Manifest>& manifest,
+                                  GenerationIndex index) override {
+    return [store = &store_, manifest, index](MutableByteSpan destination) {
+      return store->open_content(*manifest, OpenMode::kRead).and_then([&](ContentFiles files) {
+        return files.read_generation(index, destination);
+      });
+    };
+  }
+
+  void handle_read_failure(const GenerationKey& key, const Error& error) override {
+    replicator_.handle_damage(key, error);
+  }
+
+ private:
+  friend class OriginNode;
+
+  OriginOptions options_;
+  Store store_;
+  FaceTable faces_;
+  RoutingAgent routing_;
+  Inventory inventory_;
+  TransferManager transfers_;
+  Replicator replicator_;
+  Scrubber scrubber_;
+  PublishService publish_service_;
+  GenerationServer server_;
+};
+
+Result<std::unique_ptr<OriginNode>> OriginNode::open(OriginOptions options, FileSystem& file_system,
+                                                     Executor& executor) {
+  RANKCAST_ASSERT(options.faces.role == Role::kOrigin && options.faces.network_key);
+  Result<Store> store =
+      Store::open(file_system, options.store_directory, make_store_id(derive_seed(options, "store ID")));
+  RANKCAST_RETURN_IF_ERROR(store);
+  const Result<StoreRecords> records = store->load_records();
+  RANKCAST_RETURN_IF_ERROR(records);
+  return std::unique_ptr<OriginNode>(new OriginNode(
+      std::make_unique<Implementation>(std::move(options), std::move(*store), *records, executor)));
+}
+
+OriginNode::OriginNode(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+OriginNode::~OriginNode() = default;
+
+void OriginNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  implementation_->faces_.handle_datagram(now, path, datagram);
+}
+
+TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
+  Implementation& node = *implementation_;
+  node.transfers_.collect_results();
+  return std::min({node.routing_.poll(now), node.publish_service_.poll(now), node.scrubber_.poll(now),
+                   node.replicator_.poll(now), node.transfers_.poll(now), node.server_.poll(now),
+                   node.faces_.poll(now, sink)});
+}
+
+void OriginNode::set_peers(const std::vector<SocketAddress>& peers) {
+  implementation_->options_.peers = peers;
+  implementation_->routing_.set_peers(peers);
+}
+
+void OriginNode::set_trust_store(TrustStore trust_store) {
+  implementation_->options_.trust_store = trust_store;
+  implementation_->routing_.set_trust_store(std::move(trust_store));
+  implementation_->inventory_.update_announcements();
+}
+
+void OriginNode::set_network_key(const NetworkKey& network_key) {
+  implementation_->options_.faces.network_key = network_key;
+  implementation_->faces_.set_network_key(network_key);
+  implementation_->routing_.set_network_key(network_key);
+}
+
+void OriginNode::shut_down() { implementation_->faces_.close_all_faces(); }
+
+const FaceTable& OriginNode::get_faces() const { return implementation_->faces_; }
+
+bool OriginNode::holds_content(const ContentId& content_id) const {
+  return implementation_->inventory_.find_served_manifest(content_id) != nullptr;
+}
+
+nlohmann::json OriginNode::get_status() const {
+  const Implementation& node = *implementation_;
+  const InventorySummary summary = node.inventory_.get_summary();
+  std::vector<std::string> damaged_contents;
+  for (const ContentId& content_id : node.inventory_.get_damaged_contents())
+    damaged_contents.push_back(to_string(content_id));
+  nlohmann::json status = node.routing_.get_status();
+  status["role"] = "origin";
+  status["store"] = {{"id", to_string(node.store_.get_id())},
+                     {"directory", node.store_.get_directory().string()},
+                     {"name_prefixes", node.options_.name_prefixes},
+                     {"publication_count", summary.publication_count},
+                     {"content_bytes", summary.content_bytes},
+                     {"uncertified_upload_count", summary.upload_count},
+                     {"tombstone_count", summary.tombstone_count},
+                     {"unreadable_record_count", summary.unreadable_record_count},
+                     {"replication_backlog", node.replicator_.get_job_count()},
+                     {"damaged_contents", damaged_contents}};
+  status["transfers"] = node.transfers_.get_status();
+  status["cache"] = {{"size_bytes", node.server_.get_memory_bytes()},
+                     {"capacity_bytes", node.options_.cache_size_bytes},
+                     {"hits", node.server_.get_counters().cache_hits},
+                     {"disk_reads", node.server_.get_counters().disk_reads}};
+  return status;
+}
+
+void OriginNode::collect_metrics(MetricList& metrics) const {
+  const Implementation& node = *implementation_;
+  const InventorySummary summary = node.inventory_.get_summary();
+  metrics.add_gauge("rankcast_store_publications", "Certified publications in the store.",
+                    summary.publication_count);
+  metrics.add_gauge("rankcast_store_content_bytes", "Size of the contents that the store serves.",
+                    summary.content_bytes);
+  metrics.add_gauge("rankcast_store_uncertified_uploads", "Uploads without a certificate.",
+                    summary.upload_count);
+  metrics.add_gauge("rankcast_store_tombstones", "Tombstones in the store.", summary.tombstone_count);
+  metrics.add_gauge("rankcast_store_unreadable_records",
+                    "Records that were corrupt or unreadable at start-up.", summary.unreadable_record_count);
+  metrics.add_gauge("rankcast_store_damaged_contents", "Contents with damage that is not repaired yet.",
+                    node.inventory_.get_damaged_contents().size());
+  node.faces_.collect_metrics(metrics);
+  node.routing_.collect_metrics(metrics);
+  node.transfers_.collect_metrics(metrics);
+  node.replicator_.collect_metrics(metrics);
+  node.scrubber_.collect_metrics(metrics);
+  node.publish_service_.collect_metrics(metrics);
+  node.server_.collect_metrics(metrics);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,154 @@
+#include "origin/replicator.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxRunningJobs = 8;
+
+/// Repairs have slots of their own, because a damaged content is withdrawn until its repair ends.
+constexpr size_t kReservedRepairJobs = 4;
+
+/// A job whose sources send nothing for this long gives its slot to another.
+constexpr Duration kStallTimeout = 30s;
+constexpr Duration kJobPollInterval = 1s;
+constexpr Duration kMinRetryDelay = 1s;
+
+/// Each attempt can read or fetch the whole content, so a permanent failure must not repeat quickly.
+constexpr Duration kMaxRetryDelay = 5min;
+
+}  // namespace
+
+void Replicator::handle_publication(const Publication& publication) {
+  if (accepts_name(*options_, publication.manifest->name))
+    add_job({publication.manifest, publication.certificate});
+}
+
+void Replicator::handle_damage(const GenerationKey& key, const Error& error) {
+  const auto manifest = inventory_->find_served_manifest(key.content_id);
+  if (!manifest) return;
+  transfers_->collect_results();
+  if (const auto transfer = transfers_->find_transfer(key.content_id)) transfer->handle_damage(key.index);
+  if (!inventory_->mark_damaged(key.content_id)) return;
+  spdlog::error("{} is damaged and will be repaired from another origin: {}", manifest->name, error.message);
+  add_job({.manifest = manifest});
+}
+
+void Replicator::add_job(const Job& job) {
+  const ContentReference key{job.certificate ? job.manifest->name : "", job.manifest->content_id};
+  Job& waiting = waiting_jobs_[key];
+  if (!waiting.manifest || job.manifest->timestamp >= waiting.manifest->timestamp) waiting = job;
+  next_start_time_ = std::min(next_start_time_, job.retry_time);
+}
+
+bool Replicator::is_job_needed(const Job& job) const {
+  const Manifest& manifest = *job.manifest;
+  if (!job.certificate) return inventory_->get_damaged_contents().contains(manifest.content_id);
+  const auto is_trusted = [this](const Manifest& other) {
+    return options_->trust_store.is_key_trusted(other.publisher_key, other.name);
+  };
+  if (!is_trusted(manifest) || inventory_->is_revoked(manifest)) return false;
+  const auto entry = inventory_->find_entry(get_reference(manifest));
+  return !entry || entry->is_upload() || entry->manifest->timestamp < manifest.timestamp ||
+         !is_trusted(*entry->manifest);
+}
+
+TimePoint Replicator::poll(TimePoint now) {
+  for (auto running = running_jobs_.begin(); running != running_jobs_.end();) {
+    if (poll_job(now, running->second)) {
+      running = running_jobs_.erase(running);
+      next_start_time_ = now;
+    } else {
+      ++running;
+    }
+  }
+  if (now >= next_start_time_) start_jobs(now);
+  return get_job_count() == 0 ? kNoDeadline : next_start_time_;
+}
+
+void Replicator::start_jobs(TimePoint now) {
+  next_start_time_ = now + kJobPollInterval;
+  // Repairs sort first.
+  for (auto waiting = waiting_jobs_.begin(); waiting != waiting_jobs_.end();) {
+    auto& [key, job] = *waiting;
+    if (running_jobs_.size() >= kMaxRunningJobs + (job.certificate ? 0 : kReservedRepairJobs)) return;
+    if (!is_job_needed(job)) {
+      waiting = waiting_jobs_.erase(waiting);
+      continue;
+    }
+    // A repair uses whichever name of the content is still served. Its first attempt needs no source,
+    // because the read error can be transient.
+    const ContentId& content_id = job.manifest->content_id;
+    const auto manifest = job.certificate ? job.manifest : inventory_->find_served_manifest(content_id);
+    const bool needs_source =
+        job.retry_delay > Duration::zero() || (job.certificate && !inventory_->find_entry(key));
+    if (!manifest || now < job.retry_time || running_jobs_.contains(key) ||
+        (needs_source && routing_->get_route(content_id).next_hops.empty())) {
+      ++waiting;
+      continue;
+    }
+    auto handle = transfers_->start_transfer(manifest, std::nullopt);
+    if (handle->transfer->get_result()) next_start_time_ = now;
+    running_jobs_[key] = {job, std::move(handle), inventory_->find_entry(get_reference(*manifest)), 0, now};
+    waiting = waiting_jobs_.erase(waiting);
+  }
+}
+
+bool Replicator::poll_job(TimePoint now, RunningJob& running) {
+  const Transfer& transfer = *running.handle->transfer;
+  if (running.entry.expired()) {
+    const auto& result = transfer.get_result();
+    retry_job(now, running.job, result && !*result ? result->error().message : "its record was removed");
+    return true;
+  }
+  if (const std::optional<Result<>>& result = transfer.get_result()) {
+    *result ? finish_job(now, running.job) : retry_job(now, running.job, result->error().message);
+    return true;
+  }
+  if (std::exchange(running.step_count, transfer.get_step_count()) != transfer.get_step_count() ||
+      transfer.is_waiting_for_disk()) {
+    running.progress_time = now;
+  }
+  if (now < running.progress_time + kStallTimeout) return false;
+  retry_job(now, running.job, "no reachable origin supplies the missing generations");
+  return true;
+}
+
+void Replicator::finish_job(TimePoint now, const Job& job) {
+  if (!job.certificate) {
+    ++repair_count_;
+    spdlog::info("repaired {}", job.manifest->name);
+    return;
+  }
+  inventory_->commit_publication({job.manifest, *job.certificate}, [this, now, job](const Result<>& result) {
+    if (!result) {
+      retry_job(now, job, result.error().message);
+      return;
+    }
+    ++replication_count_;
+    spdlog::info("replicated {}", job.manifest->name);
+  });
+}
+
+void Replicator::retry_job(TimePoint now, Job job, const std::string& reason) {
+  if (!is_job_needed(job)) return;
+  ++failure_count_;
+  job.retry_delay = std::clamp(2 * job.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  job.retry_time = now + job.retry_delay;
+  spdlog::warn("the {} of {} failed and will be retried: {}", job.certificate ? "replication" : "repair",
+               job.manifest->name, reason);
+  add_job(job);
+}
+
+void Replicator::collect_metrics(MetricList& metrics) const {
+  metrics.add_gauge("rankcast_origin_replication_backlog",
+                    "Replications and repairs that have not succeeded yet.", get_job_count());
+  metrics.add_counter("rankcast_origin_replications_total", "Publications copied from other origins.",
+                      replication_count_);
+  metrics.add_counter("rankcast_origin_repairs_total", "Damaged contents repaired.", repair_count_);
+  metrics.add_counter("rankcast_origin_replication_failures_total", "Failed attempts to replicate or repair.",
+                      failure_count_);
+}
+
+}  // namespace rankcast

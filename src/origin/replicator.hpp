@@ -1,0 +1,68 @@
+// Copies the publications of other origins, and repairs damaged content from them, until each job succeeds.
+#pragma once
+
+#include "origin/origin_options.hpp"
+#include "origin/transfer_manager.hpp"
+
+namespace rankcast {
+
+class Replicator {
+ public:
+  Replicator(const OriginOptions& options, RoutingAgent& routing, Inventory& inventory,
+             TransferManager& transfers)
+      : options_(&options), routing_(&routing), inventory_(&inventory), transfers_(&transfers) {}
+
+  /// Takes a trusted and certified publication that another origin announces.
+  void handle_publication(const Publication& publication);
+
+  /// Takes a failed read of stored content.
+  void handle_damage(const GenerationKey& key, const Error& error);
+  void handle_routes_changed() { next_start_time_ = TimePoint(); }
+
+  /// Call it between TransferManager::collect_results() and TransferManager::poll().
+  TimePoint poll(TimePoint now);
+
+  [[nodiscard]] size_t get_job_count() const { return waiting_jobs_.size() + running_jobs_.size(); }
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  struct Job {
+    std::shared_ptr<const Manifest> manifest;
+    std::optional<Certificate> certificate;  ///< Empty for a repair.
+    Duration retry_delay{};
+    TimePoint retry_time;
+  };
+
+  struct RunningJob {
+    Job job;
+    std::shared_ptr<TransferHandle> handle;
+    std::weak_ptr<const Inventory::Entry> entry;
+    uint64_t step_count = 0;
+    TimePoint progress_time;
+  };
+
+  void add_job(const Job& job);
+
+  [[nodiscard]] bool is_job_needed(const Job& job) const;
+  void start_jobs(TimePoint now);
+
+  /// Returns true if the job has ended.
+  bool poll_job(TimePoint now, RunningJob& running);
+  void finish_job(TimePoint now, const Job& job);
+  void retry_job(TimePoint now, Job job, const std::string& reason);
+
+  const OriginOptions* options_;
+  RoutingAgent* routing_;
+  Inventory* inventory_;
+  TransferManager* transfers_;
+
+  /// At most one per publication of the catalog, and one per damaged content, whose key has no name.
+  std::map<ContentReference, Job> waiting_jobs_;
+  std::map<ContentReference, RunningJob> running_jobs_;
+  TimePoint next_start_time_;
+  uint64_t replication_count_ = 0;
+  uint64_t repair_count_ = 0;
+  uint64_t failure_count_ = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,90 @@
+#include "origin/scrubber.hpp"
+
+#include "origin/executor_queues.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Leaves the disk to clients after a restart, yet an origin that restarts daily still scrubs.
+constexpr Duration kFirstPassDelay = 10min;
+constexpr GenerationIndex kScrubBatchGenerationCount = 16;
+
+struct ScrubFailure {
+  GenerationIndex index = 0;
+  Error error;
+};
+
+/// Each data generation is verified through its hash pages, so the data generations cover all pages.
+std::optional<ScrubFailure> verify_generations(const Store& store, const Manifest& manifest,
+                                               GenerationIndex begin, GenerationIndex end) {
+  Result<ContentFiles> files = store.open_content(manifest, OpenMode::kRead);
+  if (!files) return ScrubFailure{begin, files.error()};
+  Bytes buffer(kGenerationBytes);
+  for (GenerationIndex index = begin; index < end; ++index) {
+    if (const Result<> result = files->read_generation(index, buffer); !result)
+      return ScrubFailure{index, result.error()};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+TimePoint Scrubber::poll(TimePoint now) {
+  if (options_.bytes_per_second == 0) return kNoDeadline;
+  if (next_pass_time_ == kNoDeadline) next_pass_time_ = now + std::min(options_.interval, kFirstPassDelay);
+  if (remaining_contents_.empty() && now >= next_pass_time_) start_pass(now);
+  while (!remaining_contents_.empty() && now >= next_batch_time_) {
+    const ContentId& content_id = remaining_contents_.back();
+    const auto manifest = inventory_->find_served_manifest(content_id);
+    if (manifest && manifest->size_bytes > 0 && !inventory_->get_damaged_contents().contains(content_id)) {
+      verify_batch(now, manifest);
+    } else {
+      finish_content();
+    }
+  }
+  return remaining_contents_.empty() ? next_pass_time_ : next_batch_time_;
+}
+
+void Scrubber::start_pass(TimePoint now) {
+  next_pass_time_ = now + options_.interval;
+  remaining_contents_ = inventory_->list_served_contents();
+  if (remaining_contents_.empty()) return;
+  // With a random start, passes that restarts interrupt still cover every content.
+  const auto start_index = static_cast<std::ptrdiff_t>(random_.sample_below(remaining_contents_.size()));
+  std::ranges::rotate(remaining_contents_, remaining_contents_.begin() + start_index);
+}
+
+void Scrubber::verify_batch(TimePoint now, const std::shared_ptr<const Manifest>& manifest) {
+  const GenerationIndex data_count = ContentLayout(manifest->size_bytes).get_data_generation_count();
+  const GenerationIndex begin = next_index_;
+  const GenerationIndex end = next_index_ = std::min(begin + kScrubBatchGenerationCount, data_count);
+  const uint64_t size_bytes =
+      std::min(end * kGenerationBytes, manifest->size_bytes) - (begin * kGenerationBytes);
+  const TimePoint next_time =
+      now + from_seconds(static_cast<double>(size_bytes) / static_cast<double>(options_.bytes_per_second));
+  verified_bytes_ += size_bytes;
+  next_batch_time_ = kNoDeadline;
+  tasks_.submit_task(
+      kScrubQueue,
+      [store = store_, manifest, begin, end] { return verify_generations(*store, *manifest, begin, end); },
+      [this, next_time, is_last_batch = end == data_count](TimePoint /*now*/,
+                                                           const std::optional<ScrubFailure>& failure) {
+        next_batch_time_ = next_time;
+        if (failure) replicator_->handle_damage({remaining_contents_.back(), failure->index}, failure->error);
+        if (failure || is_last_batch) finish_content();
+      });
+}
+
+void Scrubber::finish_content() {
+  remaining_contents_.pop_back();
+  next_index_ = 0;
+  if (remaining_contents_.empty()) ++pass_count_;
+}
+
+void Scrubber::collect_metrics(MetricList& metrics) const {
+  metrics.add_counter("rankcast_origin_scrubbed_bytes_total", "Bytes that the scrub has read.",
+                      verified_bytes_);
+  metrics.add_counter("rankcast_origin_scrub_passes_total", "Completed passes of the scrub.", pass_count_);
+}
+
+}  // namespace rankcast

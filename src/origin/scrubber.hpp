@@ -1,0 +1,44 @@
+// Verifies all stored content periodically, at a limited rate, so that damage is repaired while a second copy
+// is intact.
+#pragma once
+
+#include "base/random.hpp"
+#include "origin/replicator.hpp"
+
+namespace rankcast {
+
+class Scrubber {
+ public:
+  Scrubber(const ScrubOptions& options, uint64_t seed, const Store& store, Executor& executor,
+           const Inventory& inventory, Replicator& replicator)
+      : options_(options),
+        random_(seed),
+        store_(&store),
+        inventory_(&inventory),
+        replicator_(&replicator),
+        tasks_(executor) {}
+
+  /// Returns the next deadline.
+  TimePoint poll(TimePoint now);
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  void start_pass(TimePoint now);
+  void verify_batch(TimePoint now, const std::shared_ptr<const Manifest>& manifest);
+  void finish_content();
+
+  ScrubOptions options_;
+  Random random_;
+  const Store* store_;
+  const Inventory* inventory_;
+  Replicator* replicator_;
+  TaskScope tasks_;
+  std::vector<ContentId> remaining_contents_;  ///< The last one is being verified.
+  GenerationIndex next_index_ = 0;
+  TimePoint next_pass_time_ = kNoDeadline;  ///< kNoDeadline until the first poll().
+  TimePoint next_batch_time_;               ///< kNoDeadline while a batch runs.
+  uint64_t verified_bytes_ = 0;
+  uint64_t pass_count_ = 0;
+};
+
+}  // namespace rankcast

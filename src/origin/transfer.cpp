@@ -1,0 +1,225 @@
+#include "origin/transfer.hpp"
+
+#include "coding/generation.hpp"
+#include "origin/executor_queues.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kScanQueueOffset = 0;
+constexpr size_t kWriteQueueOffset = 1;
+constexpr size_t kHashQueueOffset = 2;
+
+/// Generations per scan task and per hash task: 8 MiB.
+constexpr GenerationIndex kBatchGenerationCount = 32;
+
+/// With two tasks queued, the hashing thread does not wait for the node's thread.
+constexpr size_t kMaxPendingHashTasks = 2;
+
+/// Bounds the memory of generations that wait for a slow disk.
+constexpr size_t kMaxPendingWrites = 64;
+
+}  // namespace
+
+Transfer::Transfer(const TransferContext& context, std::shared_ptr<const Manifest> manifest,
+                   size_t queue_group)
+    : context_(context),
+      manifest_(std::move(manifest)),
+      layout_(manifest_->size_bytes),
+      first_queue_index_(kFirstTransferQueue + (queue_group * kQueuesPerTransferGroup)),
+      tasks_(*context.executor) {
+  start_transfer();
+}
+
+Transfer::~Transfer() {
+  if (!result_) context_.consumer->cancel_content(manifest_->content_id);
+}
+
+template <class Work, class Completion>
+void Transfer::submit_step(size_t queue_index, Work work, Completion completion) {
+  ++pending_task_count_;
+  tasks_.submit_task(queue_index, std::move(work), [this, completion](TimePoint /*now*/, const auto& result) {
+    --pending_task_count_;
+    ++step_count_;
+    if (result.map(completion)) {
+      advance_transfer();
+    } else {
+      finish_transfer(tl::unexpected(result.error()));
+    }
+  });
+}
+
+void Transfer::start_transfer() {
+  const GenerationIndex data_count = layout_.get_data_generation_count();
+  attempt_ = {.is_received = std::vector<bool>(layout_.get_generation_count()),
+              .is_stored = std::vector<bool>(layout_.get_generation_count()),
+              .missing_page_count = layout_.get_generation_count() - data_count};
+  stored_bytes_ = 0;
+  if (context_.payload_mode == PayloadMode::kOmitted) {
+    attempt_.scanned_count = data_count;
+    request_missing(0, data_count);
+    advance_transfer();
+    return;
+  }
+  using OpenedFiles = std::pair<ContentFiles, GenerationIndex>;
+  submit_step(
+      kMetadataQueue,
+      [store = context_.store, manifest = manifest_]() -> Result<OpenedFiles> {
+        const Result<ContentFiles> files = store->open_content(*manifest, OpenMode::kReadWriteOrCreate);
+        RANKCAST_RETURN_IF_ERROR(files);
+        return files->count_allocated_generations().map(
+            [&](GenerationIndex count) { return OpenedFiles(*files, count); });
+      },
+      [this, data_count](const OpenedFiles& opened) {
+        attempt_.files = std::make_shared<const ContentFiles>(opened.first);
+        attempt_.allocated_count = opened.second;
+        scan_range(data_count, layout_.get_generation_count());
+      });
+}
+
+void Transfer::advance_transfer() {
+  if (context_.payload_mode == PayloadMode::kOmitted && stored_bytes_ == manifest_->size_bytes)
+    finish_transfer({});
+  if (result_ || !attempt_.are_pages_scanned) return;
+  const GenerationIndex data_count = layout_.get_data_generation_count();
+  if (!attempt_.is_scanning && attempt_.scanned_count < data_count) {
+    if (attempt_.scanned_count == attempt_.allocated_count) {
+      request_missing(std::exchange(attempt_.scanned_count, data_count), data_count);
+    } else if (attempt_.missing_page_count == 0) {
+      scan_range(attempt_.scanned_count,
+                 std::min(attempt_.scanned_count + kBatchGenerationCount, attempt_.allocated_count));
+    }
+  }
+  hash_stored_prefix();
+  if (attempt_.hashed_count == data_count && attempt_.missing_page_count == 0 && pending_task_count_ == 0)
+    sync_content();
+}
+
+void Transfer::scan_range(GenerationIndex begin, GenerationIndex end) {
+  attempt_.is_scanning = true;
+  submit_step(
+      first_queue_index_ + kScanQueueOffset,
+      [files = *attempt_.files, begin, end]() mutable -> Result<std::vector<GenerationIndex>> {
+        std::vector<GenerationIndex> valid_indexes;
+        Bytes buffer(kGenerationBytes);
+        for (GenerationIndex index = begin; index < end; ++index) {
+          if (files.read_generation(index, buffer)) valid_indexes.push_back(index);
+        }
+        return valid_indexes;
+      },
+      [this, begin, end](const std::vector<GenerationIndex>& valid_indexes) {
+        attempt_.is_scanning = false;
+        if (std::exchange(attempt_.are_pages_scanned, true)) attempt_.scanned_count = end;
+        for (const GenerationIndex index : valid_indexes) mark_stored(index);
+        request_missing(begin, end);
+      });
+}
+
+void Transfer::request_missing(GenerationIndex begin, GenerationIndex end) {
+  if (is_suspended_) return;
+  while (begin < end) {
+    GenerationIndex run_end = begin;
+    while (run_end < end && !attempt_.is_received[run_end]) ++run_end;
+    if (run_end > begin) context_.consumer->request_range(manifest_, begin, run_end);
+    begin = run_end + 1;
+  }
+}
+
+void Transfer::handle_generation(GenerationIndex index, const std::shared_ptr<const Generation>& generation) {
+  if (result_ || attempt_.is_received[index]) return;
+  attempt_.is_received[index] = true;
+  if (++pending_write_count_ >= kMaxPendingWrites) context_.consumer->pause_ranges(manifest_->content_id);
+  submit_step(
+      first_queue_index_ + kWriteQueueOffset,
+      [files = attempt_.files, index, generation] {
+        return files ? files->write_generation(index, generation->get_bytes()) : Result<>{};
+      },
+      // The completion holds the generation so that the thread that allocated it also frees it.
+      [this, index, generation] {
+        mark_stored(index);
+        if (--pending_write_count_ == kMaxPendingWrites / 2)
+          context_.consumer->resume_ranges(manifest_->content_id);
+      });
+}
+
+void Transfer::mark_stored(GenerationIndex index) {
+  attempt_.is_received[index] = true;
+  attempt_.is_stored[index] = true;
+  if (layout_.is_hash_page(index)) {
+    --attempt_.missing_page_count;
+  } else {
+    stored_bytes_ += layout_.get_generation_size(index);
+  }
+}
+
+void Transfer::hash_stored_prefix() {
+  while (attempt_.pending_hash_count < kMaxPendingHashTasks) {
+    const GenerationIndex begin = attempt_.hashed_count;
+    const GenerationIndex end = std::min(begin + kBatchGenerationCount, layout_.get_data_generation_count());
+    const auto flags = attempt_.is_stored.cbegin();
+    if (begin == end || std::find(flags + begin, flags + end, false) != flags + end) return;
+    attempt_.hashed_count = end;
+    ++attempt_.pending_hash_count;
+    submit_step(
+        first_queue_index_ + kHashQueueOffset,
+        [files = attempt_.files, content_hash = attempt_.content_hash, begin, end]() -> Result<> {
+          Bytes buffer(kGenerationBytes);
+          for (GenerationIndex index = begin; index < end; ++index) {
+            const Result<ByteSpan> bytes = files->read_unverified(index, buffer);
+            RANKCAST_RETURN_IF_ERROR(bytes);
+            content_hash->add_bytes(*bytes);
+          }
+          return {};
+        },
+        [this] { --attempt_.pending_hash_count; });
+    // Writeback blocks while the device is busy. On the write queue, that slows the sender to the disk's rate
+    // and keeps the final sync short.
+    submit_step(
+        first_queue_index_ + kWriteQueueOffset,
+        [files = attempt_.files, begin, end] {
+          files->start_writeback(begin, end);
+          return Result<>{};
+        },
+        [] {});
+  }
+}
+
+void Transfer::sync_content() {
+  if (const Digest actual_hash = attempt_.content_hash->finish_digest();
+      actual_hash != manifest_->content_hash) {
+    finish_transfer(make_error(ErrorCode::kIo,
+                               "the stored content has SHA-256 {}, but its manifest states {}: the manifest "
+                               "contradicts its hash tree, or the disk has altered the data",
+                               format_hex(actual_hash), format_hex(manifest_->content_hash)));
+    return;
+  }
+  submit_step(
+      first_queue_index_ + kWriteQueueOffset, [files = attempt_.files] { return files->sync_files(); },
+      [this] { attempt_.must_repeat ? start_transfer() : finish_transfer({}); });
+}
+
+void Transfer::handle_damage(GenerationIndex index) {
+  if (!result_ && attempt_.is_stored[index]) attempt_.must_repeat = true;
+}
+
+void Transfer::suspend_requests() {
+  if (!result_ && !std::exchange(is_suspended_, true))
+    context_.consumer->cancel_content(manifest_->content_id);
+}
+
+void Transfer::resume_requests() {
+  if (result_ || !std::exchange(is_suspended_, false)) return;
+  if (attempt_.are_pages_scanned)
+    request_missing(layout_.get_data_generation_count(), layout_.get_generation_count());
+  request_missing(0, attempt_.scanned_count);
+}
+
+void Transfer::finish_transfer(const Result<>& result) {
+  if (result_) return;
+  result_ = result;
+  tasks_.discard_completions();
+  attempt_.files.reset();
+  context_.consumer->cancel_content(manifest_->content_id);
+}
+
+}  // namespace rankcast

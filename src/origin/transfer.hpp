@@ -1,0 +1,96 @@
+// Makes the stored copy of one content complete, verified and durable. Uploads, resumed uploads, replication
+// and repair are all this one procedure:
+//   1. Verify the hash pages on disk, and fetch the others.
+//   2. Verify the data generations on disk, and fetch the others.
+//   3. Meanwhile, read the complete prefix back and compute its SHA-256.
+//   4. Compare that with the manifest, and sync the files.
+#pragma once
+
+#include "consumer/consumer.hpp"
+#include "origin/task_scope.hpp"
+#include "store/store.hpp"
+
+namespace rankcast {
+
+/// What all transfers of an origin share.
+struct TransferContext {
+  const Store* store = nullptr;
+  Executor* executor = nullptr;
+  Consumer* consumer = nullptr;
+  PayloadMode payload_mode = PayloadMode::kIncluded;
+};
+
+class Transfer {
+ public:
+  /// `queue_group` is below kTransferGroupCount. At most one unfinished transfer may exist per content.
+  Transfer(const TransferContext& context, std::shared_ptr<const Manifest> manifest, size_t queue_group);
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+
+  /// Cancels the transfer. What it has written stays on disk for the next one.
+  ~Transfer();
+
+  void handle_generation(GenerationIndex index, const std::shared_ptr<const Generation>& generation);
+
+  /// A read of the generation has failed. If the transfer has already passed it, the transfer repeats.
+  void handle_damage(GenerationIndex index);
+
+  /// A suspended transfer has no requests in the consumer, so it cannot occupy the decoders of the others.
+  void suspend_requests();
+  void resume_requests();
+  void abort_transfer(const Error& error) { finish_transfer(tl::unexpected(error)); }
+
+  /// Empty until the transfer has ended. A failure of the local disk, or of step 4, is kIo.
+  [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
+  [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
+  [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
+
+  /// Rises with every completed disk task.
+  [[nodiscard]] uint64_t get_step_count() const { return step_count_; }
+  [[nodiscard]] bool is_waiting_for_disk() const { return pending_task_count_ > 0; }
+
+ private:
+  /// Submits `work`, which returns a Result. An error ends the transfer.
+  template <class Work, class Completion>
+  void submit_step(size_t queue_index, Work work, Completion completion);
+
+  void start_transfer();
+  void advance_transfer();
+  void scan_range(GenerationIndex begin, GenerationIndex end);
+  void request_missing(GenerationIndex begin, GenerationIndex end);
+  void mark_stored(GenerationIndex index);
+  void hash_stored_prefix();
+  void sync_content();
+  void finish_transfer(const Result<>& result);
+
+  /// The state that start_transfer() resets.
+  struct Attempt {
+    std::shared_ptr<const ContentFiles> files;  ///< Null with PayloadMode::kOmitted.
+    std::vector<bool> is_received;              ///< Stored, or queued for writing.
+    std::vector<bool> is_stored;
+    GenerationIndex missing_page_count = 0;
+    GenerationIndex allocated_count = 0;  ///< Data generations from this index on need no scan.
+    GenerationIndex scanned_count = 0;
+    GenerationIndex hashed_count = 0;
+    std::shared_ptr<Sha256> content_hash = std::make_shared<Sha256>();
+    bool are_pages_scanned = false;
+    bool is_scanning = true;
+    size_t pending_hash_count = 0;
+    bool must_repeat = false;
+  };
+
+  TransferContext context_;
+  std::shared_ptr<const Manifest> manifest_;
+  ContentLayout layout_;
+  size_t first_queue_index_;
+  TaskScope tasks_;
+  Attempt attempt_;
+  uint64_t stored_bytes_ = 0;
+  uint64_t step_count_ = 0;
+  size_t pending_task_count_ = 0;
+  size_t pending_write_count_ = 0;
+  bool is_suspended_ = false;
+  std::optional<Result<>> result_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,144 @@
+#include "origin/transfer_manager.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "origin/executor_queues.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr Duration kSourceCheckInterval = 100ms;
+
+/// A shorter outage of all sources keeps the partly decoded generations.
+constexpr Duration kSuspendDelay = 1s;
+
+constexpr auto kIsExpired = [](const auto& pointer) { return pointer.expired(); };
+
+}  // namespace
+
+TransferManager::TransferManager(FaceTable& faces, RoutingAgent& routing, Inventory& inventory,
+                                 const Store& store, Executor& executor)
+    : faces_(&faces),
+      routing_(&routing),
+      inventory_(&inventory),
+      consumer_(faces, *this, {}),
+      context_{&store, &executor, &consumer_, faces.get_options().payload_mode} {}
+
+std::shared_ptr<TransferHandle> TransferManager::start_transfer(
+    const std::shared_ptr<const Manifest>& manifest, std::optional<FaceId> publisher_face_id) {
+  collect_results();
+  inventory_->add_upload(manifest);
+  RunningTransfer& running = transfers_[manifest->content_id];
+  auto handle = std::make_shared<TransferHandle>(TransferHandle{running.transfer.lock(), publisher_face_id});
+  if (!handle->transfer) {
+    handle->transfer = std::make_shared<Transfer>(context_, manifest, started_count_++ % kTransferGroupCount);
+    running.transfer = handle->transfer;
+  }
+  std::erase_if(running.handles, kIsExpired);
+  running.handles.push_back(handle);
+  const auto entry = inventory_->find_entry(get_reference(*manifest));
+  std::erase_if(running.entries, [&](const auto& other) { return other.expired() || other.lock() == entry; });
+  running.entries.push_back(entry);
+  handle_routes_changed();
+  return handle;
+}
+
+std::shared_ptr<Transfer> TransferManager::find_transfer(const ContentId& content_id) const {
+  const auto found = transfers_.find(content_id);
+  return found == transfers_.end() ? nullptr : found->second.transfer.lock();
+}
+
+void TransferManager::collect_results() {
+  std::erase_if(transfers_, [this](const auto& item) {
+    const ContentId& content_id = item.first;
+    const std::shared_ptr<Transfer> transfer = item.second.transfer.lock();
+    if (!transfer) return true;
+    if (std::ranges::all_of(item.second.entries, kIsExpired)) {
+      transfer->abort_transfer({ErrorCode::kUnavailable, "the content was removed during its transfer"});
+    }
+    const std::optional<Result<>>& result = transfer->get_result();
+    if (!result) return false;
+    if (*result) {
+      inventory_->mark_repaired(content_id);
+    } else if (result->error().code == ErrorCode::kIo) {
+      // After a failed fsync, Linux can return data from the page cache that will never reach the disk, so
+      // the next attempt must not reuse the file. Removing it also frees a full disk.
+      inventory_->remove_uploads([&](const Manifest& manifest) { return manifest.content_id == content_id; });
+    }
+    return true;
+  });
+}
+
+TimePoint TransferManager::poll(TimePoint now) {
+  collect_results();
+  if (now >= next_check_time_) {
+    next_check_time_ = now + kSourceCheckInterval;
+    for (auto& [content_id, running] : transfers_) check_sources(now, content_id, running);
+  }
+  return std::min(consumer_.poll(now), transfers_.empty() ? kNoDeadline : next_check_time_);
+}
+
+void TransferManager::check_sources(TimePoint now, const ContentId& content_id, RunningTransfer& running) {
+  const Route route = get_route(content_id);
+  if (std::exchange(running.route, route) != route) consumer_.invalidate_routes();
+  const std::shared_ptr<Transfer> transfer = running.transfer.lock();
+  if (std::ranges::any_of(route.next_hops, [this](FaceId face_id) { return is_face_up(face_id); })) {
+    running.suspend_time = kNoDeadline;
+    transfer->resume_requests();
+    return;
+  }
+  running.suspend_time = std::min(running.suspend_time, now + kSuspendDelay);
+  if (now >= running.suspend_time) transfer->suspend_requests();
+}
+
+bool TransferManager::is_face_up(FaceId face_id) const {
+  const FaceInfo* face = faces_->find_face(face_id);
+  return face != nullptr && face->state == FaceState::kUp;
+}
+
+Route TransferManager::get_route(const ContentId& content_id) {
+  Route publisher_route;
+  if (const auto found = transfers_.find(content_id); found != transfers_.end()) {
+    for (const auto& weak_handle : found->second.handles) {
+      const auto handle = weak_handle.lock();
+      const std::optional<FaceId> face_id = handle ? handle->publisher_face_id : std::nullopt;
+      if (face_id) publisher_route.next_hops.push_back(*face_id);
+    }
+  }
+  if (std::ranges::none_of(publisher_route.next_hops,
+                           [this](FaceId face_id) { return is_face_up(face_id); })) {
+    if (Route route = routing_->get_route(content_id); !route.next_hops.empty()) return route;
+  }
+  return publisher_route;
+}
+
+void TransferManager::handle_generation(TimePoint /*now*/, const GenerationKey& key,
+                                        std::shared_ptr<const Generation> generation) {
+  if (const auto transfer = find_transfer(key.content_id)) transfer->handle_generation(key.index, generation);
+}
+
+void TransferManager::handle_quarantine(TimePoint /*now*/, FaceId face_id, TimePoint end_time) {
+  routing_->quarantine_face(face_id, end_time);
+}
+
+nlohmann::json TransferManager::get_status() const {
+  nlohmann::json status = nlohmann::json::array();
+  for (const auto& [content_id, running] : transfers_) {
+    const std::shared_ptr<Transfer> transfer = running.transfer.lock();
+    if (!transfer) continue;
+    status.push_back({{"name", transfer->get_manifest().name},
+                      {"content_id", to_string(content_id)},
+                      {"size_bytes", transfer->get_manifest().size_bytes},
+                      {"stored_bytes", transfer->get_stored_bytes()},
+                      {"source_count", running.route.next_hops.size()}});
+  }
+  return status;
+}
+
+void TransferManager::collect_metrics(MetricList& metrics) const {
+  consumer_.collect_metrics(metrics);
+  metrics.add_gauge("rankcast_origin_transfers", "Running uploads, replications and repairs.",
+                    transfers_.size());
+}
+
+}  // namespace rankcast

@@ -1,0 +1,66 @@
+// The running transfers of an origin, and the Consumer through which they fetch.
+#pragma once
+
+#include "origin/inventory.hpp"
+#include "origin/transfer.hpp"
+
+namespace rankcast {
+
+/// One reason for a transfer. Destroying the last handle of a transfer cancels it.
+struct TransferHandle {
+  std::shared_ptr<Transfer> transfer;
+  std::optional<FaceId> publisher_face_id;
+};
+
+class TransferManager final : public ConsumerDelegate {
+ public:
+  TransferManager(FaceTable& faces, RoutingAgent& routing, Inventory& inventory, const Store& store,
+                  Executor& executor);
+
+  /// Starts a transfer of the content, or joins the one that is running, and records the upload in the
+  /// inventory. Generations come from the publishers that respond, or else from the network.
+  std::shared_ptr<TransferHandle> start_transfer(const std::shared_ptr<const Manifest>& manifest,
+                                                 std::optional<FaceId> publisher_face_id);
+
+  /// Returns the unfinished transfer of the content, or nullptr.
+  [[nodiscard]] std::shared_ptr<Transfer> find_transfer(const ContentId& content_id) const;
+
+  /// Applies the results of finished transfers to the inventory. Call it before the holders of handles read
+  /// those results.
+  void collect_results();
+
+  /// Call it after the holders of handles, and before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+  void handle_routes_changed() { next_check_time_ = TimePoint(); }
+
+  [[nodiscard]] nlohmann::json get_status() const;
+  void collect_metrics(MetricList& metrics) const;
+
+  Route get_route(const ContentId& content_id) override;
+  void handle_generation(TimePoint now, const GenerationKey& key,
+                         std::shared_ptr<const Generation> generation) override;
+  void handle_quarantine(TimePoint now, FaceId face_id, TimePoint end_time) override;
+
+ private:
+  struct RunningTransfer {
+    std::weak_ptr<Transfer> transfer;
+    std::vector<std::weak_ptr<TransferHandle>> handles;
+    std::vector<std::weak_ptr<const Inventory::Entry>> entries;  ///< The files exist while one of them does.
+    Route route;
+    TimePoint suspend_time = kNoDeadline;
+  };
+
+  [[nodiscard]] bool is_face_up(FaceId face_id) const;
+  void check_sources(TimePoint now, const ContentId& content_id, RunningTransfer& running);
+
+  FaceTable* faces_;
+  RoutingAgent* routing_;
+  Inventory* inventory_;
+  Consumer consumer_;
+  TransferContext context_;
+  std::map<ContentId, RunningTransfer> transfers_;
+  size_t started_count_ = 0;
+  TimePoint next_check_time_;
+};
+
+}  // namespace rankcast

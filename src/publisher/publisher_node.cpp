@@ -1,0 +1,207 @@
+#include "publisher/publisher_node.hpp"
+
+#include "origin/generation_server.hpp"
+#include "publisher/origin_sessions.hpp"
+#include "publisher/source_file.hpp"
+#include "store/store_import.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Covers the request window of one origin, so that a stalled origin cannot hold up the others.
+constexpr uint64_t kCacheBytesPerOrigin = uint64_t{32} << 20;
+
+/// After two confirmations, a further origin that makes no progress for this long is left to replication.
+constexpr Duration kExtraOriginTimeout = 10s;
+
+}  // namespace
+
+class PublisherNode::Implementation final : public GenerationServerDelegate {
+ public:
+  Implementation(PublisherOptions options, FileSystem& file_system, Executor& executor)
+      : options_(std::move(options)),
+        faces_(options_.faces),
+        origins_(faces_, options_.origins),
+        server_(faces_, executor, *this, kCacheBytesPerOrigin * options_.origins.size()) {
+    if (options_.faces.payload_mode == PayloadMode::kIncluded) {
+      hasher_ = std::make_unique<SourceHasher>(options_.source_path, file_system, executor);
+    }
+  }
+
+  std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) override {
+    return manifest_ && manifest_->content_id == content_id ? manifest_ : nullptr;
+  }
+
+  ReadFunction make_read_function(const std::shared_ptr<const Manifest>& /*manifest*/,
+                                  GenerationIndex index) override {
+    return [source = source_, index](MutableByteSpan destination) {
+      return source->read_generation(index, destination);
+    };
+  }
+
+  void handle_read_failure(const GenerationKey& /*key*/, const Error& error) override {
+    local_error_ = error;
+  }
+
+ private:
+  friend class PublisherNode;
+
+  TimePoint advance_publish(TimePoint now) {
+    const TimePoint deadline = origins_.poll(now);
+    if (!manifest_) offer_content(now);
+    if (manifest_ && !certificate_ && !find_failure(now)) certificate_ = build_certificate(now);
+    if (manifest_) process_receipts();
+    result_ = decide_result(now);
+    if (result_) faces_.close_all_faces();
+    return std::min(deadline, server_.poll(now));
+  }
+
+  void offer_content(TimePoint now) {
+    Manifest manifest;
+    if (!hasher_) {
+      manifest = make_omitted_payload_manifest(options_.name, options_.timestamp, options_.omitted_size_bytes,
+                                               options_.private_key);
+    } else if (const auto& source = hasher_->get_result(); source && *source) {
+      source_ = **source;
+      manifest = sign_manifest({.name = options_.name,
+                                .timestamp = options_.timestamp,
+                                .size_bytes = source_->status.size_bytes,
+                                .content_hash = source_->content_hash,
+                                .tree_root = source_->tree.root},
+                               options_.private_key);
+    } else {
+      if (source) local_error_ = source->error();
+      return;
+    }
+    manifest_ = std::make_shared<const Manifest>(manifest);
+    origins_.send_request(now, PublishOffer{manifest});
+  }
+
+  /// Waits until every responsive origin has reserved the name or refused, so that of two racing publishers
+  /// that share a responsive origin, at most one obtains a certificate.
+  [[nodiscard]] std::optional<Certificate> build_certificate(TimePoint now) const {
+    std::map<StoreId, Receipt> receipts;
+    for (const OriginSession& session : origins_.get_sessions()) {
+      if (session.has_ended() || !origins_.is_responsive(now, session)) continue;
+      if (!session.replies.store_id) return std::nullopt;
+      if (const auto& receipt = session.replies.receipt; receipt && session.face.state == FaceState::kUp) {
+        receipts[receipt->store_id] = *receipt;
+      }
+    }
+    if (receipts.size() < kRequiredStoreCount) return std::nullopt;
+    return Certificate{{receipts.begin()->second, receipts.rbegin()->second}};
+  }
+
+  void process_receipts() {
+    for (OriginSession& session : origins_.get_sessions()) {
+      if (!session.replies.receipt) continue;
+      session.replies.stored_bytes = manifest_->size_bytes;
+      if (certificate_ && !session.has_ended() && !std::exchange(session.replies.has_certificate, true)) {
+        send_publish_message(faces_, session.face_id, *certificate_);
+      }
+    }
+  }
+
+  /// Returns the reason why the publish cannot go on.
+  [[nodiscard]] std::optional<Error> find_failure(TimePoint now) const {
+    if (local_error_) return local_error_;
+    if (options_.origins.size() < kRequiredStoreCount) {
+      return Error{ErrorCode::kUnavailable, "2 origins must store it; repeat --origin for each origin"};
+    }
+    const bool is_impossible = origins_.count_possible_stores() < kRequiredStoreCount;
+    if (origins_.find_rejection(ErrorCode::kConflict) != nullptr && (is_impossible || !certificate_)) {
+      return Error{ErrorCode::kConflict,
+                   "a name is immutable; choose another name, or unpublish this one first"};
+    }
+    if (is_impossible && origins_.find_rejection(ErrorCode::kUntrusted) != nullptr) {
+      return Error{ErrorCode::kUntrusted, "not authorized"};
+    }
+    if (is_impossible) return Error{ErrorCode::kUnavailable, "fewer than 2 distinct stores can confirm it"};
+    if (!manifest_ || now < origins_.get_progress_time() + options_.timeout) return std::nullopt;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("fewer than 2 origins confirmed, and no progress for {:g} s (--timeout)",
+                             to_seconds(options_.timeout))};
+  }
+
+  [[nodiscard]] std::optional<Result<Manifest>> decide_result(TimePoint now) const {
+    const std::optional<Error> failure = find_failure(now);
+    if (!certificate_ || origins_.count_confirmed_stores() < kRequiredStoreCount) {
+      return failure ? std::optional<Result<Manifest>>(describe_failure(*failure)) : std::nullopt;
+    }
+    const auto is_advancing = [&](const OriginSession& session) {
+      return !session.has_ended() && origins_.is_responsive(now, session) &&
+             now < session.progress_time + kExtraOriginTimeout;
+    };
+    if (!failure && std::ranges::any_of(origins_.get_sessions(), is_advancing)) return std::nullopt;
+    return *manifest_;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> describe_failure(const Error& failure) const {
+    if (certificate_) {
+      return make_error(
+          failure.code,
+          "{} is not confirmed: {}{}\n  the certificate was issued, so the publish may still take "
+          "effect; it is safe to run the same command again",
+          options_.name, failure.message, origins_.format_statuses());
+    }
+    const bool is_local = local_error_ || options_.origins.size() < kRequiredStoreCount;
+    const bool is_resumable =
+        (failure.code == ErrorCode::kUnavailable || failure.code == ErrorCode::kOther) &&
+        std::ranges::any_of(origins_.get_sessions(),
+                            [](const auto& session) { return session.replies.stored_bytes > 0; });
+    return make_error(failure.code, "cannot publish {}: {}{}{}", options_.name, failure.message,
+                      is_local ? "" : origins_.format_statuses(),
+                      is_resumable ? "\n  nothing is fetchable yet; run the same command to resume" : "");
+  }
+
+  PublisherOptions options_;
+  FaceTable faces_;
+  OriginSessions origins_;
+  GenerationServer server_;
+  std::unique_ptr<SourceHasher> hasher_;  ///< Null with PayloadMode::kOmitted.
+  std::shared_ptr<const HashedSource> source_;
+  std::shared_ptr<const Manifest> manifest_;
+  std::optional<Certificate> certificate_;
+  std::optional<Error> local_error_;
+  std::optional<Result<Manifest>> result_;
+};
+
+PublisherNode::PublisherNode(PublisherOptions options, FileSystem& file_system, Executor& executor)
+    : implementation_(std::make_unique<Implementation>(std::move(options), file_system, executor)) {}
+
+PublisherNode::~PublisherNode() = default;
+
+void PublisherNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  implementation_->faces_.handle_datagram(now, path, datagram);
+}
+
+TimePoint PublisherNode::poll(TimePoint now, DatagramSink& sink) {
+  const TimePoint deadline = get_result() ? kNoDeadline : implementation_->advance_publish(now);
+  return std::min(deadline, implementation_->faces_.poll(now, sink));
+}
+
+void PublisherNode::cancel_publish() {
+  implementation_->local_error_ = Error{ErrorCode::kOther, "interrupted"};
+}
+
+const std::optional<Result<Manifest>>& PublisherNode::get_result() const { return implementation_->result_; }
+
+PublishProgress PublisherNode::get_progress() const {
+  const Implementation& node = *implementation_;
+  PublishProgress progress{.size_bytes = node.options_.omitted_size_bytes,
+                           .origins = node.origins_.get_statuses()};
+  if (node.manifest_)
+    progress.phase = node.certificate_ ? PublishPhase::kCertified : PublishPhase::kUploading;
+  if (node.hasher_) {
+    progress.size_bytes = node.hasher_->get_size_bytes();
+    progress.hashed_bytes = node.hasher_->get_hashed_bytes();
+  }
+  return progress;
+}
+
+void PublisherNode::collect_metrics(MetricList& metrics) const {
+  implementation_->faces_.collect_metrics(metrics);
+  implementation_->server_.collect_metrics(metrics);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,91 @@
+#include "store/content_files.hpp"
+
+#include "store/store_paths.hpp"
+
+namespace rankcast {
+
+ContentFiles::ContentFiles(FileSystem& file_system, std::filesystem::path store_directory,
+                           const Manifest& manifest)
+    : file_system_(&file_system),
+      store_directory_(std::move(store_directory)),
+      content_id_(manifest.content_id),
+      tree_root_(manifest.tree_root),
+      layout_(manifest.size_bytes) {}
+
+Result<ContentFiles> ContentFiles::open(FileSystem& file_system, const std::filesystem::path& store_directory,
+                                        const Manifest& manifest, OpenMode mode) {
+  auto payload_file = file_system.open_file(get_payload_path(store_directory, manifest.content_id), mode);
+  RANKCAST_RETURN_IF_ERROR(payload_file);
+  auto pages_file = file_system.open_file(get_hash_pages_path(store_directory, manifest.content_id), mode);
+  RANKCAST_RETURN_IF_ERROR(pages_file);
+  ContentFiles files(file_system, store_directory, manifest);
+  files.payload_file_ = std::move(*payload_file);
+  files.pages_file_ = std::move(*pages_file);
+  return files;
+}
+
+Result<> ContentFiles::read_generation(GenerationIndex index, MutableByteSpan destination) {
+  const Result<ByteSpan> bytes = read_unverified(index, destination);
+  RANKCAST_RETURN_IF_ERROR(bytes);
+  const Result<Digest> expected_hash = get_expected_hash(index);
+  RANKCAST_RETURN_IF_ERROR(expected_hash);
+  if (compute_sha256(*bytes) == *expected_hash) return {};
+  return make_error(ErrorCode::kIo, "{}: generation {} does not match its hash", get_path(index), index);
+}
+
+Result<Digest> ContentFiles::get_expected_hash(GenerationIndex index) {
+  const std::optional<HashLocation> location = layout_.get_hash_location(index);
+  if (!location) return tree_root_;
+  if (cached_page_index_ != location->page_index) {
+    Bytes page(layout_.get_generation_size(location->page_index));
+    RANKCAST_RETURN_IF_ERROR(read_generation(location->page_index, page));
+    cached_page_ = std::move(page);
+    cached_page_index_ = location->page_index;
+  }
+  return ByteReader(ByteSpan(cached_page_).subspan(location->slot_index * kDigestBytes))
+      .read_array<kDigestBytes>();
+}
+
+Result<ByteSpan> ContentFiles::read_unverified(GenerationIndex index, MutableByteSpan destination) const {
+  const MutableByteSpan bytes = destination.first(layout_.get_generation_size(index));
+  const auto [file, offset] = locate_generation(index);
+  const Result<size_t> read_bytes = file->read_at(offset, bytes);
+  RANKCAST_RETURN_IF_ERROR(read_bytes);
+  if (*read_bytes == bytes.size()) return bytes;
+  return make_error(ErrorCode::kIo, "{}: generation {} is truncated", get_path(index), index);
+}
+
+Result<> ContentFiles::write_generation(GenerationIndex index, ByteSpan bytes) const {
+  const auto [file, offset] = locate_generation(index);
+  return file->write_at(offset, bytes);
+}
+
+void ContentFiles::start_writeback(GenerationIndex begin, GenerationIndex end) const {
+  payload_file_->start_writeback(uint64_t{begin} * kGenerationBytes,
+                                 uint64_t{end - begin} * kGenerationBytes);
+}
+
+Result<> ContentFiles::sync_files() const {
+  RANKCAST_RETURN_IF_ERROR(payload_file_->sync_data());
+  RANKCAST_RETURN_IF_ERROR(pages_file_->sync_data());
+  return file_system_->sync_directory(get_content_directory(store_directory_));
+}
+
+Result<GenerationIndex> ContentFiles::count_allocated_generations() const {
+  return payload_file_->get_status().map([&](const FileStatus& status) {
+    return static_cast<GenerationIndex>(std::min<uint64_t>(
+        (status.size_bytes + kGenerationBytes - 1) / kGenerationBytes, layout_.get_data_generation_count()));
+  });
+}
+
+std::pair<File*, uint64_t> ContentFiles::locate_generation(GenerationIndex index) const {
+  if (!layout_.is_hash_page(index)) return {payload_file_.get(), uint64_t{index} * kGenerationBytes};
+  return {pages_file_.get(), uint64_t{index - layout_.get_data_generation_count()} * kSegmentBytes};
+}
+
+std::string ContentFiles::get_path(GenerationIndex index) const {
+  return layout_.is_hash_page(index) ? get_hash_pages_path(store_directory_, content_id_)
+                                     : get_payload_path(store_directory_, content_id_);
+}
+
+}  // namespace rankcast
