@@ -181,7 +181,7 @@ void HandshakeEndpoint::queue_refusal(const NetworkPath& path, const Hello& hell
 
 void HandshakeEndpoint::queue_reset(const NetworkPath& path, ByteSpan control_packet) {
   Bytes reset(control_packet.begin(), control_packet.end());
-  reset.at(0) = static_cast<uint8_t>(PacketType::kReset);
+  reset.front() = static_cast<uint8_t>(PacketType::kReset);
   queue_reply(path, std::move(reset));
 }
 

@@ -75,7 +75,8 @@ class Session {
   void end_with_error(FaceDropReason reason);
   [[nodiscard]] size_t get_request_limit() const;
 
-  void record_packet(TimePoint now, size_t size_bytes);
+  void count_packet(size_t size_bytes);
+  void record_response(TimePoint now);
   void apply_latest_state(TimePoint now, const NetworkPath& path, const ControlPacket& packet);
   void validate_path(TimePoint now, const NetworkPath& path, const ControlPacket& packet);
   bool handle_stream_section(TimePoint now, size_t stream, const StreamSection& section);

@@ -37,9 +37,10 @@ TimePoint Session::handle_data_packet(TimePoint now, ByteSpan datagram) {
     context_->counters.count_drop(FaceDropReason::kInvalidTag);
     return kNoDeadline;
   }
-  if (liveness_.is_silent()) receiver_->get_controller().handle_outage_end(now);
+
   if (!receiver_->accept_packet(now, packet->header, sequence_number)) return kNoDeadline;
-  record_packet(now, datagram.size());
+  count_packet(datagram.size());
+  record_response(now);
   receiver_->deliver_slice(now, *packet);
   return std::min(control_time_, receiver_->get_feedback_time());
 }
@@ -57,9 +58,10 @@ void Session::handle_control_packet(TimePoint now, const NetworkPath& path, Byte
     return;
   }
   next_receive_number_ = packet->number + 1;
-  if (receiver_ && (liveness_.is_silent() || packet->path_challenge))
-    receiver_->get_controller().handle_outage_end(now);
-  record_packet(now, datagram.size());
+  if (receiver_ && packet->path_challenge) receiver_->get_controller().handle_outage_end(now);
+  count_packet(datagram.size());
+  // Only an echo shows that the neighbor also receives. Data shows it too, because it needs credit.
+  if (packet->timestamp_echo || is_serving_client()) record_response(now);
   apply_latest_state(now, path, *packet);
   for (size_t stream = 0; stream < kStreamCount && !has_ended_; ++stream) {
     if (!handle_stream_section(now, stream, packet->streams[stream]))
@@ -68,15 +70,19 @@ void Session::handle_control_packet(TimePoint now, const NetworkPath& path, Byte
   has_ended_ = has_ended_ || packet->is_close;
 }
 
-void Session::record_packet(TimePoint now, size_t size_bytes) {
+void Session::count_packet(size_t size_bytes) {
   info_->bytes_received += size_bytes;
   context_->counters.bytes_received += size_bytes;
   confirm_prefix_.clear();
+}
+
+void Session::record_response(TimePoint now) {
   if (retransmission_count_ > 0) {
     retransmission_count_ = 0;
     stream_pause_end_time_ = std::min(stream_pause_end_time_, now + 1ms);
   }
   if (!liveness_.handle_packet(now)) return;
+  if (receiver_) receiver_->get_controller().handle_outage_end(now);
   info_->state = FaceState::kUp;
   schedule_control_packet(now, Urgency::kRedundant);
   context_->notify_listeners(&FaceListener::handle_face_liveness, now, face_id_, FaceState::kUp);

@@ -23,8 +23,8 @@ constexpr Duration kControlBurstInterval = 1ms;
 constexpr Duration kClientFaceExpiry = 5s;
 constexpr Duration kMaxBackoff = 1s;
 
-// Later than this, clock drift would distort the sample.
-constexpr Duration kMaxEchoDelay = 2s;
+// An echo is evidence that this node receives, so an old timestamp is not echoed.
+constexpr Duration kMaxEchoDelay = 90ms;
 
 constexpr size_t kChunkBudgetBytes = kMaxDatagramBytes - kConfirmBytes - kMaxControlHeaderBytes - kGmacBytes;
 static_assert(kChunkBudgetBytes >= kMaxChunkBytes + kMaxChunkHeaderBytes);

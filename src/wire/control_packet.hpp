@@ -51,7 +51,7 @@ struct ControlPacket {
   bool is_close = false;         ///< Ends the session.
   bool has_queued_data = false;  ///< The sender of this packet has slices to send.
   std::optional<uint32_t>
-      timestamp_echo;  ///< The latest timestamp received, plus the time since its arrival.
+      timestamp_echo;  ///< A timestamp received just now, plus the time since its arrival.
   std::optional<uint64_t> next_sequence_number;  ///< Of Data. It reveals the loss of the last packets.
   std::optional<Feedback> feedback;
   std::optional<uint64_t> path_challenge;

@@ -1,0 +1,1 @@
+rankcast_add_test(consumer rankcast_consumer rankcast_network rankcast_testbed_workload)

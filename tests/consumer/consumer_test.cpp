@@ -1,0 +1,158 @@
+#include "tests/consumer/consumer_fixture.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kContentBytes = 20'000'000;
+
+class ContentSizeTest : public ConsumerTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Boundaries, ContentSizeTest,
+                         testing::Values(1, kSliceBytes + 1, kSegmentBytes - 1, kSegmentBytes + 1,
+                                         kGenerationBytes - 1, kGenerationBytes + 1,
+                                         (kHashesPerPage * kGenerationBytes) + 1));
+
+TEST_P(ContentSizeTest, DeliversEachGenerationOnce) {
+  add_server(100, 20ms, 0.08);
+  add_server(30, 60ms, 0.08);
+  request_content(GetParam());
+  ASSERT_TRUE(wait_for_content(10s));
+  network_.run_for(1s);
+  std::ranges::sort(delivered_indexes_);
+  EXPECT_EQ(std::ranges::adjacent_find(delivered_indexes_), delivered_indexes_.end());
+  EXPECT_EQ(delivered_indexes_.size(), data_generation_count_);
+}
+
+TEST_F(ConsumerTest, UsesAllPathsWithoutRankWaste) {
+  for (int index = 1; index <= 4; ++index) add_server(20, index * 15ms, 0.05);
+  request_content(kContentBytes);
+  ASSERT_TRUE(wait_for_content(3s));
+  for (const FaceId face_id : route_.next_hops)
+    EXPECT_GT(faces_.find_face(face_id)->bytes_received, kContentBytes / 6);
+  EXPECT_LE(get_rank_waste(), 0.005);
+}
+
+TEST_F(ConsumerTest, MovesDemandOffADeadPath) {
+  add_server(50, 20ms);
+  const MemoryServer& server = add_server(50, 20ms);
+  request_content(kContentBytes);
+  network_.run_for(1s);
+  network_.block_link(server.link);
+  EXPECT_TRUE(wait_for_content(2s));
+}
+
+TEST_F(ConsumerTest, MovesDemandOffANeighborThatNeverAnswers) {
+  add_server(50, 60ms);
+  add_server(100, 10ms).behavior = MemoryServer::Behavior::kWait;
+  request_content(kContentBytes);
+  EXPECT_TRUE(wait_for_content(4500ms));
+  EXPECT_LE(get_rank_waste(), 0.005);
+}
+
+TEST_F(ConsumerTest, ResumesAfterAnOutageThatEndsTheSession) {
+  const MemoryServer& server = add_server(100, 20ms, 0.05);
+  request_content(kContentBytes);
+  network_.run_for(500ms);
+  network_.block_link(server.link);
+  network_.run_for(30s);
+  network_.unblock_link(server.link);
+  const uint64_t slice_count = consumer_.get_counters().slices_received;
+  EXPECT_TRUE(
+      network_.run_until([&] { return consumer_.get_counters().slices_received > slice_count + 14; }, 500ms));
+  EXPECT_TRUE(wait_for_content(3s));
+}
+
+TEST_F(ConsumerTest, ReportsRejectionsAndRetriesAtTheirDelay) {
+  MemoryServer& server = add_server(100, 20ms);
+  server.behavior = MemoryServer::Behavior::kReject;
+  create_content(kGenerationBytes);
+  consumer_.request_generation(manifest_, 0);
+  network_.run_for(2s);
+  EXPECT_GT(rejection_count_, 0);
+  EXPECT_LE(server.interests.size(), 10);
+  EXPECT_EQ(consumer_.get_next_hop_status(server.client_face_id).last_nack_reason, NackReason::kNoRoute);
+  server.behavior = MemoryServer::Behavior::kAnswer;
+  EXPECT_TRUE(wait_for_content(1s));
+}
+
+TEST_F(ConsumerTest, CancelsEveryInterestOfCancelledGenerationsAndTheirPages) {
+  MemoryServer& server = add_server(100, 20ms);
+  server.behavior = MemoryServer::Behavior::kWait;
+  create_content(3 * kGenerationBytes);
+  for (GenerationIndex index = 0; index < 3; ++index) consumer_.request_generation(manifest_, index);
+  network_.run_for(1s);
+  for (GenerationIndex index = 0; index < 3; ++index)
+    consumer_.cancel_generation({manifest_->content_id, index});
+  network_.run_for(1s);
+  EXPECT_GE(server.interests.size(), 2);
+  EXPECT_EQ(server.cancel_count, server.interests.size());
+}
+
+TEST_F(ConsumerTest, StartsNoGenerationWhilePaused) {
+  add_server(20, 20ms);
+  request_content(kContentBytes);
+  network_.run_for(500ms);
+  consumer_.pause_ranges(manifest_->content_id);
+  EXPECT_FALSE(wait_for_content(20s));
+  EXPECT_LT(delivered_indexes_.size(), 20);
+  consumer_.resume_ranges(manifest_->content_id);
+  EXPECT_TRUE(wait_for_content(10s));
+}
+
+TEST_F(ConsumerTest, FillsAPartialRequestOnAnIdleLink) {
+  add_server(20, 20ms);
+  create_content(kGenerationBytes);
+  consumer_.request_generation(manifest_, 0, get_full_ranks(kGenerationBytes / 2));
+  EXPECT_TRUE(wait_for_content(1s));
+  EXPECT_TRUE(partial_ranks_.empty());
+}
+
+TEST_F(ConsumerTest, SettlesAtTheRequiredRankOnASaturatedLink) {
+  const MemoryServer& server = add_server(20, 20ms, 0.05);
+  create_content(kContentBytes);
+  const StripeCounts half_ranks = get_full_ranks(kGenerationBytes / 2);
+  for (GenerationIndex index = 0; index < data_generation_count_; ++index)
+    consumer_.request_generation(manifest_, index, half_ranks);
+  network_.run_for(10s);
+  EXPECT_GT(partial_ranks_.size(), data_generation_count_ * 3 / 4);
+  EXPECT_EQ(partial_ranks_.at(50), half_ranks);
+  for (const Interest& interest : server.interests) {
+    if (interest.counts == half_ranks) {
+      EXPECT_TRUE(interest.verified_only && !interest.first_segment);
+    }
+  }
+  consumer_.request_generation(manifest_, 50);
+  network_.run_for(1s);
+  EXPECT_EQ(delivered_indexes_.back(), 50);
+}
+
+class CorruptionTest : public ConsumerTest, public testing::WithParamInterface<double> {};
+INSTANTIATE_TEST_SUITE_P(Rates, CorruptionTest, testing::Values(0.001, 0.05, 1.0));
+
+TEST_P(CorruptionTest, QuarantinesOnlyTheCorruptFace) {
+  add_server(30, 20ms, 0.05);
+  MemoryServer& corrupt_server = add_server(100, 10ms, 0.05);
+  add_server(30, 40ms, 0.05);
+  corrupt_server.corruption.probability = GetParam();
+  request_content(kContentBytes);
+  ASSERT_TRUE(wait_for_content(10s));
+  EXPECT_EQ(quarantined_faces_, std::vector{corrupt_server.client_face_id});
+  EXPECT_GT(consumer_.get_counters().slices_corrupt, 0);
+}
+
+TEST_F(ConsumerTest, CompletesOverTheOnlyPathIfItIsRarelyCorrupt) {
+  add_server(100, 20ms).corruption.probability = 0.001;
+  request_content(kContentBytes);
+  EXPECT_TRUE(wait_for_content(10s));
+  EXPECT_GT(consumer_.get_counters().verification_failures, 0);
+}
+
+TEST_F(ConsumerTest, DoesNotCountWrongSlicesAsProgress) {
+  add_server(20, 20ms).corruption.probability = 1;
+  request_content(4 * kGenerationBytes);
+  network_.run_for(10s);
+  EXPECT_TRUE(delivered_indexes_.empty());
+  EXPECT_LT(consumer_.get_last_progress_time(), testbed::kNetworkStartTime + 1s);
+}
+
+}  // namespace
+}  // namespace rankcast

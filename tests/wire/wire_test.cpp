@@ -1,0 +1,110 @@
+#include <gtest/gtest.h>
+
+#include "base/node.hpp"
+#include "wire/control_packet.hpp"
+#include "wire/data_packet.hpp"
+#include "wire/handshake_packet.hpp"
+#include "wire/mismatch_report.hpp"
+#include "wire/packet_protection.hpp"
+#include "wire/transfer_frame.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr Hello kHello{SessionToken{0x01020304}, kWireVersion, {9, 8, 7}, Role::kOrigin, NodeId{5}, 0xABCDEF};
+
+TEST(HandshakePacket, RoundTrips) {
+  const Challenge challenge{SessionToken{7}, Role::kRouter, NodeId{3}, 99, {12, {1, 2}}, {3, 4}};
+  const Confirm confirm{kHello, challenge.cookie};
+  const Refusal refusal{SessionToken{7}, {5}, RefusalReason::kOverloaded};
+  EXPECT_EQ(parse_hello(encode_hello(kHello)), kHello);
+  EXPECT_EQ(parse_challenge(encode_challenge(challenge)), challenge);
+  EXPECT_EQ(parse_confirm(encode_confirm(confirm)), confirm);
+  EXPECT_EQ(parse_refusal(encode_refusal(refusal)), refusal);
+  EXPECT_EQ(encode_confirm(confirm).size(), kConfirmBytes);
+}
+
+TEST(HandshakePacket, RejectsEveryBitFlipAndTruncation) {
+  const Bytes packet = encode_hello(kHello);
+  for (size_t bit = 0; bit < 8 * packet.size(); ++bit) {
+    Bytes damaged = packet;
+    damaged[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_FALSE(parse_hello(damaged));
+    EXPECT_FALSE(parse_hello(ByteSpan(packet).first(bit / 8)));
+  }
+}
+
+TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
+  constexpr uint64_t kLarge = (uint64_t{1} << 56) - 2;
+  const Bytes bytes(200, 7);
+  const StreamSection section{StreamAck{kLarge, std::bitset<kStreamWindowChunks>().set(3).set(255)},
+                              {{kLarge, bytes}}};
+  const ControlPacket packet{
+      SessionToken{1},   kLarge, 5, true, true, true, 6, kLarge, Feedback{kLarge, UINT32_MAX, 9}, 10, 11,
+      {section, section}};
+  Bytes encoded;
+  encode_control_packet(packet, encoded);
+  EXPECT_EQ(parse_control_packet(encoded), packet);
+  EXPECT_LE(encoded.size(), kMaxControlHeaderBytes + (2 * (bytes.size() + kMaxChunkHeaderBytes)));
+  for (size_t size = 0; size < encoded.size(); ++size)
+    EXPECT_FALSE(parse_control_packet(ByteSpan(encoded).first(size)));
+}
+
+TEST(DataPacket, HasTheDocumentedLayoutAndFitsTheMinimumMtu) {
+  const DataHeader header{
+      SessionToken{0x01020304}, 0x050607, 0x08090A, RequestId{0x0B0C}, 6, false, true, 0x0D0E0F10};
+  Bytes body(get_data_body_size(header, PayloadMode::kIncluded));
+  write_data_header(header, body.data());
+  EXPECT_EQ(format_hex(ByteSpan(body).first(17)), "960102030405060708090a0b0c0d0e0f10");
+  EXPECT_EQ(parse_data_packet(body, PayloadMode::kIncluded).value_or(DataPacket{}).header, header);
+  EXPECT_EQ(get_data_body_size({.has_explicit_coefficients = true}, PayloadMode::kIncluded) + kGmacBytes,
+            kMaxDatagramBytes);
+  body[0] |= kDataStripeMask;
+  EXPECT_FALSE(parse_data_packet(body, PayloadMode::kIncluded));
+}
+
+TEST(DataPacket, ExpandsSequenceNumbersAcrossTheWrap) {
+  EXPECT_EQ(expand_truncated(2, 0xFFFFFE), 0x1000002);
+  EXPECT_EQ(expand_truncated(0xFFFFFE, 0x1000002), 0xFFFFFE);
+}
+
+TEST(TransferFrame, RoundTrips) {
+  const RequestId id{513};
+  for (const TransferFrame& frame : std::vector<TransferFrame>{
+           ContentFrame{{{1, 2, 3}}}, InterestFrame{id, {{{}, 70'000}, {5, 5, 5, 5, 5, 5, 5}}},
+           InterestFrame{id, {{{}, 1}, {0, 32, 1}, 4, true, true, 31}}, CancelFrame{id},
+           LossReportFrame{{0, 1, 300}}, WaitingFrame{id}, ReadyFrame{id},
+           NackFrame{id, {NackReason::kOverloaded, 250ms}}}) {
+    EXPECT_EQ(parse_transfer_frame(encode_transfer_frame(frame)), frame);
+  }
+  const GenerationKey key{{{4}}, 300};
+  EXPECT_EQ(parse_mismatch_report(encode_mismatch_report(key)), key);
+}
+
+TEST(TransferFrame, RejectsCountsOutOfRange) {
+  EXPECT_FALSE(parse_transfer_frame(encode_transfer_frame(InterestFrame{{}, {.counts = {}}})));
+  EXPECT_FALSE(parse_transfer_frame(encode_transfer_frame(InterestFrame{{}, {.counts = {33}}})));
+}
+
+TEST(PacketProtection, ComputesTheStandardCrc32c) {
+  EXPECT_EQ(~compute_crc32c(as_byte_span("123456789"), UINT32_MAX), 0xE3069283);
+}
+
+TEST(PacketProtection, BindsKeyBytesAndFullSequenceNumber) {
+  for (const ProtectionMode mode : {ProtectionMode::kChecksum, ProtectionMode::kGmac}) {
+    PacketProtection protection(mode, {1});
+    Bytes packet(100, 0x80);
+    protection.seal_packet(packet, 5);
+    EXPECT_TRUE(protection.verify_packet(packet, 5));
+    EXPECT_FALSE(protection.verify_packet(packet, 5 + kTruncatedMask + 1));
+    EXPECT_FALSE(PacketProtection(mode, {2}).verify_packet(packet, 5));
+    for (uint8_t& byte : packet) {
+      byte ^= 1;
+      EXPECT_FALSE(protection.verify_packet(packet, 5));
+      byte ^= 1;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rankcast
