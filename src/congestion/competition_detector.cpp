@@ -1,6 +1,7 @@
 #include "congestion/competition_detector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace rankcast {
 namespace {
@@ -10,7 +11,8 @@ constexpr double kMaxShare = 0.48;
 /// After this time the competitor must be detected again, so a false detection does not persist.
 constexpr double kShareLifetimeSeconds = 15;
 
-constexpr double kMinEpisodeLoopDelays = 4;
+constexpr double kCheckpointLoopDelays = 2.5;
+constexpr double kSuppressionSeconds = 2;
 
 /// A delay or a rate has clearly fallen when it is below this fraction of its reference.
 constexpr double kDecreaseRatio = 0.7;
@@ -28,6 +30,13 @@ void CompetitionDetector::add_sample(const PathSample& sample, const ControlStat
   if (remaining_time_s_ > 0) {
     remaining_time_s_ -= sample.duration_s;
     adapt_share(sample, state, random_loss_rate);
+    // The other traffic neither yielded to loss nor took the released capacity: it has a constant rate.
+    if (share_ < kMaxShare * kShareDecreaseFactor && state.queue_delay_s < state.target_delay_s) {
+      remaining_time_s_ = 0;
+      suppression_time_s_ = kSuppressionSeconds;
+    }
+  } else if (suppression_time_s_ > 0) {
+    suppression_time_s_ -= sample.duration_s;
   } else if (detect_competitor(sample, state)) {
     share_ = kMaxShare;
     remaining_time_s_ = kShareLifetimeSeconds;
@@ -43,11 +52,15 @@ bool CompetitionDetector::detect_competitor(const PathSample& sample, const Cont
   }
   episode_.loop_count += sample.duration_s / state.loop_delay_s;
   episode_.max_capacity_pps = std::max(episode_.max_capacity_pps, state.capacity_pps);
-  episode_.max_queue_delay_s = std::max(episode_.max_queue_delay_s, state.queue_delay_s);
-  const bool is_draining = state.queue_delay_s < kDecreaseRatio * episode_.max_queue_delay_s;
-  return episode_.loop_count >= (is_draining ? 3 : 1) * kMinEpisodeLoopDelays &&
-         state.queue_delay_s > state.target_delay_s &&
-         state.capacity_pps < kDecreaseRatio * episode_.max_capacity_pps;
+  if (episode_.loop_count < kCheckpointLoopDelays) {
+    return false;
+  }
+  episode_.loop_count = 0;
+  const bool is_draining =
+      state.queue_delay_s < 0.97 * std::exchange(episode_.checkpoint_queue_delay_s, state.queue_delay_s);
+  const bool has_rate_fallen = state.capacity_pps < kDecreaseRatio * episode_.max_capacity_pps;
+  return !is_draining && state.link_share < kMaxShare &&
+         state.queue_delay_s > (has_rate_fallen ? 1 : 1.5) * state.target_delay_s;
 }
 
 void CompetitionDetector::adapt_share(const PathSample& sample, const ControlState& state,
@@ -60,7 +73,7 @@ void CompetitionDetector::adapt_share(const PathSample& sample, const ControlSta
   }
   const double loss_rate = 1 - (loss_window_.received_count / loss_window_.sent_count);
   share_ = loss_rate > random_loss_rate + kMaxCongestionLossRate
-               ? share_ * kShareDecreaseFactor
+               ? share_ * kShareDecreaseFactor * (1 - loss_rate)
                : std::min(kMaxShare, share_ + kShareIncrement);
   loss_window_ = {};
 }

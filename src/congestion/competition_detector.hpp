@@ -17,9 +17,10 @@ class CompetitionDetector {
  private:
   /// A period in which the queue never fell clearly below the target.
   struct Episode {
-    double loop_count = 0;
+    double loop_count = 0;  ///< Since the last checkpoint.
+
     double max_capacity_pps = 0;
-    double max_queue_delay_s = 0;
+    double checkpoint_queue_delay_s = std::numeric_limits<double>::infinity();
   };
 
   struct LossWindow {
@@ -35,6 +36,7 @@ class CompetitionDetector {
   LossWindow loss_window_;
   double share_ = 0;
   double remaining_time_s_ = 0;
+  double suppression_time_s_ = 0;
 };
 
 }  // namespace rankcast

@@ -12,13 +12,20 @@
 namespace rankcast {
 namespace {
 
-constexpr double kMinRatePps = 8;
+constexpr double kMinRatePps = 4;
 constexpr double kMaxRatePps = 1e7;
-constexpr double kInitialWindowPackets = 64;
+constexpr double kInitialWindowPackets = 32;
 constexpr double kMinInitialRatePps = 200;
-constexpr double kMaxInitialRatePps = 4000;
+constexpr double kMaxInitialRatePps = 3000;
 
 constexpr double kStartupGain = 2.5;
+constexpr double kMinStartupGain = 1.25;
+constexpr double kMaxStartupGain = 6;
+constexpr double kMaxJumpGain = 3;
+
+/// With more jitter, dispersion underestimates the link rate.
+constexpr double kNegligibleJitterSeconds = 0.00005;
+
 constexpr double kMinGain = 0.5;
 constexpr double kMaxProbeGain = 1.75;
 constexpr double kInitialProbeIncrement =
@@ -35,7 +42,8 @@ constexpr double kMinLoopDelaySeconds = 0.015;
 
 /// After an overflow the rate stays just below the capacity, where all remaining loss is random.
 constexpr double kHoldRateFactor = 0.98;
-constexpr double kHoldLoopDelays = 4;
+constexpr double kHoldProbePeriods = 4;
+constexpr double kMinProbePeriodAfterOverflowSeconds = 0.08;
 constexpr Duration kBufferEstimateLifetime = 20s;
 
 constexpr double kMaxBurstSeconds = 0.014;
@@ -45,7 +53,9 @@ constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported que
 /// One feedback packet per 24 Data packets is 0.3% of the content.
 constexpr double kPacketsPerFeedback = 24;
 constexpr double kMaxFeedbackIntervalSeconds = 0.25;
-constexpr double kUrgentRateChange = 0.15;
+
+/// Feedback is immediate when the relative rate change times the packets since the last one exceeds this.
+constexpr double kUrgentRateErrorPackets = 0.7;
 
 /// The window lets the sender continue through this many consecutive lost feedback packets.
 constexpr double kFeedbackLossTolerance = 16;
@@ -60,12 +70,14 @@ class QueueTargetController final : public CongestionController {
         allowance_(compute_allowance()) {}
 
   bool handle_data(TimePoint now, const DataArrival& arrival) override {
+    ++packets_since_feedback_;
     const auto sample = sampler_.add_arrival(now, arrival, allowance_, from_seconds(get_min_interval_s()));
     if (!sample) {
       return false;
     }
     handle_sample(now, *sample);
-    return std::abs((get_pacing_rate_pps() / allowance_.pacing_rate_pps) - 1) > kUrgentRateChange;
+    return std::abs((get_pacing_rate_pps() / allowance_.pacing_rate_pps) - 1) * packets_since_feedback_ >
+           kUrgentRateErrorPackets;
   }
 
   // The sampler counts losses from sequence numbers, in the interval in which they occurred.
@@ -79,7 +91,10 @@ class QueueTargetController final : public CongestionController {
 
   void handle_outage_end(TimePoint /*now*/) override { sampler_.ignore_next_gap(); }
 
-  SendAllowance update_allowance(TimePoint /*now*/) override { return allowance_ = compute_allowance(); }
+  SendAllowance update_allowance(TimePoint /*now*/) override {
+    packets_since_feedback_ = 0;
+    return allowance_ = compute_allowance();
+  }
 
   [[nodiscard]] double get_delivery_rate_pps() const override {
     return get_usable_rate_pps() * (1 - get_loss_rate());
@@ -118,51 +133,94 @@ class QueueTargetController final : public CongestionController {
     const bool is_queue_partly_full =
         !is_queue_empty() && queue_.get_queue_delay_s(sample.max_delay_s) < 0.7 * peak_queue_delay_s_ &&
         queue_delay_s_ < 2 * get_target_delay_s();
-    if (now < hold_end_time_ || is_queue_partly_full) {
+    if (is_queue_partly_full) {
       loss_classifier_.add_uncongested_sample(sample);
-    } else if (const auto overflow = loss_classifier_.detect_overflow(sample)) {
+    } else if (const auto overflow = loss_classifier_.detect_overflow(sample, get_loss_phase(now))) {
       handle_overflow(now, *overflow);
     }
   }
 
   void handle_overflow(TimePoint now, const Overflow& overflow) {
-    capacity_pps_ =
-        kHoldRateFactor * std::min(overflow.capacity_pps, std::max(capacity_pps_, get_pacing_rate_pps()));
+    // Dispersion is the more precise estimate if this flow is alone, which a second overflow disproves.
+    const double link_rate_pps = sampler_.get_dispersion_rate_pps();
+    const bool matches_link_rate =
+        now >= hold_end_time_ && std::abs(overflow.capacity_pps - link_rate_pps) < 0.2 * link_rate_pps;
+    capacity_pps_ = kHoldRateFactor * std::min(matches_link_rate ? link_rate_pps : overflow.capacity_pps,
+                                               std::max(capacity_pps_, get_pacing_rate_pps()));
+    congested_link_share_ = get_link_share();
     peak_queue_delay_s_ = queue_.get_queue_delay_s(overflow.max_delay_s);
-    is_buffer_size_known_ = true;
     is_in_startup_ = false;
-    recovery_end_time_ = now + from_seconds(get_loop_delay_s());
-    hold_end_time_ = now + from_seconds(kHoldLoopDelays * get_loop_delay_s());
     queue_.handle_overflow();
+    hold_end_time_ = recovery_end_time_ = now + from_seconds(get_loop_delay_s());
+    is_buffer_size_known_ = peak_queue_delay_s_ < kMaxBurstSeconds + (2 * kMaxTargetSeconds);
+    if (is_buffer_size_known_) {
+      hold_end_time_ = now + from_seconds(kHoldProbePeriods * get_probe_period_s());
+      // A high estimate of random loss may be a policer's loss, which only a much lower rate reveals.
+      capacity_pps_ *= 1 - (std::max(0.0, get_loss_rate() - 0.1) / 2);
+    }
   }
 
   void update_capacity(TimePoint now, const PathSample& sample) {
-    double estimate_pps = std::max(capacity_pps_, sample.sustained_rate_pps);
+    // Packets that a full queue or a policer drops do not pass the bottleneck.
+    const double admitted_fraction =
+        std::min(1.0, sample.received_count / sample.sent_count / (1 - get_loss_rate()));
+    double estimate_pps = std::max(capacity_pps_, admitted_fraction * sample.sustained_rate_pps);
     if (queue_delay_s_ > get_target_delay_s()) {
       estimate_pps =
           std::max(sample.arrival_rate_pps, std::min(capacity_pps_, sample.active_arrival_rate_pps));
+      if (queue_delay_s_ > 3 * get_target_delay_s()) {
+        estimate_pps =
+            std::clamp(sampler_.get_dispersion_rate_pps(), admitted_fraction * estimate_pps, estimate_pps);
+      }
       is_in_startup_ = false;
     }
     const double limit_pps = now < hold_end_time_ ? capacity_pps_ : kMaxRatePps;
     capacity_pps_ = std::max(kMinRatePps, std::min(estimate_pps, limit_pps));
+    if (queue_delay_s_ > get_target_delay_s()) {
+      congested_link_share_ = std::lerp(congested_link_share_, get_link_share(), 0.25);
+    }
+  }
+
+  [[nodiscard]] double get_link_rate_gain() const {
+    return congested_link_share_ * sampler_.get_dispersion_rate_pps() / capacity_pps_;
   }
 
   void update_gain(TimePoint now, const PathSample& sample) {
     if (is_in_startup_) {
+      const bool is_link_rate_precise =
+          queue_.get_jitter_s() < kNegligibleJitterSeconds && get_link_rate_gain() > 0;
+      gain_ = std::clamp(get_link_rate_gain(), is_link_rate_precise ? kMinStartupGain : kStartupGain,
+                         kMaxStartupGain);
       return;
     }
     // Correcting the error over two loop delays is close to critical damping.
     gain_ = 1 + ((get_target_delay_s() - queue_delay_s_) / (2 * get_loop_delay_s()));
     const bool is_holding = now < hold_end_time_;
-    if (is_holding || !is_queue_empty()) {
+    if (is_holding || queue_delay_s_ > 0.75 * get_target_delay_s()) {
       empty_queue_loop_count_ = 0;
-    } else if (sample.sustained_rate_pps > 0.9 * capacity_pps_) {
-      empty_queue_loop_count_ += sample.duration_s / get_loop_delay_s();
+    } else if (sample.active_duration_s > 0.9 * sample.duration_s ||
+               sample.sustained_rate_pps > capacity_pps_) {
+      empty_queue_loop_count_ += (is_queue_empty() ? 1 : 0.4) * sample.duration_s / get_probe_period_s();
     }
     if (empty_queue_loop_count_ > 1) {
-      gain_ += kInitialProbeIncrement * std::exp2(std::min(empty_queue_loop_count_ - 1, 10.0));
+      gain_ = std::min(kMaxProbeGain, gain_ + (kInitialProbeIncrement *
+                                               std::exp2(std::min(empty_queue_loop_count_ - 1, 10.0))));
     }
-    gain_ = std::clamp(gain_, kMinGain, is_holding ? 1 : kMaxProbeGain);
+    if (is_queue_empty() && get_link_rate_gain() > 1.15) {
+      gain_ = std::max(gain_, std::min(get_link_rate_gain(), kMaxJumpGain));
+    }
+    gain_ = std::clamp(gain_, kMinGain, is_holding ? 1 : kMaxJumpGain);
+  }
+
+  [[nodiscard]] LossPhase get_loss_phase(TimePoint now) const {
+    if (!is_buffer_size_known_) {
+      return LossPhase::kUnconstrained;
+    }
+    return now < hold_end_time_ ? LossPhase::kHolding : LossPhase::kProbing;
+  }
+
+  [[nodiscard]] double get_probe_period_s() const {
+    return std::max(get_loop_delay_s(), is_buffer_size_known_ ? kMinProbePeriodAfterOverflowSeconds : 0);
   }
 
   [[nodiscard]] bool is_queue_empty() const { return queue_delay_s_ < get_target_delay_s() / 4; }
@@ -172,7 +230,7 @@ class QueueTargetController final : public CongestionController {
     if (is_buffer_size_known_) {
       target_s = std::clamp(0.35 * peak_queue_delay_s_, kMinTargetSeconds, target_s);
     }
-    return target_s + queue_.get_jitter_s();
+    return target_s + (2 * queue_.get_jitter_s());
   }
 
   [[nodiscard]] double get_min_interval_s() const { return std::clamp(base_rtt_s_ / 4, 0.004, 0.05); }
@@ -183,12 +241,16 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] double get_loop_delay_s() const {
-    return std::max(kMinLoopDelaySeconds,
-                    base_rtt_s_ + queue_delay_s_ + sample_duration_s_ + get_feedback_interval_s());
+    return std::max(kMinLoopDelaySeconds, base_rtt_s_ + queue_delay_s_ + sample_duration_s_ +
+                                              std::min(get_feedback_interval_s(), 0.05));
   }
 
   [[nodiscard]] ControlState get_control_state() const {
-    return {queue_delay_s_, get_target_delay_s(), get_loop_delay_s(), capacity_pps_};
+    return {queue_delay_s_, get_target_delay_s(), get_loop_delay_s(), capacity_pps_, get_link_share()};
+  }
+
+  [[nodiscard]] double get_link_share() const {
+    return capacity_pps_ / std::max(capacity_pps_, sampler_.get_dispersion_rate_pps());
   }
 
   [[nodiscard]] double get_min_rate_pps() const {
@@ -202,7 +264,11 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] double get_burst_packets() const {
-    double burst_packets = std::clamp(kMaxBurstSeconds * get_usable_rate_pps(), 1.0, kMaxBurstPackets);
+    const double min_packets = competition_.get_min_share() > 0 || is_queue_empty() || capacity_pps_ > 80
+                                   ? 2
+                                   : 1;  // Dispersion needs pairs.
+    double burst_packets =
+        std::clamp(kMaxBurstSeconds * get_usable_rate_pps(), min_packets, kMaxBurstPackets);
     if (is_buffer_size_known_ || is_in_startup_) {
       const double buffer_packets = peak_queue_delay_s_ * get_usable_rate_pps();
       burst_packets = std::min(burst_packets, std::max(kSafeBurstPackets, 0.35 * buffer_packets));
@@ -231,6 +297,9 @@ class QueueTargetController final : public CongestionController {
   double queue_delay_s_ = 0;
   double peak_queue_delay_s_ = 0;  ///< Since the last overflow. A lower bound on the size of the buffer.
   double sample_duration_s_ = 0;
+  double packets_since_feedback_ = 0;
+  double congested_link_share_ = 1;  ///< The link share when the capacity was last reached.
+
   double empty_queue_loop_count_ = 0;
   bool is_in_startup_ = true;
   bool is_buffer_size_known_ = false;

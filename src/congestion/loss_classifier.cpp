@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace rankcast {
 namespace {
@@ -23,28 +24,47 @@ void LossClassifier::add_uncongested_sample(const PathSample& sample) {
   learn_from_excursion();
 }
 
-std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample) {
+std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample, LossPhase phase) {
+  if (std::exchange(phase_, phase) == LossPhase::kHolding && phase != LossPhase::kHolding) {
+    learn_from_excursion();
+  }
   extend_excursion(sample);
   const double deviation = std::sqrt(random_loss_.squared_gap_sum / random_loss_.sent_count);
   const double tolerated_loss_rate = get_random_loss_rate() + kMinDrift + (kDriftPerDeviation * deviation);
   excursion_.excess_loss_count += (sample.sent_count * (1 - tolerated_loss_rate)) - sample.received_count;
   if (excursion_.excess_loss_count <= 0) {
-    learn_from_excursion();
+    if (phase != LossPhase::kProbing) {
+      learn_from_excursion();
+    }
+    excursion_ = {};
     return std::nullopt;
   }
   if (excursion_.excess_loss_count < kMinThresholdPackets + (kThresholdPacketsPerDeviation * deviation) ||
       excursion_.active_duration_s <= 0) {
     return std::nullopt;
   }
+  if (is_loss_independent_of_rate()) {
+    random_loss_ = std::exchange(excursion_, {}).counts;
+    return std::nullopt;
+  }
   const double delivery_rate_pps =
       (excursion_.counts.sent_count - excursion_.counts.lost_count) / excursion_.active_duration_s;
-  excursion_ = {};
+  previous_overflow_ = std::exchange(excursion_, {});
   return Overflow{.capacity_pps = delivery_rate_pps / (1 - get_random_loss_rate()),
                   .max_delay_s = sample.max_delay_s};
 }
 
 double LossClassifier::get_random_loss_rate() const {
   return std::clamp(random_loss_.lost_count / random_loss_.sent_count, 0.0, kMaxRandomLossRate);
+}
+
+// At a full queue or a policer, the fraction that arrives is inversely proportional to the send rate.
+bool LossClassifier::is_loss_independent_of_rate() const {
+  const double rate_decrease =
+      std::log(previous_overflow_.get_send_rate_pps() / excursion_.get_send_rate_pps());
+  const double delivery_change =
+      std::log((1 - excursion_.counts.get_loss_rate()) / (1 - previous_overflow_.counts.get_loss_rate()));
+  return rate_decrease > 0.05 && std::abs(delivery_change) < std::min(rate_decrease / 2, 0.15);
 }
 
 void LossClassifier::extend_excursion(const PathSample& sample) {

@@ -13,6 +13,13 @@ struct Overflow {
   double max_delay_s = 0;
 };
 
+/// How the send rate of a sample relates to the capacity of the last overflow.
+enum class LossPhase : uint8_t {
+  kUnconstrained,  ///< There was no recent overflow.
+  kHolding,        ///< Below the capacity.
+  kProbing,        ///< Possibly above it, so the sample is no evidence of random loss.
+};
+
 /// A cumulative sum (CUSUM) test against the learned mean and variance of random loss.
 class LossClassifier {
  public:
@@ -20,7 +27,7 @@ class LossClassifier {
   void add_uncongested_sample(const PathSample& sample);
 
   /// Tests any other sample.
-  std::optional<Overflow> detect_overflow(const PathSample& sample);
+  std::optional<Overflow> detect_overflow(const PathSample& sample, LossPhase phase);
 
   [[nodiscard]] double get_random_loss_rate() const;
 
@@ -29,6 +36,8 @@ class LossClassifier {
     double sent_count = 0;
     double lost_count = 0;
     double squared_gap_sum = 0;
+
+    [[nodiscard]] double get_loss_rate() const { return lost_count / sent_count; }
   };
 
   /// The samples since the cumulative sum was last zero.
@@ -36,14 +45,19 @@ class LossClassifier {
     LossCounts counts;
     double excess_loss_count = 0;
     double active_duration_s = 0;
+
+    [[nodiscard]] double get_send_rate_pps() const { return counts.sent_count / active_duration_s; }
   };
 
   void extend_excursion(const PathSample& sample);
   void learn_from_excursion();
+  [[nodiscard]] bool is_loss_independent_of_rate() const;
 
   /// The prior is bursty, so that one burst among the first packets does not end the start-up.
   LossCounts random_loss_{.sent_count = 60, .lost_count = 3, .squared_gap_sum = 20};
   Excursion excursion_;
+  Excursion previous_overflow_;
+  LossPhase phase_ = LossPhase::kUnconstrained;
 };
 
 }  // namespace rankcast

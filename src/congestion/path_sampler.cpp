@@ -15,8 +15,8 @@ constexpr Duration kSlowLinkInterval = 60ms;
 /// A longer run of missing packets is an outage, which says nothing about congestion or random loss.
 constexpr uint64_t kMaxGapPackets = 64;
 
-constexpr double kMinDispersionPairs = 6;
-constexpr double kMaxDispersionPairs = 500;
+constexpr double kMinDispersionPairs = 1;
+constexpr double kDispersionHistorySeconds = 0.1;
 
 double compute_rate(uint64_t packet_count, Duration duration) {
   return static_cast<double>(packet_count) / to_seconds(std::max<Duration>(duration, 1us));
@@ -96,8 +96,9 @@ void PathSampler::start_interval() {
 
 bool PathSampler::is_interval_complete(Duration min_interval) const {
   const Duration duration = position_.arrival_time - interval_.start.arrival_time;
-  return duration >= min_interval && interval_.burst_count >= kMinIntervalBursts &&
-         (interval_.received_count >= kMinIntervalPackets || duration >= kSlowLinkInterval);
+  return duration >= min_interval &&
+         ((interval_.burst_count >= kMinIntervalBursts && interval_.received_count >= kMinIntervalPackets) ||
+          duration >= kSlowLinkInterval);
 }
 
 PathSample PathSampler::finish_interval() {
@@ -119,6 +120,7 @@ PathSample PathSampler::finish_interval() {
       .received_count = static_cast<double>(interval_.received_count),
       .squared_gap_sum = static_cast<double>(interval_.squared_gap_sum),
       .min_delay_s = min_delay_s,
+      .last_delay_s = to_seconds(position_.get_delay()),
       .max_delay_s = to_seconds(interval_.max_delay),
       .jitter_s = std::clamp(mean_delay_s - min_delay_s, 0.0, to_seconds(interval_.max_delay_decrease)),
       .sustained_rate_pps =
@@ -128,8 +130,10 @@ PathSample PathSampler::finish_interval() {
 
   std::shift_left(anchors_.begin(), anchors_.end(), 1);
   anchors_.back() = interval_.min_delay_position;
-  if (dispersion_pair_count_ > kMaxDispersionPairs) {
-    dispersion_time_s_ *= kMaxDispersionPairs / std::exchange(dispersion_pair_count_, kMaxDispersionPairs);
+  if (dispersion_pair_count_ > 2 * kMinDispersionPairs) {
+    const double weight = std::max(0.5, 1 - (sample.duration_s / kDispersionHistorySeconds));
+    dispersion_pair_count_ *= weight;
+    dispersion_time_s_ *= weight;
   }
   start_interval();
   return sample;

@@ -18,6 +18,7 @@ struct PathSample {
   double squared_gap_sum = 0;  ///< The sum of the squared lengths of the runs of missing packets.
 
   double min_delay_s = 0;
+  double last_delay_s = 0;
   double max_delay_s = 0;
   double jitter_s = 0;  ///< How far the typical delay exceeds `min_delay_s` for reasons other than a queue.
 

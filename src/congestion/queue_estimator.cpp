@@ -6,7 +6,7 @@
 namespace rankcast {
 namespace {
 
-constexpr double kJitterSmoothing = 1.0 / 16;
+constexpr double kJitterSmoothing = 0.1;
 constexpr double kMinPlateauToleranceSeconds = 0.0005;
 constexpr double kMinPlateauLoopDelays = 1.5;
 
@@ -34,8 +34,8 @@ std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sam
     return std::nullopt;
   }
   plateau_->duration_s += sample.duration_s;
-  plateau_->expected_decrease_s +=
-      sample.duration_s * (state.queue_delay_s - state.target_delay_s) / (2 * state.loop_delay_s);
+  plateau_->expected_decrease_s += state.link_share * sample.duration_s *
+                                   (state.queue_delay_s - state.target_delay_s) / (2 * state.loop_delay_s);
   if (plateau_->duration_s < kMinPlateauLoopDelays * state.loop_delay_s ||
       plateau_->expected_decrease_s < kExpectedDecreaseFactor * tolerance_s) {
     return std::nullopt;

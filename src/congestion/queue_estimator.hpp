@@ -13,6 +13,7 @@ struct ControlState {
   double target_delay_s = 0;
   double loop_delay_s = 0;  ///< From a change of the pacing rate to the sample that shows its effect.
   double capacity_pps = 0;
+  double link_share = 1;  ///< `capacity_pps` as a fraction of the rate of the whole bottleneck.
 };
 
 /// Tracks the base delay, which is the delay with an empty queue. It rises when the route changes or the
