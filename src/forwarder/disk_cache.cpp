@@ -68,7 +68,7 @@ Result<std::unique_ptr<DiskCache>> DiskCache::open(const DiskCacheOptions& optio
         "a quarter of --cache-size",
         options.capacity_bytes, kGenerationBytes, max_slot_count * kGenerationBytes);
   }
-  std::unique_ptr<DiskCache> cache(new DiskCache(options, budget, seed));
+  std::unique_ptr<DiskCache> cache(new DiskCache(options, store, seed));
   RANKCAST_RETURN_IF_ERROR(cache->open_files(options));
   RANKCAST_RETURN_IF_ERROR(cache->load_index());
   return cache;
