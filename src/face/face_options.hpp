@@ -32,6 +32,12 @@ struct FaceTableOptions {
 /// Why the last handshake of an outgoing face failed.
 enum class HandshakeError : uint8_t { kNone, kWrongNetworkKey, kUnsupportedVersion, kOverloaded };
 
+inline std::string_view describe_handshake_error(HandshakeError error) {
+  constexpr std::array kDescriptions{"no response", "wrong network key", "unsupported protocol version",
+                                     "overloaded"};
+  return kDescriptions.at(static_cast<size_t>(error));
+}
+
 struct FaceInfo {
   FaceState state = FaceState::kConnecting;
   NetworkPath path;

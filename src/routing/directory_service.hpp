@@ -6,8 +6,11 @@
 #include <unordered_map>
 
 #include "face/face_table.hpp"
+#include "routing/rate_limiter.hpp"
 
 namespace rankcast {
+
+struct DirectoryRequest;
 
 class DirectoryService final : public FaceListener {
  public:
@@ -24,8 +27,16 @@ class DirectoryService final : public FaceListener {
   void handle_face_down(TimePoint now, FaceId face_id) override;
 
  private:
+  bool admit_request(TimePoint now, FaceId face_id, const DirectoryRequest& request);
+
   FaceTable* faces_;
   RequestHandler forward_request_;
+  std::unordered_map<FaceId, RateLimiter> face_limiters_;
+  RateLimiter table_limiter_;
+  RateLimiter listing_limiter_;
+  uint64_t malformed_count_ = 0;
+  uint64_t rate_limited_count_ = 0;
+  uint64_t backlog_drop_count_ = 0;
 };
 
 }  // namespace rankcast

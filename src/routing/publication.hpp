@@ -1,13 +1,26 @@
-// What the catalog knows about one (name, content ID) pair.
+// What the catalog knows about origins and about (name, content ID) pairs.
 #pragma once
 
 #include "content/certificate.hpp"
 
 namespace rankcast {
 
+inline constexpr size_t kMaxLabelBytes = 64;
+
+struct OriginDescription {
+  StoreId store_id;
+  uint16_t origin_count = 0;  ///< The value of --origin-count, or 0 if it is not given.
+  std::string label;          ///< Shown in listings, such as the listen address. Truncated to 64 bytes.
+  bool operator==(const OriginDescription&) const = default;
+};
+
 struct Publication {
   std::shared_ptr<const Manifest> manifest;
   Certificate certificate;
+
+  bool operator==(const Publication& other) const {
+    return *manifest == *other.manifest && certificate == other.certificate;
+  }
 };
 
 struct HolderInfo {
@@ -23,5 +36,8 @@ struct PublicationInfo {
   std::vector<HolderInfo> holders;
   bool operator==(const PublicationInfo&) const = default;
 };
+
+/// Truncates `label` to kMaxLabelBytes and replaces each byte that is not printable ASCII with '?'.
+std::string sanitize_label(std::string_view label);
 
 }  // namespace rankcast

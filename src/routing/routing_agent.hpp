@@ -18,21 +18,14 @@ class RoutingDelegate {
   /// get_route() or find_manifest() may return something else for any content.
   virtual void handle_routes_changed(TimePoint now) = 0;
 
-  /// Another origin announces a trusted, certified publication that is not revoked. Called once per holder.
+  /// Another origin announces a trusted, certified publication that is not revoked. Calls may repeat.
   virtual void handle_publication(TimePoint /*now*/, const Publication& /*publication*/) {}
 
-  /// A new trusted tombstone has arrived. An origin stores it and deletes what it revokes.
+  /// A trusted tombstone has arrived. An origin stores it and deletes what it revokes.
   virtual void handle_tombstone(TimePoint /*now*/, const Tombstone& /*tombstone*/) {}
 
   /// A tombstone has revoked the last name of the content. A router drops it from its caches.
   virtual void handle_content_revoked(TimePoint /*now*/, const ContentId& /*content_id*/) {}
-};
-
-struct OriginDescription {
-  StoreId store_id;
-  uint16_t origin_count = 0;  ///< The value of --origin-count, or 0 if it is not given.
-  std::string label;          ///< Shown in listings, such as the listen address. Truncated to 64 bytes.
-  bool operator==(const OriginDescription&) const = default;
 };
 
 class RoutingAgent {

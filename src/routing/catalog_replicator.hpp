@@ -1,0 +1,47 @@
+// Copies each origin's log from one next hop towards that origin, and serves the neighbors that do the same.
+// Each subscriber has one delta in flight per origin, so route updates never queue behind a large catalog.
+#pragma once
+
+#include "routing/catalog.hpp"
+#include "routing/distance_vector.hpp"
+
+namespace rankcast {
+
+/// Returns whether an origin is reachable, this node included, and all reachable origins' logs are loaded.
+bool is_catalog_synchronized(const Catalog& catalog, const DistanceVector& routes);
+
+class CatalogReplicator {
+ public:
+  CatalogReplicator(NodeId node_id, Catalog& catalog, const DistanceVector& routes,
+                    RoutingMessageSender send_message)
+      : node_id_(node_id), catalog_(&catalog), routes_(&routes), send_message_(std::move(send_message)) {}
+
+  void add_subscription(FaceId face_id, const CatalogSubscription& subscription);
+  void apply_delta(TimePoint now, FaceId face_id, const CatalogDelta& delta);
+  void remove_neighbor(FaceId face_id);
+
+  /// Call it after any change of the catalog or the routes. Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+ private:
+  struct Stream {
+    std::optional<FaceId> upstream;
+    bool is_subscribed = false;
+    TimePoint next_subscription_time = TimePoint::min();
+    std::map<FaceId, CatalogSubscription> subscribers;
+  };
+
+  TimePoint renew_subscription(TimePoint now, NodeId origin_id);
+  void serve_subscribers(NodeId origin_id, Stream& stream);
+  TimePoint remove_obsolete_logs(TimePoint now);
+  [[nodiscard]] bool is_superseded(NodeId origin_id) const;
+
+  NodeId node_id_;
+  Catalog* catalog_;
+  const DistanceVector* routes_;
+  RoutingMessageSender send_message_;
+  std::map<NodeId, Stream> streams_;
+  std::map<NodeId, TimePoint> expiry_times_;  ///< For the logs of unreachable origins.
+};
+
+}  // namespace rankcast

@@ -1,0 +1,100 @@
+#include "routing/directory_messages.hpp"
+
+#include "content/tombstone.hpp"
+#include "routing/message_fields.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint8_t kDirectoryVersion = 1;
+constexpr uint8_t kReplyType = 3;  ///< The lower types are the values of DirectoryOperation.
+constexpr size_t kMaxRowsPerReply = 256;
+
+void write_holder(ByteWriter& writer, const HolderInfo& holder) {
+  writer.write_bytes(holder.store_id.bytes);
+  writer.write_string(holder.label);
+  write_flag(writer, holder.is_reachable);
+}
+
+HolderInfo read_holder(ByteReader& reader) {
+  return {.store_id = {reader.read_array<kStoreIdBytes>()},
+          .label = sanitize_label(reader.read_string()),
+          .is_reachable = read_flag(reader)};
+}
+
+void write_row(ByteWriter& writer, const PublicationInfo& row) {
+  write_manifest(writer, row.manifest);
+  write_list(writer, row.holders, write_holder);
+}
+
+PublicationInfo read_row(ByteReader& reader) {
+  return {.manifest = read_manifest(reader), .holders = read_list(reader, kMaxHoldersPerRow, read_holder)};
+}
+
+}  // namespace
+
+Bytes encode_directory_request(const DirectoryRequest& request) {
+  Bytes bytes{kDirectoryVersion, static_cast<uint8_t>(request.operation)};
+  ByteWriter writer(bytes);
+  writer.write_varint(request.request_id);
+  if (request.operation == DirectoryOperation::kList) {
+    writer.write_string(request.name_prefix);
+    writer.write_string(request.after_name);
+  } else {
+    write_content_reference(writer, request.reference);
+  }
+  return bytes;
+}
+
+std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_integer<uint8_t>() != kDirectoryVersion) return std::nullopt;
+  DirectoryRequest request{.operation = read_enumerator(reader, DirectoryOperation::kList),
+                           .request_id = reader.read_varint()};
+  if (request.operation == DirectoryOperation::kList) {
+    request.name_prefix = reader.read_string();
+    request.after_name = reader.read_string();
+    if (request.name_prefix != "/" && !validate_name(request.name_prefix)) return std::nullopt;
+  } else {
+    request.reference = read_content_reference(reader);
+  }
+  if (!reader.is_complete()) return std::nullopt;
+  return request;
+}
+
+Bytes encode_directory_reply(const DirectoryReply& reply) {
+  Bytes bytes{kDirectoryVersion, kReplyType};
+  ByteWriter writer(bytes);
+  writer.write_varint(reply.request_id);
+  write_enumerator(writer, reply.status);
+  writer.write_varint(reply.denial_count);
+  writer.write_varint(reply.origin_count);
+  write_flag(writer, reply.is_unpublished);
+  write_flag(writer, reply.has_next_page);
+  write_list(writer, reply.rows, write_row);
+  return bytes;
+}
+
+std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_integer<uint8_t>() != kDirectoryVersion) return std::nullopt;
+  if (reader.read_integer<uint8_t>() != kReplyType) return std::nullopt;
+  DirectoryReply reply{.request_id = reader.read_varint(),
+                       .status = read_enumerator(reader, DirectoryStatus::kOverloaded),
+                       .denial_count = reader.read_varint<uint16_t>(),
+                       .origin_count = reader.read_varint<uint16_t>(),
+                       .is_unpublished = read_flag(reader),
+                       .has_next_page = read_flag(reader),
+                       .rows = read_list(reader, kMaxRowsPerReply, read_row)};
+  if (!reader.is_complete()) return std::nullopt;
+  return reply;
+}
+
+size_t get_encoded_size(const std::vector<PublicationInfo>& rows) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_list(writer, rows, write_row);
+  return bytes.size();
+}
+
+}  // namespace rankcast

@@ -1,0 +1,53 @@
+// The configured peers, and the state of each face to a router or an origin.
+#pragma once
+
+#include "face/face_table.hpp"
+
+namespace rankcast {
+
+/// Only kUsable has a finite cost.
+enum class NeighborState : uint8_t {
+  kUsable,
+  kDuplicate,  ///< Both nodes name each other, and the face that the lower NodeId opened is usable.
+  kQuarantined,
+  kSilent,
+};
+
+struct Neighbor {
+  NodeId node_id{};
+  Role role = Role::kRouter;
+  NeighborState state = NeighborState::kUsable;
+};
+
+/// The faces that have a session.
+using NeighborMap = std::map<FaceId, Neighbor>;
+
+class NeighborTable {
+ public:
+  explicit NeighborTable(FaceTable& faces) : faces_(&faces) {}
+
+  void set_peers(const std::vector<SocketAddress>& addresses);
+
+  /// Returns false, and does nothing, unless the face leads to another router or origin.
+  bool add_face(FaceId face_id);
+  void remove_face(FaceId face_id) { neighbors_.erase(face_id); }
+  void quarantine_face(FaceId face_id, TimePoint end_time) { quarantine_end_times_[face_id] = end_time; }
+
+  /// Recomputes every state. Returns when the next quarantine ends.
+  TimePoint update_states(TimePoint now);
+
+  [[nodiscard]] const NeighborMap& get_neighbors() const { return neighbors_; }
+  [[nodiscard]] const std::map<SocketAddress, FaceId>& get_peers() const { return peers_; }
+
+ private:
+  [[nodiscard]] bool is_opened_by_lower_node(const FaceInfo& face) const;
+
+  FaceTable* faces_;
+  std::map<SocketAddress, FaceId> peers_;
+  NeighborMap neighbors_;
+  std::map<FaceId, TimePoint> quarantine_end_times_;  ///< A quarantine outlasts the session.
+};
+
+std::string_view to_string(NeighborState state);
+
+}  // namespace rankcast

@@ -1,0 +1,75 @@
+#include "routing/query_forwarder.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Bounds the queries that Interests for arbitrary content IDs can cause per kQueryRetryInterval.
+constexpr size_t kMaxRecentContentQueries = 4096;
+
+}  // namespace
+
+void QueryForwarder::send_query(const CatalogQuery& query) {
+  const std::vector<FaceId>& next_hops = routes_->get_route(query.origin_id).next_hops;
+  if (next_hops.empty() || query.return_path.size() > kMaxQueryHops) {
+    ++drop_count_;
+    return;
+  }
+  send_message_(next_hops[random_.sample_below(next_hops.size())], query);
+}
+
+void QueryForwarder::request_content_entries(const ContentId& content_id) {
+  for (const NodeId origin_id : loading_origins_) {
+    if (recent_content_queries_.contains({origin_id, content_id})) continue;
+    if (!catalog_->find_entries(origin_id, content_id).empty()) continue;
+    if (recent_content_queries_.size() == kMaxRecentContentQueries) {
+      ++drop_count_;
+      return;
+    }
+    recent_content_queries_.emplace(origin_id, content_id);
+    send_query({.origin_id = origin_id, .key = content_id});
+  }
+}
+
+void QueryForwarder::handle_query(FaceId face_id, CatalogQuery query) {
+  std::vector<CatalogEntry> entries = catalog_->find_entries(query.origin_id, query.key);
+  // Only the origin can tell that it has no further entry for a name.
+  const bool is_destination = routes_->get_route(query.origin_id).distance == 0;
+  if (!is_destination && (entries.empty() || std::holds_alternative<std::string>(query.key))) {
+    query.return_path.push_back(face_id);
+    send_query(query);
+    return;
+  }
+  entries.resize(std::min(entries.size(), kMaxEntriesPerMessage));
+  const OriginDescription& description = catalog_->find_log(query.origin_id)->description;
+  send_message_(
+      face_id,
+      CatalogAnswer{.query = std::move(query), .description = description, .entries = std::move(entries)});
+}
+
+bool QueryForwarder::handle_answer(CatalogAnswer& answer) {
+  if (!routes_->has_destination(answer.query.origin_id) ||
+      routes_->get_route(answer.query.origin_id).distance == 0) {
+    ++drop_count_;
+    return false;
+  }
+  catalog_->open_log(answer.query.origin_id, answer.description);
+  for (const CatalogEntry& entry : answer.entries) catalog_->add_entry(answer.query.origin_id, entry);
+  if (answer.query.return_path.empty()) return true;
+  const FaceId face_id = answer.query.return_path.back();
+  answer.query.return_path.pop_back();
+  send_message_(face_id, answer);
+  return false;
+}
+
+TimePoint QueryForwarder::poll(TimePoint now) {
+  loading_origins_ = routes_->list_remote_origins();
+  std::erase_if(loading_origins_,
+                [this](NodeId origin_id) { return catalog_->is_log_synchronized(origin_id); });
+  if (now >= recent_queries_expiry_time_) recent_content_queries_.clear();
+  recent_queries_expiry_time_ = recent_content_queries_.empty()
+                                    ? kNoDeadline
+                                    : std::min(recent_queries_expiry_time_, now + kQueryRetryInterval);
+  return recent_queries_expiry_time_;
+}
+
+}  // namespace rankcast

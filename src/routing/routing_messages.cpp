@@ -1,0 +1,186 @@
+#include "routing/routing_messages.hpp"
+
+#include "routing/message_fields.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint8_t kRoutingVersion = 1;
+
+void write_node_id(ByteWriter& writer, NodeId node_id) {
+  writer.write_integer(static_cast<uint64_t>(node_id));
+}
+NodeId read_node_id(ByteReader& reader) { return NodeId{reader.read_integer<uint64_t>()}; }
+
+void write_advertisement(ByteWriter& writer, const RouteAdvertisement& advertisement) {
+  write_node_id(writer, advertisement.origin_id);
+  writer.write_varint(advertisement.sequence_number);
+  writer.write_integer(advertisement.distance);
+}
+
+RouteAdvertisement read_advertisement(ByteReader& reader) {
+  return {.origin_id = read_node_id(reader),
+          .sequence_number = reader.read_varint(),
+          .distance = reader.read_integer<Distance>()};
+}
+
+void write_request(ByteWriter& writer, const SequenceRequest& request) {
+  write_node_id(writer, request.origin_id);
+  writer.write_varint(request.sequence_number);
+}
+
+SequenceRequest read_request(ByteReader& reader) {
+  return {.origin_id = read_node_id(reader), .sequence_number = reader.read_varint()};
+}
+
+void write_description(ByteWriter& writer, const OriginDescription& description) {
+  writer.write_bytes(description.store_id.bytes);
+  writer.write_integer(description.origin_count);
+  writer.write_string(description.label);
+}
+
+OriginDescription read_description(ByteReader& reader) {
+  return {.store_id = {reader.read_array<kStoreIdBytes>()},
+          .origin_count = reader.read_integer<uint16_t>(),
+          .label = sanitize_label(reader.read_string())};
+}
+
+void write_entry(ByteWriter& writer, const CatalogEntry& entry) {
+  writer.write_varint(entry.version);
+  writer.write_varint(entry.record.index());
+  if (const auto* publication = std::get_if<Publication>(&entry.record)) {
+    write_enumerator(writer, entry.state);
+    write_manifest(writer, *publication->manifest);
+    write_certificate(writer, publication->certificate);
+  } else {
+    write_tombstone(writer, std::get<Tombstone>(entry.record));
+  }
+}
+
+CatalogEntry read_entry(ByteReader& reader) {
+  CatalogEntry entry{.version = reader.read_varint()};
+  if (read_flag(reader)) {
+    entry.record = read_tombstone(reader);
+  } else {
+    entry.state = read_enumerator(reader, HoldingState::kRemoved);
+    auto manifest = std::make_shared<const Manifest>(read_manifest(reader));
+    entry.record = Publication{.manifest = std::move(manifest), .certificate = read_certificate(reader)};
+  }
+  return entry;
+}
+
+void write_body(ByteWriter& writer, const RouteUpdate& update) {
+  write_list(writer, update.advertisements, write_advertisement);
+  write_list(writer, update.requests, write_request);
+}
+
+RouteUpdate read_update(ByteReader& reader) {
+  return {.advertisements = read_list(reader, kMaxOriginCount, read_advertisement),
+          .requests = read_list(reader, kMaxOriginCount, read_request)};
+}
+
+void write_body(ByteWriter& writer, const CatalogSubscription& subscription) {
+  write_node_id(writer, subscription.origin_id);
+  writer.write_varint(subscription.after_version);
+  write_flag(writer, subscription.is_synchronized);
+}
+
+CatalogSubscription read_subscription(ByteReader& reader) {
+  return {.origin_id = read_node_id(reader),
+          .after_version = reader.read_varint(),
+          .is_synchronized = read_flag(reader)};
+}
+
+void write_body(ByteWriter& writer, const CatalogDelta& delta) {
+  write_node_id(writer, delta.origin_id);
+  write_description(writer, delta.description);
+  writer.write_varint(delta.after_version);
+  writer.write_varint(delta.through_version);
+  write_flag(writer, delta.is_synchronized);
+  write_list(writer, delta.entries, write_entry);
+}
+
+CatalogDelta read_delta(ByteReader& reader) {
+  return {.origin_id = read_node_id(reader),
+          .description = read_description(reader),
+          .after_version = reader.read_varint(),
+          .through_version = reader.read_varint(),
+          .is_synchronized = read_flag(reader),
+          .entries = read_list(reader, kMaxEntriesPerMessage, read_entry)};
+}
+
+void write_body(ByteWriter& writer, const CatalogQuery& query) {
+  write_node_id(writer, query.origin_id);
+  writer.write_varint(query.query_id);
+  write_list(writer, query.return_path, write_enumerator<FaceId>);
+  writer.write_varint(query.key.index());
+  if (const auto* name = std::get_if<std::string>(&query.key)) {
+    writer.write_string(*name);
+  } else {
+    writer.write_bytes(std::get<ContentId>(query.key).bytes);
+  }
+}
+
+CatalogQuery read_query(ByteReader& reader) {
+  CatalogQuery query{.origin_id = read_node_id(reader), .query_id = reader.read_varint()};
+  query.return_path =
+      read_list(reader, kMaxQueryHops, [](ByteReader& input) { return FaceId{input.read_varint()}; });
+  if (read_flag(reader)) {
+    query.key = ContentId{reader.read_array<kDigestBytes>()};
+  } else if (!validate_name(query.key.emplace<std::string>(reader.read_string()))) {
+    reader.set_invalid();
+  }
+  return query;
+}
+
+void write_body(ByteWriter& writer, const CatalogAnswer& answer) {
+  write_body(writer, answer.query);
+  write_description(writer, answer.description);
+  write_list(writer, answer.entries, write_entry);
+}
+
+CatalogAnswer read_answer(ByteReader& reader) {
+  return {.query = read_query(reader),
+          .description = read_description(reader),
+          .entries = read_list(reader, kMaxEntriesPerMessage, read_entry)};
+}
+
+void write_body(ByteWriter& writer, const Tombstone& tombstone) { write_tombstone(writer, tombstone); }
+
+std::optional<RoutingMessage> read_message(ByteReader& reader) {
+  switch (reader.read_integer<uint8_t>()) {
+    case 0:
+      return read_update(reader);
+    case 1:
+      return read_subscription(reader);
+    case 2:
+      return read_delta(reader);
+    case 3:
+      return read_query(reader);
+    case 4:
+      return read_answer(reader);
+    case 5:
+      return read_tombstone(reader);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Bytes encode_routing_message(const RoutingMessage& message) {
+  Bytes bytes{kRoutingVersion, static_cast<uint8_t>(message.index())};
+  ByteWriter writer(bytes);
+  std::visit([&](const auto& body) { write_body(writer, body); }, message);
+  return bytes;
+}
+
+std::optional<RoutingMessage> parse_routing_message(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_integer<uint8_t>() != kRoutingVersion) return std::nullopt;
+  std::optional<RoutingMessage> message = read_message(reader);
+  if (!reader.is_complete()) return std::nullopt;
+  return message;
+}
+
+}  // namespace rankcast

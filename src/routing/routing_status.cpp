@@ -1,0 +1,84 @@
+#include "routing/routing_status.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "routing/catalog_replicator.hpp"
+
+namespace rankcast {
+namespace {
+
+using nlohmann::json;
+
+std::string format_node_id(NodeId node_id) { return fmt::format("{:016x}", static_cast<uint64_t>(node_id)); }
+
+std::string format_face_address(const FaceTable& faces, FaceId face_id) {
+  const FaceInfo* face = faces.find_face(face_id);
+  return face == nullptr ? "closed" : face->path.remote.to_string();
+}
+
+std::string_view describe_peer_without_routes(const FaceInfo& face) {
+  return face.state == FaceState::kConnecting ? describe_handshake_error(face.handshake_error) : "this node";
+}
+
+json describe_neighbors(const FaceTable& faces, const NeighborTable& neighbors) {
+  json rows = json::array();
+  for (const auto& [face_id, neighbor] : neighbors.get_neighbors()) {
+    rows.push_back({{"address", format_face_address(faces, face_id)},
+                    {"state", to_string(neighbor.state)},
+                    {"role", to_string(neighbor.role)},
+                    {"node_id", format_node_id(neighbor.node_id)}});
+  }
+  for (const auto& [address, face_id] : neighbors.get_peers()) {
+    const FaceInfo* face = faces.find_face(face_id);
+    if (face == nullptr || neighbors.get_neighbors().contains(face_id)) continue;
+    rows.push_back({{"address", address.to_string()},
+                    {"state", describe_peer_without_routes(*face)},
+                    {"role", nullptr},
+                    {"node_id", nullptr}});
+  }
+  return rows;
+}
+
+json describe_routes(const FaceTable& faces, const DistanceVector& routes, const Catalog& catalog) {
+  json rows = json::array();
+  for (const NodeId origin_id : routes.list_remote_origins()) {
+    const LogState* log = catalog.find_log(origin_id);
+    if (log == nullptr) continue;
+    const Route& route = routes.get_route(origin_id);
+    json next_hops = json::array();
+    for (const FaceId face_id : route.next_hops) next_hops.push_back(format_face_address(faces, face_id));
+    rows.push_back({{"origin", log->description.label},
+                    {"store_id", to_string(log->description.store_id)},
+                    {"distance", route.distance},
+                    {"next_hops", next_hops}});
+  }
+  return rows;
+}
+
+}  // namespace
+
+json make_routing_status(const FaceTable& faces, const NeighborTable& neighbors, const DistanceVector& routes,
+                         const Catalog& catalog) {
+  json conflicts = json::array();
+  size_t published_name_count = 0;
+  for (const std::string* name = catalog.find_next_name("/", ""); name != nullptr;
+       name = catalog.find_next_name("/", *name)) {
+    const std::vector<Publication> publications = catalog.find_publications({.name = *name});
+    if (publications.empty()) continue;
+    ++published_name_count;
+    if (publications.front().manifest->content_id == publications.back().manifest->content_id) continue;
+    std::set<std::string> content_ids;
+    for (const Publication& publication : publications)
+      content_ids.insert(to_string(publication.manifest->content_id));
+    conflicts.push_back({{"name", *name}, {"content_ids", content_ids}});
+  }
+  return {{"neighbors", describe_neighbors(faces, neighbors)},
+          {"routes", describe_routes(faces, routes, catalog)},
+          {"catalog",
+           {{"name_count", published_name_count},
+            {"entry_count", catalog.get_entry_count()},
+            {"is_synchronized", is_catalog_synchronized(catalog, routes)}}},
+          {"conflicts", conflicts}};
+}
+
+}  // namespace rankcast
