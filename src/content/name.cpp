@@ -21,7 +21,6 @@ bool is_printable_utf8(std::string_view text) {
 
 std::optional<std::string_view> find_name_error(std::string_view name) {
   if (!name.starts_with('/')) return "it must start with '/', as in /studio/game/patch-1.2";
-  if (!is_printable_utf8(name)) return "it must be UTF-8 without control characters";
   if (name.find('@') != std::string_view::npos) return "'@' is reserved for NAME@CONTENT_ID";
   while (!name.empty()) {
     name.remove_prefix(1);
@@ -42,8 +41,12 @@ Result<> validate_name(std::string_view name) {
     return make_error(ErrorCode::kInvalidArgument, "invalid name: it has {} bytes, and the limit is {}",
                       name.size(), kMaxNameBytes);
   }
+  if (!is_printable_utf8(name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid name: it must be UTF-8 without control characters");
+  }
   if (const auto error = find_name_error(name)) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid name {:?}: {}", name, *error);
+    return make_error(ErrorCode::kInvalidArgument, "invalid name '{}': {}", name, *error);
   }
   return {};
 }
@@ -64,8 +67,9 @@ Result<std::string> parse_name_prefix(std::string_view text) {
 Result<ContentId> parse_content_id(std::string_view text) {
   const std::optional<Bytes> bytes = parse_hex(trim_text(text));
   if (!bytes || bytes->size() != kDigestBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid content ID {:?}: expected {} hexadecimal digits",
-                      text.substr(0, kMaxNameBytes), 2 * kDigestBytes);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid content ID of {} characters: expected {} hexadecimal digits", text.size(),
+                      2 * kDigestBytes);
   }
   ContentId content_id;
   std::ranges::copy(*bytes, content_id.bytes.begin());

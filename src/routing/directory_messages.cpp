@@ -49,7 +49,7 @@ Bytes encode_directory_request(const DirectoryRequest& request) {
 std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes) {
   ByteReader reader(bytes);
   if (reader.read_integer<uint8_t>() != kDirectoryVersion) return std::nullopt;
-  DirectoryRequest request{.operation = read_enumerator(reader, DirectoryOperation::kList),
+  DirectoryRequest request{.operation = reader.read_enum(DirectoryOperation::kList),
                            .request_id = reader.read_varint()};
   if (request.operation == DirectoryOperation::kList) {
     request.name_prefix = reader.read_string();
@@ -58,8 +58,7 @@ std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes) {
   } else {
     request.reference = read_content_reference(reader);
   }
-  if (!reader.is_complete()) return std::nullopt;
-  return request;
+  return reader.accept_if_complete(std::move(request));
 }
 
 Bytes encode_directory_reply(const DirectoryReply& reply) {
@@ -80,14 +79,13 @@ std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes) {
   if (reader.read_integer<uint8_t>() != kDirectoryVersion) return std::nullopt;
   if (reader.read_integer<uint8_t>() != kReplyType) return std::nullopt;
   DirectoryReply reply{.request_id = reader.read_varint(),
-                       .status = read_enumerator(reader, DirectoryStatus::kOverloaded),
+                       .status = reader.read_enum(DirectoryStatus::kOverloaded),
                        .denial_count = reader.read_varint<uint16_t>(),
                        .origin_count = reader.read_varint<uint16_t>(),
                        .is_unpublished = read_flag(reader),
                        .has_next_page = read_flag(reader),
                        .rows = read_list(reader, kMaxRowsPerReply, read_row)};
-  if (!reader.is_complete()) return std::nullopt;
-  return reply;
+  return reader.accept_if_complete(std::move(reply));
 }
 
 size_t get_encoded_size(const std::vector<PublicationInfo>& rows) {

@@ -13,11 +13,6 @@ void write_enumerator(ByteWriter& writer, Enumeration value) {
   writer.write_varint(static_cast<uint64_t>(value));
 }
 
-template <class Enumeration>
-Enumeration read_enumerator(ByteReader& reader, Enumeration max_value) {
-  return static_cast<Enumeration>(reader.read_varint(static_cast<uint64_t>(max_value)));
-}
-
 /// Writes a varint count, then the items.
 template <class Item, class WriteItem>
 void write_list(ByteWriter& writer, const std::vector<Item>& items, WriteItem write_item) {

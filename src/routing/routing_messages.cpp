@@ -62,7 +62,7 @@ CatalogEntry read_entry(ByteReader& reader) {
   if (read_flag(reader)) {
     entry.record = read_tombstone(reader);
   } else {
-    entry.state = read_enumerator(reader, HoldingState::kRemoved);
+    entry.state = reader.read_enum(HoldingState::kRemoved);
     auto manifest = std::make_shared<const Manifest>(read_manifest(reader));
     entry.record = Publication{.manifest = std::move(manifest), .certificate = read_certificate(reader)};
   }

@@ -1,0 +1,1 @@
+rankcast_add_benchmark(routing rankcast_routing_network CLI11::CLI11)

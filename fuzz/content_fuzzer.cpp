@@ -1,0 +1,42 @@
+// Parses the input as each text and binary format of src/content. Accepted values must round-trip.
+#include "content/layout.hpp"
+#include "content/tombstone.hpp"
+
+namespace rankcast {
+namespace {
+
+void check_text_formats(std::string_view text) {
+  if (const auto reference = parse_content_reference(text)) {
+    RANKCAST_ASSERT(parse_content_reference(to_string(*reference)).value() == *reference);
+  }
+  if (const auto prefix = parse_name_prefix(text)) RANKCAST_ASSERT(*prefix == "/" || validate_name(*prefix));
+  if (const auto key = parse_network_key(text))
+    RANKCAST_ASSERT(parse_network_key(format_network_key(*key)).value() == *key);
+  if (const auto key = parse_public_key_pem(text))
+    RANKCAST_ASSERT(parse_public_key_pem(format_public_key_pem(*key)).value() == *key);
+  if (const auto key = parse_private_key_pem(text)) {
+    RANKCAST_ASSERT(parse_private_key_pem(format_private_key_pem(*key)).value().bytes == key->bytes);
+  }
+}
+
+void check_binary_formats(ByteSpan bytes) {
+  if (const std::optional<Manifest> manifest = parse_manifest(bytes)) {
+    RANKCAST_ASSERT(parse_manifest(encode_manifest(*manifest)) == manifest);
+    const ContentLayout layout(manifest->size_bytes);
+    RANKCAST_ASSERT(manifest->size_bytes == 0 ||
+                    !layout.get_hash_location(layout.get_generation_count() - 1));
+    has_valid_signature(*manifest);
+  }
+  ByteReader reader(bytes);
+  const Tombstone tombstone = read_tombstone(reader);
+  if (reader.is_complete()) has_valid_signature(tombstone);
+}
+
+}  // namespace
+}  // namespace rankcast
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  rankcast::check_text_formats(rankcast::as_string_view({data, size}));
+  rankcast::check_binary_formats({data, size});
+  return 0;
+}

@@ -1,0 +1,1 @@
+rankcast_add_test(routing rankcast_routing_network)
