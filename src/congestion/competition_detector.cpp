@@ -9,7 +9,8 @@ namespace {
 constexpr double kMaxShare = 0.48;
 
 /// After this time the competitor must be detected again, so a false detection does not persist.
-constexpr double kShareLifetimeSeconds = 15;
+constexpr double kShareLifetimeSeconds = 5;
+constexpr double kShareLifetimeLoopDelays = 50;
 
 constexpr double kCheckpointLoopDelays = 2.5;
 constexpr double kSuppressionSeconds = 2;
@@ -20,16 +21,15 @@ constexpr double kDecreaseRatio = 0.7;
 // The share falls multiplicatively while congestion loss is high, so any number of flows fit the link.
 constexpr double kMaxCongestionLossRate = 0.05;
 constexpr double kShareDecreaseFactor = 0.8;
-constexpr double kShareIncrement = 0.01;
+constexpr double kShareIncrementPerSecond = 0.05;
 constexpr double kMinLossWindowPackets = 200;
 
 }  // namespace
 
-void CompetitionDetector::add_sample(const PathSample& sample, const ControlState& state,
-                                     double random_loss_rate) {
+void CompetitionDetector::add_sample(const PathSample& sample, const ControlState& state) {
   if (remaining_time_s_ > 0) {
     remaining_time_s_ -= sample.duration_s;
-    adapt_share(sample, state, random_loss_rate);
+    adapt_share(sample, state);
     // The other traffic neither yielded to loss nor took the released capacity: it has a constant rate.
     if (share_ < kMaxShare * kShareDecreaseFactor && state.queue_delay_s < state.target_delay_s) {
       remaining_time_s_ = 0;
@@ -39,7 +39,7 @@ void CompetitionDetector::add_sample(const PathSample& sample, const ControlStat
     suppression_time_s_ -= sample.duration_s;
   } else if (detect_competitor(sample, state)) {
     share_ = kMaxShare;
-    remaining_time_s_ = kShareLifetimeSeconds;
+    remaining_time_s_ = kShareLifetimeSeconds + (kShareLifetimeLoopDelays * state.loop_delay_s);
     episode_ = {};
     loss_window_ = {};
   }
@@ -63,8 +63,7 @@ bool CompetitionDetector::detect_competitor(const PathSample& sample, const Cont
          state.queue_delay_s > (has_rate_fallen ? 1 : 1.5) * state.target_delay_s;
 }
 
-void CompetitionDetector::adapt_share(const PathSample& sample, const ControlState& state,
-                                      double random_loss_rate) {
+void CompetitionDetector::adapt_share(const PathSample& sample, const ControlState& state) {
   loss_window_.duration_s += sample.duration_s;
   loss_window_.sent_count += sample.sent_count;
   loss_window_.received_count += sample.received_count;
@@ -72,9 +71,9 @@ void CompetitionDetector::adapt_share(const PathSample& sample, const ControlSta
     return;
   }
   const double loss_rate = 1 - (loss_window_.received_count / loss_window_.sent_count);
-  share_ = loss_rate > random_loss_rate + kMaxCongestionLossRate
-               ? share_ * kShareDecreaseFactor * (1 - loss_rate)
-               : std::min(kMaxShare, share_ + kShareIncrement);
+  share_ = loss_rate > state.random_loss_rate + kMaxCongestionLossRate
+               ? share_ * kShareDecreaseFactor
+               : std::min(kMaxShare, share_ + (kShareIncrementPerSecond * loss_window_.duration_s));
   loss_window_ = {};
 }
 

@@ -9,7 +9,7 @@ namespace rankcast {
 /// although this flow's rate has fallen, and the response is a minimum share of the bottleneck.
 class CompetitionDetector {
  public:
-  void add_sample(const PathSample& sample, const ControlState& state, double random_loss_rate);
+  void add_sample(const PathSample& sample, const ControlState& state);
 
   /// Returns the fraction of the bottleneck's rate to use whatever the delay is; 0 without a competitor.
   [[nodiscard]] double get_min_share() const { return remaining_time_s_ > 0 ? share_ : 0; }
@@ -30,7 +30,7 @@ class CompetitionDetector {
   };
 
   bool detect_competitor(const PathSample& sample, const ControlState& state);
-  void adapt_share(const PathSample& sample, const ControlState& state, double random_loss_rate);
+  void adapt_share(const PathSample& sample, const ControlState& state);
 
   Episode episode_;
   LossWindow loss_window_;

@@ -44,6 +44,8 @@ constexpr double kMinLoopDelaySeconds = 0.015;
 constexpr double kHoldRateFactor = 0.98;
 constexpr double kHoldProbePeriods = 4;
 constexpr double kMinProbePeriodAfterOverflowSeconds = 0.08;
+constexpr double kMaxProbeGainAfterOverflow = 1.2;
+constexpr double kDeepBufferSeconds = 0.05;
 constexpr Duration kBufferEstimateLifetime = 20s;
 
 constexpr double kMaxBurstSeconds = 0.014;
@@ -84,9 +86,9 @@ class QueueTargetController final : public CongestionController {
   void handle_loss(TimePoint /*now*/, uint64_t /*packet_count*/) override {}
 
   void handle_rtt_sample(TimePoint /*now*/, Duration rtt) override {
-    const double unloaded_rtt_s =
-        std::clamp(to_seconds(rtt) - queue_delay_s_, base_rtt_s_ / 2, base_rtt_s_ * 2);
-    base_rtt_s_ = std::max(1e-5, std::min(to_seconds(rtt), std::lerp(base_rtt_s_, unloaded_rtt_s, 0.125)));
+    const double rtt_s = std::clamp(to_seconds(rtt), 1e-5, 2 * base_rtt_s_);
+    const double weight = queue_delay_s_ < 1.5 * get_target_delay_s() ? 0.03 : 0;
+    base_rtt_s_ = std::min(rtt_s, std::lerp(base_rtt_s_, rtt_s, weight));
   }
 
   void handle_outage_end(TimePoint /*now*/) override { sampler_.ignore_next_gap(); }
@@ -108,13 +110,18 @@ class QueueTargetController final : public CongestionController {
     update_queue_delay(now, sample);
     classify_loss(now, sample);
     update_capacity(now, sample);
-    competition_.add_sample(sample, get_control_state(), get_loss_rate());
+    competition_.add_sample(sample, get_control_state());
     update_gain(now, sample);
   }
 
   void update_queue_delay(TimePoint now, const PathSample& sample) {
     queue_.add_sample(sample);
     queue_delay_s_ = queue_.get_queue_delay_s(sample.min_delay_s);
+    if (is_in_startup_) {
+      // On a slow link the first window alone builds a long queue, within one sample.
+      queue_delay_s_ =
+          std::max(queue_delay_s_, queue_.get_queue_delay_s(sample.last_delay_s) - kDeepBufferSeconds);
+    }
     if (const auto previous_capacity_pps = queue_.detect_base_increase(sample, get_control_state())) {
       capacity_pps_ = std::max(capacity_pps_, *previous_capacity_pps);
       empty_queue_loop_count_ = -1;
@@ -141,6 +148,12 @@ class QueueTargetController final : public CongestionController {
   }
 
   void handle_overflow(TimePoint now, const Overflow& overflow) {
+    is_in_startup_ = false;
+    peak_queue_delay_s_ = queue_.get_queue_delay_s(overflow.max_delay_s);
+    is_buffer_size_known_ = peak_queue_delay_s_ < kDeepBufferSeconds;
+    if (!is_buffer_size_known_) {
+      return;  // The delay already reduces the rate.
+    }
     // Dispersion is the more precise estimate if this flow is alone, which a second overflow disproves.
     const double link_rate_pps = sampler_.get_dispersion_rate_pps();
     const bool matches_link_rate =
@@ -148,16 +161,11 @@ class QueueTargetController final : public CongestionController {
     capacity_pps_ = kHoldRateFactor * std::min(matches_link_rate ? link_rate_pps : overflow.capacity_pps,
                                                std::max(capacity_pps_, get_pacing_rate_pps()));
     congested_link_share_ = get_link_share();
-    peak_queue_delay_s_ = queue_.get_queue_delay_s(overflow.max_delay_s);
-    is_in_startup_ = false;
-    queue_.handle_overflow();
-    hold_end_time_ = recovery_end_time_ = now + from_seconds(get_loop_delay_s());
-    is_buffer_size_known_ = peak_queue_delay_s_ < kMaxBurstSeconds + (2 * kMaxTargetSeconds);
-    if (is_buffer_size_known_) {
-      hold_end_time_ = now + from_seconds(kHoldProbePeriods * get_probe_period_s());
-      // A high estimate of random loss may be a policer's loss, which only a much lower rate reveals.
-      capacity_pps_ *= 1 - (std::max(0.0, get_loss_rate() - 0.1) / 2);
-    }
+    recovery_end_time_ = now + from_seconds(get_loop_delay_s());
+
+    hold_end_time_ = now + from_seconds(kHoldProbePeriods * get_probe_period_s());
+    // A high estimate of random loss may be a policer's loss, which only a much lower rate reveals.
+    capacity_pps_ *= 1 - (std::max(0.0, get_loss_rate() - 0.1) / 2);
   }
 
   void update_capacity(TimePoint now, const PathSample& sample) {
@@ -203,8 +211,9 @@ class QueueTargetController final : public CongestionController {
       empty_queue_loop_count_ += (is_queue_empty() ? 1 : 0.4) * sample.duration_s / get_probe_period_s();
     }
     if (empty_queue_loop_count_ > 1) {
-      gain_ = std::min(kMaxProbeGain, gain_ + (kInitialProbeIncrement *
-                                               std::exp2(std::min(empty_queue_loop_count_ - 1, 10.0))));
+      gain_ =
+          std::min(is_buffer_size_known_ ? kMaxProbeGainAfterOverflow : kMaxProbeGain,
+                   gain_ + (kInitialProbeIncrement * std::exp2(std::min(empty_queue_loop_count_ - 1, 10.0))));
     }
     if (is_queue_empty() && get_link_rate_gain() > 1.15) {
       gain_ = std::max(gain_, std::min(get_link_rate_gain(), kMaxJumpGain));
@@ -220,7 +229,9 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] double get_probe_period_s() const {
-    return std::max(get_loop_delay_s(), is_buffer_size_known_ ? kMinProbePeriodAfterOverflowSeconds : 0);
+    return std::max(
+        get_loop_delay_s(),
+        is_buffer_size_known_ ? std::clamp(80 / capacity_pps_, kMinProbePeriodAfterOverflowSeconds, 0.2) : 0);
   }
 
   [[nodiscard]] bool is_queue_empty() const { return queue_delay_s_ < get_target_delay_s() / 4; }
@@ -230,7 +241,10 @@ class QueueTargetController final : public CongestionController {
     if (is_buffer_size_known_) {
       target_s = std::clamp(0.35 * peak_queue_delay_s_, kMinTargetSeconds, target_s);
     }
-    return target_s + (2 * queue_.get_jitter_s());
+    const double share_deficit = std::clamp((0.5 - get_link_share()) / 0.2, 0.0, 1.0);
+    const double jitter_s = queue_.get_jitter_s();
+    return target_s + std::max({share_deficit * std::min(kMaxTargetSeconds, peak_queue_delay_s_),
+                                2 * jitter_s, std::min(8 * jitter_s, kMaxTargetSeconds)});
   }
 
   [[nodiscard]] double get_min_interval_s() const { return std::clamp(base_rtt_s_ / 4, 0.004, 0.05); }
@@ -246,7 +260,8 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] ControlState get_control_state() const {
-    return {queue_delay_s_, get_target_delay_s(), get_loop_delay_s(), capacity_pps_, get_link_share()};
+    return {queue_delay_s_,  get_target_delay_s(), get_loop_delay_s(),
+            get_loss_rate(), capacity_pps_,        get_link_share()};
   }
 
   [[nodiscard]] double get_link_share() const {
@@ -267,8 +282,9 @@ class QueueTargetController final : public CongestionController {
     const double min_packets = competition_.get_min_share() > 0 || is_queue_empty() || capacity_pps_ > 80
                                    ? 2
                                    : 1;  // Dispersion needs pairs.
-    double burst_packets =
-        std::clamp(kMaxBurstSeconds * get_usable_rate_pps(), min_packets, kMaxBurstPackets);
+    const double burst_s = std::clamp(kMaxBurstSeconds + kMaxTargetSeconds - get_target_delay_s(),
+                                      kMaxBurstSeconds / 3, kMaxBurstSeconds);
+    double burst_packets = std::clamp(burst_s * get_usable_rate_pps(), min_packets, kMaxBurstPackets);
     if (is_buffer_size_known_ || is_in_startup_) {
       const double buffer_packets = peak_queue_delay_s_ * get_usable_rate_pps();
       burst_packets = std::min(burst_packets, std::max(kSafeBurstPackets, 0.35 * buffer_packets));
@@ -278,8 +294,10 @@ class QueueTargetController final : public CongestionController {
 
   [[nodiscard]] SendAllowance compute_allowance() const {
     const double tolerance_s = std::min(1.0, kFeedbackLossTolerance * get_feedback_interval_s());
-    const double window_s = (1.25 * base_rtt_s_) + (is_in_startup_ ? 2 * get_min_interval_s() : tolerance_s);
-    const double window_packets = std::clamp(get_pacing_rate_pps() * window_s, kInitialWindowPackets, 1e7);
+    const double window_s = (1.25 * base_rtt_s_) + (competition_.get_min_share() > 0 ? queue_delay_s_ : 0) +
+                            (is_in_startup_ ? 2 * get_min_interval_s() : tolerance_s);
+    const double window_packets =
+        std::clamp(get_pacing_rate_pps() * window_s, is_in_startup_ ? kInitialWindowPackets : 8, 1e7);
     return {.pacing_rate_pps = get_pacing_rate_pps(),
             .window_packets = static_cast<uint32_t>(window_packets),
             .burst_packets = static_cast<uint32_t>(get_burst_packets()),

@@ -8,7 +8,11 @@ namespace rankcast {
 namespace {
 
 constexpr double kHistoryPackets = 5000;
-constexpr double kMaxRandomLossRate = 0.75;
+constexpr double kMaxRandomLossRate = 0.5;
+constexpr double kMaxDeviation = 0.85;
+
+/// The loss rate counts as random when it survives this many consecutive reductions of the send rate.
+constexpr int kMinIndependentLossCount = 2;
 
 // The test tolerates an excess loss rate (the drift) and an excess count (the threshold). Both grow with the
 // standard deviation of random loss per packet: 0.35 at 10% independent loss, 0.8 with bursts of 4.
@@ -29,7 +33,8 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
     learn_from_excursion();
   }
   extend_excursion(sample);
-  const double deviation = std::sqrt(random_loss_.squared_gap_sum / random_loss_.sent_count);
+  const double deviation =
+      std::min(kMaxDeviation, std::sqrt(random_loss_.squared_gap_sum / random_loss_.sent_count));
   const double tolerated_loss_rate = get_random_loss_rate() + kMinDrift + (kDriftPerDeviation * deviation);
   excursion_.excess_loss_count += (sample.sent_count * (1 - tolerated_loss_rate)) - sample.received_count;
   if (excursion_.excess_loss_count <= 0) {
@@ -43,7 +48,8 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
       excursion_.active_duration_s <= 0) {
     return std::nullopt;
   }
-  if (is_loss_independent_of_rate()) {
+  independent_loss_count_ = is_loss_independent_of_rate() ? independent_loss_count_ + 1 : 0;
+  if (independent_loss_count_ >= kMinIndependentLossCount) {
     random_loss_ = std::exchange(excursion_, {}).counts;
     return std::nullopt;
   }
@@ -51,7 +57,7 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
       (excursion_.counts.sent_count - excursion_.counts.lost_count) / excursion_.active_duration_s;
   previous_overflow_ = std::exchange(excursion_, {});
   return Overflow{.capacity_pps = delivery_rate_pps / (1 - get_random_loss_rate()),
-                  .max_delay_s = sample.max_delay_s};
+                  .max_delay_s = previous_overflow_.max_delay_s};
 }
 
 double LossClassifier::get_random_loss_rate() const {
@@ -72,6 +78,7 @@ void LossClassifier::extend_excursion(const PathSample& sample) {
   excursion_.counts.lost_count += sample.sent_count - sample.received_count;
   excursion_.counts.squared_gap_sum += sample.squared_gap_sum;
   excursion_.active_duration_s += sample.active_duration_s;
+  excursion_.max_delay_s = std::max(excursion_.max_delay_s, sample.max_delay_s);
 }
 
 void LossClassifier::learn_from_excursion() {

@@ -1,6 +1,7 @@
 // Separates the random loss of a link from the loss that a full queue or a policer adds.
 #pragma once
 
+#include <limits>
 #include <optional>
 
 #include "congestion/path_sampler.hpp"
@@ -45,6 +46,7 @@ class LossClassifier {
     LossCounts counts;
     double excess_loss_count = 0;
     double active_duration_s = 0;
+    double max_delay_s = std::numeric_limits<double>::lowest();
 
     [[nodiscard]] double get_send_rate_pps() const { return counts.sent_count / active_duration_s; }
   };
@@ -57,6 +59,7 @@ class LossClassifier {
   LossCounts random_loss_{.sent_count = 60, .lost_count = 3, .squared_gap_sum = 20};
   Excursion excursion_;
   Excursion previous_overflow_;
+  int independent_loss_count_ = 0;
   LossPhase phase_ = LossPhase::kUnconstrained;
 };
 

@@ -30,6 +30,7 @@ std::optional<PathSample> PathSampler::add_arrival(TimePoint now, const DataArri
     highest_sequence_number_ = arrival.sequence_number;
     position_ = {.arrival_time = now, .send_time = arrival.send_time};
     anchors_.fill(position_);
+    burst_delay_ = position_.get_delay();
     start_interval();
     return std::nullopt;
   }
@@ -81,17 +82,16 @@ void PathSampler::record_burst_start() {
   if (delay <= interval_.min_delay_position.get_delay()) {
     interval_.min_delay_position = position_;
   }
-  interval_.max_burst_delay = std::max(interval_.max_burst_delay, delay);
-  interval_.max_delay_decrease = std::max(interval_.max_delay_decrease, interval_.max_burst_delay - delay);
-  interval_.burst_delay_sum_s += to_seconds(delay);
+  const Duration change = delay - std::exchange(burst_delay_, delay);
+  const Duration previous_change = std::exchange(burst_delay_change_, change);
+  if ((change < 0ns) != (previous_change < 0ns)) {
+    interval_.reversal_sum += std::min(std::chrono::abs(change), std::chrono::abs(previous_change));
+  }
   ++interval_.burst_count;
 }
 
 void PathSampler::start_interval() {
-  interval_ = {.start = position_,
-               .min_delay_position = position_,
-               .max_delay = position_.get_delay(),
-               .max_burst_delay = position_.get_delay()};
+  interval_ = {.start = position_, .min_delay_position = position_, .max_delay = position_.get_delay()};
 }
 
 bool PathSampler::is_interval_complete(Duration min_interval) const {
@@ -106,7 +106,6 @@ PathSample PathSampler::finish_interval() {
   const Duration duration = position_.arrival_time - start.arrival_time;
   const uint64_t sent_count = position_.sent_count - start.sent_count;
   const double min_delay_s = to_seconds(interval_.min_delay_position.get_delay());
-  const double mean_delay_s = interval_.burst_delay_sum_s / interval_.burst_count;
 
   const Position& first = anchors_.front();
   const bool are_anchors_distant = interval_.min_delay_position.sent_count - first.sent_count >= sent_count;
@@ -122,7 +121,7 @@ PathSample PathSampler::finish_interval() {
       .min_delay_s = min_delay_s,
       .last_delay_s = to_seconds(position_.get_delay()),
       .max_delay_s = to_seconds(interval_.max_delay),
-      .jitter_s = std::clamp(mean_delay_s - min_delay_s, 0.0, to_seconds(interval_.max_delay_decrease)),
+      .jitter_s = 2 * to_seconds(interval_.reversal_sum) / interval_.burst_count,
       .sustained_rate_pps =
           compute_rate(sent_count, std::max(duration, position_.send_time - start.send_time)),
       .arrival_rate_pps = compute_rate(anchored_count, last.arrival_time - first.arrival_time),

@@ -56,9 +56,8 @@ class PathSampler {
     Position start;
     Position min_delay_position;
     Duration max_delay{};
-    Duration max_burst_delay{};
-    Duration max_delay_decrease{};
-    double burst_delay_sum_s = 0;
+    Duration reversal_sum{};  ///< Of the delay changes that undid the previous change.
+
     uint32_t burst_count = 0;
     uint32_t received_count = 0;
     uint64_t squared_gap_sum = 0;
@@ -74,6 +73,8 @@ class PathSampler {
   bool is_next_gap_ignored_ = false;
   Position position_;
   Interval interval_;
+  Duration burst_delay_{};
+  Duration burst_delay_change_{};
 
   /// The packets with the least delay in the previous intervals, oldest first. Jitter affects them least.
   std::array<Position, 3> anchors_;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kJitterSmoothing = 0.1;
 constexpr double kMinPlateauToleranceSeconds = 0.0005;
+constexpr double kMaxPlateauExcessLossRate = 0.04;
 constexpr double kMinPlateauLoopDelays = 1.5;
 
 /// A plateau is a new base delay when a real queue would have drained by this multiple of the tolerance.
@@ -16,9 +17,9 @@ constexpr double kExpectedDecreaseFactor = 6;
 }  // namespace
 
 void QueueEstimator::add_sample(const PathSample& sample) {
-  base_delay_s_ = std::min(base_delay_s_, sample.min_delay_s + sample.jitter_s);
-  // The limit keeps a draining queue or one stall of the receiver from counting as jitter.
-  jitter_s_ += kJitterSmoothing * (std::min(sample.jitter_s, (3 * jitter_s_) + 0.001) - jitter_s_);
+  // The limit keeps one stall of the receiver from counting as jitter.
+  jitter_s_ += kJitterSmoothing * (std::min(sample.jitter_s, (3 * jitter_s_) + 0.002) - jitter_s_);
+  base_delay_s_ = std::min(base_delay_s_, sample.min_delay_s + jitter_s_);
 }
 
 std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sample,
@@ -36,11 +37,14 @@ std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sam
   plateau_->duration_s += sample.duration_s;
   plateau_->expected_decrease_s += state.link_share * sample.duration_s *
                                    (state.queue_delay_s - state.target_delay_s) / (2 * state.loop_delay_s);
-  if (plateau_->duration_s < kMinPlateauLoopDelays * state.loop_delay_s ||
+  // A full queue has a constant delay too, but it drops packets.
+  plateau_->excess_loss_count +=
+      (sample.sent_count * (1 - state.random_loss_rate - kMaxPlateauExcessLossRate)) - sample.received_count;
+  if (plateau_->excess_loss_count > 0 || plateau_->duration_s < kMinPlateauLoopDelays * state.loop_delay_s ||
       plateau_->expected_decrease_s < kExpectedDecreaseFactor * tolerance_s) {
     return std::nullopt;
   }
-  base_delay_s_ = sample.min_delay_s + sample.jitter_s;
+  base_delay_s_ = sample.min_delay_s + jitter_s_;
   plateau_.reset();
   return uncongested_capacity_pps_;
 }

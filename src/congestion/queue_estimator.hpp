@@ -12,6 +12,7 @@ struct ControlState {
   double queue_delay_s = 0;
   double target_delay_s = 0;
   double loop_delay_s = 0;  ///< From a change of the pacing rate to the sample that shows its effect.
+  double random_loss_rate = 0;
   double capacity_pps = 0;
   double link_share = 1;  ///< `capacity_pps` as a fraction of the rate of the whole bottleneck.
 };
@@ -25,9 +26,6 @@ class QueueEstimator {
   /// If the base delay has risen, adopts the new one and returns the capacity from before the rise.
   std::optional<double> detect_base_increase(const PathSample& sample, const ControlState& state);
 
-  /// A full queue has a constant delay too, so an overflow restarts the detection.
-  void handle_overflow() { plateau_.reset(); }
-
   [[nodiscard]] double get_queue_delay_s(double delay_s) const {
     return std::max(0.0, delay_s - base_delay_s_);
   }
@@ -38,6 +36,7 @@ class QueueEstimator {
   struct Plateau {
     double delay_s = 0;
     double duration_s = 0;
+    double excess_loss_count = 0;
     double expected_decrease_s = 0;  ///< How much of a real queue would have drained.
   };
 
