@@ -57,7 +57,7 @@ class MemoryServer final : public InterestHandler {
 class ConsumerTest : public testing::Test, public Node, public ConsumerDelegate {
  protected:
   ConsumerTest() { network_.start_node(host_, *this); }
-  ~ConsumerTest() override { EXPECT_EQ(network_.get_busy_loop_count(), 0); }
+  void TearDown() override { EXPECT_EQ(network_.get_busy_loop_count(), 0); }
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     faces_.handle_datagram(now, path, datagram);

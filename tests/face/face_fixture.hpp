@@ -71,7 +71,7 @@ class FaceTest : public testing::Test {
   static constexpr size_t kSlicesPerGeneration = kGenerationSize * kStripeCount;
   static constexpr Interest kFullInterest{.counts = get_full_ranks(kGenerationBytes), .first_segment = 0};
 
-  ~FaceTest() override { EXPECT_EQ(network_.get_busy_loop_count(), 0); }
+  void TearDown() override { EXPECT_EQ(network_.get_busy_loop_count(), 0); }
 
   void start_nodes(Role initiator_role,
                    const testbed::LinkParameters& parameters = testbed::make_symmetric_link(50, 20ms),
