@@ -25,6 +25,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(src)
+add_subdirectory(apps/rankcast)
 add_subdirectory(testbed)
 
 if(RANKCAST_BUILD_TESTS)

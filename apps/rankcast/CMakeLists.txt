@@ -7,4 +7,5 @@ target_link_libraries(
   PRIVATE CLI11::CLI11
           rankcast_cli
           rankcast_library
+          rankcast_daemon
 )

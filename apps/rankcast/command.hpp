@@ -15,6 +15,8 @@ namespace rankcast {
 
 void add_fetch_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_cluster_command(CLI::App& app);
 
 /// main() prints "error: MESSAGE" to stderr and exits with the error's code.
 class CommandError : public std::runtime_error {

@@ -39,4 +39,18 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows, std:
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
+std::string format_shell_command(std::vector<std::string> words) {
+  const auto is_literal = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::ranges::count(std::string_view("/._-:@+,"), character) > 0;
+  };
+  for (std::string& word : words) {
+    if (!word.empty() && std::ranges::all_of(word, is_literal)) continue;
+    std::string quoted_word = "'";
+    for (const char character : word)
+      quoted_word += character == '\'' ? std::string("'\\''") : std::string(1, character);
+    word = quoted_word + "'";
+  }
+  return fmt::to_string(fmt::join(words, " "));
+}
+
 }  // namespace rankcast

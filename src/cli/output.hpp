@@ -18,4 +18,7 @@ void print_json(const nlohmann::json& value);
 std::string format_table(const std::vector<std::vector<std::string>>& rows,
                          std::string_view indentation = "");
 
+/// Joins `words` with spaces, and quotes those that a POSIX shell would interpret.
+std::string format_shell_command(std::vector<std::string> words);
+
 }  // namespace rankcast

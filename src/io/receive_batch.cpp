@@ -68,6 +68,9 @@ ReceivedMessage ReceiveBatch::parse_message(size_t index, uint16_t socket_index)
       message.path.local = to_ip_address(read_control_value<in_pktinfo>(control).ipi_addr);
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
       message.path.local = to_ip_address(read_control_value<in6_pktinfo>(control).ipi6_addr);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto time = read_control_value<timespec>(control);
+      message.kernel_time += std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
     }
   }
   return message;

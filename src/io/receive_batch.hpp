@@ -22,6 +22,7 @@ struct ReceivedMessage {
   NetworkPath path;
   ByteSpan bytes;
   size_t datagram_bytes = 0;
+  std::chrono::system_clock::time_point kernel_time;  ///< Set only if the socket has SO_TIMESTAMPNS.
 
   template <std::invocable<ByteSpan> Visitor>
   void visit_datagrams(const Visitor& visitor) const {
@@ -52,13 +53,16 @@ class ReceiveBatch {
   /// sets.
   static constexpr size_t kBufferBytes = 65'536 + 320;
 
+  static constexpr size_t kControlBytes =
+      CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec));
+
   using Buffers = std::array<std::array<uint8_t, kBufferBytes>, kMaxMessageCount>;
 
   /// What an mmsghdr points to.
   struct HeaderStorage {
     NativeAddress source;
     iovec payload{};
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int))> control{};
+    alignas(cmsghdr) std::array<uint8_t, kControlBytes> control{};
   };
 
   void reset_header(size_t index);

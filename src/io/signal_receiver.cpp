@@ -20,4 +20,8 @@ int SignalReceiver::wait_for_signal() const {
   return static_cast<int>(information.ssi_signo);
 }
 
+void ignore_write_signals() {
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) std::signal(signal_number, SIG_IGN);
+}
+
 }  // namespace rankcast

@@ -24,4 +24,7 @@ class SignalReceiver {
   FileDescriptor descriptor_;
 };
 
+/// Makes a write to a closed pipe or past the file size limit return an error instead of ending the process.
+void ignore_write_signals();
+
 }  // namespace rankcast

@@ -19,4 +19,10 @@ Digest generate_random_seed() {
 
 NodeId generate_node_id() { return NodeId{load_big_endian(generate_random_seed().data(), sizeof(NodeId))}; }
 
+Duration get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace rankcast

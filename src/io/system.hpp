@@ -14,4 +14,7 @@ Digest generate_random_seed();
 
 NodeId generate_node_id();
 
+/// Returns the user and system CPU time of the calling thread.
+Duration get_thread_cpu_time();
+
 }  // namespace rankcast

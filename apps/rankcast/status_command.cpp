@@ -1,0 +1,40 @@
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_client.hpp"
+#include "admin/status_format.hpp"
+#include "apps/rankcast/command.hpp"
+#include "cli/output.hpp"
+#include "io/address_resolution.hpp"
+
+namespace rankcast {
+namespace {
+
+struct StatusArguments {
+  std::string admin_address;
+  Duration timeout = 10s;
+  bool prints_json = false;
+};
+
+void run_status(const StatusArguments& arguments) {
+  const SocketAddress address = get_or_throw(resolve_address(arguments.admin_address));
+  const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
+  const nlohmann::json status = get_or_throw(request_status(address, arguments.timeout));
+  std::signal(SIGPIPE, previous_handler);
+  print_line(arguments.prints_json ? format_json(status) : format_status(status));
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  auto arguments = std::make_shared<StatusArguments>();
+  CLI::App* command = app.add_subcommand("status", "Show the faces, routes, PIT and cache of a daemon");
+  command->add_option("ADMIN_ADDRESS", arguments->admin_address, "The daemon's --admin address")
+      ->type_name("")
+      ->required();
+  add_seconds_option(*command, "--timeout", arguments->timeout, "Longest time to wait for the response");
+  command->add_flag("--json", arguments->prints_json, "Print one JSON object");
+  command->callback([arguments] { run_status(*arguments); });
+}
+
+}  // namespace rankcast

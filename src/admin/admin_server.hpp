@@ -1,0 +1,42 @@
+// The HTTP endpoint of a daemon: /metrics, /status and /healthz. It has its own thread. No request changes
+// state, so none is authenticated.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/address.hpp"
+#include "base/metric.hpp"
+#include "base/result.hpp"
+
+namespace rankcast {
+
+/// The server's thread calls these methods. An error becomes HTTP status 503.
+class AdminSource {
+ public:
+  virtual ~AdminSource() = default;
+
+  virtual Result<MetricList> collect_metrics() = 0;
+  virtual Result<nlohmann::json> get_status() = 0;
+  virtual Result<> check_health() = 0;
+};
+
+class AdminServer {
+ public:
+  /// `source` must outlive the server. The process must ignore SIGPIPE.
+  static Result<std::unique_ptr<AdminServer>> start(const SocketAddress& address, AdminSource& source);
+  ~AdminServer();
+
+  /// Returns the bound address, with the port that the kernel has assigned.
+  [[nodiscard]] SocketAddress get_address() const { return address_; }
+
+ private:
+  struct State;
+
+  AdminServer(std::unique_ptr<State> state, const SocketAddress& address);
+
+  std::unique_ptr<State> state_;
+  SocketAddress address_;
+};
+
+}  // namespace rankcast

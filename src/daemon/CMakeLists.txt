@@ -1,0 +1,3 @@
+rankcast_add_library(daemon rankcast_admin rankcast_forwarder rankcast_origin CLI11::CLI11
+                     tomlplusplus::tomlplusplus)
+target_compile_definitions(rankcast_daemon PRIVATE RANKCAST_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,203 @@
+#include "daemon/daemon_config.hpp"
+
+#include <charconv>
+#include <set>
+
+#include "cli/key_files.hpp"
+#include "cli/units.hpp"
+#include "content/name.hpp"
+#include "daemon/peer_resolver.hpp"
+#include "forwarder/router.hpp"
+#include "io/address_resolution.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint64_t kMinSocketBufferBytes = 4096;
+constexpr uint64_t kMaxSocketBufferBytes = uint64_t{512} << 20;
+constexpr uint64_t kMaxCacheSizeBytes = uint64_t{1} << 50;
+constexpr uint64_t kMaxIntervalSeconds = 1'000'000'000;
+
+/// Stores parsed settings in their destinations. A missing key leaves its destination unchanged. The reader
+/// keeps the first error, so the caller checks get_result() once.
+class SettingsReader {
+ public:
+  explicit SettingsReader(const Settings& settings) : settings_(&settings) {}
+
+  [[nodiscard]] const Result<>& get_result() const { return result_; }
+
+  [[nodiscard]] bool has_key(const std::string& key) const {
+    return settings_->contains(key) && !settings_->at(key).empty();
+  }
+
+  void require_keys(std::initializer_list<std::string> keys) {
+    for (const std::string& key : keys) {
+      if (!result_ || has_key(key)) continue;
+      result_ = make_error(ErrorCode::kInvalidArgument,
+                           "--{0} is required, or the key {0} in the --config file", key);
+    }
+  }
+
+  void visit_values(const std::string& key, const std::function<Result<>(const SettingValue&)>& visitor) {
+    if (!has_key(key)) return;
+    for (const SettingValue& value : settings_->at(key)) {
+      if (!result_) return;
+      if (const Result<> result = visitor(value); !result) {
+        result_ = make_error(ErrorCode::kInvalidArgument, "{}: {}", value.location, result.error().message);
+      }
+    }
+  }
+
+  /// `parse_text` maps a string to a Result.
+  void read_value(const std::string& key, auto& destination, const auto& parse_text) {
+    visit_values(key, [&](const SettingValue& value) {
+      return parse_text(value.text).map([&](const auto& parsed) { destination = parsed; });
+    });
+  }
+
+  void read_path(const std::string& key, std::filesystem::path& destination) {
+    visit_values(key, [&](const SettingValue& value) -> Result<> {
+      if (value.text.empty()) return make_error(ErrorCode::kInvalidArgument, "the path is empty");
+      destination = value.base_directory / value.text;
+      return {};
+    });
+  }
+
+ private:
+  const Settings* settings_;
+  Result<> result_;
+};
+
+template <class Value>
+auto make_integer_parser(uint64_t min_value, uint64_t max_value) {
+  return [=](std::string_view text) -> Result<Value> {
+    text = trim_text(text);
+    uint64_t value = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+    if (error == std::errc{} && end == text.end() && value >= min_value && value <= max_value) {
+      return static_cast<Value>(value);
+    }
+    return make_error(ErrorCode::kInvalidArgument, "expected an integer from {} to {}, found \"{}\"",
+                      min_value, max_value, text);
+  };
+}
+
+auto make_size_parser(uint64_t min_bytes, uint64_t max_bytes) {
+  return [=](std::string_view text) -> Result<uint64_t> {
+    Result<uint64_t> size_bytes = parse_size(text);
+    if (!size_bytes || (*size_bytes >= min_bytes && *size_bytes <= max_bytes)) return size_bytes;
+    return make_error(ErrorCode::kInvalidArgument, "expected {} to {} bytes, found {}", min_bytes, max_bytes,
+                      *size_bytes);
+  };
+}
+
+Result<uint64_t> parse_byte_rate(std::string_view text) {
+  return parse_rate(text).map(
+      [](double bits_per_second) { return static_cast<uint64_t>(bits_per_second / 8); });
+}
+
+Result<spdlog::level::level_enum> parse_log_level(std::string_view text) {
+  const spdlog::level::level_enum level = spdlog::level::from_str(std::string(trim_text(text)));
+  if (level <= spdlog::level::err) return level;
+  return make_error(ErrorCode::kInvalidArgument, "expected debug, info, warning or error, found \"{}\"",
+                    text);
+}
+
+Result<> validate_peer(std::string_view text, const SocketAddress& listen_address) {
+  const Result<HostAndPort> peer = parse_host_and_port(text);
+  RANKCAST_RETURN_IF_ERROR(peer);
+  if (peer->port == 0) return make_error(ErrorCode::kInvalidArgument, "the port of {} must not be 0", text);
+  const Result<IpAddress> ip = parse_ip_address(peer->host);
+  if (!ip || is_family_reachable(listen_address.ip, *ip)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} and the listen address {} differ in IP version; listen on [::]:{} to use both", text,
+                    listen_address.to_string(), listen_address.port);
+}
+
+void read_common_settings(SettingsReader& reader, DaemonConfig& config) {
+  reader.require_keys({"listen", "trust", "network-key"});
+  reader.read_value("listen", config.socket.local_address, resolve_address);
+  reader.read_value("admin", config.admin_address, resolve_address);
+  reader.read_value("log-level", config.log_level, parse_log_level);
+  reader.read_value("socket-buffer", config.socket.buffer_bytes,
+                    make_size_parser(kMinSocketBufferBytes, kMaxSocketBufferBytes));
+  reader.visit_values("peer", [&](const SettingValue& value) {
+    config.peers.push_back(value.text);
+    return validate_peer(value.text, config.socket.local_address);
+  });
+  reader.visit_values("trust", [&](const SettingValue& value) {
+    return add_trusted_key(config.trust_store, value.text, value.base_directory);
+  });
+  reader.visit_values("network-key", [&](const SettingValue& value) {
+    return load_network_key(value.base_directory / value.text).map([&](const NetworkKey& key) {
+      config.network_key = key;
+    });
+  });
+}
+
+void read_router_settings(SettingsReader& reader, RouterOptions& options) {
+  reader.read_value("cache-size", options.cache_size_bytes,
+                    make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
+  reader.read_value("threads", options.worker_count, make_integer_parser<size_t>(1, kMaxRouterWorkers));
+  if (!reader.has_key("disk-cache") && !reader.has_key("disk-cache-size")) return;
+  reader.require_keys({"disk-cache", "disk-cache-size"});
+  DiskCacheOptions& disk_cache = options.disk_cache.emplace();
+  reader.read_path("disk-cache", disk_cache.directory);
+  reader.read_value("disk-cache-size", disk_cache.capacity_bytes,
+                    make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
+}
+
+void read_origin_settings(SettingsReader& reader, OriginOptions& options) {
+  reader.require_keys({"store"});
+  reader.read_path("store", options.store_directory);
+  reader.read_value("origin-count", options.origin_count, make_integer_parser<uint16_t>(1, UINT16_MAX));
+  reader.read_value("cache-size", options.cache_size_bytes,
+                    make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
+  reader.read_value("scrub-interval", options.scrub.interval,
+                    make_integer_parser<std::chrono::seconds>(1, kMaxIntervalSeconds));
+  reader.read_value("scrub-rate", options.scrub.bytes_per_second, parse_byte_rate);
+  if (reader.has_key("prefix")) options.name_prefixes.clear();
+  reader.visit_values("prefix", [&](const SettingValue& value) {
+    return parse_name_prefix(value.text).map([&](const std::string& prefix) {
+      options.name_prefixes.push_back(prefix);
+    });
+  });
+}
+
+std::vector<std::string> list_texts(const Settings& settings, const std::string& key) {
+  std::vector<std::string> texts;
+  if (settings.contains(key))
+    std::ranges::transform(settings.at(key), std::back_inserter(texts), &SettingValue::text);
+  return texts;
+}
+
+}  // namespace
+
+Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& arguments) {
+  const Result<Settings> settings = load_settings(role, arguments);
+  RANKCAST_RETURN_IF_ERROR(settings);
+  DaemonConfig config{.settings = *settings};
+  SettingsReader reader(*settings);
+  read_common_settings(reader, config);
+  if (role == Role::kRouter) {
+    read_router_settings(reader, config.router);
+  } else {
+    read_origin_settings(reader, config.origin);
+  }
+  RANKCAST_RETURN_IF_ERROR(reader.get_result());
+  return config;
+}
+
+std::vector<std::string> list_keys_needing_restart(const DaemonConfig& running,
+                                                   const DaemonConfig& reloaded) {
+  std::set<std::string> keys;
+  for (const Settings* settings : {&running.settings, &reloaded.settings}) {
+    for (const auto& [key, values] : *settings) {
+      if (list_texts(running.settings, key) != list_texts(reloaded.settings, key)) keys.insert(key);
+    }
+  }
+  for (const char* reloadable_key : {"peer", "trust", "network-key", "log-level"}) keys.erase(reloadable_key);
+  return {keys.begin(), keys.end()};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,37 @@
+// The validated configuration of a router or an origin.
+#pragma once
+
+#include <spdlog/common.h>
+
+#include "daemon/settings.hpp"
+#include "forwarder/router_options.hpp"
+#include "io/udp_socket.hpp"
+#include "origin/origin_options.hpp"
+
+namespace rankcast {
+
+struct DaemonConfig {
+  Settings settings;  ///< What the other members were parsed from.
+
+  // SIGHUP reloads these.
+  std::vector<std::string> peers;  ///< Valid HOST:PORT texts. DNS names are not resolved yet.
+  TrustStore trust_store;
+  NetworkKey network_key;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+
+  UdpSocketOptions socket;
+  std::optional<SocketAddress> admin_address;
+
+  // Only the fields that the settings of one role determine are set.
+  RouterOptions router;
+  OriginOptions origin;
+};
+
+/// Reads the configuration file and the key files. Errors are kInvalidArgument, and name the option, or the
+/// file, line and key.
+Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& arguments);
+
+/// Returns the keys whose values differ and take effect only after a restart.
+std::vector<std::string> list_keys_needing_restart(const DaemonConfig& running, const DaemonConfig& reloaded);
+
+}  // namespace rankcast

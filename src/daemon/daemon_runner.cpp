@@ -1,0 +1,179 @@
+#include "daemon/daemon_runner.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_server.hpp"
+#include "admin/process_metrics.hpp"
+#include "cli/key_files.hpp"
+#include "cli/output.hpp"
+#include "daemon/peer_resolver.hpp"
+#include "daemon/worker_group.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/signal_receiver.hpp"
+#include "io/system.hpp"
+#include "io/thread_pool_executor.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Gives every executor queue of both roles its own thread. A thread starts only when its queue is used.
+constexpr size_t kMaxDiskThreadCount = 64;
+
+class Daemon final : private AdminSource {
+ public:
+  Daemon(Role role, DaemonConfig config, std::vector<UdpSocket> sockets)
+      : role_(role),
+        initial_config_(std::move(config)),
+        listen_address_(sockets.front().get_local_address()),
+        workers_(std::move(sockets)) {}
+
+  Daemon(const Daemon&) = delete;
+  Daemon& operator=(const Daemon&) = delete;
+
+  /// The faces close first, because the threads of the admin endpoint, the disk and the DNS resolver can
+  /// block.
+  ~Daemon() override {
+    workers_.post_to_all([this](size_t worker_index) { service_->shut_down(worker_index); });
+    admin_server_.reset();
+    workers_.stop();
+    executor_.stop();
+  }
+
+  Result<> start(const ServiceFactory& create_service) {
+    Result<std::unique_ptr<DaemonService>> service = create_service(
+        {.config = initial_config_,
+         .listen_address = listen_address_,
+         .faces = make_face_options(role_, initial_config_.network_key),
+         .file_system = file_system_,
+         .executor = executor_,
+         .wake_worker = [this](size_t worker_index) { workers_.get_loop(worker_index).wake(); }});
+    RANKCAST_RETURN_IF_ERROR(service);
+    service_ = std::move(*service);
+    std::string announcement = "listening on " + listen_address_.to_string();
+    if (initial_config_.admin_address) {
+      Result<std::unique_ptr<AdminServer>> admin_server =
+          AdminServer::start(*initial_config_.admin_address, *this);
+      RANKCAST_RETURN_IF_ERROR(admin_server);
+      admin_server_ = std::move(*admin_server);
+      announcement += "\nadmin on " + admin_server_->get_address().to_string();
+    }
+    peer_resolver_.set_peers(initial_config_.peers);
+    workers_.start([this](size_t worker_index) -> Node& { return service_->get_node(worker_index); });
+    spdlog::info("rankcast {} {} started on {}", RANKCAST_VERSION, to_string(role_),
+                 listen_address_.to_string());
+    print_line(announcement);
+    return {};
+  }
+
+  /// Applies all reloadable settings or none.
+  void reload_config(const DaemonArguments& arguments) {
+    const Result<DaemonConfig> config = load_daemon_config(role_, arguments);
+    is_last_reload_successful_ = config.has_value();
+    if (!config) {
+      spdlog::error("reload failed, keeping the previous configuration: {}", config.error().message);
+      return;
+    }
+    spdlog::set_level(config->log_level);
+    workers_.post_to_all(
+        [this, key = config->network_key, trust_store = config->trust_store](size_t worker_index) {
+          service_->set_network_key(worker_index, key);
+          if (worker_index == 0) service_->set_trust_store(trust_store);
+        });
+    peer_resolver_.set_peers(config->peers);
+    for (const std::string& key : list_keys_needing_restart(initial_config_, *config)) {
+      spdlog::warn("the new value of {} takes effect after a restart", key);
+    }
+    spdlog::info("reloaded peers and keys");
+  }
+
+ private:
+  void post_peers(const std::vector<SocketAddress>& peers) {
+    workers_.get_loop(0).post_task([this, peers](TimePoint /*now*/) { service_->set_peers(peers); });
+  }
+
+  Result<MetricList> collect_metrics() override {
+    MetricList total;
+    for (size_t index = 0; index < workers_.get_worker_count(); ++index) {
+      Result<MetricList> list =
+          workers_.query_worker(index, [this, index] { return collect_worker_metrics(index); });
+      RANKCAST_RETURN_IF_ERROR(list);
+      std::ranges::move(list->metrics, std::back_inserter(total.metrics));
+    }
+    total.add_gauge("rankcast_build_info", "The version and role of the daemon.", 1,
+                    {{"version", RANKCAST_VERSION}, {"role", std::string(to_string(role_))}});
+    total.add_gauge("rankcast_config_last_reload_successful",
+                    "0 if the last SIGHUP found an invalid configuration.",
+                    is_last_reload_successful_ ? 1 : 0);
+    collect_process_metrics(total);
+    return total;
+  }
+
+  MetricList collect_worker_metrics(size_t worker_index) {
+    MetricList list;
+    service_->collect_metrics(worker_index, list);
+    workers_.get_loop(worker_index).collect_metrics(list);
+    list.metrics.push_back({.name = "rankcast_worker_cpu_seconds_total",
+                            .help = "User and system CPU time of a worker thread.",
+                            .value = to_seconds(get_thread_cpu_time()),
+                            .labels = {{"worker", std::to_string(worker_index)}}});
+    return list;
+  }
+
+  Result<nlohmann::json> get_status() override {
+    Result<nlohmann::json> status = workers_.query_worker(0, [this] { return service_->get_status(); });
+    RANKCAST_RETURN_IF_ERROR(status);
+    status->update({{"role", to_string(role_)},
+                    {"version", RANKCAST_VERSION},
+                    {"listen", listen_address_.to_string()},
+                    {"uptime_s", to_seconds(get_current_time() - start_time_)}});
+    return status;
+  }
+
+  Result<> check_health() override {
+    for (size_t index = 0; index < workers_.get_worker_count(); ++index) {
+      RANKCAST_RETURN_IF_ERROR(workers_.query_worker(index, [] { return true; }));
+    }
+    return {};
+  }
+
+  const Role role_;
+  const DaemonConfig initial_config_;
+  const SocketAddress listen_address_;
+  const TimePoint start_time_ = get_current_time();
+  std::atomic<bool> is_last_reload_successful_ = true;
+  WorkerGroup workers_;
+  PosixFileSystem file_system_;
+  ThreadPoolExecutor executor_{workers_.get_loop(0), kMaxDiskThreadCount};
+  std::unique_ptr<DaemonService> service_;
+  std::unique_ptr<AdminServer> admin_server_;
+  PeerResolver peer_resolver_{
+      {.local_ip = listen_address_.ip, .handle_addresses = [this](const auto& peers) { post_peers(peers); }}};
+};
+
+}  // namespace
+
+Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFactory& create_service) {
+  const SignalReceiver signals{SIGTERM, SIGINT, SIGHUP};
+  ignore_write_signals();
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
+  const Result<DaemonConfig> config = load_daemon_config(role, arguments);
+  RANKCAST_RETURN_IF_ERROR(config);
+  spdlog::set_level(config->log_level);
+
+  const size_t worker_count = role == Role::kRouter ? config->router.worker_count : 1;
+  Result<std::vector<UdpSocket>> sockets =
+      UdpSocket::open_group(config->socket, worker_count, kSteeringByteOffset);
+  RANKCAST_RETURN_IF_ERROR(sockets);
+  if (const auto warning = sockets->front().check_buffer_size(config->socket.buffer_bytes))
+    spdlog::warn(*warning);
+
+  Daemon daemon(role, *config, std::move(*sockets));
+  RANKCAST_RETURN_IF_ERROR(daemon.start(create_service));
+  while (signals.wait_for_signal() == SIGHUP) daemon.reload_config(arguments);
+  spdlog::info("shutting down");
+  return {};
+}
+
+}  // namespace rankcast

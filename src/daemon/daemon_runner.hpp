@@ -1,0 +1,44 @@
+// What the router and origin daemons share: sockets, worker threads, signals, reload and the admin endpoint.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/metric.hpp"
+#include "base/node.hpp"
+#include "daemon/daemon_config.hpp"
+
+namespace rankcast {
+
+/// A router or an origin, as the runner sees it. A method runs on the thread of the worker `worker_index`, or
+/// of worker 0 if it has no such parameter.
+class DaemonService {
+ public:
+  virtual ~DaemonService() = default;
+
+  virtual Node& get_node(size_t worker_index) = 0;
+  virtual void collect_metrics(size_t worker_index, MetricList& metrics) = 0;
+  virtual void set_network_key(size_t worker_index, const NetworkKey& network_key) = 0;
+  virtual void shut_down(size_t worker_index) = 0;
+
+  virtual void set_peers(const std::vector<SocketAddress>& peers) = 0;
+  virtual void set_trust_store(const TrustStore& trust_store) = 0;
+  virtual nlohmann::json get_status() = 0;
+};
+
+/// The resources of a service. The references are valid for its lifetime.
+struct DaemonContext {
+  const DaemonConfig& config;
+  SocketAddress listen_address;  ///< With the port that the kernel has assigned.
+  FaceTableOptions faces;
+  FileSystem& file_system;
+  Executor& executor;  ///< Runs its completions on worker 0.
+  std::function<void(size_t worker_index)> wake_worker;
+};
+
+using ServiceFactory = std::function<Result<std::unique_ptr<DaemonService>>(const DaemonContext&)>;
+
+/// Prints "listening on ADDRESS" once it is ready, and returns after SIGTERM or SIGINT. It takes over the
+/// process's signals and log format, so call it before any other thread starts.
+Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFactory& create_service);
+
+}  // namespace rankcast

@@ -1,0 +1,68 @@
+#include "daemon/peer_resolver.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+namespace rankcast {
+
+void PeerResolver::set_peers(std::vector<std::string> peers) {
+  const std::scoped_lock lock(mutex_);
+  configured_texts_ = std::move(peers);
+  has_new_configuration_ = true;
+  condition_.notify_one();
+}
+
+void PeerResolver::run(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    const std::vector<std::string> texts = wait_for_refresh(stop_token);
+    // Each result is reported at once, because the next lookup can block for seconds. Removed peers go last,
+    // so that a face persists if only the spelling of its address has changed.
+    for (const std::string& text : texts) {
+      if (stop_token.stop_requested()) return;
+      refresh_peer(text, peers_[text]);
+      report_addresses();
+    }
+    std::erase_if(peers_, [&](const auto& entry) { return std::ranges::count(texts, entry.first) == 0; });
+    report_addresses();
+  }
+}
+
+std::vector<std::string> PeerResolver::wait_for_refresh(const std::stop_token& stop_token) {
+  const bool is_any_failing =
+      std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.is_failing; });
+  std::unique_lock lock(mutex_);
+  condition_.wait_for(lock, stop_token, is_any_failing ? options_.retry_interval : options_.refresh_interval,
+                      [this] { return has_new_configuration_; });
+  has_new_configuration_ = false;
+  return configured_texts_;
+}
+
+void PeerResolver::refresh_peer(const std::string& text, Peer& peer) const {
+  const Result<std::vector<SocketAddress>> result = options_.resolve_peer(text);
+  std::vector<SocketAddress> addresses = result.value_or(std::vector<SocketAddress>());
+  std::erase_if(addresses, [this](const SocketAddress& address) {
+    return !is_family_reachable(options_.local_ip, address.ip);
+  });
+  if (addresses.empty() && !peer.is_failing) {
+    spdlog::warn("peer {}: {}; retrying", text,
+                 result ? "no address has the IP version of the listen address" : result.error().message);
+  }
+  peer.is_failing = addresses.empty();
+  // A DNS server can rotate its answers, so the current address stays for as long as it is listed.
+  if (!addresses.empty() && std::ranges::count(addresses, peer.address) == 0)
+    peer.address = addresses.front();
+}
+
+void PeerResolver::report_addresses() {
+  std::set<SocketAddress> addresses;
+  for (const auto& [text, peer] : peers_) {
+    if (peer.address) addresses.insert(*peer.address);
+  }
+  if (std::ranges::equal(addresses, reported_addresses_)) return;
+  reported_addresses_.assign(addresses.begin(), addresses.end());
+  options_.handle_addresses(reported_addresses_);
+}
+
+}  // namespace rankcast

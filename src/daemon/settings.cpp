@@ -1,0 +1,126 @@
+#include "daemon/settings.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "io/posix_file_system.hpp"
+
+namespace rankcast {
+namespace {
+
+Result<SettingValue> convert_scalar(const toml::node& node, std::string_view key,
+                                    const std::filesystem::path& path) {
+  SettingValue value{.location = fmt::format("{}:{}: {}", path.native(), node.source().begin.line, key),
+                     .base_directory = path.parent_path()};
+  if (node.is_string()) {
+    value.text = node.ref<std::string>();
+  } else if (node.is_integer()) {
+    value.text = fmt::to_string(node.ref<int64_t>());
+  } else if (node.is_floating_point()) {
+    value.text = fmt::to_string(node.ref<double>());
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "{}: expected one string or number", value.location);
+  }
+  return value;
+}
+
+Result<std::vector<SettingValue>> convert_values(const toml::node& node, const SettingDefinition& definition,
+                                                 const std::filesystem::path& path) {
+  std::vector<SettingValue> values;
+  const auto append_value = [&](const toml::node& element) {
+    return convert_scalar(element, definition.key, path).map([&](const SettingValue& value) {
+      values.push_back(value);
+    });
+  };
+  if (node.is_array() && definition.count == SettingCount::kRepeated) {
+    for (const toml::node& element : *node.as_array()) RANKCAST_RETURN_IF_ERROR(append_value(element));
+  } else {
+    RANKCAST_RETURN_IF_ERROR(append_value(node));
+  }
+  return values;
+}
+
+Result<toml::table> parse_toml(std::string_view text, const std::filesystem::path& path) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}:{}: {}", path.native(), error.source().begin.line,
+                      error.source().begin.column, error.description());
+  }
+}
+
+std::string join_keys(const std::vector<SettingDefinition>& definitions) {
+  std::vector<std::string> keys;
+  std::ranges::transform(definitions, std::back_inserter(keys), &SettingDefinition::key);
+  return fmt::to_string(fmt::join(keys, ", "));
+}
+
+}  // namespace
+
+std::vector<SettingDefinition> list_setting_definitions(Role role) {
+  constexpr SettingCount kRepeated = SettingCount::kRepeated;
+  std::vector<SettingDefinition> definitions{
+      {"listen", "ADDRESS", "UDP address for all traffic; port 0 selects a free port (required)"},
+      {"trust", "FILE[=/PREFIX]",
+       "Public key of a trusted publisher, optionally limited to a name prefix (required)", kRepeated},
+      {"network-key", "FILE", "Secret that routers, origins and publishers share (required)"},
+      {"peer", "ADDRESS", "A neighboring router or origin; one side naming the other is enough", kRepeated},
+      {"admin", "ADDRESS", "TCP address that serves /metrics, /status and /healthz (default: off)"},
+      {"socket-buffer", "SIZE", "Kernel buffer of each UDP socket, per direction (default: 8MiB)"},
+      {"log-level", "LEVEL", "debug, info, warning or error (default: info)"},
+  };
+  const std::vector<SettingDefinition> router_definitions{
+      {"cache-size", "SIZE", "Memory for cached content (default: 8GiB)"},
+      {"threads", "N", "Worker threads (default: 1)"},
+      {"disk-cache", "DIRECTORY", "Second cache tier, which persists across restarts (default: off)"},
+      {"disk-cache-size", "SIZE", "Capacity of the disk cache (required with --disk-cache)"},
+  };
+  const std::vector<SettingDefinition> origin_definitions{
+      {"store", "DIRECTORY", "Durable store of published content (required)"},
+      {"origin-count", "N",
+       "Origins in the network; without it, an unknown name is unavailable, not \"not found\""},
+      {"prefix", "NAME_PREFIX", "Store only the names under this prefix (default: /)", kRepeated},
+      {"cache-size", "SIZE", "Memory for cached content (default: 256MiB)"},
+      {"scrub-interval", "SECONDS", "Period of the background verification of the store (default: 86400)"},
+      {"scrub-rate", "RATE", "Read rate of that verification; 0B/s disables it (default: 32MiB/s)"},
+  };
+  std::ranges::copy(role == Role::kRouter ? router_definitions : origin_definitions,
+                    std::back_inserter(definitions));
+  return definitions;
+}
+
+Result<Settings> parse_config_file(Role role, std::string_view text, const std::filesystem::path& path) {
+  const Result<toml::table> table = parse_toml(text, path);
+  RANKCAST_RETURN_IF_ERROR(table);
+  const std::vector<SettingDefinition> definitions = list_setting_definitions(role);
+  Settings settings;
+  for (const auto& [key, node] : *table) {
+    const auto definition = std::ranges::find(definitions, key.str(), &SettingDefinition::key);
+    if (definition == definitions.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}: unknown key; expected one of {}",
+                        path.native(), key.source().begin.line, key.str(), join_keys(definitions));
+    }
+    Result<std::vector<SettingValue>> values = convert_values(node, *definition, path);
+    RANKCAST_RETURN_IF_ERROR(values);
+    settings[definition->key] = std::move(*values);
+  }
+  return settings;
+}
+
+Result<Settings> load_settings(Role role, const DaemonArguments& arguments) {
+  Result<Settings> settings;
+  if (!arguments.config_path.empty()) {
+    const Result<std::string> text = read_text_file(arguments.config_path);
+    if (!text) return make_error(ErrorCode::kInvalidArgument, "--config: {}", text.error().message);
+    settings = parse_config_file(role, *text, arguments.config_path);
+    RANKCAST_RETURN_IF_ERROR(settings);
+  }
+  for (const auto& [key, texts] : arguments.values) {
+    std::vector<SettingValue>& values = (*settings)[key];
+    values.clear();
+    for (const std::string& text : texts) values.push_back({.text = text, .location = "--" + key});
+  }
+  return settings;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,31 @@
+#include "daemon/worker_group.hpp"
+
+#include <pthread.h>
+
+namespace rankcast {
+
+WorkerGroup::WorkerGroup(std::vector<UdpSocket> sockets) {
+  for (UdpSocket& socket : sockets) loops_.emplace_back().add_socket(std::move(socket));
+}
+
+void WorkerGroup::start(const std::function<Node&(size_t worker_index)>& get_node) {
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    threads_.emplace_back([this, index, get_node] {
+      ::pthread_setname_np(::pthread_self(), fmt::format("rankcast-{}", index).c_str());
+      loops_[index].run(get_node(index));
+    });
+  }
+}
+
+void WorkerGroup::stop() {
+  for (size_t index = 0; index < threads_.size(); ++index) loops_[index].stop();
+  threads_.clear();
+}
+
+void WorkerGroup::post_to_all(const std::function<void(size_t worker_index)>& task) {
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    loops_[index].post_task([task, index](TimePoint /*now*/) { task(index); });
+  }
+}
+
+}  // namespace rankcast

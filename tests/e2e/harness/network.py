@@ -1,0 +1,138 @@
+"""A network of real processes in one temporary directory."""
+import contextlib
+import dataclasses
+import filecmp
+import itertools
+import json
+import os
+import re
+from pathlib import Path
+
+from .namespace import Namespace
+from .processes import RANKCAST, Daemon, Process, run_rankcast
+from .relay import Relay
+
+
+def repeat_option(option, targets):
+    """Returns `option` with the address of each target, which is a Daemon, a Relay or a string."""
+    return [word for target in targets for word in (option, getattr(target, "address", target))]
+
+
+class Keys:
+    def __init__(self, directory):
+        run_rankcast("keygen", directory)
+        self.private_key = directory / "publisher.key"
+        self.public_key = directory / "publisher.pub"
+        self.network_key = directory / "network.key"
+
+
+@dataclasses.dataclass
+class Content:
+    name: str
+    path: Path
+
+
+class Fetch(Process):
+    def __init__(self, arguments, output_stem, content, output_path):
+        super().__init__(arguments, output_stem)
+        self.content = content
+        self.output_path = output_path
+
+    def wait_for_success(self):
+        """Compares the output with the published file, and returns the JSON report."""
+        self.wait_for_exit()
+        assert filecmp.cmp(self.content.path, self.output_path, shallow=False)
+        return json.loads(self.read_stdout())
+
+
+class Network(contextlib.ExitStack):
+    """Owns processes, relays and namespaces. Extra positional arguments go to the rankcast command."""
+
+    def __init__(self, directory):
+        super().__init__()
+        self.directory = directory
+        self.keys = Keys(directory / "keys")
+        self.origins = []
+        self._numbers = itertools.count(1)
+
+    def make_path(self, stem):
+        return self.directory / f"{stem}-{next(self._numbers)}"
+
+    def start_process(self, *arguments, namespace=None, process_class=Process, **options):
+        command_prefix = namespace.command_prefix if namespace else []
+        process = process_class([*command_prefix, *arguments], self.make_path("process"), **options)
+        self.callback(self._end_process, process)
+        return process
+
+    @staticmethod
+    def _end_process(process):
+        process.kill()
+        log = process.read_stderr()
+        print("$", *process.arguments, f"\n{log[-4000:]}")  # pytest shows this only for a failed test.
+        assert not re.search(r"Sanitizer|runtime error:|assertion failed", log)
+
+    def start_daemon(self, role, *arguments, namespace=None):
+        """Starts a daemon with no arguments but the given ones."""
+        daemon = self.start_process(RANKCAST, role, *arguments, namespace=namespace, process_class=Daemon)
+        daemon.wait_until_ready()
+        return daemon
+
+    def _start_node(self, role, arguments, peers=None, listen="127.0.0.1:0", keys=None, namespace=None):
+        keys = keys or self.keys
+        return self.start_daemon(
+            role, "--listen", listen, "--admin", "127.0.0.1:0", "--trust", keys.public_key, "--network-key",
+            keys.network_key, *repeat_option("--peer", self.origins if peers is None else peers), *arguments,
+            namespace=namespace)
+
+    def start_origin(self, *arguments, store_directory=None, **options):
+        """Takes the options `peers` (default: all origins), `listen`, `keys` and `namespace`."""
+        store_directory = store_directory or self.make_path("store")
+        origin = self._start_node("origin", ["--store", store_directory, *arguments], **options)
+        origin.store_directory = store_directory
+        self.origins.append(origin)
+        return origin
+
+    def start_origins(self, count=2, *arguments, **options):
+        return [self.start_origin("--origin-count", count, *arguments, **options) for _ in range(count)]
+
+    def start_router(self, *arguments, **options):
+        """Takes the same options as start_origin()."""
+        return self._start_node("router", arguments, **options)
+
+    def start_relay(self, target, **options):
+        return self.enter_context(contextlib.closing(Relay(target.address, **options)))
+
+    def create_namespace(self):
+        return self.enter_context(contextlib.closing(Namespace()))
+
+    def create_content(self, size_bytes, name=None):
+        """Writes a random file without publishing it."""
+        path = self.make_path("content")
+        path.write_bytes(os.urandom(size_bytes))
+        return Content(name or f"/test/{path.name}", path)
+
+    def start_publish(self, content, *arguments, origins=None, keys=None, namespace=None):
+        keys = keys or self.keys
+        origin_arguments = repeat_option("--origin", origins or self.origins)
+        return self.start_process(
+            RANKCAST, "publish", content.path, content.name, *origin_arguments, "--key", keys.private_key,
+            "--network-key", keys.network_key, "--json", *arguments, namespace=namespace)
+
+    def publish_content(self, size_bytes, name=None, **options):
+        """Publishes a new random file, by default to all origins, and returns its Content."""
+        content = self.create_content(size_bytes, name)
+        self.start_publish(content, **options).wait_for_exit()
+        return content
+
+    def start_fetch(self, content, paths, *arguments, output_path=None, keys=None, namespace=None):
+        """Fetches over `paths`. By default, the output is the only file in a new directory."""
+        output_path = output_path or self.make_path("fetch") / "output"
+        output_path.parent.mkdir(exist_ok=True)
+        return self.start_process(
+            RANKCAST, "fetch", content.name, *repeat_option("--via", paths), "--trust",
+            (keys or self.keys).public_key, "--output", output_path, "--json", *arguments,
+            namespace=namespace, process_class=Fetch, content=content, output_path=output_path)
+
+    def fetch_content(self, content, paths, *arguments, **options):
+        """Fetches, compares the output with the published file, and returns the JSON report."""
+        return self.start_fetch(content, paths, *arguments, **options).wait_for_success()
