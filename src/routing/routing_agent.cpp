@@ -265,6 +265,10 @@ bool RoutingAgent::is_catalog_synchronized() const {
   return rankcast::is_catalog_synchronized(implementation_->catalog_, implementation_->routes_);
 }
 
+size_t RoutingAgent::get_remote_origin_count() const {
+  return implementation_->routes_.list_remote_origins().size();
+}
+
 std::vector<Publication> RoutingAgent::find_publications(const std::string& name) const {
   std::vector<Publication> publications = implementation_->catalog_.find_publications({.name = name});
   const auto get_content_id = [](const Publication& publication) { return publication.manifest->content_id; };

@@ -54,6 +54,9 @@ class RoutingAgent {
   /// Returns whether an origin is reachable and the catalogs of all reachable origins are loaded.
   [[nodiscard]] bool is_catalog_synchronized() const;
 
+  /// Returns the number of reachable origins other than this node.
+  [[nodiscard]] size_t get_remote_origin_count() const;
+
   /// Returns one publication per content ID, in ascending order. More than one is a conflict, and the bare
   /// name resolves to the first.
   [[nodiscard]] std::vector<Publication> find_publications(const std::string& name) const;

@@ -7,7 +7,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr PrivateKey kPrivateKey{{1, 2, 3}};
+constexpr PrivateKey kPrivateKey{{1}};
 
 std::string convert_to_windows_text(std::string_view text) {
   std::string result = "\xEF\xBB\xBF";
@@ -33,6 +33,13 @@ TEST(Keys, TextFormsAcceptCrlfAndByteOrderMark) {
   EXPECT_EQ(parse_public_key_pem(convert_to_windows_text(format_public_key_pem(public_key))).value(),
             public_key);
   EXPECT_EQ(parse_network_key(convert_to_windows_text(format_network_key(network_key))).value(), network_key);
+}
+
+TEST(Keys, PublicKeyPemMatchesTheOutputOfOpenssl) {
+  EXPECT_EQ(format_public_key_pem(derive_public_key(kPrivateKey)),
+            "-----BEGIN PUBLIC KEY-----\n"
+            "MCowBQYDK2VwAyEAzswVB9wd3XKVlRwpCIjwla25BE0bc9aW5t8GXWg71Pw=\n"
+            "-----END PUBLIC KEY-----\n");
 }
 
 TEST(Keys, ErrorsNameTheExpectedKind) {

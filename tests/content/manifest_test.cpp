@@ -28,6 +28,15 @@ TEST(Manifest, LargestManifestRoundTrips) {
   EXPECT_EQ(parse_manifest(encode_manifest(manifest)), manifest);
 }
 
+// The expected values were computed from docs/content-format.md with Python's hashlib and `openssl pkeyutl`.
+TEST(Manifest, MatchesTheDocumentedFormat) {
+  const Manifest manifest = make_manifest("/a", 10, Bytes(kGenerationBytes + 1), kPrivateKey);
+  EXPECT_EQ(to_string(manifest.content_id),
+            "64b971fcf48652ef5ee4da4476eaa8b7db062915b28154f75a233b346234d7ff");
+  EXPECT_EQ(format_hex(compute_sha256(encode_manifest(manifest))),
+            "3337969cedf19c2d7c3cc7ddafe70d24d0fed26ce55a9a75fa67234dff5a726f");
+}
+
 TEST(Manifest, ContentIdDependsOnlyOnTheBytes) {
   EXPECT_EQ(make_test_manifest("/a", 1).content_id, make_test_manifest("/b", 2).content_id);
   EXPECT_NE(make_test_manifest("/a").content_id, make_test_manifest("/a", 10, "abd").content_id);
