@@ -27,6 +27,7 @@ include(cmake/targets.cmake)
 add_subdirectory(src)
 add_subdirectory(apps/rankcast)
 add_subdirectory(testbed)
+add_subdirectory(apps/rankcast-testbed)
 
 if(RANKCAST_BUILD_TESTS)
   enable_testing()

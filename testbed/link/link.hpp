@@ -52,6 +52,7 @@ class LinkModel {
   /// Every packet is dropped while at least one block exists, so overlapping faults combine.
   void add_block() { ++block_count_; }
   void remove_block() { --block_count_; }
+  void update_blocks(bool is_added) { block_count_ += is_added ? 1 : -1; }
   [[nodiscard]] bool is_blocked() const { return block_count_ > 0; }
 
   [[nodiscard]] const DirectionParameters& get_parameters() const { return parameters_; }

@@ -18,6 +18,7 @@
 #include "base/geometry.hpp"
 #include "base/node.hpp"
 #include "testbed/link/link.hpp"
+#include "wire/protocol.hpp"
 
 namespace rankcast::testbed {
 
@@ -46,6 +47,12 @@ struct NetworkOptions {
   /// With more than one thread, nodes must share no mutable state, and hooks must be thread-safe.
   size_t thread_count = 1;
 };
+
+/// Returns the size with which `datagram` occupies a link.
+inline size_t get_ip_size(PayloadMode payload_mode, ByteSpan datagram) {
+  const bool lacks_payload = payload_mode == PayloadMode::kOmitted && is_data_packet(datagram);
+  return kIpOverheadBytes + datagram.size() + (lacks_payload ? kSliceBytes : 0);
+}
 
 /// A datagram that is about to enter a link.
 struct SentPacket {

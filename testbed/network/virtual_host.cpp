@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "wire/protocol.hpp"
-
 namespace rankcast::testbed {
 namespace {
 
@@ -16,11 +14,6 @@ constexpr size_t kSocketBufferPackets = 2048;
 constexpr size_t kMaxPollsPerInstant = 1000;
 
 constexpr auto kArrivesLater = [](const auto& left, const auto& right) { return *left > *right; };
-
-size_t get_ip_size(const NetworkOptions& options, ByteSpan datagram) {
-  const bool lacks_payload = options.payload_mode == PayloadMode::kOmitted && is_data_packet(datagram);
-  return kIpOverheadBytes + datagram.size() + (lacks_payload ? kSliceBytes : 0);
-}
 
 }  // namespace
 
@@ -145,7 +138,7 @@ void VirtualHost::deliver_packet(const PacketRoute& route, const NetworkPath& pa
       Random((trace_hash_ + static_cast<uint64_t>(now_.time_since_epoch().count())) ^ packet_hash)();
   if (topology_->arrival_observer) {
     topology_->arrival_observer(now_, get_link_id(route.channel_index), get_direction(route.channel_index),
-                                get_ip_size(topology_->options, datagram));
+                                get_ip_size(topology_->options.payload_mode, datagram));
   }
   node_->handle_datagram(now_, path, datagram);
 }
@@ -215,7 +208,7 @@ void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, Mut
   Channel& channel = topology_->channels[route.channel_index];
   channel.last_send_time = now;
   const Transmission transmission =
-      channel.model->transmit_packet(now, get_ip_size(topology_->options, datagram));
+      channel.model->transmit_packet(now, get_ip_size(topology_->options.payload_mode, datagram));
   if (transmission.drop != LinkDrop::kNone) return;
   if (transmission.is_corrupted || transmission.is_truncated) {
     datagram = datagram.first(channel.model->damage_datagram(transmission, datagram));

@@ -103,20 +103,20 @@ LinkClass read_link_class(TableReader table) {
 }
 
 LinkParameters sample_link(const LinkClass& link_class, Random& random) {
-  DirectionParameters uplink{
-      .rate_bps = 1e6 * link_class.uplink_mbps.sample_log_uniform(random),
-      .delay = sample_milliseconds(link_class.rtt_ms, random) / 2,
-      .jitter = sample_milliseconds(link_class.jitter_ms, random),
-      .loss_model = link_class.loss_model,
-      .loss_rate = link_class.loss_rate.sample_log_uniform(random),
-      .mean_burst_packets = link_class.mean_burst_packets.sample_log_uniform(random),
-      .buffer = sample_milliseconds(link_class.buffer_ms, random),
-      .mtu_bytes = static_cast<size_t>(link_class.mtu_bytes.sample_log_uniform(random)),
-      .reorder_rate = link_class.reorder_rate.sample_log_uniform(random),
-      .reorder_delay = sample_milliseconds(link_class.reorder_delay_ms, random),
-      .duplicate_rate = link_class.duplicate_rate.sample_log_uniform(random),
-      .corruption_rate = link_class.corruption_rate.sample_log_uniform(random),
-      .truncation_rate = link_class.truncation_rate.sample_log_uniform(random)};
+  DirectionParameters uplink;
+  uplink.rate_bps = 1e6 * link_class.uplink_mbps.sample_log_uniform(random);
+  uplink.delay = sample_milliseconds(link_class.rtt_ms, random) / 2;
+  uplink.jitter = sample_milliseconds(link_class.jitter_ms, random);
+  uplink.loss_model = link_class.loss_model;
+  uplink.loss_rate = link_class.loss_rate.sample_log_uniform(random);
+  uplink.mean_burst_packets = link_class.mean_burst_packets.sample_log_uniform(random);
+  uplink.buffer = sample_milliseconds(link_class.buffer_ms, random);
+  uplink.mtu_bytes = static_cast<size_t>(link_class.mtu_bytes.sample_log_uniform(random));
+  uplink.reorder_rate = link_class.reorder_rate.sample_log_uniform(random);
+  uplink.reorder_delay = sample_milliseconds(link_class.reorder_delay_ms, random);
+  uplink.duplicate_rate = link_class.duplicate_rate.sample_log_uniform(random);
+  uplink.corruption_rate = link_class.corruption_rate.sample_log_uniform(random);
+  uplink.truncation_rate = link_class.truncation_rate.sample_log_uniform(random);
   uplink.delay_cycle = sample_cycle(link_class.rtt_multipliers, link_class.rtt_interval_s, random);
   DirectionParameters downlink = uplink;
   downlink.rate_bps = 1e6 * link_class.downlink_mbps.sample_log_uniform(random);

@@ -92,7 +92,7 @@ std::string read_unique_name(TableReader& table, const std::vector<std::string_v
     table.throw_error("name", fmt::format("must have from 1 to {} bytes", kMaxNameBytes));
   }
   if (std::ranges::count(existing_names, name) > 0)
-    table.throw_error("name", fmt::format("repeats {:?}", name));
+    table.throw_error("name", fmt::format("repeats \"{}\"", name));
   return name;
 }
 

@@ -157,7 +157,7 @@ std::string TableReader::get_key_path(std::string_view key) const {
 
 std::string TableReader::format_problem(std::string_view key, std::string_view problem) const {
   const toml::node* node = has_key(key) ? table_->get(key) : table_;
-  return fmt::format("line {}: {:?} {}", node->source().begin.line, get_key_path(key), problem);
+  return fmt::format("line {}: \"{}\" {}", node->source().begin.line, get_key_path(key), problem);
 }
 
 double TableReader::convert_number(std::string_view key, const toml::node& node, Interval limits) const {
@@ -178,7 +178,7 @@ size_t TableReader::find_choice(std::string_view key, const toml::node& node,
                                 const std::vector<std::string_view>& choices) const {
   const auto choice = std::ranges::find(choices, node.value_or(std::string_view()));
   if (choice == choices.end()) {
-    throw_error(key, fmt::format("is {:?}, but must be one of [{:?}]",
+    throw_error(key, fmt::format("is \"{}\", but must be one of [{}]",
                                  node.value_or(std::string("not a string")), fmt::join(choices, ", ")));
   }
   return choice - choices.begin();

@@ -1,0 +1,21 @@
+#include "apps/rankcast-testbed/commands.hpp"
+
+namespace rankcast::testbed {
+
+void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments) {
+  command.add_option("SCENARIO", arguments.scenario_path, "The scenario file (TOML)")
+      ->required()
+      ->type_name("FILE");
+  command.add_option("--report", arguments.reports.json_path, "Write a JSON report")->type_name("FILE");
+  command.add_option("--html", arguments.reports.html_path, "Write a self-contained HTML report")
+      ->type_name("FILE");
+  command.add_option("--seed", arguments.seed, "Replace the scenario's seed")->type_name("N");
+}
+
+int convert_to_exit_code(const Result<int>& result) {
+  if (result) return *result;
+  fmt::print(stderr, "error: {}\n", result.error().message);
+  return static_cast<int>(result.error().code);
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,26 @@
+// The subcommands of rankcast-testbed. Each one's callback stores the exit code in `exit_code`.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+#include "testbed/report/report.hpp"
+
+namespace rankcast::testbed {
+
+void add_simulate_command(CLI::App& app, int& exit_code);
+
+/// The arguments of every subcommand that runs a scenario.
+struct ScenarioArguments {
+  std::string scenario_path;
+  std::optional<uint64_t> seed;
+  ReportOptions reports;
+};
+
+void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments);
+
+/// Returns the value, or prints the error and returns its code.
+int convert_to_exit_code(const Result<int>& result);
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,77 @@
+// rankcast-testbed simulate
+#include <thread>
+
+#include "apps/rankcast-testbed/commands.hpp"
+#include "io/system.hpp"
+#include "testbed/simulator/simulation.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// With fewer hosts per thread, the threads mostly wait for each other.
+constexpr size_t kMinHostsPerThread = 16;
+
+struct SimulateArguments {
+  ScenarioArguments scenario;
+  std::string payload = "auto";
+  std::optional<size_t> thread_count;
+  std::optional<int64_t> timer_resolution_us;
+};
+
+size_t choose_thread_count(const Scenario& scenario) {
+  const size_t useful_count = std::min({scenario.run.cores, scenario.hosts.size() / kMinHostsPerThread,
+                                        size_t{std::thread::hardware_concurrency()}});
+  return std::max<size_t>(useful_count, 1);
+}
+
+Result<RunRecord> simulate_with_progress(const Scenario& scenario, const SimulateArguments& arguments) {
+  ProgressPrinter printer;
+  SimulationOptions options;
+  if (arguments.payload != "auto") {
+    options.payload_mode = arguments.payload == "included" ? PayloadMode::kIncluded : PayloadMode::kOmitted;
+  }
+  if (arguments.timer_resolution_us) options.timer_resolution = *arguments.timer_resolution_us * 1us;
+  options.thread_count = arguments.thread_count.value_or(choose_thread_count(scenario));
+  options.handle_progress = std::bind_front(&ProgressPrinter::print_progress, &printer);
+  return simulate_scenario(scenario, std::move(options));
+}
+
+Result<int> run_simulate_command(const SimulateArguments& arguments) {
+  const TimePoint start_time = get_current_time();
+  const Result<Scenario> scenario = load_scenario(arguments.scenario.scenario_path, arguments.scenario.seed);
+  RANKCAST_RETURN_IF_ERROR(scenario);
+  RANKCAST_RETURN_IF_ERROR(check_report_paths(arguments.scenario.reports));
+  Result<RunRecord> record = simulate_with_progress(*scenario, arguments);
+  RANKCAST_RETURN_IF_ERROR(record);
+  record->wall_time_s = to_seconds(get_current_time() - start_time);
+  return write_reports(*scenario, *record, arguments.scenario.reports);
+}
+
+}  // namespace
+
+void add_simulate_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<SimulateArguments>();
+  CLI::App& command =
+      *app.add_subcommand("simulate", "Run a scenario in virtual time; one seed gives one trace");
+  add_scenario_arguments(command, arguments->scenario);
+  command
+      .add_option("--payload", arguments->payload,
+                  "Whether packets carry payload bytes; auto omits them from large runs")
+      ->check(CLI::IsMember({"auto", "included", "omitted"}))
+      ->type_name("MODE")
+      ->capture_default_str();
+  command
+      .add_option("--threads", arguments->thread_count,
+                  "Thread count, which does not change the trace; default: up to run.cores")
+      ->check(CLI::Range(1, 256))
+      ->type_name("N");
+  command
+      .add_option("--timer-resolution", arguments->timer_resolution_us,
+                  "Nodes wake at multiples of this; default: 100, or 1000 for large runs")
+      ->check(CLI::Range(1, 10'000))
+      ->type_name("MICROSECONDS");
+  command.callback(
+      [arguments, &exit_code] { exit_code = convert_to_exit_code(run_simulate_command(*arguments)); });
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,178 @@
+#include "testbed/simulator/simulated_client.hpp"
+
+#include <utility>
+
+#include "client/file_output.hpp"
+#include "coding/generation.hpp"
+
+namespace rankcast::testbed {
+
+SimulatedClient::SimulatedClient(SimulationContext& context, size_t host_index, ClientRecord& record)
+    : SimulatedProcess(context, host_index), record_(&record), meter_(record, series_) {
+  record.client_index = host_index;
+  record.interfaces.resize(get_host().link_indices.size());
+  if (get_host().fetch.output == OutputKind::kFile &&
+      context.network_options.payload_mode == PayloadMode::kIncluded) {
+    disk_ = std::make_unique<SimulatedFileSystem>();
+  }
+}
+
+std::vector<std::string> SimulatedClient::list_quarantined_addresses() const {
+  if (!node_) return quarantined_addresses_;
+  std::vector<std::string> addresses;
+  const std::vector<PathStatistics> paths = node_->get_path_statistics();
+  for (PathIndex index = 0; index < paths.size(); ++index) {
+    if (node_->describe_path_problem(index).find("corrupt") != std::string::npos) {
+      addresses.push_back(paths[index].router.to_string());
+    }
+  }
+  return addresses;
+}
+
+void SimulatedClient::cancel_fetch() {
+  if (is_finished()) return;
+  if (node_) {
+    node_->cancel_fetch();
+    get_context().network.wake_node(get_host_id());
+  } else {
+    meter_.finish_fetch(get_context().get_time_s(), Outcome::kCancelled);
+  }
+}
+
+void SimulatedClient::start_recovery(size_t interface_index) {
+  if (node_) meter_.start_recovery(get_context().get_time_s(), interface_index);
+}
+
+void SimulatedClient::record_counters(TimePoint now) {
+  if (!node_) return;
+  const ConsumerCounters& counters = node_->get_counters();
+  const FetchProgress& progress = node_->get_progress();
+  meter_.update_counters(get_context().get_time_s(now),
+                         {.verified_bytes = progress.verified_bytes - progress.resumed_bytes,
+                          .slices_received = counters.slices_received,
+                          .slices_non_innovative = counters.slices_non_innovative,
+                          .interests_sent = counters.interests_sent,
+                          .interests_retried = counters.interests_retried});
+}
+
+void SimulatedClient::finish_record(TimeSeries& series) {
+  crash_process();
+  if (!is_finished()) meter_.finish_fetch(get_context().get_time_s(), Outcome::kUnfinished);
+  if (disk_ && record_->outcome != Outcome::kSuccess) check_output_file();
+  disk_.reset();
+
+  DelayHistogram queue_delays;
+  for (const size_t link_index : get_host().link_indices) {
+    queue_delays.add_histogram(get_context()
+                                   .network.get_link_model(to_link_id(link_index), Direction::kDownlink)
+                                   .get_queue_delays());
+  }
+  record_->queue_delay_p95_ms = 1000 * to_seconds(queue_delays.get_quantile(0.95));
+  series.add_series(std::exchange(series_, {}));
+}
+
+Node* SimulatedClient::create_node() {
+  if (is_finished()) return nullptr;
+  const SimulationContext& context = get_context();
+  Result<std::unique_ptr<FetchOutput>> output = create_output();
+  if (!output) {
+    meter_.finish_fetch(context.get_time_s(), Outcome::kError, output.error().message);
+    return nullptr;
+  }
+  output_ = std::move(*output);
+
+  FetchOptions options;
+  options.faces = make_simulated_face_options(context, Role::kClient, get_host_id(), get_start_count());
+  options.name = get_object().name;
+  options.trust_store = context.client_trust_store;
+  options.timeout = context.scenario->run.unavailable_timeout;
+  for (const size_t link_index : get_host().link_indices) {
+    options.paths.emplace_back().routers = {context.network.get_uplink_path(to_link_id(link_index))};
+  }
+  if (context.options.configure_fetch) context.options.configure_fetch(get_host_index(), options);
+  node_ = std::make_unique<FetchNode>(std::move(options), *output_);
+  meter_.reset_counters();
+  return this;
+}
+
+void SimulatedClient::destroy_node() {
+  record_counters(std::max(poll_time_, get_context().network.get_time()));
+  node_.reset();
+  output_.reset();
+}
+
+void SimulatedClient::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  const SimulationContext& context = get_context();
+  meter_.count_received_packet(context.get_time_s(now), path.socket_index,
+                               get_ip_size(context.network_options.payload_mode, datagram));
+  node_->handle_datagram(now, path, datagram);
+}
+
+TimePoint SimulatedClient::poll(TimePoint now, DatagramSink& sink) {
+  sink_ = &sink;
+  poll_time_ = now;
+  const TimePoint deadline = node_->poll(now, *this);
+  if (!node_->get_result()) return deadline;
+  record_result(now);
+  destroy_node();
+  get_context().network.exit_node(get_host_id());
+  return kNoDeadline;
+}
+
+MutableByteSpan SimulatedClient::allocate_datagrams(const NetworkPath& path, size_t size_bytes,
+                                                    size_t count) {
+  for (size_t index = 0; index < count; ++index) {
+    meter_.count_sent_packet(get_context().get_time_s(poll_time_), path.socket_index,
+                             kIpOverheadBytes + size_bytes);
+  }
+  return sink_->allocate_datagrams(path, size_bytes, count);
+}
+
+const ContentObject& SimulatedClient::get_object() const {
+  return get_context().scenario->objects[get_host().fetch.object_index];
+}
+
+Result<std::unique_ptr<FetchOutput>> SimulatedClient::create_output() {
+  if (disk_) {
+    check_output_file();
+    return open_file_output(*disk_, get_context().network.get_executor(get_host_id()), kSimulatedOutputPath,
+                            get_object().name);
+  }
+  is_delivered_.assign((get_object().size_bytes + kGenerationBytes - 1) / kGenerationBytes, false);
+  return std::make_unique<CallbackOutput>(std::bind_front(&SimulatedClient::check_generation, this));
+}
+
+void SimulatedClient::check_generation(GenerationIndex index, const Generation& generation) {
+  const ContentObject& object = get_object();
+  const uint64_t offset = uint64_t{index} * kGenerationBytes;
+  const bool has_payload = get_context().network_options.payload_mode == PayloadMode::kIncluded;
+  if (offset >= object.size_bytes ||
+      (has_payload && !matches_object_bytes(object, offset, generation.get_bytes()))) {
+    record_->has_corrupt_output = true;
+  } else if (generation.get_size() == std::min(kGenerationBytes, object.size_bytes - offset)) {
+    is_delivered_[index] = true;
+  }
+}
+
+bool SimulatedClient::check_output_file() {
+  const Result<Bytes> bytes = disk_->read_file(kSimulatedOutputPath);
+  if (bytes && bytes->size() < get_object().size_bytes) record_->has_partial_output = true;
+  if (bytes && !matches_object_bytes(get_object(), 0, *bytes)) record_->has_corrupt_output = true;
+  return bytes.has_value();
+}
+
+void SimulatedClient::record_result(TimePoint now) {
+  const double time_s = get_context().get_time_s(now);
+  if (node_->get_counters().quarantines > 0) quarantined_addresses_ = list_quarantined_addresses();
+  if (const Result<>& result = *node_->get_result(); !result) {
+    meter_.finish_fetch(time_s,
+                        node_->is_cancelled() ? Outcome::kCancelled : classify_error(result.error().code),
+                        result.error().message);
+    return;
+  }
+  const bool is_complete = disk_ ? check_output_file() : std::ranges::count(is_delivered_, false) == 0;
+  if (!is_complete && !record_->has_corrupt_output) record_->has_partial_output = true;
+  meter_.finish_fetch(time_s, Outcome::kSuccess);
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,57 @@
+// The process of a client. It meters the client's packets and compares its output with the source.
+#pragma once
+
+#include "testbed/simulator/simulated_process.hpp"
+
+namespace rankcast::testbed {
+
+class SimulatedClient final : public SimulatedProcess, private Node, private DatagramSink {
+ public:
+  SimulatedClient(SimulationContext& context, size_t host_index, ClientRecord& record);
+
+  SimulatedFileSystem* get_disk() override { return disk_.get(); }
+  [[nodiscard]] std::vector<std::string> list_quarantined_addresses() const override;
+
+  void cancel_fetch();
+
+  /// The interface has a path to an origin again.
+  void start_recovery(size_t interface_index);
+  void record_counters(TimePoint now);
+
+  /// Ends the process, completes its record and adds its time series to `series`.
+  void finish_record(TimeSeries& series);
+
+  [[nodiscard]] const ClientRecord& get_record() const { return *record_; }
+  [[nodiscard]] bool is_finished() const { return record_->outcome != Outcome::kUnfinished; }
+
+  /// Returns nullptr unless the fetch is running.
+  [[nodiscard]] FetchNode* get_fetch_node() const { return node_.get(); }
+
+ private:
+  Node* create_node() override;
+  void destroy_node() override;
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+  TimePoint poll(TimePoint now, DatagramSink& sink) override;
+  MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
+
+  [[nodiscard]] const ContentObject& get_object() const;
+  Result<std::unique_ptr<FetchOutput>> create_output();
+  void check_generation(GenerationIndex index, const Generation& generation);
+
+  /// Checks the file at the output path, and returns whether it exists.
+  bool check_output_file();
+  void record_result(TimePoint now);
+
+  ClientRecord* record_;
+  TimeSeries series_;  ///< Private, because clients run in parallel.
+  ClientMeter meter_;
+  std::unique_ptr<SimulatedFileSystem> disk_;
+  std::unique_ptr<FetchOutput> output_;
+  std::unique_ptr<FetchNode> node_;
+  std::vector<bool> is_delivered_;                  ///< By generation, for a hash sink.
+  std::vector<std::string> quarantined_addresses_;  ///< At the end of the fetch.
+  DatagramSink* sink_ = nullptr;
+  TimePoint poll_time_;
+};
+
+}  // namespace rankcast::testbed

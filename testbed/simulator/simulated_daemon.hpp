@@ -1,0 +1,49 @@
+// The process of an origin or a router.
+#pragma once
+
+#include "forwarder/router.hpp"
+#include "origin/origin_node.hpp"
+#include "testbed/simulator/simulated_process.hpp"
+#include "testbed/workload/corrupting_source.hpp"
+
+namespace rankcast::testbed {
+
+class SimulatedDaemon final : public SimulatedProcess {
+ public:
+  /// `record.nodes` must have its final size.
+  SimulatedDaemon(SimulationContext& context, size_t host_index, RunRecord& record);
+
+  SimulatedFileSystem* get_disk() override { return &disk_; }
+  [[nodiscard]] std::vector<std::string> list_quarantined_addresses() const override;
+
+  /// Both results are empty while the process is down.
+  [[nodiscard]] MetricList get_metrics() const;
+  [[nodiscard]] nlohmann::json get_status() const;
+
+  /// Adds the current metrics to the record, and returns the PIT size.
+  uint64_t record_metrics();
+
+  /// The host must be a target of a corrupt_payload fault.
+  void set_corruption(double probability, uint64_t seed) {
+    corruption_.probability = probability;
+    corruption_.next_seed = seed;
+  }
+
+ private:
+  Node* create_node() override;
+  void destroy_node() override;
+  Result<Node*> create_origin();
+  Result<Node*> create_router();
+
+  RunRecord* record_;
+  NodeMeter meter_;
+  SimulatedFileSystem disk_;
+  CorruptionControl corruption_;
+  std::unique_ptr<OriginNode> origin_;
+  std::unique_ptr<Router> router_;
+};
+
+/// Returns the sum of the metrics with this name, over all labels.
+double sum_metric(const MetricList& metrics, std::string_view name);
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,42 @@
+// What the processes of one simulation share. While nodes run, they only read it.
+#pragma once
+
+#include "content/manifest.hpp"
+#include "testbed/network/network.hpp"
+#include "testbed/scenario/scenario.hpp"
+#include "testbed/simulator/simulation_options.hpp"
+
+namespace rankcast::testbed {
+
+inline constexpr std::string_view kSimulatedStoreDirectory = "/store";
+inline constexpr std::string_view kSimulatedOutputPath = "/output";
+
+/// The network numbers the scenario's hosts and links as the scenario does. Those of publishers follow.
+constexpr HostId to_host_id(size_t host_index) { return HostId{static_cast<uint32_t>(host_index)}; }
+constexpr LinkId to_link_id(size_t link_index) { return LinkId{static_cast<uint32_t>(link_index)}; }
+
+struct SimulationContext {
+  /// Builds the network. `simulated_scenario` must outlive the context.
+  SimulationContext(const Scenario& simulated_scenario, SimulationOptions simulation_options);
+
+  [[nodiscard]] double get_time_s(TimePoint time) const { return to_seconds(time - time_zero); }
+  [[nodiscard]] double get_time_s() const { return get_time_s(network.get_time()); }
+
+  /// Returns a different value for each `purpose` and each scenario seed.
+  [[nodiscard]] Digest derive_seed(std::string_view purpose) const;
+  [[nodiscard]] PrivateKey get_signing_key(bool is_trusted) const;
+
+  /// Returns the addresses of the host's upstream neighbors.
+  [[nodiscard]] std::vector<SocketAddress> list_peers(size_t host_index) const;
+
+  const Scenario* scenario;
+  SimulationOptions options;
+  NetworkOptions network_options;
+  Network network;
+  NetworkKey network_key;
+  std::shared_ptr<const TrustStore> client_trust_store;
+  TrustStore node_trust_store;
+  TimePoint time_zero = kNoDeadline;
+};
+
+}  // namespace rankcast::testbed

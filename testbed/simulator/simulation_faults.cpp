@@ -1,0 +1,71 @@
+// The effect of each fault action on a Simulation.
+#include "testbed/simulator/origin_disks.hpp"
+#include "testbed/simulator/simulation.hpp"
+
+namespace rankcast::testbed {
+
+void Simulation::schedule_faults(const std::vector<FaultEvent>& events) {
+  for (const FaultEvent& event : events) {
+    get_network().schedule_action(context_.time_zero + event.time, [this, event] { apply_fault(event); });
+  }
+}
+
+void Simulation::apply_fault(const FaultEvent& event) {
+  const Scenario& scenario = *context_.scenario;
+  const Fault& fault = scenario.faults[event.fault_index];
+  for (const size_t host_index : fault.host_indices) {
+    if (host_index < daemons_.size() || !has_ended_) apply_host_fault(fault, host_index, !event.is_revert);
+  }
+  for (const LinkDirection& target : fault.link_directions) apply_link_fault(fault, target, !event.is_revert);
+  for (const size_t link_index : fault_state_.apply_event(event)) {
+    get_client(scenario.links[link_index].downstream_host_index)
+        .start_recovery(get_interface_index(scenario, link_index));
+  }
+}
+
+void Simulation::apply_host_fault(const Fault& fault, size_t host_index, bool is_active) {
+  using enum FaultAction;
+  SimulatedProcess& process = get_process(host_index);
+  Random random(fault.seed + host_index);
+  switch (fault.action) {
+    case kCrash:
+    case kPowerLoss:
+      is_active ? process.crash_process() : process.restart_process();
+      if (is_active && fault.action == kPowerLoss && process.get_disk() != nullptr) {
+        process.get_disk()->cut_power(context_.options.has_torn_writes ? std::optional(random())
+                                                                       : std::nullopt);
+      }
+      break;
+    case kStart:
+      process.restart_process();
+      break;
+    case kPause:
+      is_active ? process.pause_process() : process.resume_process();
+      break;
+    case kCancel:
+      get_client(host_index).cancel_fetch();
+      break;
+    case kCorruptPayload:
+      get_daemon(host_index).set_corruption(is_active ? fault.probability : 0, random());
+      break;
+    case kCorruptStorage:
+      corrupt_storage(*context_.scenario, fault, random, *process.get_disk());
+      break;
+    default:
+      break;
+  }
+}
+
+void Simulation::apply_link_fault(const Fault& fault, const LinkDirection& target, bool is_active) {
+  LinkModel& model = get_network().get_link_model(to_link_id(target.link_index), target.direction);
+  if (fault.action == FaultAction::kNatRebind) {
+    get_network().rebind_nat(to_link_id(target.link_index));
+  } else if (fault.action == FaultAction::kSetMtu) {
+    const LinkParameters& parameters = context_.scenario->links[target.link_index].parameters;
+    model.set_mtu(is_active ? fault.mtu_bytes : parameters.get_direction(target.direction).mtu_bytes);
+  } else {
+    model.update_blocks(is_active);
+  }
+}
+
+}  // namespace rankcast::testbed
