@@ -1,0 +1,112 @@
+#include "tests/client/fetch_fixture.hpp"
+
+#include "coding/generation.hpp"
+#include "store/store_import.hpp"
+#include "testbed/workload/content_generator.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr PrivateKey kPrivateKey{{1}};
+constexpr NetworkKey kNetworkKey{{2}};
+
+}  // namespace
+
+FetchFixture::FetchFixture(uint64_t content_size_bytes, PayloadMode payload_mode)
+    : network({.payload_mode = payload_mode}), size_bytes_(content_size_bytes) {
+  auto trust_store = std::make_shared<TrustStore>();
+  trust_store->add_key(derive_public_key(kPrivateKey));
+  options = {.faces = {.payload_mode = payload_mode},
+             .name = "/test/patch",
+             .trust_store = trust_store,
+             .timeout = 5s};
+}
+
+FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, double loss_rate) {
+  Server& server = servers_.emplace_back();
+  const auto number = static_cast<uint8_t>(servers_.size());
+  server.host = network.add_host();
+  server.link = network.add_link(client_host, server.host,
+                                 testbed::make_symmetric_link(rate_mbps, rtt, loss_rate), number);
+  server.path = network.get_uplink_path(server.link);
+
+  const ImportRequest request{"/test/patch", 1, size_bytes_,
+                              [](uint64_t offset, MutableByteSpan destination) {
+                                testbed::ContentGenerator(1, 0).generate_bytes(offset, destination);
+                              }};
+  const ImportTarget target{&server.disk, "/store", {number}};
+  EXPECT_TRUE(
+      import_contents({&request, 1}, {&target, 1}, kPrivateKey, kNetworkKey, options.faces.payload_mode));
+
+  OriginOptions origin_options{.faces = {.role = Role::kOrigin,
+                                         .node_id = NodeId{number},
+                                         .network_key = kNetworkKey,
+                                         .random_seed = {number},
+                                         .payload_mode = options.faces.payload_mode},
+                               .store_directory = "/store"};
+  origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
+  if (options.faces.payload_mode == PayloadMode::kIncluded) {
+    origin_options.faces.wrap_source = [&server](std::shared_ptr<const SliceSource> source) {
+      return make_corrupting_source(std::move(source), server.corruption);
+    };
+  }
+  server.origin = OriginNode::open(origin_options, server.disk, network.get_executor(server.host)).value();
+  network.start_node(server.host, *server.origin);
+  return server;
+}
+
+FetchFixture::Server& FetchFixture::add_path(double rate_mbps, Duration rtt, double loss_rate) {
+  Server& server = add_server(rate_mbps, rtt, loss_rate);
+  options.paths.push_back({.routers = {server.path}});
+  return server;
+}
+
+void FetchFixture::start_fetch(FetchOutput* output) {
+  ++options.faces.random_seed.back();
+  fetch = std::make_unique<FetchNode>(options, output != nullptr ? *output : comparing_output_);
+  network.start_node(client_host, *fetch);
+}
+
+Result<> FetchFixture::wait_for_result() {
+  network.run_until([this] { return fetch->get_result().has_value(); }, 600s);
+  Result<> result = fetch->get_result().value();
+  if (result) {
+    EXPECT_EQ(fetch->get_progress().verified_bytes, size_bytes_);
+  }
+  return result;
+}
+
+Error FetchFixture::wait_for_error() {
+  const Result<> result = wait_for_result();
+  EXPECT_FALSE(result);
+  return result ? Error{} : result.error();
+}
+
+uint64_t FetchFixture::get_sent_bytes(const Server& server, testbed::Direction direction) {
+  return network.get_link_model(server.link, direction).get_counters().bytes_sent;
+}
+
+std::vector<double> FetchFixture::measure_rates(Duration duration) {
+  std::vector<uint64_t> initial_bytes;
+  initial_bytes.reserve(servers_.size());
+  for (const Server& server : servers_) initial_bytes.push_back(get_sent_bytes(server));
+  network.run_for(duration);
+  std::vector<double> rates_mbps;
+  for (const Server& server : servers_) {
+    const uint64_t sent_bytes = get_sent_bytes(server) - initial_bytes[rates_mbps.size()];
+    rates_mbps.push_back(static_cast<double>(sent_bytes) * 8e-6 / to_seconds(duration));
+  }
+  return rates_mbps;
+}
+
+void FetchFixture::check_generation(GenerationIndex index, const Generation& generation) {
+  if (options.faces.payload_mode == PayloadMode::kIncluded) {
+    EXPECT_TRUE(
+        testbed::ContentGenerator(1, 0).matches_bytes(index * kGenerationBytes, generation.get_bytes()));
+  }
+  const TimePoint now = network.get_time();
+  max_progress_gap = std::max(max_progress_gap, now - last_generation_time_.value_or(now));
+  last_generation_time_ = now;
+}
+
+}  // namespace rankcast

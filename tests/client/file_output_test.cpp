@@ -1,0 +1,277 @@
+// Staging, resume and atomic output, on a simulated disk and without a network.
+#include "client/file_output.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "base/random.hpp"
+#include "client/staging_state.hpp"
+#include "coding/generation.hpp"
+#include "content/hash_tree.hpp"
+#include "content/manifest.hpp"
+#include "testbed/disk/simulated_file_system.hpp"
+#include "testbed/network/network.hpp"
+#include "testbed/workload/content_generator.hpp"
+
+namespace rankcast {
+namespace {
+
+using testbed::DiskFault;
+using testbed::DiskOperation;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kName = "/test/patch";
+constexpr const char* kOutputPath = "/output";
+constexpr const char* kDataPath = "/output.rankcast-part";
+constexpr const char* kStatePath = "/output.rankcast-state";
+
+struct Content {
+  explicit Content(size_t size_bytes, uint64_t seed = 1) : bytes(size_bytes), layout(size_bytes) {
+    testbed::ContentGenerator(seed, 0).generate_bytes(0, bytes);
+    manifest = std::make_shared<Manifest>(make_manifest(kName, 1, bytes, {}));
+    tree = build_hash_tree(compute_generation_hashes(bytes));
+  }
+
+  [[nodiscard]] ByteSpan get_generation_bytes(GenerationIndex index) const {
+    if (layout.is_hash_page(index)) return tree.pages[index - layout.get_data_generation_count()];
+    return ByteSpan(bytes).subspan(index * kGenerationBytes, layout.get_generation_size(index));
+  }
+
+  /// Returns the data generations that differ in `staged_bytes`.
+  [[nodiscard]] std::vector<GenerationIndex> list_missing_generations(const Bytes& staged_bytes) const {
+    std::vector<GenerationIndex> indexes;
+    ByteReader reader(staged_bytes);
+    for (GenerationIndex index = 0; index < layout.get_data_generation_count(); ++index) {
+      const ByteSpan expected = get_generation_bytes(index);
+      if (!std::ranges::equal(reader.read_bytes(expected.size()), expected)) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  Bytes bytes;
+  ContentLayout layout;
+  std::shared_ptr<const Manifest> manifest;
+  HashTree tree;
+};
+
+/// Answers the requests of an output from memory, slightly out of order.
+class FakeFetch final : public Node, public FetchOutputListener {
+ public:
+  FakeFetch(const Content& content, FetchOutput& output) : content_(&content), output_(&output) {
+    output.begin_content({}, content.manifest, *this);
+  }
+
+  TimePoint poll(TimePoint now, DatagramSink& /*sink*/) override {
+    if (requests_.empty() || output_->is_backlogged() || result) return kNoDeadline;
+    std::swap(requests_.front(), requests_[random_.sample_below(std::min<size_t>(3, requests_.size()))]);
+    const GenerationIndex index = requests_.front();
+    requests_.pop_front();
+    const ByteSpan bytes = content_->get_generation_bytes(index);
+    const auto generation = Generation::allocate(bytes.size());
+    std::ranges::copy(bytes, generation->get_mutable_bytes().begin());
+    output_->handle_generation(now, index, generation);
+    return now + 50us;
+  }
+
+  void request_range(GenerationIndex begin, GenerationIndex end) override {
+    for (GenerationIndex index = begin; index < end; ++index) {
+      requests_.push_back(index);
+      requested_generations.push_back(index);
+    }
+  }
+
+  void request_hash_page(GenerationIndex index) override { requests_.push_front(index); }
+  void handle_datagram(TimePoint /*now*/, const NetworkPath& /*path*/, ByteSpan /*datagram*/) override {}
+  void handle_output_progress(TimePoint /*now*/, uint64_t /*resumed_bytes*/) override {}
+  void handle_output_result(TimePoint /*now*/, Result<> output_result) override { result = output_result; }
+
+  std::vector<GenerationIndex> requested_generations;
+  std::optional<Result<>> result;
+
+ private:
+  const Content* content_;
+  FetchOutput* output_;
+  std::deque<GenerationIndex> requests_;
+  Random random_{1};
+};
+
+/// One client machine.
+struct Machine {
+  Result<> fetch_content(const Content& content) {
+    testbed::Network network;
+    const testbed::HostId host = network.add_host();
+    const auto output = open_file_output(disk, network.get_executor(host), kOutputPath, kName);
+    RANKCAST_RETURN_IF_ERROR(output);
+    FakeFetch fetch(content, **output);
+    network.start_node(host, fetch);
+    EXPECT_TRUE(network.run_until([&] { return fetch.result.has_value(); }, 10s));
+    requested_generations = fetch.requested_generations;
+    std::ranges::sort(requested_generations);
+    return fetch.result.value();
+  }
+
+  Result<std::unique_ptr<FileOutput>> open_output(const std::string& path, const std::string& name = kName) {
+    return open_file_output(disk, idle_network.get_executor(idle_network.add_host()), path, name);
+  }
+
+  void expect_exact_resume(const Content& content) {
+    const auto expected = content.list_missing_generations(disk.read_file(kDataPath).value_or(Bytes{}));
+    ASSERT_TRUE(fetch_content(content));
+    EXPECT_EQ(requested_generations, expected);
+    EXPECT_TRUE(disk.read_file(kOutputPath).value() == content.bytes);
+    EXPECT_THAT(disk.list_directory("/").value(), ElementsAre("output"));
+  }
+
+  void inject_fault(DiskOperation failed_operation, const char* failed_path, DiskFault fault) {
+    disk.set_fault_injector([=](DiskOperation operation, const std::filesystem::path& path) {
+      return operation == failed_operation && path == failed_path ? fault : DiskFault::kNone;
+    });
+  }
+
+  testbed::SimulatedFileSystem disk;
+  testbed::Network idle_network;
+  std::vector<GenerationIndex> requested_generations;
+};
+
+class FileOutputTest : public testing::Test, public Machine {
+ public:
+  Content content{(6 * kGenerationBytes) + 100};
+  Bytes old_output{1, 2, 3};
+};
+
+TEST_F(FileOutputTest, WritesBoundarySizesDurably) {
+  for (const size_t size_bytes :
+       {size_t{0}, size_t{1}, kGenerationBytes - 1, kGenerationBytes, kGenerationBytes + 1}) {
+    const Content sized_content(size_bytes);
+    expect_exact_resume(sized_content);
+    disk.cut_power();
+    EXPECT_TRUE(disk.read_file(kOutputPath).value() == sized_content.bytes) << size_bytes;
+  }
+}
+
+TEST_F(FileOutputTest, SurvivesPowerLossAtEveryOperation) {
+  size_t interrupted_count = 0;
+  for (uint64_t seed = 0; seed < 160; ++seed) {
+    SCOPED_TRACE(seed);
+    Machine machine;
+    ASSERT_TRUE(machine.disk.write_file(kOutputPath, old_output));
+    uint64_t operation_count = 0;
+    machine.disk.set_fault_injector([&](DiskOperation /*operation*/, const std::filesystem::path& /*path*/) {
+      return operation_count++ >= seed / 5 ? DiskFault::kIoError : DiskFault::kNone;
+    });
+    if (!machine.fetch_content(content)) ++interrupted_count;
+    machine.disk.cut_power(seed);
+    machine.disk.set_fault_injector({});
+    const Bytes output = machine.disk.read_file(kOutputPath).value();
+    EXPECT_TRUE(output == old_output || output == content.bytes);
+    machine.expect_exact_resume(content);
+  }
+  EXPECT_GT(interrupted_count, 100);
+  EXPECT_LT(interrupted_count, 160) << "the seeds do not reach the last operation";
+}
+
+TEST_F(FileOutputTest, RefetchesOnlyDamagedGenerationsAcrossHashPages) {
+  const Content large_content(260 * kGenerationBytes);
+  Bytes staged_bytes(large_content.bytes.begin(), large_content.bytes.end() - 1);
+  for (const size_t index : {0, 7, 8, 255, 256}) staged_bytes[(index * kGenerationBytes) + index] ^= 1;
+  ASSERT_TRUE(disk.write_file(kDataPath, staged_bytes));
+  expect_exact_resume(large_content);
+  EXPECT_THAT(requested_generations, ElementsAre(0, 7, 8, 255, 256, 259));
+}
+
+TEST_F(FileOutputTest, ResumesContentWithoutHashPage) {
+  const Content small_content(1000);
+  ASSERT_TRUE(disk.write_file(kDataPath, small_content.bytes));
+  expect_exact_resume(small_content);
+  EXPECT_THAT(requested_generations, ElementsAre());
+}
+
+TEST_F(FileOutputTest, ReplacesLongerStagingOfOtherContent) {
+  ASSERT_TRUE(disk.write_file(kDataPath, Content(9 * kGenerationBytes, 2).bytes));
+  ASSERT_TRUE(disk.write_file(kStatePath, encode_staging_state({"/another/and/longer/name", {}})));
+  expect_exact_resume(content);
+}
+
+TEST_F(FileOutputTest, ResumesAfterFullDiskWithSpaceForTheRestOnly) {
+  ASSERT_TRUE(disk.write_file(kOutputPath, old_output));
+  disk.set_capacity(4 * kGenerationBytes);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const Result<> result = fetch_content(content);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kIo);
+    EXPECT_THAT(result.error().message, HasSubstr("No space left"));
+    EXPECT_THAT(disk.list_directory("/").value(),
+                ElementsAre("output", "output.rankcast-part", "output.rankcast-state"));
+    EXPECT_EQ(disk.read_file(kOutputPath).value(), old_output);
+  }
+  disk.set_capacity(content.bytes.size() + (3 * 4096));
+  expect_exact_resume(content);
+  EXPECT_LE(requested_generations.size(), 4);
+}
+
+TEST_F(FileOutputTest, KeepsStagingAfterFailedRename) {
+  inject_fault(DiskOperation::kRename, kOutputPath, DiskFault::kIoError);
+  ASSERT_FALSE(fetch_content(content));
+  disk.set_fault_injector({});
+  expect_exact_resume(content);
+  EXPECT_THAT(requested_generations, ElementsAre());
+}
+
+TEST_F(FileOutputTest, DiscardsStagingAfterFailedSync) {
+  inject_fault(DiskOperation::kSyncData, kDataPath, DiskFault::kIoError);
+  ASSERT_FALSE(fetch_content(content));
+  EXPECT_TRUE(disk.read_file(kDataPath).value().empty());
+  EXPECT_FALSE(disk.read_file(kOutputPath));
+}
+
+TEST_F(FileOutputTest, DetectsLostWrites) {
+  inject_fault(DiskOperation::kWrite, kDataPath, DiskFault::kSkip);
+  const Result<> result = fetch_content(content);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("SHA-256"));
+  EXPECT_FALSE(disk.read_file(kOutputPath));
+}
+
+TEST_F(FileOutputTest, PinsContentOfTheSameNameAcrossPowerLoss) {
+  inject_fault(DiskOperation::kSyncData, kDataPath, DiskFault::kIoError);
+  ASSERT_FALSE(fetch_content(content));
+  disk.cut_power();
+  EXPECT_EQ(open_output(kOutputPath).value()->get_pinned_content_id(), content.manifest->content_id);
+  EXPECT_EQ(open_output(kOutputPath, "/other").value()->get_pinned_content_id(), std::nullopt);
+}
+
+TEST_F(FileOutputTest, RefusesSecondFetchToTheSameOutput) {
+  auto first_output = open_output(kOutputPath).value();
+  const Result<> result = fetch_content(content);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("another fetch is writing /output"));
+  first_output.reset();
+  expect_exact_resume(content);
+}
+
+TEST_F(FileOutputTest, RefusesStateOfLaterVersionAndKeepsIt) {
+  Bytes state{'R', 'K', 'C', 'S', 'T', 'A', 'G', 'E', 0, 2};
+  ByteWriter(state).write_bytes(compute_sha256(state));
+  ASSERT_TRUE(disk.write_file(kStatePath, state));
+  const Result<> result = fetch_content(content);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("version is 2"));
+  EXPECT_EQ(disk.read_file(kStatePath).value(), state);
+}
+
+TEST(StagingStateTest, IgnoresEveryDamagedOrTruncatedFile) {
+  const StagingState state{kName, {{1, 2, 3}}};
+  const Bytes bytes = encode_staging_state(state);
+  EXPECT_EQ(parse_staging_state(bytes).value(), state);
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    Bytes damaged_bytes = bytes;
+    damaged_bytes[offset] ^= 1;
+    EXPECT_EQ(parse_staging_state(damaged_bytes).value(), std::nullopt);
+    EXPECT_EQ(parse_staging_state(ByteSpan(bytes).first(offset)).value(), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace rankcast

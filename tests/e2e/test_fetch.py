@@ -1,0 +1,249 @@
+"""rankcast fetch: output, resume, errors, progress and paths."""
+import json
+import os
+import pty
+import re
+import shutil
+import signal
+import stat
+
+import pytest
+
+from harness import RANKCAST, SOURCE_DIRECTORY, Keys, run_command, run_rankcast, wait_until
+
+GENERATION_BYTES = 256 * 1024
+SIZE_BYTES = 24 * GENERATION_BYTES
+STAGING_FILES = ["output.rankcast-part", "output.rankcast-state"]
+STAGING_FIXTURE = SOURCE_DIRECTORY / "tests/client/fixtures/staging-v1"
+
+
+@pytest.fixture
+def router(network):
+    network.start_origins()
+    return network.start_router()
+
+
+@pytest.fixture
+def content(network, router):
+    return network.publish_content(SIZE_BYTES)
+
+
+def list_output_directory(fetch):
+    return sorted(os.listdir(fetch.output_path.parent))
+
+
+def count_staged_bytes(fetch):
+    """Returns the size of the staged generations that equal the published ones."""
+    path = fetch.output_path.with_name(STAGING_FILES[0])
+    staged, expected = path.read_bytes() if path.exists() else b"", fetch.content.path.read_bytes()
+    return sum(GENERATION_BYTES for offset in range(0, len(staged), GENERATION_BYTES)
+               if staged[offset:offset + GENERATION_BYTES] == expected[offset:offset + GENERATION_BYTES])
+
+
+def start_stalled_fetch(network, router, content, *arguments, **options):
+    """Returns a fetch that has staged part of the content, and the relay that blocks it."""
+    relay = network.start_relay(router, byte_limit=0.9 * SIZE_BYTES)
+    fetch = network.start_fetch(content, [relay], *arguments, **options)
+    wait_until(lambda: relay.is_blocked() and count_staged_bytes(fetch), "a partly staged fetch")
+    return fetch, relay
+
+
+def make_fetch_arguments(network, router, content):
+    return ["fetch", content.name, "--via", router.address, "--trust", network.keys.public_key]
+
+
+def test_resume_after_kill_refetches_only_missing_generations(network, router, content):
+    fetch, _ = start_stalled_fetch(network, router, content)
+    fetch.kill()
+    assert list_output_directory(fetch) == STAGING_FILES
+    with fetch.output_path.with_name(STAGING_FILES[0]).open("r+b") as staged_file:
+        staged_file.write(b"damaged by a power loss")
+    staged_bytes = count_staged_bytes(fetch)
+
+    report = network.fetch_content(content, [router], output_path=fetch.output_path)
+    assert report["resumed_bytes"] == staged_bytes
+    missing_slice_count = (SIZE_BYTES - staged_bytes) // GENERATION_BYTES * 32 * 7
+    hash_page_slice_count = 2  # The scan and the verification can each request the page.
+    innovative_count = report["slices_received"] - report["slices_non_innovative"]
+    assert innovative_count <= missing_slice_count + hash_page_slice_count
+    assert list_output_directory(fetch) == ["output"]
+
+
+def test_staging_of_format_version_1_is_resumed(network, router):
+    content = network.create_content(0, "/fixture/patch")
+    content.path.write_bytes(bytes(range(251)) * 2500)
+    network.start_publish(content).wait_for_exit()
+    directory = shutil.copytree(STAGING_FIXTURE, network.make_path("fetch"))
+    report = network.fetch_content(content, [router], output_path=directory / "output")
+    assert report["resumed_bytes"] == GENERATION_BYTES
+
+
+def test_staging_of_format_version_1_pins_its_content(network, router):
+    content = network.publish_content(1000, "/fixture/patch")
+    directory = shutil.copytree(STAGING_FIXTURE, network.make_path("fetch"))
+    fetch = network.start_fetch(content, [router], output_path=directory / "output")
+    fetch.wait_for_exit(4)
+    assert "an interrupted fetch has pinned content" in fetch.read_stderr()
+    (directory / STAGING_FILES[1]).unlink()
+    assert network.fetch_content(content, [router], output_path=fetch.output_path)["resumed_bytes"] == 0
+
+
+def test_timeout_keeps_existing_output_until_a_fetch_succeeds(network, router, content):
+    output_path = network.directory / "output"
+    output_path.write_text("previous release")
+    fetch, relay = start_stalled_fetch(network, router, content, "--timeout", 3, output_path=output_path)
+    fetch.wait_for_exit(3)
+    assert f"via {relay.address}: no response" in fetch.read_stderr()
+    assert "run the same command to resume" in fetch.read_stderr()
+    assert (fetch.read_stdout(), output_path.read_text()) == ("", "previous release")
+    assert network.fetch_content(content, [router], output_path=output_path)["resumed_bytes"] > 0
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_cancels_and_keeps_staging(network, router, content, signal_number):
+    fetch, _ = start_stalled_fetch(network, router, content)
+    fetch.send_signal(signal_number)
+    fetch.wait_for_exit(1)
+    assert "cancelled" in fetch.read_stderr()
+    assert list_output_directory(fetch) == STAGING_FILES
+
+
+def test_second_fetch_to_one_output_fails_and_the_first_completes(network, router, content):
+    first, relay = start_stalled_fetch(network, router, content)
+    second = network.start_fetch(content, [router], output_path=first.output_path)
+    second.wait_for_exit(6)
+    assert "another fetch is writing" in second.read_stderr()
+    relay.remove_limit()
+    first.wait_for_success()
+
+
+def test_write_error_exits_6_and_resumes(network, router, content):
+    output_path = network.directory / "output"
+    result = run_command("prlimit", f"--fsize={SIZE_BYTES - 1}", RANKCAST,
+                         *make_fetch_arguments(network, router, content), "-o", output_path, expected_code=6)
+    assert "output.rankcast-part: File too large" in result.stderr
+    assert not output_path.exists()
+    assert network.fetch_content(content, [router], output_path=output_path)["resumed_bytes"] > 0
+
+
+def test_unwritable_outputs_are_refused_and_unchanged(network, router, content):
+    pipe_path = network.directory / "pipe"
+    os.mkfifo(pipe_path)
+    for path in [pipe_path, network.directory, network.directory / "missing/output", content.path / "output"]:
+        result = run_rankcast(*make_fetch_arguments(network, router, content), "-o", path, expected_code=6)
+        assert str(path) in result.stderr
+    assert stat.S_ISFIFO(pipe_path.stat().st_mode)
+
+
+def test_default_output_long_file_name_and_symbolic_link(network, router, content):
+    directory = network.make_path("fetch")
+    directory.mkdir()
+    result = run_rankcast(*make_fetch_arguments(network, router, content), cwd=directory)
+    assert result.stdout.startswith(f"fetched {content.name} to {content.path.name}: 6.3 MB in ")
+    assert (directory / content.path.name).read_bytes() == content.path.read_bytes()
+
+    target_path = directory / ("x" * 255)
+    target_path.write_text("previous release")
+    (directory / "link").symlink_to(target_path)
+    network.fetch_content(content, [router], output_path=directory / "link")
+    assert (directory / "link").is_symlink()
+
+
+def test_failures_before_any_data_leave_no_file(network, router, content):
+    dead_relay = network.start_relay(router, byte_limit=0)
+    fetches = [(2, network.start_fetch(content, [f"{router.address},interface=missing0"])),
+               (2, network.start_fetch(content, [router], "--rate-limit", "fast")),
+               (3, network.start_fetch(content, [dead_relay], "--timeout", 0.5)),
+               (3, network.start_fetch(content, [dead_relay], "--deadline", 0.5)),
+               (4, network.start_fetch(network.create_content(1), [router])),
+               (5, network.start_fetch(content, [router], keys=Keys(network.make_path("keys"))))]
+    for expected_code, fetch in fetches:
+        fetch.wait_for_exit(expected_code)
+        assert list_output_directory(fetch) == []
+
+
+def test_quiet_prints_nothing(network, router, content):
+    result = run_rankcast(*make_fetch_arguments(network, router, content), "--quiet", "--rate-limit=50Mbit/s",
+                          "--output", network.directory / "output")
+    assert (result.stdout, result.stderr) == ("", "")
+
+
+def test_plain_progress_names_the_reason_of_a_stall(network, router, content):
+    fetch, relay = start_stalled_fetch(network, router, content)
+    wait_until(lambda: f"{relay.address}: no response" in fetch.read_stderr(), "the reason of the stall")
+    assert "\x1b" not in fetch.read_stderr()
+
+
+def test_terminal_progress_shows_path_rates_and_remaining_time(network, router, content):
+    controller, terminal = pty.openpty()
+    network.callback(os.close, terminal)
+    os.set_blocking(controller, False)
+    screen = network.enter_context(open(controller, "rb", buffering=0))
+    network.start_process(
+        "sh", "-c", 'stty -F "$0" cols 200 && TERM=xterm exec "$@" 2>"$0"', os.ttyname(terminal), RANKCAST,
+        *make_fetch_arguments(network, router, content), "--via", f"localhost:{router.port}",
+        "--rate-limit=5Mbit/s", "--output", network.directory / "output")
+    expected = rf"\r.*%.* left.*localhost:{router.port} [\d.]+".encode()
+    wait_until(lambda: re.search(expected, screen.read() or b""), "a progress bar")
+
+
+def test_budget_and_backup_paths(network, router, content):
+    metered_relay = network.start_relay(router)
+    paths = [f"{metered_relay.address},budget=2MB", f"{router.address},backup"]
+    report = network.fetch_content(content, paths)
+    assert [path["via"] for path in report["paths"]] == paths
+    assert 0 < metered_relay.downstream_bytes <= 2_000_000
+    assert report["paths"][1]["bytes_received"] >= SIZE_BYTES - 2_000_000
+
+
+def test_failover_to_an_alternate_router(network, router, content):
+    relay = network.start_relay(router, byte_limit=SIZE_BYTES / 2)
+    report = network.fetch_content(content, [f"{relay.address},{router.address}"])
+    assert [path["router"] for path in report["paths"]] == [router.address]
+
+
+class DualHomedConsole:
+    """A console whose two interfaces both have a route to one router. The kernel prefers the first one."""
+
+    def __init__(self, network, address_format, prefix_length):
+        self.server, self.console = network.create_namespace(), network.create_namespace()
+        self._address_format, self._prefix_length = address_format, prefix_length
+        self._router_ip = address_format.format(9, 1)
+        self.server.run_ip_commands(f"address add {self._router_ip} dev lo")
+        for scope in ("all", "default"):
+            self.console.set_sysctl(f"net/ipv4/conf/{scope}/rp_filter", 2)
+        self.add_interface(1)
+        network.start_origins(namespace=self.server)
+        host = f"[{self._router_ip}]" if ":" in self._router_ip else self._router_ip
+        router = network.start_router(listen=f"{host}:0", namespace=self.server)
+        self.content = network.publish_content(SIZE_BYTES, namespace=self.server)
+        # Neither budget suffices alone.
+        self.paths = [f"{router.address},interface=link{number},budget=5MB" for number in (1, 2)]
+
+    def add_interface(self, number):
+        server_ip, console_ip = (self._address_format.format(number, host) for host in (1, 2))
+        self.console.add_link(f"link{number}", f"{console_ip}/{self._prefix_length}", self.server,
+                              f"{server_ip}/{self._prefix_length}")
+        self.console.run_ip_commands(f"route add {self._router_ip} via {server_ip} metric {number}")
+
+    def get_received_bytes(self, number):
+        result = run_command(*self.console.command_prefix, "ip", "-j", "-s", "link", "show", f"link{number}")
+        return json.loads(result.stdout)[0]["stats64"]["rx"]["bytes"]
+
+
+@pytest.mark.parametrize("address_format, prefix_length", [("198.18.{}.{}", 24), ("2001:db8:{}::{}", 64)])
+def test_paths_use_their_interfaces(network, address_format, prefix_length):
+    hosts = DualHomedConsole(network, address_format, prefix_length)
+    hosts.add_interface(2)
+    report = network.fetch_content(hosts.content, hosts.paths, namespace=hosts.console)
+    for number, path in enumerate(report["paths"], start=1):
+        assert hosts.get_received_bytes(number) >= path["bytes_received"] > 1_000_000
+
+
+def test_interface_that_appears_during_the_fetch_is_used(network):
+    hosts = DualHomedConsole(network, "198.18.{}.{}", 24)
+    fetch = network.start_fetch(hosts.content, hosts.paths, namespace=hosts.console)
+    wait_until(lambda: "No such device" in fetch.read_stderr(), "a report of the missing interface")
+    hosts.add_interface(2)
+    fetch.wait_for_success()
+    assert hosts.get_received_bytes(2) > 1_000_000

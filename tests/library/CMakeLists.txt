@@ -1,0 +1,1 @@
+rankcast_add_test(library rankcast_library rankcast_origin)

@@ -1,0 +1,218 @@
+// The C++ API and the C API, with real threads, sockets and files.
+#include "rankcast/fetch.hpp"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "cli/key_files.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/system.hpp"
+#include "io/thread_pool_executor.hpp"
+#include "origin/origin_node.hpp"
+#include "rankcast/rankcast.h"
+#include "store/store_import.hpp"
+
+namespace rankcast::client {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kName = "/test/patch";
+constexpr PrivateKey kPrivateKey{{1}};
+constexpr NetworkKey kNetworkKey{{2}};
+
+void wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = get_current_time() + 60s;
+  while (!condition()) {
+    ASSERT_LT(get_current_time(), deadline);
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+/// Runs an origin on loopback.
+class LibraryTest : public testing::Test {
+ public:
+  LibraryTest() {
+    std::string pattern = testing::TempDir() + "rankcast-library-XXXXXX";
+    directory = mkdtemp(pattern.data());
+    for (int number = 0; content.size() < 3'000'000; ++number) content += std::to_string(number);
+    start_origin();
+    options = {.name = kName,
+               .output_path = directory / "output",
+               .trusted_keys = {{format_public_key_pem(derive_public_key(kPrivateKey))}}};
+  }
+
+  ~LibraryTest() override {
+    loop_.stop();
+    thread_.join();
+    executor_.stop();
+    std::filesystem::remove_all(directory);
+  }
+
+  [[nodiscard]] bool is_output_correct() const {
+    return read_text_file(options.output_path, content.size()).value_or("") == content;
+  }
+
+  /// Starts a fetch whose only path stops at its budget, after about half of the content.
+  std::unique_ptr<Fetch> start_incomplete_fetch() {
+    options.paths = {parse_path(address + ",budget=2MB")};
+    auto fetch = std::make_unique<Fetch>(options);
+    wait_until([&] { return fetch->get_progress().paths[0].state == PathState::kBudgetExhausted; });
+    return fetch;
+  }
+
+  std::filesystem::path directory;
+  std::string content;
+  std::string address;
+  Options options;
+
+ private:
+  void start_origin() {
+    const ImportRequest request{kName, 1, content.size(),
+                                [this](uint64_t offset, MutableByteSpan destination) {
+                                  std::memcpy(destination.data(), &content[offset], destination.size());
+                                }};
+    const ImportTarget target{&file_system_, directory / "store"};
+    EXPECT_TRUE(import_contents({&request, 1}, {&target, 1}, kPrivateKey, kNetworkKey));
+    OriginOptions origin_options{.faces = make_face_options(Role::kOrigin, kNetworkKey),
+                                 .store_directory = target.store_directory};
+    origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
+    origin_ = OriginNode::open(origin_options, file_system_, executor_).value();
+    UdpSocket socket = UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
+    address = socket.get_local_address().to_string();
+    loop_.add_socket(std::move(socket));
+    thread_ = std::thread([this] { loop_.run(*origin_); });
+  }
+
+  PosixFileSystem file_system_;
+  EventLoop loop_;
+  ThreadPoolExecutor executor_{loop_, kOriginQueueCount};
+  std::unique_ptr<OriginNode> origin_;
+  std::thread thread_;
+};
+
+TEST_F(LibraryTest, ReportsProgressAndOneOutcome) {
+  std::vector<uint64_t> verified_bytes;
+  std::vector<Status> outcomes;
+  options.paths = {{.routers = {"localhost" + address.substr(address.find(':'))}}};
+  options.on_progress = [&](const Progress& progress) { verified_bytes.push_back(progress.verified_bytes); };
+  options.on_outcome = [&](const Outcome& outcome) { outcomes.push_back(outcome.status); };
+  {
+    Fetch fetch(options);
+    EXPECT_EQ(fetch.wait_for_outcome().message, "");
+    EXPECT_EQ(fetch.get_progress().sha256, format_hex(compute_sha256(as_byte_span(content))));
+    fetch.pause_transfer();
+  }
+  EXPECT_TRUE(is_output_correct());
+  EXPECT_TRUE(std::ranges::is_sorted(verified_bytes));
+  EXPECT_THAT(verified_bytes, testing::Contains(content.size()));
+  EXPECT_THAT(outcomes, testing::ElementsAre(Status::kOk));
+}
+
+TEST_F(LibraryTest, ResumesAsSoonAsACancelledFetchHasAnOutcome) {
+  const auto cancelled_fetch = start_incomplete_fetch();
+  cancelled_fetch->cancel_transfer();
+  EXPECT_EQ(cancelled_fetch->wait_for_outcome().status, Status::kCancelled);
+  EXPECT_FALSE(std::filesystem::exists(options.output_path));
+
+  options.paths = {parse_path(address)};
+  const Fetch fetch(options);
+  EXPECT_EQ(fetch.wait_for_outcome().status, Status::kOk);
+  EXPECT_GT(fetch.get_progress().resumed_bytes, 0);
+  EXPECT_TRUE(is_output_correct());
+}
+
+TEST_F(LibraryTest, ReplacesPathWhilePaused) {
+  const auto fetch = start_incomplete_fetch();
+  fetch->pause_transfer();
+  EXPECT_EQ(fetch->add_path(parse_path(address)), 1);
+  fetch->remove_path(0);
+  EXPECT_THROW(fetch->remove_path(2), Exception);
+  wait_until([&] { return fetch->get_progress().paths[1].state == PathState::kStandby; });
+  EXPECT_FALSE(fetch->wait_for_outcome(200ms));
+  EXPECT_EQ(fetch->get_progress().paths[1].bytes_sent, 0);
+  fetch->resume_transfer();
+  EXPECT_EQ(fetch->wait_for_outcome().status, Status::kOk);
+  EXPECT_TRUE(is_output_correct());
+}
+
+TEST_F(LibraryTest, DestructorCancelsAndRemovesEmptyStaging) {
+  Status status = Status::kOk;
+  options.on_outcome = [&](const Outcome& outcome) { status = outcome.status; };
+  std::make_unique<Fetch>(options).reset();
+  EXPECT_EQ(status, Status::kCancelled);
+  EXPECT_THAT(PosixFileSystem().list_directory(directory).value(), testing::ElementsAre("store"));
+}
+
+TEST_F(LibraryTest, ReportsTypedErrors) {
+  const auto get_status = [this](const std::function<void(Options&)>& modify_options) {
+    Options modified = options;
+    modified.paths = {parse_path(address)};
+    modify_options(modified);
+    try {
+      return Fetch(modified).wait_for_outcome().status;
+    } catch (const Exception& error) {
+      return error.get_status();
+    }
+  };
+  EXPECT_EQ(get_status([](Options& value) { value.name = "patch"; }), Status::kInvalidArgument);
+  EXPECT_EQ(get_status([](Options& value) { value.trusted_keys = {}; }), Status::kInvalidArgument);
+  EXPECT_EQ(get_status([](Options& value) { value.timeout = -1s; }), Status::kInvalidArgument);
+  EXPECT_EQ(get_status([](Options& value) { value.rate_limit_bps = 1; }), Status::kInvalidArgument);
+  EXPECT_EQ(get_status([](Options& value) { value.output_path /= "missing"; }), Status::kIoError);
+  EXPECT_EQ(get_status([](Options& value) { value.deadline = 1ns; }), Status::kUnavailable);
+  EXPECT_EQ(get_status([](Options& value) { value.trusted_keys[0].name_prefix = "/other"; }),
+            Status::kUntrusted);
+}
+
+TEST_F(LibraryTest, ControlsFetchThroughTheCApi) {
+  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str(), nullptr};
+  rankcast_status outcome = RANKCAST_RUNNING;
+  rankcast_options c_options = RANKCAST_OPTIONS_INITIALIZER;
+  c_options.name = kName;
+  c_options.output_path = options.output_path.c_str();
+  c_options.trusted_key_pems = keys.data();
+  c_options.user_data = &outcome;
+  c_options.on_outcome = [](void* user_data, rankcast_status status, const char* /*message*/) {
+    *static_cast<rankcast_status*>(user_data) = status;
+  };
+
+  rankcast_fetch* fetch = nullptr;
+  ASSERT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK);
+  EXPECT_EQ(rankcast_pause_fetch(fetch), RANKCAST_OK);
+  size_t path_index = 1;
+  EXPECT_EQ(rankcast_add_path(fetch, address.c_str(), &path_index), RANKCAST_OK);
+  EXPECT_EQ(rankcast_remove_path(fetch, 1), RANKCAST_INVALID_ARGUMENT);
+  EXPECT_EQ(rankcast_set_rate_limit(fetch, 100e6), RANKCAST_OK);
+  EXPECT_EQ(rankcast_wait_for_fetch(fetch, 100), RANKCAST_RUNNING);
+  EXPECT_EQ(rankcast_resume_fetch(fetch), RANKCAST_OK);
+  EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), RANKCAST_OK);
+  EXPECT_EQ(rankcast_cancel_fetch(fetch), RANKCAST_OK);
+
+  rankcast_progress progress{};
+  rankcast_path_progress path_progress{};
+  EXPECT_EQ(rankcast_get_progress(fetch, &progress), RANKCAST_OK);
+  EXPECT_EQ(rankcast_get_path_progress(fetch, path_index, &path_progress), RANKCAST_OK);
+  rankcast_destroy_fetch(fetch);
+  EXPECT_EQ(progress.verified_bytes, content.size());
+  EXPECT_EQ(progress.sha256, format_hex(compute_sha256(as_byte_span(content))));
+  EXPECT_GT(path_progress.bytes_received, content.size());
+  EXPECT_EQ(outcome, RANKCAST_OK);
+  EXPECT_TRUE(is_output_correct());
+}
+
+TEST(CApiTest, RefusesInvalidArguments) {
+  rankcast_options options{};
+  rankcast_fetch* fetch = nullptr;
+  EXPECT_EQ(rankcast_start_fetch(&options, &fetch), RANKCAST_INVALID_ARGUMENT);
+  EXPECT_THAT(rankcast_get_error_message(), HasSubstr("RANKCAST_OPTIONS_INITIALIZER"));
+  options = RANKCAST_OPTIONS_INITIALIZER;
+  EXPECT_EQ(rankcast_start_fetch(&options, &fetch), RANKCAST_INVALID_ARGUMENT);
+  EXPECT_STREQ(rankcast_get_error_message(), "name is NULL");
+  EXPECT_EQ(rankcast_wait_for_fetch(fetch, 0), RANKCAST_INVALID_ARGUMENT);
+  rankcast_destroy_fetch(fetch);
+}
+
+}  // namespace
+}  // namespace rankcast::client
