@@ -2,7 +2,7 @@
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-install(TARGETS rankcast_program rankcast_testbed_program)
+install(TARGETS rankcast_program rankcast-testbed)
 install(TARGETS rankcast_shared EXPORT rankcast INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ../include/rankcast TYPE INCLUDE)
 install(DIRECTORY ../docs ../examples TYPE DOC)

@@ -104,7 +104,6 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
                          std::shared_ptr<const Generation> generation) override {
     if (result_) return;
     last_progress_time_ = now;
-    failure_count_at_last_generation_ = consumer_.get_counters().verification_failures;
     if (key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
     output_->handle_generation(now, key.index, std::move(generation));
     apply_back_pressure();
@@ -169,25 +168,17 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
   }
 
   void apply_back_pressure() {
-    if (is_backlogged_ == output_->is_backlogged()) return;
-    is_backlogged_ = !is_backlogged_;
-    if (is_backlogged_) {
+    if (!manifest_) return;
+    if (output_->is_backlogged()) {
       consumer_.pause_ranges(manifest_->content_id);
     } else {
       consumer_.resume_ranges(manifest_->content_id);
     }
   }
 
-  [[nodiscard]] bool is_receiving_corrupt_data() const {
-    return consumer_.get_counters().verification_failures > failure_count_at_last_generation_;
-  }
-
   TimePoint check_timeout(TimePoint now) {
-    // Slices count as progress, because a generation can take longer than the timeout on a slow path. Corrupt
-    // slices must not, or a router could prolong the fetch without limit.
-    if (!is_receiving_corrupt_data()) {
-      last_progress_time_ = std::max(last_progress_time_, consumer_.get_last_progress_time());
-    }
+    // Slices count as progress, because a generation can take longer than the timeout on a slow path.
+    last_progress_time_ = std::max(last_progress_time_, consumer_.get_last_progress_time());
     if (result_ || paths_.is_paused() || output_->has_pending_work()) return kNoDeadline;
     if (now < last_progress_time_ + timeout_) return last_progress_time_ + timeout_;
     fail_as_unavailable(fmt::format("no progress for {:g} s (--timeout)", to_seconds(timeout_)));
@@ -211,7 +202,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
       const PathStatistics path = paths_.get_statistics(index);
       if (path.state == PathState::kRemoved || path.state == PathState::kStandby) continue;
       std::string problem = describe_path_problem(index);
-      if (problem.empty()) problem = is_receiving_corrupt_data() ? "data fails verification" : "connected";
+      if (problem.empty()) problem = "connected";
       message += fmt::format("\n  via {}: {}", path.label, problem);
     }
     fail_fetch(code, std::move(message));
@@ -246,9 +237,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
   std::optional<TimePoint> start_time_;
   TimePoint last_progress_time_;
   TimePoint next_poll_time_ = kNoDeadline;
-  uint64_t failure_count_at_last_generation_ = 0;
   bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
-  bool is_backlogged_ = false;
   bool is_cancelled_ = false;
   bool are_faces_closed_ = false;
 };

@@ -183,7 +183,7 @@ def test_terminal_progress_shows_path_rates_and_remaining_time(network, router, 
         "sh", "-c", 'stty -F "$0" cols 200 && TERM=xterm exec "$@" 2>"$0"', os.ttyname(terminal), RANKCAST,
         *make_fetch_arguments(network, router, content), "--via", f"localhost:{router.port}",
         "--rate-limit=5Mbit/s", "--output", network.directory / "output")
-    expected = rf"\r.*%.* left.*localhost:{router.port} [\d.]+".encode()
+    expected = rf"\r.*%.* left[\s\S]*localhost:{router.port}: [\d.]+".encode()
     wait_until(lambda: re.search(expected, screen.read() or b""), "a progress bar")
 
 

@@ -8,6 +8,7 @@
 #include "cli/key_files.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
+#include "io/temporary_directory.hpp"
 #include "io/thread_pool_executor.hpp"
 #include "origin/origin_node.hpp"
 #include "rankcast/rankcast.h"
@@ -34,8 +35,6 @@ void wait_until(const std::function<bool()>& condition) {
 class LibraryTest : public testing::Test {
  public:
   LibraryTest() {
-    std::string pattern = testing::TempDir() + "rankcast-library-XXXXXX";
-    directory = mkdtemp(pattern.data());
     for (int number = 0; content.size() < 3'000'000; ++number) content += std::to_string(number);
     start_origin();
     options = {.name = kName,
@@ -47,7 +46,6 @@ class LibraryTest : public testing::Test {
     loop_.stop();
     thread_.join();
     executor_.stop();
-    std::filesystem::remove_all(directory);
   }
 
   [[nodiscard]] bool is_output_correct() const {
@@ -62,7 +60,8 @@ class LibraryTest : public testing::Test {
     return fetch;
   }
 
-  std::filesystem::path directory;
+  TemporaryDirectory temporary_directory{"rankcast-library"};
+  std::filesystem::path directory = temporary_directory.get_path();
   std::string content;
   std::string address;
   Options options;

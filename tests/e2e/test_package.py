@@ -1,0 +1,89 @@
+"""The tarball and the Debian package, unpacked outside the checkout, and the demo."""
+import configparser
+import os
+import shlex
+
+import pytest
+
+from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Daemon, run_command
+
+pytestmark = [
+    pytest.mark.skipif(BUILD_DIRECTORY != SOURCE_DIRECTORY / "build", reason="the scripts use only build/"),
+    pytest.mark.xdist_group("scripts"),  # Two scripts must not use the build directory at once.
+]
+
+
+@pytest.fixture(scope="module")
+def package_paths(tmp_path_factory):
+    result = run_command(SOURCE_DIRECTORY / "scripts/package", tmp_path_factory.mktemp("packages"))
+    return dict(zip(["tarball", "deb"], result.stdout.splitlines()[-2:]))
+
+
+@pytest.fixture(params=["tarball", "deb"])
+def prefix(request, package_paths, tmp_path):
+    if request.param == "deb":
+        run_command("dpkg-deb", "--extract", package_paths["deb"], tmp_path)
+    else:
+        run_command("tar", "-xf", package_paths["tarball"], "--strip-components=1", "--one-top-level=usr",
+                    cwd=tmp_path)
+    return tmp_path / "usr"
+
+
+def start_unit(network, prefix, role, settings):
+    """Runs the command of the role's systemd unit, with its paths moved to the test's directories."""
+    unit = configparser.ConfigParser()
+    unit.read(prefix / f"lib/systemd/system/rankcast-{role}.service")
+    assert unit["Service"]["User"] == "rankcast"
+    config_path = network.make_path("config")
+    config_path.write_text(f'listen = "127.0.0.1:0"\ntrust = ["{network.keys.public_key}"]\n'
+                           f'network-key = "{network.keys.network_key}"\n{settings}\n')
+    paths = {"/usr/bin/rankcast": prefix / "bin/rankcast", f"/etc/rankcast/{role}.toml": config_path}
+    command = [paths.get(word, word) for word in shlex.split(unit["Service"]["ExecStart"])]
+    daemon = network.start_process(*command, process_class=Daemon)
+    daemon.wait_until_ready()
+    return daemon.address
+
+
+def build_launchers(prefix, directory):
+    """Builds the installed example with CMake and with pkg-config."""
+    example_directory = prefix / "share/doc/rankcast/examples/launcher"
+    run_command("cmake", "-GNinja", "-S", example_directory, "-B", directory, f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", directory)
+    flags = run_command("pkg-config", "--cflags", "--libs", "rankcast",
+                        env=os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}).stdout
+    run_command("cc", "-std=c99", "-Wall", "-Wextra", "-Werror", example_directory / "launcher.c",
+                *shlex.split(flags), f"-Wl,-rpath,{prefix}/lib", "-o", directory / "launcher_pkg_config")
+    return [directory / name for name in ("launcher", "launcher_c", "launcher_pkg_config")]
+
+
+def test_installed_product_publishes_and_fetches(network, prefix):
+    origins = [start_unit(network, prefix, "origin", f'store = "store{index}"') for index in range(2)]
+    router = start_unit(network, prefix, "router", f"peer = {origins}")
+    content, keys = network.create_content(3_000_000), network.keys
+    run_command(prefix / "bin/rankcast", "publish", content.path, content.name, "--origin", origins[0],
+                "--origin", origins[1], "--key", keys.private_key, "--network-key", keys.network_key)
+
+    output_path = network.directory / "output"
+    commands = [[prefix / "bin/rankcast", "fetch", content.name, "--via", router, "--trust", keys.public_key,
+                 "--output", output_path]]
+    commands += [[launcher, content.name, output_path, keys.public_key, router]
+                 for launcher in build_launchers(prefix, network.make_path("launcher"))]
+    for command in commands:
+        run_command(*command, cwd=network.directory)
+        assert output_path.read_bytes() == content.path.read_bytes()
+        output_path.unlink()
+
+
+@pytest.mark.parametrize("prefix", ["tarball"], indirect=True)
+def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix):
+    for path in ["bin/rankcast", "bin/rankcast-testbed", "lib/librankcast.so"]:
+        lines = run_command("ldd", prefix / path).stdout.splitlines()
+        system_libraries = {line.split()[0] for line in lines if "=>" in line and str(prefix) not in line}
+        assert system_libraries <= {"libc.so.6", "libm.so.6", "libgcc_s.so.1", "libstdc++.so.6"}
+    symbols = run_command("nm", "-DCj", "--defined-only", prefix / "lib/librankcast.so").stdout.splitlines()
+    assert [name for name in symbols if "rankcast::client::" not in name and not name.startswith("rankcast_")
+            ] == ["RANKCAST_0"]
+
+
+def test_demo_fetches_an_identical_file():
+    assert "is identical" in run_command(SOURCE_DIRECTORY / "scripts/demo", "5MB").stdout
