@@ -6,7 +6,7 @@ target_compile_definitions(rankcast_library PRIVATE RANKCAST_VERSION="${PROJECT_
 add_library(rankcast_shared SHARED $<TARGET_OBJECTS:rankcast_library>)
 add_library(rankcast::rankcast ALIAS rankcast_shared)
 target_link_libraries(rankcast_shared PRIVATE rankcast_client rankcast_cli)
-target_link_options(rankcast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_link_options(rankcast_shared PRIVATE LINKER:-z,nodelete,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(rankcast_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 set_target_properties(rankcast_shared PROPERTIES
   OUTPUT_NAME rankcast
