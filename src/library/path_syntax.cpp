@@ -59,7 +59,9 @@ void validate_path(const Path& path) {
   std::optional<IpAddress> source;
   if (!path.source_address.empty()) source = unwrap_result(parse_ip_address(path.source_address));
   for (const std::string& router : path.routers) {
-    const auto address = parse_ip_address(unwrap_result(parse_host_and_port(router)).host);
+    const HostAndPort host_and_port = unwrap_result(parse_host_and_port(router));
+    check_argument(host_and_port.port != 0, "the router address {} has port 0", router);
+    const auto address = parse_ip_address(host_and_port.host);
     check_argument(!source || !address || source->is_ipv4() == address->is_ipv4(),
                    "the source address {} and the router {} differ in their IP version", path.source_address,
                    router);

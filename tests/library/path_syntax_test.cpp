@@ -17,7 +17,7 @@ TEST(PathSyntaxTest, ParsesEveryOptionAndIgnoresWhitespace) {
 
 TEST(PathSyntaxTest, NamesTheCauseOfEachError) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"", "HOST:PORT"},
+      {"", "router addresses"},
       {"backup", "router addresses"},
       {"127.0.0.1", "HOST:PORT"},
       {"127.0.0.1:0", "port 0"},
