@@ -123,12 +123,9 @@ class EventLoop::Implementation {
     for (const std::optional<UdpSocket>& socket : sockets_) {
       if (socket) overflow_count += socket->get_overflow_count();
     }
-    for (const auto& [reason, count] : {std::pair{"receive_buffer_full", overflow_count},
-                                        {"send_buffer_full", sent.buffer_full_drops},
-                                        {"send_error", sent.error_drops}}) {
-      metrics.add_counter("rankcast_drops_total", "Packets and requests dropped, by reason.", count,
-                          {{"reason", reason}});
-    }
+    metrics.add_drop_counter("receive_buffer_full", overflow_count);
+    metrics.add_drop_counter("send_buffer_full", sent.buffer_full_drops);
+    metrics.add_drop_counter("send_error", sent.error_drops);
   }
 
  private:

@@ -1,0 +1,1 @@
+rankcast_add_benchmark(udp rankcast_io)

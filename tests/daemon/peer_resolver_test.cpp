@@ -1,0 +1,44 @@
+#include "daemon/peer_resolver.hpp"
+
+#include <gmock/gmock.h>
+
+#include <semaphore>
+
+namespace rankcast {
+namespace {
+
+using Addresses = std::vector<SocketAddress>;
+
+TEST(PeerResolverTest, ChangesTheAddressOnlyWhenDnsNoLongerListsIt) {
+  const SocketAddress first = resolve_address("127.0.0.1:1").value();
+  const SocketAddress second = resolve_address("127.0.0.2:1").value();
+  const SocketAddress ipv6 = resolve_address("[::1]:1").value();
+  const Result<Addresses> failure = make_error(ErrorCode::kUnavailable, "no DNS server");
+  const std::vector<Result<Addresses>> answers{
+      failure,          Addresses{ipv6, first}, failure, Addresses{second, first}, Addresses{first, second},
+      Addresses{second}};
+  size_t lookup_count = 0;
+  std::vector<Addresses> reports;
+  std::counting_semaphore<> report_signal(0);
+  PeerResolver resolver({
+      .local_ip = first.ip,
+      .handle_addresses =
+          [&](const Addresses& addresses) {
+            reports.push_back(addresses);
+            report_signal.release();
+          },
+      .resolve_peer =
+          [&](std::string_view /*text*/) { return answers[std::min(lookup_count++, answers.size() - 1)]; },
+      .refresh_interval = 1ms,
+      .retry_interval = 1ms,
+  });
+  resolver.set_peers({"peer.test:1"});
+  report_signal.acquire();
+  report_signal.acquire();
+  resolver.set_peers({});
+  report_signal.acquire();
+  EXPECT_THAT(reports, testing::ElementsAre(Addresses{first}, Addresses{second}, Addresses{}));
+}
+
+}  // namespace
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_test(io rankcast_io)

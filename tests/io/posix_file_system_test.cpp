@@ -1,0 +1,69 @@
+#include "io/posix_file_system.hpp"
+
+#include <gmock/gmock.h>
+
+#include "io/temporary_directory.hpp"
+
+namespace rankcast {
+namespace {
+
+using std::filesystem::perms;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class PosixFileSystemTest : public testing::Test {
+ public:
+  TemporaryDirectory directory;
+  std::filesystem::path path = directory.get_path() / "file";
+  PosixFileSystem file_system;
+};
+
+TEST_F(PosixFileSystemTest, ReadsAndWritesPast4GiB) {
+  constexpr uint64_t kOffset = uint64_t{5} << 30;
+  const std::shared_ptr<File> file = file_system.open_file(path, OpenMode::kReadWriteOrCreate).value();
+  ASSERT_TRUE(file->write_at(kOffset, Bytes{1, 2, 3}));
+  ASSERT_TRUE(file->sync_data());
+  Bytes buffer(5, 9);
+  EXPECT_EQ(file->read_at(kOffset - 1, buffer).value(), 4U);
+  EXPECT_THAT(buffer, ElementsAre(0, 1, 2, 3, 9));
+  ASSERT_TRUE(file->set_size(7));
+  EXPECT_EQ(file->get_status().value().size_bytes, 7U);
+  EXPECT_EQ(file_system.get_status(path).value(), file->get_status().value());
+}
+
+TEST_F(PosixFileSystemTest, LockIsExclusiveUntilTheFileIsClosed) {
+  std::shared_ptr<File> first = file_system.open_file(path, OpenMode::kReadWriteOrCreate).value();
+  const std::shared_ptr<File> second = file_system.open_file(path, OpenMode::kReadWrite).value();
+  EXPECT_TRUE(first->try_lock().value());
+  EXPECT_FALSE(second->try_lock().value());
+  first.reset();
+  EXPECT_TRUE(second->try_lock().value());
+}
+
+TEST_F(PosixFileSystemTest, RenamesListsAndRemoves) {
+  ASSERT_TRUE(create_text_file(path, "text", perms::owner_all));
+  ASSERT_TRUE(file_system.create_directories(directory.get_path() / "b" / "nested"));
+  ASSERT_TRUE(file_system.rename_file(path, directory.get_path() / "a"));
+  EXPECT_THAT(file_system.list_directory(directory.get_path()).value(), ElementsAre("a", "b"));
+  EXPECT_EQ(file_system.get_status(path).value(), std::nullopt);
+  EXPECT_TRUE(file_system.remove_file(path));
+  EXPECT_FALSE(file_system.remove_file(directory.get_path() / "b"));
+  EXPECT_TRUE(file_system.remove_file(directory.get_path() / "b" / "nested"));
+}
+
+TEST_F(PosixFileSystemTest, ErrorsNameTheOperationAndThePath) {
+  const auto file = file_system.open_file(path, OpenMode::kRead);
+  ASSERT_FALSE(file);
+  EXPECT_EQ(file.error().code, ErrorCode::kIo);
+  EXPECT_EQ(file.error().message, "cannot open " + path.native() + ": No such file or directory");
+}
+
+TEST_F(PosixFileSystemTest, TextFilesAreNeverOverwrittenAndHaveASizeLimit) {
+  ASSERT_TRUE(create_text_file(path, "first", perms::owner_read));
+  EXPECT_FALSE(create_text_file(path, "second", perms::owner_read));
+  EXPECT_EQ(read_text_file(path, 5).value(), "first");
+  EXPECT_THAT(read_text_file(path, 4).error().message, HasSubstr("exceeds the limit of 4 bytes"));
+}
+
+}  // namespace
+}  // namespace rankcast
