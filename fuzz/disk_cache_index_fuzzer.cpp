@@ -1,0 +1,14 @@
+// Parses arbitrary headers and records of the disk cache's index.
+#include "base/result.hpp"
+#include "forwarder/disk_cache_format.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const rankcast::Bytes input(data, data + size);
+  if (rankcast::parse_disk_header(input) == rankcast::kDiskCacheVersion) {
+    RANKCAST_ASSERT(rankcast::encode_disk_header() == input);
+  }
+  if (const auto key = rankcast::parse_slot_record(input)) {
+    RANKCAST_ASSERT(rankcast::encode_slot_record(key) == input);
+  }
+  return 0;
+}

@@ -1,0 +1,90 @@
+// Merging and the settled answer policy, with real clients in virtual time.
+#include "tests/forwarder/router_network.hpp"
+
+namespace rankcast {
+namespace {
+
+using testbed::make_symmetric_link;
+
+class AnswerPolicyTest : public RouterNetworkTest {
+ public:
+  /// Returns the slower client's goodput as a fraction of its min-cut of 2 x 20 Mbit/s.
+  double measure_butterfly(AnswerPolicy policy, Duration second_client_delay) {
+    const testbed::LinkParameters link = make_symmetric_link(20, 20ms);
+    const RouterOptions options{.answer_policy = policy};
+    const testbed::HostId origin = add_origin(400);
+    const TestRouter& left = add_router({{origin, link}}, options);
+    const TestRouter& right = add_router({{origin, link}}, options);
+    const TestRouter& mixer = add_router({{left.host, link}, {right.host, link}}, options);
+    const TestRouter& relay = add_router({{mixer.host, link}}, options);
+    add_client({{left.host, link}, {relay.host, link}});
+    network.run_for(second_client_delay);
+    const TestClient& client = add_client({{right.host, link}, {relay.host, link}});
+    const TimePoint start_time = network.get_time();
+    complete_fetches();
+    EXPECT_LE(get_rank_waste(client), 0.005);
+    return 8.0 * static_cast<double>(manifest.size_bytes) / to_seconds(network.get_time() - start_time) /
+           40e6;
+  }
+};
+
+TEST_F(AnswerPolicyTest, ButterflyReachesEightyPercentOfMinCut) {
+  EXPECT_GE(measure_butterfly(AnswerPolicy::kSettled, 0s), 0.80);
+}
+
+TEST_F(AnswerPolicyTest, ButterflyServesLaggingClientFromPartialResults) {
+  EXPECT_GE(measure_butterfly(AnswerPolicy::kSettled, 1s), 0.80);
+}
+
+TEST_F(AnswerPolicyTest, FullRankOnlyHalvesButterflyThroughput) {
+  EXPECT_NEAR(measure_butterfly(AnswerPolicy::kFullRankOnly, 0s), 0.48, 0.08);
+}
+
+class SharedParentTest : public RouterNetworkTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SharedParentTest, AllPathsCarryDataWithoutRankWaste) {
+  const testbed::LinkParameters lossy_link = make_symmetric_link(25, 20ms, 0.05);
+  const TestRouter& parent = add_router({{add_origin(150), make_symmetric_link(200, 20ms, 0.05)}});
+  std::vector<Uplink> uplinks(GetParam());
+  for (Uplink& uplink : uplinks) uplink = {add_router({{parent.host, lossy_link}}).host, lossy_link};
+  const TestClient& client = add_client(uplinks);
+  complete_fetches();
+  EXPECT_LE(get_rank_waste(client), 0.005);
+  for (const testbed::LinkId link : client.links) EXPECT_GE(count_copies({link}), 0.7 / GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(PathCounts, SharedParentTest, testing::Values(1, 2, 4));
+
+TEST_F(AnswerPolicyTest, TwoPathsToOneRouterHaveNoRankWaste) {
+  const TestRouter& router = add_router({{add_origin(80), kAccessLink}}, {.worker_count = 4});
+  const TestClient& client = add_client({{router.host, make_symmetric_link(50, 20ms, 0.03)},
+                                         {router.host, make_symmetric_link(30, 60ms, 0.06)}});
+  complete_fetches();
+  EXPECT_LE(get_rank_waste(client), 0.005);
+}
+
+TEST_F(AnswerPolicyTest, HundredClientsPullOneCopy) {
+  const TestRouter& router = add_router({{add_origin(12)}}, {.worker_count = 4});
+  for (int index = 0; index < 100; ++index)
+    add_client({{router.host, make_symmetric_link(20 + index, 20ms, 0.03)}});
+  complete_fetches();
+  EXPECT_LE(count_copies(router.links), 1.15);
+  EXPECT_EQ(router.get_metric("rankcast_pit_entries"), 0);
+}
+
+TEST_F(AnswerPolicyTest, PartialEntriesExpireAfterLastFetch) {
+  const testbed::HostId origin = add_origin(80);
+  const TestRouter& left = add_router({{origin, make_symmetric_link(20, 20ms)}});
+  const TestRouter& right = add_router({{origin, make_symmetric_link(20, 20ms)}});
+  add_client({{left.host, kAccessLink}, {right.host, kAccessLink}});
+  complete_fetches();
+  EXPECT_GT(left.get_metric("rankcast_pit_partial_answers_total"), 0);
+  EXPECT_GT(left.get_metric("rankcast_pit_entries"), 0);
+  network.run_for(10s);
+  EXPECT_EQ(left.get_metric("rankcast_pit_entries"), 0);
+  EXPECT_LE(left.get_metric("rankcast_cache_used_bytes"),
+            left.get_metric("rankcast_cache_generations") * 1.02 * kGenerationBytes);
+}
+
+}  // namespace
+}  // namespace rankcast

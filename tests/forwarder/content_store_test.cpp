@@ -1,0 +1,66 @@
+#include "forwarder/content_store.hpp"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace rankcast {
+namespace {
+
+class ContentStoreTest : public testing::Test {
+ public:
+  /// Returns nullptr if all memory is pinned.
+  GenerationPointer insert_generation(GenerationIndex index) {
+    if (!store.reserve_memory(footprint_bytes)) return nullptr;
+    return store.insert_generation({.index = index},
+                                   Generation::allocate(kGenerationBytes, PayloadMode::kOmitted));
+  }
+
+  uint64_t footprint_bytes = get_generation_footprint(kGenerationBytes);
+  ContentStore store{3 * footprint_bytes, 2, 1};
+};
+
+TEST_F(ContentStoreTest, PinnedGenerationsCountUntilReleased) {
+  std::vector<GenerationPointer> pinned{insert_generation(0), insert_generation(1), insert_generation(2)};
+  EXPECT_FALSE(insert_generation(3));
+  store.remove_content({});
+  EXPECT_FALSE(store.find_generation(0, {.index = 1}));
+  EXPECT_FALSE(insert_generation(3));
+  pinned.clear();
+  EXPECT_EQ(store.get_budget().get_used_bytes(), 0);
+}
+
+TEST_F(ContentStoreTest, EvictsGenerationThatReaderReachesLast) {
+  for (const GenerationIndex index : {110, 900, 50}) insert_generation(index);
+  store.get_readers().record_request(TimePoint{1s}, {.index = 100});
+  insert_generation(101);
+  EXPECT_FALSE(store.find_generation(0, {.index = 50}));
+  insert_generation(102);
+  EXPECT_FALSE(store.find_generation(0, {.index = 900}));
+  EXPECT_TRUE(store.find_generation(0, {.index = 110}));
+}
+
+TEST_F(ContentStoreTest, ReaderThreadRunsConcurrentlyWithEviction) {
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    for (GenerationIndex index = 0; !stop_token.stop_requested(); ++index) {
+      const GenerationPointer generation = store.find_generation(1, {.index = index % 8});
+      EXPECT_TRUE(!generation || generation->get_size() == kGenerationBytes);
+    }
+  });
+  for (GenerationIndex index = 0; index < 5000; ++index) ASSERT_TRUE(insert_generation(index % 8));
+}
+
+TEST(ReaderTrackerTest, FindsNearestRecentReaderOfSameContent) {
+  ReaderTracker readers;
+  readers.record_request(TimePoint{1s}, {.index = 10});
+  readers.record_request(TimePoint{1s}, {.index = 70});
+  EXPECT_EQ(readers.find_reader_distance({.index = 70}), 60);
+  EXPECT_EQ(readers.find_reader_distance({.index = 71}), 1);
+  EXPECT_EQ(readers.find_reader_distance({.index = 10}), std::nullopt);
+  EXPECT_EQ(readers.find_reader_distance({.content_id = {{0, 0, 1}}, .index = 71}), std::nullopt);
+  readers.record_request(TimePoint{3s}, {.index = 500});
+  EXPECT_EQ(readers.find_reader_distance({.index = 71}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace rankcast

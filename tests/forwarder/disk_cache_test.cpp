@@ -1,0 +1,133 @@
+// The disk tier and prefetching.
+#include "forwarder/disk_cache_format.hpp"
+#include "forwarder/prefetch_node.hpp"
+#include "tests/forwarder/router_network.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr const char* kIndexPath = "/cache/rankcast-cache.index";
+constexpr const char* kDataPath = "/cache/rankcast-cache.data";
+
+/// The content has 10 MiB, the memory tier 4 MiB and the disk tier 16 MiB.
+class DiskCacheTest : public RouterNetworkTest {
+ public:
+  /// Returns the copies of the content that the router pulls from the origin during one fetch.
+  double measure_fetch_copies() {
+    const double earlier_copies = count_copies(router.links);
+    add_client({{router.host, kAccessLink}});
+    complete_fetches();
+    return count_copies(router.links) - earlier_copies;
+  }
+
+  void modify_file(const char* path, const std::function<void(Bytes&)>& modify_contents) {
+    Bytes contents = router_disk.read_file(path).value();
+    modify_contents(contents);
+    ASSERT_TRUE(router_disk.write_file(path, contents));
+    restart_router(router);
+  }
+
+  Result<> run_prefetch(const std::string& name, const FaceTableOptions& face_options) {
+    const testbed::HostId host = network.add_host();
+    network.add_link(host, router.host);
+    PrefetchNode node({face_options, network.get_address(router.host), name, 3s});
+    network.start_node(host, node);
+    network.run_until([&] { return node.get_result().has_value(); }, 60s);
+    network.stop_node(host);
+    return node.get_result().value().map(
+        [&] { EXPECT_EQ(node.get_progress().cached_bytes, manifest.size_bytes); });
+  }
+
+  TestRouter& router =
+      add_router({{add_origin(40)}},
+                 {.cache_size_bytes = 4 << 20,
+                  .disk_cache = DiskCacheOptions{.directory = "/cache", .capacity_bytes = 16 << 20}});
+};
+
+TEST_F(DiskCacheTest, ServesContentLargerThanMemoryAndRestartsWarm) {
+  EXPECT_GT(measure_fetch_copies(), 1);
+  EXPECT_LT(measure_fetch_copies(), 0.01);
+  restart_router(router);
+  EXPECT_LT(measure_fetch_copies(), 0.01);
+  EXPECT_GE(router.get_metric("rankcast_disk_cache_hits_total"), 41);
+}
+
+TEST_F(DiskCacheTest, RefetchesOnlyCorruptSlot) {
+  measure_fetch_copies();
+  modify_file(kDataPath, [](Bytes& contents) { contents[(20 * kGenerationBytes) + 5] ^= 1; });
+  EXPECT_LT(measure_fetch_copies(), 0.04);
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_corrupt_total"), 1);
+  EXPECT_LT(measure_fetch_copies(), 0.01);
+}
+
+TEST_F(DiskCacheTest, DetectsSwappedIndexRecords) {
+  measure_fetch_copies();
+  modify_file(kIndexPath, [](Bytes& contents) {
+    const auto record = contents.begin() + kDiskHeaderBytes + (20 * kSlotRecordBytes);
+    std::swap_ranges(record, record + kSlotRecordBytes, record + kSlotRecordBytes);
+  });
+  measure_fetch_copies();
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_corrupt_total"), 2);
+}
+
+TEST_F(DiskCacheTest, StartsEmptyWithIndexOfAnotherVersion) {
+  measure_fetch_copies();
+  modify_file(kIndexPath, [](Bytes& contents) { ++contents[kDiskHeaderBytes - 1]; });
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_generations"), 0);
+  EXPECT_GT(measure_fetch_copies(), 1);
+}
+
+TEST_F(DiskCacheTest, SurvivesTornWrites) {
+  ASSERT_TRUE(router_disk.sync_directory("/"));
+  ASSERT_TRUE(router_disk.sync_directory("/cache"));
+  measure_fetch_copies();
+  ASSERT_TRUE(router_disk.open_file(kIndexPath, OpenMode::kReadWrite).value()->sync_data());
+  router_disk.cut_power(1);
+  restart_router(router);
+  measure_fetch_copies();
+  EXPECT_GE(router.get_metric("rankcast_disk_cache_corrupt_total"), 40);
+}
+
+TEST_F(DiskCacheTest, ContinuesWithoutFailedDisk) {
+  measure_fetch_copies();
+  router_disk.set_fault_injector([](auto, const auto&) { return testbed::DiskFault::kIoError; });
+  EXPECT_GT(measure_fetch_copies(), 0.5);
+  EXPECT_GT(router.get_metric("rankcast_disk_cache_io_errors_total"), 0);
+}
+
+TEST_F(DiskCacheTest, ShrinksToSmallerCapacity) {
+  measure_fetch_copies();
+  router.options.disk_cache->capacity_bytes = 10 * kGenerationBytes;
+  restart_router(router);
+  measure_fetch_copies();
+  EXPECT_LE(router_disk.read_file(kDataPath).value().size(), 10 * kGenerationBytes);
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_corrupt_total"), 0);
+}
+
+TEST_F(DiskCacheTest, RefusesDirectoryOfRunningRouter) {
+  EXPECT_EQ(Router::create(router.options, {}).error().code, ErrorCode::kIo);
+}
+
+using PrefetchTest = DiskCacheTest;
+
+TEST_F(PrefetchTest, WarmsDiskTierAcrossRouterRestart) {
+  network.schedule_action(network.get_time() + 200ms, [&] { restart_router(router); });
+  ASSERT_TRUE(run_prefetch(kContentName, make_face_options(Role::kPublisher)));
+  EXPECT_LT(measure_fetch_copies(), 0.01);
+}
+
+TEST_F(PrefetchTest, ReportsEachFailure) {
+  EXPECT_EQ(run_prefetch("/unknown", make_face_options(Role::kPublisher)).error().code,
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(run_prefetch("no-slash", make_face_options(Role::kPublisher)).error().code,
+            ErrorCode::kInvalidArgument);
+  FaceTableOptions wrong_key_options = make_face_options(Role::kPublisher);
+  wrong_key_options.network_key = NetworkKey{};
+  EXPECT_EQ(run_prefetch(kContentName, wrong_key_options).error().code, ErrorCode::kUntrusted);
+  router.options.disk_cache.reset();
+  restart_router(router);
+  EXPECT_EQ(run_prefetch(kContentName, make_face_options(Role::kPublisher)).error().code, ErrorCode::kOther);
+}
+
+}  // namespace
+}  // namespace rankcast

@@ -1,0 +1,115 @@
+// The router's limits: memory, waiting Interests, and fairness when they are reached.
+#include "tests/forwarder/router_network.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint64_t kSmallCacheBytes = uint64_t{4} << 20;
+
+using OverloadTest = RouterNetworkTest;
+
+TEST_F(OverloadTest, ScatteredClientsCompleteWithinMinimumCache) {
+  const TestRouter& router =
+      add_router({{add_origin(20)}}, {.worker_count = 2, .cache_size_bytes = kMinCacheSizeBytes});
+  for (int index = 0; index < 8; ++index) {
+    add_client({{router.host, kAccessLink}});
+    network.run_for(200ms);
+    EXPECT_LE(router.get_metric("rankcast_cache_used_bytes"), 1.05 * kMinCacheSizeBytes);
+  }
+  complete_fetches();
+}
+
+TEST_F(OverloadTest, FaceThatPinsAllMemoryIsShed) {
+  const TestRouter& router = add_router({{add_origin(80)}}, {.cache_size_bytes = kSmallCacheBytes});
+  ProbeNode& greedy_probe = add_probe(router);
+  greedy_probe.limit_rate(1);
+  for (GenerationIndex index = 40; index < 80; ++index) greedy_probe.send_interest({get_key(index)});
+  network.run_for(200ms);
+  EXPECT_GE(router.get_metric("rankcast_cache_used_bytes"), 0.9 * kSmallCacheBytes);
+  EXPECT_LE(router.get_metric("rankcast_cache_used_bytes"), kSmallCacheBytes);
+  add_client({{router.host, kAccessLink}});
+  complete_fetches(6s);  // The link alone needs 3.6 s.
+  EXPECT_GT(router.get_drop_count("pinned_memory"), 0);
+}
+
+TEST_F(OverloadTest, QueuedEntriesOfOneFaceDoNotDelayAnother) {
+  const TestRouter& router =
+      add_router({{add_origin(100), kAccessLink}}, {.cache_size_bytes = kSmallCacheBytes});
+  ProbeNode& greedy_probe = add_probe(router);
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 99; ++index) greedy_probe.send_interest({get_key(index)});
+  network.run_for(100ms);
+  const ProbeNode::Request& request = probe.send_interest({get_key(99)});
+  network.run_for(1s);
+  EXPECT_EQ(request.verified_slice_count, kGenerationSize * kStripeCount);
+  EXPECT_GT(router.get_metric("rankcast_pit_queued_entries"), 50);
+}
+
+TEST_F(OverloadTest, FaceLimitRejectsFurtherMisses) {
+  const TestRouter& router =
+      add_router({{add_origin(5)}}, {.pit_limits = {.max_demands_per_client_face = 4}});
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 4; ++index) probe.send_interest({get_key(index)});
+  const ProbeNode::Request& request = probe.send_interest({get_key(4)});
+  network.run_for(1s);
+  EXPECT_EQ(request.nack_reason, NackReason::kOverloaded);
+  EXPECT_EQ(router.get_drop_count("face_miss_limit"), 1);
+}
+
+TEST_F(OverloadTest, AddressLimitAppliesPerAddress) {
+  const TestRouter& router = add_router({{add_origin(5)}}, {.pit_limits = {.max_demands_per_address = 4}});
+  for (ProbeNode* probe : {&add_probe(router), &add_probe(router)}) {
+    for (GenerationIndex index = 0; index < 5; ++index) probe->send_interest({get_key(index)});
+  }
+  network.run_for(1s);
+  EXPECT_EQ(router.get_drop_count("address_miss_limit"), 2);
+}
+
+TEST_F(OverloadTest, FullPitShedsHeaviestFace) {
+  const TestRouter& router = add_router({{add_origin(9), kAccessLink}}, {.pit_limits = {.max_demands = 8}});
+  ProbeNode& heavy_probe = add_probe(router);
+  ProbeNode& light_probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 7; ++index) heavy_probe.send_interest({get_key(index)});
+  const ProbeNode::Request& heavy_request = heavy_probe.send_interest({get_key(7)});
+  network.run_for(10ms);
+  const ProbeNode::Request& light_request = light_probe.send_interest({get_key(8)});
+  network.run_for(2s);
+  EXPECT_EQ(heavy_request.nack_reason, NackReason::kOverloaded);
+  EXPECT_EQ(light_request.verified_slice_count, kGenerationSize * kStripeCount);
+}
+
+TEST_F(OverloadTest, CancelledAndAbandonedRequestsReleaseAllState) {
+  const TestRouter& router = add_router({{add_origin(60), testbed::make_symmetric_link(0.2, 20ms)}},
+                                        {.worker_count = 3, .cache_size_bytes = kSmallCacheBytes});
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 60; ++index) {
+    const ProbeNode::Request& request = probe.send_interest({get_key(index)});
+    network.run_for(10ms);
+    if (index % 2 == 0) probe.cancel_request(request);
+  }
+  network.run_for(100ms);
+  EXPECT_EQ(router.get_metric("rankcast_pit_entries"), 30);
+  network.set_packet_filter(
+      [&](const testbed::SentPacket& packet) { return packet.link == router.links[0]; });
+  network.run_for(10s);
+  EXPECT_EQ(router.get_metric("rankcast_pit_entries"), 0);
+  EXPECT_EQ(router.get_metric("rankcast_pit_waiting_interests"), 0);
+  EXPECT_EQ(router.get_metric("rankcast_active_generations"), 0);
+  EXPECT_LT(router.get_metric("rankcast_cache_used_bytes"), kGenerationBytes);
+}
+
+TEST_F(OverloadTest, StalledContentYieldsMemoryToAnother) {
+  const testbed::HostId fast_origin = add_origin(20, "/test/other");
+  const testbed::HostId slow_origin = add_origin(30);
+  const TestRouter& router =
+      add_router({{fast_origin}, {slow_origin, testbed::make_symmetric_link(0.2, 20ms)}},
+                 {.cache_size_bytes = kSmallCacheBytes});
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 30; ++index) probe.send_interest({get_key(index)});
+  add_client({{router.host, kAccessLink}}, "/test/other");
+  complete_fetches(8s);
+  EXPECT_GT(router.get_metric("rankcast_pit_preemptions_total"), 0);
+}
+
+}  // namespace
+}  // namespace rankcast

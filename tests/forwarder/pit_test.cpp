@@ -1,0 +1,77 @@
+#include "forwarder/pit.hpp"
+
+#include <gtest/gtest.h>
+
+#include "coding/decoder.hpp"
+
+namespace rankcast {
+namespace {
+
+class PitTest : public testing::Test {
+ public:
+  PendingDemand add_demand(uint64_t requester, uint8_t piece_count, Interest interest = {}) {
+    interest.counts.fill(piece_count);
+    const DemandId id{{0, FaceId{requester}}, ++serial_number_};
+    return pit.add_demand({id, interest, NodeId{requester}, IpAddress{}}, manifest_);
+  }
+
+  void set_partial_rank(Rank rank) {
+    Decoder decoder(kGenerationBytes, PayloadMode::kOmitted);
+    for (size_t index = 0; index < rank * kStripeCount; ++index) {
+      decoder.add_slice(index % kStripeCount, index / kStripeCount, {}, 0);
+    }
+    get_entry().set_partial_source(decoder.make_partial_generation());
+  }
+
+  PitEntry& get_entry() { return *pit.find_entry({}); }
+
+  Pit pit;
+
+ private:
+  std::shared_ptr<const Manifest> manifest_ =
+      std::make_shared<Manifest>(Manifest{.size_bytes = kGenerationBytes});
+  uint64_t serial_number_ = 0;
+};
+
+TEST_F(PitTest, RequiredRankIsMaximumOverRequesters) {
+  add_demand(1, 10);
+  add_demand(2, 14);
+  add_demand(3, 12);
+  EXPECT_EQ(pit.get_entries().size(), 1);
+  EXPECT_EQ(get_entry().get_required_ranks()[0], 14);
+}
+
+TEST_F(PitTest, AnsweredCountsAccumulatePerRequester) {
+  const PendingDemand first = add_demand(1, 10);
+  set_partial_rank(16);
+  EXPECT_TRUE(get_entry().can_answer_partially(first));
+  pit.remove_demand(first.demand.id, DemandOutcome::kAnswered);
+  EXPECT_TRUE(get_entry().can_answer_partially(add_demand(2, 16)));
+  EXPECT_FALSE(get_entry().can_answer_partially(add_demand(1, 7)));
+  EXPECT_EQ(get_entry().get_required_ranks()[0], 17);
+}
+
+TEST_F(PitTest, WithdrawnCountsDoNotAccumulate) {
+  pit.remove_demand(add_demand(1, 10).demand.id, DemandOutcome::kWithdrawn);
+  EXPECT_EQ(add_demand(1, 10).required_ranks[0], 10);
+}
+
+TEST_F(PitTest, VerifiedOnlyRequiresFullRank) {
+  const PendingDemand pending = add_demand(1, 1, {.verified_only = true});
+  set_partial_rank(31);
+  EXPECT_FALSE(get_entry().can_answer_partially(pending));
+  EXPECT_EQ(get_entry().get_required_ranks(), get_full_ranks(kGenerationBytes));
+}
+
+TEST_F(PitTest, TenThousandRequestersShareOneEntryAndLeaveNoCounts) {
+  for (uint64_t requester = 0; requester < 10'000; ++requester) add_demand(requester, 16);
+  EXPECT_EQ(pit.get_entries().size(), 1);
+  EXPECT_EQ(pit.get_demand_count(IpAddress{}), 10'000);
+  while (pit.get_demand_count() > 0)
+    ASSERT_TRUE(pit.remove_demand(pit.find_heaviest_demand(), DemandOutcome::kWithdrawn));
+  EXPECT_EQ(pit.get_demand_count(IpAddress{}), 0);
+  EXPECT_TRUE(get_entry().get_demands().empty());
+}
+
+}  // namespace
+}  // namespace rankcast
