@@ -1,0 +1,2 @@
+rankcast_add_test(router_faults rankcast_simulator)
+target_compile_definitions(router_faults_test PRIVATE SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
