@@ -36,3 +36,5 @@ endif()
 
 add_subdirectory(fuzz)
 add_subdirectory(bench)
+add_subdirectory(examples/launcher EXCLUDE_FROM_ALL)
+add_subdirectory(packaging)
