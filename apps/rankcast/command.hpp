@@ -15,6 +15,9 @@ namespace rankcast {
 
 void add_fetch_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
+void add_origin_command(CLI::App& app);
+void add_router_command(CLI::App& app);
+void add_prefetch_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 

@@ -12,6 +12,9 @@ void add_commands(CLI::App& app) {
   // The order is that of the help text.
   add_fetch_command(app);
   add_keygen_command(app);
+  add_origin_command(app);
+  add_router_command(app);
+  add_prefetch_command(app);
   add_status_command(app);
   add_cluster_command(app);
 }
