@@ -8,4 +8,5 @@ target_link_libraries(
           rankcast_cli
           rankcast_library
           rankcast_daemon
+          rankcast_publisher
 )

@@ -14,6 +14,12 @@
 namespace rankcast {
 
 void add_fetch_command(CLI::App& app);
+void add_publish_command(CLI::App& app);
+void add_unpublish_command(CLI::App& app);
+void add_purge_command(CLI::App& app);
+void add_list_command(CLI::App& app);
+void add_info_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_origin_command(CLI::App& app);
 void add_router_command(CLI::App& app);

@@ -11,6 +11,12 @@ namespace {
 void add_commands(CLI::App& app) {
   // The order is that of the help text.
   add_fetch_command(app);
+  add_publish_command(app);
+  add_unpublish_command(app);
+  add_purge_command(app);
+  add_list_command(app);
+  add_info_command(app);
+  add_verify_command(app);
   add_keygen_command(app);
   add_origin_command(app);
   add_router_command(app);

@@ -152,8 +152,10 @@ void Inventory::purge_uploads(const PurgeRequest& request, std::function<bool(co
           return entry.is_upload() && has_name_prefix(entry.manifest->name, request.name_prefix) &&
                  !is_in_use(entry.manifest->content_id);
         });
+        // Files without a record can belong to a certified publication whose record is unreadable.
+        const bool includes_orphans = request.name_prefix == "/" && unreadable_record_count_ == 0;
         for (const ContentId& content_id : *content_ids) {
-          if (request.name_prefix != "/" || entries_by_content_.contains(content_id) || is_in_use(content_id))
+          if (!includes_orphans || entries_by_content_.contains(content_id) || is_in_use(content_id))
             continue;
           removals.push_back({std::make_shared<const Manifest>(Manifest{.content_id = content_id}), true});
         }

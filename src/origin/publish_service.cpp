@@ -5,7 +5,7 @@ namespace {
 
 /// An origin with an old or empty disk must learn the other origins' names before it accepts one. It waits
 /// no longer than this, because those origins can be down.
-constexpr Duration kCatchUpTimeout = 3s;
+constexpr Duration kCatchUpTimeout = 2s;
 
 }  // namespace
 
@@ -20,7 +20,10 @@ PublishService::PublishService(const OriginOptions& options, const StoreId& stor
   faces.add_listener(*this);
 }
 
-bool PublishService::has_loaded_catalog() const { return routing_->is_catalog_synchronized(); }
+bool PublishService::has_loaded_catalog() const {
+  const size_t expected_count = std::max<size_t>(options_->origin_count, 2) - 1;
+  return routing_->get_remote_origin_count() >= expected_count && routing_->is_catalog_synchronized();
+}
 
 TimePoint PublishService::poll(TimePoint now) {
   catch_up_deadline_ = std::min(catch_up_deadline_, now + kCatchUpTimeout);

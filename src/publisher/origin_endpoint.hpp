@@ -17,6 +17,7 @@ struct OriginStatus {
   uint64_t stored_bytes = 0;
   uint64_t sent_bytes = 0;    ///< UDP payload.
   bool is_confirmed = false;  ///< The origin has made the operation durable.
+  bool is_stalled = false;    ///< The origin is silent, or has deferred or rejected the request.
   std::string description;    ///< Such as "no response", "confirmed" or the origin's error message.
 };
 

@@ -162,6 +162,9 @@ std::vector<OriginStatus> OriginSessions::get_statuses() const {
                         .stored_bytes = session.replies.stored_bytes,
                         .sent_bytes = session.face.bytes_sent,
                         .is_confirmed = session.replies.is_confirmed,
+                        .is_stalled = !session.replies.is_confirmed &&
+                                      (session.face.state != FaceState::kUp || !session.replies.store_id ||
+                                       session.replies.rejection),
                         .description = describe_session(session)});
   }
   return statuses;

@@ -102,7 +102,9 @@ class SimulatedFile final : public File {
 };
 
 std::shared_ptr<SimulatedInode> make_directory_inode() {
-  return std::make_shared<SimulatedInode>(SimulatedInode{.is_directory = true});
+  auto inode = std::make_shared<SimulatedInode>();
+  inode->is_directory = true;
+  return inode;
 }
 
 }  // namespace
@@ -198,8 +200,8 @@ void SimulatedFileSystem::set_fault_injector(DiskFaultInjector injector) {
 void SimulatedFileSystem::copy_from(const SimulatedFileSystem& source) {
   SimulatedDisk::Entries copies;
   for (const auto& [path, inode] : source.disk_->entries) {
-    copies[path] = std::make_shared<SimulatedInode>(
-        SimulatedInode{.is_directory = inode->is_directory, .durable = inode->current});
+    const auto& copy = copies[path] = std::make_shared<SimulatedInode>(*inode);
+    copy->durable = copy->current;
   }
   disk_->durable_entries = std::move(copies);
   disk_->cut_power(nullptr);

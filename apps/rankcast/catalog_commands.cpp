@@ -1,0 +1,179 @@
+// rankcast list, rankcast info and rankcast verify
+#include <fmt/ranges.h>
+
+#include "apps/rankcast/publisher_support.hpp"
+#include "cli/key_files.hpp"
+#include "cli/output.hpp"
+#include "cli/progress_bar.hpp"
+#include "cli/units.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/system.hpp"
+#include "publisher/listing_node.hpp"
+
+namespace rankcast {
+namespace {
+
+struct CatalogArguments {
+  std::string name;
+  std::string file_path;
+  std::vector<std::string> addresses;
+  std::vector<std::string> trust_specifications;
+  Duration timeout = 60s;
+  bool prints_json = false;
+};
+
+std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const ListingQuery& query) {
+  ListingOptions options{
+      .faces = make_face_options(Role::kClient), .query = query, .timeout = arguments.timeout};
+  options.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
+  options.endpoints = resolve_endpoints(arguments.addresses, 1);
+  ListingNode node(std::move(options));
+  EventLoop loop;
+  add_default_socket(loop);
+  ProgressBar progress_bar(detect_progress_style());
+  loop.add_periodic_task(1s, [&](TimePoint now) {
+    progress_bar.add_sample(
+        now, {.label = "waiting", .note = fmt::to_string(fmt::join(node.describe_paths(), "; "))});
+  });
+  loop.run(node, [&] { return node.get_result().has_value(); });
+  return get_or_throw(*node.get_result());
+}
+
+nlohmann::json describe_publications(std::span<const PublicationInfo> publications) {
+  nlohmann::json descriptions = nlohmann::json::array();
+  for (const PublicationInfo& publication : publications) {
+    nlohmann::json& description = descriptions.emplace_back(describe_manifest(publication.manifest));
+    nlohmann::json& holders = description["holders"] = nlohmann::json::array();
+    for (const HolderInfo& holder : publication.holders) {
+      holders.push_back({{"origin", holder.label},
+                         {"store_id", to_string(holder.store_id)},
+                         {"reachable", holder.is_reachable}});
+    }
+  }
+  return descriptions;
+}
+
+std::string format_holder(const HolderInfo& holder) {
+  return holder.label + (holder.is_reachable ? "" : " (unreachable)");
+}
+
+void run_list(const CatalogArguments& arguments) {
+  const auto publications = run_query(arguments, get_or_throw(parse_name_prefix(arguments.name)));
+  if (arguments.prints_json) {
+    print_json({{"publications", describe_publications(publications)}});
+    return;
+  }
+  constexpr size_t kShortHashBytes = 8;
+  std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "SHA-256", "PUBLISHED", "ORIGINS"}};
+  for (const auto& [manifest, holders] : publications) {
+    std::vector<std::string> labels;
+    std::ranges::transform(holders, std::back_inserter(labels), format_holder);
+    rows.push_back({manifest.name, format_size(manifest.size_bytes),
+                    format_hex(ByteSpan(manifest.content_hash).first(kShortHashBytes)),
+                    format_timestamp(manifest.timestamp), fmt::to_string(fmt::join(labels, ", "))});
+  }
+  print_line(format_table(rows));
+}
+
+void run_info(const CatalogArguments& arguments) {
+  const auto publications = run_query(arguments, get_or_throw(parse_content_reference(arguments.name)));
+  if (arguments.prints_json) {
+    nlohmann::json result = describe_publications(publications).at(0);
+    result["conflicts"] = describe_publications(std::span(publications).subspan(1));
+    print_json(result);
+    return;
+  }
+  if (publications.size() > 1) {
+    print_line(
+        fmt::format("conflict: the name has {} contents, and resolves to the first", publications.size()));
+  }
+  for (const auto& [manifest, holders] : publications) {
+    std::vector<std::vector<std::string>> rows = {
+        {"size", fmt::format("{} ({} bytes)", format_size(manifest.size_bytes), manifest.size_bytes)},
+        {"SHA-256", format_hex(manifest.content_hash)},
+        {"content ID", to_string(manifest.content_id)},
+        {"publisher key", format_hex(manifest.publisher_key.bytes)},
+        {"published", format_timestamp(manifest.timestamp)}};
+    for (const HolderInfo& holder : holders) {
+      rows.push_back(
+          {"origin", fmt::format("{}, store {}", format_holder(holder), to_string(holder.store_id))});
+    }
+    print_line(fmt::format("{}\n{}", manifest.name, format_table(rows, "  ")));
+  }
+}
+
+Digest hash_file(File& file, uint64_t size_bytes) {
+  ProgressBar progress_bar(detect_progress_style());
+  Sha256 hash;
+  Bytes buffer(kGenerationBytes);
+  for (uint64_t offset = 0; const size_t read_bytes = get_or_throw(file.read_at(offset, buffer));
+       offset += read_bytes) {
+    hash.add_bytes(ByteSpan(buffer).first(read_bytes));
+    progress_bar.add_sample(get_current_time(),
+                            {.label = "hashing", .completed_bytes = offset, .total_bytes = size_bytes});
+  }
+  return hash.finish_digest();
+}
+
+void run_verify(const CatalogArguments& arguments) {
+  const ContentReference reference = get_or_throw(parse_content_reference(arguments.name));
+  const auto file = get_or_throw(PosixFileSystem().open_file(arguments.file_path, OpenMode::kRead));
+  const Manifest manifest = run_query(arguments, reference).at(0).manifest;
+  const uint64_t file_size_bytes = get_or_throw(file->get_status()).size_bytes;
+  const Digest file_hash = hash_file(*file, file_size_bytes);
+  const bool matches = file_hash == manifest.content_hash;
+  if (arguments.prints_json) {
+    nlohmann::json result = describe_manifest(manifest);
+    result.update(
+        {{"matches", matches}, {"file_sha256", format_hex(file_hash)}, {"file_size_bytes", file_size_bytes}});
+    print_json(result);
+  } else if (matches) {
+    print_line(fmt::format("{} matches {}", arguments.file_path, manifest.name));
+  }
+  if (matches) return;
+  throw CommandError(
+      {ErrorCode::kConflict,
+       fmt::format("{} differs from {}\n  file:      {} bytes, SHA-256 {}\n  published: {} bytes, SHA-256 {}",
+                   arguments.file_path, manifest.name, file_size_bytes, format_hex(file_hash),
+                   manifest.size_bytes, format_hex(manifest.content_hash))});
+}
+
+void add_query_options(CLI::App& command, CatalogArguments& arguments) {
+  add_repeated_option(command, "--via,--origin", arguments.addresses, "ADDRESS",
+                      "A router or an origin to ask")
+      ->required();
+  add_trust_option(command, arguments.trust_specifications);
+  add_seconds_option(command, "--timeout", arguments.timeout, "Longest time to wait for the answer");
+  command.add_flag("--json", arguments.prints_json, "Print the result as one JSON object");
+}
+
+}  // namespace
+
+void add_list_command(CLI::App& app) {
+  const auto arguments = std::make_shared<CatalogArguments>(CatalogArguments{.name = "/"});
+  CLI::App& command = *app.add_subcommand("list", "List the published names");
+  command.add_option("PREFIX", arguments->name, "Only names under this prefix")->capture_default_str();
+  add_query_options(command, *arguments);
+  command.get_option("--trust")->required(false);
+  command.callback([arguments] { run_list(*arguments); });
+}
+
+void add_info_command(CLI::App& app) {
+  const auto arguments = std::make_shared<CatalogArguments>();
+  CLI::App& command = *app.add_subcommand("info", "Show the size, hash and origins of a name");
+  command.add_option("NAME", arguments->name, "NAME or NAME@CONTENT_ID")->required();
+  add_query_options(command, *arguments);
+  command.get_option("--trust")->required(false);
+  command.callback([arguments] { run_info(*arguments); });
+}
+
+void add_verify_command(CLI::App& app) {
+  const auto arguments = std::make_shared<CatalogArguments>();
+  CLI::App& command = *app.add_subcommand("verify", "Check a local file against a published name");
+  command.add_option("FILE", arguments->file_path, "The file to check")->required();
+  command.add_option("NAME", arguments->name, "NAME or NAME@CONTENT_ID")->required();
+  add_query_options(command, *arguments);
+  command.callback([arguments] { run_verify(*arguments); });
+}
+
+}  // namespace rankcast

@@ -1,0 +1,109 @@
+// rankcast publish
+#include "apps/rankcast/publisher_support.hpp"
+#include "cli/key_files.hpp"
+#include "cli/output.hpp"
+#include "cli/progress_bar.hpp"
+#include "cli/units.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/signal_receiver.hpp"
+#include "io/system.hpp"
+#include "io/thread_pool_executor.hpp"
+#include "publisher/origin_sessions.hpp"
+#include "publisher/publisher_node.hpp"
+
+namespace rankcast {
+namespace {
+
+struct PublishArguments : OriginCommandArguments {
+  std::string source_path;
+  std::string name;
+  std::string private_key_path;
+  bool is_quiet = false;
+};
+
+/// The bar follows the second most advanced origin, because that one decides when the name is published.
+ProgressSample make_progress_sample(const PublishProgress& progress) {
+  if (progress.phase == PublishPhase::kHashing) {
+    return {.label = "hashing", .completed_bytes = progress.hashed_bytes, .total_bytes = progress.size_bytes};
+  }
+  ProgressSample sample{.label = "uploading", .total_bytes = progress.size_bytes};
+  uint64_t highest_bytes = 0;
+  for (const OriginStatus& origin : progress.origins) {
+    sample.paths.push_back({origin.label, origin.sent_bytes});
+    sample.completed_bytes = std::max(sample.completed_bytes, std::min(highest_bytes, origin.stored_bytes));
+    highest_bytes = std::max(highest_bytes, origin.stored_bytes);
+  }
+  const auto stalled_count =
+      static_cast<size_t>(std::ranges::count(progress.origins, true, &OriginStatus::is_stalled));
+  if (progress.origins.size() - stalled_count < kRequiredStoreCount && stalled_count > 0) {
+    const OriginStatus& origin = *std::ranges::find(progress.origins, true, &OriginStatus::is_stalled);
+    sample.note = fmt::format("origin {}: {}", origin.label, origin.description);
+  } else if (progress.phase == PublishPhase::kCertified) {
+    sample.label = "certified; finishing the remaining origins";
+  }
+  return sample;
+}
+
+void print_result(const PublishArguments& arguments, const Manifest& manifest,
+                  const std::vector<OriginStatus>& origins, Duration elapsed_time) {
+  if (arguments.prints_json) {
+    nlohmann::json result = describe_manifest(manifest);
+    result["elapsed_s"] = to_seconds(elapsed_time);
+    result["origins"] = describe_origins(origins);
+    print_json(result);
+    return;
+  }
+  print_line(fmt::format("published {} ({}) in {}\n  content ID {}\n  SHA-256    {}\n{}", manifest.name,
+                         format_size(manifest.size_bytes), format_duration(elapsed_time),
+                         to_string(manifest.content_id), format_hex(manifest.content_hash),
+                         format_origins(origins)));
+}
+
+void run_publish(const PublishArguments& arguments) {
+  const TimePoint start_time = get_current_time();
+  PublisherOptions options;
+  options.source_path = arguments.source_path;
+  options.timestamp = get_unix_timestamp();
+  options.timeout = arguments.timeout;
+  options.name = get_or_throw(parse_name(arguments.name));
+  options.private_key = get_or_throw(load_private_key(arguments.private_key_path));
+  options.faces =
+      make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path)));
+  options.origins = resolve_endpoints(arguments.origin_addresses, kRequiredStoreCount);
+
+  const SignalReceiver signals{SIGINT, SIGTERM};
+  EventLoop loop;
+  add_default_socket(loop);
+  PosixFileSystem file_system;
+  ThreadPoolExecutor executor(loop, kPublisherQueueCount);
+  PublisherNode publisher(std::move(options), file_system, executor);
+  ProgressBar progress_bar(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style());
+  loop.watch_descriptor(signals.get_descriptor(), [&](TimePoint /*now*/) {
+    std::ignore = signals.wait_for_signal();
+    publisher.cancel_publish();
+  });
+  loop.add_periodic_task(100ms, [&](TimePoint now) {
+    progress_bar.add_sample(now, make_progress_sample(publisher.get_progress()));
+  });
+  loop.run(publisher, [&] { return publisher.get_result().has_value(); });
+  executor.stop();
+  progress_bar.clear_line();
+  print_result(arguments, get_or_throw(*publisher.get_result()), publisher.get_progress().origins,
+               get_current_time() - start_time);
+}
+
+}  // namespace
+
+void add_publish_command(CLI::App& app) {
+  const auto arguments = std::make_shared<PublishArguments>();
+  CLI::App& command =
+      *app.add_subcommand("publish", "Store a file durably on at least 2 origins, under a name");
+  command.add_option("FILE", arguments->source_path, "The file to publish")->required();
+  command.add_option("NAME", arguments->name, "Such as /cilverne/starfall/patch-1.2")->required();
+  add_private_key_option(command, arguments->private_key_path);
+  add_origin_command_options(command, *arguments);
+  command.add_flag("--quiet", arguments->is_quiet, "Show no progress");
+  command.callback([arguments] { run_publish(*arguments); });
+}
+
+}  // namespace rankcast

@@ -1,0 +1,78 @@
+#include "apps/rankcast/publisher_support.hpp"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/output.hpp"
+#include "io/address_resolution.hpp"
+
+namespace rankcast {
+
+void add_origin_command_options(CLI::App& command, OriginCommandArguments& arguments) {
+  add_repeated_option(command, "--origin", arguments.origin_addresses, "ADDRESS",
+                      "An origin; repeat it for each one")
+      ->required();
+  add_network_key_option(command, arguments.network_key_path);
+  add_seconds_option(command, "--timeout", arguments.timeout, "Longest time without progress");
+  command.add_flag("--json", arguments.prints_json, "Print the result as one JSON object");
+}
+
+void add_private_key_option(CLI::App& command, std::string& path) {
+  command.add_option("--key", path, "Private key of the publisher")->type_name("FILE")->required();
+}
+
+std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
+                                              size_t required_count) {
+  std::vector<OriginEndpoint> endpoints;
+  size_t remaining_count = addresses.size();
+  for (const std::string& text : addresses) {
+    Result<SocketAddress> address = resolve_address(text);
+    if (!address && address.error().code == ErrorCode::kUnavailable && --remaining_count >= required_count) {
+      spdlog::warn("{}", address.error().message);
+      continue;
+    }
+    endpoints.push_back({get_or_throw(std::move(address)), std::string(trim_text(text))});
+  }
+  return endpoints;
+}
+
+void add_default_socket(EventLoop& loop) { loop.add_socket(get_or_throw(UdpSocket::open({}))); }
+
+uint64_t get_unix_timestamp() {
+  return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
+}
+
+std::string format_timestamp(uint64_t timestamp) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}Z", fmt::gmtime(static_cast<std::time_t>(timestamp / 1'000'000)));
+}
+
+nlohmann::json describe_manifest(const Manifest& manifest) {
+  return {{"name", manifest.name},
+          {"content_id", to_string(manifest.content_id)},
+          {"sha256", format_hex(manifest.content_hash)},
+          {"size_bytes", manifest.size_bytes},
+          {"published_at", format_timestamp(manifest.timestamp)},
+          {"publisher_key", format_hex(manifest.publisher_key.bytes)}};
+}
+
+nlohmann::json describe_origins(const std::vector<OriginStatus>& origins) {
+  nlohmann::json descriptions = nlohmann::json::array();
+  for (const OriginStatus& origin : origins) {
+    descriptions.push_back(
+        {{"origin", origin.label},
+         {"store_id", origin.store_id ? nlohmann::json(to_string(*origin.store_id)) : nlohmann::json()},
+         {"confirmed", origin.is_confirmed},
+         {"status", origin.description},
+         {"bytes_sent", origin.sent_bytes}});
+  }
+  return descriptions;
+}
+
+std::string format_origins(const std::vector<OriginStatus>& origins) {
+  std::vector<std::vector<std::string>> rows;
+  rows.reserve(origins.size());
+  for (const OriginStatus& origin : origins) rows.push_back({"origin " + origin.label, origin.description});
+  return format_table(rows, "  ");
+}
+
+}  // namespace rankcast

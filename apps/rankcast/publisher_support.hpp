@@ -1,0 +1,41 @@
+// What the commands publish, unpublish, purge, list, info and verify share.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "apps/rankcast/command.hpp"
+#include "io/event_loop.hpp"
+#include "publisher/origin_endpoint.hpp"
+
+namespace rankcast {
+
+/// The arguments of a command that changes the stores of origins.
+struct OriginCommandArguments {
+  std::vector<std::string> origin_addresses;
+  std::string network_key_path;
+  Duration timeout = 60s;
+  bool prints_json = false;
+};
+
+void add_origin_command_options(CLI::App& command, OriginCommandArguments& arguments);
+void add_private_key_option(CLI::App& command, std::string& path);
+
+/// A name that DNS cannot resolve is skipped with a warning, as long as `required_count` addresses remain.
+std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
+                                              size_t required_count);
+
+/// Adds socket 0, on an ephemeral port.
+void add_default_socket(EventLoop& loop);
+
+/// Returns microseconds since the Unix epoch.
+uint64_t get_unix_timestamp();
+
+/// Returns an RFC 3339 time in UTC.
+std::string format_timestamp(uint64_t timestamp);
+nlohmann::json describe_manifest(const Manifest& manifest);
+nlohmann::json describe_origins(const std::vector<OriginStatus>& origins);
+
+/// Returns one indented line per origin.
+std::string format_origins(const std::vector<OriginStatus>& origins);
+
+}  // namespace rankcast

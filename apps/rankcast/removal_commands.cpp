@@ -1,0 +1,107 @@
+// rankcast unpublish and rankcast purge
+#include "apps/rankcast/publisher_support.hpp"
+#include "cli/key_files.hpp"
+#include "cli/output.hpp"
+#include "cli/units.hpp"
+#include "publisher/removal_node.hpp"
+
+namespace rankcast {
+namespace {
+
+struct UnpublishArguments : OriginCommandArguments {
+  std::string reference;
+  std::string private_key_path;
+};
+
+struct PurgeArguments : OriginCommandArguments {
+  std::string name_prefix = "/";
+  bool is_dry_run = false;
+};
+
+std::unique_ptr<RemovalNode> run_removal(const OriginCommandArguments& arguments,
+                                         const std::variant<Tombstone, PurgeRequest>& request) {
+  RemovalOptions options{.request = request, .timeout = arguments.timeout};
+  options.faces =
+      make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path)));
+  options.origins = resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size());
+  auto node = std::make_unique<RemovalNode>(std::move(options));
+  EventLoop loop;
+  add_default_socket(loop);
+  loop.run(*node, [&] { return node->get_result().has_value(); });
+  return node;
+}
+
+void run_unpublish(const UnpublishArguments& arguments) {
+  const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
+  const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
+  const auto node = run_removal(arguments, make_tombstone(reference, get_unix_timestamp(), private_key));
+  get_or_throw(*node->get_result());
+  const std::vector<OriginStatus> origins = node->get_origins().get_statuses();
+  if (arguments.prints_json) {
+    print_json({{"name", to_string(reference)}, {"origins", describe_origins(origins)}});
+  } else {
+    print_line(fmt::format("unpublished {}\n{}", to_string(reference), format_origins(origins)));
+  }
+}
+
+void print_purge_json(const PurgeArguments& arguments, const OriginSessions& sessions) {
+  nlohmann::json origins = describe_origins(sessions.get_statuses());
+  for (size_t index = 0; index < origins.size(); ++index) {
+    const PurgeReport& report = sessions.get_sessions()[index].replies.purge_report;
+    nlohmann::json uploads = nlohmann::json::array();
+    for (const PurgedUpload& upload : report.uploads) {
+      uploads.push_back({{"name", upload.name},
+                         {"content_id", to_string(upload.content_id)},
+                         {"size_bytes", upload.size_bytes}});
+    }
+    origins[index].update(
+        {{"upload_count", report.upload_count}, {"size_bytes", report.size_bytes}, {"uploads", uploads}});
+  }
+  print_json({{"dry_run", arguments.is_dry_run}, {"origins", origins}});
+}
+
+void print_purge_text(const PurgeArguments& arguments, const OriginSessions& sessions) {
+  for (const OriginSession& session : sessions.get_sessions()) {
+    if (!session.replies.is_confirmed) continue;
+    const PurgeReport& report = session.replies.purge_report;
+    print_line(fmt::format("origin {}: {} {} uncertified upload{} ({})", session.label,
+                           arguments.is_dry_run ? "would remove" : "removed", report.upload_count,
+                           report.upload_count == 1 ? "" : "s", format_size(report.size_bytes)));
+    for (const PurgedUpload& upload : report.uploads) {
+      print_line(fmt::format("  {}@{} ({})", upload.name, to_string(upload.content_id),
+                             format_size(upload.size_bytes)));
+    }
+  }
+}
+
+void run_purge(const PurgeArguments& arguments) {
+  const auto node = run_removal(
+      arguments, PurgeRequest{get_or_throw(parse_name_prefix(arguments.name_prefix)), arguments.is_dry_run});
+  (arguments.prints_json ? print_purge_json : print_purge_text)(arguments, node->get_origins());
+  get_or_throw(*node->get_result());
+}
+
+}  // namespace
+
+void add_unpublish_command(CLI::App& app) {
+  const auto arguments = std::make_shared<UnpublishArguments>();
+  CLI::App& command =
+      *app.add_subcommand("unpublish", "Withdraw a name and delete its content from all origins");
+  command.add_option("NAME", arguments->reference, "NAME, or NAME@CONTENT_ID for one side of a conflict")
+      ->required();
+  add_private_key_option(command, arguments->private_key_path);
+  add_origin_command_options(command, *arguments);
+  command.callback([arguments] { run_unpublish(*arguments); });
+}
+
+void add_purge_command(CLI::App& app) {
+  const auto arguments = std::make_shared<PurgeArguments>();
+  CLI::App& command =
+      *app.add_subcommand("purge", "Delete the uploads that failed publishes have left on origins");
+  command.add_option("PREFIX", arguments->name_prefix, "Only names under this prefix")->capture_default_str();
+  add_origin_command_options(command, *arguments);
+  command.add_flag("--dry-run", arguments->is_dry_run, "List the uploads without deleting them");
+  command.callback([arguments] { run_purge(*arguments); });
+}
+
+}  // namespace rankcast

@@ -1,0 +1,48 @@
+// An anonymous client that asks routers or origins one question about the catalog.
+#pragma once
+
+#include <variant>
+
+#include "publisher/origin_endpoint.hpp"
+#include "routing/resolver.hpp"
+
+namespace rankcast {
+
+/// A name prefix to list, or a name to describe.
+using ListingQuery = std::variant<std::string, ContentReference>;
+
+struct ListingOptions {
+  FaceTableOptions faces;
+  std::vector<OriginEndpoint> endpoints;
+  TrustStore trust_store;  ///< If empty, any valid signature is accepted.
+  ListingQuery query;
+  Duration timeout = 60s;
+};
+
+class ListingNode final : public Node {
+ public:
+  explicit ListingNode(ListingOptions options);
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    faces_.handle_datagram(now, path, datagram);
+  }
+  TimePoint poll(TimePoint now, DatagramSink& sink) override;
+
+  /// Empty until the query has ended.
+  [[nodiscard]] const std::optional<Result<std::vector<PublicationInfo>>>& get_result() const {
+    return result_;
+  }
+
+  /// Returns, for each endpoint, why it has not produced a result.
+  [[nodiscard]] std::vector<std::string> describe_paths() const;
+
+ private:
+  ListingOptions options_;
+  FaceTable faces_;
+  Resolver resolver_;
+  std::vector<FaceId> face_ids_;
+  TimePoint deadline_ = kNoDeadline;
+  std::optional<Result<std::vector<PublicationInfo>>> result_;
+};
+
+}  // namespace rankcast
