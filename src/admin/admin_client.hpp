@@ -9,7 +9,10 @@
 
 namespace rankcast {
 
-/// Blocks for at most `timeout`, and returns the JSON object at /status. The process must ignore SIGPIPE.
+/// Blocks for at most `timeout`, and returns the response body for `path`. The process must ignore SIGPIPE.
+Result<std::string> request_text(const SocketAddress& address, const std::string& path, Duration timeout);
+
+/// Returns the JSON object at /status, as request_text() does.
 Result<nlohmann::json> request_status(const SocketAddress& address, Duration timeout);
 
 }  // namespace rankcast
