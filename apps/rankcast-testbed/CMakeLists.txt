@@ -4,5 +4,5 @@ target_compile_definitions(rankcast-testbed PRIVATE RANKCAST_VERSION="${PROJECT_
 target_link_libraries(
   rankcast-testbed
   PRIVATE CLI11::CLI11
-          rankcast_simulator
+          rankcast_checker
 )

@@ -10,6 +10,7 @@
 namespace rankcast::testbed {
 
 void add_simulate_command(CLI::App& app, int& exit_code);
+void add_check_command(CLI::App& app, int& exit_code);
 
 /// The arguments of every subcommand that runs a scenario.
 struct ScenarioArguments {

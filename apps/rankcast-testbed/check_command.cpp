@@ -1,0 +1,115 @@
+// rankcast-testbed check
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <mutex>
+
+#include "apps/rankcast-testbed/commands.hpp"
+#include "cli/output.hpp"
+#include "testbed/checker/checker.hpp"
+#include "testbed/checker/random_scenarios.hpp"
+#include "testbed/network/parallel_loop.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr size_t kSeedsPerProgressLine = 500;
+
+struct CheckArguments {
+  uint64_t first_seed = 0;
+  size_t seed_count = 100;
+  size_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
+  std::string printed_scenario;
+};
+
+struct CheckTotals {
+  size_t seed_count = 0;
+  size_t failed_seed_count = 0;
+  std::map<std::string, uint64_t> counts;
+};
+
+/// Names the thread's seed if an assertion fails.
+thread_local std::string_view crash_message;
+
+void print_crash_message(int signal_number) {
+  std::ignore = write(STDERR_FILENO, crash_message.data(), crash_message.size());
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+void add_seed_result(uint64_t seed, const SeedResult& result, CheckTotals& totals) {
+  for (const auto& [description, count] : result.event_counts) totals.counts[description] += count;
+  for (const Violation& violation : result.violations) {
+    print_line(fmt::format("seed {}: {}: {}", seed, to_string(violation.property), violation.message));
+    ++totals.counts[fmt::format("violations: {}", to_string(violation.property))];
+  }
+  if (!result.violations.empty()) ++totals.failed_seed_count;
+  if (++totals.seed_count % kSeedsPerProgressLine == 0) {
+    fmt::print(stderr, "{} seeds checked, {} failed\n", totals.seed_count, totals.failed_seed_count);
+  }
+}
+
+int check_seeds(const CheckArguments& arguments) {
+  // The nodes warn about every injected fault.
+  spdlog::set_level(spdlog::level::critical);
+  spdlog::cfg::load_env_levels();
+  for (const int signal_number : {SIGABRT, SIGSEGV}) std::signal(signal_number, print_crash_message);
+
+  CheckTotals totals;
+  std::mutex totals_mutex;
+  ParallelLoop(arguments.thread_count)
+      .run_iterations(arguments.seed_count, [&](size_t index, size_t /*thread_index*/) {
+        const uint64_t seed = arguments.first_seed + index;
+        const std::string message = fmt::format("seed {} crashed\n", seed);
+        crash_message = message;
+        const SeedResult result = check_seed(seed);
+        crash_message = {};
+        const std::scoped_lock lock(totals_mutex);
+        add_seed_result(seed, result, totals);
+      });
+
+  std::vector<std::vector<std::string>> rows;
+  rows.reserve(totals.counts.size());
+  for (const auto& [description, count] : totals.counts) rows.push_back({description, std::to_string(count)});
+  print_line(format_table(rows));
+  print_line(
+      fmt::format("{} of {} seeds passed", totals.seed_count - totals.failed_seed_count, totals.seed_count));
+  return totals.failed_seed_count == 0 ? 0 : 1;
+}
+
+int print_scenario(std::string_view name, uint64_t seed) {
+  print_line(name == "faults" ? generate_fault_scenario(seed)
+                              : generate_loss_scenario(
+                                    seed, name == "loss" ? PacketLoss::kUpToTenPercent : PacketLoss::kNone));
+  return 0;
+}
+
+}  // namespace
+
+void add_check_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<CheckArguments>();
+  CLI::App& command =
+      *app.add_subcommand("check", "Check the promises on random topologies and fault schedules");
+  command.add_option("--first-seed", arguments->first_seed, "The first seed")
+      ->type_name("N")
+      ->capture_default_str();
+  command.add_option("--seeds", arguments->seed_count, "The number of consecutive seeds")
+      ->check(CLI::Range(1, 1'000'000'000))
+      ->type_name("N")
+      ->capture_default_str();
+  command.add_option("--threads", arguments->thread_count, "Seeds to check at once; default: the core count")
+      ->check(CLI::Range(1, 256))
+      ->type_name("N");
+  command.add_option("--print", arguments->printed_scenario, "Only print this scenario of the first seed")
+      ->check(CLI::IsMember({"faults", "loss", "loss-free"}))
+      ->type_name("SCENARIO");
+  command.callback([arguments, &exit_code] {
+    exit_code = arguments->printed_scenario.empty()
+                    ? check_seeds(*arguments)
+                    : print_scenario(arguments->printed_scenario, arguments->first_seed);
+  });
+}
+
+}  // namespace rankcast::testbed

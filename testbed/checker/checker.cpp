@@ -1,0 +1,38 @@
+#include "testbed/checker/checker.hpp"
+
+#include "testbed/checker/random_scenarios.hpp"
+#include "testbed/simulator/simulation.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+RunRecord simulate_loss_scenario(uint64_t seed, PacketLoss loss, SimulationOptions options) {
+  options.payload_mode = PayloadMode::kOmitted;
+  return simulate_scenario(parse_scenario(generate_loss_scenario(seed, loss)).value(), std::move(options))
+      .value();
+}
+
+std::map<std::string, uint64_t> count_events(const Observation& observation) {
+  std::map<std::string, uint64_t> counts{{"quarantines", observation.quarantines.size()}};
+  for (const Fault& fault : observation.scenario.faults)
+    ++counts[fmt::format("faults: {}", to_string(fault.action))];
+  for (const ClientRecord& client : observation.record.clients)
+    ++counts[fmt::format("fetches: {}", to_string(client.outcome))];
+  for (const PublishRecord& publish : observation.record.publishes)
+    ++counts[fmt::format("publishes: {}", to_string(publish.outcome))];
+  return counts;
+}
+
+}  // namespace
+
+SeedResult check_seed(uint64_t seed, const SimulationOptions& options) {
+  const Observation observation =
+      observe_fault_scenario(parse_scenario(generate_fault_scenario(seed)).value(), options);
+  SeedResult result{check_fault_run(observation), count_events(observation)};
+  std::ranges::copy(check_loss_runs(simulate_loss_scenario(seed, PacketLoss::kNone, options),
+                                    simulate_loss_scenario(seed, PacketLoss::kUpToTenPercent, options)),
+                    std::back_inserter(result.violations));
+  return result;
+}
+
+}  // namespace rankcast::testbed

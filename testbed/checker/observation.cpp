@@ -1,0 +1,89 @@
+#include "testbed/checker/observation.hpp"
+
+#include "testbed/simulator/origin_disks.hpp"
+#include "testbed/simulator/simulation.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// Keeps a sample of all packets, and sends them again much later, across restarts too.
+class PacketReplayer {
+ public:
+  PacketReplayer(Network& network, uint64_t seed) : network_(&network), random_(seed) {
+    network.set_packet_filter([this](const SentPacket& packet) {
+      if (random_.sample_below(is_data_packet(packet.datagram) ? 200 : 10) == 0) packets_.push_back(packet);
+      return true;
+    });
+  }
+
+  void replay_packets() {
+    for (size_t count = std::min<size_t>(packets_.size(), 20); count > 0; --count) {
+      const SentPacket& packet = packets_[random_.sample_below(packets_.size())];
+      network_->inject_datagram(packet.link, packet.direction, packet.datagram);
+    }
+  }
+
+ private:
+  Network* network_;
+  Random random_;
+  std::vector<SentPacket> packets_;
+};
+
+void collect_quarantines(Simulation& simulation, Observation& observation) {
+  for (size_t observer_index = 0; observer_index < observation.scenario.hosts.size(); ++observer_index) {
+    for (const std::string& address : simulation.get_process(observer_index).list_quarantined_addresses()) {
+      for (size_t index = 0; index < observation.scenario.hosts.size(); ++index) {
+        if (simulation.get_network().get_address(to_host_id(index)).to_string() == address) {
+          observation.quarantines.insert({observer_index, index});
+        }
+      }
+    }
+  }
+}
+
+size_t count_durable_copies(Simulation& simulation, const Scenario& scenario, const ContentObject& object) {
+  const std::filesystem::path path = compute_payload_path(object);
+  return std::ranges::count_if(
+      scenario.contents[object.content_index].origin_host_indices, [&](size_t index) {
+        SimulatedFileSystem& disk = *simulation.get_daemon(index).get_disk();
+        disk.cut_power();
+        const Result<Bytes> bytes = disk.read_file(path);
+        return bytes && bytes->size() == object.size_bytes && matches_object_bytes(object, 0, *bytes);
+      });
+}
+
+void run_simulation(Observation& observation, SimulationOptions options) {
+  const Scenario& scenario = observation.scenario;
+  Random random(scenario.seed);
+  std::optional<Simulation> simulation;
+  std::optional<PacketReplayer> replayer;
+  options.has_torn_writes = random.sample_below(2) == 0;
+  options.disk_latency = 20us * (1U << random.sample_below(9));
+  options.handle_progress = [&](const RunProgress& /*progress*/) {
+    collect_quarantines(*simulation, observation);
+    if (replayer) replayer->replay_packets();
+  };
+  simulation.emplace(scenario, std::move(options));
+  if (random.sample_below(2) == 0) replayer.emplace(simulation->get_network(), random());
+  RANKCAST_ASSERT(simulation->run_setup());
+  observation.record = simulation->run_to_end();
+
+  observation.busy_loop_count = simulation->get_network().get_busy_loop_count();
+  for (const NodeRecord& node : observation.record.nodes) {
+    observation.final_metrics.push_back(simulation->get_daemon(node.node_index).get_metrics());
+  }
+  for (const ContentObject& object : scenario.objects) {
+    observation.durable_copy_counts.push_back(count_durable_copies(*simulation, scenario, object));
+  }
+}
+
+}  // namespace
+
+Observation observe_fault_scenario(Scenario scenario, SimulationOptions options) {
+  Observation observation;
+  observation.scenario = std::move(scenario);
+  run_simulation(observation, std::move(options));
+  return observation;
+}
+
+}  // namespace rankcast::testbed
