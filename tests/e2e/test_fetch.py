@@ -215,10 +215,10 @@ class DualHomedConsole:
         self.add_interface(1)
         network.start_origins(namespace=self.server)
         host = f"[{self._router_ip}]" if ":" in self._router_ip else self._router_ip
-        router = network.start_router(listen=f"{host}:0", namespace=self.server)
+        router = network.start_router(listen="[::]:0", namespace=self.server)
         self.content = network.publish_content(SIZE_BYTES, namespace=self.server)
         # Neither budget suffices alone.
-        self.paths = [f"{router.address},interface=link{number},budget=5MB" for number in (1, 2)]
+        self.paths = [f"{host}:{router.port},interface=link{number},budget=5MB" for number in (1, 2)]
 
     def add_interface(self, number):
         server_ip, console_ip = (self._address_format.format(number, host) for host in (1, 2))
