@@ -137,12 +137,7 @@ class QueueTargetController final : public CongestionController {
     if (now < recovery_end_time_) {
       return;
     }
-    const bool is_queue_partly_full =
-        !is_queue_empty() && queue_.get_queue_delay_s(sample.max_delay_s) < 0.7 * peak_queue_delay_s_ &&
-        queue_delay_s_ < 2 * get_target_delay_s();
-    if (is_queue_partly_full) {
-      loss_classifier_.add_uncongested_sample(sample);
-    } else if (const auto overflow = loss_classifier_.detect_overflow(sample, get_loss_phase(now))) {
+    if (const auto overflow = loss_classifier_.detect_overflow(sample, get_loss_phase(now, sample))) {
       handle_overflow(now, *overflow);
     }
   }
@@ -157,7 +152,8 @@ class QueueTargetController final : public CongestionController {
     // Dispersion is the more precise estimate if this flow is alone, which a second overflow disproves.
     const double link_rate_pps = sampler_.get_dispersion_rate_pps();
     const bool matches_link_rate =
-        now >= hold_end_time_ && std::abs(overflow.capacity_pps - link_rate_pps) < 0.2 * link_rate_pps;
+        now >= hold_end_time_ &&
+        std::abs(overflow.capacity_pps - link_rate_pps) < std::min(0.2, 2 * get_loss_rate()) * link_rate_pps;
     capacity_pps_ = kHoldRateFactor * std::min(matches_link_rate ? link_rate_pps : overflow.capacity_pps,
                                                std::max(capacity_pps_, get_pacing_rate_pps()));
     congested_link_share_ = get_link_share();
@@ -165,7 +161,7 @@ class QueueTargetController final : public CongestionController {
 
     hold_end_time_ = now + from_seconds(kHoldProbePeriods * get_probe_period_s());
     // A high estimate of random loss may be a policer's loss, which only a much lower rate reveals.
-    capacity_pps_ *= 1 - (std::max(0.0, get_loss_rate() - 0.1) / 2);
+    capacity_pps_ *= 1 - (matches_link_rate ? 0 : 0.4 * get_loss_rate());
   }
 
   void update_capacity(TimePoint now, const PathSample& sample) {
@@ -202,7 +198,9 @@ class QueueTargetController final : public CongestionController {
       return;
     }
     // Correcting the error over two loop delays is close to critical damping.
-    gain_ = 1 + ((get_target_delay_s() - queue_delay_s_) / (2 * get_loop_delay_s()));
+    gain_ = 1 + ((get_target_delay_s() - queue_delay_s_) /
+                 (2 * get_loop_delay_s() *
+                  (queue_delay_s_ > 2 * get_target_delay_s() ? std::max(0.5, get_link_share()) : 1)));
     const bool is_holding = now < hold_end_time_;
     if (is_holding || queue_delay_s_ > 0.75 * get_target_delay_s()) {
       empty_queue_loop_count_ = 0;
@@ -221,11 +219,16 @@ class QueueTargetController final : public CongestionController {
     gain_ = std::clamp(gain_, kMinGain, is_holding ? 1 : kMaxJumpGain);
   }
 
-  [[nodiscard]] LossPhase get_loss_phase(TimePoint now) const {
-    if (!is_buffer_size_known_) {
-      return LossPhase::kUnconstrained;
+  [[nodiscard]] LossPhase get_loss_phase(TimePoint now, const PathSample& sample) const {
+    if (now < hold_end_time_) {
+      return LossPhase::kHolding;
     }
-    return now < hold_end_time_ ? LossPhase::kHolding : LossPhase::kProbing;
+    const bool exceeds_link_rate = sample.arrival_rate_pps > 1.02 * sampler_.get_dispersion_rate_pps();
+    const bool is_queue_partly_full =
+        !is_queue_empty() && empty_queue_loop_count_ < 1 &&
+        queue_.get_queue_delay_s(sample.max_delay_s) < 0.8 * peak_queue_delay_s_;
+    return exceeds_link_rate || (is_buffer_size_known_ && !is_queue_partly_full) ? LossPhase::kProbing
+                                                                                 : LossPhase::kUnconstrained;
   }
 
   [[nodiscard]] double get_probe_period_s() const {
@@ -296,8 +299,8 @@ class QueueTargetController final : public CongestionController {
     const double tolerance_s = std::min(1.0, kFeedbackLossTolerance * get_feedback_interval_s());
     const double window_s = (1.25 * base_rtt_s_) + (competition_.get_min_share() > 0 ? queue_delay_s_ : 0) +
                             (is_in_startup_ ? 2 * get_min_interval_s() : tolerance_s);
-    const double window_packets =
-        std::clamp(get_pacing_rate_pps() * window_s, is_in_startup_ ? kInitialWindowPackets : 8, 1e7);
+    const double window_packets = std::clamp(get_pacing_rate_pps() * window_s,
+                                             sample_duration_s_ == 0 ? kInitialWindowPackets : 8, 1e7);
     return {.pacing_rate_pps = get_pacing_rate_pps(),
             .window_packets = static_cast<uint32_t>(window_packets),
             .burst_packets = static_cast<uint32_t>(get_burst_packets()),

@@ -23,11 +23,6 @@ constexpr double kThresholdPacketsPerDeviation = 70;
 
 }  // namespace
 
-void LossClassifier::add_uncongested_sample(const PathSample& sample) {
-  extend_excursion(sample);
-  learn_from_excursion();
-}
-
 std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample, LossPhase phase) {
   if (std::exchange(phase_, phase) == LossPhase::kHolding && phase != LossPhase::kHolding) {
     learn_from_excursion();

@@ -24,10 +24,6 @@ enum class LossPhase : uint8_t {
 /// A cumulative sum (CUSUM) test against the learned mean and variance of random loss.
 class LossClassifier {
  public:
-  /// Learns from a sample that is known to have no congestion loss.
-  void add_uncongested_sample(const PathSample& sample);
-
-  /// Tests any other sample.
   std::optional<Overflow> detect_overflow(const PathSample& sample, LossPhase phase);
 
   [[nodiscard]] double get_random_loss_rate() const;

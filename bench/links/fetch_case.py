@@ -1,0 +1,112 @@
+"""Runs one fetch of one client through cold routers in rankcast-testbed."""
+
+import json
+import math
+import subprocess
+import tempfile
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Link = dict[str, Any]
+
+BACKBONE: Link = {"downlink_mbps": 10000, "uplink_mbps": 10000, "rtt_ms": 10, "buffer_ms": 20}
+
+SCENARIO_TEMPLATE = """
+schema_version = 1
+name = "link-sweep"
+seed = {seed}
+run = {{ cores = 4, timeout_s = 1500 }}
+content = [{{ name = "patch", size_bytes = {size_bytes}, seed = {seed} }}]
+node_groups = {node_groups}
+links = {links}
+link_classes = {link_classes}
+
+[[client_groups]]
+name = "console"
+count = 1
+content = "patch"
+output = "{output}"
+arrival = {{ process = "uniform", start_s = 0, end_s = 0 }}
+interfaces = {interfaces}
+"""
+
+
+def format_toml(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{ " + ", ".join(f"{key} = {format_toml(item)}" for key, item in value.items()) + " }"
+    if isinstance(value, list):
+        return "[" + ", ".join(format_toml(item) for item in value) + "]"
+    return json.dumps(value)
+
+
+@dataclass(frozen=True)
+class FetchCase:
+    """Each access link ends at its own router, which has a backbone link to each of two origins."""
+
+    seed: int
+    size_bytes: int
+    access_links: list[Link]
+    backbone: Link = field(default_factory=BACKBONE.copy)
+
+    def format_scenario(self, output: str) -> str:
+        names = [f"path{index}" for index in range(len(self.access_links))]
+        routers = [{"name": name, "role": "router", "count": 1, "cache_mib": 1024} for name in names]
+        links = [{"downstream": name, "upstream": "origin", "link_class": "backbone", "degree": 2}
+                 for name in names]
+        return SCENARIO_TEMPLATE.format(
+            seed=self.seed,
+            size_bytes=self.size_bytes,
+            output=output,
+            node_groups=format_toml([{"name": "origin", "role": "origin", "count": 2}, *routers]),
+            links=format_toml(links),
+            link_classes=format_toml({"backbone": self.backbone, **dict(zip(names, self.access_links))}),
+            interfaces=format_toml([{"link_class": name, "router_group": name} for name in names]),
+        )
+
+
+@dataclass(frozen=True)
+class FetchResult:
+    """A failed fetch has an infinite completion time and stretch."""
+
+    is_valid: bool
+    completion_time_s: float
+    ideal_time_s: float
+    stretch: float
+    queue_delay_p95_ms: float
+    receive_amplification: float
+    uplink_ratio: float
+    non_innovative_ratio: float
+
+
+@dataclass(frozen=True)
+class Testbed:
+    program: Path
+    back_end: str
+
+    def run_fetch(self, case: FetchCase) -> FetchResult:
+        is_simulated = self.back_end == "simulate"
+        with tempfile.TemporaryDirectory() as directory:
+            scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
+            scenario_path.write_text(case.format_scenario("hash_sink" if is_simulated else "file"))
+            command = [str(self.program), self.back_end, str(scenario_path), "--report", str(report_path)]
+            if is_simulated:
+                command += ["--payload", "omitted", "--threads", "1", "--timer-resolution", "50"]
+            process = subprocess.run(command, capture_output=True, text=True, check=False)
+            if not report_path.exists():
+                raise RuntimeError(f"{case} ended with exit code {process.returncode}: {process.stderr}")
+            report = json.loads(report_path.read_text())
+
+        def get_metric(name: str) -> float:
+            return float(report["metrics"][name].get("max", math.nan))
+
+        return FetchResult(
+            is_valid=not report["invalid_reasons"],
+            completion_time_s=get_metric("completion_time_s"),
+            ideal_time_s=float(report["clients"][0]["ideal_time_s"]),
+            stretch=get_metric("stretch"),
+            queue_delay_p95_ms=get_metric("queue_delay_p95_ms"),
+            receive_amplification=get_metric("receive_amplification"),
+            uplink_ratio=get_metric("uplink_ratio"),
+            non_innovative_ratio=get_metric("non_innovative_ratio"),
+        )

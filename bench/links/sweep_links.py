@@ -1,0 +1,152 @@
+#!/usr/bin/python3
+"""Measures single fetches through cold routers over seeded access links, and prints a Markdown table."""
+
+import argparse
+import math
+import os
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from fetch_case import BACKBONE, FetchCase, FetchResult, Link, Testbed
+from link_classes import LINK_CLASSES, LinkSampler, make_loss, make_reference_links
+
+Row = dict[str, str]
+
+REFERENCE_LOSS_PERCENTS = [(0, 0), (1, 1), (2, 6), (8, 8), (10, 10)]
+LOSS_SWEEP_SIZES = [10**exponent for exponent in range(3, 9)]
+
+
+def format_percentiles(values: Iterable[float], digit_count: int) -> str:
+    """Returns the nearest-rank median, 90th percentile and maximum."""
+    ordered = sorted(values)
+    percentiles = [ordered[math.ceil(fraction * len(ordered)) - 1] for fraction in (0.5, 0.9, 1)]
+    return " / ".join(f"{value:.{digit_count}f}" for value in percentiles)
+
+
+def compute_size_bytes(link: Link, duration_s: float) -> int:
+    """Returns what the link carries in duration_s, at most 2 GB."""
+    return int(min(2e9, link.get("policer_mbps", link["downlink_mbps"]) * 125e3 * duration_s))
+
+
+@dataclass
+class Sweep:
+    testbed: Testbed
+    executor: ThreadPoolExecutor
+    seeds: range
+    class_names: list[str]
+    sizes_bytes: list[int]
+    invalid_run_count: int = 0
+
+    def run_fetches(self, cases: Iterable[FetchCase]) -> list[FetchResult]:
+        results = list(self.executor.map(self.testbed.run_fetch, cases))
+        self.invalid_run_count += sum(not result.is_valid for result in results)
+        return results
+
+    def summarize_ratios(self, label: str, ratios: list[float]) -> Row:
+        return {f"{label} p50 / p90 / max": format_percentiles(ratios, 3),
+                "worst seed": str(self.seeds[ratios.index(max(ratios))])}
+
+    def sweep_classes(self) -> Iterator[Row]:
+        """One link of each class, with content for 30 s plus 60 round trips."""
+        for name in self.class_names:
+            links = {seed: LinkSampler(f"{name} {seed}").sample_link(name) for seed in self.seeds}
+            results = self.run_fetches(
+                FetchCase(seed, compute_size_bytes(link, 30 + 0.06 * link["rtt_ms"]), [link])
+                for seed, link in links.items())
+            yield {
+                "link class": name,
+                **self.summarize_ratios("stretch", [result.stretch for result in results]),
+                "p95 queue, ms": format_percentiles((result.queue_delay_p95_ms for result in results), 0),
+                "max received per byte": f"{max(result.receive_amplification for result in results):.3f}",
+                "max sent per byte": f"{max(result.uplink_ratio for result in results):.4f}",
+            }
+
+    def sweep_paths(self) -> Iterator[Row]:
+        """A link of each class together with a link of a random class, against the faster one alone."""
+        for name in self.class_names:
+            cases = []
+            for seed in self.seeds:
+                other_name = Random(f"{name} {seed}").choice(list(LINK_CLASSES))
+                links = [LinkSampler(f"{name} {seed}").sample_link(name),
+                         LinkSampler(f"{name} {seed} other").sample_link(other_name)]
+                size_bytes = max(compute_size_bytes(link, 5) for link in links)
+                cases += [FetchCase(seed, size_bytes, subset) for subset in (links, links[:1], links[1:])]
+            times = [result.completion_time_s for result in self.run_fetches(cases)]
+            ratios = [both / min(alone) for both, *alone in zip(times[::3], times[1::3], times[2::3])]
+            yield {"link class": name, **self.summarize_ratios("time with both / time with one", ratios)}
+
+    def sweep_loss(self) -> Iterator[Row]:
+        """10% loss on every hop and in both directions, against the same path without loss."""
+        for size_bytes in self.sizes_bytes or LOSS_SWEEP_SIZES:
+            baselines, independent_results, burst_results = (
+                self.run_fetches(
+                    FetchCase(seed, size_bytes, make_reference_links(loss, loss)[:1], BACKBONE | loss)
+                    for seed in self.seeds)
+                for loss in (make_loss(0), make_loss(0.1), make_loss(0.1, 4)))
+            for model, results in (("independent", independent_results), ("bursts of 4", burst_results)):
+                ratios = [result.completion_time_s / baseline.completion_time_s
+                          for result, baseline in zip(results, baselines)]
+                mean_waste = sum(result.non_innovative_ratio for result in results) / len(results)
+                yield {
+                    "bytes": f"{size_bytes:,}",
+                    "loss": model,
+                    "loss-free time, s": f"{baselines[0].completion_time_s:.3f}",
+                    **self.summarize_ratios("slowdown", ratios),
+                    "runs above 2": f"{sum(ratio > 2 for ratio in ratios)} of {len(ratios)}",
+                    "mean rank waste": f"{mean_waste:.2%}",
+                }
+
+    def sweep_reference(self) -> Iterator[Row]:
+        """The reference console: 100 Mbit/s with 20 ms, and 30 Mbit/s with 60 ms."""
+        for size_bytes in self.sizes_bytes or [10**8, 10**9]:
+            for first_percent, second_percent in REFERENCE_LOSS_PERCENTS:
+                links = make_reference_links(make_loss(first_percent / 100), make_loss(second_percent / 100))
+                results = self.run_fetches(FetchCase(seed, size_bytes, links) for seed in self.seeds)
+                shares = sorted(result.ideal_time_s / result.completion_time_s for result in results)
+                yield {
+                    "bytes": f"{size_bytes:,}",
+                    "loss, %": f"{first_percent}, {second_percent}",
+                    "share of capacity, median": f"{shares[len(shares) // 2]:.1%}",
+                    "worst": f"{shares[0]:.1%}",
+                    "max received per byte": f"{max(result.receive_amplification for result in results):.3f}",
+                    "max sent per byte": f"{max(result.uplink_ratio for result in results):.4f}",
+                }
+
+
+SWEEPS = {"classes": Sweep.sweep_classes, "paths": Sweep.sweep_paths, "loss": Sweep.sweep_loss,
+          "reference": Sweep.sweep_reference}
+
+
+def print_table(rows: Iterable[Row]) -> None:
+    for index, row in enumerate(rows):
+        if index == 0:
+            print(f"| {' | '.join(row)} |\n|{'---|' * len(row)}")
+        print(f"| {' | '.join(row.values())} |", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("sweep", choices=SWEEPS)
+    parser.add_argument("--back-end", choices=["simulate", "run"], default="simulate")
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--seed-count", type=int, default=30)
+    parser.add_argument("--classes", nargs="+", choices=LINK_CLASSES, default=list(LINK_CLASSES))
+    parser.add_argument("--sizes", nargs="+", type=float, default=[], metavar="BYTES")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--testbed", type=Path,
+                        default=Path(__file__).resolve().parents[2] / "build/bin/rankcast-testbed")
+    arguments = parser.parse_args()
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        sweep = Sweep(Testbed(arguments.testbed, arguments.back_end), executor,
+                      range(arguments.first_seed, arguments.first_seed + arguments.seed_count),
+                      arguments.classes, [int(size) for size in arguments.sizes])
+        print_table(SWEEPS[arguments.sweep](sweep))
+    if sweep.invalid_run_count:
+        raise SystemExit(f"error: the emulator lagged or dropped packets in {sweep.invalid_run_count} runs")
+
+
+if __name__ == "__main__":
+    main()
