@@ -36,8 +36,7 @@ ProgressSample make_progress_sample(const PublishProgress& progress) {
   const auto stalled_count =
       static_cast<size_t>(std::ranges::count(progress.origins, true, &OriginStatus::is_stalled));
   if (progress.origins.size() - stalled_count < kRequiredStoreCount && stalled_count > 0) {
-    const OriginStatus& origin = *std::ranges::find(progress.origins, true, &OriginStatus::is_stalled);
-    sample.note = fmt::format("origin {}: {}", origin.label, origin.description);
+    sample.note = describe_stalled_origin(progress.origins);
   } else if (progress.phase == PublishPhase::kCertified) {
     sample.label = "certified; finishing the remaining origins";
   }

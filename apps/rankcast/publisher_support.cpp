@@ -68,6 +68,11 @@ nlohmann::json describe_origins(const std::vector<OriginStatus>& origins) {
   return descriptions;
 }
 
+std::string describe_stalled_origin(const std::vector<OriginStatus>& origins) {
+  const auto origin = std::ranges::find(origins, true, &OriginStatus::is_stalled);
+  return origin == origins.end() ? "" : fmt::format("origin {}: {}", origin->label, origin->description);
+}
+
 std::string format_origins(const std::vector<OriginStatus>& origins) {
   std::vector<std::vector<std::string>> rows;
   rows.reserve(origins.size());

@@ -35,6 +35,9 @@ std::string format_timestamp(uint64_t timestamp);
 nlohmann::json describe_manifest(const Manifest& manifest);
 nlohmann::json describe_origins(const std::vector<OriginStatus>& origins);
 
+/// Returns why the first stalled origin makes no progress, or an empty string.
+std::string describe_stalled_origin(const std::vector<OriginStatus>& origins);
+
 /// Returns one indented line per origin.
 std::string format_origins(const std::vector<OriginStatus>& origins);
 

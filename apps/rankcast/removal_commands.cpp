@@ -2,6 +2,7 @@
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/key_files.hpp"
 #include "cli/output.hpp"
+#include "cli/progress_bar.hpp"
 #include "cli/units.hpp"
 #include "publisher/removal_node.hpp"
 
@@ -27,6 +28,11 @@ std::unique_ptr<RemovalNode> run_removal(const OriginCommandArguments& arguments
   auto node = std::make_unique<RemovalNode>(std::move(options));
   EventLoop loop;
   add_default_socket(loop);
+  ProgressBar progress_bar(detect_progress_style());
+  loop.add_periodic_task(1s, [&](TimePoint now) {
+    progress_bar.add_sample(
+        now, {.label = "waiting", .note = describe_stalled_origin(node->get_origins().get_statuses())});
+  });
   loop.run(*node, [&] { return node->get_result().has_value(); });
   return node;
 }

@@ -32,7 +32,11 @@ std::optional<Result<>> RemovalNode::decide_result(TimePoint now) const {
   };
   if (!has_timed_out && std::ranges::any_of(sessions, is_pending)) return std::nullopt;
   if (tombstone != nullptr && origins_.count_confirmed_stores() >= kRequiredStoreCount) return Result<>{};
-  if (has_timed_out || std::ranges::all_of(sessions, &OriginSession::has_ended)) return describe_failure();
+  const bool is_refused = origins_.find_rejection(ErrorCode::kUntrusted) != nullptr &&
+                          origins_.count_possible_stores() < kRequiredStoreCount;
+  if (has_timed_out || is_refused || std::ranges::all_of(sessions, &OriginSession::has_ended)) {
+    return describe_failure();
+  }
   return std::nullopt;
 }
 

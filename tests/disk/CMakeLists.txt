@@ -1,0 +1,1 @@
+rankcast_add_test(disk rankcast_testbed_disk)

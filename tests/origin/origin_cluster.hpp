@@ -1,0 +1,113 @@
+// Origins with simulated disks, publishers, and cold routers and clients, all in virtual time.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "base/random.hpp"
+#include "origin/origin_node.hpp"
+#include "publisher/publisher_node.hpp"
+#include "publisher/removal_node.hpp"
+#include "testbed/disk/simulated_file_system.hpp"
+#include "testbed/network/network.hpp"
+
+namespace rankcast::testbed {
+
+inline constexpr const char* kTestName = "/studio/game/patch";
+inline constexpr const char* kSourcePath = "/source";
+inline constexpr const char* kStoreDirectory = "/var/store";
+inline constexpr PrivateKey kTestPrivateKey{{1}};
+inline constexpr NetworkKey kTestNetworkKey{{2}};
+
+Bytes make_content(size_t size_bytes, uint64_t seed = 1);
+TrustStore make_trust_store(const PrivateKey& private_key = kTestPrivateKey);
+
+MATCHER(Succeeds, "") {
+  if (!arg) *result_listener << arg.error().message;
+  return arg.has_value();
+}
+
+MATCHER_P2(FailsWith, code, text, "") {
+  if (!arg) *result_listener << static_cast<int>(arg.error().code) << ": " << arg.error().message;
+  return !arg && arg.error().code == code && arg.error().message.find(text) != std::string::npos;
+}
+
+struct TestOrigin {
+  HostId host{};
+  SimulatedFileSystem disk;
+  OriginOptions options;
+  std::unique_ptr<OriginNode> node;  ///< Null while the origin is stopped.
+};
+
+struct TestPublisher {
+  HostId host{};
+  SimulatedFileSystem disk;
+  PublisherOptions options;
+  std::unique_ptr<PublisherNode> node;
+};
+
+using OriginIndexes = std::vector<size_t>;
+
+class OriginCluster {
+ public:
+  /// Starts origins that are all peers of each other.
+  explicit OriginCluster(size_t origin_count, uint64_t seed = 1,
+                         LinkParameters link = make_symmetric_link(200, 4ms));
+
+  /// Kills the origin if it runs, and starts it with its current options.
+  void restart_origin(size_t index);
+  void stop_origin(size_t index);
+
+  /// Restarts all origins without peers.
+  void isolate_origins();
+  TestOrigin& get_origin(size_t index) { return origins_.at(index); }
+  [[nodiscard]] double get_metric(size_t index, const std::string& name,
+                                  const std::string& label_value = "") const;
+  void corrupt_file(size_t index, const std::filesystem::path& path, uint64_t offset);
+
+  /// Returns a publisher that has not started yet.
+  TestPublisher& add_publisher(ByteSpan content, const OriginIndexes& indexes,
+                               const std::string& name = kTestName);
+  TestPublisher& start_publisher(TestPublisher& publisher);
+
+  /// Starts the publisher if necessary, and runs until it has ended.
+  Result<Manifest> finish_publish(TestPublisher& publisher);
+  Result<Manifest> publish_content(ByteSpan content, const OriginIndexes& indexes,
+                                   const std::string& name = kTestName);
+  Result<> unpublish_name(const ContentReference& reference, const OriginIndexes& indexes,
+                          const PrivateKey& private_key = kTestPrivateKey);
+  Result<PurgeReport> purge_uploads(size_t index, const PurgeRequest& request = {});
+
+  /// Fetches through a new router whose only neighbors are the given origins.
+  Result<Bytes> fetch_content(const OriginIndexes& indexes, const std::string& name = kTestName);
+  testing::AssertionResult serves_content(const OriginIndexes& indexes, const Bytes& expected,
+                                          const std::string& name = kTestName);
+
+  bool wait_until(const std::function<bool()>& condition, Duration timeout = 60s) {
+    return network_.run_until(condition, timeout);
+  }
+  bool wait_until_held(size_t index, const Manifest& manifest, Duration timeout = 60s);
+
+  /// Runs until each origin of the publisher has reported that it has stored `size_bytes`.
+  bool wait_until_stored(const TestPublisher& publisher, uint64_t size_bytes);
+
+  /// Adds a host with a link to each of the origins.
+  HostId add_host(const OriginIndexes& indexes);
+  FaceTableOptions make_face_options(Role role);
+  [[nodiscard]] std::vector<OriginEndpoint> get_endpoints(const OriginIndexes& indexes) const;
+  [[nodiscard]] uint64_t get_timestamp() const { return network_.get_time().time_since_epoch() / 1us; }
+  Network& get_network() { return network_; }
+
+ private:
+  Result<PurgeReport> run_removal(const std::variant<Tombstone, PurgeRequest>& request,
+                                  const OriginIndexes& indexes);
+
+  Network network_;
+  LinkParameters link_;
+  SecureRandom random_;
+  std::deque<TestOrigin> origins_;
+  std::deque<TestPublisher> publishers_;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,122 @@
+// Unpublish and purge.
+#include "store/store_paths.hpp"
+#include "tests/origin/origin_cluster.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+class RemovalTest : public testing::Test {
+ protected:
+  bool has_payload(size_t index) { return cluster.get_origin(index).disk.get_used_bytes() >= content.size(); }
+
+  OriginCluster cluster{3};
+  Bytes content = make_content(600'000);
+  Manifest manifest = cluster.publish_content(content, {0, 1, 2}).value();
+};
+
+TEST_F(RemovalTest, UnpublishFreesAllDisksAndTheName) {
+  ASSERT_TRUE(cluster.serves_content({0}, content));
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  EXPECT_FALSE(has_payload(0));
+  EXPECT_TRUE(cluster.wait_until([&] { return !has_payload(2); }));
+  EXPECT_THAT(cluster.fetch_content({0, 1, 2}), FailsWith(ErrorCode::kNotFound, ""));
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+
+  const Bytes replacement = make_content(1000, 2);
+  ASSERT_THAT(cluster.publish_content(replacement, {0, 1}), Succeeds());
+  cluster.restart_origin(0);
+  EXPECT_TRUE(cluster.serves_content({0}, replacement));
+}
+
+TEST_F(RemovalTest, ReturningOriginCannotUndoAnUnpublishEvenAfterAPowerLoss) {
+  cluster.stop_origin(2);
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1, 2}), Succeeds());
+  for (const size_t index : {0, 1, 2}) {
+    cluster.get_origin(index).disk.cut_power();
+    cluster.restart_origin(index);
+  }
+  EXPECT_FALSE(cluster.wait_until_held(0, manifest, 10s));
+  for (const size_t index : {0, 1, 2}) EXPECT_FALSE(has_payload(index));
+  EXPECT_THAT(cluster.fetch_content({0, 1, 2}), FailsWith(ErrorCode::kNotFound, ""));
+}
+
+TEST_F(RemovalTest, OriginThatMissedAnUnpublishAndARepublishHoldsTheContentAgain) {
+  cluster.stop_origin(2);
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), Succeeds());
+  cluster.restart_origin(2);
+  cluster.get_network().run_for(10s);
+  cluster.isolate_origins();
+  EXPECT_TRUE(cluster.serves_content({2}, content));
+}
+
+TEST_F(RemovalTest, UnpublishKeepsContentThatAnotherNameUses) {
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}, "/other"), Succeeds());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  cluster.isolate_origins();
+  EXPECT_TRUE(cluster.serves_content({0}, content, "/other"));
+}
+
+TEST_F(RemovalTest, UnpublishWorksOnAFullDisk) {
+  for (const size_t index : {0, 1})
+    cluster.get_origin(index).disk.set_capacity(cluster.get_origin(index).disk.get_used_bytes());
+  cluster.restart_origin(0);
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  EXPECT_FALSE(has_payload(0));
+}
+
+TEST_F(RemovalTest, RefusedUnpublishChangesNothing) {
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}, PrivateKey{{9}}),
+              FailsWith(ErrorCode::kUntrusted, ""));
+  EXPECT_THAT(cluster.unpublish_name({"/unknown"}, {0, 1}), FailsWith(ErrorCode::kNotFound, "not published"));
+  EXPECT_THAT(cluster.unpublish_name({kTestName, ContentId{}}, {0, 1}),
+              FailsWith(ErrorCode::kNotFound, "not published"));
+  EXPECT_TRUE(cluster.serves_content({0}, content));
+}
+
+TEST_F(RemovalTest, UnpublishWithAClockBehindThePublishersFails) {
+  TestPublisher& publisher = cluster.add_publisher(content, {0, 1}, "/future");
+  publisher.options.timestamp += 1h / 1us;
+  ASSERT_THAT(cluster.finish_publish(publisher), Succeeds());
+  EXPECT_THAT(cluster.unpublish_name({"/future"}, {0, 1}), FailsWith(ErrorCode::kUnavailable, "clock"));
+}
+
+TEST_F(RemovalTest, UnpublishWithOneReachableOriginIsNotConfirmed) {
+  cluster.stop_origin(1);
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}),
+              FailsWith(ErrorCode::kUnavailable, "may still take effect"));
+}
+
+TEST_F(RemovalTest, PurgeRemovesOnlyAbandonedUploadsUnderItsPrefix) {
+  SimulatedFileSystem& disk = cluster.get_origin(0).disk;
+  const uint64_t used_bytes = disk.get_used_bytes();
+  cluster.stop_origin(1);
+  const Bytes upload = make_content(300'000, 2);
+  TestPublisher& publisher = cluster.start_publisher(cluster.add_publisher(upload, {0, 1}, "/failed/upload"));
+  cluster.get_network().run_for(3s);
+  EXPECT_EQ(cluster.purge_uploads(0).value().upload_count, 0);
+  ASSERT_FALSE(cluster.finish_publish(publisher));
+  cluster.get_network().run_for(1h);
+
+  EXPECT_EQ(cluster.purge_uploads(0, {.name_prefix = "/studio"}).value().upload_count, 0);
+  const PurgeReport dry_run_report = cluster.purge_uploads(0, {.is_dry_run = true}).value();
+  EXPECT_EQ(dry_run_report.size_bytes, upload.size());
+  EXPECT_EQ(dry_run_report.uploads.at(0).name, "/failed/upload");
+  EXPECT_EQ(cluster.purge_uploads(0).value(), dry_run_report);
+  EXPECT_EQ(disk.get_used_bytes(), used_bytes);
+  EXPECT_TRUE(cluster.serves_content({0}, content));
+}
+
+TEST_F(RemovalTest, PurgeRemovesFilesWithoutARecordUnlessARecordIsUnreadable) {
+  ASSERT_TRUE(cluster.get_origin(0).disk.write_file(get_payload_path(kStoreDirectory, {}), Bytes(9)));
+  EXPECT_EQ(cluster.purge_uploads(0).value().size_bytes, 9);
+
+  const auto directory = get_record_directory(kStoreDirectory);
+  cluster.corrupt_file(0, directory / cluster.get_origin(0).disk.list_directory(directory)->front(), 50);
+  cluster.isolate_origins();
+  EXPECT_EQ(cluster.purge_uploads(0).value().upload_count, 0);
+  EXPECT_TRUE(has_payload(0));
+}
+
+}  // namespace
+}  // namespace rankcast::testbed

@@ -1,0 +1,1 @@
+rankcast_add_test(store rankcast_store rankcast_testbed_disk)
