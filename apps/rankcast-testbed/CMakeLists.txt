@@ -5,4 +5,6 @@ target_link_libraries(
   rankcast-testbed
   PRIVATE CLI11::CLI11
           rankcast_checker
+          rankcast_daemon
+          rankcast_testbed_harness
 )

@@ -6,10 +6,13 @@ void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments) {
   command.add_option("SCENARIO", arguments.scenario_path, "The scenario file (TOML)")
       ->required()
       ->type_name("FILE");
-  command.add_option("--report", arguments.reports.json_path, "Write a JSON report")->type_name("FILE");
-  command.add_option("--html", arguments.reports.html_path, "Write a self-contained HTML report")
-      ->type_name("FILE");
+  add_report_options(command, arguments.reports);
   command.add_option("--seed", arguments.seed, "Replace the scenario's seed")->type_name("N");
+}
+
+void add_report_options(CLI::App& command, ReportOptions& reports) {
+  command.add_option("--report", reports.json_path, "Write a JSON report")->type_name("FILE");
+  command.add_option("--html", reports.html_path, "Write a self-contained HTML report")->type_name("FILE");
 }
 
 int convert_to_exit_code(const Result<int>& result) {

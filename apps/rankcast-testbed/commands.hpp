@@ -9,8 +9,12 @@
 
 namespace rankcast::testbed {
 
+void add_run_command(CLI::App& app, int& exit_code);
 void add_simulate_command(CLI::App& app, int& exit_code);
 void add_check_command(CLI::App& app, int& exit_code);
+void add_merge_command(CLI::App& app, int& exit_code);
+void add_link_command(CLI::App& app, int& exit_code);
+void add_modified_router_command(CLI::App& app, int& exit_code);
 
 /// The arguments of every subcommand that runs a scenario.
 struct ScenarioArguments {
@@ -20,6 +24,7 @@ struct ScenarioArguments {
 };
 
 void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments);
+void add_report_options(CLI::App& command, ReportOptions& reports);
 
 /// Returns the value, or prints the error and returns its code.
 int convert_to_exit_code(const Result<int>& result);

@@ -15,8 +15,12 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "rankcast-testbed " RANKCAST_VERSION);
   app.require_subcommand(1);
   int exit_code = 0;
+  rankcast::testbed::add_run_command(app, exit_code);
   rankcast::testbed::add_simulate_command(app, exit_code);
   rankcast::testbed::add_check_command(app, exit_code);
+  rankcast::testbed::add_merge_command(app, exit_code);
+  rankcast::testbed::add_link_command(app, exit_code);
+  rankcast::testbed::add_modified_router_command(app, exit_code);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -36,6 +36,16 @@ size_t get_interface_index(const Scenario& scenario, size_t link_index) {
   return static_cast<size_t>(std::ranges::find(link_indices, link_index) - link_indices.begin());
 }
 
+void HostState::apply_fault(const Fault& fault, bool is_active) {
+  using enum FaultAction;
+  if (fault.action == kCrash || fault.action == kPowerLoss) is_crashed = is_active;
+  if (fault.action == kStart) is_crashed = !is_active;
+  if (fault.action == kPause) is_paused = is_active;
+  if (fault.action == kCorruptPayload) is_corrupting = is_active && fault.probability > 0;
+  if (fault.action == kCancel) is_cancelled = true;
+  if (is_crashed) is_paused = false;
+}
+
 FaultState::FaultState(const Scenario& scenario)
     : scenario_(&scenario),
       hosts_(scenario.hosts.size()),
@@ -89,19 +99,12 @@ void FaultState::update_hosts_and_links(const Fault& fault, bool is_active) {
     for (const LinkDirection& direction : fault.link_directions)
       block_counts_[direction.link_index] += is_active ? 1 : -1;
   }
-  for (const size_t host_index : fault.host_indices) {
-    HostState& host = hosts_[host_index];
-    if (fault.action == kCrash || fault.action == kPowerLoss) host.is_crashed = is_active;
-    if (fault.action == kStart) host.is_crashed = !is_active;
-    if (fault.action == kPause) host.is_paused = is_active;
-    if (fault.action == kCorruptPayload) host.is_corrupting = is_active && fault.probability > 0;
-    if (host.is_crashed) host.is_paused = false;
-  }
+  for (const size_t host_index : fault.host_indices) hosts_[host_index].apply_fault(fault, is_active);
 }
 
-std::vector<bool> FaultState::find_reachable_nodes(const ContentGroup& content) const {
+std::vector<bool> FaultState::find_reachable_nodes(const std::vector<size_t>& origin_indices) const {
   std::vector<bool> is_reachable(get_node_count());
-  std::vector<size_t> pending_nodes = content.origin_host_indices;
+  std::vector<size_t> pending_nodes = origin_indices;
   while (!pending_nodes.empty()) {
     const size_t node_index = pending_nodes.back();
     pending_nodes.pop_back();
@@ -120,7 +123,8 @@ std::vector<bool> FaultState::find_reachable_nodes(const ContentGroup& content) 
 
 void FaultState::update_reachability(std::vector<size_t>& affected_links) {
   for (size_t content_index = 0; content_index < is_reachable_.size(); ++content_index) {
-    std::vector<bool> is_reachable = find_reachable_nodes(scenario_->contents[content_index]);
+    std::vector<bool> is_reachable =
+        find_reachable_nodes(scenario_->contents[content_index].origin_host_indices);
     for (size_t node_index = 0; node_index < get_node_count(); ++node_index) {
       if (is_reachable[node_index] == is_reachable_[content_index][node_index]) continue;
       std::ranges::copy(scenario_->hosts[node_index].link_indices, std::back_inserter(affected_links));

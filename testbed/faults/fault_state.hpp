@@ -21,6 +21,15 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario, size_t conte
 /// Returns the index of the link in the ScenarioHost::link_indices of its downstream host.
 size_t get_interface_index(const Scenario& scenario, size_t link_index);
 
+struct HostState {
+  bool is_crashed = false;
+  bool is_paused = false;
+  bool is_corrupting = false;
+  bool is_cancelled = false;
+
+  void apply_fault(const Fault& fault, bool is_active);
+};
+
 class FaultState {
  public:
   /// `scenario` must outlive the state.
@@ -41,15 +50,11 @@ class FaultState {
   /// Returns the number of origins and routers, which are the first hosts.
   [[nodiscard]] size_t get_node_count() const { return backbone_links_.size(); }
 
- private:
-  struct HostState {
-    bool is_crashed = false;
-    bool is_paused = false;
-    bool is_corrupting = false;
-  };
+  /// Returns, for each origin and router, whether it has a usable path from one of the origins.
+  [[nodiscard]] std::vector<bool> find_reachable_nodes(const std::vector<size_t>& origin_indices) const;
 
+ private:
   void update_hosts_and_links(const Fault& fault, bool is_active);
-  [[nodiscard]] std::vector<bool> find_reachable_nodes(const ContentGroup& content) const;
 
   /// Appends the links of each node whose reachability has changed to `affected_links`.
   void update_reachability(std::vector<size_t>& affected_links);

@@ -95,6 +95,12 @@ uint64_t NodeMeter::update_metrics(double time_s, const MetricList& metrics) {
   return pending_entries;
 }
 
+double sum_metric(const MetricList& metrics, std::string_view name) {
+  double sum = 0;
+  for (const Metric& metric : metrics.metrics) sum += metric.name == name ? metric.value : 0;
+  return sum;
+}
+
 Outcome classify_error(ErrorCode code) {
   return code == ErrorCode::kUnavailable ? Outcome::kUnavailable : Outcome::kError;
 }

@@ -74,6 +74,9 @@ class NodeMeter {
   int64_t last_interval_index_ = -1;
 };
 
+/// Returns the sum over all labels.
+double sum_metric(const MetricList& metrics, std::string_view name);
+
 /// Returns kUnavailable or kError.
 Outcome classify_error(ErrorCode code);
 

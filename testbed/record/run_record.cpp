@@ -11,6 +11,24 @@ void append_elements(std::vector<Element>& destination, const std::vector<Elemen
   destination.insert(destination.end(), source.begin(), source.end());
 }
 
+/// The shard that emulates a link counts its bytes, and the shard that runs a node reports all else.
+void merge_nodes(std::vector<NodeRecord>& total, const std::vector<NodeRecord>& nodes) {
+  for (const NodeRecord& node : nodes) {
+    const auto sum = std::ranges::lower_bound(total, node.node_index, {}, &NodeRecord::node_index);
+    if (sum == total.end() || sum->node_index != node.node_index) {
+      total.insert(sum, node);
+      continue;
+    }
+    sum->bytes_sent += node.bytes_sent;
+    sum->bytes_received_from_nodes += node.bytes_received_from_nodes;
+    sum->peak_pending_entries = std::max(sum->peak_pending_entries, node.peak_pending_entries);
+    sum->residual_pending_entries = std::max(sum->residual_pending_entries, node.residual_pending_entries);
+    sum->peak_rss_mib = std::max(sum->peak_rss_mib, node.peak_rss_mib);
+    sum->cpu_s = std::max(sum->cpu_s, node.cpu_s);
+    sum->counters.insert(node.counters.begin(), node.counters.end());
+  }
+}
+
 }  // namespace
 
 std::string_view to_string(Outcome outcome) {
@@ -30,7 +48,7 @@ void merge_record(RunRecord& total, const RunRecord& shard) {
   total.end_s = std::max(total.end_s, shard.end_s);
   total.wall_time_s = std::max(total.wall_time_s, shard.wall_time_s);
   append_elements(total.clients, shard.clients);
-  append_elements(total.nodes, shard.nodes);
+  merge_nodes(total.nodes, shard.nodes);
   append_elements(total.publishes, shard.publishes);
   append_elements(total.unscheduled_exits, shard.unscheduled_exits);
   append_elements(total.emulators, shard.emulators);

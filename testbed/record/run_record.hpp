@@ -129,7 +129,7 @@ struct RunRecord {
   std::vector<std::string> notes;
 };
 
-/// Adds the record of another shard of the same run to `total`.
+/// Adds the record of another shard of the same run to `total`, whose nodes must be sorted by index.
 void merge_record(RunRecord& total, const RunRecord& shard);
 
 }  // namespace rankcast::testbed

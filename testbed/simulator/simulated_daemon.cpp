@@ -101,10 +101,4 @@ Result<Node*> SimulatedDaemon::create_router() {
   return &router_->get_worker(0);
 }
 
-double sum_metric(const MetricList& metrics, std::string_view name) {
-  double sum = 0;
-  for (const Metric& metric : metrics.metrics) sum += metric.name == name ? metric.value : 0;
-  return sum;
-}
-
 }  // namespace rankcast::testbed

@@ -43,7 +43,4 @@ class SimulatedDaemon final : public SimulatedProcess {
   std::unique_ptr<Router> router_;
 };
 
-/// Returns the sum of the metrics with this name, over all labels.
-double sum_metric(const MetricList& metrics, std::string_view name);
-
 }  // namespace rankcast::testbed

@@ -1,1 +1,1 @@
-rankcast_add_library(testbed_workload rankcast_base OpenSSL::Crypto)
+rankcast_add_library(testbed_workload rankcast_scenario)

@@ -1,0 +1,97 @@
+// Both directions of one link, its NAT, its faults and its counters. Its owner attaches the downstream end.
+#pragma once
+
+#include "testbed/emulator/delay_line.hpp"
+#include "testbed/emulator/port.hpp"
+#include "testbed/record/meters.hpp"
+#include "testbed/scenario/scenario.hpp"
+
+namespace rankcast::testbed {
+
+/// What the links and clients of one emulator thread share.
+struct WorkerContext {
+  Reactor reactor;
+  BufferPool buffer_pool;
+  TimeSeries series;
+  TimePoint time_zero = kNoDeadline;
+
+  /// The result is negative during setup.
+  [[nodiscard]] double get_time_s(TimePoint time) const { return to_seconds(time - time_zero); }
+};
+
+/// IP bytes, by Direction.
+struct LinkTraffic {
+  std::array<uint64_t, 2> bytes_sent{};
+  std::array<uint64_t, 2> bytes_delivered{};
+};
+
+using PortFactory = std::function<std::unique_ptr<Port>(PortReceiver)>;
+
+class EmulatedLink {
+ public:
+  /// The link schedules `timer` for each arrival, and its callback must deliver both directions.
+  EmulatedLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port, Timer& timer,
+               PortReceiver downstream_receiver);
+
+  /// A link has a socket only while it is open.
+  void open_link();
+  void close_link() { upstream_port_.reset(); }
+
+  /// Reports the packets of the downstream host to `meter`.
+  void set_meter(ClientMeter& meter, size_t interface_index);
+  void clear_meter() { meter_ = nullptr; }
+
+  void send_uplink(TimePoint now, ByteSpan datagram);
+  void deliver_uplink(TimePoint now);
+
+  /// Delivers the packets that arrive by `end_time`, each with its modelled arrival time.
+  void deliver_downlink(TimePoint now, TimePoint end_time);
+  [[nodiscard]] TimePoint get_next_downlink_time() const { return downlink_.get_next_arrival_time(); }
+
+  /// Schedules the timer for the packets that are still in flight.
+  void schedule_delivery();
+
+  void apply_fault(const Fault& fault, Direction direction, bool is_revert);
+
+  /// Starts the rate cycles and the traffic counters at the context's time 0.
+  void start_measurement();
+
+  /// Returns the traffic since the last call.
+  LinkTraffic take_traffic();
+
+ private:
+  void send_downlink(TimePoint now, ByteSpan datagram);
+  LinkModel& get_model(Direction direction) {
+    return (direction == Direction::kDownlink ? downlink_ : uplink_).get_model();
+  }
+
+  WorkerContext* context_;
+  const LinkParameters* parameters_;
+  PortFactory make_upstream_port_;
+  Timer* timer_;
+  PortReceiver downstream_receiver_;
+  DelayLine downlink_;
+  DelayLine uplink_;
+  std::unique_ptr<Port> upstream_port_;
+  ClientMeter* meter_ = nullptr;
+  size_t interface_index_ = 0;
+  bool has_nat_;
+  TimePoint nat_expiry_time_;
+  LinkTraffic reported_traffic_;
+};
+
+/// A link whose downstream host is a process, which sends to get_address().
+class ProcessLink {
+ public:
+  ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port);
+
+  [[nodiscard]] EmulatedLink& get_link() { return link_; }
+  [[nodiscard]] const SocketAddress& get_address() const { return port_.get_local_address(); }
+
+ private:
+  Timer timer_;
+  EmulatedLink link_;
+  SocketPort port_;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,102 @@
+#include "testbed/emulator/emulator.hpp"
+
+namespace rankcast::testbed {
+
+Emulator::Emulator(EmulatorOptions options)
+    : options_(std::move(options)),
+      link_addresses_(options_.scenario->hosts.size()),
+      publisher_addresses_(options_.scenario->objects.size()) {
+  const Scenario& scenario = *options_.scenario;
+  for (size_t index = 0; index < options_.thread_count; ++index) workers_.emplace_back(options_, index);
+  for (size_t index = 0; index < scenario.hosts.size(); ++index) add_host(index);
+  for (size_t index = 0; index < scenario.objects.size(); ++index) {
+    const ContentGroup& content = scenario.contents[scenario.objects[index].content_index];
+    if (!content.timed_publish) continue;
+    for (const size_t origin_index : content.origin_host_indices) {
+      publisher_addresses_[index].push_back(
+          workers_[(index + origin_index) % workers_.size()].add_publisher_link(origin_index));
+    }
+  }
+  for (Worker& worker : workers_)
+    threads_.push_back(
+        std::async(std::launch::async, &Reactor::run, &worker.get_reactor(), stop_source_.get_token()));
+}
+
+void Emulator::start_measurement(TimePoint time_zero) {
+  post_to_workers([time_zero](Worker& worker, TimePoint /*now*/) { worker.start_measurement(time_zero); });
+}
+
+void Emulator::stop_measurement() { post_to_workers(&Worker::stop_measurement); }
+
+void Emulator::apply_event(const FaultEvent& event, std::vector<size_t> restored_link_indices) {
+  post_to_workers([event, link_indices = std::move(restored_link_indices)](Worker& worker, TimePoint now) {
+    worker.apply_event(now, event, link_indices);
+  });
+}
+
+void Emulator::finish_process_fetch(size_t host_index, TimePoint end_time, Outcome outcome,
+                                    const std::string& error_message, const FetchCounters& counters) {
+  Worker& worker = get_link_worker(options_.scenario->hosts[host_index].link_indices.front());
+  worker.get_reactor().post_task([=, &worker](TimePoint /*now*/) {
+    worker.finish_process_fetch(host_index, end_time, outcome, error_message, counters);
+  });
+}
+
+size_t Emulator::get_finished_count() const {
+  size_t count = 0;
+  for (const Worker& worker : workers_) count += worker.get_progress().finished_count;
+  return count;
+}
+
+uint64_t Emulator::get_received_bytes() const {
+  uint64_t byte_count = 0;
+  for (const Worker& worker : workers_) byte_count += worker.get_progress().received_bytes;
+  return byte_count;
+}
+
+void Emulator::check_threads() {
+  for (std::future<void>& thread : threads_) {
+    if (thread.wait_for(0s) == std::future_status::ready) thread.get();
+  }
+}
+
+RunRecord Emulator::finish_record() {
+  stop_source_.request_stop();
+  for (std::future<void>& thread : threads_) thread.get();
+  threads_.clear();
+  RunRecord record;
+  EmulatorRecord emulator{.shard_index = options_.tunnel.shard_index};
+  DurationHistogram lags;
+  for (Worker& worker : workers_) {
+    WorkerRecord part = worker.take_record();
+    merge_record(record, {.clients = std::move(part.clients),
+                          .nodes = std::move(part.nodes),
+                          .series = std::move(part.series)});
+    emulator.packet_count += part.fidelity.packet_count;
+    emulator.unintended_drop_count += part.fidelity.unintended_drop_count;
+    lags.add_histogram(part.fidelity.lags);
+  }
+  emulator.lag_p99_ms = lags.get_percentile_ms(0.99).value_or(0);
+  record.emulators.push_back(emulator);
+  std::ranges::sort(record.clients, {}, &ClientRecord::client_index);
+  return record;
+}
+
+void Emulator::post_to_workers(const std::function<void(Worker&, TimePoint)>& task) {
+  for (Worker& worker : workers_) worker.get_reactor().post_task(std::bind_front(task, std::ref(worker)));
+}
+
+void Emulator::add_host(size_t host_index) {
+  if (!is_local_host(host_index)) return;
+  const ScenarioHost& host = options_.scenario->hosts[host_index];
+  const bool is_process = host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile;
+  for (const size_t link_index : host.link_indices) {
+    const size_t downstream_index = options_.scenario->links[link_index].downstream_host_index;
+    if (!is_local_host(downstream_index)) get_link_worker(link_index).add_remote_link(link_index);
+    if (downstream_index == host_index && is_process)
+      link_addresses_[host_index].push_back(get_link_worker(link_index).add_process_link(link_index));
+  }
+  if (host.role == HostRole::kClient) get_link_worker(host.link_indices.front()).add_client(host_index);
+}
+
+}  // namespace rankcast::testbed

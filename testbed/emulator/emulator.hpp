@@ -1,0 +1,63 @@
+// The emulated network of one shard: all of its links and hash_sink clients, on several threads.
+// One thread calls it.
+#pragma once
+
+#include <future>
+#include <thread>
+
+#include "testbed/emulator/worker.hpp"
+
+namespace rankcast::testbed {
+
+class Emulator {
+ public:
+  /// Opens the sockets of all links to processes, and starts the threads.
+  explicit Emulator(EmulatorOptions options);
+  Emulator(const Emulator&) = delete;
+  Emulator& operator=(const Emulator&) = delete;
+  ~Emulator() { stop_source_.request_stop(); }
+
+  [[nodiscard]] bool is_local_host(size_t host_index) const { return options_.is_local_host(host_index); }
+
+  /// Returns the address to which a local process sends on each link where it is downstream.
+  [[nodiscard]] const std::vector<SocketAddress>& get_link_addresses(size_t host_index) const {
+    return link_addresses_[host_index];
+  }
+
+  /// Returns one address per origin of an object that is published after time 0.
+  [[nodiscard]] const std::vector<SocketAddress>& get_publisher_addresses(size_t object_index) const {
+    return publisher_addresses_[object_index];
+  }
+
+  void start_measurement(TimePoint time_zero);
+  void stop_measurement();
+  void apply_event(const FaultEvent& event, std::vector<size_t> restored_link_indices);
+  void finish_process_fetch(size_t host_index, TimePoint end_time, Outcome outcome,
+                            const std::string& error_message, const FetchCounters& counters);
+
+  [[nodiscard]] size_t get_finished_count() const;
+  [[nodiscard]] uint64_t get_received_bytes() const;
+
+  /// Rethrows the exception that has ended a thread, if any.
+  void check_threads();
+
+  /// Ends the threads, and returns the clients, the byte counts of the nodes, the series and one
+  /// EmulatorRecord.
+  RunRecord finish_record();
+
+ private:
+  void add_host(size_t host_index);
+  Worker& get_link_worker(size_t link_index) {
+    return workers_[options_.placement.link_thread_indices[link_index]];
+  }
+  void post_to_workers(const std::function<void(Worker&, TimePoint)>& task);
+
+  EmulatorOptions options_;
+  std::deque<Worker> workers_;
+  std::vector<std::vector<SocketAddress>> link_addresses_;
+  std::vector<std::vector<SocketAddress>> publisher_addresses_;
+  std::stop_source stop_source_;
+  std::vector<std::future<void>> threads_;
+};
+
+}  // namespace rankcast::testbed

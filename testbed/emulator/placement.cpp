@@ -1,0 +1,88 @@
+#include "testbed/emulator/placement.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+namespace rankcast::testbed {
+namespace {
+
+/// Hosts that share a shard.
+struct PlacementUnit {
+  std::vector<size_t> host_indices;
+  uint64_t load_bytes = 0;
+};
+
+std::vector<size_t> make_indices(size_t count) {
+  std::vector<size_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
+}
+
+bool has_clients(const Scenario& scenario, const ScenarioHost& node) {
+  return std::ranges::any_of(node.link_indices, [&](size_t index) {
+    return scenario.hosts[scenario.links[index].downstream_host_index].role == HostRole::kClient;
+  });
+}
+
+/// Returns the units in descending order of load.
+std::vector<PlacementUnit> group_hosts(const Scenario& scenario) {
+  std::vector<PlacementUnit> units(scenario.region_count);
+  std::vector<size_t> node_unit_indices;
+  for (size_t host_index = 0; host_index < scenario.hosts.size(); ++host_index) {
+    const ScenarioHost& host = scenario.hosts[host_index];
+    if (host.role == HostRole::kClient) {
+      PlacementUnit& unit =
+          units[node_unit_indices[scenario.links[host.link_indices.front()].upstream_host_index]];
+      unit.host_indices.push_back(host_index);
+      unit.load_bytes += scenario.objects[host.fetch.object_index].size_bytes;
+    } else if (host.region_index && has_clients(scenario, host)) {
+      node_unit_indices.push_back(*host.region_index);
+      units[*host.region_index].host_indices.push_back(host_index);
+    } else {
+      node_unit_indices.push_back(units.size());
+      units.push_back({.host_indices = {host_index}});
+    }
+  }
+  std::erase_if(units, [](const PlacementUnit& unit) { return unit.host_indices.empty(); });
+  std::ranges::stable_sort(units, std::greater{}, &PlacementUnit::load_bytes);
+  return units;
+}
+
+std::vector<size_t> assign_shards(const Scenario& scenario, size_t shard_count) {
+  std::vector<size_t> shard_indices(scenario.hosts.size());
+  // The count of units without clients comes first: they all follow the units with clients, and their traffic
+  // crosses between machines, so they must not accumulate on the shard with the lowest load.
+  std::vector<std::pair<size_t, uint64_t>> counts_and_loads(shard_count);
+  for (const PlacementUnit& unit : group_hosts(scenario)) {
+    const auto shard = std::ranges::min_element(counts_and_loads);
+    shard->first += unit.load_bytes == 0 ? 1 : 0;
+    shard->second += unit.load_bytes;
+    for (const size_t host_index : unit.host_indices)
+      shard_indices[host_index] = static_cast<size_t>(shard - counts_and_loads.begin());
+  }
+  return shard_indices;
+}
+
+}  // namespace
+
+Placement place_hosts(const Scenario& scenario, size_t shard_count, size_t thread_count) {
+  Placement placement{assign_shards(scenario, shard_count), std::vector<size_t>(scenario.links.size())};
+  // Round robin in the order of arrival gives each thread the same number of active clients.
+  std::vector<size_t> host_indices = make_indices(scenario.hosts.size());
+  std::ranges::stable_sort(host_indices, {},
+                           [&](size_t index) { return scenario.hosts[index].fetch.arrival_time; });
+  std::vector<size_t> assignment_counts = make_indices(shard_count);
+  for (const size_t host_index : host_indices) {
+    const ScenarioHost& host = scenario.hosts[host_index];
+    size_t& count = assignment_counts[placement.host_shard_indices[host_index]];
+    for (const size_t link_index : host.link_indices) {
+      if (scenario.links[link_index].downstream_host_index != host_index) break;
+      if (host.role != HostRole::kClient || link_index == host.link_indices.front()) ++count;
+      placement.link_thread_indices[link_index] = count % thread_count;
+    }
+  }
+  return placement;
+}
+
+}  // namespace rankcast::testbed

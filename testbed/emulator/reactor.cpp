@@ -1,0 +1,164 @@
+#include "testbed/emulator/reactor.hpp"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <thread>
+
+#include "io/system.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// The loop runs at most once per tick, so that senders rarely pay for a wake-up. See
+/// journal/link-emulator.md.
+constexpr Duration kTick = 250us;
+constexpr size_t kMaxEventCount = 1024;
+constexpr uint32_t kTaskEventTag = UINT32_MAX;
+
+void watch_descriptor(int epoll_descriptor, int descriptor, uint32_t tag) {
+  epoll_event event{.events = EPOLLIN, .data = {.u32 = tag}};
+  if (::epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) != 0) {
+    throw std::system_error(errno, std::generic_category(), "epoll_ctl");
+  }
+}
+
+}  // namespace
+
+Reactor::Reactor()
+    : epoll_descriptor_(adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      task_event_(adopt_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
+  watch_descriptor(epoll_descriptor_.get(), task_event_.get(), kTaskEventTag);
+}
+
+uint16_t Reactor::open_socket(const SocketAddress& local_address, DatagramReceiver receiver) {
+  Result<UdpSocket> socket = UdpSocket::open({.local_address = local_address});
+  if (!socket) throw std::runtime_error(socket.error().message);
+  if (free_socket_indices_.empty()) {
+    if (sockets_.size() > UINT16_MAX)
+      throw std::runtime_error("an emulator thread has 65536 sockets; raise --threads");
+    free_socket_indices_.push_back(static_cast<uint16_t>(sockets_.size()));
+    sockets_.emplace_back();
+  }
+  const uint16_t index = free_socket_indices_.back();
+  free_socket_indices_.pop_back();
+  const int descriptor = socket->get_descriptor();
+  const int is_enabled = 1;
+  ::setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof is_enabled);
+  watch_descriptor(epoll_descriptor_.get(), descriptor, index);
+  send_batch_.set_socket(index, descriptor);
+  sockets_[index] =
+      std::make_unique<Socket>(Socket{.socket = std::move(*socket), .receiver = std::move(receiver)});
+  return index;
+}
+
+void Reactor::close_socket(uint16_t socket_index) {
+  send_batch_.set_socket(socket_index, -1);
+  const std::unique_ptr<Socket> socket = std::move(sockets_[socket_index]);
+  count_overflows(*socket);
+  // A child process shares the descriptor until its exec, so close() alone would not end the registration.
+  ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->socket.get_descriptor(), nullptr);
+  free_socket_indices_.push_back(socket_index);
+}
+
+const SocketAddress& Reactor::get_local_address(uint16_t socket_index) const {
+  return sockets_[socket_index]->socket.get_local_address();
+}
+
+void Reactor::send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram) {
+  if (datagram.empty()) return;
+  const NetworkPath path{.remote = destination, .socket_index = socket_index};
+  std::memcpy(send_batch_.allocate_datagrams(path, datagram.size(), 1).data(), datagram.data(),
+              datagram.size());
+}
+
+void Reactor::post_task(std::function<void(TimePoint)> task) {
+  const std::scoped_lock lock(task_mutex_);
+  tasks_.push_back(std::move(task));
+  ::eventfd_write(task_event_.get(), 1);
+}
+
+void Reactor::run(const std::stop_token& stop_token) {
+  const std::stop_callback wake_on_stop(stop_token, [this] { ::eventfd_write(task_event_.get(), 1); });
+  while (!stop_token.stop_requested()) {
+    const TimePoint start_time = get_current_time();
+    receive_datagrams();
+    run_timers();
+    send_batch_.flush();
+    std::this_thread::sleep_until(start_time + kTick);
+  }
+  run_tasks();
+}
+
+FidelityCounters Reactor::take_counters() {
+  for (const auto& socket : sockets_) {
+    if (socket) count_overflows(*socket);
+  }
+  const uint64_t send_drops =
+      send_batch_.get_counters().buffer_full_drops + send_batch_.get_counters().error_drops;
+  counters_.unintended_drop_count += send_drops - std::exchange(counted_send_drops_, send_drops);
+  return std::exchange(counters_, {});
+}
+
+void Reactor::receive_datagrams() {
+  const Duration idle_time =
+      timers_.empty() ? 1s : std::clamp<Duration>(timers_.top().first - get_current_time(), 0s, 1s);
+  std::array<epoll_event, kMaxEventCount> events;  // NOLINT(*-member-init): epoll_wait() fills it.
+  const int event_count =
+      ::epoll_wait(epoll_descriptor_.get(), events.data(), events.size(), static_cast<int>(idle_time / 1ms));
+  const Duration clock_offset =
+      get_current_time().time_since_epoch() - std::chrono::system_clock::now().time_since_epoch();
+  bool has_tasks = false;
+  for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
+    if (event.data.u32 == kTaskEventTag) {
+      has_tasks = true;
+    } else {
+      drain_socket(static_cast<uint16_t>(event.data.u32), clock_offset);
+    }
+  }
+  if (has_tasks) run_tasks();
+}
+
+void Reactor::drain_socket(uint16_t socket_index, Duration clock_offset) {
+  Socket& socket = *sockets_[socket_index];
+  for (bool is_drained = false; !is_drained; is_drained = receive_batch_.is_socket_drained()) {
+    for (const ReceivedMessage& message :
+         receive_batch_.receive_messages(socket.socket.get_descriptor(), socket_index)) {
+      ++message_count_;
+      const TimePoint receive_time(message.kernel_time.time_since_epoch() + clock_offset);
+      message.visit_datagrams(
+          [&](ByteSpan datagram) { socket.receiver(receive_time, message.path.remote, datagram); });
+    }
+  }
+}
+
+void Reactor::run_tasks() {
+  std::unique_lock lock(task_mutex_);
+  eventfd_t count = 0;
+  ::eventfd_read(task_event_.get(), &count);
+  const auto tasks = std::exchange(tasks_, {});
+  lock.unlock();
+  for (const auto& task : tasks) task(get_current_time());
+}
+
+void Reactor::run_timers() {
+  const TimePoint start_time = get_current_time();
+  while (!timers_.empty() && timers_.top().first <= start_time) {
+    const auto [deadline, timer] = timers_.top();
+    timers_.pop();
+    if (timer->deadline != deadline) continue;
+    timer->deadline = kNoDeadline;
+    timer->last_call_time = get_current_time();
+    timer->callback(timer->last_call_time);
+  }
+}
+
+void Reactor::count_overflows(Socket& socket) {
+  // The kernel counts a coalesced message as one drop, so the mean message size scales the count.
+  const uint64_t overflow_count = socket.socket.get_overflow_count();
+  const uint64_t dropped_messages = overflow_count - std::exchange(socket.counted_overflows, overflow_count);
+  counters_.unintended_drop_count +=
+      dropped_messages * (receive_batch_.get_counters().datagrams + 1) / (message_count_ + 1);
+}
+
+}  // namespace rankcast::testbed

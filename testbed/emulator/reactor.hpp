@@ -1,0 +1,92 @@
+// One thread of the link emulator: its sockets, timers and fidelity counters.
+// Only post_task() may be called from another thread while run() is active.
+#pragma once
+
+#include <mutex>
+#include <queue>
+#include <stop_token>
+
+#include "io/receive_batch.hpp"
+#include "io/send_batch.hpp"
+#include "io/udp_socket.hpp"
+#include "testbed/record/duration_histogram.hpp"
+
+namespace rankcast::testbed {
+
+/// `receive_time` is when the kernel queued the datagram, so a late read does not change the link model.
+using DatagramReceiver =
+    std::function<void(TimePoint receive_time, const SocketAddress& source, ByteSpan datagram)>;
+
+struct FidelityCounters {
+  uint64_t packet_count = 0;
+  uint64_t unintended_drop_count = 0;
+  DurationHistogram lags;  ///< From the arrival time that the link model set until the delivery.
+};
+
+/// It must outlive Reactor::run() once it has been scheduled.
+struct Timer {
+  std::function<void(TimePoint now)> callback;
+  Duration min_interval{};  ///< Between two calls. A longer interval makes larger batches.
+  TimePoint deadline = kNoDeadline;
+  TimePoint last_call_time;
+};
+
+class Reactor {
+ public:
+  Reactor();
+
+  /// Returns the socket's index. Throws std::runtime_error if the socket cannot be opened.
+  uint16_t open_socket(const SocketAddress& local_address, DatagramReceiver receiver);
+
+  /// A receiver must not close its own socket.
+  void close_socket(uint16_t socket_index);
+  [[nodiscard]] const SocketAddress& get_local_address(uint16_t socket_index) const;
+  void send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram);
+
+  /// Does nothing if the timer already has an earlier deadline.
+  void schedule_timer(Timer& timer, TimePoint deadline) {
+    deadline = std::max(deadline, timer.last_call_time + timer.min_interval);
+    if (deadline >= timer.deadline) return;
+    timer.deadline = deadline;
+    timers_.emplace(deadline, &timer);
+  }
+
+  void post_task(std::function<void(TimePoint)> task);
+
+  /// Returns after the tasks that were posted before the stop request.
+  void run(const std::stop_token& stop_token);
+
+  [[nodiscard]] FidelityCounters& get_counters() { return counters_; }
+
+  /// Returns the counters since the last call, with the kernel's drops included.
+  FidelityCounters take_counters();
+
+ private:
+  struct Socket {
+    UdpSocket socket;
+    DatagramReceiver receiver;
+    uint64_t counted_overflows = 0;
+  };
+  using TimerEntry = std::pair<TimePoint, Timer*>;
+
+  void receive_datagrams();
+  void drain_socket(uint16_t socket_index, Duration clock_offset);
+  void run_tasks();
+  void run_timers();
+  void count_overflows(Socket& socket);
+
+  FileDescriptor epoll_descriptor_;
+  FileDescriptor task_event_;
+  std::vector<std::unique_ptr<Socket>> sockets_;
+  std::vector<uint16_t> free_socket_indices_;
+  ReceiveBatch receive_batch_;
+  SendBatch send_batch_;
+  std::priority_queue<TimerEntry, std::vector<TimerEntry>, std::greater<>> timers_;
+  std::mutex task_mutex_;
+  std::vector<std::function<void(TimePoint)>> tasks_;
+  FidelityCounters counters_;
+  uint64_t message_count_ = 0;
+  uint64_t counted_send_drops_ = 0;
+};
+
+}  // namespace rankcast::testbed

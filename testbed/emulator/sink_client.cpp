@@ -1,0 +1,156 @@
+#include "testbed/emulator/sink_client.hpp"
+
+#include "cli/key_files.hpp"
+#include "coding/generation.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// A client handles the packets of this interval in one batch, each with its exact arrival time.
+constexpr Duration kBatchInterval = 1ms;
+
+/// What a socket buffer of 8 MiB holds.
+constexpr size_t kMaxPausedDatagrams = 4096;
+
+/// The client never uses the router's address: the socket index selects the link.
+NetworkPath make_router_path(size_t interface_index) {
+  return {.remote = {.ip = IpAddress::from_ipv4(INADDR_LOOPBACK),
+                     .port = static_cast<uint16_t>(1 + interface_index)},
+          .socket_index = static_cast<uint16_t>(interface_index)};
+}
+
+}  // namespace
+
+SinkClient::Process::Process(const ContentObject& object, ClientRecord& record, FetchOptions options)
+    : checker(object),
+      output([this, &record](GenerationIndex index, const Generation& generation) {
+        if (!checker.check_generation(index, generation.get_bytes())) record.has_corrupt_output = true;
+      }),
+      node(std::move(options), output) {}
+
+SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
+    : context_(&context),
+      options_(std::move(options)),
+      host_(&options_.scenario->hosts[options_.record->client_index]),
+      timer_{.callback = std::bind_front(&SinkClient::handle_timer, this), .min_interval = kBatchInterval} {
+  for (const size_t link_index : host_->link_indices) {
+    links_.push_back(std::make_unique<EmulatedLink>(
+        context, options_.scenario->links[link_index], options_.get_port_factory(link_index), timer_,
+        [this, interface_index = links_.size()](TimePoint arrival_time, ByteSpan datagram) {
+          receive_datagram(interface_index, arrival_time, datagram);
+        }));
+  }
+}
+
+void SinkClient::schedule_arrival() {
+  context_->reactor.schedule_timer(timer_, context_->time_zero + host_->fetch.arrival_time);
+}
+
+void SinkClient::apply_fault(TimePoint now, const Fault& fault, bool is_active) {
+  state_.apply_fault(fault, is_active);
+  if (state_.is_crashed) {
+    report_counters(now);
+    options_.meter->reset_counters();
+    process_.reset();
+  }
+  schedule_arrival();
+}
+
+void SinkClient::report_counters(TimePoint now) {
+  if (!process_) return;
+  const ConsumerCounters& counters = process_->node.get_counters();
+  options_.meter->update_counters(context_->get_time_s(now),
+                                  {.verified_bytes = process_->node.get_progress().verified_bytes,
+                                   .slices_received = counters.slices_received,
+                                   .slices_non_innovative = counters.slices_non_innovative,
+                                   .interests_sent = counters.interests_sent,
+                                   .interests_retried = counters.interests_retried});
+}
+
+MutableByteSpan SinkClient::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
+  send_outgoing_burst();
+  outgoing_.interface_index = path.socket_index;
+  outgoing_.datagram_bytes = size_bytes;
+  outgoing_.bytes.resize(size_bytes * count);
+  return outgoing_.bytes;
+}
+
+void SinkClient::send_outgoing_burst() {
+  for (size_t offset = 0; offset < outgoing_.bytes.size(); offset += outgoing_.datagram_bytes) {
+    links_[outgoing_.interface_index]->send_uplink(
+        node_time_, ByteSpan(outgoing_.bytes).subspan(offset, outgoing_.datagram_bytes));
+  }
+  outgoing_.bytes.clear();
+}
+
+void SinkClient::handle_timer(TimePoint now) {
+  deliver_downlinks(now);
+  if (!is_finished_ && !state_.is_crashed && !state_.is_paused) {
+    if (!process_) start_process();
+    poll_process(now);
+  }
+  for (const auto& link : links_) {
+    link->deliver_uplink(now);
+    link->schedule_delivery();
+  }
+}
+
+void SinkClient::deliver_downlinks(TimePoint now) {
+  while (true) {
+    EmulatedLink& link = **std::ranges::min_element(links_, {}, &EmulatedLink::get_next_downlink_time);
+    if (link.get_next_downlink_time() > now) return;
+    link.deliver_downlink(now, link.get_next_downlink_time());
+  }
+}
+
+void SinkClient::receive_datagram(size_t interface_index, TimePoint arrival_time, ByteSpan datagram) {
+  if (!process_) return;
+  if (!state_.is_paused && process_->paused_datagrams.empty()) {
+    node_time_ = std::max(node_time_, arrival_time);
+    process_->node.handle_datagram(node_time_, make_router_path(interface_index), datagram);
+  } else if (process_->paused_datagrams.size() < kMaxPausedDatagrams) {
+    process_->paused_datagrams.emplace_back(interface_index, Bytes(datagram.begin(), datagram.end()));
+  }
+}
+
+void SinkClient::start_process() {
+  for (const auto& link : links_) link->open_link();
+  const ContentObject& object = options_.scenario->objects[host_->fetch.object_index];
+  FetchOptions options{.faces = make_face_options(Role::kClient),
+                       .name = object.name,
+                       .trust_store = options_.trust_store,
+                       .timeout = options_.scenario->run.unavailable_timeout};
+  for (const size_t link_index : host_->link_indices) {
+    options.paths.push_back({.routers = {make_router_path(options.paths.size())},
+                             .label = options_.scenario->get_host_name(
+                                 options_.scenario->links[link_index].upstream_host_index)});
+  }
+  process_ = std::make_unique<Process>(object, *options_.record, std::move(options));
+}
+
+void SinkClient::poll_process(TimePoint now) {
+  FetchNode& node = process_->node;
+  node_time_ = now;
+  for (const auto& [interface_index, datagram] : std::exchange(process_->paused_datagrams, {})) {
+    node.handle_datagram(now, make_router_path(interface_index), datagram);
+  }
+  if (state_.is_cancelled) node.cancel_fetch();
+  context_->reactor.schedule_timer(timer_, node.poll(now, *this));
+  send_outgoing_burst();
+  if (const std::optional<Result<>>& result = node.get_result()) finish_fetch(now, *result);
+}
+
+void SinkClient::finish_fetch(TimePoint now, const Result<>& result) {
+  report_counters(now);
+  if (result) {
+    options_.record->has_partial_output = !process_->checker.is_complete();
+    options_.handle_outcome(now, Outcome::kSuccess, {});
+  } else {
+    const Outcome outcome =
+        process_->node.is_cancelled() ? Outcome::kCancelled : classify_error(result.error().code);
+    options_.handle_outcome(now, outcome, result.error().message);
+  }
+  process_.reset();
+}
+
+}  // namespace rankcast::testbed

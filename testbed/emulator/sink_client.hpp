@@ -1,0 +1,76 @@
+// A hash_sink client: the product's FetchNode, attached directly to its access links on an emulator thread.
+#pragma once
+
+#include "client/fetch_node.hpp"
+#include "testbed/emulator/emulated_link.hpp"
+#include "testbed/faults/fault_state.hpp"
+#include "testbed/workload/output_checker.hpp"
+
+namespace rankcast::testbed {
+
+struct SinkClientOptions {
+  const Scenario* scenario = nullptr;
+  ClientRecord* record = nullptr;
+  ClientMeter* meter = nullptr;
+  std::shared_ptr<const TrustStore> trust_store;
+  std::function<PortFactory(size_t link_index)> get_port_factory;
+
+  /// It must call SinkClient::stop_client().
+  std::function<void(TimePoint, Outcome, std::string error_message)> handle_outcome;
+};
+
+class SinkClient final : private DatagramSink {
+ public:
+  SinkClient(WorkerContext& context, SinkClientOptions options);
+
+  [[nodiscard]] EmulatedLink& get_link(size_t interface_index) { return *links_[interface_index]; }
+
+  /// Call it once time 0 is known.
+  void schedule_arrival();
+  void apply_fault(TimePoint now, const Fault& fault, bool is_active);
+
+  /// Stops polling the fetch for good.
+  void stop_client() { is_finished_ = true; }
+
+  /// Passes the self-reported counters to the meter.
+  void report_counters(TimePoint now);
+
+ private:
+  /// What a crash destroys.
+  struct Process {
+    Process(const ContentObject& object, ClientRecord& record, FetchOptions options);
+
+    OutputChecker checker;
+    CallbackOutput output;
+    FetchNode node;
+    std::vector<std::pair<size_t, Bytes>> paused_datagrams;  ///< With their interface indexes.
+  };
+
+  struct OutgoingBurst {
+    size_t interface_index = 0;
+    size_t datagram_bytes = 0;
+    Bytes bytes;
+  };
+
+  MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
+  void send_outgoing_burst();
+  void handle_timer(TimePoint now);
+  void deliver_downlinks(TimePoint now);
+  void receive_datagram(size_t interface_index, TimePoint arrival_time, ByteSpan datagram);
+  void start_process();
+  void poll_process(TimePoint now);
+  void finish_fetch(TimePoint now, const Result<>& result);
+
+  WorkerContext* context_;
+  SinkClientOptions options_;
+  const ScenarioHost* host_;
+  Timer timer_;
+  std::vector<std::unique_ptr<EmulatedLink>> links_;
+  std::unique_ptr<Process> process_;
+  HostState state_;
+  bool is_finished_ = false;
+  TimePoint node_time_;
+  OutgoingBurst outgoing_;
+};
+
+}  // namespace rankcast::testbed

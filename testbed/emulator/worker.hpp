@@ -1,0 +1,109 @@
+// The links and hash_sink clients of one emulator thread. The add_ methods are called before the thread
+// starts, take_record() after it has ended, and all others on it.
+#pragma once
+
+#include <atomic>
+
+#include "testbed/emulator/placement.hpp"
+#include "testbed/emulator/sink_client.hpp"
+#include "testbed/emulator/tunnel.hpp"
+
+namespace rankcast::testbed {
+
+struct EmulatorOptions {
+  const Scenario* scenario = nullptr;
+  size_t thread_count = 1;
+  Placement placement;
+
+  /// Without shard addresses, the run has one shard. Thread i uses each address's port plus i.
+  TunnelOptions tunnel;
+  std::function<SocketAddress(size_t host_index)> get_node_address;
+  std::shared_ptr<const TrustStore> trust_store;
+
+  [[nodiscard]] bool is_local_host(size_t host_index) const {
+    return placement.host_shard_indices[host_index] == tunnel.shard_index;
+  }
+};
+
+/// Any thread may read it.
+struct WorkerProgress {
+  std::atomic<size_t> finished_count = 0;
+  std::atomic<uint64_t> received_bytes = 0;
+};
+
+struct WorkerRecord {
+  std::vector<ClientRecord> clients;
+  std::vector<NodeRecord> nodes;  ///< With only their byte counts.
+  TimeSeries series;
+  FidelityCounters fidelity;
+};
+
+class Worker {
+ public:
+  Worker(const EmulatorOptions& options, size_t thread_index);
+
+  [[nodiscard]] Reactor& get_reactor() { return context_.reactor; }
+  [[nodiscard]] const WorkerProgress& get_progress() const { return progress_; }
+
+  /// Adds a link whose downstream host is a local process. Returns the address that the process sends to.
+  SocketAddress add_process_link(size_t link_index);
+
+  /// Adds the upstream end of a link that another shard emulates.
+  void add_remote_link(size_t link_index);
+
+  /// Adds an unimpaired link to an origin, which only a partition of the origin blocks.
+  SocketAddress add_publisher_link(size_t origin_index);
+
+  /// The links of a client with a file output must exist already.
+  void add_client(size_t host_index);
+
+  void start_measurement(TimePoint time_zero);
+  void stop_measurement(TimePoint now);
+  void apply_event(TimePoint now, const FaultEvent& event, std::span<const size_t> restored_link_indices);
+
+  /// Records the end of a client process, which reports its counters only then.
+  void finish_process_fetch(size_t host_index, TimePoint end_time, Outcome outcome, std::string error_message,
+                            const FetchCounters& counters);
+
+  WorkerRecord take_record();
+
+ private:
+  struct Client {
+    explicit Client(TimeSeries& series) : meter(record, series) {}
+
+    ClientRecord record;
+    ClientMeter meter;
+    std::unique_ptr<SinkClient> sink;
+    Timer close_timer;
+  };
+
+  struct RemoteLink {
+    std::unique_ptr<Port> tunnel_port;
+    std::unique_ptr<Port> node_port;
+  };
+
+  PortFactory get_port_factory(size_t link_index);
+  PortFactory get_node_port_factory(size_t host_index);
+  void finish_fetch(size_t host_index, TimePoint end_time, Outcome outcome, std::string error_message);
+  void apply_link_faults(const Fault& fault, bool is_revert);
+  void sample_counters(TimePoint now);
+  void count_node_traffic(double time_s, size_t sender_index, size_t receiver_index,
+                          const LinkTraffic& traffic, Direction direction);
+
+  const EmulatorOptions* options_;
+  const Scenario* scenario_;
+  WorkerContext context_;
+  std::unique_ptr<Tunnel> tunnel_;
+  std::deque<ProcessLink> process_links_;
+  std::unordered_map<size_t, Client> clients_;
+  std::unordered_map<size_t, EmulatedLink*> links_;
+  std::unordered_map<size_t, RemoteLink> remote_links_;
+  std::vector<std::pair<size_t, EmulatedLink*>> publisher_links_;  ///< With their origins.
+  std::unordered_map<size_t, NodeRecord> nodes_;
+  Timer sample_timer_;
+  FidelityCounters fidelity_;
+  WorkerProgress progress_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,1 @@
+rankcast_add_library(testbed_harness rankcast_testbed_emulator rankcast_testbed_report rankcast_testbed_workload rankcast_admin rankcast_store)

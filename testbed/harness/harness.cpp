@@ -1,0 +1,338 @@
+#include "testbed/harness/harness.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <iostream>
+
+#include "content/trust_store.hpp"
+#include "io/system.hpp"
+#include "testbed/harness/disk_faults.hpp"
+#include "testbed/harness/file_clients.hpp"
+#include "testbed/harness/node_processes.hpp"
+#include "testbed/harness/publications.hpp"
+#include "testbed/harness/readiness.hpp"
+#include "testbed/report/progress_printer.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// The precision of arrivals and faults that involve a process.
+constexpr Duration kPollInterval = 2ms;
+constexpr Duration kReadinessPollInterval = 10ms;
+constexpr Duration kResidualDelay = 10s;
+
+/// All shards start their routers this long before time 0, which makes the convergence time comparable.
+constexpr Duration kRouterLeadTime = 5s;
+
+/// Each client interface has a socket, and the usual soft limit is 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+double get_process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+EmulatorOptions make_emulator_options(const RunContext& context) {
+  const RunOptions& options = context.get_options();
+  auto trust_store = std::make_shared<TrustStore>();
+  trust_store->add_key(derive_public_key(context.get_keys().trusted_key));
+  TunnelOptions tunnel;
+  if (const std::optional<ShardOptions>& shard = options.shard) {
+    const Digest digest = compute_hmac(
+        context.get_keys().network_key.bytes,
+        as_byte_span(fmt::format("testbed run {}", shard->start_time.time_since_epoch().count())));
+    tunnel = {.shard_addresses = shard->addresses,
+              .shard_index = shard->index,
+              .run_id = load_big_endian(digest.data(), sizeof(uint64_t)),
+              .mtu_bytes = shard->mtu_bytes};
+  }
+  return {.scenario = &context.get_scenario(),
+          .thread_count = options.thread_count,
+          .placement = place_hosts(context.get_scenario(), std::max<size_t>(tunnel.shard_addresses.size(), 1),
+                                   options.thread_count),
+          .tunnel = tunnel,
+          .get_node_address = std::bind_front(&RunContext::get_node_address, &context),
+          .trust_store = trust_store};
+}
+
+class Harness {
+ public:
+  Harness(const Scenario& scenario, const RunOptions& options)
+      : scenario_(&scenario),
+        context_(scenario, options),
+        emulator_(make_emulator_options(context_)),
+        nodes_(context_, emulator_),
+        file_clients_(context_, emulator_),
+        publications_(context_, emulator_),
+        faults_(scenario) {
+    for (size_t index = faults_.get_node_count(); index < scenario.hosts.size(); ++index) {
+      if (emulator_.is_local_host(index)) arrival_times_.push_back(scenario.hosts[index].fetch.arrival_time);
+    }
+    std::ranges::sort(arrival_times_);
+    add_events(list_fault_events(scenario));
+  }
+
+  RunRecord run() && {
+    set_up();
+    const double initial_cpu_s = get_process_cpu_s();
+    run_timeline();
+    emulator_.stop_measurement();
+    nodes_.stop_measurement();
+    const double cpu_s = get_process_cpu_s() - initial_cpu_s;
+    collect_records();
+    record_.emulators.front().cpu_s = cpu_s;
+    record_.emulators.front().core_count = count_available_cores();
+    record_.emulators.front().convergence_s = convergence_s_;
+    return std::move(record_);
+  }
+
+ private:
+  void set_up() {
+    const std::optional<ShardOptions>& shard = context_.get_options().shard;
+    const TimePoint deadline =
+        get_current_time() +
+        (shard ? shard->start_time - std::chrono::system_clock::now() : scenario_->run.setup_timeout);
+    const std::vector<GaugeMinimums> conditions = compute_readiness_conditions(*scenario_);
+    std::cerr << "setup: storing the content on the origins\n";
+    if (const Result<> result = set_up_origins(conditions, deadline); !result) {
+      throw std::runtime_error(fmt::format("setup did not finish {}: {}",
+                                           shard ? "by --start-time" : "within setup_timeout_s",
+                                           result.error().message));
+    }
+    // The routers start last, so that no replication between origins can fill their caches.
+    if (shard) wait_until(deadline - kRouterLeadTime);
+    std::cerr << "setup: starting the routers\n";
+    set_up_routers(conditions, deadline);
+    nodes_.prepare_measurement();
+    if (shard) wait_until(deadline);
+    time_zero_ = shard ? deadline : get_current_time();
+    emulator_.start_measurement(time_zero_);
+    nodes_.start_measurement(time_zero_);
+  }
+
+  Result<> set_up_origins(const std::vector<GaugeMinimums>& conditions, TimePoint deadline) {
+    publications_.prepare_contents();
+    if (get_current_time() > deadline)
+      return make_error(ErrorCode::kOther, "writing the content took too long");
+    for (const size_t host_index : nodes_.list_nodes(HostRole::kOrigin)) nodes_.start_node(host_index);
+    RANKCAST_RETURN_IF_ERROR(
+        wait_for_nodes(HostRole::kOrigin, std::vector<GaugeMinimums>(conditions.size()), deadline));
+    while (!publications_.is_finished(kSetupTime)) {
+      if (get_current_time() > deadline) return make_error(ErrorCode::kOther, "a publish is still running");
+      publications_.poll_publishes(kSetupTime);
+      wait_for_events(kPollInterval);
+    }
+    return wait_for_nodes(HostRole::kOrigin, conditions, deadline);
+  }
+
+  void set_up_routers(const std::vector<GaugeMinimums>& conditions, TimePoint deadline) {
+    for (const size_t host_index : nodes_.list_nodes(HostRole::kRouter)) nodes_.start_node(host_index);
+    const TimePoint start_time = get_current_time();
+    if (const Result<> result = wait_for_nodes(HostRole::kRouter, conditions, deadline)) {
+      convergence_s_ = to_seconds(get_current_time() - start_time);
+    } else {
+      record_.notes.push_back(
+          fmt::format("Routing had not converged at time 0: {}.", result.error().message));
+    }
+  }
+
+  Result<> wait_for_nodes(HostRole role, const std::vector<GaugeMinimums>& conditions, TimePoint deadline) {
+    for (const size_t host_index : nodes_.list_nodes(role)) {
+      const auto check_node = [&] {
+        return nodes_.request_metrics(host_index, 1s).and_then([&](const MetricList& metrics) {
+          return check_gauges(metrics, conditions[host_index]);
+        });
+      };
+      for (Result<> result = check_node(); !result; result = check_node()) {
+        if (get_current_time() > deadline)
+          return make_error(ErrorCode::kOther, "{}: {}", scenario_->get_host_name(host_index),
+                            result.error().message);
+        wait_for_events(kReadinessPollInterval);
+        if (!record_.unscheduled_exits.empty())
+          throw std::runtime_error("setup failed: " + record_.unscheduled_exits.front());
+      }
+    }
+    return {};
+  }
+
+  void wait_for_events(Duration timeout) {
+    emulator_.check_threads();
+    if (!context_.wait_for_signal(timeout)) return;
+    std::ranges::copy(nodes_.collect_exits(), std::back_inserter(record_.unscheduled_exits));
+    std::ranges::copy(file_clients_.collect_exits(), std::back_inserter(record_.unscheduled_exits));
+  }
+
+  void wait_until(TimePoint end_time) {
+    while (get_current_time() < end_time) wait_for_events(kPollInterval);
+  }
+
+  /// A shard cannot know whether other shards still need its nodes, so it runs until timeout_s.
+  [[nodiscard]] bool is_finished() const {
+    return !context_.get_options().shard && emulator_.get_finished_count() == arrival_times_.size() &&
+           publications_.is_finished(Duration::max());
+  }
+
+  void run_timeline() {
+    ProgressPrinter printer;
+    for (Duration time{}; time < scenario_->run.timeout && !is_finished();
+         time = get_current_time() - time_zero_) {
+      apply_due_events(time);
+      for (const size_t content_index : publications_.poll_publishes(time))
+        add_events(list_fault_events(*scenario_, content_index, time));
+      apply_due_events(time);
+      file_clients_.poll_clients(time);
+      const size_t finished_count = emulator_.get_finished_count();
+      const auto arrived_count = static_cast<size_t>(
+          std::ranges::upper_bound(arrival_times_, get_current_time() - time_zero_) - arrival_times_.begin());
+      printer.print_progress({to_seconds(time), arrival_times_.size(), arrived_count - finished_count,
+                              finished_count, emulator_.get_received_bytes()});
+      wait_for_events(kPollInterval);
+    }
+  }
+
+  void add_events(const std::vector<FaultEvent>& events) {
+    for (const FaultEvent& event : events) events_.emplace(event.time, event);
+  }
+
+  void apply_due_events(Duration time) {
+    while (!events_.empty() && events_.begin()->first <= time) {
+      const FaultEvent event = events_.extract(events_.begin()).mapped();
+      const Fault& fault = scenario_->faults[event.fault_index];
+      emulator_.apply_event(event, faults_.apply_event(event));
+      std::vector<size_t> targets = fault.host_indices;
+      std::erase_if(targets, [&](size_t host_index) { return find_process(host_index) == nullptr; });
+      for (const size_t host_index : targets) {
+        if (host_index < faults_.get_node_count()) nodes_.apply_fault(host_index, fault, !event.is_revert);
+        file_clients_.apply_fault(host_index, fault, !event.is_revert);
+      }
+      if (!event.is_revert) apply_disk_fault(fault, targets);
+    }
+  }
+
+  HostProcess* find_process(size_t host_index) {
+    if (!emulator_.is_local_host(host_index)) return nullptr;
+    return host_index < faults_.get_node_count() ? &nodes_.get_process(host_index)
+                                                 : file_clients_.find_process(host_index);
+  }
+
+  void apply_disk_fault(const Fault& fault, const std::vector<size_t>& targets) {
+    for (const size_t host_index : targets) {
+      if (fault.action == FaultAction::kCorruptStorage) {
+        corrupt_files(publications_.list_payload_paths(host_index, fault.content_index), fault.byte_count,
+                      fault.seed + host_index);
+      } else if (fault.action == FaultAction::kPowerLoss) {
+        find_process(host_index)->wait_for_exit();
+        const std::optional<uint64_t> byte_count =
+            discard_unsynced_writes(context_.get_host_directory(host_index));
+        discarded_byte_counts_.push_back(byte_count);
+      }
+    }
+  }
+
+  void add_power_loss_note() {
+    if (discarded_byte_counts_.empty()) return;
+    uint64_t total_bytes = 0;
+    for (const std::optional<uint64_t>& byte_count : discarded_byte_counts_) {
+      if (!byte_count) {
+        record_.notes.emplace_back(
+            "power_loss acted as a crash: the file system of the work directory does not report unsynced "
+            "data. Use ext4, XFS or Btrfs.");
+        return;
+      }
+      total_bytes += *byte_count;
+    }
+    record_.notes.push_back(
+        fmt::format("power_loss discarded {} bytes of new file data that had not reached the disk. It keeps "
+                    "unsynced overwrites and directory changes, which only `simulate` discards.",
+                    total_bytes));
+  }
+
+  void collect_records() {
+    const bool needs_residual =
+        std::ranges::count(scenario_->criteria, "residual_pending_entry_count", &Criterion::metric) > 0;
+    if (needs_residual)
+      wait_until(get_current_time() + kResidualDelay + (context_.get_options().shard ? 1s : 0s));
+    wait_for_events(0s);
+    RunRecord node_record = nodes_.finish_record();
+    for (NodeRecord& node : node_record.nodes) {
+      if (!needs_residual) node.residual_pending_entries.reset();
+    }
+    merge_record(record_, node_record);
+    merge_record(record_, emulator_.finish_record());
+    merge_record(record_, publications_.get_record());
+    file_clients_.finish_records(record_.clients);
+    for (const ClientRecord& client : record_.clients) record_.end_s = std::max(record_.end_s, client.end_s);
+    for (const PublishRecord& publish : record_.publishes)
+      record_.end_s = std::max(record_.end_s, publish.end_s);
+    add_power_loss_note();
+  }
+
+  const Scenario* scenario_;
+  RunContext context_;
+  Emulator emulator_;
+  NodeProcesses nodes_;
+  FileClients file_clients_;
+  Publications publications_;
+  FaultState faults_;
+  std::multimap<Duration, FaultEvent> events_;
+  std::vector<Duration> arrival_times_;  ///< Of the local clients, sorted.
+  TimePoint time_zero_;
+  std::optional<double> convergence_s_;
+  std::vector<std::optional<uint64_t>> discarded_byte_counts_;  ///< One per target of a power_loss.
+  RunRecord record_;
+};
+
+}  // namespace
+
+size_t count_available_cores() {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  return static_cast<size_t>(std::max(CPU_COUNT(&cores), 1));
+}
+
+Result<> check_run_options(const Scenario& scenario, const RunOptions& options) {
+  constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
+  if (scenario.run.baseline != Baseline::kNone && scenario.run.baseline != Baseline::kFullRankOnly) {
+    return make_error(
+        kCode,
+        "run.baseline: `run` supports only \"full_rank_only\"; use `simulate` for the other baselines");
+  }
+  if (::access(options.rankcast_path.c_str(), X_OK) != 0) {
+    return make_error(kCode, "cannot execute {}: {}; name the program with --rankcast",
+                      options.rankcast_path.string(), describe_errno());
+  }
+  if (!options.shard) return {};
+  if (options.shard->index >= options.shard->addresses.size()) {
+    return make_error(kCode, "--shard-index is {}, but --hosts lists {} hosts", options.shard->index,
+                      options.shard->addresses.size());
+  }
+  if (options.shard->start_time <= std::chrono::system_clock::now()) {
+    return make_error(kCode, "--start-time {} is in the past",
+                      options.shard->start_time.time_since_epoch().count());
+  }
+  for (const SocketAddress& address : options.shard->addresses) {
+    if (address.port > 0 && address.port + options.thread_count - 1 <= UINT16_MAX) continue;
+    return make_error(kCode, "--hosts: {} must start a range of {} ports (--threads)", address.to_string(),
+                      options.thread_count);
+  }
+  for (const ContentGroup& content : scenario.contents) {
+    if (content.timed_publish)
+      return make_error(kCode, "content \"{}\": publish_at_s is not supported with --hosts", content.name);
+  }
+  return {};
+}
+
+RunRecord run_scenario(const Scenario& scenario, const RunOptions& options) {
+  const TimePoint start_time = get_current_time();
+  std::signal(SIGPIPE, SIG_IGN);  // A node can end during a request for its metrics.
+  raise_descriptor_limit();
+  RunRecord record = Harness(scenario, options).run();
+  record.seed = scenario.seed;
+  record.wall_time_s = to_seconds(get_current_time() - start_time);
+  return record;
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,121 @@
+#include "testbed/harness/node_command.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rankcast::testbed {
+namespace {
+
+/// The rate of paced faces that one router worker sustains with headroom.
+constexpr double kRouterThreadRateBps = 3e9;
+
+/// The routers' share of the scenario's `cores` and `memory_gib`. Clients and the emulator use the rest.
+constexpr double kRouterResourceShare = 0.5;
+
+size_t count_hosts(const Scenario& scenario, HostRole role) {
+  size_t count = 0;
+  for (const HostGroup& group : scenario.groups) count += group.role == role ? group.count : 0;
+  return count;
+}
+
+size_t choose_thread_count(const Scenario& scenario, const ScenarioHost& router) {
+  double client_rate_bps = 0;
+  double client_count = 0;
+  for (const size_t link_index : router.link_indices) {
+    const ScenarioLink& link = scenario.links[link_index];
+    const ScenarioHost& client = scenario.hosts[link.downstream_host_index];
+    if (client.role != HostRole::kClient) continue;
+    client_rate_bps += link.parameters.downlink.rate_bps;
+    client_count += 1 / static_cast<double>(client.link_indices.size());
+  }
+  if (client_count == 0) return 1;
+  const double core_share = kRouterResourceShare * static_cast<double>(scenario.run.cores) * client_count /
+                            static_cast<double>(count_hosts(scenario, HostRole::kClient));
+  return static_cast<size_t>(std::ceil(std::min(core_share, client_rate_bps / kRouterThreadRateBps)));
+}
+
+/// The cache is in memory, unless its contents would exceed the router's share of the scenario's memory.
+void add_cache_options(Command& command, const RunContext& context, size_t host_index) {
+  const Scenario& scenario = context.get_scenario();
+  uint64_t content_bytes = 0;
+  for (const ContentObject& object : scenario.objects) content_bytes += object.size_bytes;
+  double total_cached_bytes = 0;
+  for (const HostGroup& group : scenario.groups) {
+    if (group.role != HostRole::kRouter) continue;
+    total_cached_bytes += static_cast<double>(
+        group.count * std::min(content_bytes, scenario.hosts[group.first_host_index].cache_bytes));
+  }
+  const uint64_t cache_bytes = scenario.hosts[host_index].cache_bytes;
+  const double total_memory_bytes = kRouterResourceShare * scenario.run.memory_gib * (1U << 30U);
+  uint64_t memory_bytes = cache_bytes;
+  if (total_cached_bytes > total_memory_bytes) {
+    memory_bytes = static_cast<uint64_t>(static_cast<double>(std::min(content_bytes, cache_bytes)) *
+                                         total_memory_bytes / total_cached_bytes);
+    command.add_option("--disk-cache", context.get_host_directory(host_index));
+    command.add_option("--disk-cache-size", std::to_string(cache_bytes - memory_bytes));
+  }
+  command.add_option("--cache-size", std::to_string(memory_bytes));
+}
+
+void add_router_options(Command& command, const RunContext& context, size_t host_index) {
+  const Scenario& scenario = context.get_scenario();
+  const size_t thread_count = context.get_options().router_thread_count;
+  command.add_option(
+      "--threads",
+      std::to_string(thread_count > 0 ? thread_count
+                                      : choose_thread_count(scenario, scenario.hosts[host_index])));
+  if (scenario.run.baseline == Baseline::kFullRankOnly) {
+    select_modified_router(command, context);
+    command.arguments.emplace_back("--full-rank-only");
+  }
+  add_cache_options(command, context, host_index);
+}
+
+void add_origin_options(Command& command, const RunContext& context, size_t host_index) {
+  const Scenario& scenario = context.get_scenario();
+  command.add_option("--store", context.get_host_directory(host_index));
+  command.add_option("--origin-count", std::to_string(count_hosts(scenario, HostRole::kOrigin)));
+  if (const uint64_t cache_bytes = scenario.hosts[host_index].cache_bytes; cache_bytes > 0)
+    command.add_option("--cache-size", std::to_string(cache_bytes));
+  // No object has three name components. Without any --prefix, the origin would replicate every content.
+  command.add_option("--prefix", "/no/such/content");
+  for (const ContentGroup& content : scenario.contents) {
+    if (std::ranges::count(content.origin_host_indices, host_index) > 0)
+      command.add_option("--prefix", content.name_prefix);
+  }
+}
+
+/// Nodes accept the untrusted key where the scenario expects its publish to succeed, so that the clients are
+/// tested.
+void add_trust_options(Command& command, const RunContext& context) {
+  command.add_option("--trust", context.get_path("trusted.pub"));
+  for (const ContentGroup& content : context.get_scenario().contents) {
+    if (content.is_trusted || (content.timed_publish && !content.timed_publish->is_success_expected))
+      continue;
+    command.add_option("--trust",
+                       fmt::format("{}={}", context.get_path("untrusted.pub").string(), content.name_prefix));
+  }
+}
+
+}  // namespace
+
+Command make_node_command(const RunContext& context, size_t host_index,
+                          const std::vector<SocketAddress>& peers) {
+  const bool is_router = context.get_scenario().hosts[host_index].role == HostRole::kRouter;
+  Command command =
+      context.make_command(is_router ? "router" : "origin", context.get_scenario().get_host_name(host_index));
+  command.add_option("--listen", context.get_node_address(host_index).to_string());
+  command.add_option("--admin", context.get_node_address(host_index).to_string());
+  command.add_option("--network-key", context.get_path("network.key"));
+  for (const SocketAddress& peer : peers) command.add_option("--peer", peer.to_string());
+  add_trust_options(command, context);
+  (is_router ? add_router_options : add_origin_options)(command, context, host_index);
+  return command;
+}
+
+void select_modified_router(Command& command, const RunContext& context) {
+  command.arguments[0] = context.get_options().testbed_path;
+  command.arguments[1] = "modified-router";
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,33 @@
+// The settings of a run on real processes that are not part of the scenario.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/address.hpp"
+
+namespace rankcast::testbed {
+
+struct ShardOptions {
+  std::vector<SocketAddress>
+      addresses;  ///< Of every shard. Each uses one port per thread, starting at this one.
+  size_t index = 0;
+  std::chrono::sys_seconds start_time;  ///< Time 0.
+  std::filesystem::path key_directory;  ///< Written by `rankcast keygen`, and the same for all shards.
+  size_t mtu_bytes = 1500;
+};
+
+struct RunOptions {
+  std::filesystem::path rankcast_path;
+  std::filesystem::path testbed_path;
+
+  /// It is created and kept. If empty, the run uses a temporary directory and removes it.
+  std::filesystem::path work_directory;
+  size_t thread_count = 1;
+  size_t router_thread_count = 0;  ///< 0: by each router's share of the traffic.
+  std::optional<ShardOptions> shard;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,131 @@
+#include "testbed/harness/shard_files.hpp"
+
+#include <sstream>
+
+#include "cli/output.hpp"
+#include "io/address_resolution.hpp"
+#include "testbed/record/record_json.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr int kShardReportVersion = 1;
+constexpr double kResidualDelayS = 10;
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
+
+Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports) {
+  const ShardReport::RunIdentity& run = sorted_reports.front().run;
+  size_t expected_index = 0;
+  for (const ShardReport& report : sorted_reports) {
+    if (report.run != run) {
+      return make_error(
+          kInvalid,
+          "the reports of shards {} and {} differ in their scenario, seed, start time or host count",
+          sorted_reports.front().shard_index, report.shard_index);
+    }
+    if (report.shard_index < expected_index)
+      return make_error(kInvalid, "the report of shard {} is given twice", report.shard_index);
+    if (report.shard_index == expected_index) ++expected_index;
+  }
+  if (expected_index < run.shard_count)
+    return make_error(kInvalid, "the report of shard {} of {} is missing", expected_index, run.shard_count);
+  return {};
+}
+
+/// Returns whether the record has each host of the scenario once, in order.
+bool matches_scenario(const RunRecord& record, const Scenario& scenario) {
+  if (record.nodes.size() + record.clients.size() != scenario.hosts.size() || !record.publishes.empty())
+    return false;
+  size_t index = 0;
+  for (const NodeRecord& node : record.nodes) {
+    if (node.node_index != index || scenario.hosts[index++].role == HostRole::kClient) return false;
+  }
+  for (const ClientRecord& client : record.clients) {
+    const ScenarioHost& host = scenario.hosts[index];
+    if (client.client_index != index++ || host.role != HostRole::kClient ||
+        client.interfaces.size() != host.link_indices.size())
+      return false;
+    if (client.end_s < 0 || client.end_s > record.end_s) return false;
+  }
+  return record.end_s <= 2 * to_seconds(scenario.run.timeout) + kResidualDelayS;
+}
+
+/// A shard does not know when the last fetch of the run ended, so its own last sample can be too late. The
+/// entries that the series shows at the right time are attributed to the first router.
+void correct_residual_entries(MergedRun& run) {
+  const std::vector<double>& entry_counts = run.record.series.get_values(Series::kPendingEntries);
+  const auto index = static_cast<size_t>((run.record.end_s + kResidualDelayS) / kSeriesIntervalS);
+  if (index >= entry_counts.size()) return;
+  auto entry_count = static_cast<uint64_t>(std::clamp(entry_counts[index], 0.0, 1e15));
+  for (NodeRecord& node : run.record.nodes) {
+    if (run.scenario.hosts[node.node_index].role == HostRole::kRouter)
+      node.residual_pending_entries = std::exchange(entry_count, 0);
+  }
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> parse_host_list(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::istringstream lines{
+      std::string(text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0))};
+  std::vector<std::string> hosts;
+  std::string line;
+  for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
+    std::istringstream words(line.substr(0, line.find('#')));
+    for (std::string word; words >> word; hosts.push_back(word)) {
+      if (const auto address = parse_host_and_port(word); !address)
+        return make_error(kInvalid, "line {}: {}", line_number, address.error().message);
+    }
+  }
+  if (hosts.empty() || hosts.size() > UINT16_MAX)
+    return make_error(kInvalid, "expected 1 to {} hosts, found {}", UINT16_MAX, hosts.size());
+  return hosts;
+}
+
+std::string format_shard_report(const ShardReport& report) {
+  return format_json({{"shard_report_version", kShardReportVersion},
+                      {"scenario_text", report.run.scenario_text},
+                      {"seed", report.run.seed},
+                      {"start_time", report.run.start_time},
+                      {"shard_count", report.run.shard_count},
+                      {"shard_index", report.shard_index},
+                      {"record", encode_record(report.record)}});
+}
+
+Result<ShardReport> parse_shard_report(std::string_view text) {
+  try {
+    const auto report = nlohmann::json::parse(text);
+    if (report.value("shard_report_version", 0) != kShardReportVersion) {
+      return make_error(kInvalid, "expected the report of one shard, with shard_report_version {}",
+                        kShardReportVersion);
+    }
+    Result<RunRecord> record = decode_record(report.at("record"));
+    RANKCAST_RETURN_IF_ERROR(record);
+    return ShardReport{.run = {report.at("scenario_text"), report.at("seed"), report.at("start_time"),
+                               report.at("shard_count")},
+                       .shard_index = report.at("shard_index"),
+                       .record = std::move(*record)};
+  } catch (const nlohmann::json::exception& error) {
+    return make_error(kInvalid, "invalid shard report: {}", error.what());
+  }
+}
+
+Result<MergedRun> merge_shard_reports(std::vector<ShardReport> reports) {
+  std::ranges::sort(reports, {}, &ShardReport::shard_index);
+  RANKCAST_RETURN_IF_ERROR(check_shard_set(reports));
+  Result<Scenario> scenario =
+      parse_scenario(reports.front().run.scenario_text, "scenario_text", reports.front().run.seed);
+  RANKCAST_RETURN_IF_ERROR(scenario);
+  MergedRun run{.scenario = std::move(*scenario), .record = {.seed = reports.front().run.seed}};
+  for (const ShardReport& report : reports) merge_record(run.record, report.record);
+  std::ranges::sort(run.record.clients, {}, &ClientRecord::client_index);
+  if (!matches_scenario(run.record, run.scenario))
+    return make_error(
+        kInvalid,
+        "the shard reports do not match their scenario; use one version of rankcast-testbed everywhere");
+  correct_residual_entries(run);
+  return run;
+}
+
+}  // namespace rankcast::testbed

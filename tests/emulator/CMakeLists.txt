@@ -1,0 +1,1 @@
+rankcast_add_test(emulator rankcast_testbed_harness)

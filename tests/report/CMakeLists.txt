@@ -1,0 +1,1 @@
+rankcast_add_test(report rankcast_testbed_report)
