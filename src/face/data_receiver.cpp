@@ -96,6 +96,7 @@ std::optional<LossReportFrame> DataReceiver::take_loss_report(TimePoint now) {
     lost_count += report->run_lengths[index];
   if (lost_count > 0) controller_->handle_loss(now, lost_count);
   context_->counters.slices_lost += lost_count;
+  lost_packet_count_ += lost_count;
   return report;
 }
 
@@ -128,7 +129,8 @@ std::optional<Feedback> DataReceiver::take_feedback(TimePoint now) {
 
 LinkEstimate DataReceiver::get_link_estimate() const {
   return {std::min(controller_->get_delivery_rate_pps(), rate_limit_pps_.value_or(kMaxPacingRatePps)),
-          controller_->get_loss_rate(), controller_->is_in_startup() && !is_rate_limited_};
+          controller_->get_loss_rate(), controller_->is_in_startup() && !is_rate_limited_,
+          lost_packet_count_};
 }
 
 }  // namespace rankcast

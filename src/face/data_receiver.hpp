@@ -70,6 +70,7 @@ class DataReceiver {
   uint16_t next_request_id_ = 0;
   std::optional<int64_t>
       clock_offset_;  // The sender's clock minus ours at the last packet, in kTimestampUnit.
+  uint64_t lost_packet_count_ = 0;
   uint64_t max_sequence_limit_ = 0;
   uint64_t credit_refresh_number_ = 0;
   std::optional<double> rate_limit_pps_;

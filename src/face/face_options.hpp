@@ -56,6 +56,7 @@ struct LinkEstimate {
   double delivery_rate_pps = 0;
   double loss_rate = 0;
   bool is_in_startup = true;
+  uint64_t lost_packet_count = 0;  ///< Data packets of this session.
 };
 
 }  // namespace rankcast
