@@ -17,8 +17,8 @@ namespace {
 /// A flooded socket delays timers and the other sockets by at most this many batches.
 constexpr size_t kMaxReceiveBatchesPerPoll = 4;
 
-/// Bounds the final polls of run() for a node that always has work.
-constexpr size_t kMaxFinalPollCount = 8;
+/// Bounds the final polls of run(). Closing 100,000 faces takes thousands of polls.
+constexpr Duration kMaxDrainTime = 2s;
 
 constexpr size_t kMaxEventCount = 64;
 constexpr Duration kMaxWaitTime = 1h;
@@ -106,9 +106,9 @@ class EventLoop::Implementation {
       for (const Task& task : task_queue_.take_tasks()) task(get_current_time());
       run_periodic_tasks();
     }
-    for (size_t count = 0; count < kMaxFinalPollCount; ++count) {
-      if (const TimePoint now = get_current_time(); poll_node(node, now) > now) break;
-    }
+    TimePoint now = get_current_time();
+    const TimePoint drain_deadline = now + kMaxDrainTime;
+    while (poll_node(node, now) <= now && now < drain_deadline) now = get_current_time();
   }
 
   void collect_metrics(MetricList& metrics) const {

@@ -29,8 +29,8 @@ class EventLoop {
   void watch_descriptor(int descriptor, Task task);
 
   /// Drives `node` until stop() is called or `is_finished`, which is evaluated after each Node::poll(),
-  /// returns true. Before it returns, it polls the node again, so that closing packets are sent. It can be
-  /// called again.
+  /// returns true. It then polls the node while work is due, for at most 2 s, so that all closing packets are
+  /// sent. It can be called again.
   void run(Node& node, const std::function<bool()>& is_finished = {});
 
   /// Thread-safe. Runs `task` on the loop's thread, in submission order, and then polls the node.

@@ -32,12 +32,14 @@ struct RecordingNode final : Node {
                         sink.allocate_datagrams(datagram.path, datagram.bytes.size(), 1).begin());
     }
     poll_times.push_back(now);
+    if (poll_times.size() < busy_poll_count) return now;
     return poll_interval ? now + *poll_interval : kNoDeadline;
   }
 
   std::vector<Datagram> outgoing;
   std::vector<Datagram> received;
   std::optional<Duration> poll_interval;
+  size_t busy_poll_count = 0;
   std::vector<TimePoint> poll_times;
 };
 
@@ -160,9 +162,18 @@ TEST_F(EventLoopTest, NeverPollsBeforeTheDeadline) {
 TEST_F(EventLoopTest, BusyNodeDoesNotStarvePeriodicTasks) {
   node.poll_interval = -1s;
   int call_count = 0;
-  loop.add_periodic_task(1ms, [&](TimePoint /*now*/) { ++call_count; });
+  loop.add_periodic_task(1ms, [&](TimePoint /*now*/) {
+    if (++call_count == 3) node.poll_interval.reset();
+  });
   loop.run(node, [&] { return call_count >= 3; });
   EXPECT_EQ(call_count, 3);
+}
+
+TEST_F(EventLoopTest, FinishesDueWorkAfterStop) {
+  node.busy_poll_count = 1000;
+  loop.stop();
+  loop.run(node);
+  EXPECT_EQ(node.poll_times.size(), node.busy_poll_count);
 }
 
 TEST_F(EventLoopTest, LosesNoWakeupAndStopsAfterEarlierTasks) {
