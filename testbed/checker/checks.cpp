@@ -19,17 +19,23 @@ constexpr double kErrorAllowanceS = 2;
 constexpr double kLivenessFactor = 4;
 constexpr double kLivenessAllowanceS = 5;
 
-/// Returns `scenario` with only its permanent faults, from time 0. A router that has corrupted slices counts
-/// as corrupting for good, because its quarantine is longer than the clients' timeout.
+/// Returns `scenario` with only its permanent faults, from time 0. An origin with damaged storage counts as
+/// down.
 Scenario keep_permanent_faults(Scenario scenario) {
-  std::erase_if(scenario.faults, [](const Fault& fault) {
-    return fault.duration && fault.action != FaultAction::kCorruptPayload;
-  });
+  std::erase_if(scenario.faults, [](const Fault& fault) { return fault.duration.has_value(); });
   for (Fault& fault : scenario.faults) {
     fault.start_time = {};
-    fault.duration.reset();
+    if (fault.action == FaultAction::kCorruptStorage) fault.action = FaultAction::kCrash;
   }
   return scenario;
+}
+
+bool is_permanent_corruption(const Fault& fault) {
+  return fault.action == FaultAction::kCorruptPayload && !fault.duration;
+}
+
+bool has_replication_backlog(const MetricList& metrics) {
+  return sum_metric(metrics, "rankcast_origin_replication_backlog") > 0;
 }
 
 class FaultRunChecker {
@@ -155,9 +161,14 @@ class FaultRunChecker {
   }
 
   void check_tables() {
+    // An origin keeps requesting what it lacks, even if its only source is behind a corrupting router.
+    if (std::ranges::any_of(scenario_->faults, is_permanent_corruption) &&
+        std::ranges::any_of(observation_->final_metrics, has_replication_backlog))
+      return;
     for (size_t index = 0; index < observation_->final_metrics.size(); ++index) {
-      for (const char* name : {"rankcast_pit_entries", "rankcast_pit_queued_entries",
-                               "rankcast_pit_waiting_interests", "rankcast_active_generations"}) {
+      for (const char* name :
+           {"rankcast_pit_entries", "rankcast_pit_queued_entries", "rankcast_pit_waiting_interests",
+            "rankcast_active_generations", "rankcast_origin_replication_backlog"}) {
         const double value = sum_metric(observation_->final_metrics[index], name);
         if (value > 0) add_violation(Property::kDrainedTables, index, fmt::format("has {} {}", name, value));
       }

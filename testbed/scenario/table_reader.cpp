@@ -13,7 +13,9 @@ constexpr Interval kSecondsLimits{0, 1e6};
 }  // namespace
 
 double Interval::sample_log_uniform(Random& random) const {
-  return low == high ? low : std::min(high, low * std::pow(high / low, random.sample_uniform()));
+  // A constant also consumes a sample, so that changing one key does not resample the others.
+  const double exponent = random.sample_uniform();
+  return low == high ? low : std::min(high, low * std::pow(high / low, exponent));
 }
 
 std::vector<std::string> TableReader::list_keys() const {

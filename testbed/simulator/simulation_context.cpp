@@ -23,7 +23,7 @@ double sum_workload_bytes(const Scenario& scenario) {
   return total_bytes;
 }
 
-bool needs_payload(const Scenario& scenario, const Fault& fault) {
+bool acts_on_payload(const Scenario& scenario, const Fault& fault) {
   using enum FaultAction;
   const auto has_file_output = [&](size_t index) {
     return scenario.hosts[index].fetch.output == OutputKind::kFile;
@@ -35,10 +35,9 @@ bool needs_payload(const Scenario& scenario, const Fault& fault) {
 
 NetworkOptions choose_network_options(const Scenario& scenario, const SimulationOptions& options) {
   const double workload_bytes = sum_workload_bytes(scenario);
-  bool has_payload = workload_bytes <= kMaxPayloadBytes;
+  const bool has_payload = workload_bytes <= kMaxPayloadBytes || needs_payload(scenario);
   Duration max_window = 20ms;
   for (const Fault& fault : scenario.faults) {
-    has_payload = has_payload || needs_payload(scenario, fault);
     // The fault must start before any node has run past the acknowledgement.
     if (fault.after_publish_content_index) max_window = 1ns;
   }
@@ -53,6 +52,11 @@ NetworkOptions choose_network_options(const Scenario& scenario, const Simulation
 }
 
 }  // namespace
+
+bool needs_payload(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.faults,
+                             [&](const Fault& fault) { return acts_on_payload(scenario, fault); });
+}
 
 SimulationContext::SimulationContext(const Scenario& simulated_scenario, SimulationOptions simulation_options)
     : scenario(&simulated_scenario),

@@ -15,6 +15,9 @@ inline constexpr std::string_view kSimulatedOutputPath = "/output";
 constexpr HostId to_host_id(size_t host_index) { return HostId{static_cast<uint32_t>(host_index)}; }
 constexpr LinkId to_link_id(size_t link_index) { return LinkId{static_cast<uint32_t>(link_index)}; }
 
+/// Returns whether a fault alters payload bytes, or makes a client resume from its file.
+bool needs_payload(const Scenario& scenario);
+
 struct SimulationContext {
   /// Builds the network. `simulated_scenario` must outlive the context.
   SimulationContext(const Scenario& simulated_scenario, SimulationOptions simulation_options);

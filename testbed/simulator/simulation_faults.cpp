@@ -17,6 +17,7 @@ void Simulation::apply_fault(const FaultEvent& event) {
     if (host_index < daemons_.size() || !has_ended_) apply_host_fault(fault, host_index, !event.is_revert);
   }
   for (const LinkDirection& target : fault.link_directions) apply_link_fault(fault, target, !event.is_revert);
+  for (SimulatedPublisher& publisher : publishers_) publisher.apply_partition(fault, !event.is_revert);
   for (const size_t link_index : fault_state_.apply_event(event)) {
     get_client(scenario.links[link_index].downstream_host_index)
         .start_recovery(get_interface_index(scenario, link_index));

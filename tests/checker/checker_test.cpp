@@ -1,0 +1,171 @@
+// A fixed subset of the checker's seeds, and one planted bug per property.
+#include "testbed/checker/checker.hpp"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "testbed/checker/random_scenarios.hpp"
+#include "testbed/workload/corrupting_source.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr uint64_t kSeedsPerTest = 10;
+constexpr uint64_t kFixedSeedCount = 100;
+
+class FixedSeedTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FixedSeedTest, KeepsAllPromises) {
+  spdlog::set_level(spdlog::level::critical);
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    for (const Violation& violation : check_seed(seed).violations) {
+      ADD_FAILURE() << "seed " << seed << ": " << to_string(violation.property) << ": " << violation.message;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(uint64_t{0}, kFixedSeedCount, kSeedsPerTest));
+
+TEST(LossScenarioTest, BothVariantsHaveTheSameLinks) {
+  for (uint64_t seed = 0; seed < kSeedsPerTest; ++seed) {
+    const auto lossy =
+        parse_scenario(generate_loss_scenario(seed, PacketLoss::kUpToTenPercent))->links.back();
+    const auto loss_free = parse_scenario(generate_loss_scenario(seed, PacketLoss::kNone))->links.back();
+    EXPECT_GT(lossy.parameters.downlink.loss_rate, loss_free.parameters.downlink.loss_rate);
+    EXPECT_EQ(lossy.parameters.downlink.rate_bps, loss_free.parameters.downlink.rate_bps);
+  }
+}
+
+/// Uses the seeds that FixedSeedTest shows to pass without a planted bug.
+bool is_violation_found(Property property, const SimulationOptions& options) {
+  spdlog::set_level(spdlog::level::critical);
+  for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
+    if (std::ranges::count(check_seed(seed, options).violations, property, &Violation::property) > 0)
+      return true;
+  }
+  return false;
+}
+
+/// Makes `operation` report success without effect on the paths that contain `path_part`.
+SimulationOptions skip_disk_operation(DiskOperation operation, const std::string& path_part) {
+  return {.configure_disk = [=](size_t, SimulatedFileSystem& disk) {
+    disk.set_fault_injector([=](DiskOperation current_operation, const std::filesystem::path& path) {
+      const bool is_skipped =
+          current_operation == operation && path.native().find(path_part) != std::string::npos;
+      return is_skipped ? DiskFault::kSkip : DiskFault::kNone;
+    });
+  }};
+}
+
+/// Halves its rate at every loss.
+class LossBasedController final : public CongestionController {
+ public:
+  bool handle_data(TimePoint /*now*/, const DataArrival& /*arrival*/) override {
+    rate_pps_ = std::min(rate_pps_ + 1, 500.0);
+    return false;
+  }
+  void handle_loss(TimePoint /*now*/, uint64_t /*packet_count*/) override {
+    rate_pps_ = std::max(rate_pps_ / 2, 50.0);
+  }
+  void handle_rtt_sample(TimePoint /*now*/, Duration /*rtt*/) override {}
+  void handle_outage_end(TimePoint /*now*/) override {}
+  SendAllowance update_allowance(TimePoint /*now*/) override { return {rate_pps_, 200, 1, 20ms}; }
+  [[nodiscard]] double get_delivery_rate_pps() const override { return rate_pps_; }
+  [[nodiscard]] bool is_in_startup() const override { return false; }
+  [[nodiscard]] double get_loss_rate() const override { return 0; }
+
+ private:
+  double rate_pps_ = 500;
+};
+
+TEST(PlantedBugTest, IntegrityFailsIfTheClientWritesAfterVerifying) {
+  const auto configure_disk = [](size_t, SimulatedFileSystem& disk) {
+    disk.set_fault_injector([&disk](DiskOperation operation, const std::filesystem::path& path) {
+      if (operation == DiskOperation::kRename && path == "/output") {
+        EXPECT_TRUE(
+            disk.open_file("/output.rankcast-part", OpenMode::kReadWrite).value()->write_at(0, Bytes(8)));
+      }
+      return DiskFault::kNone;
+    });
+  };
+  EXPECT_TRUE(is_violation_found(Property::kIntegrity, {.configure_disk = configure_disk}));
+}
+
+TEST(PlantedBugTest, DurabilityFailsIfOriginsDoNotSyncContent) {
+  EXPECT_TRUE(
+      is_violation_found(Property::kDurability, skip_disk_operation(DiskOperation::kSyncData, ".data")));
+}
+
+TEST(PlantedBugTest, DurabilityFailsIfOriginsDoNotSyncTheRecordDirectory) {
+  EXPECT_TRUE(is_violation_found(Property::kDurability,
+                                 skip_disk_operation(DiskOperation::kSyncDirectory, "records")));
+}
+
+TEST(PlantedBugTest, FaultToleranceFailsIfTheClientTimesOutEarly) {
+  EXPECT_TRUE(
+      is_violation_found(Property::kFaultTolerance,
+                         {.configure_fetch = [](size_t, FetchOptions& options) { options.timeout = 1s; }}));
+}
+
+TEST(PlantedBugTest, LossToleranceFailsWithLossBasedCongestionControl) {
+  const auto configure_fetch = [](size_t, FetchOptions& options) {
+    options.faces.make_controller = [](auto...) { return std::make_unique<LossBasedController>(); };
+  };
+  EXPECT_TRUE(is_violation_found(Property::kLossTolerance, {.configure_fetch = configure_fetch}));
+}
+
+TEST(PlantedBugTest, ExplicitFailureFailsIfTheClientTimesOutLate) {
+  EXPECT_TRUE(
+      is_violation_found(Property::kExplicitFailure,
+                         {.configure_fetch = [](size_t, FetchOptions& options) { options.timeout *= 2; }}));
+}
+
+TEST(PlantedBugTest, ExplicitFailureFailsIfSuccessLeavesNoOutputFile) {
+  EXPECT_TRUE(
+      is_violation_found(Property::kExplicitFailure, skip_disk_operation(DiskOperation::kRename, "output")));
+}
+
+TEST(PlantedBugTest, QuarantineFailsIfAnHonestRouterMarksWrongSlicesAsVerified) {
+  CorruptionControl control{.probability = 0.001};
+  const auto configure_router = [&](size_t, RouterOptions& options) {
+    if (options.faces.payload_mode == PayloadMode::kOmitted) return;
+    options.faces.wrap_source = [&](auto source) {
+      return make_corrupting_source(std::move(source), control);
+    };
+  };
+  EXPECT_TRUE(is_violation_found(Property::kQuarantine, {.configure_router = configure_router}));
+}
+
+TEST(PlantedBugTest, LivenessFailsIfARestartedRouterCannotAuthenticate) {
+  std::set<size_t> started_routers;
+  SimulationOptions options;
+  options.configure_router = [&](size_t host_index, RouterOptions& router) {
+    if (!started_routers.insert(host_index).second) router.faces.network_key = {router.faces.random_seed};
+  };
+  for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
+    started_routers.clear();
+    const Observation observation =
+        observe_fault_scenario(parse_scenario(generate_fault_scenario(seed)).value(), options);
+    if (std::ranges::count(check_fault_run(observation), Property::kLiveness, &Violation::property) > 0)
+      return;
+  }
+  FAIL() << "no seed violates liveness";
+}
+
+/// Stands for an origin that accepts Interests and never answers them.
+class EmptySource final : public SliceSource {
+ public:
+  [[nodiscard]] bool is_verified() const override { return false; }
+  [[nodiscard]] StripeCounts get_ranks() const override { return {}; }
+  void encode_slices(StripeIndex /*stripe*/, std::span<const SliceOutput> /*outputs*/) const override {}
+};
+
+TEST(PlantedBugTest, TablesDoNotDrainIfOriginsLeaveInterestsWaiting) {
+  const auto configure_origin = [](size_t, OriginOptions& options) {
+    options.faces.wrap_source = [](const auto&) { return std::make_shared<EmptySource>(); };
+  };
+  EXPECT_TRUE(is_violation_found(Property::kDrainedTables, {.configure_origin = configure_origin}));
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
