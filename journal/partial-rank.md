@@ -1,0 +1,37 @@
+# A partial subspace travels one hop
+
+## Problem
+
+Recoding below full rank is what lets the butterfly reach its min-cut. It is also the only source of rank waste: two
+routers under one parent can hold the same partial subspace. The starting design recodes when nothing is outstanding
+upstream, and reacts to a non-innovative slice by setting `verified_only` for that generation. The reaction comes
+after the waste, once per generation, for as long as the links stay saturated.
+
+## Options
+
+1. React per generation.
+2. React for the whole fetch, and probe again within a waste budget. Not built: a request window of 30 generations is
+   spent before the first signal arrives, and the butterfly's two clients would have to probe the same generations.
+3. **A node that fetches less than full rank asks `verified_only`** (chosen). Its subspace then consists of new random
+   combinations from full-rank senders, and it goes only to nodes that decode. It can reach one decoder twice only
+   over two faces to the same router, which the handshake's node ID reveals.
+4. Never recode below full rank.
+
+Simulated at commit `12c3362`, one seed. "Saturated parent" is `scenarios/shared-parent.toml` with 20 Mbit/s backbone
+links, so that no router has capacity to fill.
+
+| Option | Saturated parent: stretch / rank waste | Butterfly: stretch / rank waste |
+|---|---|---|
+| 1 | 1.12 / 30% | 1.41 / 3.3% |
+| 3 | 1.09 / 0.005% | 1.13 / 0.02% |
+| 4 | 2.08 / 0.005% | 2.07 / 0% |
+
+Option 3 was expected to cost a little on the butterfly, since it forbids more. It gained there too.
+
+## Cost
+
+Two routers in series that both lack the capacity for whole generations get no coding gain: the second makes the
+first fetch full rank. No such topology was measured.
+
+A side effect helps integrity: every input of a recoding router is marked as verified, so a wrong slice is always at
+most one honest hop from the node that can identify its sender.
