@@ -109,6 +109,7 @@ Digest hash_file(File& file, uint64_t size_bytes) {
   for (uint64_t offset = 0; const size_t read_bytes = get_or_throw(file.read_at(offset, buffer));
        offset += read_bytes) {
     hash.add_bytes(ByteSpan(buffer).first(read_bytes));
+    if (offset == 0) continue;
     progress_bar.add_sample(get_current_time(),
                             {.label = "hashing", .completed_bytes = offset, .total_bytes = size_bytes});
   }

@@ -20,7 +20,7 @@ struct PurgeArguments : OriginCommandArguments {
 };
 
 std::unique_ptr<RemovalNode> run_removal(const OriginCommandArguments& arguments,
-                                         const std::variant<Tombstone, PurgeRequest>& request) {
+                                         const RemovalRequest& request) {
   RemovalOptions options{.request = request, .timeout = arguments.timeout};
   options.faces =
       make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path)));
@@ -40,7 +40,7 @@ std::unique_ptr<RemovalNode> run_removal(const OriginCommandArguments& arguments
 void run_unpublish(const UnpublishArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
   const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
-  const auto node = run_removal(arguments, make_tombstone(reference, get_unix_timestamp(), private_key));
+  const auto node = run_removal(arguments, UnpublishRequest{reference, get_unix_timestamp(), private_key});
   get_or_throw(*node->get_result());
   const std::vector<OriginStatus> origins = node->get_origins().get_statuses();
   if (arguments.prints_json) {

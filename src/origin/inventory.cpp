@@ -78,12 +78,9 @@ void Inventory::add_tombstone(const Tombstone& tombstone, Completion completion)
   tasks_.submit_task(
       kMetadataQueue, [store = store_, newest] { return store->write_tombstone_record(newest); },
       [this, newest, completion = std::move(completion)](TimePoint /*now*/, const Result<>& result) {
-        if (!result) {
-          completion(result);
-          return;
-        }
         routing_->add_local_tombstone(newest);
-        remove_revoked(newest, completion);
+        remove_revoked(
+            newest, [result, completion](const Result<>& removal) { completion(result ? removal : result); });
       });
 }
 
@@ -184,6 +181,28 @@ void Inventory::report_purge(const std::vector<Removal>& removals, const PurgeRe
       [report, completion](const Result<>& result) { completion(result.map([&] { return *report; })); });
 }
 
+void Inventory::repair_records() {
+  tasks_.submit_task(
+      kMetadataQueue, [store = store_] { return store->load_records(); },
+      [this](TimePoint /*now*/, const Result<StoreRecords>& records) {
+        log_store_error(records.map([this](const StoreRecords& intact) { rewrite_missing_records(intact); }));
+      });
+}
+
+void Inventory::rewrite_missing_records(const StoreRecords& intact) {
+  unreadable_record_count_ = intact.errors.size();
+  for (const Error& error : intact.errors) spdlog::error("the scrub cannot read a record: {}", error.message);
+  auto missing_tombstones = tombstones_;
+  for (const Tombstone& tombstone : intact.tombstones) missing_tombstones.erase(tombstone.reference);
+  for (const auto& [reference, tombstone] : missing_tombstones) add_tombstone(tombstone, log_store_error);
+  auto missing_entries = entries_;
+  for (const PublicationRecord& record : intact.publications)
+    missing_entries.erase(get_reference(record.manifest));
+  for (const auto& [reference, entry] : missing_entries) {
+    if (entry->certificate) commit_publication({entry->manifest, *entry->certificate}, log_store_error);
+  }
+}
+
 void Inventory::update_announcements() {
   for (const auto& [reference, entry] : entries_) announce_entry(*entry);
 }
@@ -247,13 +266,16 @@ std::vector<ContentId> Inventory::list_served_contents() const {
   return content_ids;
 }
 
-bool Inventory::is_revoked(const Manifest& manifest) const {
+std::optional<uint64_t> Inventory::find_revocation_timestamp(const Manifest& manifest) const {
+  std::optional<uint64_t> timestamp;
+  if (const auto tombstone = routing_->find_tombstone(manifest)) timestamp = tombstone->timestamp;
   for (const ContentReference& reference :
        {ContentReference{.name = manifest.name}, get_reference(manifest)}) {
     const auto found = tombstones_.find(reference);
-    if (found != tombstones_.end() && is_revoked_by(manifest, found->second)) return true;
+    if (found == tombstones_.end() || !is_revoked_by(manifest, found->second)) continue;
+    timestamp = std::max(timestamp.value_or(0), found->second.timestamp);
   }
-  return routing_->find_tombstone(manifest).has_value();
+  return timestamp;
 }
 
 bool Inventory::has_tombstone(const ContentReference& reference) const {

@@ -1,5 +1,5 @@
-// The records of the store in memory. Every change goes to disk through kMetadataQueue, and is announced to
-// the network only once it is durable.
+// The records of the store in memory. Every change goes to disk through kMetadataQueue. A publication is
+// announced to the network only once it is durable.
 #pragma once
 
 #include <map>
@@ -55,6 +55,9 @@ class Inventory {
   void purge_uploads(const PurgeRequest& request, std::function<bool(const ContentId&)> is_in_use,
                      std::function<void(const Result<PurgeReport>&)> completion);
 
+  /// Reads all records from disk, and writes the lost or corrupt ones again.
+  void repair_records();
+
   /// Announces or withdraws each publication after the trust store has changed.
   void update_announcements();
 
@@ -73,8 +76,12 @@ class Inventory {
   [[nodiscard]] std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) const;
   [[nodiscard]] std::vector<ContentId> list_served_contents() const;
 
-  /// Returns whether a tombstone of this store or of the catalog revokes `manifest`.
-  [[nodiscard]] bool is_revoked(const Manifest& manifest) const;
+  /// Returns the newest timestamp among the tombstones of this store and of the catalog that revoke
+  /// `manifest`.
+  [[nodiscard]] std::optional<uint64_t> find_revocation_timestamp(const Manifest& manifest) const;
+  [[nodiscard]] bool is_revoked(const Manifest& manifest) const {
+    return find_revocation_timestamp(manifest).has_value();
+  }
   [[nodiscard]] bool has_tombstone(const ContentReference& reference) const;
   [[nodiscard]] InventorySummary get_summary() const;
 
@@ -86,6 +93,7 @@ class Inventory {
   };
 
   void insert_entry(const Entry& entry);
+  void rewrite_missing_records(const StoreRecords& intact);
   void announce_entry(const Entry& entry);
   [[nodiscard]] bool is_served(const Entry& entry) const;
   [[nodiscard]] std::vector<Removal> plan_removals(

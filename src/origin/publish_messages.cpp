@@ -48,11 +48,13 @@ void read_body(ByteReader& reader, StoreConfirmation& confirmation) {
 void write_body(ByteWriter& writer, const PublishRejection& rejection) {
   writer.write_integer(static_cast<uint8_t>(rejection.code));
   writer.write_string(rejection.reason);
+  writer.write_varint(rejection.min_timestamp);
 }
 void read_body(ByteReader& reader, PublishRejection& rejection) {
   rejection.code = static_cast<ErrorCode>(reader.read_integer<uint8_t>());
   if (rejection.code < ErrorCode::kOther || rejection.code > ErrorCode::kConflict) reader.set_invalid();
   rejection.reason = read_printable_text(reader);
+  rejection.min_timestamp = reader.read_varint();
 }
 
 void write_body(ByteWriter& writer, const Tombstone& tombstone) { write_tombstone(writer, tombstone); }

@@ -43,6 +43,7 @@ struct StoreConfirmation {
 struct PublishRejection {
   ErrorCode code = ErrorCode::kOther;
   std::string reason;
+  uint64_t min_timestamp = 0;  ///< If not 0, the request can succeed when it is signed with this timestamp.
   bool operator==(const PublishRejection&) const = default;
 };
 

@@ -79,9 +79,10 @@ Result<> PublishService::start_unpublish(FaceId face_id, const Tombstone& tombst
   for (const auto& manifest : inventory_->list_certified(tombstone.reference.name)) {
     if (!matches_reference(*manifest, tombstone.reference)) continue;
     if (!is_revoked_by(*manifest, tombstone)) {
-      return make_error(ErrorCode::kOther,
-                        "{} was published {:.1f} s after this unpublish started; check this machine's clock",
-                        manifest->name, static_cast<double>(manifest->timestamp - tombstone.timestamp) / 1e6);
+      send_publish_message(*faces_, face_id,
+                           PublishRejection{ErrorCode::kUnavailable,
+                                            "the manifest is newer than the tombstone", manifest->timestamp});
+      return {};
     }
     is_known = true;
   }

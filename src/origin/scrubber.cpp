@@ -47,6 +47,7 @@ TimePoint Scrubber::poll(TimePoint now) {
 
 void Scrubber::start_pass(TimePoint now) {
   next_pass_time_ = now + options_.interval;
+  inventory_->repair_records();
   remaining_contents_ = inventory_->list_served_contents();
   if (remaining_contents_.empty()) return;
   // With a random start, passes that restarts interrupt still cover every content.

@@ -10,7 +10,7 @@ namespace rankcast {
 class Scrubber {
  public:
   Scrubber(const ScrubOptions& options, uint64_t seed, const Store& store, Executor& executor,
-           const Inventory& inventory, Replicator& replicator)
+           Inventory& inventory, Replicator& replicator)
       : options_(options),
         random_(seed),
         store_(&store),
@@ -30,7 +30,7 @@ class Scrubber {
   ScrubOptions options_;
   Random random_;
   const Store* store_;
-  const Inventory* inventory_;
+  Inventory* inventory_;
   Replicator* replicator_;
   TaskScope tasks_;
   std::vector<ContentId> remaining_contents_;  ///< The last one is being verified.

@@ -97,19 +97,14 @@ bool TransferManager::is_face_up(FaceId face_id) const {
 }
 
 Route TransferManager::get_route(const ContentId& content_id) {
-  Route publisher_route;
-  if (const auto found = transfers_.find(content_id); found != transfers_.end()) {
-    for (const auto& weak_handle : found->second.handles) {
-      const auto handle = weak_handle.lock();
-      const std::optional<FaceId> face_id = handle ? handle->publisher_face_id : std::nullopt;
-      if (face_id) publisher_route.next_hops.push_back(*face_id);
-    }
+  Route route = routing_->get_route(content_id);
+  const auto found = transfers_.find(content_id);
+  if (found == transfers_.end()) return route;
+  for (const auto& weak_handle : found->second.handles) {
+    const auto handle = weak_handle.lock();
+    if (handle && handle->publisher_face_id) route.next_hops.push_back(*handle->publisher_face_id);
   }
-  if (std::ranges::none_of(publisher_route.next_hops,
-                           [this](FaceId face_id) { return is_face_up(face_id); })) {
-    if (Route route = routing_->get_route(content_id); !route.next_hops.empty()) return route;
-  }
-  return publisher_route;
+  return route;
 }
 
 void TransferManager::handle_generation(TimePoint /*now*/, const GenerationKey& key,

@@ -18,7 +18,7 @@ class TransferManager final : public ConsumerDelegate {
                   Executor& executor);
 
   /// Starts a transfer of the content, or joins the one that is running, and records the upload in the
-  /// inventory. Generations come from the publishers that respond, or else from the network.
+  /// inventory. Generations come from all of its publishers and from the origins that hold it.
   std::shared_ptr<TransferHandle> start_transfer(const std::shared_ptr<const Manifest>& manifest,
                                                  std::optional<FaceId> publisher_face_id);
 

@@ -53,17 +53,18 @@ Result<> UploadService::handle_offer(TimePoint now, FaceId face_id, const Manife
     return make_error(ErrorCode::kUnavailable, "the origin has reached its limit of {} concurrent publishes",
                       kMaxSessions);
   }
+  if (const std::optional<uint64_t> timestamp = inventory_->find_revocation_timestamp(manifest)) {
+    send_publish_message(*faces_, face_id,
+                         PublishRejection{ErrorCode::kUnavailable,
+                                          "a later unpublish has revoked the manifest", *timestamp + 1});
+    return {};
+  }
   sessions_[face_id] = {.manifest = std::make_shared<const Manifest>(manifest), .last_response_time = now};
   return {};
 }
 
 Result<> UploadService::check_name(const Manifest& manifest) const {
-  if (inventory_->is_revoked(manifest)) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "{} was unpublished after this publish started; check this machine's clock and publish again",
-        manifest.name);
-  }
+  if (inventory_->is_revoked(manifest)) return make_removal_error();
   const auto certified = inventory_->list_certified(manifest.name);
   const auto has_same_content = [&](const auto& other) { return other->content_id == manifest.content_id; };
   if (certified.empty() || std::ranges::any_of(certified, has_same_content)) return {};

@@ -66,11 +66,19 @@ OriginSessions::OriginSessions(FaceTable& faces, const std::vector<OriginEndpoin
 }
 
 void OriginSessions::send_request(TimePoint now, const PublishMessage& request) {
-  request_ = request;
   for (OriginSession& session : sessions_) {
     session.progress_time = now;
-    if (!session.has_ended()) send_publish_message(*faces_, session.face_id, request);
+    if (request_) {
+      faces_->close_face(session.face_id);
+      session = {.label = session.label,
+                 .face_id = faces_->open_face(session.face.path),
+                 .response_time = now,
+                 .progress_time = now};
+    } else if (!session.has_ended()) {
+      send_publish_message(*faces_, session.face_id, request);
+    }
   }
+  request_ = request;
 }
 
 OriginSession& OriginSessions::get_session(FaceId face_id) {
@@ -126,6 +134,14 @@ size_t OriginSessions::count_possible_stores() const {
     session.replies.store_id ? stores.emplace(*session.replies.store_id) : stores.emplace(session.face_id);
   }
   return stores.size();
+}
+
+uint64_t OriginSessions::get_min_timestamp() const {
+  uint64_t timestamp = 0;
+  for (const OriginSession& session : sessions_) {
+    if (session.replies.rejection) timestamp = std::max(timestamp, session.replies.rejection->min_timestamp);
+  }
+  return timestamp;
 }
 
 const PublishRejection* OriginSessions::find_rejection(ErrorCode code) const {

@@ -40,6 +40,7 @@ class OriginSessions final : public FaceListener {
   /// Registers itself with `faces`, and opens a face to each origin.
   OriginSessions(FaceTable& faces, const std::vector<OriginEndpoint>& endpoints);
 
+  /// A second request replaces the first, in new sessions.
   void send_request(TimePoint now, const PublishMessage& request);
 
   /// Call it before reading the sessions. Returns the next deadline.
@@ -57,6 +58,9 @@ class OriginSessions final : public FaceListener {
 
   /// Returns the number of distinct stores that have confirmed or still can.
   [[nodiscard]] size_t count_possible_stores() const;
+
+  /// Returns the highest PublishRejection::min_timestamp.
+  [[nodiscard]] uint64_t get_min_timestamp() const;
 
   /// Returns the first rejection with `code`, or nullptr.
   [[nodiscard]] const PublishRejection* find_rejection(ErrorCode code) const;

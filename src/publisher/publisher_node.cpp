@@ -48,7 +48,10 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
 
   TimePoint advance_publish(TimePoint now) {
     const TimePoint deadline = origins_.poll(now);
-    if (!manifest_) offer_content(now);
+    // A tombstone can be ahead of this machine's clock. Once the name is certified, a tombstone is final.
+    const bool is_outdated = !certificate_ && origins_.get_min_timestamp() > options_.timestamp;
+    if (is_outdated) options_.timestamp = origins_.get_min_timestamp();
+    if (!manifest_ || is_outdated) offer_content(now);
     if (manifest_ && !certificate_ && !find_failure(now)) certificate_ = build_certificate(now);
     if (manifest_) process_receipts();
     result_ = decide_result(now);

@@ -5,10 +5,18 @@
 
 namespace rankcast {
 
+struct UnpublishRequest {
+  ContentReference reference;
+  uint64_t timestamp = 0;  ///< It is raised if the manifest was signed by a clock that is ahead.
+  PrivateKey private_key;
+};
+
+using RemovalRequest = std::variant<UnpublishRequest, PurgeRequest>;
+
 struct RemovalOptions {
   FaceTableOptions faces;  ///< Needs Role::kPublisher and a network key.
   std::vector<OriginEndpoint> origins;
-  std::variant<Tombstone, PurgeRequest> request;
+  RemovalRequest request;
   Duration timeout = 60s;  ///< The longest time without a reply.
 };
 
@@ -28,6 +36,7 @@ class RemovalNode final : public Node {
   [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
 
  private:
+  void send_request(TimePoint now);
   [[nodiscard]] std::optional<Result<>> decide_result(TimePoint now) const;
   [[nodiscard]] tl::unexpected<Error> describe_failure() const;
 

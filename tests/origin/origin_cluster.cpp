@@ -141,8 +141,7 @@ Result<Manifest> OriginCluster::publish_content(ByteSpan content, const OriginIn
   return finish_publish(add_publisher(content, indexes, name));
 }
 
-Result<PurgeReport> OriginCluster::run_removal(const std::variant<Tombstone, PurgeRequest>& request,
-                                               const OriginIndexes& indexes) {
+Result<PurgeReport> OriginCluster::run_removal(const RemovalRequest& request, const OriginIndexes& indexes) {
   const HostId host = add_host(indexes);
   RemovalNode node({make_face_options(Role::kPublisher), get_endpoints(indexes), request, kOperationTimeout});
   network_.start_node(host, node);
@@ -154,7 +153,7 @@ Result<PurgeReport> OriginCluster::run_removal(const std::variant<Tombstone, Pur
 
 Result<> OriginCluster::unpublish_name(const ContentReference& reference, const OriginIndexes& indexes,
                                        const PrivateKey& private_key) {
-  RANKCAST_RETURN_IF_ERROR(run_removal(make_tombstone(reference, get_timestamp(), private_key), indexes));
+  RANKCAST_RETURN_IF_ERROR(run_removal(UnpublishRequest{reference, get_timestamp(), private_key}, indexes));
   return {};
 }
 

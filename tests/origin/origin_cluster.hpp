@@ -100,8 +100,7 @@ class OriginCluster {
   Network& get_network() { return network_; }
 
  private:
-  Result<PurgeReport> run_removal(const std::variant<Tombstone, PurgeRequest>& request,
-                                  const OriginIndexes& indexes);
+  Result<PurgeReport> run_removal(const RemovalRequest& request, const OriginIndexes& indexes);
 
   Network network_;
   LinkParameters link_;

@@ -74,11 +74,14 @@ TEST_F(RemovalTest, RefusedUnpublishChangesNothing) {
   EXPECT_TRUE(cluster.serves_content({0}, content));
 }
 
-TEST_F(RemovalTest, UnpublishWithAClockBehindThePublishersFails) {
+TEST_F(RemovalTest, ManifestFromAClockThatIsAheadCanBeUnpublishedAndReplaced) {
   TestPublisher& publisher = cluster.add_publisher(content, {0, 1}, "/future");
   publisher.options.timestamp += 1h / 1us;
   ASSERT_THAT(cluster.finish_publish(publisher), Succeeds());
-  EXPECT_THAT(cluster.unpublish_name({"/future"}, {0, 1}), FailsWith(ErrorCode::kUnavailable, "clock"));
+  EXPECT_THAT(cluster.unpublish_name({"/future"}, {0, 1}), Succeeds());
+  EXPECT_THAT(cluster.fetch_content({0, 1, 2}, "/future"), FailsWith(ErrorCode::kNotFound, ""));
+  ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/future"), Succeeds());
+  EXPECT_TRUE(cluster.serves_content({0}, Bytes(5), "/future"));
 }
 
 TEST_F(RemovalTest, UnpublishWithOneReachableOriginIsNotConfirmed) {

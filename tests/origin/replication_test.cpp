@@ -124,6 +124,15 @@ TEST_F(ReplicationTest, DamagedRecordIsRestoredWithoutFetchingData) {
   EXPECT_EQ(cluster.get_metric(1, "rankcast_origin_requests_total", "disk_read"), 0);
 }
 
+TEST_F(ReplicationTest, ScrubRewritesADamagedRecordWithoutAPeer) {
+  cluster.stop_origin(1);
+  const auto directory = get_record_directory(kStoreDirectory);
+  cluster.corrupt_file(0, directory / cluster.get_origin(0).disk.list_directory(directory)->front(), 50);
+  cluster.get_network().run_for(11min);
+  cluster.restart_origin(0);
+  EXPECT_TRUE(cluster.serves_content({0}, content));
+}
+
 TEST_F(ReplicationTest, OnlyHolderWithDamageFailsExplicitlyAndIsRepairedWhenAPeerReturns) {
   cluster.stop_origin(1);
   cluster.corrupt_file(0, payload_path, 0);
