@@ -253,7 +253,7 @@ class QueueTargetController final : public CongestionController {
   [[nodiscard]] double get_min_interval_s() const { return std::clamp(base_rtt_s_ / 4, 0.004, 0.05); }
 
   [[nodiscard]] double get_feedback_interval_s() const {
-    return std::clamp(kPacketsPerFeedback / get_usable_rate_pps(), get_min_interval_s(),
+    return std::clamp(kPacketsPerFeedback / get_usable_rate_pps(), get_min_interval_s() / 2,
                       kMaxFeedbackIntervalSeconds);
   }
 
@@ -296,7 +296,8 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] SendAllowance compute_allowance() const {
-    const double tolerance_s = std::min(1.0, kFeedbackLossTolerance * get_feedback_interval_s());
+    const double tolerance_s =
+        std::min(get_loss_rate() > 0.005 ? 2.0 : 1.0, kFeedbackLossTolerance * get_feedback_interval_s());
     const double window_s = (1.25 * base_rtt_s_) + (competition_.get_min_share() > 0 ? queue_delay_s_ : 0) +
                             (is_in_startup_ ? 2 * get_min_interval_s() : tolerance_s);
     const double window_packets = std::clamp(get_pacing_rate_pps() * window_s,

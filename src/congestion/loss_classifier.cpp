@@ -19,6 +19,7 @@ constexpr int kMinIndependentLossCount = 2;
 constexpr double kMinDrift = 0.003;
 constexpr double kDriftPerDeviation = 0.06;
 constexpr double kMinThresholdPackets = 4;
+constexpr double kThresholdBurstDeviations = 2.5;
 constexpr double kThresholdPacketsPerDeviation = 70;
 
 }  // namespace
@@ -39,7 +40,12 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
     excursion_ = {};
     return std::nullopt;
   }
-  if (excursion_.excess_loss_count < kMinThresholdPackets + (kThresholdPacketsPerDeviation * deviation) ||
+  // A few long runs are weak evidence, also when the history has too few bursts to show their variance.
+  const double burst_deviation_packets =
+      std::sqrt(std::max(0.0, excursion_.counts.squared_gap_sum - excursion_.counts.lost_count));
+  if (excursion_.excess_loss_count <
+          kMinThresholdPackets + std::max(kThresholdPacketsPerDeviation * deviation,
+                                          kThresholdBurstDeviations * burst_deviation_packets) ||
       excursion_.active_duration_s <= 0) {
     return std::nullopt;
   }

@@ -62,6 +62,7 @@ void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const R
   NextHop& hop = *request.hop;
   mark_answered(now, request);
   hop.last_nack_reason.reset();
+  hop.last_slice_time = now;
   // A neighbor that answers a verified_only Interest vouches for the slice, whatever form it has.
   const DecodeAttempt::Source source{hop.face_id, slice.coefficients.empty() || request.verified_only};
   requests_.count_slice(tag, slice.stripe);
@@ -80,7 +81,8 @@ void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const R
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.
-  if (fetch.request_tags.empty() || (!is_innovative && fetch.non_innovative_count <= kMaxChanceDependencies))
+  if (fetch.request_tags.empty() || fetch.attempt->decoder.is_complete() ||
+      (!is_innovative && fetch.non_innovative_count <= kMaxChanceDependencies))
     fetches_.queue_update(fetch);
   needs_scheduling_ = needs_scheduling_ || hop.outstanding_slices + 1 == hop.window_slices;
 }

@@ -34,7 +34,7 @@ Consumer::Implementation::Implementation(FaceTable& faces, ConsumerDelegate& del
 }
 
 void Consumer::Implementation::release_fetch(GenerationFetch& fetch) {
-  while (!fetch.request_tags.empty()) requests_.remove_request(fetch.request_tags.back());
+  requests_.remove_requests(fetch);
   verifier_.release_failed_attempt(fetch);
   needs_scheduling_ = true;
 }
@@ -81,13 +81,32 @@ void Consumer::Implementation::run_periodic_check(TimePoint now) {
     ++requests_.get_request(tag).fetch->move_count;
     requests_.cancel_request(tag);
   }
+  while (const auto duplicate = select_duplicate(now, requests_.get_requests(), list_hops))
+    send_duplicate(now, *duplicate);
   fetches_.remove_idle_contents();
+}
+
+void Consumer::Implementation::send_duplicate(TimePoint now, const Duplicate& duplicate) {
+  OutstandingRequest& original = requests_.get_request(duplicate.tag);
+  GenerationFetch& fetch = *original.fetch;
+  original.is_redundant = true;
+  const Interest interest{.key = fetch.key,
+                          .counts = original.remaining_counts,
+                          .distance = hops_.get_route(*fetch.content).distance,
+                          .verified_only = true,
+                          .is_urgent = true};
+  if (!requests_.send_request(now, fetch, *duplicate.hop, interest)) return;
+  requests_.get_request(fetch.request_tags.back()).is_redundant = true;
+  fetch.content->expected_waste_slices += duplicate.expected_waste_slices;
+  ++counters_.interests_sent;
+  ++counters_.interests_retried;
 }
 
 void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetch) {
   if (fetch.cached_page) {
     deliver_generation(now, fetch, fetch.cached_page);
   } else if (fetch.get_ranks() == fetch.full_ranks) {
+    requests_.remove_requests(fetch);
     verify_fetch(now, fetch);
   } else if (sum_counts(fetch.get_unassigned_counts()) > 0) {
     assign_urgent_demand(now, fetch);
@@ -162,8 +181,10 @@ void Consumer::Implementation::start_generations(TimePoint now) {
 
 bool Consumer::Implementation::start_generation(TimePoint now, ContentFetch& content) {
   if (!fetches_.can_start_generation(content)) return false;
-  const auto hops =
-      select_hops_for_new_generation(hops_.list_usable_hops(now, content), options_.max_active_generations);
+  std::vector<NextHop*> hops = hops_.list_usable_hops(now, content);
+  if (content.pending.empty() && content.ranges.size() == 1)
+    remove_late_hops(hops, content.count_unstarted_slices());
+  hops = select_hops_for_new_generation(std::move(hops), options_.max_active_generations);
   if (hops.empty()) return false;
   GenerationFetch& fetch = fetches_.start_generation(content);
   if (!content.layout.is_hash_page(fetch.key.index)) send_interests(now, fetch, hops, Priority::kNormal);

@@ -25,6 +25,7 @@ struct NextHop {
   Duration smoothed_rtt{};
   Duration min_rtt{};
 
+  TimePoint last_slice_time;
   size_t request_count = 0;
   size_t outstanding_slices = 0;
   size_t window_slices = 0;  ///< New generations start while `outstanding_slices` is below it.
@@ -36,6 +37,15 @@ struct NextHop {
   TimePoint quarantine_end_time;
   int quarantine_count = 0;
   TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
+
+  [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }
+  [[nodiscard]] bool is_lossy() const { return link.loss_rate > 0.005; }
+
+  /// Returns the time from an Interest to its first slice, if nothing else is queued.
+  [[nodiscard]] Duration get_latency() const { return smoothed_rtt + std::max(mean_wait, oldest_wait); }
+  [[nodiscard]] Duration get_transfer_time(size_t slice_count) const {
+    return from_seconds(static_cast<double>(slice_count) / get_rate_pps());
+  }
 };
 
 /// The faces that are not asked again until the retry delays of their Nacks have passed.
@@ -143,6 +153,13 @@ struct ContentFetch {
     return !pending.empty() || (!ranges.empty() && !is_paused);
   }
 
+  /// Returns the number of slices in the generations of the ranges that have not started.
+  [[nodiscard]] size_t count_unstarted_slices() const {
+    size_t generation_count = 0;
+    for (const Range& range : ranges) generation_count += range.end - range.begin;
+    return generation_count * sum_counts(get_full_ranks(layout.get_generation_size(0)));
+  }
+
   std::shared_ptr<const Manifest> manifest;
   ContentLayout layout;
   std::optional<Route> route;
@@ -151,6 +168,7 @@ struct ContentFetch {
   std::list<GenerationFetch*> pending;
   std::deque<Range> ranges;
   size_t active_count = 0;
+  double expected_waste_slices = 0;  ///< Of the duplicate requests so far.
   bool is_paused = false;
 };
 
@@ -167,6 +185,8 @@ struct OutstandingRequest {
   State state = State::kSent;
   bool is_urgent = false;
   bool verified_only = false;
+  bool is_redundant = false;  ///< It is a duplicate, or has one.
+
   bool is_cancelled = false;  ///< The neighbor has not confirmed the Cancel yet.
 
   /// Returns the time since the Interest was sent, less one round trip.

@@ -8,18 +8,16 @@ namespace {
 // Covers a lost Interest and scheduling delays at both ends.
 constexpr Duration kWindowMargin = 40ms;
 
+// Interests travel with the feedback for about 24 slices, and a loss burst drops many such packets in a row.
+constexpr size_t kLossMarginSlices = 250;
+constexpr Duration kMaxLossMargin = 1s;
+
 // A longer wait means that the neighbor's upstream is the bottleneck, which a larger window does not relieve.
 constexpr Duration kMaxCoveredWait = 500ms;
 constexpr size_t kMinWindowSlices = 2 * kStripeCount;
 constexpr double kSpareUtilization = 0.75;
 constexpr Duration kMinMoveGain = 15ms;
 
-double get_rate(const NextHop& hop) { return std::max(hop.link.delivery_rate_pps, 1.0); }
-Duration get_wait(const NextHop& hop) { return std::max(hop.mean_wait, hop.oldest_wait); }
-Duration get_latency(const NextHop& hop) { return hop.smoothed_rtt + get_wait(hop); }
-Duration get_transfer_time(const NextHop& hop, size_t slice_count) {
-  return from_seconds(static_cast<double>(slice_count) / get_rate(hop));
-}
 bool has_open_window(const NextHop* hop) { return hop->outstanding_slices < hop->window_slices; }
 
 // Gives each piece, one slice of every stripe that still needs one, to the assignment that `select` returns.
@@ -37,6 +35,8 @@ std::vector<Assignment> assign_pieces(std::span<NextHop* const> hops, const Stri
   return assignments;
 }
 
+}  // namespace
+
 bool has_waiting_request(const RequestTable::Requests& requests, const GenerationFetch& fetch,
                          const NextHop* hop) {
   return std::ranges::any_of(fetch.request_tags, [&](uint64_t tag) {
@@ -46,12 +46,30 @@ bool has_waiting_request(const RequestTable::Requests& requests, const Generatio
   });
 }
 
-}  // namespace
-
 size_t compute_request_window(const NextHop& hop) {
+  const Duration loss_margin =
+      hop.is_lossy() ? std::min(hop.get_transfer_time(kLossMarginSlices), kMaxLossMargin) : Duration{};
   const Duration covered_time = (hop.smoothed_rtt * (hop.link.is_in_startup ? 8 : 3) / 2) + kWindowMargin +
-                                std::min(hop.mean_wait, kMaxCoveredWait);
-  return std::max(kMinWindowSlices, static_cast<size_t>(get_rate(hop) * to_seconds(covered_time)));
+                                loss_margin + std::min(hop.mean_wait, kMaxCoveredWait);
+  return std::max(kMinWindowSlices, static_cast<size_t>(hop.get_rate_pps() * to_seconds(covered_time)));
+}
+
+void remove_late_hops(std::vector<NextHop*>& hops, size_t unstarted_slices) {
+  const auto get_start_time_s = [](const NextHop* hop) {
+    return to_seconds(std::max(hop->get_latency(), hop->get_transfer_time(hop->outstanding_slices)));
+  };
+  while (hops.size() > 1) {
+    const auto latest = std::ranges::max_element(hops, {}, get_start_time_s);
+    const double first_piece_time_s =
+        get_start_time_s(*latest) + to_seconds((*latest)->get_transfer_time(kStripeCount));
+    double earlier_slices = 0;
+    for (const NextHop* hop : hops) {
+      if (hop != *latest)
+        earlier_slices += hop->get_rate_pps() * (first_piece_time_s - get_start_time_s(hop));
+    }
+    if (earlier_slices < static_cast<double>(unstarted_slices)) return;
+    hops.erase(latest);
+  }
 }
 
 std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
@@ -60,15 +78,15 @@ std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
   double total_rate = 0;
   Duration best_latency = Duration::max();
   for (const NextHop* hop : hops) {
-    total_rate += get_rate(*hop);
-    best_latency = std::min(best_latency, get_latency(*hop));
+    total_rate += hop->get_rate_pps();
+    best_latency = std::min(best_latency, hop->get_latency());
   }
   // A share of every generation on a hop with a long latency would occupy all decoders. Such a hop gets a few
   // whole generations instead.
   const Duration buffer_time =
       from_seconds(static_cast<double>(max_active_generations * kGenerationSize * kStripeCount) / total_rate);
   const Duration max_latency = std::max(buffer_time / 4, (2 * best_latency) + kWindowMargin);
-  const auto is_lagging = [max_latency](const NextHop* hop) { return get_latency(*hop) > max_latency; };
+  const auto is_lagging = [max_latency](const NextHop* hop) { return hop->get_latency() > max_latency; };
   for (NextHop* hop : hops) {
     if (is_lagging(hop) && has_open_window(hop) && 4 * hop->request_count < max_active_generations)
       return {hop};
@@ -83,16 +101,17 @@ bool has_spare_capacity(std::span<NextHop* const> hops) {
   for (const NextHop* hop : hops) {
     if (hop->link.is_in_startup) return true;
     // By Little's law, a saturated hop has at least rate x latency slices outstanding.
-    spare_slices += (kSpareUtilization * get_rate(*hop) * to_seconds(hop->min_rtt + hop->mean_wait + 10ms)) -
-                    static_cast<double>(hop->outstanding_slices);
+    spare_slices +=
+        (kSpareUtilization * hop->get_rate_pps() * to_seconds(hop->min_rtt + hop->mean_wait + 10ms)) -
+        static_cast<double>(hop->outstanding_slices);
   }
   return spare_slices > 0;
 }
 
 std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts) {
   const auto get_weight = [](const NextHop* hop) {
-    return get_rate(*hop) * std::max(1e-6, 2 - (static_cast<double>(hop->outstanding_slices) /
-                                                static_cast<double>(hop->window_slices)));
+    return hop->get_rate_pps() * std::max(1e-6, 2 - (static_cast<double>(hop->outstanding_slices) /
+                                                     static_cast<double>(hop->window_slices)));
   };
   double total_weight = 0;
   for (const NextHop* hop : hops) total_weight += get_weight(hop);
@@ -108,8 +127,8 @@ std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const Stri
 std::vector<Assignment> split_by_finish_time(std::span<NextHop* const> hops, const StripeCounts& counts) {
   return assign_pieces(hops, counts, [](std::vector<Assignment>& assignments) -> Assignment& {
     return *std::ranges::min_element(assignments, {}, [](const Assignment& assignment) {
-      return get_latency(*assignment.hop) +
-             get_transfer_time(*assignment.hop, sum_counts(assignment.counts) + kStripeCount);
+      return assignment.hop->get_latency() +
+             assignment.hop->get_transfer_time(sum_counts(assignment.counts) + kStripeCount);
     });
   });
 }
@@ -131,7 +150,7 @@ std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable:
     if (request.is_cancelled) continue;
     // A request that has waited for some time is expected to wait as long again.
     const Duration finish_time =
-        get_transfer_time(source, queued_slices) +
+        source.get_transfer_time(queued_slices) +
         (request.state == OutstandingRequest::State::kWaiting ? request.get_wait(now) : Duration{});
     const Duration min_gain = kMinMoveGain * (1U << std::min(request.fetch->move_count, 6U));
     if (finish_time < source.smoothed_rtt + min_gain) continue;
@@ -140,9 +159,9 @@ std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable:
       if (target == &source || target->outstanding_slices + moving_slices >= target->window_slices ||
           has_waiting_request(requests, *request.fetch, target))
         continue;
-      const Duration start_time = std::max(get_transfer_time(*target, target->outstanding_slices),
-                                           source.smoothed_rtt + get_latency(*target));
-      if (start_time + get_transfer_time(*target, moving_slices + request.remaining_total) + min_gain >
+      const Duration start_time = std::max(target->get_transfer_time(target->outstanding_slices),
+                                           source.smoothed_rtt + target->get_latency());
+      if (start_time + target->get_transfer_time(moving_slices + request.remaining_total) + min_gain >
           finish_time)
         continue;
       moving_slices += request.remaining_total;

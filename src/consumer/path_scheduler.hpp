@@ -14,6 +14,13 @@ struct Assignment {
 /// Returns the number of outstanding slices that keeps the hop busy.
 size_t compute_request_window(const NextHop& hop);
 
+/// Returns whether `hop` has a request for the generation that is waiting or cancelled.
+bool has_waiting_request(const RequestTable::Requests& requests, const GenerationFetch& fetch,
+                         const NextHop* hop);
+
+/// Removes the hops whose next piece would arrive after the others have delivered all `unstarted_slices`.
+void remove_late_hops(std::vector<NextHop*>& hops, size_t unstarted_slices);
+
 /// Returns the hops that share the next new generation, or none if all windows are full.
 std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
                                                      size_t max_active_generations);

@@ -31,6 +31,9 @@ class RequestTable {
 
   /// Removes a request, and cancels it at its face unless it has ended there.
   void remove_request(uint64_t tag);
+  void remove_requests(const GenerationFetch& fetch) {
+    while (!fetch.request_tags.empty()) remove_request(fetch.request_tags.back());
+  }
 
   [[nodiscard]] const Requests& get_requests() const { return requests_; }
 

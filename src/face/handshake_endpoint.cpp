@@ -6,6 +6,9 @@ namespace {
 constexpr size_t kMaxQueuedReplies = 4096;
 constexpr int kFirstHelloCopyCount = 3;
 
+// The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
+constexpr Duration kMinHelloInterval = 2ms;
+
 // A Challenge that was delayed for longer carries a cookie that is about to expire.
 constexpr Duration kNonceLifetime = kCookieLifetime / 2;
 
@@ -62,8 +65,10 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   const Bytes datagram = encode_hello(face.hello);
   for (int copy = 0; copy < copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
   // A neighbor that refuses is reachable, so there is no outage whose end must be detected quickly.
-  const int interval_factor = face.info.handshake_error == HandshakeError::kNone ? 1 : 10;
-  face.next_hello_time = now + (interval_factor * sample_outage_probe_interval(context_->random));
+  const Duration probe_interval = sample_outage_probe_interval(context_->random);
+  const Duration backoff = kMinHelloInterval + ((now - face.first_hello_time) / 4);
+  const bool is_refused = face.info.handshake_error != HandshakeError::kNone;
+  face.next_hello_time = now + (is_refused ? 10 * probe_interval : std::min(backoff, probe_interval));
   return face.next_hello_time;
 }
 

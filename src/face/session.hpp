@@ -61,7 +61,7 @@ class Session {
  private:
   // When a Control packet must leave. kRedundant sends it at once and repeats it, because no further traffic
   // would repair its loss before a timeout.
-  enum class Urgency : uint8_t { kDelayed, kImmediate, kRedundant };
+  enum class Urgency : uint8_t { kDelayed, kImmediate, kRedundant, kAfterTimeout };
 
   struct PathValidation {
     NetworkPath path;

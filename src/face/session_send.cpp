@@ -12,7 +12,9 @@ constexpr Duration kBusyAckDelay = 40ms;
 constexpr Duration kIdleAckDelay = 2ms;
 constexpr Duration kMaxAckAdvance = 25ms;
 
+// Burst loss drops packets by count, so only further packets end a burst. A timeout is evidence of one.
 constexpr int kRedundantPacketCount = 3;
+constexpr int kPacketCountAfterTimeout = 10;
 constexpr Duration kRepeatInterval = 1ms;
 
 // Streams have no congestion control; this caps them at about 60 Mbit/s.
@@ -42,7 +44,9 @@ Duration Session::get_ack_delay() const {
 
 void Session::schedule_control_packet(TimePoint now, Urgency urgency) {
   control_time_ = std::min(control_time_, urgency == Urgency::kDelayed ? now + get_ack_delay() : now);
-  if (urgency == Urgency::kRedundant) remaining_repeat_count_ = kRedundantPacketCount - 1;
+  if (urgency == Urgency::kRedundant)
+    remaining_repeat_count_ = std::max(remaining_repeat_count_, kRedundantPacketCount - 1);
+  if (urgency == Urgency::kAfterTimeout) remaining_repeat_count_ = kPacketCountAfterTimeout - 1;
 }
 
 TimePoint Session::get_liveness_time() const {
@@ -126,7 +130,7 @@ void Session::poll_data(TimePoint now, DatagramSink& sink) {
   } else if (get_tail_probe_time() <= now) {
     tail_probe_base_time_ = now;
     is_ping_due_ = true;
-    schedule_control_packet(now, ++tail_probe_count_ > 1 ? Urgency::kRedundant : Urgency::kImmediate);
+    schedule_control_packet(now, ++tail_probe_count_ == 2 ? Urgency::kAfterTimeout : Urgency::kRedundant);
   }
 }
 
@@ -134,7 +138,7 @@ void Session::poll_control(TimePoint now, DatagramSink& sink) {
   const bool is_retransmission = get_retransmission_time() <= now;
   if (!is_retransmission && get_control_time() > now) return;
   if (is_retransmission && !is_receiving_data() && !sender_.has_queued_slices())
-    schedule_control_packet(now, Urgency::kRedundant);
+    schedule_control_packet(now, retransmission_count_ < 2 ? Urgency::kAfterTimeout : Urgency::kRedundant);
   int packet_count = 0;
   while (packet_count < kMaxControlBurstPackets &&
          std::min(get_control_time(), get_retransmission_time()) <= now) {
@@ -160,6 +164,7 @@ void Session::send_control_packet(TimePoint now, DatagramSink& sink) {
   if (sender_.has_unsettled_packets()) packet.next_sequence_number = sender_.get_next_sequence_number();
   size_t budget_bytes = kChunkBudgetBytes;
   for (size_t stream = 0; stream < kStreamCount; ++stream) {
+    if (remaining_repeat_count_ >= kRedundantPacketCount) stream_senders_[stream].renew_redundancy();
     packet.streams[stream] = {
         stream_receivers_[stream].take_ack(),
         stream_senders_[stream].take_chunks(now, rtt_.get_timeout() + get_ack_delay(), budget_bytes)};

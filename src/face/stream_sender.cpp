@@ -71,6 +71,10 @@ std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeo
   return chunks;
 }
 
+void StreamSender::renew_redundancy() {
+  for (Chunk& chunk : in_flight_) chunk.send_count = 0;
+}
+
 bool StreamSender::can_send_new_chunk() const {
   return !unsent_.empty() && in_flight_.size() < kStreamWindowChunks && in_flight_bytes_ < window_bytes_;
 }

@@ -21,6 +21,9 @@ class StreamSender {
   /// `timeout`, redundant copies of recent small ones, and new ones. They are valid until the next call.
   std::vector<StreamChunk> take_chunks(TimePoint now, Duration timeout, size_t& budget_bytes);
 
+  /// Makes the small unacknowledged chunks travel in the next three packets again.
+  void renew_redundancy();
+
   [[nodiscard]] bool can_send_new_chunk() const;
   [[nodiscard]] TimePoint get_retransmission_time(Duration timeout) const;
   [[nodiscard]] size_t get_backlog_bytes() const {
