@@ -30,6 +30,7 @@ class DelayLine {
   template <std::invocable<const Packet&> Receiver>
   void deliver_packets(TimePoint end_time, const Receiver& receiver) {
     for (; get_next_arrival_time() <= end_time; packets_.pop_front()) {
+      prefetch_second_packet();
       receiver(packets_.front());
       pool_->push_back(std::move(packets_.front().datagram));
     }
@@ -39,6 +40,15 @@ class DelayLine {
 
  private:
   void insert_packet(Packet packet);
+
+  /// A packet has left the cache during its delay.
+  void prefetch_second_packet() const {
+    constexpr size_t kCacheLineBytes = 64;
+    const auto packet = std::next(packets_.begin());
+    if (packet == packets_.end()) return;
+    for (size_t offset = 0; offset < packet->datagram.size(); offset += kCacheLineBytes)
+      __builtin_prefetch(&packet->datagram[offset]);
+  }
 
   LinkModel model_;
   BufferPool* pool_;

@@ -53,7 +53,7 @@ void SinkClient::apply_fault(TimePoint now, const Fault& fault, bool is_active) 
     options_.meter->reset_counters();
     process_.reset();
   }
-  schedule_arrival();
+  if (context_->time_zero != kNoDeadline) schedule_arrival();
 }
 
 void SinkClient::report_counters(TimePoint now) {

@@ -109,6 +109,7 @@ class Harness {
     nodes_.prepare_measurement();
     if (shard) wait_until(deadline);
     time_zero_ = shard ? deadline : get_current_time();
+    apply_due_events(0s);
     emulator_.start_measurement(time_zero_);
     nodes_.start_measurement(time_zero_);
   }
