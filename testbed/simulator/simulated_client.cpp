@@ -11,7 +11,7 @@ SimulatedClient::SimulatedClient(SimulationContext& context, size_t host_index, 
     : SimulatedProcess(context, host_index), record_(&record), meter_(record, series_) {
   record.client_index = host_index;
   record.interfaces.resize(get_host().link_indices.size());
-  if (get_host().fetch.output == OutputKind::kFile &&
+  if (get_host().fetch.output == OutputKind::kFile && !uses_baseline_client(context.scenario->run.baseline) &&
       context.network_options.payload_mode == PayloadMode::kIncluded) {
     disk_ = std::make_unique<SimulatedFileSystem>();
   }
@@ -40,13 +40,13 @@ void SimulatedClient::cancel_fetch() {
 }
 
 void SimulatedClient::start_recovery(size_t interface_index) {
-  if (node_) meter_.start_recovery(get_context().get_time_s(), interface_index);
+  if (node_ || baseline_node_) meter_.start_recovery(get_context().get_time_s(), interface_index);
 }
 
 void SimulatedClient::record_counters(TimePoint now) {
-  if (!node_) return;
-  const ConsumerCounters& counters = node_->get_counters();
-  const FetchProgress& progress = node_->get_progress();
+  if (!node_ && !baseline_node_) return;
+  const ConsumerCounters counters = visit_node([](auto& node) { return node.get_counters(); });
+  const FetchProgress progress = visit_node([](auto& node) { return node.get_progress(); });
   meter_.update_counters(get_context().get_time_s(now),
                          {.verified_bytes = progress.verified_bytes - progress.resumed_bytes,
                           .slices_received = counters.slices_received,
@@ -90,7 +90,12 @@ Node* SimulatedClient::create_node() {
     options.paths.emplace_back().routers = {context.network.get_uplink_path(to_link_id(link_index))};
   }
   if (context.options.configure_fetch) context.options.configure_fetch(get_host_index(), options);
-  node_ = std::make_unique<FetchNode>(std::move(options), *output_);
+  if (const Baseline baseline = context.scenario->run.baseline; uses_baseline_client(baseline)) {
+    baseline_node_ = std::make_unique<BaselineClient>(
+        baseline, options, std::bind_front(&SimulatedClient::check_generation, this));
+  } else {
+    node_ = std::make_unique<FetchNode>(std::move(options), *output_);
+  }
   meter_.reset_counters();
   return this;
 }
@@ -98,6 +103,7 @@ Node* SimulatedClient::create_node() {
 void SimulatedClient::destroy_node() {
   record_counters(std::max(poll_time_, get_context().network.get_time()));
   node_.reset();
+  baseline_node_.reset();
   output_.reset();
 }
 
@@ -105,14 +111,14 @@ void SimulatedClient::handle_datagram(TimePoint now, const NetworkPath& path, By
   const SimulationContext& context = get_context();
   meter_.count_received_packet(context.get_time_s(now), path.socket_index,
                                get_ip_size(context.network_options.payload_mode, datagram));
-  node_->handle_datagram(now, path, datagram);
+  visit_node([&](Node& node) { node.handle_datagram(now, path, datagram); });
 }
 
 TimePoint SimulatedClient::poll(TimePoint now, DatagramSink& sink) {
   sink_ = &sink;
   poll_time_ = now;
-  const TimePoint deadline = node_->poll(now, *this);
-  if (!node_->get_result()) return deadline;
+  const TimePoint deadline = visit_node([&](Node& node) { return node.poll(now, *this); });
+  if (!get_result()) return deadline;
   record_result(now);
   destroy_node();
   get_context().network.exit_node(get_host_id());
@@ -163,11 +169,11 @@ bool SimulatedClient::check_output_file() {
 
 void SimulatedClient::record_result(TimePoint now) {
   const double time_s = get_context().get_time_s(now);
-  if (node_->get_counters().quarantines > 0) quarantined_addresses_ = list_quarantined_addresses();
-  if (const Result<>& result = *node_->get_result(); !result) {
-    meter_.finish_fetch(time_s,
-                        node_->is_cancelled() ? Outcome::kCancelled : classify_error(result.error().code),
-                        result.error().message);
+  if (node_ && node_->get_counters().quarantines > 0) quarantined_addresses_ = list_quarantined_addresses();
+  if (const Result<>& result = *get_result(); !result) {
+    meter_.finish_fetch(
+        time_s, node_ && node_->is_cancelled() ? Outcome::kCancelled : classify_error(result.error().code),
+        result.error().message);
     return;
   }
   const bool is_complete = disk_ ? check_output_file() : std::ranges::count(is_delivered_, false) == 0;

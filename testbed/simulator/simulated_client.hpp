@@ -1,6 +1,7 @@
 // The process of a client. It meters the client's packets and compares its output with the source.
 #pragma once
 
+#include "testbed/baselines/baseline_client.hpp"
 #include "testbed/simulator/simulated_process.hpp"
 
 namespace rankcast::testbed {
@@ -34,6 +35,10 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
 
+  decltype(auto) visit_node(auto visitor) const { return node_ ? visitor(*node_) : visitor(*baseline_node_); }
+  [[nodiscard]] const std::optional<Result<>>& get_result() const {
+    return node_ ? node_->get_result() : baseline_node_->get_result();
+  }
   [[nodiscard]] const ContentObject& get_object() const;
   Result<std::unique_ptr<FetchOutput>> create_output();
   void check_generation(GenerationIndex index, const Generation& generation);
@@ -48,6 +53,7 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   std::unique_ptr<SimulatedFileSystem> disk_;
   std::unique_ptr<FetchOutput> output_;
   std::unique_ptr<FetchNode> node_;
+  std::unique_ptr<BaselineClient> baseline_node_;   ///< Replaces `node_` in some baselines.
   std::vector<bool> is_delivered_;                  ///< By generation, for a hash sink.
   std::vector<std::string> quarantined_addresses_;  ///< At the end of the fetch.
   DatagramSink* sink_ = nullptr;

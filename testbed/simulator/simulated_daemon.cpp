@@ -22,6 +22,7 @@ std::vector<std::string> SimulatedDaemon::list_quarantined_addresses() const {
 MetricList SimulatedDaemon::get_metrics() const {
   MetricList metrics;
   if (origin_) origin_->collect_metrics(metrics);
+  if (baseline_router_) baseline_router_->collect_metrics(metrics);
   if (router_) router_->get_worker(0).collect_metrics(metrics);
   return metrics;
 }
@@ -49,6 +50,7 @@ void SimulatedDaemon::destroy_node() {
   record_metrics();
   origin_.reset();
   router_.reset();
+  baseline_router_.reset();
 }
 
 Result<Node*> SimulatedDaemon::create_origin() {
@@ -94,6 +96,11 @@ Result<Node*> SimulatedDaemon::create_router() {
   }
   if (context.options.configure_router) context.options.configure_router(get_host_index(), options);
 
+  if (const Baseline baseline = context.scenario->run.baseline; uses_baseline_router(baseline)) {
+    baseline_router_ = std::make_unique<BaselineRouter>(baseline, options.faces, context.node_trust_store,
+                                                        context.list_peers(get_host_index()));
+    return baseline_router_.get();
+  }
   auto router = Router::create(std::move(options), context.node_trust_store);
   RANKCAST_RETURN_IF_ERROR(router);
   router_ = std::move(*router);

@@ -3,6 +3,7 @@
 
 #include "forwarder/router.hpp"
 #include "origin/origin_node.hpp"
+#include "testbed/baselines/baseline_router.hpp"
 #include "testbed/simulator/simulated_process.hpp"
 #include "testbed/workload/corrupting_source.hpp"
 
@@ -41,6 +42,7 @@ class SimulatedDaemon final : public SimulatedProcess {
   CorruptionControl corruption_;
   std::unique_ptr<OriginNode> origin_;
   std::unique_ptr<Router> router_;
+  std::unique_ptr<BaselineRouter> baseline_router_;
 };
 
 }  // namespace rankcast::testbed

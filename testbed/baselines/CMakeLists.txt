@@ -1,0 +1,1 @@
+rankcast_add_library(baselines rankcast_client rankcast_scenario)
