@@ -15,11 +15,14 @@ constexpr double kShareLifetimeLoopDelays = 50;
 constexpr double kCheckpointLoopDelays = 2.5;
 constexpr double kSuppressionSeconds = 2;
 
+/// A policer drops packets without delaying any.
+constexpr double kMaxPolicerDelaySeconds = 0.002;
+
 /// A delay or a rate has clearly fallen when it is below this fraction of its reference.
 constexpr double kDecreaseRatio = 0.7;
 
 // The share falls multiplicatively while congestion loss is high, so any number of flows fit the link.
-constexpr double kMaxCongestionLossRate = 0.05;
+constexpr double kMaxCongestionLossRate = 0.1;
 constexpr double kShareDecreaseFactor = 0.8;
 constexpr double kShareIncrementPerSecond = 0.05;
 constexpr double kMinLossWindowPackets = 200;
@@ -33,16 +36,27 @@ void CompetitionDetector::add_sample(const PathSample& sample, const ControlStat
     // The other traffic neither yielded to loss nor took the released capacity: it has a constant rate.
     if (share_ < kMaxShare * kShareDecreaseFactor && state.queue_delay_s < state.target_delay_s) {
       remaining_time_s_ = 0;
-      suppression_time_s_ = kSuppressionSeconds;
+      suppression_time_s_ = kSuppressionSeconds * (1 << std::min(false_detection_count_++, 5));
     }
   } else if (suppression_time_s_ > 0) {
     suppression_time_s_ -= sample.duration_s;
   } else if (detect_competitor(sample, state)) {
-    share_ = kMaxShare;
-    remaining_time_s_ = kShareLifetimeSeconds + (kShareLifetimeLoopDelays * state.loop_delay_s);
-    episode_ = {};
-    loss_window_ = {};
+    start_competing(state);
   }
+}
+
+void CompetitionDetector::handle_overflow(const ControlState& state) {
+  if (remaining_time_s_ <= 0 && suppression_time_s_ <= 0 && state.link_share < kMaxShare &&
+      state.queue_delay_s > kMaxPolicerDelaySeconds) {
+    start_competing(state);
+  }
+}
+
+void CompetitionDetector::start_competing(const ControlState& state) {
+  share_ = kMaxShare;
+  remaining_time_s_ = kShareLifetimeSeconds + (kShareLifetimeLoopDelays * state.loop_delay_s);
+  episode_ = {};
+  loss_window_ = {};
 }
 
 bool CompetitionDetector::detect_competitor(const PathSample& sample, const ControlState& state) {

@@ -11,6 +11,9 @@ class CompetitionDetector {
  public:
   void add_sample(const PathSample& sample, const ControlState& state);
 
+  /// A queue that overflows although this flow has a minor share of it is evidence too.
+  void handle_overflow(const ControlState& state);
+
   /// Returns the fraction of the bottleneck's rate to use whatever the delay is; 0 without a competitor.
   [[nodiscard]] double get_min_share() const { return remaining_time_s_ > 0 ? share_ : 0; }
 
@@ -29,6 +32,7 @@ class CompetitionDetector {
     double received_count = 0;
   };
 
+  void start_competing(const ControlState& state);
   bool detect_competitor(const PathSample& sample, const ControlState& state);
   void adapt_share(const PathSample& sample, const ControlState& state);
 
@@ -37,6 +41,7 @@ class CompetitionDetector {
   double share_ = 0;
   double remaining_time_s_ = 0;
   double suppression_time_s_ = 0;
+  int false_detection_count_ = 0;
 };
 
 }  // namespace rankcast

@@ -18,7 +18,7 @@ constexpr double kInitialWindowPackets = 32;
 constexpr double kMinInitialRatePps = 200;
 constexpr double kMaxInitialRatePps = 3000;
 
-constexpr double kStartupGain = 2.5;
+constexpr double kStartupGain = 2;
 constexpr double kMinStartupGain = 1.25;
 constexpr double kMaxStartupGain = 6;
 constexpr double kMaxJumpGain = 3;
@@ -144,6 +144,7 @@ class QueueTargetController final : public CongestionController {
 
   void handle_overflow(TimePoint now, const Overflow& overflow) {
     is_in_startup_ = false;
+    competition_.handle_overflow(get_control_state());
     peak_queue_delay_s_ = queue_.get_queue_delay_s(overflow.max_delay_s);
     is_buffer_size_known_ = peak_queue_delay_s_ < kDeepBufferSeconds;
     if (!is_buffer_size_known_) {
@@ -193,7 +194,8 @@ class QueueTargetController final : public CongestionController {
     if (is_in_startup_) {
       const bool is_link_rate_precise =
           queue_.get_jitter_s() < kNegligibleJitterSeconds && get_link_rate_gain() > 0;
-      gain_ = std::clamp(get_link_rate_gain(), is_link_rate_precise ? kMinStartupGain : kStartupGain,
+      gain_ = std::clamp(get_link_rate_gain(),
+                         is_link_rate_precise || !is_queue_empty() ? kMinStartupGain : kStartupGain,
                          kMaxStartupGain);
       return;
     }
@@ -220,6 +222,9 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] LossPhase get_loss_phase(TimePoint now, const PathSample& sample) const {
+    if (is_competing()) {
+      return LossPhase::kProbing;
+    }
     if (now < hold_end_time_) {
       return LossPhase::kHolding;
     }
@@ -240,15 +245,17 @@ class QueueTargetController final : public CongestionController {
   [[nodiscard]] bool is_queue_empty() const { return queue_delay_s_ < get_target_delay_s() / 4; }
 
   [[nodiscard]] double get_target_delay_s() const {
-    double target_s = std::min(kBaseTargetSeconds + (kTargetPackets / capacity_pps_), kMaxTargetSeconds);
-    if (is_buffer_size_known_) {
-      target_s = std::clamp(0.35 * peak_queue_delay_s_, kMinTargetSeconds, target_s);
-    }
     const double share_deficit = std::clamp((0.5 - get_link_share()) / 0.2, 0.0, 1.0);
     const double jitter_s = queue_.get_jitter_s();
-    return target_s + std::max({share_deficit * std::min(kMaxTargetSeconds, peak_queue_delay_s_),
-                                2 * jitter_s, std::min(8 * jitter_s, kMaxTargetSeconds)});
+    const double margin_s = std::max(
+        {share_deficit * kMaxTargetSeconds, 2 * jitter_s, std::min(8 * jitter_s, kMaxTargetSeconds)});
+    const double target_s =
+        std::min(kBaseTargetSeconds + (kTargetPackets / capacity_pps_), kMaxTargetSeconds) + margin_s;
+    const double limit_s = std::max({0.3 * peak_queue_delay_s_, 3 * jitter_s, kMinTargetSeconds});
+    return is_buffer_size_known_ ? std::min(target_s, limit_s) : target_s;
   }
+
+  [[nodiscard]] bool is_competing() const { return competition_.get_min_share() > 0; }
 
   [[nodiscard]] double get_min_interval_s() const { return std::clamp(base_rtt_s_ / 4, 0.004, 0.05); }
 
@@ -282,15 +289,15 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] double get_burst_packets() const {
-    const double min_packets = competition_.get_min_share() > 0 || is_queue_empty() || capacity_pps_ > 80
-                                   ? 2
-                                   : 1;  // Dispersion needs pairs.
+    const double min_packets =
+        is_competing() || is_queue_empty() || capacity_pps_ > 80 ? 2 : 1;  // Dispersion needs pairs.
     const double burst_s = std::clamp(kMaxBurstSeconds + kMaxTargetSeconds - get_target_delay_s(),
                                       kMaxBurstSeconds / 3, kMaxBurstSeconds);
     double burst_packets = std::clamp(burst_s * get_usable_rate_pps(), min_packets, kMaxBurstPackets);
     if (is_buffer_size_known_ || is_in_startup_) {
       const double buffer_packets = peak_queue_delay_s_ * get_usable_rate_pps();
-      burst_packets = std::min(burst_packets, std::max(kSafeBurstPackets, 0.35 * buffer_packets));
+      burst_packets =
+          std::min(burst_packets, std::max(kSafeBurstPackets, (is_competing() ? 0.1 : 0.3) * buffer_packets));
     }
     return burst_packets;
   }
@@ -298,7 +305,7 @@ class QueueTargetController final : public CongestionController {
   [[nodiscard]] SendAllowance compute_allowance() const {
     const double tolerance_s =
         std::min(get_loss_rate() > 0.005 ? 2.0 : 1.0, kFeedbackLossTolerance * get_feedback_interval_s());
-    const double window_s = (1.25 * base_rtt_s_) + (competition_.get_min_share() > 0 ? queue_delay_s_ : 0) +
+    const double window_s = (1.25 * base_rtt_s_) + (is_competing() ? queue_delay_s_ : 0) +
                             (is_in_startup_ ? 2 * get_min_interval_s() : tolerance_s);
     const double window_packets = std::clamp(get_pacing_rate_pps() * window_s,
                                              sample_duration_s_ == 0 ? kInitialWindowPackets : 8, 1e7);
