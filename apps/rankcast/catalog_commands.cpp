@@ -106,14 +106,14 @@ Digest hash_file(File& file, uint64_t size_bytes) {
   ProgressBar progress_bar(detect_progress_style());
   Sha256 hash;
   Bytes buffer(kGenerationBytes);
-  for (uint64_t offset = 0; const size_t read_bytes = get_or_throw(file.read_at(offset, buffer));
-       offset += read_bytes) {
+  for (uint64_t offset = 0;;) {
+    const size_t read_bytes = get_or_throw(file.read_at(offset, buffer));
     hash.add_bytes(ByteSpan(buffer).first(read_bytes));
-    if (offset == 0) continue;
+    if (read_bytes < buffer.size()) return hash.finish_digest();
+    offset += read_bytes;
     progress_bar.add_sample(get_current_time(),
                             {.label = "hashing", .completed_bytes = offset, .total_bytes = size_bytes});
   }
-  return hash.finish_digest();
 }
 
 void run_verify(const CatalogArguments& arguments) {

@@ -104,7 +104,7 @@ double OriginCluster::get_metric(size_t index, const std::string& name,
 void OriginCluster::corrupt_file(size_t index, const std::filesystem::path& path, uint64_t offset) {
   Bytes bytes = get_origin(index).disk.read_file(path).value();
   bytes.at(offset) ^= 1;
-  ASSERT_THAT(get_origin(index).disk.write_file(path, bytes), Succeeds());
+  ASSERT_THAT(get_origin(index).disk.write_file(path, bytes), is_success());
 }
 
 TestPublisher& OriginCluster::add_publisher(ByteSpan content, const OriginIndexes& indexes,
@@ -117,7 +117,7 @@ TestPublisher& OriginCluster::add_publisher(ByteSpan content, const OriginIndexe
                                      .timestamp = get_timestamp(),
                                      .private_key = kTestPrivateKey,
                                      .timeout = kOperationTimeout}});
-  EXPECT_THAT(publishers_.back().disk.write_file(kSourcePath, content), Succeeds());
+  EXPECT_THAT(publishers_.back().disk.write_file(kSourcePath, content), is_success());
   return publishers_.back();
 }
 

@@ -23,12 +23,12 @@ inline constexpr NetworkKey kTestNetworkKey{{2}};
 Bytes make_content(size_t size_bytes, uint64_t seed = 1);
 TrustStore make_trust_store(const PrivateKey& private_key = kTestPrivateKey);
 
-MATCHER(Succeeds, "") {
+MATCHER(is_success, "") {
   if (!arg) *result_listener << arg.error().message;
   return arg.has_value();
 }
 
-MATCHER_P2(FailsWith, code, text, "") {
+MATCHER_P2(has_error, code, text, "") {
   if (!arg) *result_listener << static_cast<int>(arg.error().code) << ": " << arg.error().message;
   return !arg && arg.error().code == code && arg.error().message.find(text) != std::string::npos;
 }

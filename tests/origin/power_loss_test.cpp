@@ -66,7 +66,7 @@ class FaultyPublish {
       expect_two_copies_if_served();
       publisher = &cluster_.add_publisher(content_, {0, 1});
     }
-    EXPECT_THAT(cluster_.finish_publish(*publisher), Succeeds());
+    EXPECT_THAT(cluster_.finish_publish(*publisher), is_success());
     EXPECT_TRUE(check_durability(cluster_, content_));
     return true;
   }
@@ -137,7 +137,7 @@ TEST(PowerLossTest, TornWritesAtEveryOperation) {
 TEST(PowerLossTest, AtTheAcknowledgement) {
   OriginCluster cluster(2);
   const Bytes content = make_content(kContentBytes);
-  ASSERT_THAT(cluster.publish_content(content, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
   EXPECT_TRUE(check_durability(cluster, content));
 }
 
@@ -154,7 +154,7 @@ TEST_P(OmittedSyncTest, FailsTheDurabilityCheck) {
   });
   cluster.restart_origin(1);
   const Bytes content = make_content(kContentBytes);
-  ASSERT_THAT(cluster.publish_content(content, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
   EXPECT_THAT(check_durability(cluster, content).message(), testing::HasSubstr("(origin 1)"));
 }
 

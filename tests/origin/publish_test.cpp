@@ -19,7 +19,7 @@ TEST(PublishTest, BoundarySizesAreServedByEitherOrigin) {
     const Bytes content = make_content(size_bytes);
     const std::string name = fmt::format("/size/{}", size_bytes);
     const Result<Manifest> manifest = cluster.publish_content(content, {0, 1}, name);
-    ASSERT_THAT(manifest, Succeeds());
+    ASSERT_THAT(manifest, is_success());
     EXPECT_EQ(*manifest, make_manifest(name, manifest->timestamp, content, kTestPrivateKey));
     EXPECT_TRUE(cluster.serves_content({size_bytes % 2}, content, name));
   }
@@ -29,7 +29,7 @@ TEST(PublishTest, AllReachableOriginsHoldTheContentAtSuccessDespiteLoss) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     OriginCluster cluster(4, seed, make_symmetric_link(50, 40ms, 0.1));
     const Result<Manifest> manifest = cluster.publish_content(kContent, {0, 1, 2, 3});
-    ASSERT_THAT(manifest, Succeeds());
+    ASSERT_THAT(manifest, is_success());
     for (size_t index = 0; index < 4; ++index)
       EXPECT_TRUE(cluster.get_origin(index).node->holds_content(manifest->content_id)) << seed;
   }
@@ -40,7 +40,7 @@ TEST(PublishTest, DeadThirdOriginDoesNotBlockSuccessAndReplicatesLater) {
   cluster.get_network().run_for(1s);
   cluster.stop_origin(2);
   const Result<Manifest> manifest = cluster.publish_content(kContent, {2, 0, 1});
-  ASSERT_THAT(manifest, Succeeds());
+  ASSERT_THAT(manifest, is_success());
   EXPECT_LT(cluster.get_network().get_elapsed_time(), 2500ms);
   cluster.restart_origin(2);
   EXPECT_TRUE(cluster.wait_until_held(2, *manifest));
@@ -49,24 +49,24 @@ TEST(PublishTest, DeadThirdOriginDoesNotBlockSuccessAndReplicatesLater) {
 TEST(PublishTest, OneReachableOriginFailsAndServesNothingUntilARerun) {
   OriginCluster cluster(2);
   cluster.stop_origin(1);
-  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), FailsWith(ErrorCode::kUnavailable, "no response"));
-  EXPECT_THAT(cluster.publish_content(kContent, {0}), FailsWith(ErrorCode::kUnavailable, "repeat --origin"));
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), has_error(ErrorCode::kUnavailable, "no response"));
+  EXPECT_THAT(cluster.publish_content(kContent, {0}), has_error(ErrorCode::kUnavailable, "repeat --origin"));
   EXPECT_FALSE(cluster.fetch_content({0}));
   cluster.restart_origin(0);
   cluster.restart_origin(1);
-  EXPECT_THAT(cluster.fetch_content({0, 1}), FailsWith(ErrorCode::kNotFound, ""));
+  EXPECT_THAT(cluster.fetch_content({0, 1}), has_error(ErrorCode::kNotFound, ""));
 
   TestPublisher& rerun = cluster.add_publisher(kContent, {0, 1});
-  ASSERT_THAT(cluster.finish_publish(rerun), Succeeds());
+  ASSERT_THAT(cluster.finish_publish(rerun), is_success());
   EXPECT_LT(rerun.node->get_progress().origins[0].sent_bytes, 10'000);
   EXPECT_TRUE(cluster.serves_content({0}, kContent));
 }
 
 TEST(PublishTest, OneOriginNamedTwiceFails) {
   OriginCluster cluster(2);
-  EXPECT_THAT(cluster.publish_content(kContent, {0, 0}), FailsWith(ErrorCode::kUnavailable, "same store ID"));
-  EXPECT_THAT(cluster.fetch_content({0, 1}), FailsWith(ErrorCode::kNotFound, ""));
-  EXPECT_THAT(cluster.publish_content(kContent, {0, 0, 1}), Succeeds());
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 0}), has_error(ErrorCode::kUnavailable, "same store ID"));
+  EXPECT_THAT(cluster.fetch_content({0, 1}), has_error(ErrorCode::kNotFound, ""));
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 0, 1}), is_success());
 }
 
 TEST(PublishTest, CopiedStoreCountsOnceUntilItsIdentityIsDeleted) {
@@ -75,11 +75,11 @@ TEST(PublishTest, CopiedStoreCountsOnceUntilItsIdentityIsDeleted) {
   cluster.get_origin(1).disk.copy_from(cluster.get_origin(0).disk);
   cluster.restart_origin(1);
   EXPECT_THAT(cluster.publish_content(kContent, {0, 1}),
-              FailsWith(ErrorCode::kUnavailable, "copy of its store"));
+              has_error(ErrorCode::kUnavailable, "copy of its store"));
   EXPECT_FALSE(cluster.fetch_content({0, 1}));
   ASSERT_TRUE(cluster.get_origin(1).disk.remove_file(std::filesystem::path(kStoreDirectory) / "identity"));
   cluster.restart_origin(1);
-  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), Succeeds());
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), is_success());
 }
 
 TEST(PublishTest, UntrustedKeysStoreNothing) {
@@ -87,10 +87,10 @@ TEST(PublishTest, UntrustedKeysStoreNothing) {
   const uint64_t used_bytes = cluster.get_origin(0).disk.get_used_bytes();
   TestPublisher& wrong_signer = cluster.add_publisher(kContent, {0, 1});
   wrong_signer.options.private_key = {{9}};
-  EXPECT_THAT(cluster.finish_publish(wrong_signer), FailsWith(ErrorCode::kUntrusted, "not authorized"));
+  EXPECT_THAT(cluster.finish_publish(wrong_signer), has_error(ErrorCode::kUntrusted, "not authorized"));
   TestPublisher& wrong_network = cluster.add_publisher(kContent, {0, 1});
   wrong_network.options.faces.network_key = NetworkKey{{9}};
-  EXPECT_THAT(cluster.finish_publish(wrong_network), FailsWith(ErrorCode::kUntrusted, "--network-key"));
+  EXPECT_THAT(cluster.finish_publish(wrong_network), has_error(ErrorCode::kUntrusted, "--network-key"));
   EXPECT_EQ(cluster.get_origin(0).disk.get_used_bytes(), used_bytes);
 }
 
@@ -100,10 +100,10 @@ TEST(PublishTest, KilledPublisherLeavesNothingFetchableAndARerunResumes) {
   ASSERT_TRUE(cluster.wait_until_stored(killed, kLargeContent.size() * 6 / 10));
   cluster.get_network().stop_node(killed.host);
   cluster.restart_origin(1);
-  EXPECT_THAT(cluster.fetch_content({0, 1}), FailsWith(ErrorCode::kNotFound, ""));
+  EXPECT_THAT(cluster.fetch_content({0, 1}), has_error(ErrorCode::kNotFound, ""));
 
   TestPublisher& rerun = cluster.add_publisher(kLargeContent, {0, 1});
-  ASSERT_THAT(cluster.finish_publish(rerun), Succeeds());
+  ASSERT_THAT(cluster.finish_publish(rerun), is_success());
   for (const OriginStatus& origin : rerun.node->get_progress().origins)
     EXPECT_LT(origin.sent_bytes, kLargeContent.size() * 45 / 100);
   EXPECT_TRUE(cluster.serves_content({1}, kLargeContent));
@@ -114,7 +114,7 @@ TEST(PublishTest, KilledPublisherDoesNotReserveTheName) {
   const TestPublisher& killed = cluster.start_publisher(cluster.add_publisher(kLargeContent, {0, 1}));
   ASSERT_TRUE(cluster.wait_until_stored(killed, 1));
   cluster.get_network().stop_node(killed.host);
-  ASSERT_THAT(cluster.publish_content(kContent, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(kContent, {0, 1}), is_success());
   EXPECT_TRUE(cluster.serves_content({0, 1}, kContent));
 }
 
@@ -125,7 +125,8 @@ TEST(PublishTest, PausedPublisherContinuesUnlessItsNameWasTaken) {
     ASSERT_TRUE(cluster.wait_until_stored(paused, 1));
     cluster.get_network().pause_node(paused.host);
     cluster.get_network().run_for(5s);
-    ASSERT_THAT(cluster.publish_content(kContent, {0, 1}, is_name_taken ? kTestName : "/other"), Succeeds());
+    ASSERT_THAT(cluster.publish_content(kContent, {0, 1}, is_name_taken ? kTestName : "/other"),
+                is_success());
     cluster.get_network().resume_node(paused.host);
     EXPECT_NE(cluster.finish_publish(paused).has_value(), is_name_taken);
     EXPECT_TRUE(cluster.serves_content({0, 1}, is_name_taken ? kContent : kLargeContent));
@@ -139,7 +140,7 @@ TEST(PublishTest, FailureAfterTheCertificateSaysSoAndTakesEffect) {
       cluster.wait_until([&] { return publisher.node->get_progress().phase == PublishPhase::kCertified; }));
   cluster.stop_origin(1);
   cluster.get_origin(1).disk.cut_power();
-  EXPECT_THAT(cluster.finish_publish(publisher), FailsWith(ErrorCode::kUnavailable, "may still take effect"));
+  EXPECT_THAT(cluster.finish_publish(publisher), has_error(ErrorCode::kUnavailable, "may still take effect"));
   cluster.restart_origin(1);
   EXPECT_EQ(cluster.purge_uploads(1).value().upload_count, 0);
   EXPECT_TRUE(cluster.wait_until_held(1, make_manifest(kTestName, 1, kContent, kTestPrivateKey)));
@@ -157,8 +158,8 @@ TEST(PublishTest, SourceThatChangesDuringTheUploadFails) {
     TestPublisher& publisher = cluster.start_publisher(cluster.add_publisher(kLargeContent, {0, 1}));
     ASSERT_TRUE(cluster.wait_until_stored(publisher, 1));
     ASSERT_TRUE(publisher.disk.write_file(kSourcePath, replacement));
-    EXPECT_THAT(cluster.finish_publish(publisher), FailsWith(ErrorCode::kIo, "changed"));
-    EXPECT_THAT(cluster.fetch_content({0, 1}), FailsWith(ErrorCode::kNotFound, ""));
+    EXPECT_THAT(cluster.finish_publish(publisher), has_error(ErrorCode::kIo, "changed"));
+    EXPECT_THAT(cluster.fetch_content({0, 1}), has_error(ErrorCode::kNotFound, ""));
   }
 }
 
@@ -169,7 +170,7 @@ TEST(PublishTest, SourceThatGrowsDuringHashingFails) {
   ASSERT_TRUE(publisher.disk.open_file(kSourcePath, OpenMode::kReadWrite)
                   .value()
                   ->set_size(kLargeContent.size() + 1));
-  EXPECT_THAT(cluster.finish_publish(publisher), FailsWith(ErrorCode::kIo, "changed"));
+  EXPECT_THAT(cluster.finish_publish(publisher), has_error(ErrorCode::kIo, "changed"));
 }
 
 TEST(PublishTest, FullDiskFailsFreesItsSpaceAndPermitsARerun) {
@@ -177,11 +178,11 @@ TEST(PublishTest, FullDiskFailsFreesItsSpaceAndPermitsARerun) {
   SimulatedFileSystem& disk = cluster.get_origin(1).disk;
   const uint64_t used_bytes = disk.get_used_bytes();
   disk.set_capacity(used_bytes + (kContent.size() / 2));
-  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), FailsWith(ErrorCode::kUnavailable, "No space left"));
-  EXPECT_THAT(cluster.fetch_content({0, 1}), FailsWith(ErrorCode::kNotFound, ""));
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), has_error(ErrorCode::kUnavailable, "No space left"));
+  EXPECT_THAT(cluster.fetch_content({0, 1}), has_error(ErrorCode::kNotFound, ""));
   EXPECT_EQ(disk.get_used_bytes(), used_bytes);
   disk.set_capacity(std::nullopt);
-  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), Succeeds());
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), is_success());
 }
 
 TEST(PublishTest, DiskThatDiscardsAWriteGivesNoReceipt) {
@@ -193,22 +194,22 @@ TEST(PublishTest, DiskThatDiscardsAWriteGivesNoReceipt) {
         return is_payload_write && ++write_count == 5 ? DiskFault::kSkip : DiskFault::kNone;
       });
   EXPECT_THAT(cluster.publish_content(kLargeContent, {0, 1}),
-              FailsWith(ErrorCode::kUnavailable, "has SHA-256"));
+              has_error(ErrorCode::kUnavailable, "has SHA-256"));
 }
 
 TEST(ConflictTest, NameIsImmutableEvenOnOriginsThatReturnEmpty) {
   OriginCluster cluster(3);
-  ASSERT_THAT(cluster.publish_content(kContent, {0, 1, 2}), Succeeds());
-  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(kContent, {0, 1, 2}), is_success());
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), is_success());
   EXPECT_THAT(cluster.publish_content(kOtherContent, {0, 1}),
-              FailsWith(ErrorCode::kConflict, "different content"));
+              has_error(ErrorCode::kConflict, "different content"));
   for (const size_t index : {0, 1}) {
     cluster.stop_origin(index);
     cluster.get_origin(index).disk = {};
     cluster.restart_origin(index);
   }
   EXPECT_THAT(cluster.publish_content(Bytes(1), {0, 1}),
-              FailsWith(ErrorCode::kConflict, "different content"));
+              has_error(ErrorCode::kConflict, "different content"));
 }
 
 TEST(ConflictTest, ExactlyOneOfThreeRacingPublishersSucceeds) {
@@ -229,7 +230,7 @@ TEST(ConflictTest, ExactlyOneOfThreeRacingPublishersSucceeds) {
       if (const Result<Manifest> result = cluster.finish_publish(*publisher)) {
         published_contents.push_back(publisher->disk.read_file(kSourcePath).value());
       } else {
-        EXPECT_THAT(result, FailsWith(ErrorCode::kConflict, "cannot publish"));
+        EXPECT_THAT(result, has_error(ErrorCode::kConflict, "cannot publish"));
       }
     }
     ASSERT_EQ(published_contents.size(), 1);
@@ -241,9 +242,9 @@ TEST(ConflictTest, RacingPublishersOfTheSameBytesAllSucceed) {
   OriginCluster cluster(2);
   TestPublisher& same_name = cluster.start_publisher(cluster.add_publisher(kContent, {0, 1}));
   TestPublisher& other_name = cluster.start_publisher(cluster.add_publisher(kContent, {0, 1}, "/other"));
-  EXPECT_THAT(cluster.publish_content(kContent, {1, 0}), Succeeds());
-  EXPECT_THAT(cluster.finish_publish(same_name), Succeeds());
-  EXPECT_THAT(cluster.finish_publish(other_name), Succeeds());
+  EXPECT_THAT(cluster.publish_content(kContent, {1, 0}), is_success());
+  EXPECT_THAT(cluster.finish_publish(same_name), is_success());
+  EXPECT_THAT(cluster.finish_publish(other_name), is_success());
   EXPECT_TRUE(cluster.serves_content({0}, kContent, "/other"));
 }
 
@@ -258,7 +259,7 @@ TEST(ConflictTest, PartitionedPublishesStayFetchableByContentIdUntilOneIsUnpubli
       cluster.serves_content({0}, kContent, to_string(ContentReference{kTestName, first.content_id})));
   EXPECT_TRUE(
       cluster.serves_content({0}, kOtherContent, to_string(ContentReference{kTestName, second.content_id})));
-  ASSERT_THAT(cluster.unpublish_name({kTestName, first.content_id}, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.unpublish_name({kTestName, first.content_id}, {0, 1}), is_success());
   EXPECT_TRUE(cluster.serves_content({0, 1, 2, 3}, kOtherContent));
 }
 

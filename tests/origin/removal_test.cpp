@@ -16,34 +16,34 @@ class RemovalTest : public testing::Test {
 
 TEST_F(RemovalTest, UnpublishFreesAllDisksAndTheName) {
   ASSERT_TRUE(cluster.serves_content({0}, content));
-  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
   EXPECT_FALSE(has_payload(0));
   EXPECT_TRUE(cluster.wait_until([&] { return !has_payload(2); }));
-  EXPECT_THAT(cluster.fetch_content({0, 1, 2}), FailsWith(ErrorCode::kNotFound, ""));
-  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  EXPECT_THAT(cluster.fetch_content({0, 1, 2}), has_error(ErrorCode::kNotFound, ""));
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
 
   const Bytes replacement = make_content(1000, 2);
-  ASSERT_THAT(cluster.publish_content(replacement, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(replacement, {0, 1}), is_success());
   cluster.restart_origin(0);
   EXPECT_TRUE(cluster.serves_content({0}, replacement));
 }
 
 TEST_F(RemovalTest, ReturningOriginCannotUndoAnUnpublishEvenAfterAPowerLoss) {
   cluster.stop_origin(2);
-  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1, 2}), Succeeds());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1, 2}), is_success());
   for (const size_t index : {0, 1, 2}) {
     cluster.get_origin(index).disk.cut_power();
     cluster.restart_origin(index);
   }
   EXPECT_FALSE(cluster.wait_until_held(0, manifest, 10s));
   for (const size_t index : {0, 1, 2}) EXPECT_FALSE(has_payload(index));
-  EXPECT_THAT(cluster.fetch_content({0, 1, 2}), FailsWith(ErrorCode::kNotFound, ""));
+  EXPECT_THAT(cluster.fetch_content({0, 1, 2}), has_error(ErrorCode::kNotFound, ""));
 }
 
 TEST_F(RemovalTest, OriginThatMissedAnUnpublishAndARepublishHoldsTheContentAgain) {
   cluster.stop_origin(2);
-  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
-  ASSERT_THAT(cluster.publish_content(content, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
   cluster.restart_origin(2);
   cluster.get_network().run_for(10s);
   cluster.isolate_origins();
@@ -51,8 +51,8 @@ TEST_F(RemovalTest, OriginThatMissedAnUnpublishAndARepublishHoldsTheContentAgain
 }
 
 TEST_F(RemovalTest, UnpublishKeepsContentThatAnotherNameUses) {
-  ASSERT_THAT(cluster.publish_content(content, {0, 1}, "/other"), Succeeds());
-  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}, "/other"), is_success());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
   cluster.isolate_origins();
   EXPECT_TRUE(cluster.serves_content({0}, content, "/other"));
 }
@@ -61,33 +61,33 @@ TEST_F(RemovalTest, UnpublishWorksOnAFullDisk) {
   for (const size_t index : {0, 1})
     cluster.get_origin(index).disk.set_capacity(cluster.get_origin(index).disk.get_used_bytes());
   cluster.restart_origin(0);
-  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
   EXPECT_FALSE(has_payload(0));
 }
 
 TEST_F(RemovalTest, RefusedUnpublishChangesNothing) {
   EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}, PrivateKey{{9}}),
-              FailsWith(ErrorCode::kUntrusted, ""));
-  EXPECT_THAT(cluster.unpublish_name({"/unknown"}, {0, 1}), FailsWith(ErrorCode::kNotFound, "not published"));
+              has_error(ErrorCode::kUntrusted, ""));
+  EXPECT_THAT(cluster.unpublish_name({"/unknown"}, {0, 1}), has_error(ErrorCode::kNotFound, "not published"));
   EXPECT_THAT(cluster.unpublish_name({kTestName, ContentId{}}, {0, 1}),
-              FailsWith(ErrorCode::kNotFound, "not published"));
+              has_error(ErrorCode::kNotFound, "not published"));
   EXPECT_TRUE(cluster.serves_content({0}, content));
 }
 
 TEST_F(RemovalTest, ManifestFromAClockThatIsAheadCanBeUnpublishedAndReplaced) {
   TestPublisher& publisher = cluster.add_publisher(content, {0, 1}, "/future");
   publisher.options.timestamp += 1h / 1us;
-  ASSERT_THAT(cluster.finish_publish(publisher), Succeeds());
-  EXPECT_THAT(cluster.unpublish_name({"/future"}, {0, 1}), Succeeds());
-  EXPECT_THAT(cluster.fetch_content({0, 1, 2}, "/future"), FailsWith(ErrorCode::kNotFound, ""));
-  ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/future"), Succeeds());
+  ASSERT_THAT(cluster.finish_publish(publisher), is_success());
+  EXPECT_THAT(cluster.unpublish_name({"/future"}, {0, 1}), is_success());
+  EXPECT_THAT(cluster.fetch_content({0, 1, 2}, "/future"), has_error(ErrorCode::kNotFound, ""));
+  ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/future"), is_success());
   EXPECT_TRUE(cluster.serves_content({0}, Bytes(5), "/future"));
 }
 
 TEST_F(RemovalTest, UnpublishWithOneReachableOriginIsNotConfirmed) {
   cluster.stop_origin(1);
   EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}),
-              FailsWith(ErrorCode::kUnavailable, "may still take effect"));
+              has_error(ErrorCode::kUnavailable, "may still take effect"));
 }
 
 TEST_F(RemovalTest, PurgeRemovesOnlyAbandonedUploadsUnderItsPrefix) {

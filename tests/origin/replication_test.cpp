@@ -62,9 +62,9 @@ TEST_F(ReplicationTest, NamePrefixesLimitPublishingAndReplication) {
   cluster.get_origin(1).disk = {};
   cluster.get_origin(1).options.name_prefixes = {"/studio/gam", "/tools"};
   cluster.restart_origin(1);
-  EXPECT_THAT(cluster.publish_content(content, {0, 1}), FailsWith(ErrorCode::kUnavailable, "--prefix"));
+  EXPECT_THAT(cluster.publish_content(content, {0, 1}), has_error(ErrorCode::kUnavailable, "--prefix"));
   EXPECT_FALSE(cluster.wait_until_held(1, manifest, 10s));
-  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/tools/editor"), Succeeds());
+  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/tools/editor"), is_success());
 }
 
 TEST_F(ReplicationTest, BitRotFoundByAReadIsRepairedWhileTheFetchCompletes) {
@@ -136,7 +136,7 @@ TEST_F(ReplicationTest, ScrubRewritesADamagedRecordWithoutAPeer) {
 TEST_F(ReplicationTest, OnlyHolderWithDamageFailsExplicitlyAndIsRepairedWhenAPeerReturns) {
   cluster.stop_origin(1);
   cluster.corrupt_file(0, payload_path, 0);
-  EXPECT_THAT(cluster.fetch_content({0}), FailsWith(ErrorCode::kUnavailable, ""));
+  EXPECT_THAT(cluster.fetch_content({0}), has_error(ErrorCode::kUnavailable, ""));
   cluster.get_network().run_for(2min);
   EXPECT_EQ(cluster.get_metric(0, "rankcast_store_damaged_contents"), 1);
   cluster.restart_origin(1);
@@ -146,7 +146,7 @@ TEST_F(ReplicationTest, OnlyHolderWithDamageFailsExplicitlyAndIsRepairedWhenAPee
 
 TEST_F(ReplicationTest, RepublishRepairsDamageThatAllHoldersShare) {
   for (const size_t index : {0, 1}) cluster.corrupt_file(index, payload_path, 0);
-  ASSERT_THAT(cluster.publish_content(content, {0, 1}), Succeeds());
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
   for (const size_t index : {0, 1})
     EXPECT_TRUE(cluster.get_origin(index).disk.read_file(payload_path) == content);
 }
@@ -161,7 +161,7 @@ TEST_F(ReplicationTest, ContentOfARemovedKeyIsServedAgainAfterARepublishWithTheN
   }
   TestPublisher& publisher = cluster.add_publisher(content, {0, 1});
   publisher.options.private_key = kNewKey;
-  ASSERT_THAT(cluster.finish_publish(publisher), Succeeds());
+  ASSERT_THAT(cluster.finish_publish(publisher), is_success());
   EXPECT_LT(publisher.node->get_progress().origins[0].sent_bytes, 10'000);
   cluster.restart_origin(0);
   EXPECT_TRUE(cluster.serves_content({0}, content));
