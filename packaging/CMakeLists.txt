@@ -9,6 +9,7 @@ install(DIRECTORY ../docs ../examples TYPE DOC)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY ../deploy/ DESTINATION ${CMAKE_INSTALL_DATADIR}/rankcast)
 
 set(cmake_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rankcast)
 install(EXPORT rankcast NAMESPACE rankcast:: FILE rankcast-config.cmake DESTINATION ${cmake_directory})

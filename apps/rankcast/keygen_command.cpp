@@ -52,6 +52,7 @@ void add_keygen_command(CLI::App& app) {
       ->required();
   command->callback([directory] {
     const std::filesystem::path path = *directory;
+    if (path.empty()) throw CLI::ValidationError("DIRECTORY", "the path is empty");
     generate_key_files(path);
     print_line(format_table({
         {path / kPrivateKeyFileName, "secret, for the publisher (--key)"},

@@ -8,6 +8,10 @@
 namespace rankcast {
 
 void PeerResolver::set_peers(std::vector<std::string> peers) {
+  // Numeric addresses go first, so that they never wait for a DNS server.
+  std::ranges::partition(peers, [](const std::string& text) {
+    return parse_ip_address(text.substr(0, text.rfind(':'))).has_value();
+  });
   const std::scoped_lock lock(mutex_);
   configured_texts_ = std::move(peers);
   has_new_configuration_ = true;

@@ -1,7 +1,11 @@
 #include "daemon/router_daemon.hpp"
 
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
+#include "cli/units.hpp"
 #include "daemon/daemon_runner.hpp"
 #include "forwarder/router.hpp"
 
@@ -30,6 +34,14 @@ class RouterService final : public DaemonService {
   std::unique_ptr<Router> router_;
 };
 
+void check_cache_size(uint64_t cache_size_bytes) {
+  const auto memory_bytes = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  if (cache_size_bytes < memory_bytes) return;
+  spdlog::warn(
+      "--cache-size ({}) exceeds this machine's memory ({}); the router can be killed as its cache fills",
+      format_size(cache_size_bytes), format_size(memory_bytes));
+}
+
 RouterOptions make_router_options(const DaemonContext& context) {
   RouterOptions options = context.config.router;
   options.faces = context.faces;
@@ -48,7 +60,8 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
   const auto create_service = [&](const DaemonContext& context) -> Result<std::unique_ptr<DaemonService>> {
     RouterOptions options = make_router_options(context);
     if (modify_options) modify_options(options);
-    Result<std::unique_ptr<Router>> router = Router::create(std::move(options), context.config.trust_store);
+    check_cache_size(options.cache_size_bytes);
+    Result<std::unique_ptr<Router>> router = Router::create(options, context.config.trust_store);
     RANKCAST_RETURN_IF_ERROR(router);
     return std::make_unique<RouterService>(std::move(*router));
   };

@@ -3,10 +3,15 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include "content/name.hpp"
 #include "io/posix_file_system.hpp"
 
 namespace rankcast {
 namespace {
+
+/// The TOML parser recurses once per component of a dotted key, and overflows the stack at about 30,000. This
+/// limit allows 2,000 peers.
+constexpr ptrdiff_t kMaxDotCount = 8192;
 
 Result<SettingValue> convert_scalar(const toml::node& node, std::string_view key,
                                     const std::filesystem::path& path) {
@@ -40,12 +45,31 @@ Result<std::vector<SettingValue>> convert_values(const toml::node& node, const S
   return values;
 }
 
+/// Returns the text before the '=' in a line, or nothing if it has none.
+std::string_view find_key_of_line(std::string_view text, size_t line_number) {
+  for (size_t number = 1; number < line_number; ++number) text.remove_prefix(text.find('\n') + 1);
+  const size_t end_index = text.find_first_of("=\n");
+  return end_index != std::string_view::npos && text[end_index] == '=' ? trim_text(text.substr(0, end_index))
+                                                                       : "";
+}
+
 Result<toml::table> parse_toml(std::string_view text, const std::filesystem::path& path) {
+  if (std::ranges::count(text, '.') > kMaxDotCount) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: the file has more than {} dots", path.native(),
+                      kMaxDotCount);
+  }
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}:{}: {}", path.native(), error.source().begin.line,
-                      error.source().begin.column, error.description());
+    const size_t line_number = error.source().begin.line;
+    const std::string_view key = find_key_of_line(text, line_number);
+    if (key.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.native(), line_number,
+                        error.description());
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}:{}: {}: {}\n  addresses, paths and sizes with a unit need quotes", path.native(),
+                      line_number, key, error.description());
   }
 }
 

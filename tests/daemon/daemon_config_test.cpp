@@ -84,7 +84,7 @@ TEST_F(DaemonConfigTest, ErrorsNameTheLineAndTheKey) {
            {"threads = [1, 2]", "node.toml:4: threads: expected one string or number"},
            {"cache-size = '8G'", "node.toml:4: cache-size: the size \"8G\" is ambiguous"},
            {"cache-size = 8", "node.toml:4: cache-size: expected 1048576 to "},
-           {"cache-size = 8GiB", "node.toml:4:"},
+           {"cache-size = 8GiB", "node.toml:4: cache-size: Error while parsing"},
            {"peer = [\n'a.test:1',\n'b.test']", "node.toml:6: peer: invalid address \"b.test\""},
            {"peer = '[::1]:1'", "node.toml:4: peer: [::1]:1 and the listen address 127.0.0.1:1 differ"},
            {"log-level = 'all'", "node.toml:4: log-level: expected debug"},
@@ -94,6 +94,14 @@ TEST_F(DaemonConfigTest, ErrorsNameTheLineAndTheKey) {
     ASSERT_FALSE(config) << lines;
     EXPECT_EQ(config.error().code, ErrorCode::kInvalidArgument);
     EXPECT_THAT(config.error().message, HasSubstr(expected_message));
+  }
+}
+
+TEST_F(DaemonConfigTest, RejectsDeeplyNestedKeys) {
+  for (const size_t depth : {8'000, 32'000, 400'000}) {
+    std::string line;
+    for (size_t level = 0; level < depth; ++level) line += "a.";
+    EXPECT_FALSE(load_config(line + "a = 1"));
   }
 }
 

@@ -8,8 +8,9 @@ import os
 import re
 from pathlib import Path
 
+from .capture import Capture
 from .namespace import Namespace
-from .processes import RANKCAST, Daemon, Process, run_rankcast
+from .processes import RANKCAST, Daemon, Process, run_rankcast, wait_until
 from .relay import Relay
 
 
@@ -104,6 +105,13 @@ class Network(contextlib.ExitStack):
 
     def create_namespace(self):
         return self.enter_context(contextlib.closing(Namespace()))
+
+    def start_capture(self, namespace, interface_name):
+        """Captures the UDP traffic of an interface in one of this network's namespaces."""
+        capture = self.start_process("dumpcap", "-q", "-B", 64, "-i", interface_name, "-f", "udp",
+                                     namespace=namespace, process_class=Capture)
+        wait_until(lambda: "File:" in capture.read_stderr(), "the capture to start")
+        return capture
 
     def create_content(self, size_bytes, name=None):
         """Writes a random file without publishing it."""
