@@ -23,5 +23,5 @@ The endpoint is read-only. A bearer token for `prefetch` would have been a secon
 uses a face that the network key authenticates instead.
 
 A configuration file with one key of 400,000 dotted components overflowed the stack of toml++, whose nesting limit
-covers only arrays and inline tables. A minute of fuzzing did not find it, because its inputs are small. The file is
-limited to 64 KiB.
+covers only arrays and inline tables. A minute of fuzzing did not find it, because its inputs are small. A size limit of
+64 KiB was not enough: 32,000 components also crashed. The number of dots is limited to 8,192.

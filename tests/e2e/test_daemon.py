@@ -20,7 +20,8 @@ def start_configured_router(network, **settings):
 
 
 def list_neighbors(daemon):
-    return [neighbor["address"] for neighbor in daemon.get_status()["neighbors"] if neighbor["state"] == "usable"]
+    neighbors = daemon.get_status()["neighbors"]
+    return [neighbor["address"] for neighbor in neighbors if neighbor["state"] == "usable"]
 
 
 @pytest.mark.parametrize("role", ["origin", "router"])
@@ -47,7 +48,8 @@ def test_example_config_starts_and_a_signal_gives_exit_code_0(network, role, sig
 ])
 def test_invalid_configuration_gives_exit_code_2(network, settings, arguments, expected_message):
     config_path = write_router_config(network, **settings)
-    assert expected_message in run_rankcast("router", "--config", config_path, *arguments, expected_code=2).stderr
+    result = run_rankcast("router", "--config", config_path, *arguments, expected_code=2)
+    assert expected_message in result.stderr
 
 
 def test_second_router_cannot_take_the_ports_of_the_first(network):

@@ -38,7 +38,7 @@ def test_status_without_a_response_is_unavailable():
 
 def test_admin_endpoint_is_read_only(network):
     daemon = network.start_router()
-    for method, path, expected_code in [("POST", "/status", 405), ("DELETE", "/metrics", 405), ("GET", "/", 404)]:
+    for method, path, expected_code in [("POST", "/status", 405), ("PUT", "/", 405), ("GET", "/", 404)]:
         with pytest.raises(urllib.error.HTTPError) as error:
             daemon.request_admin(path, method)
         assert error.value.code == expected_code

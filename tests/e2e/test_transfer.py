@@ -10,7 +10,7 @@ GENERATION_BYTES = 32 * SEGMENT_BYTES
 
 
 def start_interrupted_fetch(network, routers, *arguments):
-    """Returns a fetch whose relays have each delivered 1 MB of 12 MB and now drop everything, and the relays."""
+    """Returns a fetch and its relays, which have each delivered 1 MB of 12 MB and now drop everything."""
     content = network.publish_content(12_000_000)
     relays = [network.start_relay(router, byte_limit=1_000_000) for router in routers]
     fetch = network.start_fetch(content, relays, *arguments)

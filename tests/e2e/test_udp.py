@@ -66,7 +66,7 @@ def test_replies_leave_from_the_dialed_address(network, hosts, listen_host, dial
         rows = capture.read_fields("rankcast.type", "_ws.col.Source", display_filter="udp.srcport == 6363")
         return {(int(packet_type), source) for packet_types, [source] in rows for packet_type in packet_types}
 
-    challenge, reset, control, data = ((packet_type, dialed_host.strip("[]")) for packet_type in [2, 5, 6, 128])
+    challenge, reset, control, data = ((number, dialed_host.strip("[]")) for number in [2, 5, 6, 128])
     wait_until(lambda: data in list_replies(), "Data from the dialed address")
     router.kill()
     router.restart()
