@@ -18,10 +18,11 @@ bool add_slice(DecodeAttempt& attempt, const DecodeAttempt::Source& source, cons
   const auto source_tag =
       static_cast<uint16_t>(std::ranges::find(attempt.sources, source) - attempt.sources.begin());
   const bool is_innovative =
-      source.is_verified ? attempt.decoder.add_slice(slice.stripe, slice.seed, slice.payload, source_tag)
-                         : attempt.decoder.add_slice(
-                               slice.stripe, ByteReader(slice.coefficients).read_array<kGenerationSize>(),
-                               slice.payload, source_tag);
+      slice.coefficients.empty()
+          ? attempt.decoder.add_slice(slice.stripe, slice.seed, slice.payload, source_tag)
+          : attempt.decoder.add_slice(slice.stripe,
+                                      ByteReader(slice.coefficients).read_array<kGenerationSize>(),
+                                      slice.payload, source_tag);
   if (is_innovative && source_tag == attempt.sources.size()) attempt.sources.push_back(source);
   return is_innovative;
 }
