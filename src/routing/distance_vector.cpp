@@ -88,8 +88,10 @@ bool DistanceVector::is_feasible(const Destination& destination, const RouteAdve
 
 Distance DistanceVector::get_distance_via(FaceId face_id, const RouteAdvertisement& advertisement) const {
   const Neighbor& neighbor = neighbors_->at(face_id);
-  if (neighbor.state != NeighborState::kUsable) return kInfiniteDistance;
-  const int cost = neighbor.role == Role::kOrigin && advertisement.distance > 0 ? kOriginTransitCost : 1;
+  if (neighbor.state == NeighborState::kSilent || neighbor.state == NeighborState::kDuplicate)
+    return kInfiniteDistance;
+  int cost = neighbor.state == NeighborState::kQuarantined ? kQuarantineCost : 1;
+  if (neighbor.role == Role::kOrigin && advertisement.distance > 0) cost += kOriginTransitCost;
   return static_cast<Distance>(std::min<int>(advertisement.distance + cost, kInfiniteDistance));
 }
 

@@ -7,9 +7,13 @@
 
 namespace rankcast {
 
-/// The cost of passing through an origin; any other link costs 1. Origins relay routing messages but not
+/// A usable link costs 1. A quarantined link is used only if there is no clean path, because the neighbor may
+/// have stopped corrupting, and what it sends is verified anyway.
+inline constexpr Distance kQuarantineCost = 128;
+
+/// The additional cost of passing through an origin. Origins relay routing messages but not
 /// Interests, so a route at this distance or more carries only routing messages.
-inline constexpr Distance kOriginTransitCost = 256;
+inline constexpr Distance kOriginTransitCost = 2048;
 
 class DistanceVector {
  public:

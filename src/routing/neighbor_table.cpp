@@ -1,9 +1,25 @@
 #include "routing/neighbor_table.hpp"
 
-#include <set>
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 namespace rankcast {
+namespace {
+
+constexpr Duration kHandshakeCheckInterval = 1s;
+
+void log_neighbor_event(spdlog::level::level_enum level, const Neighbor& neighbor, std::string_view state) {
+  spdlog::log(level, "{} {} is {}", to_string(neighbor.role), neighbor.address.to_string(), state);
+}
+
+void set_neighbor_state(Neighbor& neighbor, NeighborState state) {
+  if (std::exchange(neighbor.state, state) == state) return;
+  log_neighbor_event(state == NeighborState::kQuarantined ? spdlog::level::warn : spdlog::level::info,
+                     neighbor, to_string(state));
+}
+
+}  // namespace
 
 void NeighborTable::set_peers(const std::vector<SocketAddress>& addresses) {
   std::map<SocketAddress, FaceId> old_peers = std::exchange(peers_, {});
@@ -20,37 +36,65 @@ bool NeighborTable::add_face(FaceId face_id) {
     return false;
   // Operators often give all nodes one peer list, which then names each node itself.
   if (face->remote_node_id == faces_->get_options().node_id) return false;
-  neighbors_[face_id] = {.node_id = face->remote_node_id, .role = face->remote_role};
+  neighbors_[face_id] = {
+      .node_id = face->remote_node_id, .role = face->remote_role, .address = face->path.remote};
+  log_neighbor_event(spdlog::level::info, neighbors_[face_id], "connected");
   return true;
+}
+
+void NeighborTable::remove_face(FaceId face_id) {
+  if (const auto node = neighbors_.extract(face_id))
+    log_neighbor_event(spdlog::level::info, node.mapped(), "disconnected");
 }
 
 TimePoint NeighborTable::update_states(TimePoint now) {
   std::erase_if(quarantine_end_times_, [now](const auto& item) { return item.second <= now; });
   std::set<NodeId> quarantined_nodes;
   std::set<NodeId> nodes_with_preferred_face;
-  for (auto& [face_id, neighbor] : neighbors_) {
-    const FaceInfo* face = faces_->find_face(face_id);
+  for (const auto& [face_id, neighbor] : neighbors_) {
     if (quarantine_end_times_.contains(face_id)) quarantined_nodes.insert(neighbor.node_id);
-    if (face == nullptr || face->state != FaceState::kUp) {
-      neighbor.state = NeighborState::kSilent;
-    } else if (is_opened_by_lower_node(*face)) {
-      neighbor.state = NeighborState::kUsable;
+    if (is_responding(face_id) && is_opened_by_lower_node(face_id))
       nodes_with_preferred_face.insert(neighbor.node_id);
-    } else {
-      neighbor.state = NeighborState::kDuplicate;
-    }
   }
   for (auto& [face_id, neighbor] : neighbors_) {
-    if (neighbor.state == NeighborState::kSilent) continue;
-    if (!nodes_with_preferred_face.contains(neighbor.node_id)) neighbor.state = NeighborState::kUsable;
-    if (quarantined_nodes.contains(neighbor.node_id)) neighbor.state = NeighborState::kQuarantined;
+    if (!is_responding(face_id)) {
+      set_neighbor_state(neighbor, NeighborState::kSilent);
+    } else if (!is_opened_by_lower_node(face_id) && nodes_with_preferred_face.contains(neighbor.node_id)) {
+      set_neighbor_state(neighbor, NeighborState::kDuplicate);
+    } else if (quarantined_nodes.contains(neighbor.node_id)) {
+      set_neighbor_state(neighbor, NeighborState::kQuarantined);
+    } else {
+      set_neighbor_state(neighbor, NeighborState::kUsable);
+    }
   }
   TimePoint deadline = kNoDeadline;
   for (const auto& [face_id, end_time] : quarantine_end_times_) deadline = std::min(deadline, end_time);
   return deadline;
 }
 
-bool NeighborTable::is_opened_by_lower_node(const FaceInfo& face) const {
+TimePoint NeighborTable::log_handshake_errors(TimePoint now) {
+  TimePoint deadline = kNoDeadline;
+  const std::set<SocketAddress> logged_peers = std::exchange(failing_peers_, {});
+  for (const auto& [address, face_id] : peers_) {
+    const FaceInfo* face = faces_->find_face(face_id);
+    if (face == nullptr || face->state != FaceState::kConnecting) continue;
+    deadline = now + kHandshakeCheckInterval;
+    if (face->handshake_error == HandshakeError::kNone) continue;
+    failing_peers_.insert(address);
+    if (logged_peers.contains(address)) continue;
+    spdlog::warn("cannot connect to --peer {}: {}", address.to_string(),
+                 describe_handshake_error(face->handshake_error));
+  }
+  return deadline;
+}
+
+bool NeighborTable::is_responding(FaceId face_id) const {
+  const FaceInfo* face = faces_->find_face(face_id);
+  return face != nullptr && face->state == FaceState::kUp;
+}
+
+bool NeighborTable::is_opened_by_lower_node(FaceId face_id) const {
+  const FaceInfo& face = *faces_->find_face(face_id);
   return face.is_outgoing == (faces_->get_options().node_id < face.remote_node_id);
 }
 

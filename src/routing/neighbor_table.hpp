@@ -1,11 +1,13 @@
 // The configured peers, and the state of each face to a router or an origin.
 #pragma once
 
+#include <set>
+
 #include "face/face_table.hpp"
 
 namespace rankcast {
 
-/// Only kUsable has a finite cost.
+/// kDuplicate and kSilent have an infinite cost.
 enum class NeighborState : uint8_t {
   kUsable,
   kDuplicate,  ///< Both nodes name each other, and the face that the lower NodeId opened is usable.
@@ -17,6 +19,7 @@ struct Neighbor {
   NodeId node_id{};
   Role role = Role::kRouter;
   NeighborState state = NeighborState::kUsable;
+  SocketAddress address;
 };
 
 /// The faces that have a session.
@@ -30,20 +33,25 @@ class NeighborTable {
 
   /// Returns false, and does nothing, unless the face leads to another router or origin.
   bool add_face(FaceId face_id);
-  void remove_face(FaceId face_id) { neighbors_.erase(face_id); }
+  void remove_face(FaceId face_id);
   void quarantine_face(FaceId face_id, TimePoint end_time) { quarantine_end_times_[face_id] = end_time; }
 
   /// Recomputes every state. Returns when the next quarantine ends.
   TimePoint update_states(TimePoint now);
 
+  /// Logs each configured peer whose handshake has started to fail. Returns when to call it again.
+  TimePoint log_handshake_errors(TimePoint now);
+
   [[nodiscard]] const NeighborMap& get_neighbors() const { return neighbors_; }
   [[nodiscard]] const std::map<SocketAddress, FaceId>& get_peers() const { return peers_; }
 
  private:
-  [[nodiscard]] bool is_opened_by_lower_node(const FaceInfo& face) const;
+  [[nodiscard]] bool is_responding(FaceId face_id) const;
+  [[nodiscard]] bool is_opened_by_lower_node(FaceId face_id) const;
 
   FaceTable* faces_;
   std::map<SocketAddress, FaceId> peers_;
+  std::set<SocketAddress> failing_peers_;
   NeighborMap neighbors_;
   std::map<FaceId, TimePoint> quarantine_end_times_;  ///< A quarantine outlasts the session.
 };

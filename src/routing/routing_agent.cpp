@@ -140,8 +140,9 @@ class RoutingAgent::Implementation final : public FaceListener {
       routes_.invalidate_routes();
     }
     const bool have_routes_changed = routes_.update_routes(now);
-    deadline_ = std::min({neighbor_deadline_, origin_log_ ? origin_log_->poll(now) : kNoDeadline,
-                          replicator_.poll(now), queries_.poll(now), directory_.poll(now)});
+    deadline_ = std::min({neighbor_deadline_, neighbors_.log_handshake_errors(now),
+                          origin_log_ ? origin_log_->poll(now) : kNoDeadline, replicator_.poll(now),
+                          queries_.poll(now), directory_.poll(now)});
 
     for (const Tombstone& tombstone : std::exchange(received_tombstones_, {}))
       adopt_tombstone(now, tombstone);
@@ -237,6 +238,7 @@ RoutingAgent::~RoutingAgent() = default;
 
 void RoutingAgent::set_peers(const std::vector<SocketAddress>& peers) {
   implementation_->neighbors_.set_peers(peers);
+  implementation_->schedule_poll();
 }
 
 void RoutingAgent::set_trust_store(TrustStore trust_store) {

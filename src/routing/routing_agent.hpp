@@ -64,7 +64,7 @@ class RoutingAgent {
   /// Returns the newest trusted tombstone that revokes `manifest`.
   [[nodiscard]] std::optional<Tombstone> find_tombstone(const Manifest& manifest) const;
 
-  /// Gives the link to the face's neighbor an infinite cost until `end_time`.
+  /// Until `end_time`, routes avoid the face's neighbor if there is any other path.
   void quarantine_face(FaceId face_id, TimePoint end_time);
 
   /// Makes this node an origin. Call it once, when the store is loaded, and add the stored tombstones and

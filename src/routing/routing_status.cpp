@@ -20,21 +20,27 @@ std::string_view describe_peer_without_routes(const FaceInfo& face) {
   return face.state == FaceState::kConnecting ? describe_handshake_error(face.handshake_error) : "this node";
 }
 
+json describe_face(const FaceInfo& face, std::string_view state) {
+  const bool has_session = face.state != FaceState::kConnecting;
+  return {{"address", face.path.remote.to_string()},
+          {"state", state},
+          {"role", has_session ? json(to_string(face.remote_role)) : json()},
+          {"node_id", has_session ? json(format_node_id(face.remote_node_id)) : json()},
+          {"rtt_ms", has_session ? json(static_cast<double>(face.smoothed_rtt / 10us) / 100) : json()},
+          {"bytes_received", face.bytes_received},
+          {"bytes_sent", face.bytes_sent}};
+}
+
 json describe_neighbors(const FaceTable& faces, const NeighborTable& neighbors) {
   json rows = json::array();
   for (const auto& [face_id, neighbor] : neighbors.get_neighbors()) {
-    rows.push_back({{"address", format_face_address(faces, face_id)},
-                    {"state", to_string(neighbor.state)},
-                    {"role", to_string(neighbor.role)},
-                    {"node_id", format_node_id(neighbor.node_id)}});
+    if (const FaceInfo* face = faces.find_face(face_id))
+      rows.push_back(describe_face(*face, to_string(neighbor.state)));
   }
   for (const auto& [address, face_id] : neighbors.get_peers()) {
     const FaceInfo* face = faces.find_face(face_id);
     if (face == nullptr || neighbors.get_neighbors().contains(face_id)) continue;
-    rows.push_back({{"address", address.to_string()},
-                    {"state", describe_peer_without_routes(*face)},
-                    {"role", nullptr},
-                    {"node_id", nullptr}});
+    rows.push_back(describe_face(*face, describe_peer_without_routes(*face)));
   }
   return rows;
 }

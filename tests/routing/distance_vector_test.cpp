@@ -93,10 +93,10 @@ class RandomGraph {
       Route expected;
       if (node.node_id == origin_id) expected.distance = 0;
       for (const auto& [face_id, neighbor] : node.neighbors) {
-        const int cost =
-            neighbor.role == Role::kOrigin && neighbor.node_id != origin_id ? kOriginTransitCost : 1;
+        int cost = neighbor.state == NeighborState::kQuarantined ? kQuarantineCost : 1;
+        if (neighbor.role == Role::kOrigin && neighbor.node_id != origin_id) cost += kOriginTransitCost;
         const int distance = nodes_[get_remote_index(face_id)].routes->get_route(origin_id).distance + cost;
-        if (neighbor.state != NeighborState::kUsable) continue;
+        if (neighbor.state == NeighborState::kSilent) continue;
         if (distance < expected.distance) expected = {.distance = static_cast<Distance>(distance)};
         if (distance == expected.distance) expected.next_hops.push_back(face_id);
       }

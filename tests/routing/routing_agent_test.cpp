@@ -87,6 +87,13 @@ TEST_F(RoutingAgentTest, QuarantineSelectsALongerPathUntilItEnds) {
   EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
 }
 
+TEST_F(RoutingAgentTest, QuarantinedNeighborIsTheLastResort) {
+  run_for(1s);
+  get_agent(router).quarantine_face(get_agent(router).get_route(content_id).next_hops.at(0), get_time() + 5s);
+  run_for(200ms);
+  EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
+}
+
 TEST_F(RoutingAgentTest, MutualPeersUseOneFaceAndEitherSuffices) {
   get_agent(origin).set_peers({get_address(router), get_address(router)});
   run_for(1s);
