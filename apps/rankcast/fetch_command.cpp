@@ -75,6 +75,10 @@ client::Options make_options(const FetchArguments& arguments, const std::string&
                           .output_path = arguments.output_path.value_or(name.substr(name.rfind('/') + 1)),
                           .trusted_key_files = arguments.trusted_key_files,
                           .timeout = arguments.timeout};
+  if (arguments.output_path == "-") {
+    throw CommandError({ErrorCode::kInvalidArgument,
+                        "--output cannot be stdout, because only a complete, verified file is delivered"});
+  }
   for (const std::string& path : arguments.paths) options.paths.push_back(client::parse_path(path));
   if (arguments.deadline > 0s) options.deadline = arguments.deadline;
   if (arguments.rate_limit) options.rate_limit_bps = get_or_throw(parse_rate(*arguments.rate_limit));

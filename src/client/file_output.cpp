@@ -21,11 +21,9 @@ constexpr size_t kMaxQueuedWrites = 16;
 constexpr size_t kMaxRequestedGenerations = 256;
 constexpr size_t kMaxScannedPages = 8;
 
-/// Keeps each task short, because a cancellation waits for the running tasks.
-constexpr GenerationIndex kMaxGenerationsPerHashTask = 64;
-
-/// Bounds the data that the final sync has to write.
-constexpr GenerationIndex kGenerationsPerWriteback = 4;
+/// Each task also starts the writeback of its range. A larger value saves thread wake-ups and disk requests,
+/// but leaves more work after the last packet.
+constexpr GenerationIndex kGenerationsPerHashTask = 16;
 
 constexpr uint64_t get_offset(GenerationIndex index) { return uint64_t{index} * kGenerationBytes; }
 
@@ -169,10 +167,8 @@ class StagedFileOutput final : public FileOutput {
   void hash_stored_prefix() {
     if (is_hashing_) return;
     const GenerationIndex begin = hashed_count_;
-    const size_t limit = std::min<size_t>(is_stored_.size(), begin + kMaxGenerationsPerHashTask);
-    GenerationIndex end = begin;
-    while (end < limit && is_stored_[end]) ++end;
-    if (end == begin) return;
+    const GenerationIndex end = std::min<size_t>(is_stored_.size(), begin + kGenerationsPerHashTask);
+    if (begin == end || std::count(is_stored_.begin() + begin, is_stored_.begin() + end, false) > 0) return;
     is_hashing_ = true;
     run_task(
         Queue::kHash, [this, begin, end] { return hash_generations(begin, end); },
@@ -187,11 +183,8 @@ class StagedFileOutput final : public FileOutput {
     for (GenerationIndex index = begin; index < end; ++index) {
       RANKCAST_RETURN_IF_ERROR(read_generation(index, hash_buffer_));
       content_hash_.add_bytes(hash_buffer_);
-      if ((index + 1) % kGenerationsPerWriteback == 0) {
-        staging_.get_data_file().start_writeback(get_offset(index + 1 - kGenerationsPerWriteback),
-                                                 get_offset(kGenerationsPerWriteback));
-      }
     }
+    staging_.get_data_file().start_writeback(get_offset(begin), get_offset(end - begin));
     return {};
   }
 

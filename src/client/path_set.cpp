@@ -3,6 +3,9 @@
 #include <cmath>
 #include <utility>
 
+#include "wire/data_packet.hpp"
+#include "wire/packet_protection.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -28,15 +31,17 @@ constexpr Duration kBudgetHorizon = 4 * kUpdateInterval;
 constexpr double kEqualRateShare = 0.04;
 constexpr double kPacketCountDecay = 0.5;
 
-/// A Data packet with a coefficient seed has about this much UDP payload.
-constexpr size_t kDataPacketBytes = kSliceBytes + 24;
-
 size_t get_ip_header_bytes(const NetworkPath& path) { return path.remote.ip.is_ipv4() ? 28 : 48; }
 
 }  // namespace
 
 size_t PathSet::Path::count_faces() const {
   return std::ranges::count_if(face_ids, [](const auto& face_id) { return face_id.has_value(); });
+}
+
+size_t PathSet::Path::get_data_packet_size() const {
+  return get_data_body_size({}, PayloadMode::kIncluded) + kChecksumBytes +
+         get_ip_header_bytes(options.routers[router_index]);
 }
 
 bool PathSet::Path::is_budget_exhausted() const {
@@ -120,6 +125,16 @@ void PathSet::count_sent_datagrams(const NetworkPath& network_path, size_t size_
   }
 }
 
+void PathSet::count_lost_packets(Path& path) {
+  uint64_t count = 0;
+  for (const auto& face_id : path.face_ids) {
+    if (face_id) count += faces_->get_link_estimate(*face_id).lost_packet_count;
+  }
+  if (count > path.lost_packet_count)
+    path.ip_bytes += (count - path.lost_packet_count) * path.get_data_packet_size();
+  path.lost_packet_count = count;
+}
+
 TimePoint PathSet::poll(TimePoint now) {
   if (now < update_time_) return update_time_;
   const uint64_t failure_count = consumer_->get_counters().verification_failures;
@@ -169,6 +184,7 @@ bool PathSet::is_stalled(TimePoint now, const Path& path) const {
 
 /// A stalled path opens one more router per stall timeout, and keeps the first one that delivers Data.
 void PathSet::update_faces(TimePoint now, Path& path) {
+  count_lost_packets(path);
   const bool is_needed = !is_paused_ && (!path.options.is_backup || now < backup_end_time_);
   if (!is_needed || path.is_removed || path.is_budget_exhausted()) {
     close_faces(path);
@@ -225,9 +241,7 @@ void PathSet::update_rate_limits() {
       bytes_per_second =
           std::min(bytes_per_second, remaining_bytes / to_seconds(kBudgetHorizon + (4 * get_rtt(path))));
     }
-    const size_t packet_bytes =
-        kDataPacketBytes + get_ip_header_bytes(path.options.routers[path.router_index]);
-    const double rate_pps = bytes_per_second / static_cast<double>(packet_bytes);
+    const double rate_pps = bytes_per_second / static_cast<double>(path.get_data_packet_size());
     for (const auto& face_id : path.face_ids) {
       if (!face_id) continue;
       faces_->set_receive_rate_limit(*face_id, std::isinf(rate_pps) ? std::nullopt : std::optional(rate_pps));

@@ -50,11 +50,13 @@ class PathSet {
     TimePoint last_data_time = TimePoint::min();
     uint64_t bytes_received = 0;
     uint64_t bytes_sent = 0;
-    uint64_t ip_bytes = 0;           ///< Both directions.
+    uint64_t ip_bytes = 0;           ///< Both directions, lost Data included.
     double recent_packet_count = 0;  ///< Data packets, with exponential decay.
+    uint64_t lost_packet_count = 0;  ///< Over the current sessions, at the last update.
     bool is_removed = false;
 
     [[nodiscard]] size_t count_faces() const;
+    [[nodiscard]] size_t get_data_packet_size() const;  ///< IP bytes.
     [[nodiscard]] bool is_budget_exhausted() const;
   };
 
@@ -66,6 +68,7 @@ class PathSet {
   RouterLocation find_router(const NetworkPath& network_path);
   [[nodiscard]] Duration get_rtt(const Path& path) const;
   [[nodiscard]] bool is_stalled(TimePoint now, const Path& path) const;
+  void count_lost_packets(Path& path);
   void update_faces(TimePoint now, Path& path);
   void open_next_face(TimePoint now, Path& path);
   void close_faces(Path& path, std::optional<size_t> retained_router_index = std::nullopt);
