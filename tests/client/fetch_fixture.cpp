@@ -2,7 +2,7 @@
 
 #include "coding/generation.hpp"
 #include "store/store_import.hpp"
-#include "testbed/workload/content_generator.hpp"
+#include "testbed/scenario/scenario.hpp"
 
 namespace rankcast {
 namespace {
@@ -32,7 +32,7 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
 
   const ImportRequest request{"/test/patch", 1, size_bytes_,
                               [](uint64_t offset, MutableByteSpan destination) {
-                                testbed::ContentGenerator(1, 0).generate_bytes(offset, destination);
+                                testbed::generate_object_bytes({}, offset, destination);
                               }};
   const ImportTarget target{&server.disk, "/store", {number}};
   EXPECT_TRUE(
@@ -101,8 +101,7 @@ std::vector<double> FetchFixture::measure_rates(Duration duration) {
 
 void FetchFixture::check_generation(GenerationIndex index, const Generation& generation) {
   if (options.faces.payload_mode == PayloadMode::kIncluded) {
-    EXPECT_TRUE(
-        testbed::ContentGenerator(1, 0).matches_bytes(index * kGenerationBytes, generation.get_bytes()));
+    EXPECT_TRUE(testbed::matches_object_bytes({}, index * kGenerationBytes, generation.get_bytes()));
   }
   const TimePoint now = network.get_time();
   max_progress_gap = std::max(max_progress_gap, now - last_generation_time_.value_or(now));

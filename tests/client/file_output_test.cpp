@@ -12,7 +12,7 @@
 #include "content/manifest.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
-#include "testbed/workload/content_generator.hpp"
+#include "testbed/scenario/scenario.hpp"
 
 namespace rankcast {
 namespace {
@@ -29,7 +29,7 @@ constexpr const char* kStatePath = "/output.rankcast-state";
 
 struct Content {
   explicit Content(size_t size_bytes, uint64_t seed = 1) : bytes(size_bytes), layout(size_bytes) {
-    testbed::ContentGenerator(seed, 0).generate_bytes(0, bytes);
+    testbed::generate_object_bytes({.seed = seed}, 0, bytes);
     manifest = std::make_shared<Manifest>(make_manifest(kName, 1, bytes, {}));
     tree = build_hash_tree(compute_generation_hashes(bytes));
   }
