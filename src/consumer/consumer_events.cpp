@@ -108,10 +108,7 @@ void Consumer::Implementation::handle_nack(TimePoint now, uint64_t tag, const Na
   if (nack.reason == NackReason::kCancelled && request.is_cancelled) {
     fetch.moved_from = request.hop->face_id;
   } else {
-    const bool covers_content = nack.reason == NackReason::kNoRoute ||
-                                nack.reason == NackReason::kNotCloser ||
-                                nack.reason == NackReason::kOverloaded;
-    (covers_content ? fetch.content->rejections : fetch.rejections)
+    (covers_content(nack.reason) ? fetch.content->rejections : fetch.rejections)
         .add_rejection(now, request.hop->face_id, nack);
     request.hop->last_nack_reason = nack.reason;
   }

@@ -18,6 +18,10 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
   return hops[(fetch.key.index + fetch.failure_count) % hops.size()];
 }
 
+bool is_rejecting_content(const NextHop* hop) {
+  return hop->last_nack_reason && covers_content(*hop->last_nack_reason);
+}
+
 }  // namespace
 
 Consumer::Implementation::Implementation(FaceTable& faces, ConsumerDelegate& delegate,
@@ -186,6 +190,9 @@ bool Consumer::Implementation::start_generation(TimePoint now, ContentFetch& con
     remove_late_hops(hops, content.count_unstarted_slices());
   hops = select_hops_for_new_generation(std::move(hops), options_.max_active_generations);
   if (hops.empty()) return false;
+  // Rejected demand occupies no window. Without this check each retry during an outage would start another
+  // generation, and all of them would be requested at once when the route returns.
+  if (content.active_count > 0 && std::ranges::all_of(hops, is_rejecting_content)) return false;
   GenerationFetch& fetch = fetches_.start_generation(content);
   if (!content.layout.is_hash_page(fetch.key.index)) send_interests(now, fetch, hops, Priority::kNormal);
   return true;

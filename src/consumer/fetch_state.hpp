@@ -16,6 +16,12 @@ namespace rankcast {
 /// generation come from a source that lacks the rank.
 inline constexpr uint32_t kMaxChanceDependencies = 2;
 
+/// Returns whether a Nack with this reason applies to all generations of the content.
+constexpr bool covers_content(NackReason reason) {
+  return reason == NackReason::kNoRoute || reason == NackReason::kNotCloser ||
+         reason == NackReason::kOverloaded;
+}
+
 /// A face on which the consumer requests slices.
 struct NextHop {
   FaceId face_id{};

@@ -4,7 +4,10 @@ namespace rankcast {
 namespace {
 
 constexpr size_t kMaxQueuedReplies = 4096;
-constexpr int kFirstHelloCopyCount = 3;
+
+// A loss burst drops a number of packets, so copies shorten it. Clients, which are many, soon send only one.
+constexpr int kHelloCopyCount = 3;
+constexpr Duration kRedundantHelloTime = 300ms;
 
 // The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
 constexpr Duration kMinHelloInterval = 2ms;
@@ -54,7 +57,6 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::dispatch_packet(TimePoint now, con
 
 TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) {
   if (now < face.next_hello_time) return face.next_hello_time;
-  const int copy_count = face.local_token ? 1 : kFirstHelloCopyCount;
   if (now >= face.first_hello_time + kNonceLifetime) registry_->release_token(face);
   while (!face.local_token) {
     face.hello = make_hello(context_->options.role, context_->options.node_id, context_->secure_random);
@@ -63,6 +65,9 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   }
   face.hello.timestamp = make_timestamp(now);
   const Bytes datagram = encode_hello(face.hello);
+  const bool is_redundant =
+      context_->options.role != Role::kClient || now < face.first_hello_time + kRedundantHelloTime;
+  const int copy_count = is_redundant ? kHelloCopyCount : 1;
   for (int copy = 0; copy < copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
   // A neighbor that refuses is reachable, so there is no outage whose end must be detected quickly.
   const Duration probe_interval = sample_outage_probe_interval(context_->random);
@@ -104,7 +109,12 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   if (!challenge) return FaceDropReason::kMalformed;
   Face* face = registry_->find_by_local_token(challenge->initiator_token);
   if (face == nullptr || face->is_closing) return FaceDropReason::kUnknownSession;
-  if (face->session) return std::nullopt;  // The reply to a redundant Hello.
+  if (face->session) {
+    // A neighbor that was paused answers the oldest Hello first, so only the later replies measure the path.
+    if (!face->session->is_confirmed())
+      face->session->add_rtt_sample(now, get_timestamp_age(now, challenge->timestamp_echo));
+    return std::nullopt;
+  }
   face->hello.timestamp = challenge->timestamp_echo;
   const SessionKeys keys = derive_session_keys(face->hello, *challenge, context_->options.network_key);
   if (!is_equal_constant_time(keys.proof, challenge->proof)) {

@@ -10,7 +10,8 @@ namespace rankcast {
 class RttEstimator {
  public:
   void add_sample(Duration rtt) {
-    if (!has_sample_) {
+    // A much lower new minimum shows that all earlier samples included a pause of the neighbor.
+    if (!has_sample_ || (rtt < minimum_ && 4 * rtt < smoothed_)) {
       has_sample_ = true;
       smoothed_ = minimum_ = rtt;
       deviation_ = rtt / 8;
