@@ -101,7 +101,8 @@ std::vector<double> FetchFixture::measure_rates(Duration duration) {
 
 void FetchFixture::check_generation(GenerationIndex index, const Generation& generation) {
   if (options.faces.payload_mode == PayloadMode::kIncluded) {
-    EXPECT_TRUE(testbed::matches_object_bytes({}, index * kGenerationBytes, generation.get_bytes()));
+    EXPECT_TRUE(testbed::matches_object_bytes({.size_bytes = size_bytes_}, index * kGenerationBytes,
+                                              generation.get_bytes()));
   }
   const TimePoint now = network.get_time();
   max_progress_gap = std::max(max_progress_gap, now - last_generation_time_.value_or(now));
