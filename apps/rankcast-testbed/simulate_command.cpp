@@ -15,7 +15,7 @@ struct SimulateArguments {
   ScenarioArguments scenario;
   std::string payload = "auto";
   std::optional<size_t> thread_count;
-  std::optional<int64_t> timer_resolution_us;
+  int64_t timer_resolution_us = SimulationOptions{}.timer_resolution / 1us;
 };
 
 size_t choose_thread_count(const Scenario& scenario) {
@@ -30,7 +30,7 @@ Result<RunRecord> simulate_with_progress(const Scenario& scenario, const Simulat
   if (arguments.payload != "auto") {
     options.payload_mode = arguments.payload == "included" ? PayloadMode::kIncluded : PayloadMode::kOmitted;
   }
-  if (arguments.timer_resolution_us) options.timer_resolution = *arguments.timer_resolution_us * 1us;
+  options.timer_resolution = arguments.timer_resolution_us * 1us;
   options.thread_count = arguments.thread_count.value_or(choose_thread_count(scenario));
   options.handle_progress = std::bind_front(&ProgressPrinter::print_progress, &printer);
   return simulate_scenario(scenario, std::move(options));
@@ -65,11 +65,10 @@ void add_simulate_command(CLI::App& app, int& exit_code) {
                   "Thread count, which does not change the trace; default: up to run.cores")
       ->check(CLI::Range(1, 256))
       ->type_name("N");
-  command
-      .add_option("--timer-resolution", arguments->timer_resolution_us,
-                  "Nodes wake at multiples of this; default: 100, or 1000 for large runs")
+  command.add_option("--timer-resolution", arguments->timer_resolution_us, "Nodes wake at multiples of this")
       ->check(CLI::Range(1, 10'000))
-      ->type_name("MICROSECONDS");
+      ->type_name("MICROSECONDS")
+      ->capture_default_str();
   command.callback(
       [arguments, &exit_code] { exit_code = convert_to_exit_code(run_simulate_command(*arguments)); });
 }

@@ -16,7 +16,7 @@ void write_link_class(ScenarioWriter& writer, std::string_view name, std::string
   writer.write_line("\n[link_classes.{0}]\ndownlink_mbps = {1}\nuplink_mbps = {1}\nrtt_ms = {2}", name,
                     rate_mbps, rtt_ms);
   writer.write_line("buffer_ms = [10, 200]\nmtu_bytes = 1280\nnat = {}", name == "access");
-  if (writer.sample_event(0.5)) writer.write_line("loss_model = 'gilbert'\nmean_burst_packets = [2, 6]");
+  if (writer.sample_event(0.5)) writer.write_line("loss_model = 'gilbert'\nmean_burst_packets = [2, 8]");
   if (writer.sample_event(0.3)) writer.write_line("jitter_ms = [0.1, 5]");
 }
 

@@ -116,7 +116,7 @@ class Network::Implementation {
         static_cast<ChannelIndex>(topology_.channels.size()));
     topology_.channels.push_back(
         {source, destination, std::make_shared<LinkModel>(DirectionParameters{}, random_())});
-    for (Outbox& outbox : outboxes_) outbox.open_batches.push_back(nullptr);
+    for (Outbox& outbox : outboxes_) outbox.newest_batch_indices.push_back(0);
   }
 
   /// Removes the stale entries from the top of the wake queue.
@@ -149,11 +149,10 @@ class Network::Implementation {
 
   void distribute_batches() {
     for (Outbox& outbox : outboxes_) {
-      for (std::unique_ptr<PacketBatch>& batch : outbox.batches) {
-        const ChannelIndex channel_index = batch->get_route().channel_index;
-        outbox.open_batches[channel_index] = nullptr;
+      for (PacketBatch& batch : outbox.batches) {
+        const ChannelIndex channel_index = batch.get_route().channel_index;
         const HostId id = topology_.sockets[topology_.channels[channel_index].destination].host;
-        const bool is_earliest_event = batch->get_front_time() < get_wake_time(id);
+        const bool is_earliest_event = batch.get_front_time() < get_wake_time(id);
         get_host(id).receive_batch(std::move(batch));
         if (is_earliest_event) schedule_host(id);
       }

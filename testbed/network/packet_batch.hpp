@@ -73,8 +73,10 @@ class PacketBatch {
 
 /// What the hosts of one thread have sent during the current window.
 struct alignas(64) Outbox {
-  std::vector<std::unique_ptr<PacketBatch>> batches;
-  std::vector<PacketBatch*> open_batches;  ///< Indexed by ChannelIndex.
+  std::vector<PacketBatch> batches;
+
+  /// The index in `batches` of each channel's newest batch. A stale index is recognized by its route.
+  std::vector<uint32_t> newest_batch_indices;
   Bytes send_buffer;
 };
 

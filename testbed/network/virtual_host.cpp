@@ -13,7 +13,7 @@ constexpr size_t kSocketBufferPackets = 2048;
 /// A node that still reports work after this many polls at one instant would use a whole core in a daemon.
 constexpr size_t kMaxPollsPerInstant = 1000;
 
-constexpr auto kArrivesLater = [](const auto& left, const auto& right) { return *left > *right; };
+constexpr std::greater<> kArrivesLater;
 
 }  // namespace
 
@@ -65,7 +65,7 @@ void VirtualHost::submit_task(size_t queue_index, std::function<void()> work,
   tasks_.emplace(end_time, Task{std::move(work), std::move(completion)});
 }
 
-void VirtualHost::receive_batch(std::unique_ptr<PacketBatch> batch) {
+void VirtualHost::receive_batch(PacketBatch&& batch) {
   arrivals_.push_back(std::move(batch));
   std::ranges::push_heap(arrivals_, kArrivesLater);
 }
@@ -73,7 +73,7 @@ void VirtualHost::receive_batch(std::unique_ptr<PacketBatch> batch) {
 TimePoint VirtualHost::get_next_event_time() const {
   if (is_paused_) return kNoDeadline;
   TimePoint time = deadline_;
-  if (!arrivals_.empty()) time = std::min(time, arrivals_.front()->get_front_time());
+  if (!arrivals_.empty()) time = std::min(time, arrivals_.front().get_front_time());
   if (node_ != nullptr && !tasks_.empty()) time = std::min(time, tasks_.begin()->first);
   const Duration resolution = topology_->options.timer_resolution;
   if (time > kNoDeadline - resolution) return kNoDeadline;
@@ -102,11 +102,11 @@ void VirtualHost::run_due_tasks() {
 
 void VirtualHost::deliver_due_packets() {
   size_t remaining_count = std::exchange(delivery_limit_, SIZE_MAX);
-  while (!arrivals_.empty() && arrivals_.front()->get_front_time() <= now_) {
+  while (!arrivals_.empty() && arrivals_.front().get_front_time() <= now_) {
     std::ranges::pop_heap(arrivals_, kArrivesLater);
-    PacketBatch& batch = *arrivals_.back();
+    PacketBatch& batch = arrivals_.back();
     const std::optional<NetworkPath> path = find_arrival_path(batch.get_route());
-    while (!batch.is_empty() && batch.get_front_time() <= now_ && !(batch > *arrivals_.front())) {
+    while (!batch.is_empty() && batch.get_front_time() <= now_ && !(batch > arrivals_.front())) {
       const ByteSpan datagram = batch.pop_packet();
       if (!path || remaining_count == 0) continue;
       --remaining_count;
@@ -215,12 +215,13 @@ void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, Mut
   }
 
   const TimePoint arrival_time = std::max(transmission.arrival_time, now + 1ns);
-  PacketBatch*& batch = outbox.open_batches[route.channel_index];
-  if (batch == nullptr || !batch->can_push_packet(route, arrival_time)) {
-    batch = outbox.batches.emplace_back(std::make_unique<PacketBatch>(route, channel.batch_count++)).get();
+  uint32_t& index = outbox.newest_batch_indices[route.channel_index];
+  if (index >= outbox.batches.size() || !outbox.batches[index].can_push_packet(route, arrival_time)) {
+    index = static_cast<uint32_t>(outbox.batches.size());
+    outbox.batches.emplace_back(route, channel.batch_count++);
   }
-  batch->push_packet(arrival_time, datagram);
-  if (transmission.is_duplicated) batch->push_packet(arrival_time, datagram);
+  outbox.batches[index].push_packet(arrival_time, datagram);
+  if (transmission.is_duplicated) outbox.batches[index].push_packet(arrival_time, datagram);
 }
 
 }  // namespace rankcast::testbed

@@ -25,7 +25,7 @@ class VirtualHost final : public Executor, private DatagramSink {
   void submit_task(size_t queue_index, std::function<void()> work,
                    std::function<void(TimePoint)> completion) override;
 
-  void receive_batch(std::unique_ptr<PacketBatch> batch);
+  void receive_batch(PacketBatch&& batch);
 
   /// Passes `datagram` through the link model, which may damage it in place.
   void transmit_datagram(TimePoint now, const PacketRoute& route, MutableByteSpan datagram, Outbox& outbox);
@@ -66,7 +66,7 @@ class VirtualHost final : public Executor, private DatagramSink {
   size_t delivery_limit_ = SIZE_MAX;  ///< The packets that the next wake-up may deliver.
   TimePoint now_;
   TimePoint deadline_ = kNoDeadline;
-  std::vector<std::unique_ptr<PacketBatch>> arrivals_;  ///< A min-heap.
+  std::vector<PacketBatch> arrivals_;  ///< A min-heap.
   std::multimap<TimePoint, Task> tasks_;
   std::map<size_t, TimePoint> task_queue_end_times_;
 

@@ -40,6 +40,7 @@ void SimulatedClient::cancel_fetch() {
 }
 
 void SimulatedClient::start_recovery(size_t interface_index) {
+  if (get_context().network.get_time() <= arrival_time_) return;
   if (node_ || baseline_node_) meter_.start_recovery(get_context().get_time_s(), interface_index);
 }
 
@@ -97,6 +98,7 @@ Node* SimulatedClient::create_node() {
     node_ = std::make_unique<FetchNode>(std::move(options), *output_);
   }
   meter_.reset_counters();
+  arrival_time_ = context.time_zero + get_host().fetch.arrival_time;
   return this;
 }
 
@@ -115,6 +117,7 @@ void SimulatedClient::handle_datagram(TimePoint now, const NetworkPath& path, By
 }
 
 TimePoint SimulatedClient::poll(TimePoint now, DatagramSink& sink) {
+  if (now < arrival_time_) return arrival_time_;
   sink_ = &sink;
   poll_time_ = now;
   const TimePoint deadline = visit_node([&](Node& node) { return node.poll(now, *this); });

@@ -57,6 +57,7 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   std::vector<bool> is_delivered_;                  ///< By generation, for a hash sink.
   std::vector<std::string> quarantined_addresses_;  ///< At the end of the fetch.
   DatagramSink* sink_ = nullptr;
+  TimePoint arrival_time_;
   TimePoint poll_time_;
 };
 

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kDrainTime = 10s;
 
+/// Every scheduled action ends a window of the network, so clients are launched in batches and wait for their
+/// arrival times. See journal/simulator.md.
+constexpr Duration kLaunchInterval = 100ms;
+
 }  // namespace
 
 Simulation::Simulation(const Scenario& scenario, SimulationOptions options)
@@ -109,11 +113,12 @@ void Simulation::schedule_workload() {
   const Scenario& scenario = *context_.scenario;
   for (SimulatedClient& client : clients_) {
     const Duration arrival_time = scenario.hosts[client.get_record().client_index].fetch.arrival_time;
-    get_network().schedule_action(context_.time_zero + arrival_time, [this, &client] {
-      if (has_ended_) return;
-      active_clients_.push_back(&client);
-      client.launch_process();
-    });
+    get_network().schedule_action(context_.time_zero + arrival_time - (arrival_time % kLaunchInterval),
+                                  [this, &client] {
+                                    if (has_ended_) return;
+                                    active_clients_.push_back(&client);
+                                    client.launch_process();
+                                  });
   }
   for (SimulatedPublisher& publisher : publishers_) {
     const ContentGroup& content =

@@ -6,9 +6,6 @@ namespace {
 /// Coding, hashing and comparing this many bytes takes about 10 s of one core.
 constexpr double kMaxPayloadBytes = 4e9;
 
-/// From this volume, polling every 100 us would make a run take several minutes.
-constexpr double kMinCoarseTimerBytes = 200e9;
-
 /// Returns the bytes that clients fetch and that origins store.
 double sum_workload_bytes(const Scenario& scenario) {
   double total_bytes = 0;
@@ -34,8 +31,7 @@ bool acts_on_payload(const Scenario& scenario, const Fault& fault) {
 }
 
 NetworkOptions choose_network_options(const Scenario& scenario, const SimulationOptions& options) {
-  const double workload_bytes = sum_workload_bytes(scenario);
-  const bool has_payload = workload_bytes <= kMaxPayloadBytes || needs_payload(scenario);
+  const bool has_payload = sum_workload_bytes(scenario) <= kMaxPayloadBytes || needs_payload(scenario);
   Duration max_window = 20ms;
   for (const Fault& fault : scenario.faults) {
     // The fault must start before any node has run past the acknowledgement.
@@ -45,8 +41,7 @@ NetworkOptions choose_network_options(const Scenario& scenario, const Simulation
           .payload_mode =
               options.payload_mode.value_or(has_payload ? PayloadMode::kIncluded : PayloadMode::kOmitted),
           .task_latency = options.disk_latency,
-          .timer_resolution =
-              options.timer_resolution.value_or(workload_bytes < kMinCoarseTimerBytes ? 100us : 1ms),
+          .timer_resolution = options.timer_resolution,
           .max_window = max_window,
           .thread_count = options.thread_count};
 }

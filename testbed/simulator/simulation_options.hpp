@@ -13,9 +13,8 @@ struct SimulationOptions {
   /// The default omits payload bytes from a large run, unless one of its faults needs them.
   std::optional<PayloadMode> payload_mode;
 
-  /// Nodes wake at multiples of this. The default is 100 us, and 1 ms for a large run.
-  std::optional<Duration> timer_resolution;
-  Duration disk_latency = 50us;  ///< An executor task takes from 1 to 2 times this.
+  Duration timer_resolution = 100us;  ///< Nodes wake at multiples of this.
+  Duration disk_latency = 50us;       ///< An executor task takes from 1 to 2 times this.
   bool has_torn_writes =
       false;                ///< A power loss keeps a random half of the unsynced changes instead of none.
   size_t thread_count = 1;  ///< It does not change the trace.
