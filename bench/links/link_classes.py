@@ -70,6 +70,14 @@ LINK_CLASSES: dict[str, Callable[[LinkSampler], Link]] = {
         "cross_traffic_mbps": sampler.rate_mbps * sampler.sample_range(0.2, 0.8),
         "buffer_ms": 200,
     },
+    "combined": lambda sampler: {
+        "jitter_ms": sampler.sample_range(0.1, 20),
+        "buffer_ms": sampler.sample_range(2, 1000),
+        "uplink_mbps": sampler.rate_mbps / sampler.sample_range(2, 50),
+        "reorder_rate": sampler.sample_range(0.0001, 0.02),
+        "reorder_delay_ms": sampler.sample_range(1, 20),
+        **make_loss(sampler.sample_range(0.01, 0.1), sampler.sample_range(1.5, 16)),
+    },
 }
 
 

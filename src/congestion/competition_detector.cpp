@@ -8,55 +8,47 @@ namespace {
 
 constexpr double kMaxShare = 0.48;
 
-/// After this time the competitor must be detected again, so a false detection does not persist.
-constexpr double kShareLifetimeSeconds = 5;
-constexpr double kShareLifetimeLoopDelays = 50;
+// After the sum of these the competitor must be detected again, so that a false detection does not persist.
+constexpr double kLifetimeSeconds = 5;
+constexpr double kLifetimeLoopDelays = 50;
 
 constexpr double kCheckpointLoopDelays = 2.5;
-constexpr double kSuppressionSeconds = 2;
-
-/// A policer drops packets without delaying any.
-constexpr double kMaxPolicerDelaySeconds = 0.002;
 
 /// A delay or a rate has clearly fallen when it is below this fraction of its reference.
 constexpr double kDecreaseRatio = 0.7;
 
-// The share falls multiplicatively while congestion loss is high, so any number of flows fit the link.
-constexpr double kMaxCongestionLossRate = 0.1;
+/// A policer drops packets without delaying any.
+constexpr double kMaxPolicerDelaySeconds = 0.002;
+
+/// Seconds of queue per second. This flow's rate is constant, so only the other traffic can drain it this
+/// fast.
+constexpr double kResponsiveDrainRate = 0.25;
+
+// With this much loss and no response, the other traffic has a constant rate and leaves less than the share.
+constexpr double kPersistentLossRate = 0.03;
+
+// The share falls multiplicatively while congestion loss is high, so any number of flows fit the link. BBR
+// alone causes 10 to 15% in a buffer of one round trip.
+constexpr double kMaxCongestionLossRate = 0.2;
 constexpr double kShareDecreaseFactor = 0.8;
-constexpr double kShareIncrementPerSecond = 0.05;
-constexpr double kMinLossWindowPackets = 200;
+constexpr double kShareIncrementPerSecond = 0.1;
+constexpr double kMinLossWindowPackets = 100;
+constexpr double kMinLossWindowSeconds = 0.25;
 
 }  // namespace
 
 void CompetitionDetector::add_sample(const PathSample& sample, const ControlState& state) {
-  if (remaining_time_s_ > 0) {
-    remaining_time_s_ -= sample.duration_s;
-    adapt_share(sample, state);
-    // The other traffic neither yielded to loss nor took the released capacity: it has a constant rate.
-    if (share_ < kMaxShare * kShareDecreaseFactor && state.queue_delay_s < state.target_delay_s) {
-      remaining_time_s_ = 0;
-      suppression_time_s_ = kSuppressionSeconds * (1 << std::min(false_detection_count_++, 5));
-    }
-  } else if (suppression_time_s_ > 0) {
-    suppression_time_s_ -= sample.duration_s;
+  if (competition_) {
+    continue_competition(sample, state);
   } else if (detect_competitor(sample, state)) {
-    start_competing(state);
+    start_competition(state);
   }
 }
 
 void CompetitionDetector::handle_overflow(const ControlState& state) {
-  if (remaining_time_s_ <= 0 && suppression_time_s_ <= 0 && state.link_share < kMaxShare &&
-      state.queue_delay_s > kMaxPolicerDelaySeconds) {
-    start_competing(state);
+  if (!competition_ && state.queue_delay_s > kMaxPolicerDelaySeconds) {
+    start_competition(state);
   }
-}
-
-void CompetitionDetector::start_competing(const ControlState& state) {
-  share_ = kMaxShare;
-  remaining_time_s_ = kShareLifetimeSeconds + (kShareLifetimeLoopDelays * state.loop_delay_s);
-  episode_ = {};
-  loss_window_ = {};
 }
 
 bool CompetitionDetector::detect_competitor(const PathSample& sample, const ControlState& state) {
@@ -70,25 +62,59 @@ bool CompetitionDetector::detect_competitor(const PathSample& sample, const Cont
     return false;
   }
   episode_.loop_count = 0;
-  const bool is_draining =
-      state.queue_delay_s < 0.97 * std::exchange(episode_.checkpoint_queue_delay_s, state.queue_delay_s);
+  const double previous_queue_delay_s = std::exchange(episode_.checkpoint_queue_delay_s, state.queue_delay_s);
+  const bool is_draining = state.queue_delay_s < 0.97 * previous_queue_delay_s;
   const bool has_rate_fallen = state.capacity_pps < kDecreaseRatio * episode_.max_capacity_pps;
-  return !is_draining && state.link_share < kMaxShare &&
-         state.queue_delay_s > (has_rate_fallen ? 1 : 1.5) * state.target_delay_s;
+  return !is_draining && state.queue_delay_s > (has_rate_fallen ? 1 : 1.5) * state.target_delay_s;
 }
 
-void CompetitionDetector::adapt_share(const PathSample& sample, const ControlState& state) {
-  loss_window_.duration_s += sample.duration_s;
-  loss_window_.sent_count += sample.sent_count;
-  loss_window_.received_count += sample.received_count;
-  if (loss_window_.duration_s < 2 * state.loop_delay_s || loss_window_.sent_count < kMinLossWindowPackets) {
+void CompetitionDetector::start_competition(const ControlState& state) {
+  if (state.link_share >= kMaxShare) {
     return;
   }
-  const double loss_rate = 1 - (loss_window_.received_count / loss_window_.sent_count);
-  share_ = loss_rate > state.random_loss_rate + kMaxCongestionLossRate
-               ? share_ * kShareDecreaseFactor
-               : std::min(kMaxShare, share_ + (kShareIncrementPerSecond * loss_window_.duration_s));
-  loss_window_ = {};
+  episode_ = {};
+  competition_ = {.share = kMaxShare,
+                  .remaining_time_s = kLifetimeSeconds + (kLifetimeLoopDelays * state.loop_delay_s)};
+}
+
+void CompetitionDetector::continue_competition(const PathSample& sample, const ControlState& state) {
+  const double decrease_s =
+      std::exchange(competition_->queue_delay_s, state.queue_delay_s) - state.queue_delay_s;
+  const double idle_time_s = sample.duration_s - sample.active_duration_s;
+  const bool has_reached_share = state.link_share > kDecreaseRatio * competition_->share;
+  if (has_reached_share && idle_time_s <= 0 &&
+      decrease_s > (kResponsiveDrainRate * sample.duration_s) + state.target_delay_s / 4) {
+    competition_->is_responsive = true;
+  }
+  LossWindow& window = competition_->loss_window;
+  window.duration_s += sample.duration_s;
+  window.sent_count += sample.sent_count;
+  window.min_queue_delay_s = std::min(window.min_queue_delay_s, state.queue_delay_s);
+  window.max_queue_delay_s = std::max(window.max_queue_delay_s, state.queue_delay_s);
+  window.received_count += sample.received_count;
+  competition_->remaining_time_s -= sample.duration_s;
+  if (competition_->remaining_time_s <= 0) {
+    competition_.reset();
+  } else if (window.duration_s >= std::max(kMinLossWindowSeconds, 2 * state.loop_delay_s) &&
+             window.sent_count >= kMinLossWindowPackets) {
+    adapt_share(state);
+  }
+}
+
+void CompetitionDetector::adapt_share(const ControlState& state) {
+  Competition& competition = *competition_;
+  const LossWindow window = std::exchange(competition.loss_window, {});
+  const double congestion_loss_rate =
+      1 - (window.received_count / window.sent_count) - state.random_loss_rate;
+  const bool is_queue_constant = window.min_queue_delay_s > 0.85 * window.max_queue_delay_s;
+  if (!competition.is_responsive && is_queue_constant && congestion_loss_rate > kPersistentLossRate) {
+    competition.share *= kDecreaseRatio * (1 - congestion_loss_rate);
+  } else if (congestion_loss_rate > kMaxCongestionLossRate) {
+    competition.share *= kShareDecreaseFactor;
+  } else if (competition.is_responsive) {
+    competition.share =
+        std::min(kMaxShare, competition.share + (kShareIncrementPerSecond * window.duration_s));
+  }
 }
 
 }  // namespace rankcast

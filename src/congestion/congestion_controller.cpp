@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "congestion/competition_detector.hpp"
 #include "congestion/loss_classifier.hpp"
@@ -73,9 +74,10 @@ class QueueTargetController final : public CongestionController {
 
   bool handle_data(TimePoint now, const DataArrival& arrival) override {
     ++packets_since_feedback_;
+    const bool ends_black_hole = std::exchange(losses_since_data_, 0) > 100;
     const auto sample = sampler_.add_arrival(now, arrival, allowance_, from_seconds(get_min_interval_s()));
     if (!sample) {
-      return false;
+      return ends_black_hole;
     }
     handle_sample(now, *sample);
     return std::abs((get_pacing_rate_pps() / allowance_.pacing_rate_pps) - 1) * packets_since_feedback_ >
@@ -83,7 +85,9 @@ class QueueTargetController final : public CongestionController {
   }
 
   // The sampler counts losses from sequence numbers, in the interval in which they occurred.
-  void handle_loss(TimePoint /*now*/, uint64_t /*packet_count*/) override {}
+  void handle_loss(TimePoint /*now*/, uint64_t packet_count) override {
+    losses_since_data_ += static_cast<double>(packet_count);
+  }
 
   void handle_rtt_sample(TimePoint /*now*/, Duration rtt) override {
     const double rtt_s = std::clamp(to_seconds(rtt), 1e-5, 2 * base_rtt_s_);
@@ -211,9 +215,9 @@ class QueueTargetController final : public CongestionController {
       empty_queue_loop_count_ += (is_queue_empty() ? 1 : 0.4) * sample.duration_s / get_probe_period_s();
     }
     if (empty_queue_loop_count_ > 1) {
-      gain_ =
-          std::min(is_buffer_size_known_ ? kMaxProbeGainAfterOverflow : kMaxProbeGain,
-                   gain_ + (kInitialProbeIncrement * std::exp2(std::min(empty_queue_loop_count_ - 1, 10.0))));
+      gain_ = std::min(
+          is_buffer_size_known_ && empty_queue_loop_count_ < 10 ? kMaxProbeGainAfterOverflow : kMaxProbeGain,
+          gain_ + (kInitialProbeIncrement * std::exp2(std::min(empty_queue_loop_count_ - 1, 10.0))));
     }
     if (is_queue_empty() && get_link_rate_gain() > 1.15) {
       gain_ = std::max(gain_, std::min(get_link_rate_gain(), kMaxJumpGain));
@@ -246,13 +250,21 @@ class QueueTargetController final : public CongestionController {
 
   [[nodiscard]] double get_target_delay_s() const {
     const double share_deficit = std::clamp((0.5 - get_link_share()) / 0.2, 0.0, 1.0);
-    const double jitter_s = queue_.get_jitter_s();
-    const double margin_s = std::max(
-        {share_deficit * kMaxTargetSeconds, 2 * jitter_s, std::min(8 * jitter_s, kMaxTargetSeconds)});
+    const double margin_s = std::max(share_deficit * kMaxTargetSeconds, get_jitter_margin_s());
     const double target_s =
         std::min(kBaseTargetSeconds + (kTargetPackets / capacity_pps_), kMaxTargetSeconds) + margin_s;
-    const double limit_s = std::max({0.3 * peak_queue_delay_s_, 3 * jitter_s, kMinTargetSeconds});
+    const double limit_s =
+        std::max({0.3 * peak_queue_delay_s_,
+                  get_link_share() > 0.85 && get_loss_rate() > 0.005 ? get_jitter_margin_s()
+                                                                     : 3 * queue_.get_jitter_s(),
+                  kMinTargetSeconds});
     return is_buffer_size_known_ ? std::min(target_s, limit_s) : target_s;
+  }
+
+  [[nodiscard]] double get_jitter_margin_s() const {
+    const double jitter_s = queue_.get_jitter_s();
+    const double rate_factor = std::clamp(std::sqrt(capacity_pps_ / 3000), 1.0, 2.2);
+    return std::max(2 * jitter_s, rate_factor * std::min(8 * jitter_s, kMaxTargetSeconds));
   }
 
   [[nodiscard]] bool is_competing() const { return competition_.get_min_share() > 0; }
@@ -285,7 +297,8 @@ class QueueTargetController final : public CongestionController {
 
   [[nodiscard]] double get_usable_rate_pps() const { return std::max(capacity_pps_, get_min_rate_pps()); }
   [[nodiscard]] double get_pacing_rate_pps() const {
-    return std::max(gain_ * capacity_pps_, get_min_rate_pps());
+    const double rate_pps = std::max(gain_ * capacity_pps_, get_min_rate_pps());
+    return losses_since_data_ > 100 + (0.5 * capacity_pps_) ? std::min(rate_pps, 50.0) : rate_pps;
   }
 
   [[nodiscard]] double get_burst_packets() const {
@@ -327,6 +340,7 @@ class QueueTargetController final : public CongestionController {
   double peak_queue_delay_s_ = 0;  ///< Since the last overflow. A lower bound on the size of the buffer.
   double sample_duration_s_ = 0;
   double packets_since_feedback_ = 0;
+  double losses_since_data_ = 0;
   double congested_link_share_ = 1;  ///< The link share when the capacity was last reached.
 
   double empty_queue_loop_count_ = 0;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kHistoryPackets = 5000;
 constexpr double kMaxRandomLossRate = 0.5;
-constexpr double kMaxDeviation = 0.85;
+constexpr double kMaxDeviation = 1.6;
 
 /// The loss rate counts as random when it survives this many consecutive reductions of the send rate.
 constexpr int kMinIndependentLossCount = 2;

@@ -13,7 +13,7 @@ constexpr size_t kLossMarginSlices = 250;
 constexpr Duration kMaxLossMargin = 1s;
 
 // A longer wait means that the neighbor's upstream is the bottleneck, which a larger window does not relieve.
-constexpr Duration kMaxCoveredWait = 500ms;
+constexpr Duration kMaxCoveredWait = 1500ms;
 constexpr size_t kMinWindowSlices = 2 * kStripeCount;
 constexpr double kSpareUtilization = 0.75;
 constexpr Duration kMinMoveGain = 15ms;
@@ -50,7 +50,7 @@ size_t compute_request_window(const NextHop& hop) {
   const Duration loss_margin =
       hop.is_lossy() ? std::min(hop.get_transfer_time(kLossMarginSlices), kMaxLossMargin) : Duration{};
   const Duration covered_time = (hop.smoothed_rtt * (hop.link.is_in_startup ? 8 : 3) / 2) + kWindowMargin +
-                                loss_margin + std::min(hop.mean_wait, kMaxCoveredWait);
+                                loss_margin + std::min(hop.mean_wait * 3 / 2, kMaxCoveredWait);
   return std::max(kMinWindowSlices, static_cast<size_t>(hop.get_rate_pps() * to_seconds(covered_time)));
 }
 
