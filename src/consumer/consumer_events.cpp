@@ -10,6 +10,7 @@ void mark_answered(TimePoint now, OutstandingRequest& request) {
   const Duration wait =
       request.state == OutstandingRequest::State::kWaiting ? request.get_wait(now) : Duration{};
   request.state = OutstandingRequest::State::kAnswered;
+  request.answer_time = now;
   Duration& mean_wait = request.hop->mean_wait;
   mean_wait += (wait - mean_wait) / (wait > mean_wait ? 2 : 16);
 }

@@ -16,6 +16,9 @@ namespace rankcast {
 /// generation come from a source that lacks the rank.
 inline constexpr uint32_t kMaxChanceDependencies = 2;
 
+/// Pacing and loss bursts explain gaps between slices up to this length.
+inline constexpr Duration kMaxSliceGap = 100ms;
+
 /// Returns whether a Nack with this reason applies to all generations of the content.
 constexpr bool covers_content(NackReason reason) {
   return reason == NackReason::kNoRoute || reason == NackReason::kNotCloser ||
@@ -36,7 +39,7 @@ struct NextHop {
   size_t outstanding_slices = 0;
   size_t window_slices = 0;  ///< New generations start while `outstanding_slices` is below it.
   Duration mean_wait{};      ///< How long requests have recently waited for the neighbor's upstream.
-  Duration oldest_wait{};    ///< How long the oldest request that is still waiting has waited.
+  Duration oldest_wait{};    ///< The longest get_delay() of its requests.
   double split_credit = 0;   ///< Rounding remainder of its shares of generations, in pieces.
 
   std::optional<NackReason> last_nack_reason;
@@ -188,12 +191,22 @@ struct OutstandingRequest {
   StripeCounts remaining_counts{};
   size_t remaining_total = 0;
   TimePoint send_time;
+  TimePoint answer_time;
   State state = State::kSent;
   bool is_urgent = false;
   bool verified_only = false;
   bool is_redundant = false;  ///< It is a duplicate, or has one.
 
   bool is_cancelled = false;  ///< The neighbor has not confirmed the Cancel yet.
+
+  /// Returns how long the request has been held up by something other than the link's rate: by the neighbor's
+  /// upstream, or by a path that passes Control packets but no Data, such as one with too small an MTU.
+  [[nodiscard]] Duration get_delay(TimePoint now) const {
+    if (state == State::kWaiting) return get_wait(now);
+    const TimePoint progress_time =
+        std::max({send_time + hop->smoothed_rtt, answer_time, hop->last_slice_time});
+    return std::max(Duration{}, now - progress_time - kMaxSliceGap);
+  }
 
   /// Returns the time since the Interest was sent, less one round trip.
   [[nodiscard]] Duration get_wait(TimePoint now) const {

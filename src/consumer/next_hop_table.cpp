@@ -41,8 +41,7 @@ void NextHopTable::refresh_hops() {
 void NextHopTable::update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests) {
   for (auto& [face_id, hop] : hops_) hop.oldest_wait = {};
   for (const auto& [tag, request] : requests) {
-    if (request.state == OutstandingRequest::State::kWaiting)
-      request.hop->oldest_wait = std::max(request.hop->oldest_wait, request.get_wait(now));
+    request.hop->oldest_wait = std::max(request.hop->oldest_wait, request.get_delay(now));
   }
 }
 

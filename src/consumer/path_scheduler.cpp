@@ -149,9 +149,7 @@ std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable:
     later_slices[source.face_id] += request.remaining_total;
     if (request.is_cancelled) continue;
     // A request that has waited for some time is expected to wait as long again.
-    const Duration finish_time =
-        source.get_transfer_time(queued_slices) +
-        (request.state == OutstandingRequest::State::kWaiting ? request.get_wait(now) : Duration{});
+    const Duration finish_time = source.get_transfer_time(queued_slices) + request.get_delay(now);
     const Duration min_gain = kMinMoveGain * (1U << std::min(request.fetch->move_count, 6U));
     if (finish_time < source.smoothed_rtt + min_gain) continue;
 

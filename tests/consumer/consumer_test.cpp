@@ -48,6 +48,16 @@ TEST_F(ConsumerTest, MovesDemandOffANeighborThatNeverAnswers) {
   EXPECT_LE(get_rank_waste(), 0.005);
 }
 
+TEST_F(ConsumerTest, MovesDemandOffAPathThatDropsOnlyData) {
+  add_server(50, 60ms);
+  const testbed::LinkId link = add_server(100, 10ms).link;
+  network_.set_packet_filter([link](const testbed::SentPacket& packet) {
+    return packet.link != link || !is_data_packet(packet.datagram);
+  });
+  request_content(kContentBytes);
+  EXPECT_TRUE(wait_for_content(5s));
+}
+
 TEST_F(ConsumerTest, ResumesAfterAnOutageThatEndsTheSession) {
   const MemoryServer& server = add_server(100, 20ms, 0.05);
   request_content(kContentBytes);
