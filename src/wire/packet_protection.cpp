@@ -2,10 +2,20 @@
 
 #include <isa-l/crc.h>
 #include <openssl/evp.h>
+#include <openssl/modes.h>
 
 #include "base/result.hpp"
 
 namespace rankcast {
+namespace {
+
+void encrypt_block(const uint8_t* input, uint8_t* output, const void* cipher) {
+  int output_size = 0;
+  auto* context = static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(cipher));
+  RANKCAST_ASSERT(EVP_EncryptUpdate(context, output, &output_size, input, kGmacBytes) == 1);
+}
+
+}  // namespace
 
 uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): ISA-L only reads the buffer.
@@ -14,11 +24,15 @@ uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value) {
 
 PacketProtection::PacketProtection(ProtectionMode mode, const Digest& key)
     : checksum_key_(static_cast<uint32_t>(load_big_endian(key.data(), kChecksumBytes))),
-      cipher_(nullptr, EVP_CIPHER_CTX_free) {
+      cipher_(nullptr, EVP_CIPHER_CTX_free),
+      gmac_(nullptr, CRYPTO_gcm128_release) {
   if (mode == ProtectionMode::kChecksum) return;
   cipher_.reset(EVP_CIPHER_CTX_new());
   RANKCAST_ASSERT(cipher_ &&
-                  EVP_EncryptInit_ex2(cipher_.get(), EVP_aes_128_gcm(), key.data(), nullptr, nullptr) == 1);
+                  EVP_EncryptInit_ex2(cipher_.get(), EVP_aes_128_ecb(), key.data(), nullptr, nullptr) == 1);
+  // The EVP interface to GCM looks up parameters by name for every packet (journal/router-speed.md).
+  gmac_.reset(CRYPTO_gcm128_new(cipher_.get(), encrypt_block));
+  RANKCAST_ASSERT(gmac_);
 }
 
 void PacketProtection::seal_packet(MutableByteSpan packet, uint64_t number) {
@@ -43,12 +57,9 @@ void PacketProtection::compute_tag(ByteSpan body, uint64_t number, uint8_t* tag)
   std::array<uint8_t, 12> nonce{};
   nonce[0] = is_data_packet(body) ? 1 : 0;
   store_big_endian(&nonce[4], number, sizeof number);
-  int output_size = 0;
-  RANKCAST_ASSERT(EVP_EncryptInit_ex2(cipher_.get(), nullptr, nullptr, nonce.data(), nullptr) == 1);
-  RANKCAST_ASSERT(EVP_EncryptUpdate(cipher_.get(), nullptr, &output_size, body.data(),
-                                    static_cast<int>(body.size())) == 1);
-  RANKCAST_ASSERT(EVP_EncryptFinal_ex(cipher_.get(), tag, &output_size) == 1);
-  RANKCAST_ASSERT(EVP_CIPHER_CTX_ctrl(cipher_.get(), EVP_CTRL_AEAD_GET_TAG, kGmacBytes, tag) == 1);
+  CRYPTO_gcm128_setiv(gmac_.get(), nonce.data(), nonce.size());
+  RANKCAST_ASSERT(CRYPTO_gcm128_aad(gmac_.get(), body.data(), body.size()) == 0);
+  CRYPTO_gcm128_tag(gmac_.get(), tag, kGmacBytes);
 }
 
 }  // namespace rankcast

@@ -6,6 +6,7 @@
 #include "wire/packet_header.hpp"
 
 struct evp_cipher_ctx_st;
+struct gcm128_context;  // NOLINT(readability-identifier-naming): an OpenSSL type
 
 namespace rankcast {
 
@@ -42,7 +43,8 @@ class PacketProtection {
   void compute_tag(ByteSpan body, uint64_t number, uint8_t* tag);
 
   uint32_t checksum_key_;
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;  ///< The block cipher of `gmac_`.
+  std::unique_ptr<gcm128_context, void (*)(gcm128_context*)> gmac_;
 };
 
 }  // namespace rankcast

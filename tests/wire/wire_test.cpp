@@ -106,5 +106,12 @@ TEST(PacketProtection, BindsKeyBytesAndFullSequenceNumber) {
   }
 }
 
+// The expected tag is from `openssl mac -cipher AES-128-GCM ... GMAC`, with a zero key and the nonce 7.
+TEST(PacketProtection, GmacMatchesKnownTag) {
+  Bytes packet(100 + kGmacBytes);
+  PacketProtection(ProtectionMode::kGmac, {}).seal_packet(packet, 7);
+  EXPECT_EQ(format_hex(ByteSpan(packet).last(kGmacBytes)), "1a5aea6c16e0dac3150912695896db1c");
+}
+
 }  // namespace
 }  // namespace rankcast
