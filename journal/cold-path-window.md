@@ -1,0 +1,30 @@
+# The request window on a cold path
+
+## Problem
+
+Behind six cold routers in a row, a console had one generation outstanding for its first 2.7 s. The request window
+covers the upstream wait, but that was a mean over answered requests, and so zero until the first answer. Each hop
+then did its own start-up in series.
+
+## Options
+
+Simulated at commit `d123142`. "Chain" is 50 MB over six routers with 10% burst loss on 100 Mbit/s, 40 ms links: the
+range over 8 seeds, against an ideal of about 4.4 s. The other columns are one seed. "Oldest" is the wait so far of
+the oldest open request.
+
+| Wait that the window covers | Chain | Butterfly stretch | Mesh p50 stretch |
+|---|---|---|---|
+| Mean, at most 0.5 s (commit `cc95358`) | 7.6-8.3 s | 1.15 | 0.99 |
+| 1.5 x mean, at most 1.5 s | 6.8-7.3 s | 1.23 | 0.98 |
+| 1.5 x max(mean, oldest), at most 1.5 s (chosen) | 6.6-7.2 s | 1.16 | 0.95 |
+| 4 x max(mean, oldest) in start-up | 6.8-7.4 s | 1.17 | 0.99 |
+| 8 x max(mean, oldest) in start-up, at most 6 s | 6.4-7.2 s | 1.35 | 0.98 |
+
+A large start-up window looked free, and is not: routers fill every generation while their own controllers are in
+start-up, so the butterfly spends its first seconds at half rate.
+
+## A related fault
+
+A link whose MTU passed Control packets and no Data held its demand forever: the face stayed up, and its requests were
+"answered", so their finish time came from the rate estimate alone. A request's delay now also counts the time since
+its face last delivered a slice, beyond 100 ms. The example, mesh and butterfly stretches did not change.
