@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "consumer/consumer_implementation.hpp"
+#include "consumer/parent_affinity.hpp"
 
 namespace rankcast {
 namespace {
@@ -194,6 +195,9 @@ bool Consumer::Implementation::start_generation(TimePoint now, ContentFetch& con
   // generation, and all of them would be requested at once when the route returns.
   if (content.active_count > 0 && std::ranges::all_of(hops, is_rejecting_content)) return false;
   GenerationFetch& fetch = fetches_.start_generation(content);
+  if (faces_->get_options().role == Role::kRouter) {
+    if (NextHop* parent = select_preferred_parent(fetch.key, hops)) hops = {parent};
+  }
   if (!content.layout.is_hash_page(fetch.key.index)) send_interests(now, fetch, hops, Priority::kNormal);
   return true;
 }
