@@ -161,7 +161,7 @@ class QueueTargetController final : public CongestionController {
         std::abs(overflow.capacity_pps - link_rate_pps) < std::min(0.2, 2 * get_loss_rate()) * link_rate_pps;
     capacity_pps_ = kHoldRateFactor * std::min(matches_link_rate ? link_rate_pps : overflow.capacity_pps,
                                                std::max(capacity_pps_, get_pacing_rate_pps()));
-    congested_link_share_ = get_link_share();
+    congested_link_share_ = get_dispersion_ratio();
     recovery_end_time_ = now + from_seconds(get_loop_delay_s());
 
     hold_end_time_ = now + from_seconds(kHoldProbePeriods * get_probe_period_s());
@@ -186,7 +186,7 @@ class QueueTargetController final : public CongestionController {
     const double limit_pps = now < hold_end_time_ ? capacity_pps_ : kMaxRatePps;
     capacity_pps_ = std::max(kMinRatePps, std::min(estimate_pps, limit_pps));
     if (queue_delay_s_ > get_target_delay_s()) {
-      congested_link_share_ = std::lerp(congested_link_share_, get_link_share(), 0.25);
+      congested_link_share_ = std::lerp(congested_link_share_, get_dispersion_ratio(), 0.25);
     }
   }
 
@@ -287,6 +287,10 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] double get_link_share() const {
+    return sampler_.are_arrivals_batched() ? 1 : get_dispersion_ratio();
+  }
+
+  [[nodiscard]] double get_dispersion_ratio() const {
     return capacity_pps_ / std::max(capacity_pps_, sampler_.get_dispersion_rate_pps());
   }
 

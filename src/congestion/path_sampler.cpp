@@ -61,6 +61,7 @@ void PathSampler::advance_position(TimePoint now, const DataArrival& arrival,
   const Duration arrival_spacing = now - position_.arrival_time;
   if (gap == 0 && send_spacing == 0ns) {
     ++dispersion_pair_count_;
+    batched_pair_count_ += arrival_spacing == 0ns ? 1 : 0;
     dispersion_time_s_ += to_seconds(arrival_spacing);
   }
   if (std::exchange(is_next_gap_ignored_, false) || gap > kMaxGapPackets) {
@@ -133,6 +134,7 @@ PathSample PathSampler::finish_interval() {
     const double weight = std::max(0.5, 1 - (sample.duration_s / kDispersionHistorySeconds));
     dispersion_pair_count_ *= weight;
     dispersion_time_s_ *= weight;
+    batched_pair_count_ *= weight;
   }
   start_interval();
   return sample;

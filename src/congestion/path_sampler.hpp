@@ -40,6 +40,12 @@ class PathSampler {
   /// in a FIFO queue, so this is the rate of the whole bottleneck, whatever other traffic it carries.
   [[nodiscard]] double get_dispersion_rate_pps() const;
 
+  /// Returns whether nearly all packets share their arrival time with the previous one. Dispersion then
+  /// measures how fast the receiver reads its socket, not a link.
+  [[nodiscard]] bool are_arrivals_batched() const {
+    return batched_pair_count_ > 0.9 * dispersion_pair_count_;
+  }
+
  private:
   /// Cumulative counters at the arrival of one packet.
   struct Position {
@@ -81,6 +87,7 @@ class PathSampler {
 
   double dispersion_pair_count_ = 0;
   double dispersion_time_s_ = 0;
+  double batched_pair_count_ = 0;
 };
 
 }  // namespace rankcast
