@@ -108,7 +108,7 @@ TimePoint DataSender::get_send_time() const {
 }
 
 void DataSender::send_burst(TimePoint now, DatagramSink& sink) {
-  size_t count = pacer_.take_tokens(now, get_sendable_count());
+  size_t count = pacer_.take_tokens(now, get_sendable_count(), output_->context->poll_lateness);
   queued_count_ -= count;
   while (count > 0) count -= send_next_run(now, sink, count);
   was_idle_ = was_idle_ || queued_count_ == 0;

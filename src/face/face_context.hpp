@@ -50,6 +50,7 @@ struct FaceContext {
   }
 
   FaceTableOptions options;
+  Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
   SecureRandom secure_random;
   Random random;
   FaceCounters counters;

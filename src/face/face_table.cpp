@@ -40,6 +40,7 @@ class FaceTable::Implementation {
       }
       return;
     }
+    context.poll_lateness = now - face.timer->first;
     if (!face.is_closing) face.session->poll(now, sink);
     if (face.is_closing || face.session->has_ended()) {
       face.session->send_close(now, sink);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/node.hpp"
 
@@ -23,9 +24,14 @@ class Pacer {
     return deficit <= 0 ? update_time_ : update_time_ + from_seconds(deficit / rate_pps_) + 2ns;
   }
 
-  /// Consumes the tokens for up to `max_count` packets, and returns their number.
-  size_t take_tokens(TimePoint now, size_t max_count) {
+  /// Consumes the tokens for up to `max_count` packets, and returns their number. `lateness` is how long the
+  /// face has waited for its turn.
+  size_t take_tokens(TimePoint now, size_t max_count, Duration lateness) {
     update_tokens(now);
+    // Two late turns in a row mean overload. Larger bursts then cost less CPU per packet; without them the
+    // receivers lower their rates and bursts, and goodput collapses (journal/router-speed.md).
+    const Duration overload_delay = std::min(lateness, std::exchange(last_lateness_, lateness));
+    tokens_ = std::max(tokens_, std::min<double>(kMaxBurstDatagrams, rate_pps_ * to_seconds(overload_delay)));
     const size_t count = std::min(max_count, static_cast<size_t>(tokens_));
     tokens_ -= static_cast<double>(count);
     return count;
@@ -45,6 +51,7 @@ class Pacer {
   double tokens_ = 0;
   size_t burst_packets_ = 1;
   TimePoint update_time_;
+  Duration last_lateness_{};
 };
 
 }  // namespace rankcast
