@@ -81,6 +81,15 @@ TimePoint AdmissionQueue::poll(TimePoint now) {
   return idle_entries_.empty() ? deadline : std::min(deadline, idle_entries_.begin()->first);
 }
 
+MemoryBudget::Charge AdmissionQueue::reserve_memory(uint64_t size_bytes) {
+  MemoryBudget::Charge charge = store_->reserve_memory(size_bytes);
+  while (!charge && !idle_entries_.empty()) {
+    expire_oldest_entry();
+    charge = store_->reserve_memory(size_bytes);
+  }
+  return charge;
+}
+
 void AdmissionQueue::admit_pages(TimePoint now) {
   while (!pages_.queue.empty() && pages_.admitted_count < pages_.max_admitted_count) {
     const GenerationKey key = pages_.queue.begin()->second;

@@ -11,7 +11,7 @@
 
 namespace rankcast {
 
-/// Callbacks run inside AdmissionQueue::poll().
+/// Callbacks run inside AdmissionQueue::poll() and reserve_memory().
 class AdmissionDelegate {
  public:
   virtual ~AdmissionDelegate() = default;
@@ -47,6 +47,9 @@ class AdmissionQueue {
 
   /// Releases the entry's memory without a callback.
   void remove_entry(const GenerationKey& key);
+
+  /// Evicts cached generations, then idle entries, until `size_bytes` fit. Returns nullptr if they do not.
+  MemoryBudget::Charge reserve_memory(uint64_t size_bytes);
 
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);

@@ -267,9 +267,9 @@ void Forwarder::handle_generation(TimePoint /*now*/, const GenerationKey& key, G
 
 void Forwarder::handle_partial_generation(TimePoint now, const GenerationKey& key,
                                           const std::shared_ptr<const PartialGeneration>& generation) {
+  auto charge = admission_.reserve_memory(get_generation_footprint(kGenerationBytes));
   PitEntry* entry = pit_.find_entry(key);
   if (entry == nullptr) return;
-  auto charge = store_->reserve_memory(get_generation_footprint(kGenerationBytes));
   if (!charge) {
     entry->require_full_rank();  // The decoder's own reservation is enough for that.
     request_upstream(key, *entry);

@@ -9,9 +9,8 @@ using testbed::make_symmetric_link;
 class AnswerPolicyTest : public RouterNetworkTest {
  public:
   /// Returns the slower client's goodput as a fraction of its min-cut of 2 x 20 Mbit/s.
-  double measure_butterfly(AnswerPolicy policy, Duration second_client_delay) {
+  double measure_butterfly(const RouterOptions& options, Duration second_client_delay) {
     const testbed::LinkParameters link = make_symmetric_link(20, 20ms);
-    const RouterOptions options{.answer_policy = policy};
     const testbed::HostId origin = add_origin(400);
     const TestRouter& left = add_router({{origin, link}}, options);
     const TestRouter& right = add_router({{origin, link}}, options);
@@ -29,15 +28,19 @@ class AnswerPolicyTest : public RouterNetworkTest {
 };
 
 TEST_F(AnswerPolicyTest, ButterflyReachesEightyPercentOfMinCut) {
-  EXPECT_GE(measure_butterfly(AnswerPolicy::kSettled, 0s), 0.80);
+  EXPECT_GE(measure_butterfly({}, 0s), 0.80);
 }
 
 TEST_F(AnswerPolicyTest, ButterflyServesLaggingClientFromPartialResults) {
-  EXPECT_GE(measure_butterfly(AnswerPolicy::kSettled, 1s), 0.80);
+  EXPECT_GE(measure_butterfly({}, 1s), 0.80);
+}
+
+TEST_F(AnswerPolicyTest, ButterflyKeepsRecodingWhenPartialResultsFillCache) {
+  EXPECT_GE(measure_butterfly({.cache_size_bytes = 32 << 20}, 0s), 0.80);
 }
 
 TEST_F(AnswerPolicyTest, FullRankOnlyHalvesButterflyThroughput) {
-  EXPECT_NEAR(measure_butterfly(AnswerPolicy::kFullRankOnly, 0s), 0.48, 0.08);
+  EXPECT_NEAR(measure_butterfly({.answer_policy = AnswerPolicy::kFullRankOnly}, 0s), 0.48, 0.08);
 }
 
 class SharedParentTest : public RouterNetworkTest, public testing::WithParamInterface<int> {};
