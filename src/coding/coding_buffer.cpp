@@ -39,7 +39,7 @@ class BlockPool {
 
   void release_block(uint8_t* block) {
     std::unique_lock lock(mutex_);
-    if (resident_blocks_.size() < kMaxResidentFreeBlocks) {
+    if (resident_blocks_.size() < max_resident_free_blocks_) {
       resident_blocks_.push_back(block);
       return;
     }
@@ -47,6 +47,11 @@ class BlockPool {
     madvise(block, kBlockBytes, MADV_DONTNEED);
     lock.lock();
     nonresident_blocks_.push_back(block);
+  }
+
+  void raise_resident_limit(size_t block_count) {
+    const std::scoped_lock lock(mutex_);
+    max_resident_free_blocks_ += block_count;
   }
 
  private:
@@ -67,6 +72,7 @@ class BlockPool {
   std::vector<uint8_t*> resident_blocks_;
   std::vector<uint8_t*> nonresident_blocks_;
   size_t slab_count_ = 0;
+  size_t max_resident_free_blocks_ = kMaxResidentFreeBlocks;
 };
 
 BlockPool& get_block_pool() {
@@ -94,6 +100,15 @@ void CodingBuffer::Deleter::operator()(uint8_t* bytes) const {
     get_block_pool().release_block(bytes);
   } else {
     delete[] bytes;
+  }
+}
+
+void reserve_coding_buffers(size_t size_bytes) {
+  std::vector<CodingBuffer> buffers(size_bytes / kGenerationBytes);
+  get_block_pool().raise_resident_limit(buffers.size());
+  for (CodingBuffer& buffer : buffers) {
+    buffer = CodingBuffer(kGenerationBytes);
+    std::ranges::fill(buffer.get_bytes(), 0);
   }
 }
 

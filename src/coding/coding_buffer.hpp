@@ -28,6 +28,10 @@ class CodingBuffer {
   std::unique_ptr<uint8_t, Deleter> bytes_;
 };
 
+/// Makes `size_bytes` more of the pool resident now, and keeps it resident while it is free. It moves page
+/// faults, which can take 10 ms per huge page in a virtual machine, to the start of a process.
+void reserve_coding_buffers(size_t size_bytes);
+
 /// Returns the total size of the buffers of all generations, partial generations and decoders in the process.
 size_t get_live_buffer_bytes();
 
