@@ -54,12 +54,12 @@ void run_prefetch(const PrefetchArguments& arguments) {
   const Duration elapsed_time = get_current_time() - start_time;
   if (arguments.prints_json) {
     print_json({{"name", options.name},
-                {"router", arguments.router_address},
+                {"router", options.router_address.to_string()},
                 {"size_bytes", size_bytes},
                 {"elapsed_s", to_seconds(elapsed_time)}});
   } else if (!arguments.is_quiet) {
     print_line(fmt::format("prefetched {} ({}) into {} in {}", options.name, format_size(size_bytes),
-                           arguments.router_address, format_duration(elapsed_time)));
+                           options.router_address.to_string(), format_duration(elapsed_time)));
   }
 }
 
