@@ -4,6 +4,7 @@ namespace rankcast {
 
 LivenessMonitor::Action LivenessMonitor::poll(TimePoint now, Duration reply_timeout, Random& random) {
   if (now < get_deadline()) return Action::kNone;
+  detect_local_pause(now);
   if (is_silent()) {
     next_probe_time_ = now + sample_outage_probe_interval(random);
     return now >= expiry_time_ ? Action::kExpire : Action::kProbe;

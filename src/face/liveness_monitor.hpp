@@ -25,6 +25,7 @@ class LivenessMonitor {
 
   /// Records an authentic new packet. Returns true if it ends a silence.
   bool handle_packet(TimePoint now) {
+    detect_local_pause(now);
     const bool was_silent = is_silent();
     receive_time_ = now;
     sent_probe_count_ = 0;
@@ -39,8 +40,18 @@ class LivenessMonitor {
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   [[nodiscard]] bool is_silent() const { return expiry_time_ != kNoDeadline; }
 
+  /// Returns when this process last resumed after it had not run for a long time.
+  [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
+
  private:
+  static constexpr Duration kMaxTimerDelay = 100ms;
+
+  void detect_local_pause(TimePoint now) {
+    if (now - receive_time_ > kMaxTimerDelay && now - get_deadline() > kMaxTimerDelay) resume_time_ = now;
+  }
+
   const LivenessPolicy* policy_;
+  TimePoint resume_time_ = TimePoint::min();
   TimePoint receive_time_;
   TimePoint next_probe_time_;
   TimePoint expiry_time_ = kNoDeadline;

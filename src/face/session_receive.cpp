@@ -89,7 +89,8 @@ void Session::record_response(TimePoint now) {
 }
 
 void Session::add_rtt_sample(TimePoint now, Duration rtt) {
-  if (rtt > kMaxRttSample) return;
+  // The packets that queue up during a pause would inflate the timeouts to the length of the pause.
+  if (rtt > kMaxRttSample || now - rtt < liveness_.get_resume_time()) return;
   rtt = std::max(rtt, kTimestampUnit);
   rtt_.add_sample(rtt);
   info_->smoothed_rtt = rtt_.get_smoothed();
