@@ -74,7 +74,8 @@ void add_link_command(CLI::App& app, int& exit_code) {
   add_number("--mean-burst-packets", arguments->mean_burst_packets, 1, 1e6,
              "Above 1, losses come in bursts of this mean length");
   add_number("--buffer-ms", arguments->buffer_ms, 0, 60'000, "Size of the tail-drop queue");
-  command.add_option("--mtu-bytes", arguments->mtu_bytes, "Larger IP packets are dropped");
+  command.add_option("--mtu-bytes", arguments->mtu_bytes, "Larger IP packets are dropped")
+      ->check(CLI::Range(size_t{1}, kMaxQueuedDatagramBytes));
   command.add_option("--seed", arguments->seed, "For loss and jitter");
   command.callback([arguments, &exit_code] { exit_code = convert_to_exit_code(run_link(*arguments)); });
 }

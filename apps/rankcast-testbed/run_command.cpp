@@ -63,7 +63,7 @@ Result<int> write_shard_report(const ShardReport& report, const std::filesystem:
       "shard {}: {} of {} fetches succeeded; p99 lag {:.1f} ms; {} of {} packets dropped unintentionally",
       report.shard_index,
       std::ranges::count(report.record.clients, Outcome::kSuccess, &ClientRecord::outcome),
-      report.record.clients.size(), emulator.lag_p99_ms, emulator.unintended_drop_count,
+      report.record.clients.size(), emulator.get_lag_p99_ms(), emulator.unintended_drop_count,
       emulator.packet_count));
   return 0;
 }

@@ -2,33 +2,31 @@
 
 namespace rankcast::testbed {
 
-DelayLine::DelayLine(const DirectionParameters& parameters, uint64_t seed, BufferPool& pool)
+DelayLine::DelayLine(const DirectionParameters& parameters, uint64_t seed, ChunkPool& pool)
     : model_(parameters, seed), pool_(&pool) {}
 
-Transmission DelayLine::send_datagram(TimePoint now, ByteSpan datagram, uint64_t tag) {
+Transmission DelayLine::send_datagram(TimePoint now, ByteSpan datagram, uint32_t tag) {
+  if (datagram.size() > kMaxQueuedDatagramBytes) return {.drop = LinkDrop::kMtu};
   last_send_time_ = std::max(last_send_time_, now);
   const Transmission transmission =
       model_.transmit_packet(last_send_time_, datagram.size() + kIpOverheadBytes);
   if (transmission.drop != LinkDrop::kNone) return transmission;
-  Packet packet{.arrival_time = transmission.arrival_time, .tag = tag};
-  if (!pool_->empty()) {
-    packet.datagram = std::move(pool_->back());
-    pool_->pop_back();
+  Bytes damaged_datagram;
+  if (transmission.is_corrupted || transmission.is_truncated) {
+    damaged_datagram.assign(datagram.begin(), datagram.end());
+    datagram = ByteSpan(damaged_datagram).first(model_.damage_datagram(transmission, damaged_datagram));
   }
-  packet.datagram.assign(datagram.begin(), datagram.end());
-  packet.datagram.resize(model_.damage_datagram(transmission, packet.datagram));
-  if (transmission.is_duplicated) insert_packet(packet);
-  insert_packet(std::move(packet));
+  insert_packet({transmission.arrival_time, datagram, tag});
+  if (transmission.is_duplicated) insert_packet({transmission.arrival_time, datagram, tag});
   return transmission;
 }
 
-void DelayLine::insert_packet(Packet packet) {
-  if (packets_.empty() || packets_.back().arrival_time <= packet.arrival_time) {
-    packets_.push_back(std::move(packet));
-    return;
-  }
-  const auto position = std::ranges::upper_bound(packets_, packet.arrival_time, {}, &Packet::arrival_time);
-  packets_.insert(position, std::move(packet));
+void DelayLine::insert_packet(const QueuedPacket& packet) {
+  const auto queue = std::ranges::find_if(queues_, [&](const PacketQueue& candidate) {
+    return candidate.get_back_arrival_time() <= packet.arrival_time;
+  });
+  (queue == queues_.end() ? queues_.emplace_back(*pool_) : *queue).push_packet(packet);
+  next_arrival_time_ = std::min(next_arrival_time_, packet.arrival_time);
 }
 
 }  // namespace rankcast::testbed

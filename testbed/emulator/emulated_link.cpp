@@ -1,6 +1,15 @@
 #include "testbed/emulator/emulated_link.hpp"
 
 namespace rankcast::testbed {
+namespace {
+
+/// The mean lag is half a tick, so it adds at most 10% to a link's delay.
+constexpr int kMinTicksPerDelay = 5;
+
+/// The packets of one tick fit a socket buffer of the default size.
+constexpr double kMaxBytesPerTick = 128'000;
+
+}  // namespace
 
 EmulatedLink::EmulatedLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port,
                            Timer& timer, PortReceiver downstream_receiver)
@@ -9,9 +18,13 @@ EmulatedLink::EmulatedLink(WorkerContext& context, const ScenarioLink& link, Por
       make_upstream_port_(std::move(make_upstream_port)),
       timer_(&timer),
       downstream_receiver_(std::move(downstream_receiver)),
-      downlink_(link.parameters.downlink, link.downlink_seed, context.buffer_pool),
-      uplink_(link.parameters.uplink, link.uplink_seed, context.buffer_pool),
-      has_nat_(link.parameters.has_nat) {}
+      downlink_(link.parameters.downlink, link.downlink_seed, context.chunk_pool),
+      uplink_(link.parameters.uplink, link.uplink_seed, context.chunk_pool),
+      has_nat_(link.parameters.has_nat) {
+  const DirectionParameters& downlink = link.parameters.downlink;
+  context.reactor.limit_tick(std::min(downlink.get_min_delay() / kMinTicksPerDelay,
+                                      from_seconds(8 * kMaxBytesPerTick / downlink.rate_bps)));
+}
 
 void EmulatedLink::open_link() {
   if (upstream_port_) return;
@@ -44,14 +57,14 @@ void EmulatedLink::send_downlink(TimePoint now, ByteSpan datagram) {
 }
 
 void EmulatedLink::deliver_uplink(TimePoint now) {
-  uplink_.deliver_packets(now, [&](const DelayLine::Packet& packet) {
+  uplink_.deliver_packets(now, [&](const QueuedPacket& packet) {
     context_->reactor.get_counters().lags.add_duration(now - packet.arrival_time);
     if (upstream_port_) upstream_port_->send_datagram(packet.datagram);
   });
 }
 
 void EmulatedLink::deliver_downlink(TimePoint now, TimePoint end_time) {
-  downlink_.deliver_packets(end_time, [&](const DelayLine::Packet& packet) {
+  downlink_.deliver_packets(end_time, [&](const QueuedPacket& packet) {
     context_->reactor.get_counters().lags.add_duration(now - packet.arrival_time);
     if (has_nat_ && packet.arrival_time > nat_expiry_time_) return;
     if (meter_ != nullptr) {

@@ -11,7 +11,7 @@ namespace rankcast::testbed {
 /// What the links and clients of one emulator thread share.
 struct WorkerContext {
   Reactor reactor;
-  BufferPool buffer_pool;
+  ChunkPool chunk_pool;
   TimeSeries series;
   TimePoint time_zero = kNoDeadline;
 

@@ -1,12 +1,49 @@
 #include "testbed/emulator/emulator.hpp"
 
 namespace rankcast::testbed {
+namespace {
+
+/// A fetch holds decoders and packets in flight for about this much of its rate, plus kFetchBaseBytes.
+constexpr double kFetchWindowS = 0.25;
+constexpr double kFetchBaseBytes = 1e6;
+constexpr double kMaxReservedBytes = 4e9;
+
+/// Returns the peak memory of the local hash_sink clients, if each runs at the rate of its links.
+size_t estimate_peak_buffer_bytes(const EmulatorOptions& options) {
+  const Scenario& scenario = *options.scenario;
+  std::map<double, double> byte_changes;
+  for (size_t index = 0; index < scenario.hosts.size(); ++index) {
+    const ScenarioHost& host = scenario.hosts[index];
+    if (host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile ||
+        !options.is_local_host(index))
+      continue;
+    double bytes_per_second = 0;
+    for (const size_t link_index : host.link_indices)
+      bytes_per_second += scenario.links[link_index].parameters.downlink.rate_bps / 8;
+    const auto object_bytes = static_cast<double>(scenario.objects[host.fetch.object_index].size_bytes);
+    const double buffer_bytes = std::min(object_bytes, kFetchBaseBytes + (bytes_per_second * kFetchWindowS));
+    const double arrival_s = to_seconds(host.fetch.arrival_time);
+    byte_changes[arrival_s] += buffer_bytes;
+    byte_changes[arrival_s + kFetchWindowS + (object_bytes / bytes_per_second)] -= buffer_bytes;
+  }
+  double total_bytes = 0;
+  double peak_bytes = 0;
+  for (const auto& [time_s, change] : byte_changes) {
+    total_bytes += change;
+    peak_bytes = std::max(peak_bytes, total_bytes);
+  }
+  return static_cast<size_t>(std::min(peak_bytes, kMaxReservedBytes));
+}
+
+}  // namespace
 
 Emulator::Emulator(EmulatorOptions options)
     : options_(std::move(options)),
       link_addresses_(options_.scenario->hosts.size()),
       publisher_addresses_(options_.scenario->objects.size()) {
   const Scenario& scenario = *options_.scenario;
+  reserve_coding_buffers(
+      estimate_peak_buffer_bytes(options_));  // A page fault delays all clients of a thread.
   for (size_t index = 0; index < options_.thread_count; ++index) workers_.emplace_back(options_, index);
   for (size_t index = 0; index < scenario.hosts.size(); ++index) add_host(index);
   for (size_t index = 0; index < scenario.objects.size(); ++index) {
@@ -65,19 +102,9 @@ RunRecord Emulator::finish_record() {
   for (std::future<void>& thread : threads_) thread.get();
   threads_.clear();
   RunRecord record;
-  EmulatorRecord emulator{.shard_index = options_.tunnel.shard_index};
-  DurationHistogram lags;
-  for (Worker& worker : workers_) {
-    WorkerRecord part = worker.take_record();
-    merge_record(record, {.clients = std::move(part.clients),
-                          .nodes = std::move(part.nodes),
-                          .series = std::move(part.series)});
-    emulator.packet_count += part.fidelity.packet_count;
-    emulator.unintended_drop_count += part.fidelity.unintended_drop_count;
-    lags.add_histogram(part.fidelity.lags);
-  }
-  emulator.lag_p99_ms = lags.get_percentile_ms(0.99).value_or(0);
-  record.emulators.push_back(emulator);
+  for (Worker& worker : workers_) merge_record(record, worker.take_record());
+  record.emulators = {sum_emulators(record.emulators)};
+  record.emulators.front().shard_index = options_.tunnel.shard_index;
   std::ranges::sort(record.clients, {}, &ClientRecord::client_index);
   return record;
 }

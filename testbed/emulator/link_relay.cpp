@@ -13,8 +13,10 @@ LinkRelay::LinkRelay(Reactor& reactor, const LinkRelayOptions& options)
       server_address_(options.server_address),
       listen_socket_index_(reactor.open_socket(options.listen_address,
                                                std::bind_front(&LinkRelay::receive_from_client, this))),
-      downlink_(options.parameters.downlink, 2 * options.seed, buffer_pool_),
-      uplink_(options.parameters.uplink, (2 * options.seed) + 1, buffer_pool_) {}
+      downlink_(options.parameters.downlink, 2 * options.seed, chunk_pool_),
+      uplink_(options.parameters.uplink, (2 * options.seed) + 1, chunk_pool_) {
+  reactor.limit_tick(kMinTick);
+}
 
 void LinkRelay::receive_from_client(TimePoint now, const SocketAddress& source, ByteSpan datagram) {
   reactor_->schedule_timer(expiry_timer_, now);
@@ -25,14 +27,14 @@ void LinkRelay::receive_from_client(TimePoint now, const SocketAddress& source, 
     }
     open_session(source);
   }
-  const uint64_t tag = session_tags_.at(source);
+  const uint32_t tag = session_tags_.at(source);
   sessions_.at(tag).expiry_time = now + kNatTimeout;
   uplink_.send_datagram(now, datagram, tag);
   reactor_->schedule_timer(delivery_timer_, uplink_.get_next_arrival_time());
 }
 
 void LinkRelay::open_session(const SocketAddress& client_address) {
-  const uint64_t tag = next_tag_++;
+  const uint32_t tag = next_tag_++;
   const uint16_t socket_index =
       reactor_->open_socket({}, [this, tag](TimePoint now, const SocketAddress& source, ByteSpan datagram) {
         if (source != server_address_) return;
@@ -44,12 +46,12 @@ void LinkRelay::open_session(const SocketAddress& client_address) {
 }
 
 void LinkRelay::deliver_packets(TimePoint now) {
-  uplink_.deliver_packets(now, [&](const DelayLine::Packet& packet) {
+  uplink_.deliver_packets(now, [&](const QueuedPacket& packet) {
     if (const auto session = sessions_.find(packet.tag); session != sessions_.end()) {
       reactor_->send_datagram(session->second.socket_index, server_address_, packet.datagram);
     }
   });
-  downlink_.deliver_packets(now, [&](const DelayLine::Packet& packet) {
+  downlink_.deliver_packets(now, [&](const QueuedPacket& packet) {
     if (const auto session = sessions_.find(packet.tag); session != sessions_.end()) {
       reactor_->send_datagram(listen_socket_index_, session->second.client_address, packet.datagram);
     }

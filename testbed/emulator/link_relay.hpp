@@ -42,12 +42,12 @@ class LinkRelay {
   Reactor* reactor_;
   SocketAddress server_address_;
   uint16_t listen_socket_index_;
-  BufferPool buffer_pool_;
+  ChunkPool chunk_pool_;
   DelayLine downlink_;
   DelayLine uplink_;
-  std::map<uint64_t, Session> sessions_;  ///< By the tag of their packets.
-  std::map<SocketAddress, uint64_t> session_tags_;
-  uint64_t next_tag_ = 0;
+  std::map<uint32_t, Session> sessions_;  ///< By the tag of their packets.
+  std::map<SocketAddress, uint32_t> session_tags_;
+  uint32_t next_tag_ = 0;
   Timer delivery_timer_{.callback = [this](TimePoint now) { deliver_packets(now); }};
   Timer expiry_timer_{.callback = [this](TimePoint now) { close_expired_sessions(now); }, .min_interval = 1s};
 };

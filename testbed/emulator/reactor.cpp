@@ -10,9 +10,6 @@
 namespace rankcast::testbed {
 namespace {
 
-/// The loop runs at most once per tick, so that senders rarely pay for a wake-up. See
-/// journal/link-emulator.md.
-constexpr Duration kTick = 250us;
 constexpr size_t kMaxEventCount = 1024;
 constexpr uint32_t kTaskEventTag = UINT32_MAX;
 
@@ -85,12 +82,12 @@ void Reactor::run(const std::stop_token& stop_token) {
     receive_datagrams();
     run_timers();
     send_batch_.flush();
-    std::this_thread::sleep_until(start_time + kTick);
+    std::this_thread::sleep_until(start_time + tick_);
   }
   run_tasks();
 }
 
-FidelityCounters Reactor::take_counters() {
+EmulatorRecord Reactor::take_counters() {
   for (const auto& socket : sockets_) {
     if (socket) count_overflows(*socket);
   }

@@ -9,19 +9,13 @@
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
 #include "io/udp_socket.hpp"
-#include "testbed/record/duration_histogram.hpp"
+#include "testbed/record/run_record.hpp"
 
 namespace rankcast::testbed {
 
 /// `receive_time` is when the kernel queued the datagram, so a late read does not change the link model.
 using DatagramReceiver =
     std::function<void(TimePoint receive_time, const SocketAddress& source, ByteSpan datagram)>;
-
-struct FidelityCounters {
-  uint64_t packet_count = 0;
-  uint64_t unintended_drop_count = 0;
-  DurationHistogram lags;  ///< From the arrival time that the link model set until the delivery.
-};
 
 /// It must outlive Reactor::run() once it has been scheduled.
 struct Timer {
@@ -30,6 +24,11 @@ struct Timer {
   TimePoint deadline = kNoDeadline;
   TimePoint last_call_time;
 };
+
+/// The loop runs at most once per tick, so that senders rarely pay for a wake-up. See
+/// journal/link-emulator.md.
+inline constexpr Duration kMinTick = 250us;
+inline constexpr Duration kMaxTick = 1ms;
 
 class Reactor {
  public:
@@ -51,15 +50,18 @@ class Reactor {
     timers_.emplace(deadline, &timer);
   }
 
+  /// Shortens the tick to `max_tick`, but not below kMinTick.
+  void limit_tick(Duration max_tick) { tick_ = std::clamp(max_tick, kMinTick, tick_); }
+
   void post_task(std::function<void(TimePoint)> task);
 
   /// Returns after the tasks that were posted before the stop request.
   void run(const std::stop_token& stop_token);
 
-  [[nodiscard]] FidelityCounters& get_counters() { return counters_; }
+  [[nodiscard]] EmulatorRecord& get_counters() { return counters_; }
 
   /// Returns the counters since the last call, with the kernel's drops included.
-  FidelityCounters take_counters();
+  EmulatorRecord take_counters();
 
  private:
   struct Socket {
@@ -75,6 +77,7 @@ class Reactor {
   void run_timers();
   void count_overflows(Socket& socket);
 
+  Duration tick_ = kMaxTick;
   FileDescriptor epoll_descriptor_;
   FileDescriptor task_event_;
   std::vector<std::unique_ptr<Socket>> sockets_;
@@ -84,7 +87,7 @@ class Reactor {
   std::priority_queue<TimerEntry, std::vector<TimerEntry>, std::greater<>> timers_;
   std::mutex task_mutex_;
   std::vector<std::function<void(TimePoint)>> tasks_;
-  FidelityCounters counters_;
+  EmulatorRecord counters_;
   uint64_t message_count_ = 0;
   uint64_t counted_send_drops_ = 0;
 };

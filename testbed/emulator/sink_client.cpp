@@ -6,8 +6,8 @@
 namespace rankcast::testbed {
 namespace {
 
-/// A client handles the packets of this interval in one batch, each with its exact arrival time.
-constexpr Duration kBatchInterval = 1ms;
+/// Bounds the time for which one client delays the others on its thread.
+constexpr int kMaxPollsPerTick = 4;
 
 /// What a socket buffer of 8 MiB holds.
 constexpr size_t kMaxPausedDatagrams = 4096;
@@ -32,7 +32,7 @@ SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
     : context_(&context),
       options_(std::move(options)),
       host_(&options_.scenario->hosts[options_.record->client_index]),
-      timer_{.callback = std::bind_front(&SinkClient::handle_timer, this), .min_interval = kBatchInterval} {
+      timer_{.callback = std::bind_front(&SinkClient::handle_timer, this)} {
   for (const size_t link_index : host_->link_indices) {
     links_.push_back(std::make_unique<EmulatedLink>(
         context, options_.scenario->links[link_index], options_.get_port_factory(link_index), timer_,
@@ -128,6 +128,13 @@ void SinkClient::start_process() {
   process_ = std::make_unique<Process>(object, *options_.record, std::move(options));
 }
 
+TimePoint SinkClient::poll_node(TimePoint now) {
+  TimePoint deadline = now;
+  for (int count = 0; count < kMaxPollsPerTick && deadline <= now && !process_->node.get_result(); ++count)
+    deadline = process_->node.poll(now, *this);
+  return deadline;
+}
+
 void SinkClient::poll_process(TimePoint now) {
   FetchNode& node = process_->node;
   node_time_ = now;
@@ -135,7 +142,7 @@ void SinkClient::poll_process(TimePoint now) {
     node.handle_datagram(now, make_router_path(interface_index), datagram);
   }
   if (state_.is_cancelled) node.cancel_fetch();
-  context_->reactor.schedule_timer(timer_, node.poll(now, *this));
+  context_->reactor.schedule_timer(timer_, poll_node(now));
   send_outgoing_burst();
   if (const std::optional<Result<>>& result = node.get_result()) finish_fetch(now, *result);
 }

@@ -58,6 +58,7 @@ class SinkClient final : private DatagramSink {
   void deliver_downlinks(TimePoint now);
   void receive_datagram(size_t interface_index, TimePoint arrival_time, ByteSpan datagram);
   void start_process();
+  TimePoint poll_node(TimePoint now);
   void poll_process(TimePoint now);
   void finish_fetch(TimePoint now, const Result<>& result);
 

@@ -10,9 +10,6 @@ constexpr uint8_t kTunnelVersion = 1;
 /// IPv6 and UDP headers, and the two varints of an entry.
 constexpr size_t kMaxOverheadBytes = 48 + 8;
 
-/// Between machines, the cost is mostly per frame.
-constexpr Duration kFlushInterval = 1ms;
-
 class TunnelPort final : public Port {
  public:
   TunnelPort(Tunnel& tunnel, size_t shard_index, size_t link_index)
@@ -49,7 +46,6 @@ Tunnel::Tunnel(Reactor& reactor, TunnelOptions options)
                                         [this](TimePoint receive_time, const SocketAddress& /*source*/,
                                                ByteSpan bytes) { receive_frame(receive_time, bytes); })),
       shards_(options_.shard_addresses.size()) {
-  flush_timer_.min_interval = kFlushInterval;
   flush_timer_.callback = [this](TimePoint /*now*/) {
     for (const size_t shard_index : pending_shard_indices_) send_frame(shard_index);
     pending_shard_indices_.clear();

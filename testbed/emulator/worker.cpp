@@ -62,6 +62,9 @@ void Worker::add_client(size_t host_index) {
                           .trust_store = options_->trust_store,
                           .get_port_factory = std::bind_front(&Worker::get_port_factory, this),
                           .handle_outcome = std::bind_front(&Worker::finish_fetch, this, host_index)});
+  } else {
+    // Unlike a hash_sink client, a process sees the lag in its packets' arrival times.
+    context_.reactor.limit_tick(kMinTick);
   }
   for (size_t index = 0; index < host.link_indices.size(); ++index) {
     if (client.sink) links_[host.link_indices[index]] = &client.sink->get_link(index);
@@ -97,7 +100,8 @@ void Worker::stop_measurement(TimePoint now) {
   }
   is_stopped_ = true;
   fidelity_ = context_.reactor.take_counters();
-  if (tunnel_) fidelity_.unintended_drop_count += tunnel_->take_lost_count();
+  if (tunnel_) fidelity_.tunnel_drop_count = tunnel_->take_lost_count();
+  fidelity_.unintended_drop_count += fidelity_.tunnel_drop_count;
 }
 
 void Worker::apply_event(TimePoint now, const FaultEvent& event,
@@ -133,8 +137,8 @@ void Worker::finish_process_fetch(size_t host_index, TimePoint end_time, Outcome
   finish_fetch(host_index, end_time, outcome, std::move(error_message));
 }
 
-WorkerRecord Worker::take_record() {
-  WorkerRecord record{.series = std::move(context_.series), .fidelity = std::move(fidelity_)};
+RunRecord Worker::take_record() {
+  RunRecord record{.series = std::move(context_.series), .emulators = {fidelity_}};
   for (auto& [host_index, client] : clients_) record.clients.push_back(std::move(client.record));
   for (const auto& [host_index, node] : nodes_) record.nodes.emplace_back(node).node_index = host_index;
   return record;

@@ -31,13 +31,6 @@ struct WorkerProgress {
   std::atomic<uint64_t> received_bytes = 0;
 };
 
-struct WorkerRecord {
-  std::vector<ClientRecord> clients;
-  std::vector<NodeRecord> nodes;  ///< With only their byte counts.
-  TimeSeries series;
-  FidelityCounters fidelity;
-};
-
 class Worker {
  public:
   Worker(const EmulatorOptions& options, size_t thread_index);
@@ -65,7 +58,8 @@ class Worker {
   void finish_process_fetch(size_t host_index, TimePoint end_time, Outcome outcome, std::string error_message,
                             const FetchCounters& counters);
 
-  WorkerRecord take_record();
+  /// The nodes have only their byte counts.
+  RunRecord take_record();
 
  private:
   struct Client {
@@ -101,7 +95,7 @@ class Worker {
   std::vector<std::pair<size_t, EmulatedLink*>> publisher_links_;  ///< With their origins.
   std::unordered_map<size_t, NodeRecord> nodes_;
   Timer sample_timer_;
-  FidelityCounters fidelity_;
+  EmulatorRecord fidelity_;
   WorkerProgress progress_;
   bool is_stopped_ = false;
 };

@@ -38,7 +38,8 @@ bool matches_scenario(const RunRecord& record, const Scenario& scenario) {
     return false;
   size_t index = 0;
   for (const NodeRecord& node : record.nodes) {
-    if (node.node_index != index || scenario.hosts[index++].role == HostRole::kClient) return false;
+    if (node.node_index != index || scenario.hosts[index].role == HostRole::kClient) return false;
+    ++index;
   }
   for (const ClientRecord& client : record.clients) {
     const ScenarioHost& host = scenario.hosts[index];

@@ -18,8 +18,8 @@ std::optional<double> DurationHistogram::get_percentile_ms(double fraction) cons
   size_t index = 0;
   for (uint64_t count = counts_[0]; count < rank; count += counts_[index]) ++index;
   const size_t shift = std::max<size_t>(index >> kMantissaBits, 1) - 1;
-  const uint64_t upper_bound_units = (index - (shift << kMantissaBits) + 1) << shift;
-  return static_cast<double>(upper_bound_units << kUnitBits) * 1e-6;
+  const auto mantissa = static_cast<double>(index - (shift << kMantissaBits) + 1);
+  return std::ldexp(mantissa, static_cast<int>(shift + kUnitBits)) * 1e-6;
 }
 
 }  // namespace rankcast::testbed

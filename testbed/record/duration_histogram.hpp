@@ -14,6 +14,11 @@ namespace rankcast::testbed {
 /// A percentile is the upper bound of its bucket: at most 3.2% or 33 us above the exact value.
 class DurationHistogram {
  public:
+  DurationHistogram() = default;
+  explicit DurationHistogram(std::vector<uint64_t> counts) : counts_(std::move(counts)) {}
+
+  [[nodiscard]] const std::vector<uint64_t>& get_counts() const { return counts_; }
+
   void add_duration(Duration duration, uint64_t count = 1) {
     const auto units = static_cast<uint64_t>(std::max<int64_t>(duration.count(), 0)) >> kUnitBits;
     const auto shift = static_cast<size_t>(std::bit_width(units >> (kMantissaBits + 1)));

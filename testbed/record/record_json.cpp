@@ -29,6 +29,14 @@ static void from_json(const nlohmann::json& input, TimeSeries& series) {
     input.at(kSeriesNames[index]).get_to(series.values[index]);
 }
 
+static void to_json(nlohmann::json& output, const DurationHistogram& histogram) {
+  output = {{"p99_ms", histogram.get_percentile_ms(0.99)}, {"bucket_counts", histogram.get_counts()}};
+}
+
+static void from_json(const nlohmann::json& input, DurationHistogram& histogram) {
+  histogram = DurationHistogram(input.at("bucket_counts").get<std::vector<uint64_t>>());
+}
+
 NLOHMANN_JSON_SERIALIZE_ENUM(Outcome, {{Outcome::kUnfinished, to_string(Outcome::kUnfinished)},
                                        {Outcome::kSuccess, to_string(Outcome::kSuccess)},
                                        {Outcome::kUnavailable, to_string(Outcome::kUnavailable)},
@@ -46,7 +54,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, node_index, bytes_sent, bytes_rec
                                    counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishRecord, object_index, outcome, error_message, end_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRecord, shard_index, packet_count, unintended_drop_count,
-                                   lag_p99_ms, cpu_s, core_count, convergence_s)
+                                   tunnel_drop_count, lags, cpu_s, core_count, convergence_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, back_end, seed, end_s, wall_time_s, clients, nodes, publishes,
                                    unscheduled_exits, series, emulators, notes)
 // NOLINTEND

@@ -44,6 +44,18 @@ void TimeSeries::add_series(const TimeSeries& other) {
   }
 }
 
+EmulatorRecord sum_emulators(const std::vector<EmulatorRecord>& emulators) {
+  EmulatorRecord total;
+  for (const EmulatorRecord& emulator : emulators) {
+    total.packet_count += emulator.packet_count;
+    total.unintended_drop_count += emulator.unintended_drop_count;
+    total.tunnel_drop_count += emulator.tunnel_drop_count;
+    total.lags.add_histogram(emulator.lags);
+    total.cpu_s += emulator.cpu_s;
+  }
+  return total;
+}
+
 void merge_record(RunRecord& total, const RunRecord& shard) {
   total.end_s = std::max(total.end_s, shard.end_s);
   total.wall_time_s = std::max(total.wall_time_s, shard.wall_time_s);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "testbed/record/duration_histogram.hpp"
 
 namespace rankcast::testbed {
 
@@ -105,11 +106,17 @@ struct EmulatorRecord {
   size_t shard_index = 0;
   uint64_t packet_count = 0;
   uint64_t unintended_drop_count = 0;
-  double lag_p99_ms = 0;
+  uint64_t tunnel_drop_count = 0;  ///< The unintended drops that happened between machines.
+  DurationHistogram lags;
   double cpu_s = 0;  ///< Of the harness: link emulation and the hash_sink clients.
   size_t core_count = 0;
   std::optional<double> convergence_s;  ///< From the last node's start until every router had routes.
+
+  [[nodiscard]] double get_lag_p99_ms() const { return lags.get_percentile_ms(0.99).value_or(0); }
 };
+
+/// Returns the counts, lags and CPU time of all machines together.
+EmulatorRecord sum_emulators(const std::vector<EmulatorRecord>& emulators);
 
 enum class BackEnd : uint8_t { kRun, kSimulate };
 

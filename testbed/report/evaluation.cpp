@@ -45,27 +45,21 @@ CriterionResult evaluate_criterion(const Criterion& criterion, MetricInput input
   return result;
 }
 
-std::vector<std::string> list_invalid_reasons(const RunRecord& record) {
+}  // namespace
+
+std::vector<std::string> list_invalid_reasons(const EmulatorRecord& emulator) {
   std::vector<std::string> reasons;
-  for (const EmulatorRecord& emulator : record.emulators) {
-    const std::string subject = record.emulators.size() > 1
-                                    ? fmt::format("the emulator of shard {}", emulator.shard_index)
-                                    : "the emulator";
-    if (static_cast<double>(emulator.unintended_drop_count) >
-        kMaxUnintendedDropRatio * static_cast<double>(emulator.packet_count)) {
-      reasons.push_back(fmt::format("{} dropped {} of {} packets unintentionally; the limit is {}%", subject,
-                                    emulator.unintended_drop_count, emulator.packet_count,
-                                    100 * kMaxUnintendedDropRatio));
-    }
-    if (emulator.lag_p99_ms > kMaxLagMs) {
-      reasons.push_back(fmt::format("{} had a p99 lag of {:.1f} ms; the limit is {} ms", subject,
-                                    emulator.lag_p99_ms, kMaxLagMs));
-    }
+  if (static_cast<double>(emulator.unintended_drop_count) >
+      kMaxUnintendedDropRatio * static_cast<double>(emulator.packet_count)) {
+    reasons.push_back(fmt::format("the emulator dropped {} of {} packets unintentionally; the limit is {}%",
+                                  emulator.unintended_drop_count, emulator.packet_count,
+                                  100 * kMaxUnintendedDropRatio));
   }
+  if (emulator.get_lag_p99_ms() > kMaxLagMs)
+    reasons.push_back(fmt::format("the emulator had a p99 lag of {:.1f} ms; the limit is {} ms",
+                                  emulator.get_lag_p99_ms(), kMaxLagMs));
   return reasons;
 }
-
-}  // namespace
 
 const std::vector<double>& Evaluation::get_sorted_samples(std::string_view metric_name) const {
   const auto metric = std::ranges::find(metrics, metric_name, &MetricSamples::name);
@@ -75,7 +69,7 @@ const std::vector<double>& Evaluation::get_sorted_samples(std::string_view metri
 
 Evaluation evaluate_run(const Scenario& scenario, const RunRecord& record) {
   Evaluation evaluation{.verdict = Verdict::kPassed,
-                        .invalid_reasons = list_invalid_reasons(record),
+                        .invalid_reasons = list_invalid_reasons(sum_emulators(record.emulators)),
                         .ideal_fetches = compute_ideal_fetches(scenario, record)};
   const MetricInput input{
       .scenario = &scenario, .record = &record, .ideal_fetches = evaluation.ideal_fetches};

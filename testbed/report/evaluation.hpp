@@ -34,6 +34,9 @@ struct Evaluation {
   [[nodiscard]] const std::vector<double>& get_sorted_samples(std::string_view metric_name) const;
 };
 
+/// Returns one description per limit of a valid run that `emulator` exceeds.
+std::vector<std::string> list_invalid_reasons(const EmulatorRecord& emulator);
+
 Evaluation evaluate_run(const Scenario& scenario, const RunRecord& record);
 
 }  // namespace rankcast::testbed

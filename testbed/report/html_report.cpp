@@ -30,7 +30,7 @@ figure, .table { background: #fff; border: 1px solid #dde1e6; border-radius: 6px
                  overflow-x: auto; }
 table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums; }
 th, td { text-align: left; padding: 4px 16px 4px 0; vertical-align: top; }
-td { border-top: 1px solid #eceef1; } td:first-child { white-space: nowrap; }
+tr + tr { border-top: 1px solid #eceef1; } td:first-child { white-space: nowrap; }
 .PASS td:first-child { color: #1a7f37; font-weight: 600; } .FAIL { color: #c62828; font-weight: 600; }
 .charts { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(460px, 100%), 1fr)); gap: 14px; }
 figcaption { color: #5b6675; font-size: 13px; }

@@ -33,18 +33,20 @@ std::string describe_goodput(const Scenario& scenario, const RunRecord& record) 
 }
 
 std::string describe_emulators(const RunRecord& record) {
-  EmulatorRecord total;
-  for (const EmulatorRecord& emulator : record.emulators) {
-    total.packet_count += emulator.packet_count;
-    total.unintended_drop_count += emulator.unintended_drop_count;
-    total.lag_p99_ms = std::max(total.lag_p99_ms, emulator.lag_p99_ms);
-    total.cpu_s += emulator.cpu_s;
-  }
+  const EmulatorRecord total = sum_emulators(record.emulators);
+  return fmt::format("{} packets, {} dropped unintentionally, p99 lag {:.1f} ms, {:.1f} CPU s",
+                     total.packet_count, total.unintended_drop_count, total.get_lag_p99_ms(), total.cpu_s);
+}
+
+std::string describe_shards(const RunRecord& record) {
+  const auto slowest = std::ranges::max_element(record.emulators, {}, &EmulatorRecord::get_lag_p99_ms);
+  const auto is_over_limit = [](const EmulatorRecord& emulator) {
+    return !list_invalid_reasons(emulator).empty();
+  };
   return fmt::format(
-      "{} packets, {} dropped unintentionally, p99 lag {:.1f} ms{}, {:.1f} CPU s", total.packet_count,
-      total.unintended_drop_count, total.lag_p99_ms,
-      record.emulators.size() > 1 ? fmt::format(" (worst of {} shards)", record.emulators.size()) : "",
-      total.cpu_s);
+      "{}, of which {} exceed the drop or lag limit; shard {} has the largest p99 lag, {:.1f} ms",
+      record.emulators.size(), std::ranges::count_if(record.emulators, is_over_limit), slowest->shard_index,
+      slowest->get_lag_p99_ms());
 }
 
 std::string describe_criterion(const Scenario& scenario, const Criterion& criterion) {
@@ -107,6 +109,7 @@ Table make_overview_table(const Scenario& scenario, const RunRecord& record) {
                                  format_size(traffic.bytes_sent))});
   }
   if (!record.emulators.empty()) table.push_back({"emulator", describe_emulators(record)});
+  if (record.emulators.size() > 1) table.push_back({"shards", describe_shards(record)});
   for (const std::string& note : record.notes) table.push_back({"note", note});
   return table;
 }

@@ -120,11 +120,14 @@ TEST_F(EvaluationTest, CriterionWithoutSamplesNeverPassesSilently) {
 }
 
 TEST_F(EvaluationTest, EmulatorOverloadInvalidatesTheRun) {
-  record.emulators = {{.packet_count = 1000, .unintended_drop_count = 1, .lag_p99_ms = 5}};
+  record.emulators = {{.packet_count = 1000, .unintended_drop_count = 1}};
+  record.emulators[0].lags.add_duration(4900us);
   EXPECT_EQ(evaluate_run(scenario, record).verdict, Verdict::kPassed);
   record.emulators = {{.packet_count = 1000, .unintended_drop_count = 2}};
   EXPECT_EQ(evaluate_run(scenario, record).verdict, Verdict::kInvalidRun);
-  record.emulators = {{}, {.lag_p99_ms = 5.1}};
+  record.emulators = {{}, {}};
+  record.emulators[0].lags.add_duration(1ms, 98);
+  record.emulators[1].lags.add_duration(5100us, 2);
   EXPECT_EQ(evaluate_run(scenario, record).verdict, Verdict::kInvalidRun);
 }
 

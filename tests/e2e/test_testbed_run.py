@@ -1,0 +1,255 @@
+"""rankcast-testbed run, merge and link. On a busy machine a run can be invalid, but its criteria must hold."""
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.processes import RANKCAST, TIMEOUT_S, Daemon, Process, run_command, run_rankcast, wait_until
+
+TESTBED = RANKCAST.with_name("rankcast-testbed")
+INVALID_RUN = 3
+OUTPUTS = ["hash_sink", "file"]
+
+# A fetch of 2 MB takes at least 2 s, so each fault before that time interrupts it.
+BASE_SCENARIO = """
+schema_version = 1
+name = "test"
+seed = 1
+node_groups = [{name = "origin", role = "origin", count = 2},
+               {name = "edge", role = "router", count = 1, cache_mib = 64},
+               {name = "spare", role = "router", count = 1, cache_mib = 64}]
+links = [{downstream = "edge", upstream = "origin", link_class = "backbone", degree = 2},
+         {downstream = "spare", upstream = "origin", link_class = "backbone", degree = 2}]
+criteria = [{metric = "corrupt_output_count", max = 0}, {metric = "partial_output_count", max = 0},
+            {metric = "unexpected_result_count", max = 0}, {metric = "unscheduled_exit_count", max = 0},
+            {metric = "unexpected_publish_result_count", max = 0}]
+[link_classes]
+backbone = {downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 4}
+access = {downlink_mbps = 4, uplink_mbps = 4, rtt_ms = 10, loss_rate = 0.03, nat = true}
+[run]
+cores = 2
+"""
+
+
+def make_scenario(*tables, run="timeout_s = 90", content=""):
+    content_table = f'[[content]]\nname = "patch"\nsize_bytes = 2_000_000\nseed = 1\n{content}'
+    return "\n".join([BASE_SCENARIO + run, content_table, *tables])
+
+
+def make_clients(output, name="console", expected_result="success", count=1, content="patch"):
+    return f"""
+[[client_groups]]
+name = "{name}"
+count = {count}
+content = "{content}"
+output = "{output}"
+expected_result = "{expected_result}"
+arrival = {{process = "uniform", start_s = 0, end_s = 0}}
+interfaces = [{{link_class = "access", router_group = "edge"}},
+              {{link_class = "access", router_group = "spare"}}]"""
+
+
+def make_fault(action, group, **keys):
+    keys.update(action=action, group=group)
+    return "[[faults]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+
+
+class Run(Process):
+    def __init__(self, directory, scenario, *options):
+        directory.mkdir()
+        self.directory = directory
+        self.report_path = directory / "report.json"
+        (directory / "scenario.toml").write_text(scenario)
+        super().__init__(["env", f"TMPDIR={directory}", TESTBED, "run", directory / "scenario.toml",
+                          "--report", self.report_path, *options], directory / "run")
+
+    def read_report(self, expected_code=0):
+        assert self.popen.wait(TIMEOUT_S) in (expected_code, INVALID_RUN), self.read_stdout() + self.read_stderr()
+        report = json.loads(self.report_path.read_text())
+        assert all(entry["passed"] for entry in report["criteria"]) == (expected_code == 0), self.read_stdout()
+        return report
+
+    def wait_for_children(self, count):
+        path = Path(f"/proc/{self.popen.pid}/task/{self.popen.pid}/children")
+        wait_until(lambda: len(path.read_text().split()) == count, f"{count} child processes")
+        return [int(process_id) for process_id in path.read_text().split()]
+
+
+@pytest.fixture
+def start_run(tmp_path):
+    runs = []
+
+    def add_run(scenario, *options):
+        runs.append(Run(tmp_path / f"run-{len(runs)}", scenario, *options))
+        return runs[-1]
+
+    yield add_run
+    for run in runs:
+        run.kill()
+
+
+def is_process_alive(process_id):
+    try:
+        return ") Z " not in Path(f"/proc/{process_id}/stat").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def test_run_measures_fetches_at_the_links(start_run, tmp_path):
+    scenario = make_scenario(*(make_clients(output, name=output) for output in OUTPUTS))
+    run = start_run(scenario, "--html", tmp_path / "report.html")
+    report = run.read_report()
+    assert len(report["clients"]) == 2
+    for client in report["clients"]:
+        assert client["ideal_time_s"] == pytest.approx(2 / 0.97)
+        assert client["completion_time_s"] > 2
+    metrics = report["metrics"]
+    assert metrics["receive_amplification"]["min"] > 1.03
+    assert metrics["origin_amplification"]["min"] > 1.03
+    assert metrics["client_peak_rss_mib"]["sample_count"] == 1
+    assert metrics["goodput_gbps_per_router_core"]["min"] > 0
+    assert sum(report["series"]["verified_bytes"]) == 4_000_000
+    html = (tmp_path / "report.html").read_text()
+    assert html.count("<svg") == 6 and not re.search("<script|src=|href=", html)
+    assert not list(run.directory.glob("rankcast-testbed-*"))
+
+
+@pytest.mark.parametrize("action, groups", [
+    ("crash", ["edge", "spare"]), ("pause", ["edge", "spare"]), ("partition", ["edge", "spare"]),
+    ("power_loss", OUTPUTS), ("pause", OUTPUTS)])
+def test_outage_only_delays_fetches(start_run, action, groups):
+    clients = [make_clients(output, name=output) for output in OUTPUTS]
+    faults = [make_fault(action, group, at_s=0.7, duration_s=2) for group in groups]
+    report = start_run(make_scenario(*clients, *faults)).read_report()
+    for client in report["clients"]:
+        assert client["completion_time_s"] > 2.7
+        assert [len(interface["recoveries"]) for interface in client["interfaces"]] == [1, 1]
+
+
+def test_link_faults_affect_one_interface(start_run):
+    report = start_run(make_scenario(
+        make_clients("hash_sink", count=2),
+        make_fault("link_down", "console", at_s=0, indices=[0], interface_index=0, direction="uplink"),
+        make_fault("set_mtu", "console", at_s=0, indices=[1], interface_index=0, mtu_bytes=1000),
+        make_fault("nat_rebind", "console", at_s=1, interface_index=1))).read_report()
+    for client in report["clients"]:
+        assert client["interfaces"][1]["bytes_received"] > 4 * client["interfaces"][0]["bytes_received"]
+
+
+def test_corrupting_router_is_detected(start_run):
+    fault = make_fault("corrupt_payload", "edge", at_s=0, probability=1.0)
+    report = start_run(make_scenario(make_clients("file"), fault)).read_report()
+    assert report["clients"][0]["interfaces"][1]["bytes_received"] > 2_000_000
+
+
+def test_published_content_survives_power_loss_at_the_acknowledgement(start_run):
+    report = start_run(make_scenario(
+        make_clients("hash_sink").replace("start_s = 0, end_s = 0", "start_s = 6, end_s = 6"),
+        make_fault("power_loss", "origin", after_publish="patch", indices=[0]),
+        make_fault("power_loss", "origin", after_publish="patch", indices=[1], duration_s=0.2),
+        content='publish_at_s = 0\npublish_timeout_s = 60\nexpected_publish_result = "success"')).read_report()
+    assert [event["action"] for event in report["fault_events"]] == ["power_loss"] * 3
+    assert report["notes"][0].startswith("power_loss")
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_failed_fetches_have_distinct_results(start_run, output):
+    report = start_run(make_scenario(
+        '[[content]]\nname = "forged"\nsize_bytes = 1\nseed = 2\nsigning_key = "untrusted"\norigin_indices = [0]',
+        make_clients(output, "cancelled", "cancelled"),
+        make_clients(output, "damaged", "unavailable"),
+        make_clients(output, "deceived", "error", content="forged"),
+        make_fault("corrupt_storage", "origin", at_s=0, content="patch", byte_count=200),
+        make_fault("cancel", "cancelled", at_s=0.5),
+        run="timeout_s = 90\nunavailable_timeout_s = 5")).read_report()
+    assert [client["outcome"] for client in report["clients"]] == ["cancelled", "unavailable", "error"]
+
+
+def test_unfinished_fetch_fails_the_run(start_run):
+    report = start_run(make_scenario(make_clients("file"), run="timeout_s = 1")).read_report(expected_code=1)
+    assert report["metrics"]["stretch"]["max"] == "inf"
+
+
+def test_unscheduled_exit_is_reported(start_run):
+    run = start_run(make_scenario(make_clients("file")))
+    os.kill(run.wait_for_children(5)[0], signal.SIGKILL)
+    assert "origin-0 was killed by signal 9" in run.read_report(expected_code=1)["unscheduled_exits"][0]
+
+
+def test_stalled_emulator_invalidates_the_run(start_run):
+    run = start_run(make_scenario(make_clients("file")))
+    while run.is_running():
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            run.send_signal(signal_number)
+            time.sleep(0.05)
+    run.wait_for_exit(INVALID_RUN)
+    assert "p99 lag" in run.read_report()["invalid_reasons"][-1]
+
+
+@pytest.mark.parametrize("signal_number, expected_code", [(signal.SIGINT, 130), (signal.SIGKILL, -signal.SIGKILL)])
+def test_no_process_outlives_the_harness(start_run, signal_number, expected_code):
+    faults = [make_fault("pause", group, at_s=0) for group in ("edge", "spare")]
+    run = start_run(make_scenario(make_clients("file"), *faults))
+    process_ids = run.wait_for_children(5)
+    run.send_signal(signal_number)
+    run.wait_for_exit(expected_code)
+    wait_until(lambda: not any(map(is_process_alive, process_ids)), "all child processes to end")
+
+
+def test_invalid_scenario_names_the_key(start_run):
+    run = start_run(make_scenario(make_clients("file"), run="timeout = 1"))
+    run.wait_for_exit(2)
+    assert "timeout" in run.read_stderr()
+
+
+def test_shards_merge_into_one_report(start_run, tmp_path):
+    run_rankcast("keygen", tmp_path / "keys")
+    # Loopback addresses that contain the process ID make fixed ports safe in concurrent test runs.
+    prefix = f"127.{2 + os.getpid() // 256 % 60}.{os.getpid() % 256}"
+    (tmp_path / "hosts").write_text("".join(f"{prefix}.{index}:7000\n" for index in (1, 2, 3)))
+    scenario = make_scenario(*(make_clients(output, name=output) for output in OUTPUTS),
+                             make_fault("crash", "edge", at_s=0.5), run="timeout_s = 15")
+    options = ["--hosts", tmp_path / "hosts", "--keys", tmp_path / "keys", "--threads", 2,
+               "--start-time", int(time.time()) + 10]
+    shards = [start_run(scenario, *options, "--shard-index", index) for index in range(3)]
+    for shard in shards:
+        shard.wait_for_exit()
+    paths = [shard.report_path for shard in shards]
+
+    assert "shard 1 of 3 is missing" in run_command(TESTBED, "merge", *paths[::2], expected_code=2).stderr
+    assert "given twice" in run_command(TESTBED, "merge", *paths, paths[0], expected_code=2).stderr
+    merge = subprocess.run([TESTBED, "merge", *paths, "--report", tmp_path / "merged.json"], timeout=TIMEOUT_S)
+    assert merge.returncode in (0, INVALID_RUN)
+    report = json.loads((tmp_path / "merged.json").read_text())
+    assert [client["outcome"] for client in report["clients"]] == ["success"] * 2
+    assert all(entry["passed"] for entry in report["criteria"])
+    spare_router = report["nodes"][3]
+    assert spare_router["bytes_sent"] > 2_000_000 and spare_router["cpu_s"] > 0
+
+
+def test_link_delays_datagrams_and_applies_its_mtu(tmp_path):
+    with socket.socket(type=socket.SOCK_DGRAM) as server, socket.socket(type=socket.SOCK_DGRAM) as client:
+        server.bind(("127.0.0.1", 0))
+        server.settimeout(TIMEOUT_S)
+        client.settimeout(TIMEOUT_S)
+        link = Daemon([TESTBED, "link", "--to", f"127.0.0.1:{server.getsockname()[1]}", "--rtt-ms", 200,
+                       "--mtu-bytes", 128], tmp_path / "link")
+        try:
+            link.wait_until_ready()
+            client.connect(("127.0.0.1", link.port))
+            start_time = time.monotonic()
+            client.send(bytes(101))
+            client.send(bytes(100))
+            request, address = server.recvfrom(1000)
+            server.sendto(b"reply", address)
+            assert (len(request), client.recv(1000)) == (100, b"reply")
+            assert time.monotonic() - start_time >= 0.199
+            link.terminate()
+        finally:
+            link.kill()
