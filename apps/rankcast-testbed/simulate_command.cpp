@@ -1,4 +1,6 @@
 // rankcast-testbed simulate
+#include <sys/resource.h>
+
 #include <thread>
 
 #include "apps/rankcast-testbed/commands.hpp"
@@ -36,6 +38,13 @@ Result<RunRecord> simulate_with_progress(const Scenario& scenario, const Simulat
   return simulate_scenario(scenario, std::move(options));
 }
 
+std::string describe_peak_memory(const Scenario& scenario) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return fmt::format("The simulator's peak memory was {:.2f} GiB; memory_gib is {}.",
+                     static_cast<double>(usage.ru_maxrss) / (1 << 20), scenario.run.memory_gib);
+}
+
 Result<int> run_simulate_command(const SimulateArguments& arguments) {
   const TimePoint start_time = get_current_time();
   const Result<Scenario> scenario = load_scenario(arguments.scenario.scenario_path, arguments.scenario.seed);
@@ -44,6 +53,7 @@ Result<int> run_simulate_command(const SimulateArguments& arguments) {
   Result<RunRecord> record = simulate_with_progress(*scenario, arguments);
   RANKCAST_RETURN_IF_ERROR(record);
   record->wall_time_s = to_seconds(get_current_time() - start_time);
+  record->notes.push_back(describe_peak_memory(*scenario));
   return write_reports(*scenario, *record, arguments.scenario.reports);
 }
 
