@@ -37,75 +37,75 @@ constexpr double kMinLossWindowSeconds = 0.25;
 
 }  // namespace
 
-void CompetitionDetector::add_sample(const PathSample& sample, const ControlState& state) {
+void CompetitionDetector::add_sample(const PathSample& sample, const PathModel& model) {
   if (competition_) {
-    continue_competition(sample, state);
-  } else if (detect_competitor(sample, state)) {
-    start_competition(state);
+    continue_competition(sample, model);
+  } else if (detect_competitor(sample, model)) {
+    start_competition(model);
   }
 }
 
-void CompetitionDetector::handle_overflow(const ControlState& state) {
-  if (!competition_ && state.queue_delay_s > kMaxPolicerDelaySeconds) {
-    start_competition(state);
+void CompetitionDetector::handle_overflow(const PathModel& model) {
+  if (!competition_ && model.queue_delay_s > kMaxPolicerDelaySeconds) {
+    start_competition(model);
   }
 }
 
-bool CompetitionDetector::detect_competitor(const PathSample& sample, const ControlState& state) {
-  if (state.queue_delay_s < kDecreaseRatio * state.target_delay_s) {
+bool CompetitionDetector::detect_competitor(const PathSample& sample, const PathModel& model) {
+  if (model.queue_delay_s < kDecreaseRatio * model.get_target_delay_s()) {
     episode_ = {};
     return false;
   }
-  episode_.loop_count += sample.duration_s / state.loop_delay_s;
-  episode_.max_capacity_pps = std::max(episode_.max_capacity_pps, state.capacity_pps);
+  episode_.loop_count += sample.duration_s / model.get_loop_delay_s();
+  episode_.max_capacity_pps = std::max(episode_.max_capacity_pps, model.capacity_pps);
   if (episode_.loop_count < kCheckpointLoopDelays) {
     return false;
   }
   episode_.loop_count = 0;
-  const double previous_queue_delay_s = std::exchange(episode_.checkpoint_queue_delay_s, state.queue_delay_s);
-  const bool is_draining = state.queue_delay_s < 0.97 * previous_queue_delay_s;
-  const bool has_rate_fallen = state.capacity_pps < kDecreaseRatio * episode_.max_capacity_pps;
-  return !is_draining && state.queue_delay_s > (has_rate_fallen ? 1 : 1.5) * state.target_delay_s;
+  const double previous_queue_delay_s = std::exchange(episode_.checkpoint_queue_delay_s, model.queue_delay_s);
+  const bool is_draining = model.queue_delay_s < 0.97 * previous_queue_delay_s;
+  const bool has_rate_fallen = model.capacity_pps < kDecreaseRatio * episode_.max_capacity_pps;
+  return !is_draining && model.queue_delay_s > (has_rate_fallen ? 1 : 1.5) * model.get_target_delay_s();
 }
 
-void CompetitionDetector::start_competition(const ControlState& state) {
-  if (state.link_share >= kMaxShare) {
+void CompetitionDetector::start_competition(const PathModel& model) {
+  if (model.get_link_share() >= kMaxShare) {
     return;
   }
   episode_ = {};
   competition_ = {.share = kMaxShare,
-                  .remaining_time_s = kLifetimeSeconds + (kLifetimeLoopDelays * state.loop_delay_s)};
+                  .remaining_time_s = kLifetimeSeconds + (kLifetimeLoopDelays * model.get_loop_delay_s())};
 }
 
-void CompetitionDetector::continue_competition(const PathSample& sample, const ControlState& state) {
+void CompetitionDetector::continue_competition(const PathSample& sample, const PathModel& model) {
   const double decrease_s =
-      std::exchange(competition_->queue_delay_s, state.queue_delay_s) - state.queue_delay_s;
+      std::exchange(competition_->queue_delay_s, model.queue_delay_s) - model.queue_delay_s;
   const double idle_time_s = sample.duration_s - sample.active_duration_s;
-  const bool has_reached_share = state.link_share > kDecreaseRatio * competition_->share;
+  const bool has_reached_share = model.get_link_share() > kDecreaseRatio * competition_->share;
   if (has_reached_share && idle_time_s <= 0 &&
-      decrease_s > (kResponsiveDrainRate * sample.duration_s) + state.target_delay_s / 4) {
+      decrease_s > (kResponsiveDrainRate * sample.duration_s) + model.get_target_delay_s() / 4) {
     competition_->is_responsive = true;
   }
   LossWindow& window = competition_->loss_window;
   window.duration_s += sample.duration_s;
   window.sent_count += sample.sent_count;
-  window.min_queue_delay_s = std::min(window.min_queue_delay_s, state.queue_delay_s);
-  window.max_queue_delay_s = std::max(window.max_queue_delay_s, state.queue_delay_s);
+  window.min_queue_delay_s = std::min(window.min_queue_delay_s, model.queue_delay_s);
+  window.max_queue_delay_s = std::max(window.max_queue_delay_s, model.queue_delay_s);
   window.received_count += sample.received_count;
   competition_->remaining_time_s -= sample.duration_s;
   if (competition_->remaining_time_s <= 0) {
     competition_.reset();
-  } else if (window.duration_s >= std::max(kMinLossWindowSeconds, 2 * state.loop_delay_s) &&
+  } else if (window.duration_s >= std::max(kMinLossWindowSeconds, 2 * model.get_loop_delay_s()) &&
              window.sent_count >= kMinLossWindowPackets) {
-    adapt_share(state);
+    adapt_share(model);
   }
 }
 
-void CompetitionDetector::adapt_share(const ControlState& state) {
+void CompetitionDetector::adapt_share(const PathModel& model) {
   Competition& competition = *competition_;
   const LossWindow window = std::exchange(competition.loss_window, {});
   const double congestion_loss_rate =
-      1 - (window.received_count / window.sent_count) - state.random_loss_rate;
+      1 - (window.received_count / window.sent_count) - model.random_loss_rate;
   const bool is_queue_constant = window.min_queue_delay_s > 0.85 * window.max_queue_delay_s;
   if (!competition.is_responsive && is_queue_constant && congestion_loss_rate > kPersistentLossRate) {
     competition.share *= kDecreaseRatio * (1 - congestion_loss_rate);

@@ -1,7 +1,10 @@
 // Detects a flow that fills the queue regardless of delay, such as TCP CUBIC or BBR.
 #pragma once
 
-#include "congestion/queue_estimator.hpp"
+#include <limits>
+
+#include "congestion/path_model.hpp"
+#include "congestion/path_sampler.hpp"
 
 namespace rankcast {
 
@@ -9,8 +12,8 @@ namespace rankcast {
 /// not drain although this flow has a minor share, and the response is a minimum share of the bottleneck.
 class CompetitionDetector {
  public:
-  void add_sample(const PathSample& sample, const ControlState& state);
-  void handle_overflow(const ControlState& state);
+  void add_sample(const PathSample& sample, const PathModel& model);
+  void handle_overflow(const PathModel& model);
 
   /// Returns the fraction of the bottleneck's rate to use whatever the delay is; 0 without a competitor.
   [[nodiscard]] double get_min_share() const { return competition_ ? competition_->share : 0; }
@@ -40,10 +43,10 @@ class CompetitionDetector {
     bool is_responsive = false;  ///< The other traffic has reduced its rate at least once.
   };
 
-  bool detect_competitor(const PathSample& sample, const ControlState& state);
-  void start_competition(const ControlState& state);
-  void continue_competition(const PathSample& sample, const ControlState& state);
-  void adapt_share(const ControlState& state);
+  bool detect_competitor(const PathSample& sample, const PathModel& model);
+  void start_competition(const PathModel& model);
+  void continue_competition(const PathSample& sample, const PathModel& model);
+  void adapt_share(const PathModel& model);
 
   Episode episode_;
   std::optional<Competition> competition_;

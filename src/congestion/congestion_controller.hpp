@@ -8,6 +8,9 @@
 
 namespace rankcast {
 
+/// Below this loss rate, neither the controller nor the consumer adds a margin for loss.
+inline constexpr double kNegligibleLossRate = 0.005;
+
 /// The arrival of one Data packet that is not a duplicate.
 struct DataArrival {
   uint64_t sequence_number = 0;  ///< Consecutive from 0 at the sender, so gaps are losses or reordering.

@@ -13,6 +13,8 @@ constexpr double kMaxDeviation = 1.6;
 
 /// The loss rate counts as random when it survives this many consecutive reductions of the send rate.
 constexpr int kMinIndependentLossCount = 2;
+constexpr double kMinRateDecrease = 0.05;
+constexpr double kMaxDeliveryChange = 0.15;
 
 // The test tolerates an excess loss rate (the drift) and an excess count (the threshold). Both grow with the
 // standard deviation of random loss per packet: 0.35 at 10% independent loss, 0.8 with bursts of 4.
@@ -52,6 +54,7 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
   independent_loss_count_ = is_loss_independent_of_rate() ? independent_loss_count_ + 1 : 0;
   if (independent_loss_count_ >= kMinIndependentLossCount) {
     random_loss_ = std::exchange(excursion_, {}).counts;
+    independent_loss_count_ = 0;
     return std::nullopt;
   }
   const double delivery_rate_pps =
@@ -67,11 +70,15 @@ double LossClassifier::get_random_loss_rate() const {
 
 // At a full queue or a policer, the fraction that arrives is inversely proportional to the send rate.
 bool LossClassifier::is_loss_independent_of_rate() const {
+  if (previous_overflow_.counts.sent_count == 0) {
+    return false;
+  }
   const double rate_decrease =
       std::log(previous_overflow_.get_send_rate_pps() / excursion_.get_send_rate_pps());
   const double delivery_change =
       std::log((1 - excursion_.counts.get_loss_rate()) / (1 - previous_overflow_.counts.get_loss_rate()));
-  return rate_decrease > 0.05 && std::abs(delivery_change) < std::min(rate_decrease / 2, 0.15);
+  return rate_decrease > kMinRateDecrease &&
+         std::abs(delivery_change) < std::min(rate_decrease / 2, kMaxDeliveryChange);
 }
 
 void LossClassifier::extend_excursion(const PathSample& sample) {

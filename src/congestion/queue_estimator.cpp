@@ -22,10 +22,9 @@ void QueueEstimator::add_sample(const PathSample& sample) {
   base_delay_s_ = std::min(base_delay_s_, sample.min_delay_s + jitter_s_);
 }
 
-std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sample,
-                                                           const ControlState& state) {
-  if (state.queue_delay_s <= state.target_delay_s) {
-    uncongested_capacity_pps_ = state.capacity_pps;
+std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sample, const PathModel& model) {
+  if (model.queue_delay_s <= model.get_target_delay_s()) {
+    uncongested_capacity_pps_ = model.capacity_pps;
     plateau_.reset();
     return std::nullopt;
   }
@@ -35,12 +34,14 @@ std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sam
     return std::nullopt;
   }
   plateau_->duration_s += sample.duration_s;
-  plateau_->expected_decrease_s += state.link_share * sample.duration_s *
-                                   (state.queue_delay_s - state.target_delay_s) / (2 * state.loop_delay_s);
+  plateau_->expected_decrease_s += model.get_link_share() * sample.duration_s *
+                                   (model.queue_delay_s - model.get_target_delay_s()) /
+                                   (2 * model.get_loop_delay_s());
   // A full queue has a constant delay too, but it drops packets.
   plateau_->excess_loss_count +=
-      (sample.sent_count * (1 - state.random_loss_rate - kMaxPlateauExcessLossRate)) - sample.received_count;
-  if (plateau_->excess_loss_count > 0 || plateau_->duration_s < kMinPlateauLoopDelays * state.loop_delay_s ||
+      (sample.sent_count * (1 - model.random_loss_rate - kMaxPlateauExcessLossRate)) - sample.received_count;
+  if (plateau_->excess_loss_count > 0 ||
+      plateau_->duration_s < kMinPlateauLoopDelays * model.get_loop_delay_s() ||
       plateau_->expected_decrease_s < kExpectedDecreaseFactor * tolerance_s) {
     return std::nullopt;
   }

@@ -3,19 +3,10 @@
 
 #include <limits>
 
+#include "congestion/path_model.hpp"
 #include "congestion/path_sampler.hpp"
 
 namespace rankcast {
-
-/// The state of the control loop when a sample ends.
-struct ControlState {
-  double queue_delay_s = 0;
-  double target_delay_s = 0;
-  double loop_delay_s = 0;  ///< From a change of the pacing rate to the sample that shows its effect.
-  double random_loss_rate = 0;
-  double capacity_pps = 0;
-  double link_share = 1;  ///< `capacity_pps` as a fraction of the rate of the whole bottleneck.
-};
 
 /// Tracks the base delay, which is the delay with an empty queue. It rises when the route changes or the
 /// clocks drift, which shows as a delay that stays constant while the send rate falls.
@@ -24,7 +15,7 @@ class QueueEstimator {
   void add_sample(const PathSample& sample);
 
   /// If the base delay has risen, adopts the new one and returns the capacity from before the rise.
-  std::optional<double> detect_base_increase(const PathSample& sample, const ControlState& state);
+  std::optional<double> detect_base_increase(const PathSample& sample, const PathModel& model);
 
   [[nodiscard]] double get_queue_delay_s(double delay_s) const {
     return std::max(0.0, delay_s - base_delay_s_);

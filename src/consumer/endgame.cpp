@@ -10,9 +10,12 @@ constexpr double kWasteFraction = 0.002;
 constexpr double kMinWasteSlices = 1;
 constexpr double kMaxWasteSlices = 100;
 
+/// The original request can be this much faster than its estimate, which wastes more of the duplicate.
+constexpr double kEstimateErrorFactor = 2;
+
 /// A request that is this much slower than its duplicate is duplicated whatever the budget is.
 constexpr int kStragglerRatio = 3;
-constexpr Duration kStragglerDelay = 100ms;
+constexpr Duration kStragglerDelay = 150ms;
 
 bool is_in_endgame(const GenerationFetch& fetch) {
   const bool serves_range =
@@ -57,7 +60,8 @@ std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Reque
   const Duration finish_time = hop == request.hop ? get_finish_time(hop) : estimate_finish_time(now, request);
   const double speedup = to_seconds(finish_time) / to_seconds(get_finish_time(hop));
   if (speedup < 1) return std::nullopt;
-  const double waste_slices = static_cast<double>(request.remaining_total) / speedup;
+  const double waste_slices =
+      static_cast<double>(request.remaining_total) * std::min(1.0, kEstimateErrorFactor / speedup);
   const bool is_straggler = finish_time > (kStragglerRatio * get_finish_time(hop)) + kStragglerDelay;
   if (!is_straggler && waste_slices > get_remaining_budget(*request.fetch->content)) return std::nullopt;
   return Duplicate{tag, hop, waste_slices};

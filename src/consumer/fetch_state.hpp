@@ -48,7 +48,7 @@ struct NextHop {
   TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
 
   [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }
-  [[nodiscard]] bool is_lossy() const { return link.loss_rate > 0.005; }
+  [[nodiscard]] bool is_lossy() const { return link.loss_rate > kNegligibleLossRate; }
 
   /// Returns the time from an Interest to its first slice, if nothing else is queued.
   [[nodiscard]] Duration get_latency() const { return smoothed_rtt + std::max(mean_wait, oldest_wait); }

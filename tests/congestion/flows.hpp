@@ -10,11 +10,14 @@
 
 namespace rankcast::testbed {
 
+using ControllerFactory = decltype(FaceTableOptions::make_controller);
+
 /// Two real face tables. The receiver keeps so many Interests open that the sender is never idle.
 class FaceFlow final : FaceListener, InterestHandler, SliceHandler {
  public:
   /// `network` must use PayloadMode::kOmitted.
-  FaceFlow(Network& network, const LinkParameters& parameters)
+  FaceFlow(Network& network, const LinkParameters& parameters,
+           const ControllerFactory& make_controller = make_congestion_controller)
       : sender_host_(network.add_host()),
         receiver_host_(network.add_host()),
         link_(network.add_link(receiver_host_, sender_host_, parameters)),
@@ -22,7 +25,8 @@ class FaceFlow final : FaceListener, InterestHandler, SliceHandler {
                  .network_key = NetworkKey{},
                  .random_seed = {1},
                  .payload_mode = PayloadMode::kOmitted}),
-        receiver_({.random_seed = {2}, .payload_mode = PayloadMode::kOmitted}),
+        receiver_(
+            {.random_seed = {2}, .payload_mode = PayloadMode::kOmitted, .make_controller = make_controller}),
         face_id_(receiver_.open_face(network.get_uplink_path(link_))) {
     sender_.set_interest_handler(*this);
     receiver_.add_listener(*this);

@@ -1,0 +1,1 @@
+rankcast_add_benchmark(congestion rankcast_face rankcast_network)

@@ -1,0 +1,1 @@
+rankcast_add_test(congestion rankcast_face rankcast_network)

@@ -1,0 +1,64 @@
+#include "congestion/congestion_controller.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/random.hpp"
+
+namespace rankcast {
+namespace {
+
+TEST(CongestionControllerTest, IdleSenderDoesNotLowerTheDeliveryRate) {
+  TimePoint now{100s};
+  const auto controller = make_congestion_controller(now, 20ms, 1);
+  uint64_t sequence_number = 0;
+  const auto deliver_packets = [&](Duration spacing, bool is_application_limited) {
+    for (int count = 0; count < 2000; ++count) {
+      now += spacing;
+      controller->handle_data(now, {sequence_number++, now.time_since_epoch(), is_application_limited});
+      controller->update_allowance(now);
+    }
+  };
+  deliver_packets(100us, false);
+  deliver_packets(10ms, true);
+  EXPECT_NEAR(controller->get_delivery_rate_pps(), 10'000, 600);
+}
+
+void expect_usable_outputs(CongestionController& controller, TimePoint now) {
+  const SendAllowance allowance = controller.update_allowance(now);
+  ASSERT_TRUE(std::isfinite(allowance.pacing_rate_pps));
+  ASSERT_GE(allowance.pacing_rate_pps, 1);
+  ASSERT_GE(allowance.window_packets, 1);
+  ASSERT_GE(allowance.burst_packets, 1);
+  ASSERT_GT(allowance.feedback_interval, 0ns);
+  ASSERT_GT(controller.get_delivery_rate_pps(), 0);
+  ASSERT_LT(controller.get_loss_rate(), 1);
+}
+
+TEST(CongestionControllerTest, ArbitraryTimestampsAndSequenceNumbersGiveUsableAllowances) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Random random(seed);
+    const auto sample_magnitude = [&](uint64_t max_bits) {
+      return random.sample_below(uint64_t{1} << random.sample_below(max_bits));
+    };
+    TimePoint now{100s};
+    const auto controller = make_congestion_controller(now, Duration(sample_magnitude(33)), seed);
+    DataArrival arrival{.sequence_number = 1'000'000};
+    for (int step = 0; step < 2000; ++step) {
+      now += Duration(sample_magnitude(15 + (seed % 20)));
+      arrival.sequence_number += 1 + sample_magnitude(1 + (seed % 12)) - sample_magnitude(3);
+      arrival.send_time +=
+          random.sample_below(2) == 0 ? 0ns : Duration(sample_magnitude(30)) - Duration(sample_magnitude(28));
+      arrival.is_application_limited = random.sample_below(8) == 0;
+      controller->handle_data(now, arrival);
+      controller->handle_loss(now, sample_magnitude(12));
+      controller->handle_rtt_sample(now, Duration(sample_magnitude(33)));
+      ASSERT_NO_FATAL_FAILURE(expect_usable_outputs(*controller, now))
+          << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rankcast

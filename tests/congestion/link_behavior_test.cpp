@@ -1,0 +1,175 @@
+// The congestion controller inside real faces, on modelled links.
+#include <gtest/gtest.h>
+
+#include "tests/congestion/flow_meter.hpp"
+#include "tests/congestion/flows.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+struct Path {
+  int rate_mbps = 0;
+  int rtt_ms = 0;
+};
+
+class LinkBehaviorTest : public testing::TestWithParam<Path> {
+ protected:
+  static LinkParameters make_link(double loss_rate = 0, double mean_burst_packets = 1) {
+    return make_symmetric_link(GetParam().rate_mbps, GetParam().rtt_ms * 1ms, loss_rate, mean_burst_packets);
+  }
+
+  void start_flow(const LinkParameters& parameters) {
+    flow_.emplace(network_, parameters);
+    network_.run_for(3s);
+  }
+  FlowMeasurement measure_for(Duration duration) {
+    return measure_flow(network_, flow_->get_link(), duration);
+  }
+
+  void expect_recovery_within_two_seconds() {
+    network_.run_for(2s);
+    EXPECT_GT(measure_for(1s).utilization, 0.9);
+  }
+
+  template <class Competitor>
+  void expect_fair_share(Duration buffer) {
+    LinkParameters parameters = make_link();
+    parameters.downlink.buffer = buffer;
+    Competitor competitor(network_, parameters);
+    network_.run_for(5s);
+    network_.share_bottleneck(flow_.emplace(network_, parameters).get_link(), competitor.get_link());
+    const double share = measure_for(30s).utilization;
+    EXPECT_GT(share, 0.3);
+    EXPECT_LT(share, 0.68);
+  }
+
+  Network network_{{.payload_mode = PayloadMode::kOmitted}};
+  std::optional<FaceFlow> flow_;
+};
+
+TEST_P(LinkBehaviorTest, StartUpReachesCapacityWithinOneSecond) {
+  flow_.emplace(network_, make_link(0.05));
+  network_.run_for(1s);
+  EXPECT_GT(measure_for(1s).utilization, 0.95);
+}
+
+TEST_P(LinkBehaviorTest, RandomLossDoesNotReduceTheRate) {
+  start_flow(make_link(0.1));
+  const FlowMeasurement result = measure_for(20s);
+  EXPECT_GT(result.utilization, 0.98);
+  EXPECT_LT(result.uplink_ratio, 0.01);
+  EXPECT_NEAR(flow_->get_estimate().loss_rate, 0.1, 0.03);
+}
+
+TEST_P(LinkBehaviorTest, BurstLossDoesNotReduceTheRate) {
+  start_flow(make_link(0.1, 8));
+  EXPECT_GT(measure_for(30s).utilization, 0.93);
+}
+
+TEST_P(LinkBehaviorTest, HeavyLossDoesNotCollapseTheRate) {
+  start_flow(make_link(0.3));
+  EXPECT_GT(measure_for(20s).utilization, 0.85);
+}
+
+TEST_P(LinkBehaviorTest, DeepBufferStaysNearlyEmpty) {
+  LinkParameters parameters = make_link(0.03);
+  parameters.downlink.buffer = 500ms;
+  start_flow(parameters);
+  const FlowMeasurement result = measure_for(20s);
+  EXPECT_GT(result.utilization, 0.98);
+  EXPECT_LT(result.queue_delay_p95, 30ms);
+}
+
+TEST_P(LinkBehaviorTest, BacksOffAtAQueueOfEightPackets) {
+  LinkParameters parameters = make_link();
+  parameters.downlink.buffer = 0ms;
+  start_flow(parameters);
+  const FlowMeasurement result = measure_for(20s);
+  EXPECT_GT(result.utilization, 0.95);
+  EXPECT_LT(result.congestion_loss_rate, 0.02);
+}
+
+TEST_P(LinkBehaviorTest, BacksOffAtAPolicer) {
+  LinkParameters parameters = make_link();
+  parameters.downlink.policer_rate_bps = std::exchange(parameters.downlink.rate_bps, 1e9);
+  start_flow(parameters);
+  const FlowMeasurement result = measure_for(20s);
+  EXPECT_GT(result.utilization, 0.95);
+  EXPECT_LT(result.congestion_loss_rate, 0.1);
+}
+
+TEST_P(LinkBehaviorTest, JitterAndReorderingDoNotReduceTheRate) {
+  LinkParameters parameters = make_link(0.03);
+  parameters.downlink.buffer = 200ms;
+  parameters.downlink.jitter = 15ms;
+  parameters.downlink.reorder_rate = 0.05;
+  parameters.downlink.reorder_delay = 10ms;
+  start_flow(parameters);
+  EXPECT_GT(measure_for(10s).utilization, 0.95);
+}
+
+TEST_P(LinkBehaviorTest, FollowsRateChanges) {
+  start_flow(make_link(0.03));
+  for (const double multiplier : {0.25, 1.0, 3.0, 0.5}) {
+    LinkParameters parameters = make_link(0.03);
+    parameters.downlink.rate_bps *= multiplier;
+    network_.set_link_parameters(flow_->get_link(), parameters);
+    expect_recovery_within_two_seconds();
+    EXPECT_LT(measure_for(2s).congestion_loss_rate, 0.05) << "multiplier " << multiplier;
+  }
+}
+
+TEST_P(LinkBehaviorTest, LongerRouteIsNotAQueue) {
+  LinkParameters parameters = make_link(0.03);
+  start_flow(parameters);
+  parameters.downlink.delay += 40ms;
+  network_.set_link_parameters(flow_->get_link(), parameters);
+  expect_recovery_within_two_seconds();
+}
+
+TEST_P(LinkBehaviorTest, ClockDriftIsNotAQueue) {
+  LinkParameters parameters = make_link(0.03);
+  start_flow(parameters);
+  double utilization_sum = 0;
+  for (int step = 0; step < 300; ++step) {
+    parameters.downlink.delay += 100us;  // The one-way delay that a drift of 500 ppm adds in each step.
+    network_.set_link_parameters(flow_->get_link(), parameters);
+    utilization_sum += measure_for(200ms).utilization;
+  }
+  EXPECT_GT(utilization_sum / 300, 0.97);
+}
+
+TEST_P(LinkBehaviorTest, RecoversAfterAnOutage) {
+  start_flow(make_link(0.03));
+  network_.block_link(flow_->get_link());
+  network_.run_for(3s);
+  network_.unblock_link(flow_->get_link());
+  expect_recovery_within_two_seconds();
+}
+
+TEST_P(LinkBehaviorTest, BacksOffWhileAllDataIsLost) {
+  start_flow(make_link());
+  LinkModel& downlink = network_.get_link_model(flow_->get_link(), Direction::kDownlink);
+  downlink.set_mtu(600);
+  network_.run_for(3s);
+  const uint64_t initial_bytes = downlink.get_counters().bytes_sent;
+  network_.run_for(1s);
+  EXPECT_LT(downlink.get_counters().bytes_sent - initial_bytes, 150'000);
+  downlink.set_mtu(1500);
+  expect_recovery_within_two_seconds();
+}
+
+TEST_P(LinkBehaviorTest, SharesAShallowBufferWithCubic) {
+  expect_fair_share<CubicFlow>(GetParam().rtt_ms * 1ms);
+}
+TEST_P(LinkBehaviorTest, SharesADeepBufferWithCubic) { expect_fair_share<CubicFlow>(200ms); }
+TEST_P(LinkBehaviorTest, SharesAShallowBufferWithAnotherFace) {
+  expect_fair_share<FaceFlow>(GetParam().rtt_ms * 1ms);
+}
+TEST_P(LinkBehaviorTest, SharesADeepBufferWithAnotherFace) { expect_fair_share<FaceFlow>(200ms); }
+
+INSTANTIATE_TEST_SUITE_P(Paths, LinkBehaviorTest, testing::Values(Path{100, 20}, Path{30, 60}, Path{5, 40}),
+                         [](const auto& test) { return std::to_string(test.param.rate_mbps) + "Mbps"; });
+
+}  // namespace
+}  // namespace rankcast::testbed
