@@ -29,6 +29,11 @@ std::string IpAddress::to_string() const {
                    : inet_ntop(AF_INET6, bytes.data(), text.data(), text.size());
 }
 
+IpAddress get_quota_address(IpAddress address) {
+  if (!address.is_ipv4()) std::fill(address.bytes.begin() + 8, address.bytes.end(), 0);
+  return address;
+}
+
 std::string SocketAddress::to_string() const {
   return ip.is_ipv4() ? fmt::format("{}:{}", ip.to_string(), port)
                       : fmt::format("[{}]:{}", ip.to_string(), port);

@@ -20,6 +20,9 @@ struct IpAddress {
   auto operator<=>(const IpAddress&) const = default;
 };
 
+/// Returns the address that per-address limits count. One IPv6 subscriber controls a whole /64.
+IpAddress get_quota_address(IpAddress address);
+
 struct SocketAddress {
   IpAddress ip;
   uint16_t port = 0;

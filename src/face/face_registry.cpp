@@ -10,12 +10,6 @@ bool is_incoming_client(const Face& face) {
   return !face.info.is_outgoing && face.info.remote_role == Role::kClient;
 }
 
-// One IPv6 subscriber controls a whole /64.
-IpAddress get_quota_address(IpAddress address) {
-  if (!address.is_ipv4()) std::fill(address.bytes.begin() + 8, address.bytes.end(), 0);
-  return address;
-}
-
 }  // namespace
 
 Face& FaceRegistry::add_face(const FaceInfo& info) {

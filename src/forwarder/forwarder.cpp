@@ -53,7 +53,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   // The consumer's callbacks release memory and start idle timers, which the admission queue must see.
   const auto get_table_sizes = [&] { return std::pair(pit_.get_entries().size(), pit_.get_demand_count()); };
   const auto table_sizes = get_table_sizes();
-  deadline = std::min(deadline, consumer_.poll(now));
+  deadline = std::min({deadline, consumer_.poll(now), local_fetcher_.get_deadline()});
   return local_fetcher_.take_pending_work() || get_table_sizes() != table_sizes ? now : deadline;
 }
 
@@ -92,8 +92,13 @@ void Forwarder::handle_worker_message(TimePoint now, const DirectoryMessage& req
 }
 
 void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notice) {
-  if (faces_->get_options().payload_mode == PayloadMode::kOmitted) return;
-  if (pit_.find_entry(notice.key) == nullptr && !store_->find_generation(0, notice.key)) return;
+  // At full rank the consumer verifies a partial result, and identifies the sender of any corrupt slice.
+  if (PitEntry* entry = pit_.find_entry(notice.key); entry != nullptr && entry->get_partial_source()) {
+    entry->require_full_rank();
+    request_upstream(notice.key, *entry);
+  }
+  if (faces_->get_options().payload_mode == PayloadMode::kOmitted || !store_->find_generation(0, notice.key))
+    return;
   if (const auto manifest = routing_.find_manifest(notice.key.content_id)) {
     reverifier_.handle_notice(now, notice, *manifest);
   }
@@ -181,11 +186,12 @@ void Forwarder::request_upstream(const GenerationKey& key, const PitEntry& entry
   consumer_.request_generation(entry.get_manifest(), key.index, entry.get_required_ranks());
 }
 
-void Forwarder::start_disk_read(const GenerationKey& key, const Manifest& manifest) {
+void Forwarder::start_disk_read(TimePoint start_time, const GenerationKey& key, const Manifest& manifest) {
   disk_reads_.insert(key);
   const size_t size_bytes = ContentLayout(manifest.size_bytes).get_generation_size(key.index);
   local_fetcher_.fetch_expected_hash(
-      manifest, key.index, [this, key, size_bytes](TimePoint now, const std::optional<Digest>& hash) {
+      start_time, manifest, key.index,
+      [this, key, size_bytes](TimePoint now, const std::optional<Digest>& hash) {
         if (!hash || !is_on_disk(key)) {
           finish_disk_read(now, key, nullptr);
           return;
@@ -326,7 +332,7 @@ void Forwarder::handle_admission(TimePoint now, const GenerationKey& key) {
   if (disk_reads_.contains(key)) return;
   const PitEntry& entry = *pit_.find_entry(key);
   if (is_on_disk(key)) {
-    start_disk_read(key, *entry.get_manifest());
+    start_disk_read(now, key, *entry.get_manifest());
     return;
   }
   request_upstream(key, entry);

@@ -51,7 +51,7 @@ class Forwarder final : private ConsumerDelegate, private RoutingDelegate, priva
 
   void merge_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest);
   void request_upstream(const GenerationKey& key, const PitEntry& entry);
-  void start_disk_read(const GenerationKey& key, const Manifest& manifest);
+  void start_disk_read(TimePoint start_time, const GenerationKey& key, const Manifest& manifest);
   void finish_disk_read(TimePoint now, const GenerationKey& key, GenerationPointer generation);
   [[nodiscard]] bool is_on_disk(const GenerationKey& key) const;
 

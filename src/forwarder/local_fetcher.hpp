@@ -21,13 +21,21 @@ class LocalFetcher {
 
   explicit LocalFetcher(WorkerChannels& channels) : channels_(&channels) {}
 
-  void fetch_generation(const GenerationKey& key, GenerationHandler handler);
+  DemandId fetch_generation(const GenerationKey& key, GenerationHandler handler);
 
-  /// Obtains the SHA-256 that the signed hash tree prescribes for the generation.
-  void fetch_expected_hash(const Manifest& manifest, GenerationIndex index, HashHandler handler);
+  /// Rejects the request unless its handler has run.
+  void cancel_fetch(const DemandId& id);
+
+  /// Obtains the SHA-256 that the signed hash tree prescribes for the generation. The request is
+  /// rejected after a timeout, because no face would ever cancel it.
+  void fetch_expected_hash(TimePoint start_time, const Manifest& manifest, GenerationIndex index,
+                           HashHandler handler);
 
   void add_reply(DemandReply reply) { replies_.push_back(std::move(reply)); }
   void dispatch_replies(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const {
+    return timeouts_.empty() ? kNoDeadline : timeouts_.begin()->second;
+  }
 
   /// Returns whether a request or reply has been queued since the last call, so that another poll is due.
   bool take_pending_work() { return std::exchange(has_new_requests_, false) || !replies_.empty(); }
@@ -37,6 +45,7 @@ class LocalFetcher {
 
   WorkerChannels* channels_;
   std::map<uint64_t, GenerationHandler> handlers_;
+  std::map<DemandId, TimePoint> timeouts_;
   std::vector<DemandReply> replies_;
   uint64_t next_serial_number_ = 0;
   bool has_new_requests_ = false;

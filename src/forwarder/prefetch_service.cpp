@@ -35,11 +35,15 @@ void PrefetchService::handle_message(TimePoint /*now*/, FaceId face_id, MessageC
   } else if (jobs_.size() >= kMaxJobs) {
     send_progress(face_id, {.state = PrefetchState::kOverloaded});
   } else {
-    jobs_[face_id] = std::make_shared<Job>(Job{.reference = *reference});
+    jobs_.emplace(face_id, std::make_shared<Job>(Job{.reference = *reference}));
   }
 }
 
-void PrefetchService::handle_face_down(TimePoint /*now*/, FaceId face_id) { jobs_.erase(face_id); }
+void PrefetchService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
+  const auto job = jobs_.extract(face_id);
+  if (job.empty()) return;
+  for (const auto& [index, id] : job.mapped()->pending_demands) fetcher_->cancel_fetch(id);
+}
 
 TimePoint PrefetchService::poll(TimePoint now) {
   TimePoint deadline = kNoDeadline;
@@ -85,7 +89,7 @@ void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job
     } else if (job->next_index < generation_count) {
       request_generation(job, job->next_index++);
     } else {
-      if (job->pending_count == 0) job->progress.state = PrefetchState::kComplete;
+      if (job->pending_demands.empty()) job->progress.state = PrefetchState::kComplete;
       return;
     }
   }
@@ -93,22 +97,22 @@ void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job
 
 void PrefetchService::request_generation(const std::shared_ptr<Job>& job, GenerationIndex index) {
   ++pending_count_;
-  ++job->pending_count;
   const GenerationKey key{job->manifest->content_id, index};
-  fetcher_->fetch_generation(key, [this, job, key](TimePoint now, const GenerationPointer& generation) {
-    --pending_count_;
-    --job->pending_count;
-    if (!generation) {
-      job->rejected_indexes.push_back(key.index);
-      job->retry_time = now + kRetryDelay;
-      return;
-    }
-    // A generation that was already in memory may be missing from the disk.
-    if (disk_cache_ != nullptr) disk_cache_->write_generation(key, generation);
-    if (!ContentLayout(job->manifest->size_bytes).is_hash_page(key.index)) {
-      job->progress.cached_bytes += generation->get_size();
-    }
-  });
+  job->pending_demands[index] =
+      fetcher_->fetch_generation(key, [this, job, key](TimePoint now, const GenerationPointer& generation) {
+        --pending_count_;
+        job->pending_demands.erase(key.index);
+        if (!generation) {
+          job->rejected_indexes.push_back(key.index);
+          job->retry_time = now + kRetryDelay;
+          return;
+        }
+        // A generation that was already in memory may be missing from the disk.
+        if (disk_cache_ != nullptr) disk_cache_->write_generation(key, generation);
+        if (!ContentLayout(job->manifest->size_bytes).is_hash_page(key.index)) {
+          job->progress.cached_bytes += generation->get_size();
+        }
+      });
 }
 
 void PrefetchService::send_progress(FaceId face_id, const PrefetchProgress& progress) {

@@ -25,7 +25,7 @@ class PrefetchService final : private FaceListener {
     std::shared_ptr<const Manifest> manifest;
     PrefetchProgress progress;
     GenerationIndex next_index = 0;
-    size_t pending_count = 0;
+    std::map<GenerationIndex, DemandId> pending_demands;
     std::deque<GenerationIndex> rejected_indexes;
     TimePoint retry_time;
     TimePoint report_time;

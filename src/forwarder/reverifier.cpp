@@ -11,13 +11,10 @@ void Reverifier::handle_notice(TimePoint now, const MismatchNotice& notice, cons
     return;
   }
   pending_keys_.insert(notice.key);
-  fetcher_->fetch_expected_hash(manifest, notice.key.index,
+  fetcher_->fetch_expected_hash(now, manifest, notice.key.index,
                                 [this, key = notice.key](TimePoint, const std::optional<Digest>& hash) {
-                                  if (hash) {
-                                    verify_generation(key, *hash);
-                                  } else {
-                                    pending_keys_.erase(key);
-                                  }
+                                  pending_keys_.erase(key);
+                                  if (hash) verify_generation(key, *hash);
                                 });
 }
 
@@ -35,16 +32,14 @@ bool Reverifier::admit_check(TimePoint now, const WorkerFaceId& face) {
 }
 
 void Reverifier::verify_generation(const GenerationKey& key, const Digest& expected_hash) {
-  fetcher_->fetch_generation(key, [this, key, expected_hash](TimePoint, const GenerationPointer& generation) {
-    pending_keys_.erase(key);
-    if (!generation) return;
-    ++check_count_;
-    if (compute_sha256(generation->get_bytes()) == expected_hash) return;
-    spdlog::error("generation {} of content {} is corrupt in memory; removing it from the cache", key.index,
-                  to_string(key.content_id));
-    ++corrupt_count_;
-    store_->remove_generation(key);
-  });
+  const GenerationPointer generation = store_->find_generation(0, key);
+  if (!generation) return;
+  ++check_count_;
+  if (compute_sha256(generation->get_bytes()) == expected_hash) return;
+  spdlog::error("generation {} of content {} is corrupt in memory; removing it from the cache", key.index,
+                to_string(key.content_id));
+  ++corrupt_count_;
+  store_->remove_generation(key);
 }
 
 void Reverifier::collect_metrics(MetricList& metrics) const {

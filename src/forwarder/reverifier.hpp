@@ -17,8 +17,6 @@ class Reverifier {
 
   Reverifier(ContentStore& store, LocalFetcher& fetcher) : store_(&store), fetcher_(&fetcher) {}
 
-  /// The router holds the generation at full or partial rank. A partial one is fetched to full rank, at which
-  /// the consumer verifies it and identifies the sender of any corrupt slice.
   void handle_notice(TimePoint now, const MismatchNotice& notice, const Manifest& manifest);
   void collect_metrics(MetricList& metrics) const;
 

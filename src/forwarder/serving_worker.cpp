@@ -57,7 +57,7 @@ void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId req
   Demand demand{.id = {{worker_index_, face_id}, ++miss_count_, request_id},
                 .interest = interest,
                 .requester = face.remote_node_id};
-  if (face.remote_role == Role::kClient) demand.client_address = face.path.remote.ip;
+  if (face.remote_role == Role::kClient) demand.client_address = get_quota_address(face.path.remote.ip);
   if (forward_request(demand)) {
     waiting_serial_numbers_[{face_id, request_id}] = demand.id.serial_number;
   } else {

@@ -11,6 +11,16 @@ namespace {
 
 using RouterFaultTest = RouterNetworkTest;
 
+RouterOptions make_corrupting_options() {
+  const auto control = std::make_shared<testbed::CorruptionControl>();
+  control->probability = 0.1;
+  RouterOptions options;
+  options.faces.wrap_source = [control](std::shared_ptr<const SliceSource> source) {
+    return testbed::make_corrupting_source(std::move(source), *control);
+  };
+  return options;
+}
+
 TEST_F(RouterFaultTest, RestartOfEitherTierOnlyDelaysFetch) {
   TestRouter& parent = add_router({{add_origin(80)}});
   TestRouter& edge = add_router({{parent.host}}, {.worker_count = 2});
@@ -125,15 +135,22 @@ TEST_F(RouterFaultTest, FalseMismatchReportsAreRateLimitedAndEvictNothing) {
   EXPECT_EQ(router.get_metric("rankcast_cache_generations"), 51);
 }
 
+TEST_F(RouterFaultTest, MismatchReportBehindCorruptParentLeavesNoEntry) {
+  const TestRouter& edge = add_router({{add_router({{add_origin(2)}}, make_corrupting_options()).host}});
+  ProbeNode& probe = add_probe(edge);
+  const ProbeNode::Request& request = probe.send_interest({get_key(0)});
+  network.run_for(100ms);
+  probe.report_mismatch(get_key(0));
+  network.run_for(100ms);
+  EXPECT_GT(edge.get_metric("rankcast_pit_entries"), 0);
+  probe.cancel_request(request);
+  network.run_for(10s);
+  EXPECT_EQ(edge.get_metric("rankcast_pit_entries"), 0);
+}
+
 TEST_F(RouterFaultTest, CorruptParentIsQuarantinedAndLongerPathIsUsed) {
-  const auto control = std::make_shared<testbed::CorruptionControl>();
-  control->probability = 0.1;
-  RouterOptions corrupt_options;
-  corrupt_options.faces.wrap_source = [control](std::shared_ptr<const SliceSource> source) {
-    return testbed::make_corrupting_source(std::move(source), *control);
-  };
   const testbed::HostId origin = add_origin(20);
-  const TestRouter& corrupt_parent = add_router({{origin}}, corrupt_options);
+  const TestRouter& corrupt_parent = add_router({{origin}}, make_corrupting_options());
   const TestRouter& distant_parent = add_router({{add_router({{origin}}).host}});
   const TestRouter& edge = add_router({{corrupt_parent.host}, {distant_parent.host}});
   const TestClient& client = add_client({{edge.host, kAccessLink}});

@@ -2,7 +2,7 @@
 
 #include "coding/generation.hpp"
 #include "store/store_import.hpp"
-#include "testbed/workload/content_generator.hpp"
+#include "testbed/scenario/scenario.hpp"
 #include "wire/mismatch_report.hpp"
 
 namespace rankcast {
@@ -64,7 +64,7 @@ testbed::HostId RouterNetworkTest::add_origin(size_t generation_count, const std
   const ImportRequest request{.name = name,
                               .size_bytes = generation_count * kGenerationBytes,
                               .read_content = [](uint64_t offset, MutableByteSpan destination) {
-                                testbed::ContentGenerator(1, 0).generate_bytes(offset, destination);
+                                testbed::generate_object_bytes({}, offset, destination);
                               }};
   const ImportTarget target{&disk, "/store", random_.generate_digest()};
   manifest = import_contents({&request, 1}, {&target, 1}, private_key_, network_key_).value().front();
@@ -116,8 +116,8 @@ TestClient& RouterNetworkTest::add_client(const std::vector<Uplink>& uplinks, co
     options.paths.push_back({.routers = {network.get_uplink_path(client.links.back())}});
   }
   client.output = std::make_unique<CallbackOutput>([](GenerationIndex index, const Generation& generation) {
-    EXPECT_TRUE(
-        testbed::ContentGenerator(1, 0).matches_bytes(index * kGenerationBytes, generation.get_bytes()));
+    EXPECT_TRUE(testbed::matches_object_bytes({.size_bytes = INT64_MAX}, index * kGenerationBytes,
+                                              generation.get_bytes()));
   });
   client.node = std::make_unique<FetchNode>(options, *client.output);
   network.start_node(host, *client.node);
