@@ -61,7 +61,9 @@ constexpr double kDeepBufferSeconds = 0.05;
 constexpr Duration kBufferGrowthDelay = 10s;
 constexpr double kBufferGrowthPerSecond = 0.1;
 
+// With low jitter, a rate that exceeds the link rate by this factor must include dropped packets.
 constexpr double kLinkRateTolerance = 1.02;
+constexpr double kLowJitterSeconds = 0.0003;
 constexpr double kNearlyFullBufferFraction = 0.8;
 
 // A path that loses this many packets plus this much time of Data in a row is only probed.
@@ -179,7 +181,7 @@ class QueueTargetController final : public CongestionController {
 
   [[nodiscard]] LossPhase get_loss_phase(TimePoint now, const PathSample& sample) const {
     if (model_.is_competing()) {
-      return LossPhase::kProbing;
+      return LossPhase::kCompeting;
     }
     if (now < hold_end_time_) {
       return LossPhase::kHolding;
@@ -213,7 +215,10 @@ class QueueTargetController final : public CongestionController {
   }
 
   void update_capacity(TimePoint now, const PathSample& sample) {
-    const double estimate_pps = estimate_capacity_pps(sample);
+    double estimate_pps = estimate_capacity_pps(sample);
+    if (model_.link_rate_pps > 0 && !model_.is_in_startup && model_.jitter_s < kLowJitterSeconds) {
+      estimate_pps = std::min(estimate_pps, kLinkRateTolerance * model_.link_rate_pps);
+    }
     model_.capacity_pps = std::max(
         kMinCapacityPps, now < hold_end_time_ ? std::min(model_.capacity_pps, estimate_pps) : estimate_pps);
     if (model_.queue_delay_s > model_.get_target_delay_s()) {

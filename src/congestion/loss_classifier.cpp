@@ -36,7 +36,7 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
   const double tolerated_loss_rate = get_random_loss_rate() + kMinDrift + (kDriftPerDeviation * deviation);
   excursion_.excess_loss_count += (sample.sent_count * (1 - tolerated_loss_rate)) - sample.received_count;
   if (excursion_.excess_loss_count <= 0) {
-    if (phase != LossPhase::kProbing) {
+    if (phase == LossPhase::kUnconstrained || phase == LossPhase::kHolding) {
       learn_from_excursion();
     }
     excursion_ = {};
@@ -51,7 +51,8 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
       excursion_.active_duration_s <= 0) {
     return std::nullopt;
   }
-  independent_loss_count_ = is_loss_independent_of_rate() ? independent_loss_count_ + 1 : 0;
+  independent_loss_count_ =
+      phase != LossPhase::kCompeting && is_loss_independent_of_rate() ? independent_loss_count_ + 1 : 0;
   if (independent_loss_count_ >= kMinIndependentLossCount) {
     random_loss_ = std::exchange(excursion_, {}).counts;
     independent_loss_count_ = 0;

@@ -19,6 +19,8 @@ enum class LossPhase : uint8_t {
   kUnconstrained,  ///< There was no recent overflow.
   kHolding,        ///< Below the capacity.
   kProbing,        ///< Possibly above it, so the sample is no evidence of random loss.
+  kCompeting,      ///< Other flows cause loss, which is therefore independent of this rate too.
+
 };
 
 /// A cumulative sum (CUSUM) test against the learned mean and variance of random loss.

@@ -46,11 +46,13 @@ std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Reque
                                         const HopLister& list_hops) {
   const OutstandingRequest& request = requests.at(tag);
   std::vector<NextHop*> hops = list_hops(*request.fetch);
+  const bool has_closer_hop = std::ranges::any_of(
+      hops, [&](const NextHop* hop) { return 2 * hop->get_latency() < request.hop->get_latency(); });
   std::erase_if(hops, [&](const NextHop* hop) {
-    // The same hop helps only by doubling a round of repairs.
+    // The same hop helps only by doubling a round of repairs, and a request has only one duplicate.
     const bool is_repairing = hop->is_lossy() && request.state == OutstandingRequest::State::kAnswered;
     return !is_becoming_idle(*hop) || has_waiting_request(requests, *request.fetch, hop) ||
-           (hop == request.hop && !is_repairing);
+           (hop == request.hop && (has_closer_hop || !is_repairing));
   });
   if (hops.empty()) return std::nullopt;
   const auto get_finish_time = [&](const NextHop* hop) {
