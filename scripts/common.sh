@@ -50,7 +50,7 @@ install_packages() {
   ((${#packages[@]} + ${#servers[@]} > 0)) || return 0
   echo "Installing ${packages[*]} ${servers[*]}" >&2
   run_apt_get update
-  run_apt_get install --no-install-recommends "${packages[@]}"
+  run_apt_get install --no-install-recommends "${packages[@]}" >/dev/null
   for server in "${servers[@]}"; do unpack_package "$server"; done
 }
 
