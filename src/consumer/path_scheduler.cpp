@@ -77,15 +77,17 @@ std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
                                                      size_t max_active_generations) {
   if (std::ranges::none_of(hops, has_open_window)) return {};
   double total_rate = 0;
-  Duration best_latency = Duration::max();
-  for (const NextHop* hop : hops) {
-    total_rate += hop->get_rate_pps();
-    best_latency = std::min(best_latency, hop->get_latency());
-  }
+  for (const NextHop* hop : hops) total_rate += hop->get_rate_pps();
+  const auto buffer_slices = static_cast<double>(max_active_generations * kGenerationSize * kStripeCount);
+  const auto get_throughput_alone = [&](const NextHop* hop) {
+    return std::min(hop->get_rate_pps(), buffer_slices / (4 * to_seconds(hop->get_latency() + 1us)));
+  };
+  // The round trip of the main hop is no lag, even beside a slow hop that is much closer.
+  const Duration best_latency = std::max(std::ranges::max(hops, {}, get_throughput_alone)->smoothed_rtt,
+                                         std::ranges::min(hops, {}, &NextHop::get_latency)->get_latency());
   // A share of every generation on a hop with a long latency would occupy all decoders. Such a hop gets a few
   // whole generations instead.
-  const Duration buffer_time =
-      from_seconds(static_cast<double>(max_active_generations * kGenerationSize * kStripeCount) / total_rate);
+  const Duration buffer_time = from_seconds(buffer_slices / total_rate);
   const Duration max_latency = std::max(buffer_time / 4, (2 * best_latency) + kWindowMargin);
   const auto is_lagging = [max_latency](const NextHop* hop) { return hop->get_latency() > max_latency; };
   for (NextHop* hop : hops) {
