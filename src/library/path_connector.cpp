@@ -5,12 +5,14 @@
 #include <thread>
 
 #include "io/address_resolution.hpp"
+#include "io/system.hpp"
 #include "library/path_syntax.hpp"
 
 namespace rankcast::client {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kLookupRetryDelay = 2s;
 
 bool is_numeric_address(const std::string& router) {
   return parse_ip_address(parse_host_and_port(router)->host).has_value();
@@ -56,7 +58,7 @@ Result<> PathConnector::update_connection(PathIndex index) {
       return result;
     }
   }
-  if (std::exchange(connection.needs_lookup, false)) start_lookup(index);
+  if (get_current_time() >= connection.lookup_time) start_lookup(index);
   return {};
 }
 
@@ -66,7 +68,8 @@ Result<> PathConnector::open_socket(Connection& connection) {
       UdpSocket::open({.local_address = {source}, .interface_name = connection.path.interface_name});
   RANKCAST_RETURN_IF_ERROR(socket);
   connection.socket_index = loop_->add_socket(std::move(*socket));
-  connection.needs_lookup = true;
+  connection.routers.clear();
+  connection.lookup_time = TimePoint::min();
   return {};
 }
 
@@ -88,6 +91,7 @@ PathConnector::LookupResult PathConnector::resolve_routers(const std::vector<std
 }
 
 void PathConnector::start_lookup(PathIndex index) {
+  connections_[index].lookup_time = kNoDeadline;
   const std::vector<std::string>& routers = connections_[index].path.routers;
   if (std::ranges::all_of(routers, is_numeric_address)) {
     apply_lookup(index, resolve_routers(routers));
@@ -106,9 +110,10 @@ void PathConnector::start_lookup(PathIndex index) {
 void PathConnector::apply_lookup(PathIndex index, const LookupResult& result) {
   Connection& connection = connections_[index];
   if (!connection.socket_index) return;
-  connection.needs_lookup = !result.error_message.empty();
+  if (!result.error_message.empty()) connection.lookup_time = get_current_time() + kLookupRetryDelay;
   const auto source = parse_ip_address(connection.path.source_address);
-  std::vector<NetworkPath> routers;
+  // A repeated lookup only appends, so that a reordered or failed answer does not close a working face.
+  std::vector<NetworkPath>& routers = connection.routers;
   for (const SocketAddress& address : result.addresses) {
     const NetworkPath router{.remote = address, .socket_index = *connection.socket_index};
     const bool is_reachable = !source || source->is_ipv4() == address.ip.is_ipv4();
@@ -117,7 +122,7 @@ void PathConnector::apply_lookup(PathIndex index, const LookupResult& result) {
     }
   }
   node_->set_path_routers(
-      index, std::move(routers),
+      index, routers,
       result.addresses.empty() ? result.error_message : "no router has the IP version of the source address");
 }
 

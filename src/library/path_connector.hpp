@@ -26,7 +26,8 @@ class PathConnector {
     Path path;
     std::optional<uint16_t> socket_index;
     unsigned interface_index = 0;  ///< Changes if the interface is created again, as a USB tether is.
-    bool needs_lookup = false;
+    std::vector<NetworkPath> routers;
+    TimePoint lookup_time = kNoDeadline;
     bool is_removed = false;
   };
 
