@@ -3,7 +3,7 @@
 namespace rankcast {
 namespace {
 
-constexpr size_t kContentBytes = 10'000'000;
+constexpr size_t kEndgameContentBytes = 10'000'000;
 
 /// The path of 100 Mbit/s and 20 ms alone needs 0.83 s for the packets, and 0.1 s to connect and start.
 constexpr Duration kSinglePathTime = 960ms;
@@ -13,7 +13,7 @@ using EndgameTest = ConsumerTest;
 TEST_F(EndgameTest, SlowPathDoesNotDelayTheFetch) {
   add_server(100, 20ms);
   add_server(0.5, 20ms);
-  request_content(kContentBytes);
+  request_content(kEndgameContentBytes);
   EXPECT_TRUE(wait_for_content(kSinglePathTime));
   EXPECT_LT(get_rank_waste(), 0.005);
 }
@@ -21,7 +21,7 @@ TEST_F(EndgameTest, SlowPathDoesNotDelayTheFetch) {
 TEST_F(EndgameTest, DistantLossyPathDoesNotDelayTheFetch) {
   add_server(100, 20ms);
   const MemoryServer& distant_server = add_server(20, 400ms, 0.1);
-  request_content(kContentBytes);
+  request_content(kEndgameContentBytes);
   EXPECT_TRUE(wait_for_content(kSinglePathTime));
   EXPECT_FALSE(distant_server.interests.empty());
   EXPECT_LT(get_rank_waste(), 0.005);
@@ -30,7 +30,7 @@ TEST_F(EndgameTest, DistantLossyPathDoesNotDelayTheFetch) {
 TEST_F(EndgameTest, PathThatFailsNearTheEndIsReplacedBeforeItsTimeout) {
   add_server(100, 20ms);
   const MemoryServer& failing_server = add_server(5, 100ms);
-  request_content(kContentBytes);
+  request_content(kEndgameContentBytes);
   network_.run_for(800ms);
   network_.block_link(failing_server.link);
   EXPECT_TRUE(wait_for_content(300ms));
@@ -38,7 +38,7 @@ TEST_F(EndgameTest, PathThatFailsNearTheEndIsReplacedBeforeItsTimeout) {
 
 TEST_F(EndgameTest, LossFreePathReceivesNoRedundantSlice) {
   add_server(100, 20ms);
-  request_content(kContentBytes);
+  request_content(kEndgameContentBytes);
   ASSERT_TRUE(wait_for_content(kSinglePathTime));
   network_.run_for(100ms);
   EXPECT_EQ(consumer_.get_counters().slices_non_innovative, 0);
@@ -47,7 +47,7 @@ TEST_F(EndgameTest, LossFreePathReceivesNoRedundantSlice) {
 TEST_F(EndgameTest, RedundantRepairsStayWithinTheWasteBudget) {
   add_server(100, 20ms, 0.1);
   add_server(30, 60ms, 0.1);
-  request_content(kContentBytes);
+  request_content(kEndgameContentBytes);
   ASSERT_TRUE(wait_for_content(2s));
   network_.run_for(200ms);
   EXPECT_LT(get_rank_waste(), 0.005);
