@@ -13,6 +13,9 @@ namespace {
 /// A poll this late means that the process was stopped, which says nothing about the network.
 constexpr Duration kSuspensionThreshold = 1s;
 
+/// The largest window that keeps the process below 64 MiB. It limits long, fast, lossy paths.
+constexpr size_t kMaxActiveGenerations = 160;
+
 /// Returns a text such as "4.1 of 6.0 GB".
 std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
   constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
@@ -67,7 +70,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
         output_(&output),
         faces_(std::move(options.faces)),
         resolver_(faces_, *options.trust_store),
-        consumer_(faces_, *this, {}),
+        consumer_(faces_, *this, {.max_active_generations = kMaxActiveGenerations}),
         paths_(faces_, consumer_) {
     for (PathOptions& path : options.paths) paths_.add_path(std::move(path));
     paths_.set_rate_limit(options.rate_limit_bps);

@@ -1,0 +1,55 @@
+# Staging, resume and the end of a fetch
+
+A fetch must resume after `kill -9` or a power loss, check the whole-file SHA-256, and make the output durable.
+The 100 MB target counts from process start to exit, so each 70 ms after the last packet costs 1% of capacity.
+
+## What records progress
+
+| Option | Cost | After a power loss |
+|---|---|---|
+| A bitmap, synced after the data | Two syncs per checkpoint | Refetches everything since the checkpoint, and trusts bytes that it has not read |
+| A local table of generation hashes | A second write per generation, and a second format | Refetches a generation if either write is lost |
+| **Nothing: compare the data with the signed hash pages** | 8 KiB of pages per 64 MiB on resume | Refetches exactly the generations that differ |
+
+Only the third was built. A resumed fetch has to read all staged data anyway for the whole-file hash, so the first
+two would save one hashing thread and no time. The state file holds only the pinned content ID, and losing it
+loses no data. The data file is not preallocated: its size then says where the scan can stop, and a resume needs
+space only for the rest.
+
+Measured: with 4.17 of 6 GB staged, the second run received 1.862 GB of UDP payload for the missing 1.827 GB, and
+took 5.6 s on loopback. Five 100 MB fetches with 83 random `kill -9` between them all ended correctly.
+
+One case breaks "what reads back correctly is staged": after a failed fsync, Linux can mark the pages clean, so a
+resume would verify them from the cache and its own fsync would succeed. A failed sync therefore empties the file.
+
+## Work after the last packet
+
+Measured with strace from the last write to exit, ext4 on a virtual disk, on a busy 32-core machine; 3 runs each.
+Start-up until the socket exists takes 8 to 14 ms in all variants.
+
+| Variant | 100 MB at 130 Mbit/s | 1 GB at 1 Gbit/s |
+|---|---|---|
+| Hash and sync at the end | 180-211 ms | 1,323-1,349 ms |
+| + hash the complete prefix during the transfer | 36-42 ms | 213-268 ms |
+| + start writeback per 1 MiB | 11-16 ms | 12-19 ms |
+| **Hash and writeback in tasks of 4 MiB** | 19-24 ms | 18-34 ms |
+
+The last row trades 10 ms for CPU: 1 GB at 2.5 Gbit/s took 3.36-3.64 CPU seconds instead of 3.69-3.86, with 20%
+fewer wake-ups. The first two attempts at that comparison showed no difference at all, because a failed build had
+left the old binary in place; equal wake-up counts revealed it.
+
+In a profile at 2.5 Gbit/s, the generation hashes take 24% of the CPU, the whole-file hash 22%, and writing 15%.
+Reading the data back for the hash, instead of keeping it in memory, copies for 2%, and detects lost writes. The
+hash tree alone would authenticate every byte, but the promise names the content hash, so the second pass stays.
+
+## Memory
+
+RSS follows the request window and not the content: 18 MB for 6 GB on loopback. On a 1 Gbit/s path with 200 ms and
+5% loss, each generation needs about three round trips, so the window limits the rate (1 GB, measured, 2 runs each):
+
+| Generations | Time | Peak RSS |
+|---|---|---|
+| 128 | 17.3-18.0 s | 38-39 MiB |
+| 168 | 14.0-15.6 s | 44-50 MiB |
+
+The limit is 160, which leaves space below 64 MiB for 16 queued writes and 16 failed decoding attempts.
