@@ -1,0 +1,77 @@
+"""Records publishes and fetches on real processes under random faults, and checks the promises.
+
+The seed fixes the topology and the random choices of each thread, but not the interleaving.
+"""
+import argparse
+import collections
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from .checker import Checker
+from .deployment import Deployment
+from .history import History, read_history, write_history
+from .workload import Workload
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--seed", type=int, default=1, help="for the topology, workload and faults")
+    parser.add_argument("--duration", type=float, default=30, help="seconds of load with faults")
+    parser.add_argument("--stall-limit", type=float, default=3,
+                        help="longest accepted time in seconds without a new generation on a live path")
+    parser.add_argument("--program", type=Path, default="build/bin/rankcast", help="the program to check")
+    parser.add_argument("--keep", action="store_true", help="keep the history, logs and stores of a pass too")
+    parser.add_argument("--history", type=Path, help="check this history.json instead of recording one")
+    return parser.parse_args()
+
+
+def record_history(program: Path, directory: Path, seed: int, duration_s: float) -> History:
+    history = History(seed)
+    with Deployment(program, directory, history) as deployment:
+        deployment.callback(write_history, history, directory / "history.json")
+        deployment.start_processes()
+        workload = Workload(deployment)
+        workload.run_fault_phase(duration_s)
+        workload.run_recovery_phase()
+        for origin in deployment.origins:
+            workload.run_single_origin_phase(origin)
+        for daemon in deployment.daemons.values():
+            daemon.stop_process(signal.SIGTERM)
+    return history
+
+
+def check_history(history: History, stall_limit_s: float) -> int:
+    """Prints the violations and a summary, and returns the exit code."""
+    checker = Checker(history, stall_limit_s)
+    violations = checker.find_violations()
+    for violation in violations:
+        print(f"VIOLATION {violation.promise}: {violation.description}")
+    for kind in ("publish", "unpublish", "fetch"):
+        counts = collections.Counter(operation.exit_code for operation in history.find_operations(kind))
+        print(f"{kind} count by exit code: {dict(sorted(counts.items()))}")
+    longest_stall_s = max(map(checker.measure_stall, history.find_operations("fetch")), default=0)
+    print(f"seed {history.seed}: {len(history.operations)} operations, {len(history.faults)} faults, "
+          f"longest stall {longest_stall_s:.2f} s, {len(violations)} violations")
+    return 1 if violations else 0
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.history:
+        return check_history(read_history(arguments.history), arguments.stall_limit)
+    directory = Path(tempfile.mkdtemp(prefix=f"rankcast-promises-{arguments.seed}-"))
+    history = record_history(arguments.program.resolve(), directory, arguments.seed, arguments.duration)
+    exit_code = check_history(history, arguments.stall_limit)
+    if exit_code or arguments.keep:
+        print(f"history.json, the logs and the stores are in {directory}")
+    else:
+        shutil.rmtree(directory)
+    return exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,182 @@
+"""Checks a History against the promises. Each check yields a description of each violation."""
+import signal
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from .history import History, Operation
+from .reachability import find_damaged_nodes, find_holders, measure_longest_gap, measure_stall
+
+EXIT_UNAVAILABLE = 3
+EXIT_NOT_FOUND = 4
+EXIT_UNTRUSTED = 5
+EXIT_CONFLICT = 7
+
+
+@dataclass
+class Violation:
+    promise: str
+    description: str
+
+
+def can_take_effect(publish: Operation) -> bool:
+    return publish.is_key_trusted and len(set(publish.targets)) >= 2
+
+
+class Checker:
+    """`stall_limit_s` is the longest accepted time without progress while a path is live."""
+
+    def __init__(self, history: History, stall_limit_s: float) -> None:
+        self._history = history
+        self._stall_limit_s = stall_limit_s
+
+    def find_violations(self) -> list[Violation]:
+        checks_by_kind: dict[str, list[Callable[[Operation], Iterator[str]]]] = {
+            "fetch": [self.check_integrity, self.check_atomic_output, self.check_not_found,
+                      self.check_progress, self.check_time_limits, self.check_resume, self.check_unpublish],
+            "publish": [self.check_two_copies, self.check_immutability, self.check_publish_progress],
+            "unpublish": [],
+        }
+        violations = [
+            Violation(check.__name__.removeprefix("check_"),
+                      f"operation {index} ({operation.kind} {operation.name}, phase {operation.phase}, exit "
+                      f"code {operation.exit_code}): {description}; stderr: {operation.message!r}")
+            for index, operation in enumerate(self._history.operations)
+            for check in [self.check_explicit_error, *checks_by_kind[operation.kind]]
+            for description in check(operation)]
+        violations += [Violation("replication", text) for text in self.check_replication()]
+        return violations + [Violation("daemon_exit", text) for text in self.check_daemon_exits()]
+
+    def measure_stall(self, fetch: Operation) -> float:
+        """Returns 0 unless the name is published. Under a conflict, any of its contents may be selected."""
+        confirmed = self._find_confirmed_publishes(fetch)
+        if not confirmed or not fetch.is_key_trusted:
+            return 0
+        stalls_s = []
+        candidates = self._find_possible_publishes(fetch) if fetch.phase == "faults" else confirmed
+        for sha256 in {publish.sha256 for publish in candidates}:
+            holders = {holder for publish in confirmed if publish.sha256 == sha256
+                       for holder in find_holders(self._history, publish, fetch)}
+            stalls_s.append(measure_stall(self._history, fetch, holders))
+        return min(stalls_s, default=0)
+
+    def _find_possible_publishes(self, operation: Operation) -> list[Operation]:
+        return [publish for publish in self._history.find_operations("publish", operation.name)
+                if publish.start_s < operation.end_s and can_take_effect(publish)]
+
+    def _find_confirmed_publishes(self, operation: Operation) -> list[Operation]:
+        """Returns the publishes that succeeded before `operation`, unless an unpublish has started."""
+        if any(unpublish.start_s < operation.end_s
+               for unpublish in self._history.find_operations("unpublish", operation.name)):
+            return []
+        return [publish for publish in self._history.find_operations("publish", operation.name)
+                if publish.exit_code == 0 and publish.end_s < operation.start_s]
+
+    def check_explicit_error(self, operation: Operation) -> Iterator[str]:
+        expected_codes = {0, EXIT_UNAVAILABLE}
+        expected_codes.add(EXIT_CONFLICT if operation.kind == "publish" else EXIT_NOT_FOUND)
+        if not operation.is_key_trusted:
+            expected_codes = expected_codes - {0} | {EXIT_UNTRUSTED}
+        if operation.interruption == "SIGKILL":
+            expected_codes.add(-signal.SIGKILL)
+        if operation.interruption == "SIGTERM":  # It can arrive before the handler is installed.
+            expected_codes |= {1, -signal.SIGTERM}
+        if operation.exit_code not in expected_codes:
+            yield f"expected one of {sorted(expected_codes)} with interruption {operation.interruption!r}"
+        if operation.exit_code > 0 and "error: " not in operation.message:
+            yield "no error message"
+
+    def check_integrity(self, operation: Operation) -> Iterator[str]:
+        if operation.exit_code != 0:
+            return
+        if operation.sha256 not in {publish.sha256 for publish in self._find_possible_publishes(operation)}:
+            yield f"no trusted publish to two stores has the output's SHA-256 {operation.sha256}"
+        if operation.report["sha256"] != operation.sha256:
+            yield f"reported SHA-256 {operation.report['sha256']}, but the output has {operation.sha256}"
+
+    def check_atomic_output(self, operation: Operation) -> Iterator[str]:
+        expected_sha256s = {operation.previous_sha256}
+        if operation.exit_code in (0, -signal.SIGKILL):
+            expected_sha256s |= {publish.sha256 for publish in self._find_possible_publishes(operation)}
+        for sha256 in {*operation.observed_sha256s, operation.sha256} - expected_sha256s:
+            yield f"the output path had the unexpected SHA-256 {sha256}"
+        if operation.exit_code == 0 and operation.other_files:
+            yield f"{operation.other_files} remain beside the output"
+
+    def check_not_found(self, operation: Operation) -> Iterator[str]:
+        if operation.exit_code == EXIT_NOT_FOUND and self._find_confirmed_publishes(operation):
+            yield "a published name was reported as not found"
+
+    def check_progress(self, operation: Operation) -> Iterator[str]:
+        if (stall_s := self.measure_stall(operation)) > self._stall_limit_s:
+            yield f"no progress for {stall_s:.1f} s on a live path via {operation.targets}"
+        elif operation.phase != "faults" and operation.exit_code != 0:
+            if self._find_confirmed_publishes(operation):
+                yield "a fetch of a published name failed without a fault on its path"
+
+    def check_time_limits(self, operation: Operation) -> Iterator[str]:
+        elapsed_s = operation.end_s - operation.start_s
+        limit_s = min(operation.timeout_s, operation.deadline_s)
+        if operation.exit_code == EXIT_UNAVAILABLE and elapsed_s < limit_s:
+            yield f"unavailable after {elapsed_s:.2f} s, before the limit of {limit_s} s"
+        deadline_time_s = max(operation.start_s, operation.resume_s) + operation.deadline_s
+        if operation.end_s > deadline_time_s + self._stall_limit_s:
+            yield f"ran for {elapsed_s:.1f} s with --deadline {operation.deadline_s}"
+
+    def check_resume(self, operation: Operation) -> Iterator[str]:
+        if operation.exit_code == 0 and operation.report["resumed_bytes"] < operation.staged_bytes:
+            yield f"resumed {operation.report['resumed_bytes']} of {operation.staged_bytes} staged bytes"
+
+    def check_unpublish(self, operation: Operation) -> Iterator[str]:
+        """After recovery, a name that was unpublished or never published is not found."""
+        unpublishes = self._history.find_operations("unpublish", operation.name)
+        is_absent = (any(unpublish.exit_code == 0 for unpublish in unpublishes)
+                     or not self._find_possible_publishes(operation))
+        if operation.phase == "recovery" and is_absent and operation.exit_code != EXIT_NOT_FOUND:
+            yield f"expected exit code {EXIT_NOT_FOUND}"
+
+    def check_two_copies(self, operation: Operation) -> Iterator[str]:
+        if operation.exit_code != 0:
+            return
+        store_ids = {row["store_id"] for row in operation.report["origins"] if row["confirmed"]}
+        if len(store_ids) < 2 or len(set(operation.confirmed_by)) < 2:
+            yield f"success with the stores {sorted(store_ids)} of {operation.confirmed_by}"
+        # The stores are read shortly after the exit, so a fault in that interval can remove a copy.
+        damaged_nodes = find_damaged_nodes(self._history, operation.start_s, operation.end_s + 1)
+        for origin in set(operation.confirmed_by) - set(operation.stored_on) - damaged_nodes:
+            yield f"{origin} has confirmed, but its store lacks the bytes"
+
+    def check_immutability(self, operation: Operation) -> Iterator[str]:
+        others = [other for other in self._find_possible_publishes(operation)
+                  if other.sha256 != operation.sha256]
+        if operation.exit_code == EXIT_CONFLICT and not others:
+            yield "a conflict without a publish of different content"
+        for other in others:
+            if operation.exit_code == 0 and other.exit_code == 0 and other.end_s <= operation.end_s:
+                damaged_nodes = find_damaged_nodes(self._history, min(other.start_s, operation.start_s),
+                                                   operation.end_s)
+                for origin in (set(operation.confirmed_by) & set(other.confirmed_by)) - damaged_nodes:
+                    yield f"{origin} has confirmed two different contents"
+
+    def check_publish_progress(self, operation: Operation) -> Iterator[str]:
+        """A publish without a competing one succeeds if two of its origins have no fault while it runs."""
+        sha256s = {publish.sha256 for publish in self._find_possible_publishes(operation)}
+        if operation.exit_code != EXIT_UNAVAILABLE or len(sha256s) != 1:
+            return
+        live_origins = [origin for origin in set(operation.targets)
+                        if measure_longest_gap(self._history, operation, [origin, f"publisher-{origin}"])
+                        >= operation.end_s - operation.start_s]
+        if len(live_origins) >= 2 and operation.timeout_s > self._stall_limit_s:
+            yield f"unavailable although {live_origins} were reachable"
+
+    def check_replication(self) -> Iterator[str]:
+        for snapshot in self._history.store_snapshots:
+            for publish in self._history.find_operations("publish"):
+                if (publish.exit_code == 0 and publish.end_s < snapshot.time_s
+                        and publish.sha256 not in snapshot.sha256s
+                        and not self._history.find_operations("unpublish", publish.name)):
+                    yield f"{snapshot.origin} has no intact copy of {publish.name} after recovery"
+
+    def check_daemon_exits(self) -> Iterator[str]:
+        for daemon_exit in self._history.daemon_exits:
+            if daemon_exit.exit_code != daemon_exit.expected_code:
+                yield f"unexpected exit code: {daemon_exit}"

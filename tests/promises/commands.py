@@ -1,0 +1,143 @@
+"""Runs publish, unpublish and fetch commands, and records what they return and write."""
+import json
+import math
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .deployment import Deployment, hash_file
+from .history import Operation
+
+GENERATION_BYTES = 262_144
+HANG_TIMEOUT_S = 120
+POLL_INTERVAL_S = 0.003
+
+
+@dataclass
+class Interruption:
+    signal_number: signal.Signals
+    delay_s: float
+    pause_s: float = 0  # The time from SIGSTOP to SIGCONT.
+
+
+def get_file_version(path: Path) -> tuple[int, int, int] | None:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def count_correct_bytes(staging_path: Path, source_path: Path) -> int:
+    """Returns the total size of the generations of `source_path` that `staging_path` has."""
+    staged, source = staging_path.read_bytes(), source_path.read_bytes()
+    ranges = (slice(offset, offset + GENERATION_BYTES) for offset in range(0, len(source), GENERATION_BYTES))
+    return sum(len(source[byte_range]) for byte_range in ranges if staged[byte_range] == source[byte_range])
+
+
+class OutputMonitor:
+    """Records each change of a fetch's output path and staging file."""
+
+    def __init__(self, fetch: Operation, output_path: Path) -> None:
+        self.staging_path = Path(f"{output_path}.rankcast-part")
+        self._fetch = fetch
+        self._output_path = output_path
+        self._output_version = get_file_version(output_path)
+        self._staging_version = get_file_version(self.staging_path)
+
+    def poll_files(self) -> None:
+        if (version := get_file_version(self._output_path)) != self._output_version:
+            self._output_version = version
+            self._fetch.observed_sha256s.append(hash_file(self._output_path))
+        if (version := get_file_version(self.staging_path)) != self._staging_version:
+            self._staging_version = version
+            self._fetch.progress_times_s.append(time.monotonic())
+
+
+def interrupt_process(process: subprocess.Popen[bytes], operation: Operation,
+                      interruption: Interruption) -> None:
+    operation.interruption = interruption.signal_number.name
+    process.send_signal(interruption.signal_number)
+    if interruption.signal_number == signal.SIGSTOP:
+        time.sleep(interruption.pause_s)
+        process.send_signal(signal.SIGCONT)
+        operation.resume_s = time.monotonic()
+
+
+def run_command(operation: Operation, interruption: Interruption | None,
+                poll_files: Callable[[], None] = lambda: None) -> None:
+    operation.command += ["--json", "--timeout", str(operation.timeout_s)]
+    with tempfile.TemporaryFile("w+") as stdout, tempfile.TemporaryFile("w+") as stderr:
+        operation.start_s = time.monotonic()
+        process = subprocess.Popen(operation.command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr)
+        while process.poll() is None:
+            poll_files()
+            elapsed_s = time.monotonic() - operation.start_s
+            if elapsed_s > HANG_TIMEOUT_S:
+                operation.interruption = "hang"
+                process.kill()
+            elif interruption and elapsed_s > interruption.delay_s and not operation.interruption:
+                interrupt_process(process, operation, interruption)
+            time.sleep(POLL_INTERVAL_S)
+        operation.end_s = time.monotonic()
+        operation.exit_code = process.returncode
+        stdout.seek(0)
+        stderr.seek(0)
+        operation.message = stderr.read()
+        if operation.exit_code == 0:
+            operation.report = json.load(stdout)
+
+
+def get_key_directory(deployment: Deployment, operation: Operation) -> Path:
+    return deployment.directory / ("keys" if operation.is_key_trusted else "untrusted_keys")
+
+
+def run_publisher(deployment: Deployment, operation: Operation, source_path: Path | None = None,
+                  interruption: Interruption | None = None) -> Operation:
+    """Runs a publish of `source_path`, or an unpublish. A repeated target gets a second address."""
+    origins_by_address = {}
+    for index, origin in enumerate(operation.targets):
+        is_repeated = origin in operation.targets[:index]
+        link = deployment.links[f"publisher-{origin}"]
+        origins_by_address[deployment.get_address(origin) if is_repeated else link.address] = origin
+    operation.command = [
+        deployment.program, operation.kind, *([str(source_path)] if source_path else []), operation.name,
+        *(f"--origin={address}" for address in origins_by_address),
+        f"--key={get_key_directory(deployment, operation)}/publisher.key",
+        f"--network-key={deployment.directory}/keys/network.key"]
+    operation.sha256 = hash_file(source_path) if source_path else None
+    run_command(operation, interruption)
+    if source_path and operation.exit_code == 0:
+        content_id = operation.report["content_id"]
+        operation.stored_on = [origin for origin in deployment.origins
+                               if operation.sha256 in deployment.hash_stored_files(origin, content_id)]
+        operation.confirmed_by = [origins_by_address[row["origin"]] for row in operation.report["origins"]
+                                  if row["confirmed"]]
+    deployment.history.operations.append(operation)
+    return operation
+
+
+def run_fetch(deployment: Deployment, fetch: Operation, output_path: Path, source_path: Path | None = None,
+              interruption: Interruption | None = None, rate_limit: str = "") -> Operation:
+    """Runs a fetch. With `source_path`, it first records how much of the staging file is correct."""
+    fetch.command = [deployment.program, "fetch", fetch.name, f"--output={output_path}",
+                     f"--trust={get_key_directory(deployment, fetch)}/publisher.pub",
+                     *(f"--via={deployment.links[f'client-{edge}'].address}" for edge in fetch.targets)]
+    if rate_limit:
+        fetch.command.append(f"--rate-limit={rate_limit}")
+    if math.isfinite(fetch.deadline_s):
+        fetch.command.append(f"--deadline={fetch.deadline_s}")
+    monitor = OutputMonitor(fetch, output_path)
+    fetch.previous_sha256 = hash_file(output_path)
+    if source_path and monitor.staging_path.exists():
+        fetch.staged_bytes = count_correct_bytes(monitor.staging_path, source_path)
+    run_command(fetch, interruption, monitor.poll_files)
+    fetch.sha256 = hash_file(output_path)
+    fetch.other_files = [name for name in os.listdir(output_path.parent) if name != output_path.name]
+    deployment.history.operations.append(fetch)
+    return fetch

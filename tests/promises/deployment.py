@@ -1,0 +1,147 @@
+"""A random topology of origin, router and relay processes on one loopback address."""
+import contextlib
+import hashlib
+import ipaddress
+import itertools
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from .history import DaemonExit, History
+
+# Below the ephemeral range, so that no other socket takes the port of a killed daemon.
+FIRST_PORT = 21000
+EXIT_TIMEOUT_S = 60
+
+
+def hash_file(path: Path) -> str | None:
+    """Returns the SHA-256 of `path`, or None if it does not exist."""
+    try:
+        return hashlib.sha256(path.read_bytes()).hexdigest()
+    except FileNotFoundError:
+        return None
+
+
+class Daemon:
+    def __init__(self, name: str, command: list[str], directory: Path, history: History) -> None:
+        self.name = name
+        self.command = command
+        self.data_directory = directory / name  # The store or the disk cache.
+        self._history = history
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start_process(self) -> None:
+        """Returns when the daemon is ready or has exited. stop_process() records an early exit."""
+        with self.data_directory.with_suffix(".log").open("a") as log:
+            print(f"start at {time.monotonic():.3f} s:", *self.command, file=log, flush=True)
+            self._process = subprocess.Popen(self.command, stdout=subprocess.PIPE, stderr=log)
+        assert self._process.stdout
+        self._process.stdout.readline()
+
+    def send_signal(self, signal_number: int) -> None:
+        assert self._process
+        self._process.send_signal(signal_number)
+
+    def stop_process(self, signal_number: int = signal.SIGKILL) -> None:
+        if not self._process:
+            return
+        with self._process as process:
+            process.send_signal(signal_number)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(EXIT_TIMEOUT_S)
+            process.kill()
+        self._process = None
+        expected_code = 0 if signal_number == signal.SIGTERM else -signal_number
+        self._history.daemon_exits.append(
+            DaemonExit(self.name, time.monotonic(), process.returncode, expected_code))
+
+
+class Link:
+    def __init__(self, host: str, port: int, target_port: int, generator: random.Random) -> None:
+        self.address = f"{host}:{port}"
+        arguments = [sys.executable, "-I", Path(__file__).with_name("relay.py"), host, port, target_port,
+                     generator.choice([0, 0.01, 0.05, 0.1]), generator.getrandbits(32)]
+        self.process = subprocess.Popen(list(map(str, arguments)), stdin=subprocess.PIPE,
+                                        stdout=subprocess.PIPE, bufsize=0)
+        assert self.process.stdout and self.process.stdout.readline(), f"no relay on {self.address}"
+
+    def set_mode(self, mode: str) -> None:
+        assert self.process.stdin
+        self.process.stdin.write(f"{mode}\n".encode())
+
+
+class Deployment(contextlib.ExitStack):
+    """Two to four origins, two parent routers and three edge routers, with a relay on every link."""
+
+    def __init__(self, program: Path, directory: Path, history: History) -> None:
+        super().__init__()
+        self.program = str(program)
+        self.directory = directory
+        self.history = history
+        self.daemons: dict[str, Daemon] = {}
+        self.links: dict[str, Link] = {}
+        self._random = random.Random(f"{history.seed} topology")
+        self.origins = [f"origin{index}" for index in range(self._random.randint(2, 4))]
+        self.parents = ["parent0", "parent1"]
+        self.edges = ["edge0", "edge1", "edge2"]
+        self.routers = self.parents + self.edges
+        # A process ID has at most 22 bits, so concurrent runs get distinct addresses in 127.64.0.0/10.
+        self._host = str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())
+        self._free_ports = itertools.count(FIRST_PORT)
+        self._ports = dict(zip(self.origins + self.routers, self._free_ports))
+
+    def start_processes(self) -> None:
+        for key_directory in ("keys", "untrusted_keys"):
+            subprocess.run([self.program, "keygen", self.directory / key_directory], check=True,
+                           capture_output=True)
+        for node in self._ports:
+            self.daemons[node] = Daemon(node, self._build_command(node), self.directory, self.history)
+            self.callback(self.daemons[node].stop_process)
+        for source, target in self._choose_links():
+            link = Link(self._host, next(self._free_ports), self._ports[target], self._random)
+            self.enter_context(link.process)
+            self.links[f"{source}-{target}"] = link
+            if source in self.daemons:
+                self.daemons[source].command += ["--peer", link.address]
+        self.history.links = list(self.links)
+        for daemon in self.daemons.values():
+            daemon.start_process()
+
+    def get_address(self, node: str) -> str:
+        return f"{self._host}:{self._ports[node]}"
+
+    def hash_stored_files(self, origin: str, content_id: str = "*") -> list[str]:
+        paths = (self.daemons[origin].data_directory / "content").glob(f"{content_id}.data")
+        try:
+            return [sha256 for path in paths if (sha256 := hash_file(path))]
+        except FileNotFoundError:  # A fault has removed the store.
+            return []
+
+    def _choose_links(self) -> list[tuple[str, str]]:
+        optional_links = [("parent0", "parent1"), ("edge0", "edge1"), ("edge1", "edge2"),
+                          ("edge2", "parent0")]
+        return [*itertools.combinations(self.origins, 2), *itertools.product(self.parents, self.origins),
+                *itertools.product(self.edges[:2], self.parents), ("edge2", "parent1"),
+                *(link for link in optional_links if self._random.random() < 0.5),
+                *(("client", edge) for edge in self.edges),
+                *(("publisher", origin) for origin in self.origins)]
+
+    def _build_command(self, node: str) -> list[str]:
+        arguments: list[object]
+        if node in self.origins:
+            arguments = ["origin", "--store", self.directory / node, "--origin-count", len(self.origins),
+                         "--scrub-interval", 5, "--cache-size", self._random.choice(["8MiB", "256MiB"])]
+        else:
+            arguments = ["router", "--threads", self._random.choice([1, 2, 4]),
+                         "--cache-size", self._random.choice(["1MiB", "4MiB", "16MiB", "256MiB"])]
+            if self._random.random() < 0.5:
+                arguments += ["--disk-cache", self.directory / node,
+                              "--disk-cache-size", self._random.choice(["16MiB", "128MiB"])]
+        arguments += ["--listen", self.get_address(node), "--admin", self.get_address(node),
+                      "--trust", self.directory / "keys/publisher.pub",
+                      "--network-key", self.directory / "keys/network.key"]
+        return [self.program, *map(str, arguments)]

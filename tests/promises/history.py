@@ -1,0 +1,92 @@
+"""The record of one run. Times are seconds on the monotonic clock."""
+import dataclasses
+import json
+import math
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+
+@dataclass
+class Operation:
+    """One run of `rankcast publish`, `unpublish` or `fetch`."""
+
+    kind: str
+    name: str
+    targets: list[str]  # The origins or edge routers that the command names.
+    phase: str = "faults"
+    command: list[str] = field(default_factory=list)
+    is_key_trusted: bool = True
+    timeout_s: float = 60
+    deadline_s: float = math.inf
+    start_s: float = 0
+    end_s: float = 0
+    exit_code: int = 0  # Negative for a signal.
+    message: str = ""
+    report: dict[str, Any] = field(default_factory=dict)  # The --json object.
+    interruption: str = ""  # The name of the signal that was sent, or "hang".
+    resume_s: float = 0  # The time of SIGCONT.
+    sha256: str | None = None  # Of the published file, or of the output after the exit.
+
+    # Only for publish: the origins that have the bytes in their store after the exit.
+    stored_on: list[str] = field(default_factory=list)
+    confirmed_by: list[str] = field(default_factory=list)
+
+    # Only for fetch.
+    previous_sha256: str | None = None
+    observed_sha256s: list[str | None] = field(default_factory=list)  # One per change of the output path.
+    progress_times_s: list[float] = field(default_factory=list)  # Changes of the staging file.
+    staged_bytes: int = 0  # The size of the correct generations in the staging file at the start.
+    other_files: list[str] = field(default_factory=list)  # Beside the output after the exit.
+
+
+@dataclass
+class Fault:
+    kind: str
+    target: str  # A node, or a link as "NODE-NODE".
+    start_s: float
+    end_s: float = math.inf
+
+
+@dataclass
+class DaemonExit:
+    node: str
+    time_s: float
+    exit_code: int
+    expected_code: int
+
+
+@dataclass
+class StoreSnapshot:
+    """The hashes of an origin's data files, after the faults have ended and replication has had time."""
+
+    origin: str
+    time_s: float
+    sha256s: list[str]
+
+
+@dataclass
+class History:
+    seed: int
+    links: list[str] = field(default_factory=list)
+    operations: list[Operation] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    daemon_exits: list[DaemonExit] = field(default_factory=list)
+    store_snapshots: list[StoreSnapshot] = field(default_factory=list)
+
+    def find_operations(self, kind: str, name: str | None = None) -> list[Operation]:
+        return [operation for operation in self.operations
+                if operation.kind == kind and name in (None, operation.name)]
+
+
+def write_history(history: History, path: Path) -> None:
+    path.write_text(json.dumps(dataclasses.asdict(history), indent=1))
+
+
+def read_history(path: Path) -> History:
+    fields = json.loads(path.read_text())
+    return History(fields["seed"], fields["links"],
+                   [Operation(**row) for row in fields["operations"]],
+                   [Fault(**row) for row in fields["faults"]],
+                   [DaemonExit(**row) for row in fields["daemon_exits"]],
+                   [StoreSnapshot(**row) for row in fields["store_snapshots"]])
