@@ -183,7 +183,7 @@ void Inventory::report_purge(const std::vector<Removal>& removals, const PurgeRe
 
 void Inventory::repair_records() {
   tasks_.submit_task(
-      kMetadataQueue, [store = store_] { return store->load_records(); },
+      kScrubQueue, [store = store_] { return store->load_records(); },
       [this](TimePoint /*now*/, const Result<StoreRecords>& records) {
         log_store_error(records.map([this](const StoreRecords& intact) { rewrite_missing_records(intact); }));
       });

@@ -89,9 +89,12 @@ Result<StoreRecords> Store::load_records() const {
   StoreRecords records;
   for (const std::string& file_name : *file_names) {
     if (!file_name.ends_with(kPublicationExtension) && !file_name.ends_with(kTombstoneExtension)) continue;
-    Result<Record> record = read_record(get_record_directory(directory_) / file_name);
+    const Path path = get_record_directory(directory_) / file_name;
+    Result<Record> record = read_record(path);
     if (!record) {
-      records.errors.push_back(record.error());
+      const auto status = file_system_->get_status(path);
+      const bool is_removed_since_listing = status && !status->has_value();
+      if (!is_removed_since_listing) records.errors.push_back(record.error());
     } else if (auto* publication = std::get_if<PublicationRecord>(&*record)) {
       records.publications.push_back(std::move(*publication));
     } else {

@@ -1,4 +1,5 @@
 // Replication, and the detection and repair of damage.
+#include "store/store_import.hpp"
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
@@ -43,6 +44,22 @@ TEST_F(ReplicationTest, OldDiskCatchesUpWithMoreNamesThanJobSlots) {
   cluster.get_origin(1).disk.copy_from(backup);
   cluster.restart_origin(1);
   for (const Manifest& later : manifests) EXPECT_TRUE(cluster.wait_until_held(1, later, 5s)) << later.name;
+}
+
+TEST_F(ReplicationTest, CopiesALargeCatalog) {
+  std::vector<ImportRequest> requests(1000);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    requests[index] = {fmt::format("/n/{}", index), 1, index,
+                       [](uint64_t /*offset*/, MutableByteSpan bytes) { std::ranges::fill(bytes, 1); }};
+  }
+  cluster.stop_origin(0);
+  const ImportTarget target{&cluster.get_origin(0).disk, kStoreDirectory};
+  const auto manifests = import_contents(requests, {&target, 1}, kTestPrivateKey, kTestNetworkKey).value();
+  cluster.restart_origin(0);
+  for (const Manifest& imported : manifests) {
+    if (cluster.get_origin(1).node->holds_content(imported.content_id)) continue;
+    ASSERT_TRUE(cluster.wait_until_held(1, imported));
+  }
 }
 
 TEST_F(ReplicationTest, ContinuesOnceAFullDiskHasSpace) {
