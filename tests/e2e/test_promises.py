@@ -17,7 +17,7 @@ TIMEOUT = {**FAILURE, "exit_code": 3, "end_s": 70}
 
 
 def make_publish(**changes):
-    report = {"origins": [{"store_id": origin, "confirmed": True} for origin in ORIGINS]}
+    report = {"content_id": "id", "origins": [{"store_id": origin, "confirmed": True} for origin in ORIGINS]}
     publish = Operation("publish", "/name", ORIGINS, start_s=1, end_s=2, sha256="correct", report=report,
                         stored_on=ORIGINS, confirmed_by=ORIGINS)
     return dataclasses.replace(publish, **changes)
@@ -56,6 +56,8 @@ INVALID_HISTORIES = [
      [make_publish(targets=["origin0"] * 2, exit_code=3, message="error: reason"), make_fetch()]),
     ("integrity", [make_publish(), make_fetch(sha256=None)]),
     ("integrity", [make_publish(), make_fetch(report={"sha256": "other", "resumed_bytes": 0})]),
+    ("integrity", [make_publish(sha256="other"), make_publish(exit_code=-9, interruption="SIGKILL"),
+                   make_fetch(content_id="id")]),
     ("atomic_output", [make_publish(), make_fetch(observed_sha256s=["truncated", "correct"])]),
     ("atomic_output", [make_publish(), make_fetch(previous_sha256="old", observed_sha256s=[None])]),
     ("atomic_output", [make_fetch(**TIMEOUT, previous_sha256="old")]),

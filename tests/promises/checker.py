@@ -92,6 +92,9 @@ class Checker:
             yield f"no trusted publish to two stores has the output's SHA-256 {operation.sha256}"
         if operation.report["sha256"] != operation.sha256:
             yield f"reported SHA-256 {operation.report['sha256']}, but the output has {operation.sha256}"
+        for publish in self._find_confirmed_publishes(operation):
+            if publish.report["content_id"] == operation.content_id and publish.sha256 != operation.sha256:
+                yield f"content ID {operation.content_id} has the SHA-256 {publish.sha256}"
 
     def check_atomic_output(self, operation: Operation) -> Iterator[str]:
         expected_sha256s = {operation.previous_sha256}

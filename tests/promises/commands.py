@@ -125,7 +125,8 @@ def run_publisher(deployment: Deployment, operation: Operation, source_path: Pat
 def run_fetch(deployment: Deployment, fetch: Operation, output_path: Path, source_path: Path | None = None,
               interruption: Interruption | None = None, rate_limit: str = "") -> Operation:
     """Runs a fetch. With `source_path`, it first records how much of the staging file is correct."""
-    fetch.command = [deployment.program, "fetch", fetch.name, f"--output={output_path}",
+    reference = f"{fetch.name}@{fetch.content_id}" if fetch.content_id else fetch.name
+    fetch.command = [deployment.program, "fetch", reference, f"--output={output_path}",
                      f"--trust={get_key_directory(deployment, fetch)}/publisher.pub",
                      *(f"--via={deployment.links[f'client-{edge}'].address}" for edge in fetch.targets)]
     if rate_limit:

@@ -33,6 +33,7 @@ class Operation:
     confirmed_by: list[str] = field(default_factory=list)
 
     # Only for fetch.
+    content_id: str = ""  # Of a fetch of NAME@CONTENT_ID.
     previous_sha256: str | None = None
     observed_sha256s: list[str | None] = field(default_factory=list)  # One per change of the output path.
     progress_times_s: list[float] = field(default_factory=list)  # Changes of the staging file.

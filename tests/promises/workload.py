@@ -65,7 +65,7 @@ class Workload:
                     break
                 time.sleep(0.5)
             self._history.store_snapshots.append(StoreSnapshot(origin, time.monotonic(), sha256s))
-        self._fetch_names(list(self._sources), "recovery")
+        self._fetch_references([(name, "") for name in self._sources], "recovery")
 
     def run_single_origin_phase(self, origin: str) -> None:
         """Kills every daemon right after a publish, and fetches from `origin` alone through empty caches."""
@@ -80,8 +80,9 @@ class Workload:
             shutil.rmtree(deployment.daemons[router].data_directory, ignore_errors=True)
         for node in [*deployment.routers, origin]:
             deployment.daemons[node].start_process()
-        names = {publish.name for publish in self._find_live_publishes() if origin in publish.confirmed_by}
-        self._fetch_names(sorted(names), "single_origin")
+        references = {(publish.name, content_id) for publish in self._find_live_publishes()
+                      for content_id in ("", publish.report["content_id"]) if origin in publish.confirmed_by}
+        self._fetch_references(sorted(references), "single_origin")
         for fault in faults:
             deployment.daemons[fault.target].start_process()
             fault.end_s = time.monotonic()
@@ -104,14 +105,15 @@ class Workload:
         run_publisher(self._deployment, Operation("publish", name, origins, phase),
                       self._create_source(name, 2_000_000, self._random))
 
-    def _fetch_names(self, names: list[str], phase: str) -> None:
-        def fetch_name(name: str, edge: str) -> None:
+    def _fetch_references(self, references: list[tuple[str, str]], phase: str) -> None:
+        def fetch_reference(reference: tuple[str, str], edge: str) -> None:
+            name, content_id = reference
             with tempfile.TemporaryDirectory(dir=self._deployment.directory) as directory:
-                fetch = Operation("fetch", name, [edge], phase, timeout_s=30)
+                fetch = Operation("fetch", name, [edge], phase, timeout_s=30, content_id=content_id)
                 run_fetch(self._deployment, fetch, Path(directory) / "output")
 
         with ThreadPoolExecutor(CLIENT_COUNT) as pool:
-            list(pool.map(fetch_name, names, itertools.cycle(self._deployment.edges)))
+            list(pool.map(fetch_reference, references, itertools.cycle(self._deployment.edges)))
 
     def _choose_origins(self, generator: random.Random) -> list[str]:
         origins = self._deployment.origins
