@@ -31,7 +31,7 @@ class Consumer::Implementation final : public FaceListener, public SliceHandler 
   void abandon_requests(FaceId face_id);
   void refresh_routes();
   void run_periodic_check(TimePoint now);
-  void send_duplicate(TimePoint now, const Duplicate& duplicate);
+  bool send_duplicate(TimePoint now, const Duplicate& duplicate);
   void update_fetch(TimePoint now, GenerationFetch& fetch);
   void verify_fetch(TimePoint now, GenerationFetch& fetch);
   void deliver_generation(TimePoint now, GenerationFetch& fetch,

@@ -86,25 +86,24 @@ void Consumer::Implementation::run_periodic_check(TimePoint now) {
     ++requests_.get_request(tag).fetch->move_count;
     requests_.cancel_request(tag);
   }
-  while (const auto duplicate = select_duplicate(now, requests_.get_requests(), list_hops))
-    send_duplicate(now, *duplicate);
+  while (const auto duplicate = select_duplicate(now, requests_.get_requests(), list_hops)) {
+    if (!send_duplicate(now, *duplicate)) break;
+  }
   fetches_.remove_idle_contents();
 }
 
-void Consumer::Implementation::send_duplicate(TimePoint now, const Duplicate& duplicate) {
-  OutstandingRequest& original = requests_.get_request(duplicate.tag);
-  GenerationFetch& fetch = *original.fetch;
-  original.is_redundant = true;
+bool Consumer::Implementation::send_duplicate(TimePoint now, const Duplicate& duplicate) {
+  GenerationFetch& fetch = *duplicate.fetch;
   const Interest interest{.key = fetch.key,
-                          .counts = original.remaining_counts,
+                          .counts = duplicate.counts,
                           .distance = hops_.get_route(*fetch.content).distance,
                           .verified_only = true,
                           .is_urgent = true};
-  if (!requests_.send_request(now, fetch, *duplicate.hop, interest)) return;
-  requests_.get_request(fetch.request_tags.back()).is_redundant = true;
+  if (!requests_.send_request(now, fetch, *duplicate.hop, interest)) return false;
   fetch.content->expected_waste_slices += duplicate.expected_waste_slices;
   ++counters_.interests_sent;
   ++counters_.interests_retried;
+  return true;
 }
 
 void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetch) {

@@ -42,9 +42,24 @@ Duration estimate_finish_time(TimePoint now, const OutstandingRequest& request) 
          (hop.is_lossy() ? hop.smoothed_rtt : Duration{});
 }
 
+/// Returns the slices that only `request` would deliver. They are none while it has a duplicate.
+StripeCounts get_exclusive_counts(const OutstandingRequest& request) {
+  const GenerationFetch& fetch = *request.fetch;
+  StripeCounts counts = fetch.get_ranks();
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    const int surplus =
+        std::max(0, counts[stripe] + fetch.outstanding_counts[stripe] - fetch.full_ranks[stripe]);
+    counts[stripe] = static_cast<uint8_t>(std::max(0, request.remaining_counts[stripe] - surplus));
+  }
+  return counts;
+}
+
 std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Requests& requests, uint64_t tag,
                                         const HopLister& list_hops) {
   const OutstandingRequest& request = requests.at(tag);
+  const StripeCounts counts = get_exclusive_counts(request);
+  const size_t slice_count = sum_counts(counts);
+  if (slice_count == 0) return std::nullopt;
   std::vector<NextHop*> hops = list_hops(*request.fetch);
   const bool has_closer_hop = std::ranges::any_of(
       hops, [&](const NextHop* hop) { return 2 * hop->get_latency() < request.hop->get_latency(); });
@@ -56,17 +71,17 @@ std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Reque
   });
   if (hops.empty()) return std::nullopt;
   const auto get_finish_time = [&](const NextHop* hop) {
-    return hop->get_latency() + hop->get_transfer_time(request.remaining_total);
+    return hop->get_latency() + hop->get_transfer_time(slice_count);
   };
   NextHop* hop = std::ranges::min(hops, {}, get_finish_time);
   const Duration finish_time = hop == request.hop ? get_finish_time(hop) : estimate_finish_time(now, request);
   const double speedup = to_seconds(finish_time) / to_seconds(get_finish_time(hop));
   if (speedup < 1) return std::nullopt;
   const double waste_slices =
-      static_cast<double>(request.remaining_total) * std::min(1.0, kEstimateErrorFactor / speedup);
+      static_cast<double>(slice_count) * std::min(1.0, kEstimateErrorFactor / speedup);
   const bool is_straggler = finish_time > (kStragglerRatio * get_finish_time(hop)) + kStragglerDelay;
   if (!is_straggler && waste_slices > get_remaining_budget(*request.fetch->content)) return std::nullopt;
-  return Duplicate{tag, hop, waste_slices};
+  return Duplicate{request.fetch, hop, counts, waste_slices};
 }
 
 }  // namespace
@@ -74,7 +89,7 @@ std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Reque
 std::optional<Duplicate> select_duplicate(TimePoint now, const RequestTable::Requests& requests,
                                           const HopLister& list_hops) {
   for (const auto& [tag, request] : std::views::reverse(requests)) {
-    if (request.is_redundant || !is_in_endgame(*request.fetch)) continue;
+    if (!is_in_endgame(*request.fetch)) continue;
     if (const auto duplicate = plan_duplicate(now, requests, tag, list_hops)) return duplicate;
   }
   return std::nullopt;

@@ -5,10 +5,11 @@
 
 namespace rankcast {
 
-/// A second request for the remaining slices of the request `tag`.
+/// A second request for the remaining slices of an outstanding request.
 struct Duplicate {
-  uint64_t tag = 0;
+  GenerationFetch* fetch = nullptr;
   NextHop* hop = nullptr;
+  StripeCounts counts{};
   double expected_waste_slices = 0;
 };
 

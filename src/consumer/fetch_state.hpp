@@ -195,7 +195,6 @@ struct OutstandingRequest {
   State state = State::kSent;
   bool is_urgent = false;
   bool verified_only = false;
-  bool is_redundant = false;  ///< It is a duplicate, or has one.
 
   bool is_cancelled = false;  ///< The neighbor has not confirmed the Cancel yet.
 
