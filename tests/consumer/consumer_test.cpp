@@ -48,6 +48,15 @@ TEST_F(ConsumerTest, MovesDemandOffANeighborThatNeverAnswers) {
   EXPECT_LE(get_rank_waste(), 0.005);
 }
 
+TEST_F(ConsumerTest, DoesNotAlternateBetweenTwoNeighborsThatNeverAnswer) {
+  add_server(50, 300ms);
+  add_server(100, 10ms).behavior = MemoryServer::Behavior::kWait;
+  add_server(100, 10ms).behavior = MemoryServer::Behavior::kWait;
+  network_.run_for(1s);
+  request_content(2 * kGenerationBytes);
+  EXPECT_TRUE(wait_for_content(10s));
+}
+
 TEST_F(ConsumerTest, MovesDemandOffAPathThatDropsOnlyData) {
   add_server(50, 60ms);
   const testbed::LinkId link = add_server(100, 10ms).link;
