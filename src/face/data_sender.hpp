@@ -69,6 +69,11 @@ class DataSender {
   [[nodiscard]] TimePoint get_send_time() const;
   [[nodiscard]] const std::map<RequestId, OpenInterest>& get_interests() const { return interests_; }
   [[nodiscard]] uint64_t get_next_sequence_number() const { return next_sequence_number_; }
+  [[nodiscard]] size_t get_memory_bytes() const {
+    constexpr size_t kMapNodeBytes = 48;
+    return (interests_.size() * (sizeof(OpenInterest) + kMapNodeBytes)) +
+           (unsettled_runs_.size() * sizeof(SentRun));
+  }
   [[nodiscard]] bool has_queued_slices() const { return queued_count_ > 0; }
   [[nodiscard]] bool has_unsettled_packets() const { return !unsettled_runs_.empty(); }
 

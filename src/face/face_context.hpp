@@ -18,6 +18,7 @@ enum class FaceDropReason : uint8_t {
   kCreditExceeded,
   kInterestLimit,
   kProtocolViolation,
+  kClientMemoryLimit,
   kBacklogLimit,
 };
 

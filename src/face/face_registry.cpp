@@ -1,5 +1,7 @@
 #include "face/face_registry.hpp"
 
+#include <utility>
+
 namespace rankcast {
 namespace {
 
@@ -30,6 +32,7 @@ void FaceRegistry::remove_face(Face& face) {
   if (is_incoming_client(face)) {
     if (--client_counts_[face.admitted_address] == 0) client_counts_.erase(face.admitted_address);
     --client_count_;
+    set_charge(face, 0);
   }
   release_token(face);
   timers_.erase(face.timer);
@@ -78,6 +81,23 @@ void FaceRegistry::end_session(TimePoint now, Face& face) {
     remove_face(face);
   }
   context_->notify_listeners(&FaceListener::handle_face_down, now, face_id);
+}
+
+void FaceRegistry::set_charge(Face& face, size_t charge_bytes) {
+  if (std::exchange(face.charged_bytes, charge_bytes) != charge_bytes)
+    client_memory_.set_charge(face.admitted_address, face.id, charge_bytes);
+}
+
+void FaceRegistry::charge_memory(TimePoint now, Face& face) {
+  if (!is_incoming_client(face)) return;
+  set_charge(face, ClientMemoryTable::get_charge(face.session->get_queue_memory_bytes()));
+  while (const auto face_id = client_memory_.select_face_to_shed()) {
+    Face& heaviest_face = *find_face(*face_id);
+    context_->counters.count_drop(FaceDropReason::kClientMemoryLimit);
+    set_charge(heaviest_face, 0);
+    heaviest_face.is_closing = true;
+    advance_deadline(now, heaviest_face, now);
+  }
 }
 
 void FaceRegistry::retire_token(TimePoint now, const Face& face) {

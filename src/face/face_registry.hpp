@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "face/client_memory_table.hpp"
 #include "face/session.hpp"
 
 namespace rankcast {
@@ -18,6 +19,7 @@ struct Face {
 
   IpAddress admitted_address;  ///< The address whose quota an incoming client face uses.
   std::optional<double> receive_rate_limit_pps;
+  size_t charged_bytes = 0;
   bool is_closing = false;
 
   // The handshake of an outgoing face.
@@ -46,6 +48,9 @@ class FaceRegistry {
   /// Destroys the session, removes the face unless it reconnects, and notifies the handlers.
   void end_session(TimePoint now, Face& face);
 
+  /// Updates the charge for a client's session. Over the table's limit, the heaviest sessions are closed.
+  void charge_memory(TimePoint now, Face& face);
+
   /// Sets the face's deadline. Faces with equal deadlines are served in the order of these calls.
   void set_deadline(Face& face, TimePoint deadline);
 
@@ -73,6 +78,7 @@ class FaceRegistry {
   [[nodiscard]] bool can_admit_client(const IpAddress& address) const;
 
  private:
+  void set_charge(Face& face, size_t charge_bytes);
   void retire_token(TimePoint now, const Face& face);
 
   FaceContext* context_;
@@ -83,6 +89,7 @@ class FaceRegistry {
   std::multimap<TimePoint, Face*> timers_;
   std::map<IpAddress, size_t> client_counts_;
   size_t client_count_ = 0;
+  ClientMemoryTable client_memory_;
   std::unordered_set<SessionToken> retired_tokens_;
   std::deque<std::pair<TimePoint, SessionToken>> retirement_queue_;
 };

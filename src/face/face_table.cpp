@@ -47,6 +47,7 @@ class FaceTable::Implementation {
       registry.end_session(now, face);
     } else {
       registry.set_deadline(face, std::max(now, face.session->get_deadline()));
+      registry.charge_memory(now, face);
     }
   }
 

@@ -58,6 +58,15 @@ DataReceiver& Session::get_receiver(TimePoint now) {
 
 size_t Session::get_request_limit() const { return get_limits(is_anonymous_).open_requests; }
 
+size_t Session::get_queue_memory_bytes() const {
+  size_t size_bytes = sender_.get_memory_bytes();
+  for (size_t stream = 0; stream < kStreamCount; ++stream) {
+    size_bytes +=
+        stream_senders_[stream].get_backlog_bytes() + stream_receivers_[stream].get_buffered_bytes();
+  }
+  return size_bytes;
+}
+
 void Session::end_with_error(FaceDropReason reason) {
   if (!has_ended_) context_->counters.count_drop(reason);
   has_ended_ = true;

@@ -52,6 +52,9 @@ class Session {
   }
   [[nodiscard]] size_t get_open_interest_count() const { return sender_.get_interests().size(); }
 
+  /// Returns an estimate of the memory that the neighbor's requests occupy.
+  [[nodiscard]] size_t get_queue_memory_bytes() const;
+
   /// Returns whether the responder is known to have the session.
   [[nodiscard]] bool is_confirmed() const { return confirm_prefix_.empty(); }
 

@@ -24,6 +24,11 @@ class StreamReceiver {
   /// Returns an acknowledgement for each of the first few packets after a chunk has arrived.
   std::optional<StreamAck> take_ack();
 
+  [[nodiscard]] size_t get_buffered_bytes() const {
+    constexpr size_t kChunkOverheadBytes = 96;
+    return ordered_.size() + reordered_bytes_ + (reordered_.size() * kChunkOverheadBytes);
+  }
+
  private:
   void append_chunk(ByteSpan bytes);
 

@@ -87,6 +87,25 @@ TEST_F(FaceTest, LimitsFacesPerAddressAndAdmitsAgainAfterAClose) {
   EXPECT_EQ(initiator_->faces.find_face(second_face_id)->state, FaceState::kUp);
 }
 
+TEST_F(FaceTest, ShedsTheHeaviestClientSessionsOverTheMemoryLimit) {
+  start_nodes(Role::kClient, {});
+  responder_->is_answering = false;
+  const FaceId light_face_id = responder_->face_id;
+  request_generations(100);
+  constexpr size_t kSessionCount = 400;
+  for (size_t index = 0; index < kSessionCount; ++index) {
+    const FaceId face_id = initiator_->faces.open_face(network_.get_uplink_path(link_));
+    network_.run_for(2ms);
+    initiator_->face_id = face_id;
+    request_generations(512);
+  }
+  network_.run_for(100ms);
+  const size_t open_count = responder_->interest_ids.size() - responder_->cancel_count;
+  EXPECT_LT(open_count, kSessionCount * 512 * 4 / 5);
+  EXPECT_GT(open_count, kSessionCount * 512 / 2);
+  EXPECT_EQ(responder_->faces.get_open_interest_count(light_face_id), 100);
+}
+
 TEST_F(FaceTest, ReconnectsToARestartedNeighborWithinHalfASecond) {
   start_nodes(Role::kClient, make_symmetric_link(50, 20ms, 0.05));
   request_generations(50);
