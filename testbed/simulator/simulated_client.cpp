@@ -17,16 +17,14 @@ SimulatedClient::SimulatedClient(SimulationContext& context, size_t host_index, 
   }
 }
 
-std::vector<std::string> SimulatedClient::list_quarantined_addresses() const {
-  if (!node_) return quarantined_addresses_;
-  std::vector<std::string> addresses;
+void SimulatedClient::record_quarantines() {
+  quarantine_count_ = node_->get_counters().quarantines;
   const std::vector<PathStatistics> paths = node_->get_path_statistics();
   for (PathIndex index = 0; index < paths.size(); ++index) {
     if (node_->describe_path_problem(index).find("corrupt") != std::string::npos) {
-      addresses.push_back(paths[index].router.to_string());
+      quarantined_addresses_.push_back(paths[index].router.to_string());
     }
   }
-  return addresses;
 }
 
 void SimulatedClient::cancel_fetch() {
@@ -121,6 +119,7 @@ TimePoint SimulatedClient::poll(TimePoint now, DatagramSink& sink) {
   sink_ = &sink;
   poll_time_ = now;
   const TimePoint deadline = visit_node([&](Node& node) { return node.poll(now, *this); });
+  if (node_ && node_->get_counters().quarantines != quarantine_count_) record_quarantines();
   if (!get_result()) return deadline;
   record_result(now);
   destroy_node();
@@ -147,20 +146,15 @@ Result<std::unique_ptr<FetchOutput>> SimulatedClient::create_output() {
     return open_file_output(*disk_, get_context().network.get_executor(get_host_id()), kSimulatedOutputPath,
                             get_object().name);
   }
-  is_delivered_.assign((get_object().size_bytes + kGenerationBytes - 1) / kGenerationBytes, false);
+  output_checker_.emplace(get_object());
   return std::make_unique<CallbackOutput>(std::bind_front(&SimulatedClient::check_generation, this));
 }
 
 void SimulatedClient::check_generation(GenerationIndex index, const Generation& generation) {
-  const ContentObject& object = get_object();
-  const uint64_t offset = uint64_t{index} * kGenerationBytes;
-  const bool has_payload = get_context().network_options.payload_mode == PayloadMode::kIncluded;
-  if (offset >= object.size_bytes ||
-      (has_payload && !matches_object_bytes(object, offset, generation.get_bytes()))) {
-    record_->has_corrupt_output = true;
-  } else if (generation.get_size() == std::min(kGenerationBytes, object.size_bytes - offset)) {
-    is_delivered_[index] = true;
-  }
+  const bool is_correct = get_context().network_options.payload_mode == PayloadMode::kIncluded
+                              ? output_checker_->check_generation(index, generation.get_bytes())
+                              : output_checker_->check_generation_size(index, generation.get_size());
+  if (!is_correct) record_->has_corrupt_output = true;
 }
 
 bool SimulatedClient::check_output_file() {
@@ -172,14 +166,13 @@ bool SimulatedClient::check_output_file() {
 
 void SimulatedClient::record_result(TimePoint now) {
   const double time_s = get_context().get_time_s(now);
-  if (node_ && node_->get_counters().quarantines > 0) quarantined_addresses_ = list_quarantined_addresses();
   if (const Result<>& result = *get_result(); !result) {
     meter_.finish_fetch(
         time_s, node_ && node_->is_cancelled() ? Outcome::kCancelled : classify_error(result.error().code),
         result.error().message);
     return;
   }
-  const bool is_complete = disk_ ? check_output_file() : std::ranges::count(is_delivered_, false) == 0;
+  const bool is_complete = disk_ ? check_output_file() : output_checker_->is_complete();
   if (!is_complete && !record_->has_corrupt_output) record_->has_partial_output = true;
   meter_.finish_fetch(time_s, Outcome::kSuccess);
 }

@@ -3,6 +3,7 @@
 
 #include "testbed/baselines/baseline_client.hpp"
 #include "testbed/simulator/simulated_process.hpp"
+#include "testbed/workload/output_checker.hpp"
 
 namespace rankcast::testbed {
 
@@ -11,7 +12,9 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   SimulatedClient(SimulationContext& context, size_t host_index, ClientRecord& record);
 
   SimulatedFileSystem* get_disk() override { return disk_.get(); }
-  [[nodiscard]] std::vector<std::string> list_quarantined_addresses() const override;
+  [[nodiscard]] std::vector<std::string> list_quarantined_addresses() const override {
+    return quarantined_addresses_;
+  }
 
   void cancel_fetch();
 
@@ -45,6 +48,7 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
 
   /// Checks the file at the output path, and returns whether it exists.
   bool check_output_file();
+  void record_quarantines();
   void record_result(TimePoint now);
 
   ClientRecord* record_;
@@ -54,8 +58,9 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   std::unique_ptr<FetchOutput> output_;
   std::unique_ptr<FetchNode> node_;
   std::unique_ptr<BaselineClient> baseline_node_;   ///< Replaces `node_` in some baselines.
-  std::vector<bool> is_delivered_;                  ///< By generation, for a hash sink.
-  std::vector<std::string> quarantined_addresses_;  ///< At the end of the fetch.
+  std::optional<OutputChecker> output_checker_;     ///< For a hash sink.
+  std::vector<std::string> quarantined_addresses_;  ///< Over all starts.
+  uint64_t quarantine_count_ = 0;
   DatagramSink* sink_ = nullptr;
   TimePoint arrival_time_;
   TimePoint poll_time_;

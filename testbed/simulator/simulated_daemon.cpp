@@ -101,7 +101,7 @@ Result<Node*> SimulatedDaemon::create_router() {
                                                         context.list_peers(get_host_index()));
     return baseline_router_.get();
   }
-  auto router = Router::create(std::move(options), context.node_trust_store);
+  auto router = Router::create(options, context.node_trust_store);
   RANKCAST_RETURN_IF_ERROR(router);
   router_ = std::move(*router);
   router_->set_peers(context.list_peers(get_host_index()));

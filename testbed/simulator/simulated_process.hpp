@@ -23,7 +23,7 @@ class SimulatedProcess {
   /// Returns nullptr if the host has no disk.
   virtual SimulatedFileSystem* get_disk() = 0;
 
-  /// Returns the neighbors that the node avoids because they have sent corrupt slices.
+  /// Returns the neighbors that a daemon now quarantines, or that a client has ever quarantined.
   [[nodiscard]] virtual std::vector<std::string> list_quarantined_addresses() const = 0;
 
  protected:

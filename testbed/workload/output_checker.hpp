@@ -15,11 +15,15 @@ class OutputChecker {
 
   /// Returns whether `bytes` are exactly the generation's bytes.
   bool check_generation(size_t index, ByteSpan bytes) {
+    return check_generation_size(index, bytes.size()) &&
+           matches_object_bytes(*object_, index * kGenerationBytes, bytes);
+  }
+
+  /// The same for a generation whose payload bytes are omitted.
+  bool check_generation_size(size_t index, size_t size_bytes) {
     if (index >= is_delivered_.size()) return false;
     is_delivered_[index] = true;
-    const uint64_t offset = index * kGenerationBytes;
-    return bytes.size() == std::min(kGenerationBytes, object_->size_bytes - offset) &&
-           matches_object_bytes(*object_, offset, bytes);
+    return size_bytes == std::min(kGenerationBytes, object_->size_bytes - (index * kGenerationBytes));
   }
 
   [[nodiscard]] bool is_complete() const { return std::ranges::count(is_delivered_, false) == 0; }

@@ -1,0 +1,46 @@
+#include <gmock/gmock.h>
+
+#include "testbed/checker/observation.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// The parameters are the corrupting router's group and its probability per slice.
+class CorruptingRouterTest : public testing::TestWithParam<std::tuple<std::string, double>> {};
+
+TEST_P(CorruptingRouterTest, IsQuarantinedAndTheFetchCompletes) {
+  const auto& [group, probability] = GetParam();
+  // The router sends about 6 wrong slices at the lowest probability. The backbone is fast enough for it to
+  // verify what it sends: a wrong slice that is not marked as verified is no evidence against it.
+  const int size_bytes = probability < 0.01 ? 150'000'000 : 8'000'000;
+  const std::string text = fmt::format(R"(schema_version = 1
+link_classes.backbone = {{downlink_mbps = 2000, uplink_mbps = 2000, rtt_ms = 10, loss_rate = 0.01}}
+link_classes.access = {{downlink_mbps = 200, uplink_mbps = 200, rtt_ms = 10, loss_rate = 0.01}}
+node_groups = [{{name = "origin", role = "origin", count = 2}},
+               {{name = "core", role = "router", count = 2, cache_mib = 32}},
+               {{name = "edge", role = "router", count = 1, cache_mib = 32}},
+               {{name = "direct", role = "router", count = 1, cache_mib = 32}}]
+links = [{{downstream = "core", upstream = "origin", link_class = "backbone"}},
+         {{downstream = "direct", upstream = "origin", link_class = "backbone"}},
+         {{downstream = "edge", upstream = "core", link_class = "backbone", degree = 2}}]
+content = [{{name = "patch", size_bytes = {}}}]
+client_groups = [{{name = "console", count = 1, content = "patch", interfaces = [
+  {{link_class = "access", router_group = "edge"}}, {{link_class = "access", router_group = "direct"}}]}}]
+faults = [{{at_s = 0, action = "corrupt_payload", group = "{}", indices = [0], probability = {}}}])",
+                                       size_bytes, group, probability);
+  const Observation observation = observe_fault_scenario(parse_scenario(text).value(), {});
+
+  EXPECT_EQ(observation.record.clients[0].outcome, Outcome::kSuccess);
+  EXPECT_FALSE(observation.record.clients[0].has_corrupt_output);
+  EXPECT_FALSE(observation.quarantines.empty());
+  for (const Quarantine& quarantine : observation.quarantines) {
+    EXPECT_EQ(observation.scenario.get_host_name(quarantine.neighbor_host_index), group + "-0");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(TiersAndRates, CorruptingRouterTest,
+                         testing::Combine(testing::Values("core", "edge"),
+                                          testing::Values(0.0001, 0.01, 1.0)));
+
+}  // namespace
+}  // namespace rankcast::testbed

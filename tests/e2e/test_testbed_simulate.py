@@ -1,0 +1,42 @@
+"""The command lines of rankcast-testbed simulate and check."""
+import json
+import subprocess
+
+import pytest
+
+from harness.processes import RANKCAST, TIMEOUT_S
+
+
+def run_testbed(*arguments):
+    command = [RANKCAST.with_name("rankcast-testbed"), *arguments]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
+
+
+@pytest.fixture(name="scenario_text")
+def generate_scenario_text():
+    return run_testbed("check", "--print", "loss").stdout
+
+
+@pytest.mark.parametrize("max_stretch, expected_code", [(10, 0), (0.1, 1)])
+def test_exit_code_and_report_follow_the_criteria(scenario_text, tmp_path, max_stretch, expected_code):
+    path = tmp_path / "scenario.toml"
+    path.write_text(f"{scenario_text}[[criteria]]\nmetric = 'stretch'\nmax = {max_stretch}\n")
+    result = run_testbed("simulate", path, "--seed", "7", "--report", tmp_path / "report.json")
+    assert result.returncode == expected_code, result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["seed"] == 7
+    assert [criterion["passed"] for criterion in report["criteria"]] == [expected_code == 0]
+
+
+def test_unknown_key_is_an_invalid_scenario(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text("schema_version = 1\n[run]\ntimeout = 5\n")
+    result = run_testbed("simulate", path)
+    assert result.returncode == 2
+    assert 'line 3: "run.timeout" is an unknown key' in result.stderr
+
+
+def test_check_runs_a_seed_range():
+    result = run_testbed("check", "--first-seed", "3", "--seeds", "2", "--threads", "2")
+    assert result.returncode == 0, result.stdout
+    assert result.stdout.endswith("2 of 2 seeds passed\n")
