@@ -21,6 +21,7 @@ def parse_arguments() -> argparse.Namespace:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=1, help="for the topology, workload and faults")
     parser.add_argument("--duration", type=float, default=30, help="seconds of load with faults")
+    parser.add_argument("--concurrent-faults", type=int, default=4, help="most faults at one time")
     parser.add_argument("--stall-limit", type=float, default=3,
                         help="longest accepted time in seconds without a new generation on a live path")
     parser.add_argument("--program", type=Path, default="build/bin/rankcast", help="the program to check")
@@ -29,13 +30,13 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def record_history(program: Path, directory: Path, seed: int, duration_s: float) -> History:
-    history = History(seed)
-    with Deployment(program, directory, history) as deployment:
+def record_history(arguments: argparse.Namespace, directory: Path) -> History:
+    history = History(arguments.seed)
+    with Deployment(arguments.program.resolve(), directory, history) as deployment:
         deployment.callback(write_history, history, directory / "history.json")
         deployment.start_processes()
         workload = Workload(deployment)
-        workload.run_fault_phase(duration_s)
+        workload.run_fault_phase(arguments.duration, arguments.concurrent_faults)
         workload.run_recovery_phase()
         for origin in deployment.origins:
             workload.run_single_origin_phase(origin)
@@ -64,7 +65,7 @@ def main() -> int:
     if arguments.history:
         return check_history(read_history(arguments.history), arguments.stall_limit)
     directory = Path(tempfile.mkdtemp(prefix=f"rankcast-promises-{arguments.seed}-"))
-    history = record_history(arguments.program.resolve(), directory, arguments.seed, arguments.duration)
+    history = record_history(arguments, directory)
     exit_code = check_history(history, arguments.stall_limit)
     if exit_code or arguments.keep:
         print(f"history.json, the logs and the stores are in {directory}")

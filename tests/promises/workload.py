@@ -19,7 +19,6 @@ SIZES_BYTES = [0, 1, 1171, 8193, 100_000, GENERATION_BYTES, GENERATION_BYTES + 1
                3_000_000, 3_000_000, 8_000_000]
 CLIENT_COUNT = 6
 PUBLISHER_COUNT = 2
-CONCURRENT_FAULT_COUNT = 4
 REPLICATION_TIMEOUT_S = 60
 
 
@@ -39,11 +38,11 @@ class Workload:
         self._numbers = itertools.count()
         self._sources: dict[str, list[Path]] = {}
 
-    def run_fault_phase(self, duration_s: float) -> None:
+    def run_fault_phase(self, duration_s: float, concurrent_fault_count: int) -> None:
         self._publish_without_faults(self._deployment.origins, "setup")
         injector = FaultInjector(self._deployment, self._stop_event)
         tasks = ([self._run_client] * CLIENT_COUNT + [self._run_publisher] * PUBLISHER_COUNT
-                 + [injector.inject_faults] * CONCURRENT_FAULT_COUNT)
+                 + [injector.inject_faults] * concurrent_fault_count)
         with ThreadPoolExecutor(len(tasks)) as pool:
             futures = [pool.submit(task, random.Random(f"{self._history.seed} task {index}"))
                        for index, task in enumerate(tasks)]
