@@ -158,7 +158,9 @@ void Session::send_control_packet(TimePoint now, DatagramSink& sink) {
     packet.feedback = receiver_->take_feedback(now);
   }
   const Duration echo_delay = now - remote_timestamp_arrival_time_;
-  if (next_receive_number_ > 0 && echo_delay < kMaxEchoDelay) {
+  // A packet that is read as a pause ends has waited for an unknown time, which the neighbor would measure.
+  const bool has_arrival_time = remote_timestamp_arrival_time_ > liveness_.get_resume_time() + 1ms;
+  if (next_receive_number_ > 0 && echo_delay < kMaxEchoDelay && has_arrival_time) {
     packet.timestamp_echo = (remote_timestamp_ + (echo_delay / kTimestampUnit)) & kTruncatedMask;
   }
   if (sender_.has_unsettled_packets()) packet.next_sequence_number = sender_.get_next_sequence_number();

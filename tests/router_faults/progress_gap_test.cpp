@@ -112,7 +112,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomMeshTest, testing::Range(uint64_t{0}, get_
 
 // journal/router-faults.md describes the bug that each of these seeds has exposed.
 INSTANTIATE_TEST_SUITE_P(Regressions, RandomMeshTest,
-                         testing::Values(788, 1515, 1847, 2424, 2745, 2786, 3655, 5313));
+                         testing::Values(788, 1515, 1847, 2424, 2745, 2786, 3655, 5313, 6919));
 
 }  // namespace
 }  // namespace rankcast::testbed
