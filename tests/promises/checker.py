@@ -111,7 +111,8 @@ class Checker:
 
     def check_progress(self, operation: Operation) -> Iterator[str]:
         if (stall_s := self.measure_stall(operation)) > self._stall_limit_s:
-            yield f"no progress for {stall_s:.1f} s on a live path via {operation.targets}"
+            yield (f"no progress for {stall_s:.1f} s on a live path via {operation.targets}; the recorder's "
+                   f"longest poll interval was {operation.longest_poll_interval_s:.2f} s")
         elif operation.phase != "faults" and operation.exit_code != 0:
             if self._find_confirmed_publishes(operation):
                 yield "a fetch of a published name failed without a fault on its path"

@@ -49,8 +49,12 @@ class OutputMonitor:
         self._output_path = output_path
         self._output_version = get_file_version(output_path)
         self._staging_version = get_file_version(self.staging_path)
+        self._poll_time_s = math.inf
 
     def poll_files(self) -> None:
+        interval_s = time.monotonic() - max(self._poll_time_s, self._fetch.resume_s)
+        self._fetch.longest_poll_interval_s = max(self._fetch.longest_poll_interval_s, interval_s)
+        self._poll_time_s = time.monotonic()
         if (version := get_file_version(self._output_path)) != self._output_version:
             self._output_version = version
             self._fetch.observed_sha256s.append(hash_file(self._output_path))

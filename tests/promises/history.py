@@ -37,6 +37,7 @@ class Operation:
     previous_sha256: str | None = None
     observed_sha256s: list[str | None] = field(default_factory=list)  # One per change of the output path.
     progress_times_s: list[float] = field(default_factory=list)  # Changes of the staging file.
+    longest_poll_interval_s: float = 0  # Shows an overloaded machine. It excuses no violation.
     staged_bytes: int = 0  # The size of the correct generations in the staging file at the start.
     other_files: list[str] = field(default_factory=list)  # Beside the output after the exit.
 
