@@ -117,7 +117,7 @@ class Harness {
   Result<> set_up_origins(const std::vector<GaugeMinimums>& conditions, TimePoint deadline) {
     publications_.prepare_contents();
     if (get_current_time() > deadline)
-      return make_error(ErrorCode::kOther, "writing the content took too long");
+      return make_error(ErrorCode::kOther, "the time passed before the origins could start");
     for (const size_t host_index : nodes_.list_nodes(HostRole::kOrigin)) nodes_.start_node(host_index);
     RANKCAST_RETURN_IF_ERROR(
         wait_for_nodes(HostRole::kOrigin, std::vector<GaugeMinimums>(conditions.size()), deadline));

@@ -24,6 +24,13 @@ constexpr size_t kChildStackBytes = 65'536;
 constexpr off_t kMaxLogTailBytes = 16'384;
 constexpr size_t kMaxQuotedLogBytes = 400;
 
+#ifdef __SANITIZE_THREAD__
+/// ThreadSanitizer treats clone() as fork(), and with shared memory it would mark the parent as the child.
+constexpr int kCloneFlags = CLONE_VFORK | SIGCHLD;
+#else
+constexpr int kCloneFlags = CLONE_VM | CLONE_VFORK | SIGCHLD;
+#endif
+
 struct SpawnRequest {
   char** arguments = nullptr;
   int log_descriptor = -1;
@@ -70,8 +77,7 @@ void HostProcess::start_process() {
   // posix_spawn() cannot set a parent-death signal, and fork() would stall the emulator threads with
   // copy-on-write faults.
   std::vector<std::byte> stack(kChildStackBytes);
-  const pid_t process_id =
-      ::clone(execute_request, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &request);
+  const pid_t process_id = ::clone(execute_request, stack.data() + stack.size(), kCloneFlags, &request);
   if (process_id < 0)
     throw std::system_error(errno, std::generic_category(), "cannot start " + command_.arguments.front());
   process_id_ = process_id;

@@ -10,7 +10,8 @@ namespace {
 constexpr double kRouterThreadRateBps = 3e9;
 
 /// The routers' share of the scenario's `cores` and `memory_gib`. Clients and the emulator use the rest.
-constexpr double kRouterResourceShare = 0.5;
+constexpr double kRouterCoreShare = 0.5;
+constexpr double kRouterMemoryShare = 0.8;
 
 size_t count_hosts(const Scenario& scenario, HostRole role) {
   size_t count = 0;
@@ -29,7 +30,7 @@ size_t choose_thread_count(const Scenario& scenario, const ScenarioHost& router)
     client_count += 1 / static_cast<double>(client.link_indices.size());
   }
   if (client_count == 0) return 1;
-  const double core_share = kRouterResourceShare * static_cast<double>(scenario.run.cores) * client_count /
+  const double core_share = kRouterCoreShare * static_cast<double>(scenario.run.cores) * client_count /
                             static_cast<double>(count_hosts(scenario, HostRole::kClient));
   return static_cast<size_t>(std::ceil(std::min(core_share, client_rate_bps / kRouterThreadRateBps)));
 }
@@ -46,7 +47,7 @@ void add_cache_options(Command& command, const RunContext& context, size_t host_
         group.count * std::min(content_bytes, scenario.hosts[group.first_host_index].cache_bytes));
   }
   const uint64_t cache_bytes = scenario.hosts[host_index].cache_bytes;
-  const double total_memory_bytes = kRouterResourceShare * scenario.run.memory_gib * (1U << 30U);
+  const double total_memory_bytes = kRouterMemoryShare * scenario.run.memory_gib * (1U << 30U);
   uint64_t memory_bytes = cache_bytes;
   if (total_cached_bytes > total_memory_bytes) {
     memory_bytes = static_cast<uint64_t>(static_cast<double>(std::min(content_bytes, cache_bytes)) *
