@@ -20,8 +20,9 @@ the timeout. That excused the product. Removing the exception found the first bu
 | 1 of 2,000 | 2.4 times the loss-free time at 7% burst loss | Samples with a loss burst were discarded as overflows, so the estimate of random loss fell to 0.4%, and each later burst cut the rate | In the congestion controller |
 | 16 of 3,000 | PIT entries remain without a requester | A mismatch report for a pending generation added a local demand that never expired. It appeared once quarantined links stayed usable | Only cached generations are verified again |
 | 1 of 3,000 | The last generation never arrives although one of three paths is clean | Demand alternated between two faces that wait forever, because a cancelled wait did not count as latency | It counts |
+| 1 of 10,000 | A router with two quarantined parents fails, although one is honest again | Equal quarantine costs kept it on the shorter path, which still corrupted | The parent with the most recent wrong slice costs more |
 
-For the last one, the first guess was the rotation of faces after a hash mismatch. Randomizing it left the failure time
+For the alternating demand, the first guess was the rotation of faces after a hash mismatch. Randomizing it left the failure time
 unchanged: that client had seen no mismatch.
 
 ## Bugs in the checker

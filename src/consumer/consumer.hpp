@@ -29,6 +29,7 @@ class ConsumerDelegate {
                                          const std::shared_ptr<const PartialGeneration>& /*generation*/) {}
 
   /// The face has sent a wrong slice that it marked as verified. The consumer avoids it until `end_time`.
+  /// The call repeats, at most once per second, while the face keeps sending such slices.
   virtual void handle_quarantine(TimePoint /*now*/, FaceId /*face_id*/, TimePoint /*end_time*/) {}
 
   /// Every next hop has rejected the generation. The consumer retries until cancel_generation().

@@ -44,6 +44,7 @@ struct NextHop {
 
   std::optional<NackReason> last_nack_reason;
   TimePoint quarantine_end_time;
+  TimePoint next_corruption_report_time;
   int quarantine_count = 0;
   TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
 

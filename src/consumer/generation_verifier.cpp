@@ -11,6 +11,9 @@ constexpr size_t kMaxFailedAttempts = 16;
 // Doubles with each quarantine of the same face, up to 16 times this.
 constexpr Duration kQuarantineDuration = 30s;
 
+// Each report can change routes, so this limits flapping between two corrupting neighbors.
+constexpr Duration kCorruptionReportInterval = 1s;
+
 // The first retries try other faces at once. Later ones slow down, because every face is evidently faulty.
 Duration get_retry_delay(uint32_t failure_count) {
   return failure_count <= 2 ? Duration{} : 10ms * (1U << std::min(failure_count, 7U));
@@ -58,11 +61,13 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   if (hop == nullptr) return;
   // An honest router can recode a wrong slice that it has had no way to check.
   hop->verified_only_end_time = now + kQuarantineDuration;
-  if (!source.is_verified || now < hop->quarantine_end_time) return;
+  if (!source.is_verified || now < hop->next_corruption_report_time) return;
+  hop->next_corruption_report_time = now + kCorruptionReportInterval;
+  outcome.quarantined_hops.push_back(hop);
+  if (now < hop->quarantine_end_time) return;
   hop->quarantine_end_time = now + (kQuarantineDuration * (1 << std::min(hop->quarantine_count, 4)));
   ++hop->quarantine_count;
   ++counters_->quarantines;
-  outcome.quarantined_hops.push_back(hop);
 }
 
 void GenerationVerifier::release_failed_attempt(GenerationFetch& fetch) {

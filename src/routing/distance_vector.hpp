@@ -11,6 +11,9 @@ namespace rankcast {
 /// have stopped corrupting, and what it sends is verified anyway.
 inline constexpr Distance kQuarantineCost = 128;
 
+/// Makes a node that has only quarantined paths try them in turn, instead of staying on the shortest.
+inline constexpr Distance kQuarantineRankCost = 16;
+
 /// The additional cost of passing through an origin. Origins relay routing messages but not
 /// Interests, so a route at this distance or more carries only routing messages.
 inline constexpr Distance kOriginTransitCost = 2048;

@@ -47,12 +47,20 @@ void NeighborTable::remove_face(FaceId face_id) {
     log_neighbor_event(spdlog::level::info, node.mapped(), "disconnected");
 }
 
+void NeighborTable::quarantine_face(FaceId face_id, TimePoint end_time) {
+  std::erase_if(quarantine_end_times_, [face_id](const auto& item) { return item.first == face_id; });
+  quarantine_end_times_.emplace_back(face_id, end_time);
+}
+
 TimePoint NeighborTable::update_states(TimePoint now) {
   std::erase_if(quarantine_end_times_, [now](const auto& item) { return item.second <= now; });
-  std::set<NodeId> quarantined_nodes;
+  std::map<NodeId, int> quarantine_ranks;
+  for (const auto& [face_id, end_time] : quarantine_end_times_) {
+    if (neighbors_.contains(face_id))
+      quarantine_ranks.emplace(neighbors_.at(face_id).node_id, quarantine_ranks.size());
+  }
   std::set<NodeId> nodes_with_preferred_face;
   for (const auto& [face_id, neighbor] : neighbors_) {
-    if (quarantine_end_times_.contains(face_id)) quarantined_nodes.insert(neighbor.node_id);
     if (is_responding(face_id) && is_opened_by_lower_node(face_id))
       nodes_with_preferred_face.insert(neighbor.node_id);
   }
@@ -61,7 +69,8 @@ TimePoint NeighborTable::update_states(TimePoint now) {
       set_neighbor_state(neighbor, NeighborState::kSilent);
     } else if (!is_opened_by_lower_node(face_id) && nodes_with_preferred_face.contains(neighbor.node_id)) {
       set_neighbor_state(neighbor, NeighborState::kDuplicate);
-    } else if (quarantined_nodes.contains(neighbor.node_id)) {
+    } else if (quarantine_ranks.contains(neighbor.node_id)) {
+      neighbor.quarantine_rank = quarantine_ranks[neighbor.node_id];
       set_neighbor_state(neighbor, NeighborState::kQuarantined);
     } else {
       set_neighbor_state(neighbor, NeighborState::kUsable);

@@ -20,6 +20,7 @@ struct Neighbor {
   Role role = Role::kRouter;
   NeighborState state = NeighborState::kUsable;
   SocketAddress address;
+  int quarantine_rank = 0;  ///< The number of quarantined neighbors whose latest wrong slice is older.
 };
 
 /// The faces that have a session.
@@ -34,7 +35,7 @@ class NeighborTable {
   /// Returns false, and does nothing, unless the face leads to another router or origin.
   bool add_face(FaceId face_id);
   void remove_face(FaceId face_id);
-  void quarantine_face(FaceId face_id, TimePoint end_time) { quarantine_end_times_[face_id] = end_time; }
+  void quarantine_face(FaceId face_id, TimePoint end_time);
 
   /// Recomputes every state. Returns when the next quarantine ends.
   TimePoint update_states(TimePoint now);
@@ -53,7 +54,9 @@ class NeighborTable {
   std::map<SocketAddress, FaceId> peers_;
   std::set<SocketAddress> failing_peers_;
   NeighborMap neighbors_;
-  std::map<FaceId, TimePoint> quarantine_end_times_;  ///< A quarantine outlasts the session.
+
+  /// In the order of the faces' latest quarantine_face() calls. A quarantine outlasts the session.
+  std::vector<std::pair<FaceId, TimePoint>> quarantine_end_times_;
 };
 
 std::string_view to_string(NeighborState state);

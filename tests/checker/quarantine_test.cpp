@@ -42,5 +42,28 @@ INSTANTIATE_TEST_SUITE_P(TiersAndRates, CorruptingRouterTest,
                          testing::Combine(testing::Values("core", "edge"),
                                           testing::Values(0.0001, 0.01, 1.0)));
 
+TEST(QuarantineTest, ARouterWithOnlyQuarantinedParentsFindsTheOneThatHasRecovered) {
+  const Observation observation = observe_fault_scenario(parse_scenario(R"(schema_version = 1
+run.unavailable_timeout_s = 10
+link_classes.link = {downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 10}
+node_groups = [{name = "origin", role = "origin", count = 2}, {name = "near", role = "router", count = 1},
+               {name = "core", role = "router", count = 1}, {name = "far", role = "router", count = 1},
+               {name = "edge", role = "router", count = 1}]
+links = [{downstream = "near", upstream = "origin", link_class = "link"},
+         {downstream = "core", upstream = "origin", link_class = "link"},
+         {downstream = "far", upstream = "core", link_class = "link"},
+         {downstream = "edge", upstream = "near", link_class = "link"},
+         {downstream = "edge", upstream = "far", link_class = "link"}]
+content = [{name = "patch", size_bytes = 2_000_000}]
+client_groups = [{name = "console", count = 1, content = "patch", interfaces = [
+  {link_class = "link", router_group = "edge"}]}]
+faults = [{at_s = 0, action = "corrupt_payload", group = "near", probability = 1},
+          {at_s = 0, action = "corrupt_payload", group = "far", probability = 1, duration_s = 2}])")
+                                                             .value(),
+                                                         {});
+  EXPECT_EQ(observation.quarantines.size(), 2);
+  EXPECT_EQ(observation.record.clients[0].outcome, Outcome::kSuccess);
+}
+
 }  // namespace
 }  // namespace rankcast::testbed
