@@ -22,6 +22,11 @@ took 5.6 s on loopback. Five 100 MB fetches with 83 random `kill -9` between the
 One case breaks "what reads back correctly is staged": after a failed fsync, Linux can mark the pages clean, so a
 resume would verify them from the cache and its own fsync would succeed. A failed sync therefore empties the file.
 
+The independent promise check found a wrong answer. If a user removed the staging files of a stalled fetch and
+started a second one, the first verified its unlinked descriptor, renamed the second one's partial file by path,
+and exited 0. The locks had been assumed to tie the path to the descriptor. Their statuses are now compared before and
+after the rename, and before each removal.
+
 ## Work after the last packet
 
 Measured with strace from the last write to exit, ext4 on a virtual disk, on a busy 32-core machine; 3 runs each.

@@ -88,6 +88,19 @@ Result<> StagingArea::save_state(const StagingState& state) const {
   return file_system_->sync_directory(directory_);
 }
 
+Result<> StagingArea::check_file_identity(File& file, const std::filesystem::path& path) const {
+  const auto file_status = file.get_status();
+  RANKCAST_RETURN_IF_ERROR(file_status);
+  const auto path_status = file_system_->get_status(path);
+  RANKCAST_RETURN_IF_ERROR(path_status);
+  if (*path_status == *file_status) return {};
+  return make_error(ErrorCode::kIo, "{} has been removed or replaced during the fetch", path.string());
+}
+
+Result<> StagingArea::remove_own_file(File& file, const std::filesystem::path& path) const {
+  return check_file_identity(file, path) ? file_system_->remove_file(path) : Result<>{};
+}
+
 Result<> StagingArea::commit_output(uint64_t size_bytes) const {
   if (initial_size_bytes_ > size_bytes) RANKCAST_RETURN_IF_ERROR(data_file_->set_size(size_bytes));
   if (auto result = data_file_->sync_data(); !result) {
@@ -96,8 +109,14 @@ Result<> StagingArea::commit_output(uint64_t size_bytes) const {
     std::ignore = data_file_->set_size(0);
     return result;
   }
+  RANKCAST_RETURN_IF_ERROR(check_file_identity(*data_file_, data_path_));
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(data_path_, output_path_));
-  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(state_path_));
+  // No system call renames a descriptor, so the file can also be replaced between the check and the rename.
+  if (auto result = check_file_identity(*data_file_, output_path_); !result) {
+    std::ignore = file_system_->rename_file(output_path_, data_path_);
+    return result;
+  }
+  RANKCAST_RETURN_IF_ERROR(remove_own_file(*state_file_, state_path_));
   return file_system_->sync_directory(directory_);
 }
 
@@ -105,8 +124,8 @@ Result<> StagingArea::remove_if_empty() const {
   const auto status = data_file_->get_status();
   RANKCAST_RETURN_IF_ERROR(status);
   if (status->size_bytes > 0) return {};
-  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(data_path_));
-  return file_system_->remove_file(state_path_);
+  RANKCAST_RETURN_IF_ERROR(remove_own_file(*data_file_, data_path_));
+  return remove_own_file(*state_file_, state_path_);
 }
 
 }  // namespace rankcast

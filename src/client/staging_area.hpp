@@ -36,6 +36,10 @@ class StagingArea {
   Result<> open_state_file();
   Result<> open_data_file();
 
+  /// Fails unless `path` names `file`. After a user has removed the files, another fetch can own their paths.
+  Result<> check_file_identity(File& file, const std::filesystem::path& path) const;
+  Result<> remove_own_file(File& file, const std::filesystem::path& path) const;
+
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   std::filesystem::path directory_;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <utility>
 
 #include "base/random.hpp"
 #include "client/staging_state.hpp"
@@ -224,6 +225,19 @@ TEST_F(FileOutputTest, DiscardsStagingAfterFailedSync) {
   ASSERT_FALSE(fetch_content(content));
   EXPECT_TRUE(disk.read_file(kDataPath).value().empty());
   EXPECT_FALSE(disk.read_file(kOutputPath));
+}
+
+TEST_F(FileOutputTest, FailsIfItsDataFileIsReplaced) {
+  bool is_replaced = false;
+  disk.set_fault_injector([&](DiskOperation operation, const std::filesystem::path& /*path*/) {
+    if (operation == DiskOperation::kSyncData && !std::exchange(is_replaced, true)) {
+      EXPECT_TRUE(disk.remove_file(kDataPath) && disk.write_file(kDataPath, old_output));
+    }
+    return DiskFault::kNone;
+  });
+  EXPECT_FALSE(fetch_content(content));
+  EXPECT_FALSE(disk.read_file(kOutputPath));
+  EXPECT_EQ(disk.read_file(kDataPath).value(), old_output);
 }
 
 TEST_F(FileOutputTest, DetectsLostWrites) {

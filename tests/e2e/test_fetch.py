@@ -117,6 +117,18 @@ def test_second_fetch_to_one_output_fails_and_the_first_completes(network, route
     first.wait_for_success()
 
 
+def test_fetch_does_not_install_the_staging_file_of_another_fetch(network, router, content):
+    first, first_relay = start_stalled_fetch(network, router, content)
+    for name in STAGING_FILES:
+        first.output_path.with_name(name).unlink()
+    second, second_relay = start_stalled_fetch(network, router, content, output_path=first.output_path)
+    first_relay.remove_limit()
+    first.wait_for_exit(6)
+    assert list_output_directory(first) == STAGING_FILES
+    second_relay.remove_limit()
+    second.wait_for_success()
+
+
 def test_write_error_exits_6_and_resumes(network, router, content):
     output_path = network.directory / "output"
     result = run_command("prlimit", f"--fsize={SIZE_BYTES - 1}", RANKCAST,
