@@ -15,6 +15,8 @@ struct FileStatus {
   int64_t modification_time_ns = 0;
   bool is_regular_file = false;
   bool is_directory = false;
+  std::pair<uint64_t, uint64_t>
+      file_id;  ///< Device and inode. Unique among the files that exist or are open.
   bool operator==(const FileStatus&) const = default;
 };
 

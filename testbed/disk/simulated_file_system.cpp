@@ -50,7 +50,9 @@ class SimulatedFile final : public File {
   }
 
   Result<FileStatus> get_status() override {
-    return FileStatus{.size_bytes = inode_->current.size_bytes, .is_regular_file = true};
+    return FileStatus{.size_bytes = inode_->current.size_bytes,
+                      .is_regular_file = true,
+                      .file_id = {0, reinterpret_cast<uintptr_t>(inode_.get())}};
   }
 
   Result<> sync_data() override {
@@ -131,7 +133,8 @@ Result<std::optional<FileStatus>> SimulatedFileSystem::get_status(const Path& pa
   if (!inode) return std::nullopt;
   return FileStatus{.size_bytes = inode->current.size_bytes,
                     .is_regular_file = !inode->is_directory,
-                    .is_directory = inode->is_directory};
+                    .is_directory = inode->is_directory,
+                    .file_id = {0, reinterpret_cast<uintptr_t>(inode.get())}};
 }
 
 Result<std::vector<std::string>> SimulatedFileSystem::list_directory(const Path& path) {
