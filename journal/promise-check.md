@@ -1,0 +1,74 @@
+# Independent check of the promises
+
+The simulator's checkers share code and assumptions with the product. `tests/promises` was therefore written from the
+requirements and the manual alone, by a model that wrote none of the protocol code. It sees only commands, exit codes,
+messages and files. All figures are measured on real processes on loopback, on 32 shared cores with a load average of
+26 to 121.
+
+    /usr/bin/python3 -m tests.promises --seed 1 --duration 45 --concurrent-faults 6
+
+## Method
+
+A seed selects 2 to 4 origins, 2 parents, 3 edge routers, cyclic links, 1 to 4 workers, caches of 1 to 256 MiB, disk
+tiers, and 0 to 10% loss per link. Six clients and two publishers run while daemons are killed, terminated and paused;
+disks are wiped, rolled back and damaged; and links are partitioned (also one way), flap, rebind, mutate and replay
+datagrams, and forge slices with valid checksums. About a third of the commands are scheduled for a signal. The faults
+then stop, and finally each origin serves alone through empty caches.
+
+| Promise | Check |
+|---|---|
+| P1: a completed fetch has the published bytes. An untrusted key never succeeds | `integrity`, `explicit_error` |
+| P2: success means two distinct stores with the bytes. One store never gives fetchable content | `two_copies`, `integrity` |
+| P2, P3: with a live path to one holder, a fault only delays a fetch | `progress` (3 s without a generation) |
+| P4: the output appears atomically or not at all, and a failure keeps an existing output | `atomic_output` |
+| P4: a failure has a documented exit code and a message, and respects `--timeout` and `--deadline` | `explicit_error`, `time_limits` |
+| A published name is never "not found". An unpublished one is, after recovery | `not_found`, `unpublish` |
+| The same command reuses every correct generation on disk | `resume` |
+| One store never confirms two contents of a name. Each content stays fetchable by its ID | `immutability`, `integrity` |
+| A publish to two reachable origins succeeds | `publish_progress` |
+| An origin with an empty, old or damaged disk catches up | `replication` |
+| A daemon never exits by itself, and exits 0 on SIGTERM | `daemon_exit` |
+
+Not covered: power loss (SIGKILL keeps the page cache), full disks, forged slices between routers, and the 1 s
+recovery target. The recorder sees whole generations, so its stalls include their transfer time.
+
+## Results
+
+189 runs of 30 to 200 s, on builds from `c0b3c29` to `0003589`, had 82,737 commands and 21,073 faults. Four runs used
+ASan with UBSan (stall limit 8 s) and three TSan (15 s). No run had a wrong, partial or lost file, or a crash. The median
+of each run's longest stall was 0.93 s.
+
+Seeds 513, 514, 516 and 520 failed `progress`, with six stalls of 3.1 to 3.8 s; those fetches completed. All six began
+within the same 41 s, and one fetch took 3.4 s to create its staging file, which suggests an overloaded machine. The same
+seeds on that build and the previous one gave 0.9 to 1.6 s. The cause is not proven, and the limit is unchanged. A
+violation now also reports the recorder's own scheduling delay. A sweep of 20 seeds with a stricter limit of 1.4 s found
+three stalls of 1.5 to 1.7 s, all with `--rate-limit 10Mbit/s`.
+
+Directed tests found the faults that the random ones did not:
+
+| Fault | Evidence | Outcome |
+|---|---|---|
+| P1: the staging files of a stalled fetch are removed and a second fetch starts. The first renames the second's partial file | Exit code 0 with a wrong output | Fixed in `dc1b2f8` |
+| Open Interests were limited per session only | 1,000 sessions grew a router with an 8 MiB cache by 164 MiB | 46 MiB after `e82cefb` |
+| Clients that request and do not receive pin the cache, and starve other clients' misses | A cold 10 MB fetch takes 0.1 s alone, 13 to 15 s beside one such session, and times out beside 64 | `tests/e2e/test_faulty_client.py` reproduces it |
+
+Before its first commit, that test's warm-up for 64 sessions went from 256 rounds to 64, because the Python client
+needed over 120 s for 256, and its cases began to share their origins.
+
+P4 through three `rankcast-testbed link` hops (60 ms in total, 50 Mbit/s, cold caches), with 10% loss in each direction
+of each hop. The ratios are to the median loss-free time:
+
+| Size | Runs | Independent loss: median, worst | Bursts of 8: median, worst |
+|---|---|---|---|
+| 1 KB | 20 | 1.02, 1.36 | 1.03, 2.00 |
+| 100 KB | 20 | 1.63, 2.09 (1 run above 2) | 1.40, 2.78 (5 runs above 2) |
+| 1 MB | 20 | 1.40, 1.64 | 1.43, 1.92 |
+| 10 MB | 8 | 1.16, 1.44 | 1.26, 1.46 |
+| 50 MB | 3 | 1.07, 1.09 | 1.05, 1.08 |
+
+## Second client
+
+`tests/e2e/second_client` was written from `docs/protocol.md` and `docs/content-format.md` before reading `src/`, and
+passed at its first run. It had to guess the Hello's version, the counts of absent stripes, the bytes that a tag covers
+inside a Confirm, and the first chunk number of a list. The protocol page now states these, the value ranges, and the
+mistakes that end a session.
