@@ -63,4 +63,5 @@ The worst run lost 13 Hellos and then 5 Challenges in a row. No bounded redundan
 
 - A client decodes at most 128 generations (32 MiB) at once, and a lossy generation stays open for about four round trips.
   Above a bandwidth-delay product of about 7 MB the link is not full: stretch 1.29 at 408 Mbit/s, 148 ms and 9% loss.
-- Two of 192 random pairs of links are 7-8% slower together than the better link alone. I have not found the cause.
+- Two of 192 random pairs of links are 7-8% slower together than the better link alone. In one, a link of 0.7 Mbit/s got 1,700
+  slices before its rate was known. Moving that excess early gave only 1.055 instead of 1.073, so I did not keep it.
