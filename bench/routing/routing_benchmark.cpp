@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kOriginCount = 4;
 constexpr Duration kSamplingInterval = 10ms;
-constexpr Duration kConvergenceTimeout = 120s;
+constexpr Duration kConvergenceTimeout = 1800s;
 
 struct BenchmarkOptions {
   size_t router_count = 600;

@@ -1,0 +1,63 @@
+# Router faults and stale state
+
+## Method
+
+`router_faults_test` simulates the whole stack on random graphs with cycles: 2 origins, 3 to 10 routers, 4 clients, up to
+10% independent or burst loss per link, and crashes, pauses, partitions, one-way faults and flapping. It measures the
+longest time without an innovative slice while one path stays intact. That one number covers both the move to another
+path and the resumption after an outage. The limit is 1 s.
+
+The first 300 seeds passed with a maximum of 0.68 s. The bugs appeared only between 300 and 10,000 seeds.
+
+| State | Seeds | Above 1 s | p99 | Maximum |
+|---|---|---|---|---|
+| First whole stack | 3,000 | 9 | 0.70 s | 5.33 s |
+| After fixes 1 to 3 | 6,000 | 8 | 0.63 s | 6.71 s |
+| After fix 4 | 4,000 | 3 | 0.56 s | 2.49 s |
+| After fix 5 | 10,000 | 10 | 0.58 s | 2.36 s |
+| After fix 6 | 10,000 | 4 | 0.60 s | 1.38 s |
+
+Other changes landed between the rows, and any change alters every trace, so the counts also vary by chance.
+
+## Causes
+
+| Fix | Seeds | Cause | Change |
+|---|---|---|---|
+| 1 | 1515 | A paused router answered a 3 s old Hello first. The session started with a 3 s round-trip time, and repeated a lost Confirm after 5 s | Later Challenges are samples, and a much lower minimum restarts the estimate |
+| 2 | 2745 | Rejected demand left the request window, so each retry during an outage started another generation. One console had about 40 active, and the others waited behind them | No generation starts while every hop rejects the content |
+| 3 | 1157, 1847 | A burst of 17 or more lost packets lasts 1 s at 16 Hellos per second | More copies of Hellos |
+| 4 | 788, 3655, 5313 | After short outages, the rate of a 100 Mbit/s link fell to between 10 and 140 packets per second | Passed after changes to the congestion controller |
+| 5 | 2424, 2786 | Packets that queued during a router's own pause inflated its round-trip times. A neighbor that failed next stayed a next hop for up to 5 s | Samples that span a local pause are dropped |
+| 6 | 6919 | The resumed router echoed the timestamps of those packets, which inflated its neighbor's estimate | They are not echoed |
+
+Seed 2786 looked like a routing bug, since a router ignored a live neighbor. The routes were right, and the liveness
+timeout under them was wrong.
+
+## What remains
+
+In 3 of the last 4 seeds, one loss burst drops every probe of a client for about 1 s. Faster probing would shorten that,
+but would raise the packet rate of every console during an outage.
+
+In the fourth (9292), one console waits behind the backlog of another. Under flapping, a console with two paths still
+accumulates 26 to 67 active generations, and a router requests upstream in arrival order. Two further fixes failed:
+
+| Attempt | Result |
+|---|---|
+| Start nothing while retries exceed the sum of the windows | The maximum stretch of scenarios/mesh.toml rose from 1.04-1.06 to 1.13-1.29 over 4 seeds |
+| Retry demand that had no route before starting a generation | The peak of active generations was unchanged in 5 of 5 seeds |
+
+Fair queueing between faces for a router's upstream requests is the next thing to try.
+
+## Stale state
+
+scenarios/restart-storm.toml restarts 10% of 50 routers three times under 200 consoles. The baseline drops every
+stateless reset, so neighbors keep their sessions until these expire. Simulated, seed 1:
+
+| Design | `recovery_time_s` p50 | p99 | Stretch p99 |
+|---|---|---|---|
+| Stateless resets | 0.27 | 0.37 | 1.04 |
+| Session expiry only | 9.61 | 10.66 | 1.48 |
+
+On real processes, with a quarter of the access rates and content size, two runs had a p99 of 0.38 and 0.43 s. A third
+had 1.02 s, and was invalid because the emulator lagged by 42 ms on a busy machine. At those rates `uplink_burst_ratio`
+is 1.34 on both back ends. The likely cause is the roughly 30 Hellos that a reconnecting face sends in its first 100 ms.
