@@ -63,5 +63,6 @@ check per name.
 
 From 600 to 6,000 routers, convergence time, traffic and memory per router barely change, because routing state depends
 on origins and neighbors only. The first limit is the catalog, which every router holds in full: its load time, traffic
-and memory are linear in names. The next is that lookups of a name that does not exist yet are merged per router only,
+and memory are linear in names: 13 s and 13 MB at 10,000, and 129 s and 125 MB at 100,000.
+The next is that lookups of a name that does not exist yet are merged per router only,
 so their rate at each origin is linear in routers.
