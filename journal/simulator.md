@@ -52,3 +52,9 @@ fifth. The rest is the product's code and the allocator.
 
 The run is sensitive to other load, because each window waits for its slowest thread. At a load average of 100, 12
 threads at low priority received 4.7 cores.
+
+## The size of the patch
+
+With 64 MB, the full topology took 20 minutes, 7,600 CPU seconds (1.7 µs per packet) and 1.6 GiB, while its 12 threads
+received 6.3 cores. An attempt with 128 MB was stopped after 5 minutes, when it had 4.7 cores and was headed for an hour.
+Extrapolated, 128 MB takes about 25 minutes on 12 idle cores. The scenario keeps the size that was measured.
