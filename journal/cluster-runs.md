@@ -1,0 +1,38 @@
+# The release on separate machines
+
+## Problem
+
+80,000 consoles at 1.07 Tbit/s need about 2,000 cores, and traffic between machines costs far more than loopback.
+
+## Design
+
+- Daemons see only loopback. The shard of a link's downstream end emulates the link, and the other shard forwards packets
+  through a tunnel that batches them into frames of up to 60 kB. Sequence numbers reveal the network's own loss, which was
+  0.003 to 0.02% of all packets.
+- Shards share only a start time. A completion message would have let them stop early, but it would also have been the
+  start of a control channel, so each runs until `timeout_s`.
+- One region of two edge routers runs on one machine. At full size, 0.8% of the bytes crossed between machines.
+- Validity was first judged per shard. With hundreds of shared machines some shard always exceeds 5 ms, so before the
+  large runs it was changed to the p99 over all packets. The summary still counts the shards over the limits. Under the
+  per-shard rule the full-size run would be invalid (27 of 247 shards).
+
+## Steps
+
+| Step | What it showed | Change |
+|---|---|---|
+| 193 consoles, 3 machines | 5 Gbit/s took 60% of 8 cores, with 55,000 context switches per second; p99 lag up to 4.6 ms | Longer tick and memory touched in setup (link-emulator.md) |
+| The example on one such machine | 7.3 Gbit/s is at the limit of a valid run | Zipf exponent 0.1, so that the busiest region fits |
+| 1% | Passed. Recovery after a crash took up to 1.6 s, against 0.15 s after a pause | None before the larger runs |
+| 10% | Passed, with the same per-router figures | None |
+| 100%, first attempt | Launching 247 shards took 39 s, and the start time allowed 40 s. Two shards were in time, and ran alone until `timeout_s` | 80 s of margin |
+| 100% | Passed | |
+
+docs/testbed-shards.md has the figures. The small runs suggested that the slowest consoles would be those of crashed
+routers. At full size the tail came from slow machines instead: all 507 consoles above 1.2 were in 15 regions, and the
+worst three machines showed 50 to 70% steal time.
+
+A stronger skew needs larger machines, or consoles on other machines than their router. The second would put 77% of a
+console's bytes into tunnels, and was not tried.
+
+The 6 GB run spreads its arrivals over 2,500 s. That is 1.4 times the release's rate per router, and the most that three
+machines sustain.
