@@ -19,9 +19,9 @@ over a slice per row operation, where the product keeps its sums in registers.
 |---|---|---|---|---|---|
 | Own AVX2 kernel | 179 | 155 | 82 | 56 | 9.2 |
 | ISA-L 2.30 with scalar row operations | 178 | 129 | 67 | 48 | 4.3 |
-| GFNI, on another CPU, one run | 282 | 213 | 154 | 114 | 23.2 |
+| GFNI, on another, busy machine | 253 | 225 | 162 | 129 | 26.7 |
 
-The first two rows are medians of three runs on an idle machine. Sending source segments first gains more than any kernel:
+The rows are medians of three runs. Sending source segments first gains more than any kernel:
 at 5% loss the console decodes 9 times faster than with dense slices.
 
 A source segment can arrive for a slot that a repair already occupies. Treating it as a coded slice would make every later
