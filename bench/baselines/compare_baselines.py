@@ -45,7 +45,8 @@ def get_worst_value(reports: list[Report], metric: str) -> float:
 
 
 def format_rank_waste(reports: list[Report]) -> str:
-    return f"{get_worst_value(reports, 'stretch'):.2f} / {get_worst_value(reports, 'non_innovative_ratio'):.2%}"
+    stretch = get_worst_value(reports, "stretch")
+    return f"{stretch:.2f} / {get_worst_value(reports, 'non_innovative_ratio'):.2%}"
 
 
 def format_pause(reports: list[Report]) -> str:

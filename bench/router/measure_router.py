@@ -38,9 +38,11 @@ ROUTER_CASES = {
     "warm": RouterCase(),
     "warm-dense": RouterCase("--dense"),
     "paced": RouterCase(f"{PACED_OPTIONS} --min-mbps 5 --max-mbps 50", worker_count=8),
+    "paced-250": RouterCase("--clients 250 --threads 3 --warmup 4 --min-mbps 5 --max-mbps 50"),
     "paced-slow": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13", worker_count=4),
     "paced-dense": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13 --dense", worker_count=8),
     "workers-1": RouterCase("--no-verify"),
+    "workers-4": RouterCase("--no-verify --clients 60 --threads 10", worker_count=4),
     "workers-8": RouterCase("--no-verify --clients 110 --threads 22", worker_count=8),
     "workers-8-verified": RouterCase("--clients 110 --threads 22", worker_count=8),
     "same-1": RouterCase("--no-verify --pattern same"),
@@ -50,7 +52,6 @@ ROUTER_CASES = {
     "disk": RouterCase(COLD_OPTIONS, cache_size="512MiB", has_disk_cache=True),
     "merge": RouterCase("--pattern single --clients 10000 --threads 16 --warmup 0 --duration 60",
                         worker_count=4, is_warm=False),
-    "load-200": RouterCase("--clients 200 --threads 12 --warmup 4 --min-mbps 50 --max-mbps 50"),
     "load-300": RouterCase("--clients 300 --threads 12 --warmup 4 --min-mbps 50 --max-mbps 50"),
     "load-1000": RouterCase("--clients 1000 --threads 12 --warmup 4 --min-mbps 50 --max-mbps 50"),
 }
@@ -123,7 +124,7 @@ def measure_nginx(namespace: Namespace, content: Content, url: str) -> Figures:
     # Each client reads its own part twice, as scattered as the router's clients.
     part_bytes = content.path.stat().st_size // NGINX_CLIENT_COUNT
     start_time = time.monotonic()
-    clients = [namespace.start_process([*curl, "--range", f"{offset}-{offset + part_bytes - 1}", *download * 2])
+    clients = [namespace.start_process([*curl, "-r", f"{offset}-{offset + part_bytes - 1}", *download * 2])
                for offset in range(0, part_bytes * NGINX_CLIENT_COUNT, part_bytes)]
     if any(client.wait() for client in clients):
         raise RuntimeError(f"curl has failed to download from {url}")
@@ -132,16 +133,14 @@ def measure_nginx(namespace: Namespace, content: Content, url: str) -> Figures:
             "gbps_per_core": total_gbit / read_cpu_seconds(server.pid)}
 
 
-def measure_case(name: str, content: Content, program: Path, log_path: Path) -> Figures:
-    with contextlib.ExitStack() as cleanup:
-        namespace = Namespace(cleanup, log_path)
-        namespace.run_ip_commands("link set lo mtu 1500")
-        if name in ROUTER_CASES:
-            return measure_router(namespace, content, program, ROUTER_CASES[name])
-        if name in NGINX_URLS:
-            return measure_nginx(namespace, content, NGINX_URLS[name])
-        output = run_command(namespace, [BUILD_DIRECTORY / "bench/bin/roofline_benchmark"])
-        return {"gbps_per_core": find_number(r"systematic slices, 32 per system call: *([\d.]+)", output)}
+def measure_case(namespace: Namespace, content: Content, program: Path, name: str) -> Figures:
+    namespace.run_ip_commands("link set lo mtu 1500")
+    if name in ROUTER_CASES:
+        return measure_router(namespace, content, program, ROUTER_CASES[name])
+    if name in NGINX_URLS:
+        return measure_nginx(namespace, content, NGINX_URLS[name])
+    output = run_command(namespace, [BUILD_DIRECTORY / "bench/bin/roofline_benchmark"])
+    return {"gbps_per_core": find_number(r"systematic slices, 32 per system call: *([\d.]+)", output)}
 
 
 def format_cell(runs: list[Figures], column: str) -> str:
@@ -171,7 +170,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="rankcast-bench-") as directory:
         content = Content(Path(directory) / "content", arguments.size_bytes, arguments.log)
         for name, index in rows * arguments.repeats:
-            results[name, index].append(measure_case(name, content, arguments.routers[index], arguments.log))
+            with contextlib.ExitStack() as cleanup:
+                namespace = Namespace(cleanup, arguments.log)
+                results[name, index].append(measure_case(namespace, content, arguments.routers[index], name))
             print(name, index, json.dumps(results[name, index][-1]), file=sys.stderr)
     print("|case|router|" + "|".join(COLUMNS) + "|\n" + "|-" * (len(COLUMNS) + 2) + "|")
     for (name, index), runs in results.items():

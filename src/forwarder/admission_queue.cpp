@@ -13,7 +13,10 @@ constexpr uint64_t kDecoderOverheadBytes = 16 * uint64_t{1024};
 
 /// Other workers release pinned memory without a notification.
 constexpr Duration kMemoryRetryInterval = 2ms;
-constexpr Duration kReliefInterval = 250ms;
+constexpr Duration kReliefInterval = 100ms;
+
+/// The queue is stalled if it admits fewer than kProgressAdmissions in kStallTimeout.
+constexpr uint64_t kProgressAdmissions = 8;
 constexpr Duration kStallTimeout = 500ms;
 
 }  // namespace
@@ -24,7 +27,7 @@ AdmissionQueue::AdmissionQueue(ContentStore& store, AdmissionDelegate& delegate)
       data_{.max_admitted_count = std::min(store.get_budget().get_capacity_bytes() / 2 / kGenerationBytes,
                                            kMaxAdmittedGenerations)} {}
 
-void AdmissionQueue::add_demand(const GenerationKey& key, const WorkerFaceId& face, size_t size_bytes,
+void AdmissionQueue::add_demand(const GenerationKey& key, const AdmissionFlow& flow, size_t size_bytes,
                                 bool is_hash_page) {
   const auto [position, is_new] = entries_.try_emplace(key);
   Entry& entry = position->second;
@@ -32,23 +35,23 @@ void AdmissionQueue::add_demand(const GenerationKey& key, const WorkerFaceId& fa
     idle_entries_.erase({std::exchange(entry.expiry_time, kNoDeadline), key});
     return;
   }
-  const Round round = assign_round(face);
+  const Round round = assign_round(flow);
   if (is_new) {
     entry.priority_class = is_hash_page ? &pages_ : &data_;
     entry.footprint_bytes = get_generation_footprint(size_bytes) + kDecoderOverheadBytes;
   } else if (round < entry.round) {
     entry.priority_class->queue.erase({entry.round, key});
   } else {
-    --last_rounds_[face];  // Joining an entry that is due earlier does not use the face's turn.
+    last_rounds_[flow.face] -= flow.round_stride;  // Joining an earlier entry uses no turn.
     return;
   }
   entry.round = round;
   entry.priority_class->queue.emplace(round, key);
 }
 
-AdmissionQueue::Round AdmissionQueue::assign_round(const WorkerFaceId& face) {
-  Round& last_round = last_rounds_[face];
-  last_round = std::max(last_round, current_round_) + 1;
+AdmissionQueue::Round AdmissionQueue::assign_round(const AdmissionFlow& flow) {
+  Round& last_round = last_rounds_[flow.face];
+  last_round = std::max(last_round, current_round_) + flow.round_stride;
   return last_round;
 }
 
@@ -105,7 +108,7 @@ void AdmissionQueue::admit_data(TimePoint now) {
     const bool has_free_slot = data_.admitted_count < data_.max_admitted_count;
     if (auto charge = has_free_slot ? store_->reserve_memory(entries_.at(key).footprint_bytes) : nullptr) {
       current_round_ = std::max(current_round_, round);
-      last_progress_time_ = now;
+      if (++admission_count_ % kProgressAdmissions == 0) last_progress_time_ = now;
       admit_entry(now, key, std::move(charge));
     } else if (idle_entries_.empty()) {
       return;

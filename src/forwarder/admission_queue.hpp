@@ -1,6 +1,6 @@
 // Decides which PIT entries hold memory. An entry without memory is only a record of demand: it waits here in
-// an order that is fair between faces, and its Interests are acknowledged as waiting, so overload causes no
-// retries.
+// an order that is fair between addresses, and its Interests are acknowledged as waiting, so overload causes
+// no retries.
 #pragma once
 
 #include <map>
@@ -25,8 +25,15 @@ class AdmissionDelegate {
   /// An idle entry has been removed.
   virtual void handle_expiry(const GenerationKey& key) = 0;
 
-  /// Entries are waiting for memory that faces have pinned. `is_stalled` says that none was released lately.
+  /// Entries are waiting for memory that faces have pinned. `is_stalled` says that little was released
+  /// lately.
   virtual void handle_memory_pressure(bool is_stalled) = 0;
+};
+
+/// The requester on whose turn an entry is admitted.
+struct AdmissionFlow {
+  WorkerFaceId face;
+  size_t round_stride = 1;  ///< The number of faces that share the turns of one address.
 };
 
 class AdmissionQueue {
@@ -39,8 +46,8 @@ class AdmissionQueue {
 
   AdmissionQueue(ContentStore& store, AdmissionDelegate& delegate);
 
-  /// Queues the entry, or ends its idle state. `face` is the requester on whose turn a new entry is admitted.
-  void add_demand(const GenerationKey& key, const WorkerFaceId& face, size_t size_bytes, bool is_hash_page);
+  /// Queues the entry, or ends its idle state.
+  void add_demand(const GenerationKey& key, const AdmissionFlow& flow, size_t size_bytes, bool is_hash_page);
 
   /// Starts the idle lifetime of an admitted entry. It expires earlier if a queued entry needs its memory.
   void mark_idle(TimePoint now, const GenerationKey& key);
@@ -61,7 +68,7 @@ class AdmissionQueue {
   [[nodiscard]] size_t get_idle_count() const { return idle_entries_.size(); }
 
  private:
-  /// Start-time fair queueing: a face's consecutive entries get consecutive rounds.
+  /// Start-time fair queueing: a face's consecutive entries get increasing rounds.
   using Round = uint64_t;
 
   struct PriorityClass {
@@ -79,7 +86,7 @@ class AdmissionQueue {
     TimePoint expiry_time = kNoDeadline;
   };
 
-  Round assign_round(const WorkerFaceId& face);
+  Round assign_round(const AdmissionFlow& flow);
   void admit_pages(TimePoint now);
   void admit_data(TimePoint now);
   void admit_entry(TimePoint now, GenerationKey key, MemoryBudget::Charge charge);
@@ -95,6 +102,7 @@ class AdmissionQueue {
   std::set<std::pair<TimePoint, GenerationKey>> idle_entries_;
   std::map<WorkerFaceId, Round> last_rounds_;
   Round current_round_ = 0;
+  uint64_t admission_count_ = 0;
   TimePoint last_progress_time_;
   TimePoint next_relief_time_ = kNoDeadline;
 };

@@ -42,6 +42,13 @@ void ContentStore::remove_generation(const GenerationKey& key) {
   removed_generation = index_.remove_value(key);
 }
 
+void ContentStore::evict_pinned_generations() {
+  for (size_t count = (index_.get_size() + 3) / 4; count > 0; --count) {
+    remove_generation(*index_.select_victim([](const GenerationPointer&) { return true; }));
+    ++eviction_count_;
+  }
+}
+
 void ContentStore::remove_content(const ContentId& content_id) {
   for (const GenerationKey& key : index_.list_keys(content_id)) remove_generation(key);
 }

@@ -30,6 +30,9 @@ class ContentStore {
   /// Returns the pointer to hand to faces. The caller has just released a reservation for the generation.
   GenerationPointer insert_generation(const GenerationKey& key, GenerationPointer generation);
   void remove_generation(const GenerationKey& key);
+
+  /// Evicts a quarter of the generations, pinned or not. Their memory returns when the faces release them.
+  void evict_pinned_generations();
   void remove_content(const ContentId& content_id);
 
   [[nodiscard]] ReaderTracker& get_readers() { return readers_; }

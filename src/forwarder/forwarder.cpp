@@ -172,8 +172,9 @@ void Forwarder::merge_demand(const Demand& demand, const std::shared_ptr<const M
   const PendingDemand& pending = pit_.add_demand(demand, manifest);
   const PitEntry& entry = *pit_.find_entry(key);
   const ContentLayout layout(manifest->size_bytes);
-  admission_.add_demand(key, demand.id.face, layout.get_generation_size(key.index),
-                        layout.is_hash_page(key.index));
+  const AdmissionFlow flow{demand.id.face,
+                           demand.client_address ? pit_.get_face_count(*demand.client_address) : 1};
+  admission_.add_demand(key, flow, layout.get_generation_size(key.index), layout.is_hash_page(key.index));
   if (entry.can_answer_partially(pending)) {
     answer_demand(demand.id, entry.get_partial_source());
   } else if (entry.get_required_ranks() != old_ranks && admission_.get_admission_time(key) &&
@@ -350,13 +351,14 @@ void Forwarder::handle_preemption(const GenerationKey& key) {
 void Forwarder::handle_expiry(const GenerationKey& key) { remove_entry(key); }
 
 void Forwarder::handle_memory_pressure(bool is_stalled) {
+  // Overlapping cache hits could otherwise keep every generation pinned forever.
+  if (is_stalled) store_->evict_pinned_generations();
   const size_t generation_count = store_->get_budget().get_capacity_bytes() / kGenerationBytes;
-  // Two answers keep a link busy. During a stall, even a face with one answer may be the one that blocks.
-  const size_t fair_share =
-      is_stalled ? 0
-                 : std::max<size_t>(2, generation_count / std::max<size_t>(1, channels_->get_face_count()));
+  // During a stall, even an address with one answer may be the one that blocks.
+  const size_t shared_count =
+      is_stalled ? 0 : std::max<size_t>(1, generation_count / 2 / channels_->get_worker_count());
   for (size_t worker_index = 0; worker_index < channels_->get_worker_count(); ++worker_index) {
-    channels_->send_to_worker(worker_index, ShedRequest{fair_share});
+    channels_->send_to_worker(worker_index, ShedRequest{shared_count});
   }
 }
 

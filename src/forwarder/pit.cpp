@@ -47,7 +47,11 @@ const PendingDemand& Pit::add_demand(const Demand& demand, const std::shared_ptr
   auto& demands = face_demands_[demand.id.face];
   demands.emplace(demand.id, entry);
   update_face_load(demand.id.face, demands.size() - 1, demands.size());
-  if (demand.client_address) ++address_demand_counts_[*demand.client_address];
+  if (demand.client_address) {
+    AddressLoad& load = address_loads_[*demand.client_address];
+    ++load.demand_count;
+    ++load.face_demand_counts[demand.id.face];
+  }
   ++demand_count_;
   return entry->second.add_demand(demand);
 }
@@ -62,7 +66,11 @@ std::optional<GenerationKey> Pit::remove_demand(const DemandId& id, DemandOutcom
 
   auto& [key, entry] = *node.mapped();
   const std::optional<IpAddress> address = entry.get_demands().at(id).demand.client_address;
-  if (address && --address_demand_counts_[*address] == 0) address_demand_counts_.erase(*address);
+  if (address) {
+    AddressLoad& load = address_loads_.at(*address);
+    if (--load.face_demand_counts[id.face] == 0) load.face_demand_counts.erase(id.face);
+    if (--load.demand_count == 0) address_loads_.erase(*address);
+  }
   if (outcome == DemandOutcome::kWithdrawn) entry.withdraw_counts(id);
   entry.remove_demand(node.key());
   --demand_count_;
@@ -85,8 +93,13 @@ size_t Pit::get_demand_count(const WorkerFaceId& face) const {
 }
 
 size_t Pit::get_demand_count(const IpAddress& client_address) const {
-  const auto found = address_demand_counts_.find(client_address);
-  return found == address_demand_counts_.end() ? 0 : found->second;
+  const auto found = address_loads_.find(client_address);
+  return found == address_loads_.end() ? 0 : found->second.demand_count;
+}
+
+size_t Pit::get_face_count(const IpAddress& client_address) const {
+  const auto found = address_loads_.find(client_address);
+  return found == address_loads_.end() ? 0 : found->second.face_demand_counts.size();
 }
 
 DemandId Pit::find_heaviest_demand() const {

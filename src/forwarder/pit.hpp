@@ -80,16 +80,24 @@ class Pit {
   [[nodiscard]] size_t get_demand_count(const WorkerFaceId& face) const;
   [[nodiscard]] size_t get_demand_count(const IpAddress& client_address) const;
 
+  /// Returns how many faces of the address have demands.
+  [[nodiscard]] size_t get_face_count(const IpAddress& client_address) const;
+
   /// Returns the newest demand of the face that has the most. The table must have a demand.
   [[nodiscard]] DemandId find_heaviest_demand() const;
 
  private:
+  struct AddressLoad {
+    size_t demand_count = 0;
+    std::map<WorkerFaceId, size_t> face_demand_counts;
+  };
+
   void update_face_load(const WorkerFaceId& face, size_t old_count, size_t new_count);
 
   EntryMap entries_;
   std::map<WorkerFaceId, std::map<DemandId, EntryMap::iterator>> face_demands_;
   std::set<std::pair<size_t, WorkerFaceId>> faces_by_load_;
-  std::map<IpAddress, size_t> address_demand_counts_;
+  std::map<IpAddress, AddressLoad> address_loads_;
   size_t demand_count_ = 0;
 };
 

@@ -23,7 +23,7 @@ void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, Byte
 TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
   const TimePoint deadline = forwarder_ == nullptr ? kNoDeadline : forwarder_->poll(now);
   for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
-    std::visit([&](const auto& alternative) { handle_forwarder_message(alternative); }, message);
+    std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
   return std::min(deadline, faces_.poll(now, sink));
 }
@@ -32,7 +32,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   metrics.add_counter("rankcast_cache_hits_total", "Interests answered from the memory cache.", hit_count_);
   metrics.add_counter("rankcast_cache_misses_total", "Interests that missed the memory cache.", miss_count_);
   metrics.add_drop_counter("forwarder_backlog", backlog_drop_count_);
-  metrics.add_drop_counter("pinned_memory", shed_answer_count_);
+  metrics.add_drop_counter("pinned_memory", pin_limit_drop_count_);
   faces_.collect_metrics(metrics);
   if (directory_service_) directory_service_->collect_metrics(metrics);
   if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);
@@ -47,9 +47,16 @@ void ServingWorker::shut_down() { faces_.close_all_faces(); }
 
 void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId request_id,
                                     const Interest& interest) {
+  if (const auto limit = pin_limiter_.find_interest_limit(now, face_id);
+      limit && faces_.get_open_interest_count(face_id) > *limit) {
+    ++pin_limit_drop_count_;
+    faces_.reject_interest(face_id, request_id, kOverloadNack);
+    return;
+  }
   store_->get_readers().record_request(now, interest.key);
   if (GenerationPointer generation = store_->find_generation(worker_index_, interest.key)) {
     ++hit_count_;
+    pin_limiter_.count_answer(face_id);
     faces_.answer_interest(face_id, request_id, std::move(generation));
     return;
   }
@@ -75,7 +82,10 @@ void ServingWorker::handle_cancel(TimePoint /*now*/, FaceId face_id, RequestId r
 
 void ServingWorker::handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) { channels_->add_face(); }
 
-void ServingWorker::handle_face_down(TimePoint /*now*/, FaceId /*face_id*/) { channels_->remove_face(); }
+void ServingWorker::handle_face_down(TimePoint /*now*/, FaceId face_id) {
+  channels_->remove_face();
+  pin_limiter_.remove_face(face_id);
+}
 
 void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
                                    ByteSpan message) {
@@ -85,32 +95,42 @@ void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageCha
   }
 }
 
-void ServingWorker::handle_forwarder_message(const DemandReply& reply) {
+void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const DemandReply& reply) {
   const FaceId face_id = reply.id.face.face_id;
   const auto waiting = waiting_serial_numbers_.find({face_id, reply.id.request_id});
   if (waiting == waiting_serial_numbers_.end() || waiting->second != reply.id.serial_number) return;
   waiting_serial_numbers_.erase(waiting);
   if (reply.source) {
+    pin_limiter_.count_answer(face_id);
     faces_.answer_interest(face_id, reply.id.request_id, reply.source);
   } else {
     faces_.reject_interest(face_id, reply.id.request_id, reply.nack);
   }
 }
 
-void ServingWorker::handle_forwarder_message(const DirectoryMessage& reply) {
+void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const DirectoryMessage& reply) {
   if (directory_service_) directory_service_->send_reply(reply.face.face_id, reply.bytes);
 }
 
-void ServingWorker::handle_forwarder_message(const ShedRequest& request) {
-  std::pair<size_t, FaceId> heaviest{};
+void ServingWorker::handle_forwarder_message(TimePoint now, const ShedRequest& request) {
+  std::vector<FaceUsage> usages;
   for (const FaceId face_id : faces_.list_faces()) {
-    heaviest = std::max(heaviest, {count_answered_interests(face_id), face_id});
+    const FaceInfo& face = *faces_.find_face(face_id);
+    usages.push_back({face_id, get_quota_address(face.path.remote.ip), count_answered_interests(face_id),
+                      face.bytes_sent, face.smoothed_rtt});
   }
-  const auto [answer_count, face_id] = heaviest;
-  if (answer_count <= request.fair_share) return;
-  const size_t retained_count = std::max(request.fair_share, answer_count / 2);
-  shed_answer_count_ += answer_count - retained_count;
-  faces_.shed_answers(face_id, retained_count, kOverloadNack);
+  for (const auto& [face_id, retained_count] : pin_limiter_.select_faces(now, usages, request.shared_count)) {
+    const size_t open_count = faces_.get_open_interest_count(face_id);
+    faces_.shed_answers(face_id, retained_count, kOverloadNack);
+    // The face's waiting Interests would pin the released memory again.
+    auto waiting = waiting_serial_numbers_.lower_bound({face_id, RequestId{0}});
+    while (waiting != waiting_serial_numbers_.end() && waiting->first.first == face_id) {
+      const RequestId request_id = (waiting++)->first.second;
+      handle_cancel(now, face_id, request_id, {});
+      faces_.reject_interest(face_id, request_id, kOverloadNack);
+    }
+    pin_limit_drop_count_ += open_count - faces_.get_open_interest_count(face_id);
+  }
 }
 
 bool ServingWorker::forward_request(ForwarderMessage message) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "forwarder/content_store.hpp"
+#include "forwarder/pin_limiter.hpp"
 #include "forwarder/router.hpp"
 #include "forwarder/worker_channels.hpp"
 #include "routing/directory_service.hpp"
@@ -33,9 +34,9 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
-  void handle_forwarder_message(const DemandReply& reply);
-  void handle_forwarder_message(const DirectoryMessage& reply);
-  void handle_forwarder_message(const ShedRequest& request);
+  void handle_forwarder_message(TimePoint now, const DemandReply& reply);
+  void handle_forwarder_message(TimePoint now, const DirectoryMessage& reply);
+  void handle_forwarder_message(TimePoint now, const ShedRequest& request);
 
   /// Returns false, and counts a drop, if the forwarder's mailbox is full.
   bool forward_request(ForwarderMessage message);
@@ -48,10 +49,11 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   FaceTable faces_;
   std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.
   std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;
+  PinLimiter pin_limiter_;
   uint64_t hit_count_ = 0;
   uint64_t miss_count_ = 0;
   uint64_t backlog_drop_count_ = 0;
-  uint64_t shed_answer_count_ = 0;
+  uint64_t pin_limit_drop_count_ = 0;
 };
 
 }  // namespace rankcast

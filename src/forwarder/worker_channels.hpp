@@ -30,9 +30,9 @@ struct DemandReply {
   Nack nack;  ///< Applies if `source` is nullptr.
 };
 
-/// Asks a worker to release generations that its heaviest face has pinned.
+/// Asks a worker to release generations that its faces pin without consuming them.
 struct ShedRequest {
-  size_t fair_share = 0;  ///< A face with at most this many answered Interests keeps them.
+  size_t shared_count = 0;  ///< See PinLimiter::select_faces().
 };
 
 using ForwarderMessage = std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice>;

@@ -32,6 +32,20 @@ TEST_F(OverloadTest, FaceThatPinsAllMemoryIsShed) {
   EXPECT_GT(router.get_drop_count("pinned_memory"), 0);
 }
 
+TEST_F(OverloadTest, ManySlowReadersDoNotStarveMisses) {
+  const TestRouter& router =
+      add_router({{add_origin(80)}}, {.worker_count = 2, .cache_size_bytes = kSmallCacheBytes});
+  std::vector<ProbeNode*> probes(32);
+  for (ProbeNode*& probe : probes) probe = &add_probe(router);
+  Random random(1);
+  for (ProbeNode* probe : probes) {
+    probe->limit_rate(20);
+    for (int count = 0; count < 100; ++count) probe->send_interest({get_key(random.sample_below(80))});
+  }
+  add_client({{router.host, kAccessLink}});
+  complete_fetches(6s);  // The link alone needs 3.6 s.
+}
+
 TEST_F(OverloadTest, QueuedEntriesOfOneFaceDoNotDelayAnother) {
   const TestRouter& router =
       add_router({{add_origin(100), kAccessLink}}, {.cache_size_bytes = kSmallCacheBytes});

@@ -1,0 +1,38 @@
+#include "forwarder/pin_limiter.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/geometry.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr TimePoint kFirstTime{1s};
+constexpr TimePoint kSecondTime{1500ms};
+
+TEST(PinLimiterTest, SparesFacesThatConsumeTheirAnswers) {
+  PinLimiter limiter;
+  std::vector<FaceUsage> faces{{.face_id = FaceId{1}, .answer_count = 4},
+                               {.face_id = FaceId{2}, .answer_count = 20}};
+  EXPECT_TRUE(limiter.select_faces(kFirstTime, faces, 0).empty());
+  faces[0].bytes_sent = 3 * kGenerationBytes;
+  for (int count = 0; count < 3; ++count) limiter.count_answer(FaceId{2});
+  EXPECT_TRUE(limiter.select_faces(kSecondTime, faces, 1).empty());
+}
+
+TEST(PinLimiterTest, RestrictsStalledFacesOfHeavyAddressOnly) {
+  PinLimiter limiter;
+  const std::vector<FaceUsage> faces{{FaceId{1}, IpAddress::from_ipv4(1), 1},
+                                     {FaceId{2}, IpAddress::from_ipv4(2), 9},
+                                     {FaceId{3}, IpAddress::from_ipv4(2), 9}};
+  limiter.select_faces(kFirstTime, faces, 2);
+  EXPECT_EQ(limiter.select_faces(kSecondTime, faces, 2).size(), 2);
+  EXPECT_EQ(limiter.find_interest_limit(kSecondTime, FaceId{1}), std::nullopt);
+  EXPECT_EQ(limiter.find_interest_limit(kSecondTime, FaceId{2}), 1);
+  EXPECT_EQ(limiter.find_interest_limit(kSecondTime, FaceId{3}), 0);
+  EXPECT_EQ(limiter.find_interest_limit(kSecondTime + 1s, FaceId{3}), 1);
+  EXPECT_EQ(limiter.find_interest_limit(kSecondTime + 5s, FaceId{3}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace rankcast
