@@ -1,0 +1,48 @@
+# The PIT under delay and overload
+
+## Entries and retries
+
+**Problem.** With one entry and one timer per request, a slow upstream multiplies both.
+
+The `per_request_timers` baseline requests one piece per Interest and repeats it every 100 ms. Its router keeps one entry
+per request for 4 s. It uses the product's faces. Simulated with `bench/baselines/compare_baselines.py` at `710c492`,
+origins paused for 10 s, worst of 3 seeds:
+
+| Peak PIT entries / client packets per second, steady / paused / stretch / rank waste | per_request_timers | rankcast |
+|---|---|---|
+| 3 consoles | 1536 / 338 / 403 / inf / 92.44% | 9 / 100 / 90 / 1.02 / 0.08% |
+| 30 consoles | 3584 / 368 / 386 / inf / 92.79% | 8 / 99 / 96 / 1.02 / 0.12% |
+
+We expected the baseline's packet rate to explode, and it did not: faces batch Interests and cap the open ones at 512,
+which also caps its PIT. The storm appears in the Data instead. Every repeat is one more combination, the duplicates
+delay later requests past their timers, and the slowest fetch does not finish in 120 s. The timeout is close to the
+request latency here, so this collapse does not need the pause. Longer timeouts were not measured.
+
+rankcast's entries follow the missing generations. It still keeps one small record per waiting Interest.
+
+## No memory for a miss
+
+A Nack would make every client poll. An entry without memory therefore waits in a fair queue, as a record only.
+
+The hard part is memory that faces pin. A greedy client and one honest cold fetch of 10 MB, `--cache-size 8MiB`, on real
+processes (`tests/e2e/test_faulty_client.py`). The last column is the mean stretch of honest consoles alone, simulated
+on `scenarios/example.toml` with 16 MiB caches.
+
+| Design | Honest fetch beside 64 greedy sessions | Honest consoles |
+|---|---|---|
+| Halve the answers of the heaviest face every 250 ms | No byte in 20 s: its waiting Interests took the memory back | 1.12 |
+| Shed and restrict every face whose byte rate does not justify its pins | 0.1 to 1.2 s (3 behaviors) | Every fetch failed: a slow path holds many small shares |
+| Count completed answers too, and observe for 300 ms | Sometimes no byte: cache hits kept every generation pinned | 1.18 |
+| Also evict pinned generations during a stall | No byte beside fast readers: 64 faces had 64 turns | 1.18 |
+| Divide turns by address, and evict at every shortage | No byte beside sessions that never settle: sent bytes justified their pins | 1.29 |
+| **Chosen:** during a stall, only completed answers count and pinned generations are evicted | 0.1 to 7.9 s (10 behaviors) | 1.17 |
+
+Isolation costs honest consoles 0.05 of stretch on a cache that small, and nothing while memory is available.
+
+## Other decisions
+
+- A route gap gets an immediate Nack with a 50 ms retry delay, and the decoder stays. Parking the Interests would hide
+  the gap from a client that has another path.
+- Re-verification first fetched a reported generation through the PIT. Behind a corrupt parent that request never ended,
+  which 16 of 3,000 fault seeds found. It now checks only cached copies, and the router's own requests have an owner
+  or a timeout.
