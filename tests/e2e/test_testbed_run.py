@@ -1,4 +1,4 @@
-"""rankcast-testbed run, merge and link. On a busy machine a run can be invalid, but its criteria must hold."""
+"""rankcast-testbed run, merge and link. Under load a run can be invalid, but its criteria must hold."""
 import json
 import os
 import re
@@ -70,9 +70,11 @@ class Run(Process):
                           "--report", self.report_path, *options], directory / "run")
 
     def read_report(self, expected_code=0):
-        assert self.popen.wait(TIMEOUT_S) in (expected_code, INVALID_RUN), self.read_stdout() + self.read_stderr()
+        exit_code = self.popen.wait(TIMEOUT_S)
+        assert exit_code in (expected_code, INVALID_RUN), self.read_stdout() + self.read_stderr()
         report = json.loads(self.report_path.read_text())
-        assert all(entry["passed"] for entry in report["criteria"]) == (expected_code == 0), self.read_stdout()
+        has_passed = all(entry["passed"] for entry in report["criteria"])
+        assert has_passed == (expected_code == 0), self.read_stdout()
         return report
 
     def wait_for_children(self, count):
@@ -153,7 +155,8 @@ def test_published_content_survives_power_loss_at_the_acknowledgement(start_run)
         make_clients("hash_sink").replace("start_s = 0, end_s = 0", "start_s = 6, end_s = 6"),
         make_fault("power_loss", "origin", after_publish="patch", indices=[0]),
         make_fault("power_loss", "origin", after_publish="patch", indices=[1], duration_s=0.2),
-        content='publish_at_s = 0\npublish_timeout_s = 60\nexpected_publish_result = "success"')).read_report()
+        content='publish_at_s = 0\npublish_timeout_s = 60\nexpected_publish_result = "success"',
+    )).read_report()
     assert [event["action"] for event in report["fault_events"]] == ["power_loss"] * 3
     assert report["notes"][0].startswith("power_loss")
 
@@ -161,7 +164,8 @@ def test_published_content_survives_power_loss_at_the_acknowledgement(start_run)
 @pytest.mark.parametrize("output", OUTPUTS)
 def test_failed_fetches_have_distinct_results(start_run, output):
     report = start_run(make_scenario(
-        '[[content]]\nname = "forged"\nsize_bytes = 1\nseed = 2\nsigning_key = "untrusted"\norigin_indices = [0]',
+        '[[content]]\nname = "forged"\nsize_bytes = 1\nseed = 2\n'
+        'signing_key = "untrusted"\norigin_indices = [0]',
         make_clients(output, "cancelled", "cancelled"),
         make_clients(output, "damaged", "unavailable"),
         make_clients(output, "deceived", "error", content="forged"),
@@ -192,7 +196,8 @@ def test_stalled_emulator_invalidates_the_run(start_run):
     assert "p99 lag" in run.read_report()["invalid_reasons"][-1]
 
 
-@pytest.mark.parametrize("signal_number, expected_code", [(signal.SIGINT, 130), (signal.SIGKILL, -signal.SIGKILL)])
+@pytest.mark.parametrize("signal_number, expected_code",
+                         [(signal.SIGINT, 130), (signal.SIGKILL, -signal.SIGKILL)])
 def test_no_process_outlives_the_harness(start_run, signal_number, expected_code):
     faults = [make_fault("pause", group, at_s=0) for group in ("edge", "spare")]
     run = start_run(make_scenario(make_clients("file"), *faults))
@@ -224,7 +229,8 @@ def test_shards_merge_into_one_report(start_run, tmp_path):
 
     assert "shard 1 of 3 is missing" in run_command(TESTBED, "merge", *paths[::2], expected_code=2).stderr
     assert "given twice" in run_command(TESTBED, "merge", *paths, paths[0], expected_code=2).stderr
-    merge = subprocess.run([TESTBED, "merge", *paths, "--report", tmp_path / "merged.json"], timeout=TIMEOUT_S)
+    merge = subprocess.run([TESTBED, "merge", *paths, "--report", tmp_path / "merged.json"],
+                           timeout=TIMEOUT_S)
     assert merge.returncode in (0, INVALID_RUN)
     report = json.loads((tmp_path / "merged.json").read_text())
     assert [client["outcome"] for client in report["clients"]] == ["success"] * 2
