@@ -28,3 +28,10 @@ start-up, so the butterfly spends its first seconds at half rate.
 A link whose MTU passed Control packets and no Data held its demand forever: the face stayed up, and its requests were
 "answered", so their finish time came from the rate estimate alone. A request's delay now also counts the time since
 its face last delivered a slice, beyond 100 ms. The example, mesh and butterfly stretches did not change.
+
+## Short fetches on long paths
+
+200 consoles fetching 30 MB over links of 0.5 to 1,000 Mbit/s had a p99 stretch of 3.5 with round trips of up to 300 ms
+and 1 s, and 1.06 with round trips of up to 60 ms and 100 ms (simulated at commit `74b4c8c`, one seed). The tail is round
+trips, not rates: handshake, resolution, the first Interest, start-up and the last repair do not fit the 0.5 s allowance.
+Resolving inside the handshake would save one of them, at the price of a large reply to an unproven address. Not tried.

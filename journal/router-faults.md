@@ -61,3 +61,7 @@ stateless reset, so neighbors keep their sessions until these expire. Simulated,
 On real processes, with a quarter of the access rates and content size, two runs had a p99 of 0.38 and 0.43 s. A third
 had 1.02 s, and was invalid because the emulator lagged by 42 ms on a busy machine. At those rates `uplink_burst_ratio`
 is 1.34 on both back ends. The likely cause is the roughly 30 Hellos that a reconnecting face sends in its first 100 ms.
+
+Two fixes for burst loss had multiplied there: Hellos 2 ms apart, and three copies of each for 300 ms. A client now copies
+only its first Hello. Simulated with 1,000 fetches of 100 KB at 10% burst loss, two seeds, p99 time went from 316-322 ms to
+334-342 ms, and bytes received per content byte from 1.158 to 1.137.

@@ -5,9 +5,8 @@ namespace {
 
 constexpr size_t kMaxQueuedReplies = 4096;
 
-// A loss burst drops a number of packets, so copies shorten it. Clients, which are many, soon send only one.
+// A loss burst drops a number of packets, so copies shorten it. Clients, which are many, copy only the first.
 constexpr int kHelloCopyCount = 3;
-constexpr Duration kRedundantHelloTime = 300ms;
 
 // The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
 constexpr Duration kMinHelloInterval = 2ms;
@@ -65,8 +64,7 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   }
   face.hello.timestamp = make_timestamp(now);
   const Bytes datagram = encode_hello(face.hello);
-  const bool is_redundant =
-      context_->options.role != Role::kClient || now < face.first_hello_time + kRedundantHelloTime;
+  const bool is_redundant = context_->options.role != Role::kClient || now == face.first_hello_time;
   const int copy_count = is_redundant ? kHelloCopyCount : 1;
   for (int copy = 0; copy < copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
   // A neighbor that refuses is reachable, so there is no outage whose end must be detected quickly.
