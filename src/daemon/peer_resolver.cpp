@@ -6,6 +6,14 @@
 #include <set>
 
 namespace rankcast {
+namespace {
+
+bool is_loopback(const IpAddress& address) {
+  constexpr IpAddress kIpv6Loopback{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
+  return address == kIpv6Loopback || (address.is_ipv4() && address.bytes[12] == 127);
+}
+
+}  // namespace
 
 void PeerResolver::set_peers(std::vector<std::string> peers) {
   // Numeric addresses go first, so that they never wait for a DNS server.
@@ -55,8 +63,15 @@ void PeerResolver::refresh_peer(const std::string& text, Peer& peer) const {
   }
   peer.is_failing = addresses.empty();
   // A DNS server can rotate its answers, so the current address stays for as long as it is listed.
-  if (!addresses.empty() && std::ranges::count(addresses, peer.address) == 0)
-    peer.address = addresses.front();
+  if (addresses.empty() || std::ranges::count(addresses, peer.address) != 0) return;
+  peer.address = addresses.front();
+  // This is not an error, because the peer can be on another address of the same host.
+  if (is_loopback(options_.local_ip) && !is_loopback(peer.address->ip)) {
+    spdlog::warn(
+        "peer {}: --listen has the loopback address {}, which cannot reach other hosts; "
+        "listen on [::]:PORT or on the address of an interface",
+        text, options_.local_ip.to_string());
+  }
 }
 
 void PeerResolver::report_addresses() {

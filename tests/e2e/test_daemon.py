@@ -3,7 +3,7 @@ import json
 import signal
 
 import pytest
-from harness import SOURCE_DIRECTORY, Keys, run_rankcast, wait_until
+from harness import RANKCAST, SOURCE_DIRECTORY, Keys, run_command, run_rankcast, wait_until
 
 
 def write_router_config(network, **settings):
@@ -67,6 +67,20 @@ def test_origin_can_list_itself_as_a_peer(network):
     origin.arguments += ["--peer", origin.address]
     origin.restart()
     network.fetch_content(network.publish_content(1000), [network.start_router(peers=[origin])])
+
+
+@pytest.mark.parametrize("listen_host, peer_host, expected_warning_count", [
+    ("127.0.0.1", "192.0.2.1", 1), ("[::1]", "[2001:db8::1]", 1),
+    ("127.0.0.1", "127.0.0.2", 0), ("0.0.0.0", "192.0.2.1", 0),
+])
+def test_loopback_listen_address_with_a_remote_peer_gives_a_warning(network, listen_host, peer_host,
+                                                                    expected_warning_count):
+    namespace = network.create_namespace()
+    router = network.start_router("--peer", f"{peer_host}:6363", listen=f"{listen_host}:0",
+                                  namespace=namespace)
+    status_command = [*namespace.command_prefix, RANKCAST, "status", router.admin_address]
+    wait_until(lambda: peer_host in run_command(*status_command).stdout, "the peer in the status")
+    assert router.read_stderr().count("--listen has the loopback address") == expected_warning_count
 
 
 def test_reload_replaces_peers_without_ending_a_fetch(network):
