@@ -1,5 +1,9 @@
 #include "apps/rankcast/command.hpp"
 
+#include <charconv>
+
+#include "content/name.hpp"
+
 namespace rankcast {
 
 CLI::Option* add_repeated_option(CLI::App& command, const std::string& name, std::vector<std::string>& values,
@@ -11,14 +15,17 @@ CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, Dura
                                 const std::string& description) {
   static constexpr double kMinSeconds = 0.001;
   static constexpr double kMaxSeconds = 1e9;  // Keeps deadlines within the range of TimePoint.
-  const auto store_duration = [&duration, name](double seconds) {
-    if (std::isnan(seconds) || seconds < kMinSeconds || seconds > kMaxSeconds) {
-      throw CLI::ValidationError(
-          name, fmt::format("expected {} to {} seconds, found {}", kMinSeconds, kMaxSeconds, seconds));
+  const auto store_duration = [&duration, name](const std::string& text) {
+    const std::string_view number = trim_text(text);
+    double seconds = 0;
+    const bool is_number = std::from_chars(number.begin(), number.end(), seconds).ptr == number.end();
+    if (!is_number || std::isnan(seconds) || seconds < kMinSeconds || seconds > kMaxSeconds) {
+      throw CLI::ValidationError(name, fmt::format("expected a number of seconds from {} to {}, found \"{}\"",
+                                                   kMinSeconds, kMaxSeconds, text));
     }
     duration = from_seconds(seconds);
   };
-  CLI::Option* option = command.add_option_function<double>(name, store_duration, description);
+  CLI::Option* option = command.add_option_function<std::string>(name, store_duration, description);
   if (duration != Duration::zero()) option->default_str(fmt::format("{}", to_seconds(duration)));
   return option->type_name("SECONDS");
 }

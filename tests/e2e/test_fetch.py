@@ -174,6 +174,12 @@ def test_failures_before_any_data_leave_no_file(network, router, content):
         assert list_output_directory(fetch) == []
 
 
+@pytest.mark.parametrize("timeout_text", ["5min", "0", "nan", "1e999"])
+def test_invalid_timeout_error_names_the_unit_and_the_value(timeout_text):
+    result = run_rankcast("fetch", "/name", "--timeout", timeout_text, expected_code=2)
+    assert re.search(f'--timeout: expected a number of seconds .*, found "{timeout_text}"', result.stderr)
+
+
 def test_quiet_prints_nothing(network, router, content):
     result = run_rankcast(*make_fetch_arguments(network, router, content), "--quiet", "--rate-limit=50Mbit/s",
                           "--output", network.directory / "output")
