@@ -28,14 +28,9 @@ std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const 
   options.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
   options.endpoints = resolve_endpoints(arguments.addresses, 1);
   ListingNode node(std::move(options));
-  EventLoop loop;
-  add_default_socket(loop);
-  ProgressBar progress_bar(detect_progress_style());
-  loop.add_periodic_task(1s, [&](TimePoint now) {
-    progress_bar.add_sample(
-        now, {.label = "waiting", .note = fmt::to_string(fmt::join(node.describe_paths(), "; "))});
-  });
-  loop.run(node, [&] { return node.get_result().has_value(); });
+  run_node_with_progress(
+      node, [&] { return node.get_result().has_value(); },
+      [&] { return fmt::to_string(fmt::join(node.describe_paths(), "; ")); });
   return get_or_throw(*node.get_result());
 }
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/output.hpp"
+#include "cli/progress_bar.hpp"
 #include "io/address_resolution.hpp"
 
 namespace rankcast {
@@ -37,6 +38,17 @@ std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& ad
 }
 
 void add_default_socket(EventLoop& loop) { loop.add_socket(get_or_throw(UdpSocket::open({}))); }
+
+void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
+                            const std::function<std::string()>& describe_wait) {
+  EventLoop loop;
+  add_default_socket(loop);
+  ProgressBar progress_bar(detect_progress_style());
+  loop.add_periodic_task(1s, [&](TimePoint now) {
+    progress_bar.add_sample(now, {.label = "waiting", .note = describe_wait()});
+  });
+  loop.run(node, is_finished);
+}
 
 uint64_t get_unix_timestamp() {
   return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);

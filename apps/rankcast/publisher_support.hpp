@@ -27,6 +27,10 @@ std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& ad
 /// Adds socket 0, on an ephemeral port.
 void add_default_socket(EventLoop& loop);
 
+/// Drives `node` until `is_finished` returns true. Meanwhile, the progress shows the text of `describe_wait`.
+void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
+                            const std::function<std::string()>& describe_wait);
+
 /// Returns microseconds since the Unix epoch.
 uint64_t get_unix_timestamp();
 

@@ -2,7 +2,6 @@
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/key_files.hpp"
 #include "cli/output.hpp"
-#include "cli/progress_bar.hpp"
 #include "cli/units.hpp"
 #include "publisher/removal_node.hpp"
 
@@ -26,14 +25,9 @@ std::unique_ptr<RemovalNode> run_removal(const OriginCommandArguments& arguments
       make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path)));
   options.origins = resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size());
   auto node = std::make_unique<RemovalNode>(std::move(options));
-  EventLoop loop;
-  add_default_socket(loop);
-  ProgressBar progress_bar(detect_progress_style());
-  loop.add_periodic_task(1s, [&](TimePoint now) {
-    progress_bar.add_sample(
-        now, {.label = "waiting", .note = describe_stalled_origin(node->get_origins().get_statuses())});
-  });
-  loop.run(*node, [&] { return node->get_result().has_value(); });
+  run_node_with_progress(
+      *node, [&] { return node->get_result().has_value(); },
+      [&] { return describe_stalled_origin(node->get_origins().get_statuses()); });
   return node;
 }
 

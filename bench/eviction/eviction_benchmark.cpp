@@ -32,10 +32,6 @@ struct Trace {
   std::vector<Request> requests;
 };
 
-double sample_log_uniform(Random& random, double low, double high) {
-  return low * std::pow(high / low, random.sample_uniform());
-}
-
 /// Each console reads one content in order, at 15 to 300 Mbit/s.
 Trace generate_trace(const Workload& workload) {
   Random random(1);
@@ -45,7 +41,7 @@ Trace generate_trace(const Workload& workload) {
   for (size_t rank = 1; rank <= workload.content_count; ++rank) {
     const ContentId content_id{compute_sha256(as_byte_span(std::to_string(rank)))};
     const double generation_count =
-        sample_log_uniform(random, workload.min_generations, workload.max_generations);
+        random.sample_log_uniform(workload.min_generations, workload.max_generations);
     for (GenerationIndex index = 0; index < generation_count; ++index)
       trace.keys.push_back({content_id, index});
     offsets.push_back(static_cast<uint32_t>(trace.keys.size()));
@@ -58,7 +54,7 @@ Trace generate_trace(const Workload& workload) {
     const size_t quarter = workload.has_changing_popularity ? static_cast<size_t>(4 * quantile) : 0;
     const size_t content =
         (popularity(random) + (quarter * workload.content_count / 4)) % workload.content_count;
-    const Duration interval = from_seconds(kGenerationBytes * 8 / sample_log_uniform(random, 15e6, 300e6));
+    const Duration interval = from_seconds(kGenerationBytes * 8 / random.sample_log_uniform(15e6, 300e6));
     for (uint32_t key_index = offsets[content]; key_index < offsets[content + 1]; ++key_index) {
       trace.requests.push_back({time += interval, key_index});
     }

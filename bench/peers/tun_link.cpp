@@ -38,19 +38,15 @@ struct LinkArguments {
   uint64_t seed = 1;
 };
 
-void check_system_call(int result, const char* function_name) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), function_name);
-}
-
 FileDescriptor open_tun_device(const std::string& namespace_name, const std::string& device_name) {
   const std::string path = "/run/netns/" + namespace_name;
-  check_system_call(setns(adopt_descriptor(open(path.c_str(), O_RDONLY), path.c_str()).get(), CLONE_NEWNET),
-                    "setns");
+  throw_if_failed(setns(adopt_descriptor(open(path.c_str(), O_RDONLY), path.c_str()).get(), CLONE_NEWNET),
+                  "setns");
   FileDescriptor device = adopt_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK), "/dev/net/tun");
   ifreq request{};
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
   device_name.copy(request.ifr_name, IFNAMSIZ - 1);
-  check_system_call(ioctl(device.get(), TUNSETIFF, &request), "TUNSETIFF");
+  throw_if_failed(ioctl(device.get(), TUNSETIFF, &request), "TUNSETIFF");
   return device;
 }
 
@@ -120,7 +116,7 @@ int forward_packets(std::array<PacketForwarder, 2>& forwarders, std::array<pollf
     const TimePoint deadline =
         std::min(forwarders[0].deliver_packets(now), forwarders[1].deliver_packets(now));
     const timespec timeout{0, std::clamp<Duration>(deadline - get_current_time(), 0ns, 500ms).count()};
-    check_system_call(ppoll(events.data(), events.size(), &timeout, nullptr), "ppoll");
+    throw_if_failed(ppoll(events.data(), events.size(), &timeout, nullptr), "ppoll");
     for (size_t index = 0; index < forwarders.size(); ++index) {
       if (events[index].revents != 0) forwarders[index].read_packets();
     }

@@ -60,14 +60,8 @@ class BatchBuilder {
   Bytes batch_ = Bytes(kGenerationSize * kDatagramBytes);
 };
 
-void check_result(ssize_t result, const char* function_name) {
-  if (result < 0) {
-    throw std::system_error(errno, std::generic_category(), function_name);
-  }
-}
-
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
-  check_result(setsockopt(socket.get(), level, name, &value, sizeof value), "setsockopt");
+  throw_if_failed(setsockopt(socket.get(), level, name, &value, sizeof value), "setsockopt");
 }
 
 /// A GSO sender and a GRO receiver on loopback. The receiver polls, so the sender never has to wake it.
@@ -80,9 +74,9 @@ class SocketPair {
     set_option(receiver_, SOL_SOCKET, SO_RCVBUF, 4 << 20);
     set_option(receiver_, SOL_UDP, UDP_GRO, 1);
     set_option(sender_, SOL_UDP, UDP_SEGMENT, kDatagramBytes);
-    check_result(bind(receiver_.get(), address, address_size), "bind");
-    check_result(getsockname(receiver_.get(), address, &address_size), "getsockname");
-    check_result(connect(sender_.get(), address, address_size), "connect");
+    throw_if_failed(bind(receiver_.get(), address, address_size), "bind");
+    throw_if_failed(getsockname(receiver_.get(), address, &address_size), "getsockname");
+    throw_if_failed(connect(sender_.get(), address, address_size), "connect");
     receiver_thread_ = std::jthread([this](const std::stop_token& stop_token) {
       Bytes buffer(65'536);
       while (!stop_token.stop_requested()) {
@@ -95,7 +89,7 @@ class SocketPair {
   void send_batch(ByteSpan batch, size_t burst_packets) {
     const size_t burst_bytes = burst_packets * kDatagramBytes;
     for (size_t offset = 0; offset < batch.size(); offset += burst_bytes) {
-      check_result(send(sender_.get(), &batch[offset], burst_bytes, 0), "send");
+      throw_if_failed(send(sender_.get(), &batch[offset], burst_bytes, 0), "send");
     }
     sent_bytes_ += batch.size();
   }

@@ -1,7 +1,5 @@
 #include "bench/router/load_thread.hpp"
 
-#include <cmath>
-
 #include "io/system.hpp"
 
 namespace rankcast {
@@ -13,12 +11,9 @@ constexpr Duration kIdleSleep = 100us;
 testbed::DirectionParameters sample_link(const LoadOptions& options, size_t client_index) {
   if (options.max_rate_mbps == 0) return {};
   Random random(client_index);
-  const auto sample_log_uniform = [&](double low, double high) {
-    return low * std::pow(high / low, random.sample_uniform());
-  };
-  const double rate_mbps = sample_log_uniform(options.min_rate_mbps, options.max_rate_mbps);
-  const Duration rtt = from_seconds(sample_log_uniform(0.02, 0.06));
-  return testbed::make_symmetric_link(rate_mbps, rtt, sample_log_uniform(0.01, 0.08)).downlink;
+  const double rate_mbps = random.sample_log_uniform(options.min_rate_mbps, options.max_rate_mbps);
+  const Duration rtt = from_seconds(random.sample_log_uniform(0.02, 0.06));
+  return testbed::make_symmetric_link(rate_mbps, rtt, random.sample_log_uniform(0.01, 0.08)).downlink;
 }
 
 }  // namespace

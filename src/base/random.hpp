@@ -1,6 +1,8 @@
 // Seeded random sources. Protocol logic has no other randomness, so one seed gives one simulation trace.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "base/digest.hpp"
@@ -30,6 +32,12 @@ class Random {
 
   /// Returns a value in [0, 1).
   constexpr double sample_uniform() { return static_cast<double>((*this)() >> 11) * 0x1.0p-53; }
+
+  /// Returns a value in [low, high] whose logarithm is uniform. Equal bounds also consume one sample.
+  double sample_log_uniform(double low, double high) {
+    const double exponent = sample_uniform();
+    return low == high ? low : std::min(high, low * std::pow(high / low, exponent));
+  }
 
  private:
   uint64_t state_;

@@ -43,7 +43,7 @@ ChildProcess::ChildProcess(std::vector<std::string> arguments, const std::filesy
   const FileDescriptor child_output(pipe_ends[1]);
   const pid_t parent_id = ::getpid();
   process_id_ = ::fork();
-  if (process_id_ < 0) throw std::system_error(errno, std::generic_category(), "fork");
+  throw_if_failed(process_id_, "fork");
   if (process_id_ == 0) execute_child(argument_pointers.data(), parent_id, child_output.get(), log.get());
 }
 

@@ -146,9 +146,7 @@ class EventLoop::Implementation {
   void register_descriptor(int descriptor, uint32_t flags, EventSource source, uint64_t index) {
     epoll_event event{.events = EPOLLIN | flags,
                       .data = {.u64 = (index << 8) | static_cast<uint8_t>(source)}};
-    if (::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
-      throw std::system_error(errno, std::generic_category(), "epoll_ctl");
-    }
+    throw_if_failed(::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
   }
 
   TimePoint poll_node(Node& node, TimePoint now) {
@@ -179,7 +177,7 @@ class EventLoop::Implementation {
     // After SIGSTOP and SIGCONT, the queued datagrams must be handled before the timers that have expired.
     if (count < 0 && errno == EINTR)
       count = ::epoll_wait(epoll_descriptor_.get(), events_.data(), kMaxEventCount, 0);
-    if (count < 0) throw std::system_error(errno, std::generic_category(), "epoll_pwait2");
+    throw_if_failed(count, "epoll_pwait2");
     return std::span(events_).first(static_cast<size_t>(count));
   }
 

@@ -30,9 +30,14 @@ class FileDescriptor {
   int value_ = -1;
 };
 
+/// Throws std::system_error for the current errno if `result`, the result of `function_name`, is negative.
+inline void throw_if_failed(ssize_t result, const char* function_name) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), function_name);
+}
+
 /// Takes ownership of `value`, the result of `function_name`. Throws std::system_error if it is negative.
 inline FileDescriptor adopt_descriptor(int value, const char* function_name) {
-  if (value < 0) throw std::system_error(errno, std::generic_category(), function_name);
+  throw_if_failed(value, function_name);
   return FileDescriptor(value);
 }
 

@@ -14,9 +14,8 @@ SignalReceiver::SignalReceiver(std::initializer_list<int> signal_numbers) {
 
 int SignalReceiver::wait_for_signal() const {
   signalfd_siginfo information{};
-  if (TEMP_FAILURE_RETRY(::read(descriptor_.get(), &information, sizeof information)) < 0) {
-    throw std::system_error(errno, std::generic_category(), "read from signalfd");
-  }
+  throw_if_failed(TEMP_FAILURE_RETRY(::read(descriptor_.get(), &information, sizeof information)),
+                  "read from signalfd");
   return static_cast<int>(information.ssi_signo);
 }
 

@@ -2,18 +2,14 @@
 
 #include <unistd.h>
 
-#include <cerrno>
-#include <system_error>
-
 #include "base/serialization.hpp"
+#include "io/file_descriptor.hpp"
 
 namespace rankcast {
 
 Digest generate_random_seed() {
   Digest seed{};
-  if (::getentropy(seed.data(), seed.size()) != 0) {
-    throw std::system_error(errno, std::generic_category(), "getentropy");
-  }
+  throw_if_failed(::getentropy(seed.data(), seed.size()), "getentropy");
   return seed;
 }
 

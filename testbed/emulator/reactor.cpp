@@ -15,9 +15,7 @@ constexpr uint32_t kTaskEventTag = UINT32_MAX;
 
 void watch_descriptor(int epoll_descriptor, int descriptor, uint32_t tag) {
   epoll_event event{.events = EPOLLIN, .data = {.u32 = tag}};
-  if (::epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) != 0) {
-    throw std::system_error(errno, std::generic_category(), "epoll_ctl");
-  }
+  throw_if_failed(::epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
 }
 
 }  // namespace

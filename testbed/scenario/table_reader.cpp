@@ -14,8 +14,7 @@ constexpr Interval kSecondsLimits{0, 1e6};
 
 double Interval::sample_log_uniform(Random& random) const {
   // A constant also consumes a sample, so that changing one key does not resample the others.
-  const double exponent = random.sample_uniform();
-  return low == high ? low : std::min(high, low * std::pow(high / low, exponent));
+  return random.sample_log_uniform(low, high);
 }
 
 std::vector<std::string> TableReader::list_keys() const {

@@ -28,9 +28,6 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   [[nodiscard]] const ClientRecord& get_record() const { return *record_; }
   [[nodiscard]] bool is_finished() const { return record_->outcome != Outcome::kUnfinished; }
 
-  /// Returns nullptr unless the fetch is running.
-  [[nodiscard]] FetchNode* get_fetch_node() const { return node_.get(); }
-
  private:
   Node* create_node() override;
   void destroy_node() override;

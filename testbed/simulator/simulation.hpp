@@ -25,7 +25,6 @@ class Simulation {
   const RunRecord& run_to_end();
 
   [[nodiscard]] Network& get_network() { return context_.network; }
-  [[nodiscard]] TimePoint get_time_zero() const { return context_.time_zero; }
 
   // The argument is an index in Scenario::hosts.
   [[nodiscard]] SimulatedProcess& get_process(size_t host_index);

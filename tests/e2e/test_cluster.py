@@ -6,14 +6,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from harness import RANKCAST, Keys, run_command, run_rankcast, wait_until
-
-
-def is_process_running(process_id):
-    try:
-        return bool(Path(f"/proc/{process_id}/cmdline").read_bytes())
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+from harness import RANKCAST, Keys, is_process_running, run_command, run_rankcast, wait_until
 
 
 def start_cluster(network, *arguments):

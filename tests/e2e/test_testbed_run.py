@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.processes import RANKCAST, TIMEOUT_S, Daemon, Process, run_command, run_rankcast, wait_until
+from harness import (RANKCAST, TIMEOUT_S, Daemon, Process, is_process_running, run_command, run_rankcast,
+                     wait_until)
 
 TESTBED = RANKCAST.with_name("rankcast-testbed")
 INVALID_RUN = 3
@@ -94,13 +95,6 @@ def start_run(tmp_path):
     yield add_run
     for run in runs:
         run.kill()
-
-
-def is_process_alive(process_id):
-    try:
-        return ") Z " not in Path(f"/proc/{process_id}/stat").read_text()
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def test_run_measures_fetches_at_the_links(start_run, tmp_path):
@@ -204,7 +198,7 @@ def test_no_process_outlives_the_harness(start_run, signal_number, expected_code
     process_ids = run.wait_for_children(5)
     run.send_signal(signal_number)
     run.wait_for_exit(expected_code)
-    wait_until(lambda: not any(map(is_process_alive, process_ids)), "all child processes to end")
+    wait_until(lambda: not any(map(is_process_running, process_ids)), "all child processes to end")
 
 
 def test_invalid_scenario_names_the_key(start_run):

@@ -37,6 +37,14 @@ def run_rankcast(*arguments, expected_code=0, **options):
     return run_command(RANKCAST, *arguments, expected_code=expected_code, **options)
 
 
+def is_process_running(process_id):
+    """Returns whether the process exists and is not a zombie."""
+    try:
+        return ") Z " not in Path(f"/proc/{process_id}/stat").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 class Process:
     """A background process. Its output goes to the files `output_stem`.stdout and `output_stem`.stderr."""
 
