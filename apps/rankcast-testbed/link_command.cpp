@@ -47,7 +47,7 @@ Result<int> run_link(const LinkArguments& arguments) {
                             .seed = arguments.seed});
   std::signal(SIGTERM, [](int /*signal_number*/) { std::_Exit(0); });
   print_line(fmt::format("listening on {}", relay.get_listen_address().to_string()));
-  reactor.run({});
+  reactor.run_loop({});
   return 0;
 }
 

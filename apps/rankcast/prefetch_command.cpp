@@ -36,7 +36,7 @@ uint64_t drive_prefetch(const PrefetchOptions& options, ProgressStyle progress_s
               .completed_bytes = progress.cached_bytes,
               .total_bytes = progress.size_bytes});
   });
-  loop.run(node, [&] { return node.get_result().has_value(); });
+  loop.run_node(node, [&] { return node.get_result().has_value(); });
   get_or_throw(*node.get_result());
   return node.get_progress().size_bytes;
 }

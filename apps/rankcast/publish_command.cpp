@@ -84,8 +84,8 @@ void run_publish(const PublishArguments& arguments) {
   loop.add_periodic_task(100ms, [&](TimePoint now) {
     progress_bar.add_sample(now, make_progress_sample(publisher.get_progress()));
   });
-  loop.run(publisher, [&] { return publisher.get_result().has_value(); });
-  executor.stop();
+  loop.run_node(publisher, [&] { return publisher.get_result().has_value(); });
+  executor.stop_threads();
   progress_bar.clear_line();
   print_result(arguments, get_or_throw(*publisher.get_result()), publisher.get_progress().origins,
                get_current_time() - start_time);

@@ -47,7 +47,7 @@ void run_node_with_progress(Node& node, const std::function<bool()>& is_finished
   loop.add_periodic_task(1s, [&](TimePoint now) {
     progress_bar.add_sample(now, {.label = "waiting", .note = describe_wait()});
   });
-  loop.run(node, is_finished);
+  loop.run_node(node, is_finished);
 }
 
 uint64_t get_unix_timestamp() {

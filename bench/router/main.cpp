@@ -35,7 +35,7 @@ std::shared_ptr<const Manifest> resolve_manifest(const SocketAddress& router_add
   node.resolver.resolve_name({name}, [&](TimePoint, const auto& result) { manifest = result.value(); });
   EventLoop loop;
   loop.add_socket(UdpSocket::open({.local_address = {router_address.ip}}).value());
-  loop.run(node, [&] { return manifest != nullptr; });
+  loop.run_node(node, [&] { return manifest != nullptr; });
   return manifest;
 }
 

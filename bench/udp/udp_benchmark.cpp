@@ -93,7 +93,7 @@ struct TimerNode final : Node {
 void print_timer_lateness() {
   constexpr size_t kSampleCount = 2000;
   TimerNode node;
-  EventLoop().run(node, [&] { return node.delays.size() == kSampleCount; });
+  EventLoop().run_node(node, [&] { return node.delays.size() == kSampleCount; });
   std::ranges::sort(node.delays);
   fmt::print("250 us deadline: late by {} us (p50), {} us (p99)\n", node.delays[kSampleCount / 2] / 1us,
              node.delays[kSampleCount * 99 / 100] / 1us);

@@ -73,7 +73,8 @@ struct AdminServer::State {
   std::jthread thread;
 };
 
-Result<std::unique_ptr<AdminServer>> AdminServer::start(const SocketAddress& address, AdminSource& source) {
+Result<std::unique_ptr<AdminServer>> AdminServer::start_server(const SocketAddress& address,
+                                                               AdminSource& source) {
   auto state = std::make_unique<State>();
   NativeAddress native = to_native_address(address);
   evconnlistener* listener = evconnlistener_new_bind(

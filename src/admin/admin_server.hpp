@@ -24,7 +24,7 @@ class AdminSource {
 class AdminServer {
  public:
   /// `source` must outlive the server. The process must ignore SIGPIPE.
-  static Result<std::unique_ptr<AdminServer>> start(const SocketAddress& address, AdminSource& source);
+  static Result<std::unique_ptr<AdminServer>> start_server(const SocketAddress& address, AdminSource& source);
   ~AdminServer();
 
   /// Returns the bound address, with the port that the kernel has assigned.

@@ -37,30 +37,30 @@ class Daemon final : private AdminSource {
   ~Daemon() override {
     workers_.post_to_all([this](size_t worker_index) { service_->shut_down(worker_index); });
     admin_server_.reset();
-    workers_.stop();
-    executor_.stop();
+    workers_.stop_threads();
+    executor_.stop_threads();
   }
 
-  Result<> start(const ServiceFactory& create_service) {
+  Result<> start_service(const ServiceFactory& create_service) {
     Result<std::unique_ptr<DaemonService>> service = create_service(
         {.config = initial_config_,
          .listen_address = listen_address_,
          .faces = make_face_options(role_, initial_config_.network_key),
          .file_system = file_system_,
          .executor = executor_,
-         .wake_worker = [this](size_t worker_index) { workers_.get_loop(worker_index).wake(); }});
+         .wake_worker = [this](size_t worker_index) { workers_.get_loop(worker_index).wake_node(); }});
     RANKCAST_RETURN_IF_ERROR(service);
     service_ = std::move(*service);
     std::string announcement = "listening on " + listen_address_.to_string();
     if (initial_config_.admin_address) {
       Result<std::unique_ptr<AdminServer>> admin_server =
-          AdminServer::start(*initial_config_.admin_address, *this);
+          AdminServer::start_server(*initial_config_.admin_address, *this);
       RANKCAST_RETURN_IF_ERROR(admin_server);
       admin_server_ = std::move(*admin_server);
       announcement += "\nadmin on " + admin_server_->get_address().to_string();
     }
     peer_resolver_.set_peers(initial_config_.peers);
-    workers_.start([this](size_t worker_index) -> Node& { return service_->get_node(worker_index); });
+    workers_.start_threads([this](size_t worker_index) -> Node& { return service_->get_node(worker_index); });
     spdlog::info("rankcast {} {} started on {}", RANKCAST_VERSION, to_string(role_),
                  listen_address_.to_string());
     print_line(announcement);
@@ -170,7 +170,7 @@ Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFa
     spdlog::warn(*warning);
 
   Daemon daemon(role, *config, std::move(*sockets));
-  RANKCAST_RETURN_IF_ERROR(daemon.start(create_service));
+  RANKCAST_RETURN_IF_ERROR(daemon.start_service(create_service));
   while (signals.wait_for_signal() == SIGHUP) daemon.reload_config(arguments);
   spdlog::info("shutting down");
   return {};

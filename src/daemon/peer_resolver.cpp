@@ -26,7 +26,7 @@ void PeerResolver::set_peers(std::vector<std::string> peers) {
   condition_.notify_one();
 }
 
-void PeerResolver::run(const std::stop_token& stop_token) {
+void PeerResolver::run_refresh_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const std::vector<std::string> texts = wait_for_refresh(stop_token);
     // Each result is reported at once, because the next lookup can block for seconds. Removed peers go last,

@@ -43,7 +43,7 @@ class PeerResolver {
     bool is_failing = false;
   };
 
-  void run(const std::stop_token& stop_token);
+  void run_refresh_loop(const std::stop_token& stop_token);
   std::vector<std::string> wait_for_refresh(const std::stop_token& stop_token);
   void refresh_peer(const std::string& text, Peer& peer) const;
   void report_addresses();
@@ -58,7 +58,7 @@ class PeerResolver {
   std::condition_variable_any condition_;
   std::vector<std::string> configured_texts_;
   bool has_new_configuration_ = false;
-  std::jthread thread_{[this](const std::stop_token& stop_token) { run(stop_token); }};
+  std::jthread thread_{[this](const std::stop_token& stop_token) { run_refresh_loop(stop_token); }};
 };
 
 }  // namespace rankcast

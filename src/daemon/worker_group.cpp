@@ -8,17 +8,17 @@ WorkerGroup::WorkerGroup(std::vector<UdpSocket> sockets) {
   for (UdpSocket& socket : sockets) loops_.emplace_back().add_socket(std::move(socket));
 }
 
-void WorkerGroup::start(const std::function<Node&(size_t worker_index)>& get_node) {
+void WorkerGroup::start_threads(const std::function<Node&(size_t worker_index)>& get_node) {
   for (size_t index = 0; index < loops_.size(); ++index) {
     threads_.emplace_back([this, index, get_node] {
       ::pthread_setname_np(::pthread_self(), fmt::format("rankcast-{}", index).c_str());
-      loops_[index].run(get_node(index));
+      loops_[index].run_node(get_node(index));
     });
   }
 }
 
-void WorkerGroup::stop() {
-  for (size_t index = 0; index < threads_.size(); ++index) loops_[index].stop();
+void WorkerGroup::stop_threads() {
+  for (size_t index = 0; index < threads_.size(); ++index) loops_[index].request_stop();
   threads_.clear();
 }
 

@@ -15,15 +15,15 @@ class WorkerGroup {
   explicit WorkerGroup(std::vector<UdpSocket> sockets);
   WorkerGroup(const WorkerGroup&) = delete;
   WorkerGroup& operator=(const WorkerGroup&) = delete;
-  ~WorkerGroup() { stop(); }
+  ~WorkerGroup() { stop_threads(); }
 
   [[nodiscard]] size_t get_worker_count() const { return loops_.size(); }
   [[nodiscard]] EventLoop& get_loop(size_t worker_index) { return loops_[worker_index]; }
 
-  void start(const std::function<Node&(size_t worker_index)>& get_node);
+  void start_threads(const std::function<Node&(size_t worker_index)>& get_node);
 
   /// Waits until each worker has run the tasks posted so far and has polled its node.
-  void stop();
+  void stop_threads();
 
   /// Thread-safe. Runs `task` once on each worker's thread.
   void post_to_all(const std::function<void(size_t worker_index)>& task);

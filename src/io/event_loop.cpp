@@ -17,7 +17,7 @@ namespace {
 /// A flooded socket delays timers and the other sockets by at most this many batches.
 constexpr size_t kMaxReceiveBatchesPerPoll = 4;
 
-/// Bounds the final polls of run(). Closing 100,000 faces takes thousands of polls.
+/// Bounds the final polls of run_node(). Closing 100,000 faces takes thousands of polls.
 constexpr Duration kMaxDrainTime = 2s;
 
 constexpr size_t kMaxEventCount = 64;
@@ -94,11 +94,11 @@ class EventLoop::Implementation {
 
   void post_task(Task task) { task_queue_.push_task(std::move(task)); }
 
-  void stop() {
+  void request_stop() {
     post_task([this](TimePoint /*now*/) { is_stopping_ = true; });
   }
 
-  void run(Node& node, const std::function<bool()>& is_finished) {
+  void run_node(Node& node, const std::function<bool()>& is_finished) {
     while (true) {
       const TimePoint deadline = poll_node(node, get_current_time());
       if (std::exchange(is_stopping_, false) || (is_finished && is_finished())) break;
@@ -232,8 +232,8 @@ EventLoop::~EventLoop() = default;
 uint16_t EventLoop::add_socket(UdpSocket socket) { return implementation_->add_socket(std::move(socket)); }
 void EventLoop::remove_socket(uint16_t socket_index) { implementation_->remove_socket(socket_index); }
 void EventLoop::post_task(Task task) { implementation_->post_task(std::move(task)); }
-void EventLoop::wake() { implementation_->post_task({}); }
-void EventLoop::stop() { implementation_->stop(); }
+void EventLoop::wake_node() { implementation_->post_task({}); }
+void EventLoop::request_stop() { implementation_->request_stop(); }
 void EventLoop::collect_metrics(MetricList& metrics) const { implementation_->collect_metrics(metrics); }
 
 void EventLoop::watch_descriptor(int descriptor, Task task) {
@@ -244,8 +244,8 @@ void EventLoop::add_periodic_task(Duration interval, Task task) {
   implementation_->add_periodic_task(interval, std::move(task));
 }
 
-void EventLoop::run(Node& node, const std::function<bool()>& is_finished) {
-  implementation_->run(node, is_finished);
+void EventLoop::run_node(Node& node, const std::function<bool()>& is_finished) {
+  implementation_->run_node(node, is_finished);
 }
 
 }  // namespace rankcast

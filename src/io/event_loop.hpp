@@ -1,5 +1,5 @@
 // Drives one Node with real sockets and the real clock. Only the methods marked thread-safe may be called
-// from another thread while run() is active.
+// from another thread while run_node() is active.
 #pragma once
 
 #include <functional>
@@ -25,25 +25,25 @@ class EventLoop {
   /// Closes the socket after the next Node::poll(). Later datagrams for it are dropped.
   void remove_socket(uint16_t socket_index);
 
-  /// Runs `task` whenever `descriptor` is readable. The descriptor must stay open while run() is active.
+  /// Runs `task` whenever `descriptor` is readable. The descriptor must stay open while run_node() is active.
   void watch_descriptor(int descriptor, Task task);
 
-  /// Drives `node` until stop() is called or `is_finished`, which is evaluated after each Node::poll(),
-  /// returns true. It then polls the node while work is due, for at most 2 s, so that all closing packets are
-  /// sent. It can be called again.
-  void run(Node& node, const std::function<bool()>& is_finished = {});
+  /// Drives `node` until request_stop() is called or `is_finished`, which is evaluated after each
+  /// Node::poll(), returns true. It then polls the node while work is due, for at most 2 s, so that all
+  /// closing packets are sent. It can be called again.
+  void run_node(Node& node, const std::function<bool()>& is_finished = {});
 
   /// Thread-safe. Runs `task` on the loop's thread, in submission order, and then polls the node.
   void post_task(Task task);
 
   /// Thread-safe. Makes the loop poll the node.
-  void wake();
+  void wake_node();
 
   /// Runs `task` on the loop's thread once per `interval`.
   void add_periodic_task(Duration interval, Task task);
 
-  /// Thread-safe. Makes run() return after the tasks that were posted earlier.
-  void stop();
+  /// Thread-safe. Makes run_node() return after the tasks that were posted earlier.
+  void request_stop();
 
   void collect_metrics(MetricList& metrics) const;
 

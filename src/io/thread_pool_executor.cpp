@@ -45,7 +45,7 @@ ThreadPoolExecutor::ThreadPoolExecutor(EventLoop& loop, size_t thread_count)
   RANKCAST_ASSERT(thread_count > 0);
 }
 
-ThreadPoolExecutor::~ThreadPoolExecutor() { stop(); }
+ThreadPoolExecutor::~ThreadPoolExecutor() { stop_threads(); }
 
 void ThreadPoolExecutor::submit_task(size_t queue_index, std::function<void()> work,
                                      std::function<void(TimePoint)> completion) {
@@ -64,7 +64,7 @@ void ThreadPoolExecutor::submit_task(size_t queue_index, std::function<void()> w
       });
 }
 
-void ThreadPoolExecutor::stop() {
+void ThreadPoolExecutor::stop_threads() {
   *is_stopped_ = true;
   workers_.clear();
 }

@@ -20,8 +20,8 @@ class ThreadPoolExecutor final : public Executor {
                    std::function<void(TimePoint)> completion) override;
 
   /// Waits for the running tasks, and discards all other tasks and completions. Call it from the loop's
-  /// thread, or after EventLoop::run() has returned, and before the node is destroyed.
-  void stop();
+  /// thread, or after EventLoop::run_node() has returned, and before the node is destroyed.
+  void stop_threads();
 
  private:
   class Worker;

@@ -83,12 +83,12 @@ FetchSession::FetchSession(EventLoop& loop, const Options& options)
 }
 
 FetchSession::~FetchSession() {
-  executor_.stop();
+  executor_.stop_threads();
   output_->remove_empty_staging();
 }
 
 Outcome FetchSession::run_fetch() {
-  loop_->run(node_, [this] { return node_.get_result().has_value(); });
+  loop_->run_node(node_, [this] { return node_.get_result().has_value(); });
   const Result<>& result = *node_.get_result();
   if (result) return {};
   return {node_.is_cancelled() ? Status::kCancelled : to_status(result.error().code), result.error().message};

@@ -56,7 +56,7 @@ Emulator::Emulator(EmulatorOptions options)
   }
   for (Worker& worker : workers_)
     threads_.push_back(
-        std::async(std::launch::async, &Reactor::run, &worker.get_reactor(), stop_source_.get_token()));
+        std::async(std::launch::async, &Reactor::run_loop, &worker.get_reactor(), stop_source_.get_token()));
 }
 
 void Emulator::start_measurement(TimePoint time_zero) {

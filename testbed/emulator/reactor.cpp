@@ -73,7 +73,7 @@ void Reactor::post_task(std::function<void(TimePoint)> task) {
   ::eventfd_write(task_event_.get(), 1);
 }
 
-void Reactor::run(const std::stop_token& stop_token) {
+void Reactor::run_loop(const std::stop_token& stop_token) {
   const std::stop_callback wake_on_stop(stop_token, [this] { ::eventfd_write(task_event_.get(), 1); });
   while (!stop_token.stop_requested()) {
     const TimePoint start_time = get_current_time();

@@ -1,5 +1,5 @@
 // One thread of the link emulator: its sockets, timers and fidelity counters.
-// Only post_task() may be called from another thread while run() is active.
+// Only post_task() may be called from another thread while run_loop() is active.
 #pragma once
 
 #include <mutex>
@@ -17,7 +17,7 @@ namespace rankcast::testbed {
 using DatagramReceiver =
     std::function<void(TimePoint receive_time, const SocketAddress& source, ByteSpan datagram)>;
 
-/// It must outlive Reactor::run() once it has been scheduled.
+/// It must outlive Reactor::run_loop() once it has been scheduled.
 struct Timer {
   std::function<void(TimePoint now)> callback;
   Duration min_interval{};  ///< Between two calls. A longer interval makes larger batches.
@@ -56,7 +56,7 @@ class Reactor {
   void post_task(std::function<void(TimePoint)> task);
 
   /// Returns after the tasks that were posted before the stop request.
-  void run(const std::stop_token& stop_token);
+  void run_loop(const std::stop_token& stop_token);
 
   [[nodiscard]] EmulatorRecord& get_counters() { return counters_; }
 

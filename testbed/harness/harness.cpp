@@ -75,7 +75,7 @@ class Harness {
     add_events(list_fault_events(scenario));
   }
 
-  RunRecord run() && {
+  RunRecord execute_run() && {
     set_up();
     const double initial_cpu_s = get_process_cpu_s();
     run_timeline();
@@ -330,7 +330,7 @@ RunRecord run_scenario(const Scenario& scenario, const RunOptions& options) {
   const TimePoint start_time = get_current_time();
   std::signal(SIGPIPE, SIG_IGN);  // A node can end during a request for its metrics.
   raise_descriptor_limit();
-  RunRecord record = Harness(scenario, options).run();
+  RunRecord record = Harness(scenario, options).execute_run();
   record.seed = scenario.seed;
   record.wall_time_s = to_seconds(get_current_time() - start_time);
   return record;

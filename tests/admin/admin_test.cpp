@@ -28,7 +28,7 @@ class ConstantSource final : public AdminSource {
 
 Result<json> serve_and_request_status(Result<json> status) {
   ConstantSource source(std::move(status));
-  const auto server = AdminServer::start(resolve_address("127.0.0.1:0").value(), source).value();
+  const auto server = AdminServer::start_server(resolve_address("127.0.0.1:0").value(), source).value();
   return request_status(server->get_address(), 60s);
 }
 

@@ -66,7 +66,7 @@ class EventLoopTest : public testing::Test {
   }
 
   void run_until_received(size_t count) {
-    loop.run(node, [&] { return node.received.size() >= count; });
+    loop.run_node(node, [&] { return node.received.size() >= count; });
   }
 
   [[nodiscard]] double get_metric(std::string_view name, const decltype(Metric::labels)& labels = {}) const {
@@ -154,7 +154,7 @@ TEST_F(EventLoopTest, RemovedSocketSendsItsLastDatagramsAndDropsLaterOnes) {
 TEST_F(EventLoopTest, NeverPollsBeforeTheDeadline) {
   constexpr size_t kPollCount = 50;
   node.poll_interval = 200us;
-  loop.run(node, [&] { return node.poll_times.size() == kPollCount; });
+  loop.run_node(node, [&] { return node.poll_times.size() == kPollCount; });
   for (size_t index = 1; index < kPollCount; ++index)
     EXPECT_GE(node.poll_times[index] - node.poll_times[index - 1], 200us);
 }
@@ -165,14 +165,14 @@ TEST_F(EventLoopTest, BusyNodeDoesNotStarvePeriodicTasks) {
   loop.add_periodic_task(1ms, [&](TimePoint /*now*/) {
     if (++call_count == 3) node.poll_interval.reset();
   });
-  loop.run(node, [&] { return call_count >= 3; });
+  loop.run_node(node, [&] { return call_count >= 3; });
   EXPECT_EQ(call_count, 3);
 }
 
 TEST_F(EventLoopTest, FinishesDueWorkAfterStop) {
   node.busy_poll_count = 1000;
-  loop.stop();
-  loop.run(node);
+  loop.request_stop();
+  loop.run_node(node);
   EXPECT_EQ(node.poll_times.size(), node.busy_poll_count);
 }
 
@@ -186,9 +186,9 @@ TEST_F(EventLoopTest, LosesNoWakeupAndStopsAfterEarlierTasks) {
       future.wait();
       loop.post_task([&](TimePoint /*now*/) { ++task_count; });
     }
-    loop.stop();
+    loop.request_stop();
   });
-  loop.run(node);
+  loop.run_node(node);
   EXPECT_EQ(task_count, 2000);
 }
 
@@ -203,7 +203,7 @@ TEST_F(EventLoopTest, ExecutorKeepsQueueOrderAndBlockedQueueDelaysNoOther) {
     executor.submit_task(1, [] {}, [&, number](TimePoint /*now*/) { completed.push_back(number); });
   }
   executor.submit_task(1, [] {}, [&](TimePoint /*now*/) { release.set_value(); });
-  loop.run(node, [&] { return completed.size() == 101; });
+  loop.run_node(node, [&] { return completed.size() == 101; });
   std::vector<int> expected(101);
   std::iota(expected.begin(), expected.end(), 0);
   EXPECT_EQ(completed, expected);
@@ -216,9 +216,9 @@ TEST_F(EventLoopTest, StoppedExecutorDiscardsCompletions) {
   bool is_completed = false;
   executor.submit_task(0, [&] { started.set_value(); }, [&](TimePoint /*now*/) { is_completed = true; });
   future.wait();
-  executor.stop();
-  loop.stop();
-  loop.run(node);
+  executor.stop_threads();
+  loop.request_stop();
+  loop.run_node(node);
   EXPECT_FALSE(is_completed);
 }
 

@@ -43,9 +43,9 @@ class LibraryTest : public testing::Test {
   }
 
   ~LibraryTest() override {
-    loop_.stop();
+    loop_.request_stop();
     thread_.join();
-    executor_.stop();
+    executor_.stop_threads();
   }
 
   [[nodiscard]] bool is_output_correct() const {
@@ -81,7 +81,7 @@ class LibraryTest : public testing::Test {
     UdpSocket socket = UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
     address = socket.get_local_address().to_string();
     loop_.add_socket(std::move(socket));
-    thread_ = std::thread([this] { loop_.run(*origin_); });
+    thread_ = std::thread([this] { loop_.run_node(*origin_); });
   }
 
   PosixFileSystem file_system_;
