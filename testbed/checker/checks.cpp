@@ -155,7 +155,7 @@ class FaultRunChecker {
       });
       if (is_corrupting) continue;
       add_violation(Property::kQuarantine, quarantine.observer_host_index,
-                    fmt::format("quarantined {}, which is honest",
+                    fmt::format("quarantined {}, which never corrupted a slice",
                                 scenario_->get_host_name(quarantine.neighbor_host_index)));
     }
   }

@@ -125,7 +125,7 @@ TEST(PlantedBugTest, ExplicitFailureFailsIfSuccessLeavesNoOutputFile) {
       is_violation_found(Property::kExplicitFailure, skip_disk_operation(DiskOperation::kRename, "output")));
 }
 
-TEST(PlantedBugTest, QuarantineFailsIfAnHonestRouterMarksWrongSlicesAsVerified) {
+TEST(PlantedBugTest, QuarantineFailsIfAFaultFreeRouterMarksWrongSlicesAsVerified) {
   CorruptionControl control{.probability = 0.001};
   const auto configure_router = [&](size_t, RouterOptions& options) {
     if (options.faces.payload_mode == PayloadMode::kOmitted) return;
