@@ -1,6 +1,5 @@
 #include "io/posix_file_system.hpp"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -113,19 +112,13 @@ Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) 
 }
 
 Result<std::vector<std::string>> PosixFileSystem::list_directory(const Path& path) {
-  // ThreadSanitizer does not see std::filesystem::directory_iterator open its descriptor, and reports a race.
-  const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(get_directory_path(path).c_str()),
-                                                      ::closedir);
-  if (!directory) return make_file_error("list directory", path);
   std::vector<std::string> names;
-  while (true) {
-    errno = 0;
-    const dirent* entry = ::readdir(directory.get());
-    if (entry == nullptr) break;
-    const std::string_view name = std::data(entry->d_name);
-    if (name != "." && name != "..") names.emplace_back(name);
+  std::error_code error;
+  std::filesystem::directory_iterator entry(get_directory_path(path), error);
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    names.push_back(entry->path().filename());
   }
-  if (errno != 0) return make_file_error("list directory", path);
+  if (error) return make_file_error("list directory", path, error.value());
   std::ranges::sort(names);
   return names;
 }
