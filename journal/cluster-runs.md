@@ -34,5 +34,13 @@ worst three machines showed 50 to 70% steal time.
 A stronger skew needs larger machines, or consoles on other machines than their router. The second would put 77% of a
 console's bytes into tunnels, and was not tried.
 
-The 6 GB run spreads its arrivals over 2,500 s. That is 1.4 times the release's rate per router, and the most that three
-machines sustain.
+## The 6 GB patch
+
+The first attempt used exactly 1% of the network: 6 edge routers on 3 machines, with 800 arrivals over 2,500 s. All
+fetches were correct, with 0.006% rank waste, but the run was invalid (p99 lag 22 ms) and p99 stretch was 1.31. The
+guess that the busiest machine would sustain its mean of 6 Gbit/s was wrong: arrivals took it above 8 Gbit/s, and it had
+54% steal time while the slowest consoles ran. The other two machines had a maximum stretch of 1.05, and the consoles
+that met the faults 1.10.
+
+The committed scenario spreads the same consoles over 50 edge routers, and starts them within 20 s. That keeps the
+release's 2 Gbit/s per router, but the consoles are closer to each other's position in the patch.

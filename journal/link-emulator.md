@@ -44,6 +44,24 @@ costs one cache-cold poll of a client: 25 us instead of 4.
 An overloaded emulator gives wrong figures, not only slow ones: with a p99 lag of 36 ms, the example's p99 stretch was
 1.70 instead of 1.06. That is the reason for exit code 3.
 
+## 40 Gbit/s on 32 cores
+
+`scenarios/emulator-capacity.toml` takes about 27 of 32 virtual cores. The table has every run in which the links carried
+over 41 Gbit/s. In a dozen other runs they carried 25 to 40 Gbit/s with a lag of 7 to 134 ms; other jobs shared the
+machine in most of those.
+
+| Variant | p99 lag in ms |
+|---|---|
+| Defaults: 32 threads, 2 workers per router | 5.5, 6.8, 7.7, 8.9 |
+| `--threads 24` | 6.0, 7.1, 8.3 |
+| A scheduler slice of 0.7 ms for the emulator threads, with 32 or 24 threads | 5.2, 6.8, 6.0, 8.4 |
+| Daemons under `SCHED_BATCH`, 24 threads | 13.4 |
+| `--router-threads 1`, with 32 and 22 threads | 4.2, 3.9 |
+
+Only fewer runnable threads made the run valid. It is not the default, because one worker is near its limit at 5 Gbit/s:
+three other runs with that option were invalid, at 26 to 38 Gbit/s. Pinning each emulator thread to a core raised the lag
+to 42 ms.
+
 ## Power loss on real files
 
 | Option | Assessment |
