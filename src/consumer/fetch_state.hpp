@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <list>
 #include <map>
 
 #include "coding/decoder.hpp"
@@ -107,7 +106,7 @@ struct GenerationFetch {
   ContentFetch* content = nullptr;
   GenerationKey key;
   Stage stage = Stage::kPending;
-  std::list<GenerationFetch*>::iterator pending_position;
+  std::multimap<uint64_t, GenerationFetch*>::iterator pending_position;
   StripeCounts full_ranks{};
   StripeCounts target_ranks{};
   StripeCounts outstanding_counts{};
@@ -175,7 +174,8 @@ struct ContentFetch {
   std::optional<Route> route;
   RejectionList rejections;
   std::map<GenerationIndex, GenerationFetch> generations;
-  std::list<GenerationFetch*> pending;
+  std::multimap<uint64_t, GenerationFetch*> pending;  ///< By round, then in the order of their requests.
+uint64_t current_round = 0; ///< That of the generation that started last.
   std::deque<Range> ranges;
   size_t active_count = 0;
   double expected_waste_slices = 0;  ///< Of the duplicate requests so far.

@@ -46,7 +46,7 @@ GenerationFetch& FetchTable::find_or_add_fetch(ContentFetch& content, Generation
   fetch.content = &content;
   fetch.key = {content.manifest->content_id, index};
   fetch.full_ranks = get_full_ranks(content.layout.get_generation_size(index));
-  fetch.pending_position = content.pending.insert(content.pending.end(), &fetch);
+  fetch.pending_position = content.pending.emplace(content.current_round, &fetch);
   if (content.layout.is_hash_page(index)) {
     fetch.target_ranks = fetch.full_ranks;
     set_stage(fetch, GenerationFetch::Stage::kActive);
@@ -109,6 +109,14 @@ void FetchTable::remove_fetch(GenerationFetch& fetch) {
   fetch.content->generations.erase(index);
 }
 
+void FetchTable::set_queue_position(const GenerationKey& key, size_t position) {
+  GenerationFetch* fetch = find_fetch(key);
+  if (fetch == nullptr || fetch->stage != GenerationFetch::Stage::kPending) return;
+  ContentFetch& content = *fetch->content;
+  content.pending.erase(fetch->pending_position);
+  fetch->pending_position = content.pending.emplace(content.current_round + position, fetch);
+}
+
 bool FetchTable::can_start_generation(const ContentFetch& content) const {
   const bool is_guaranteed = content.active_count < std::min(kGuaranteedGenerations, max_active_generations_);
   return content.has_startable_generation() &&
@@ -124,7 +132,7 @@ GenerationFetch& FetchTable::start_generation(ContentFetch& content) {
     fetch->target_ranks = fetch->full_ranks;
     if (range.begin == range.end) content.ranges.pop_front();
   } else {
-    fetch = content.pending.front();
+    std::tie(content.current_round, fetch) = *content.pending.begin();
   }
   if (fetch->stage == GenerationFetch::Stage::kPending) request_expected_hash(*fetch);
   set_stage(*fetch, GenerationFetch::Stage::kActive);

@@ -26,7 +26,8 @@ class FetchTable {
   /// Gives the hashes in a verified page to its dependents, and removes the fetch.
   void complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation);
 
-  [[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
+  void set_queue_position(const GenerationKey& key, size_t position);
+[[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
 
   /// Activates the content's next generation. Requires can_start_generation().
   GenerationFetch& start_generation(ContentFetch& content);
