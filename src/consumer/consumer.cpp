@@ -26,7 +26,9 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
   implementation_->needs_scheduling_ = true;
 }
 
-void Consumer::set_queue_position(const GenerationKey& key, size_t position) { implementation_->fetches_.set_queue_position(key, position); }
+void Consumer::set_queue_position(const GenerationKey& key, size_t position) {
+  implementation_->fetches_.set_queue_position(key, position);
+}
 
 void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                              GenerationIndex end) {

@@ -75,10 +75,10 @@ class Consumer {
                           std::optional<StripeCounts> required_ranks = std::nullopt);
 
   /// Orders a generation that has not started by its `position` in its requester's own queue, so that
-/// requesters take turns. Otherwise generations start in the order of their requests.
-void set_queue_position(const GenerationKey& key, size_t position);
+  /// requesters take turns. Otherwise generations start in the order of their requests.
+  void set_queue_position(const GenerationKey& key, size_t position);
 
-/// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
+  /// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
   /// ascending order. Ranges of different contents advance in turn.
   void request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                      GenerationIndex end);

@@ -175,7 +175,7 @@ struct ContentFetch {
   RejectionList rejections;
   std::map<GenerationIndex, GenerationFetch> generations;
   std::multimap<uint64_t, GenerationFetch*> pending;  ///< By round, then in the order of their requests.
-uint64_t current_round = 0; ///< That of the generation that started last.
+  uint64_t current_round = 0;                         ///< That of the generation that started last.
   std::deque<Range> ranges;
   size_t active_count = 0;
   double expected_waste_slices = 0;  ///< Of the duplicate requests so far.

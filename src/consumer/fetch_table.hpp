@@ -27,7 +27,7 @@ class FetchTable {
   void complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation);
 
   void set_queue_position(const GenerationKey& key, size_t position);
-[[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
+  [[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
 
   /// Activates the content's next generation. Requires can_start_generation().
   GenerationFetch& start_generation(ContentFetch& content);

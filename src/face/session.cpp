@@ -110,6 +110,10 @@ void Session::reject_interest(TimePoint now, RequestId request_id, const Nack& n
   OpenInterest* open_interest = sender_.find_interest(request_id);
   if (open_interest == nullptr) return;
   sender_.remove_interest(*open_interest);
+  if (is_serving_client() &&
+      (nack.reason == NackReason::kOverloaded || nack.reason == NackReason::kCancelled)) {
+    interest_throttle_.count_wasted_interest(now, sender_.get_next_sequence_number());
+  }
   send_frame(now, NackFrame{request_id, nack}, Urgency::kRedundant);
 }
 

@@ -6,6 +6,7 @@
 #include "face/data_receiver.hpp"
 #include "face/data_sender.hpp"
 #include "face/handshake.hpp"
+#include "face/interest_throttle.hpp"
 #include "face/liveness_monitor.hpp"
 #include "face/rtt_estimator.hpp"
 #include "face/stream_receiver.hpp"
@@ -133,6 +134,7 @@ class Session {
 
   TimePoint control_time_ = kNoDeadline;
   TimePoint stream_pause_end_time_;
+  InterestThrottle interest_throttle_;
   TimePoint tail_probe_base_time_;
   int tail_probe_count_ = 0;
   int retransmission_count_ = 0;  // Since the last packet from the neighbor.

@@ -130,6 +130,10 @@ void Session::validate_path(TimePoint now, const NetworkPath& path, const Contro
 bool Session::handle_stream_section(TimePoint now, size_t stream, const StreamSection& section) {
   if (section.ack && !stream_senders_[stream].handle_ack(*section.ack)) return false;
   if (section.chunks.empty()) return true;
+  if (stream == kTransferStream && interest_throttle_.is_exhausted(now)) {
+    context_->counters.count_drop(FaceDropReason::kInterestLimit);
+    return true;  // The chunks are not acknowledged, so the client repeats them.
+  }
   StreamReceiver& receiver = stream_receivers_[stream];
   for (const StreamChunk& chunk : section.chunks) receiver.add_chunk(chunk);
   const bool is_valid = receiver.deliver_records([&](ByteSpan record) {

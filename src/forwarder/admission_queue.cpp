@@ -175,13 +175,14 @@ void AdmissionQueue::preempt_for_starved_contents() {
     data_.queue.emplace(round, key);
   };
   std::ranges::sort(admitted);
-  const Round final_round = data_.queue.rbegin()->first + 1;
+
   for (const GenerationKey& starved_key : starved_keys) {
     const GenerationKey victim = admitted.back().second;
     admitted.pop_back();
     entries_.at(victim).charge.reset();
     --data_.admitted_count;
-    requeue_entry(victim, final_round);
+    // The victim has had its turn in the queue. At the end, it would wait for a greedy requester's backlog.
+    requeue_entry(victim, current_round_ + 1);
     requeue_entry(starved_key, 0);
     delegate_->handle_preemption(victim);
   }

@@ -185,7 +185,9 @@ void Forwarder::merge_demand(const Demand& demand, const std::shared_ptr<const M
 
 void Forwarder::request_upstream(const GenerationKey& key, const PitEntry& entry) {
   consumer_.request_generation(entry.get_manifest(), key.index, entry.get_required_ranks());
-if (!entry.get_demands().empty()) { consumer_.set_queue_position(key, pit_.get_demand_count(entry.get_demands().begin()->first.face)); }
+  if (!entry.get_demands().empty()) {
+    consumer_.set_queue_position(key, pit_.get_demand_count(entry.get_demands().begin()->first.face));
+  }
 }
 
 void Forwarder::start_disk_read(TimePoint start_time, const GenerationKey& key, const Manifest& manifest) {

@@ -114,6 +114,17 @@ TEST_F(FaceTest, FollowsOneHundredNatRebindingsOnOneSession) {
   EXPECT_EQ(responder_->up_count, 1);
 }
 
+TEST_F(FaceTest, ThrottlesAClientThatCancelsEveryInterest) {
+  start_nodes(Role::kClient);
+  responder_->is_answering = false;
+  for (int index = 0; index < 1000; ++index)
+    initiator_->faces.abandon_request(initiator_->face_id, request_generations(1));
+  network_.run_for(1s);
+  EXPECT_GE(responder_->cancel_count, 512);
+  EXPECT_LT(responder_->cancel_count, 700);
+  EXPECT_TRUE(network_.run_until([&] { return responder_->cancel_count == 1000; }, 12s));
+}
+
 TEST_F(FaceTest, BoundsTheInterestsOfOneClient) {
   start_nodes(Role::kClient);
   size_t count = 0;
