@@ -50,7 +50,7 @@ Directed tests found the faults that the random ones did not:
 |---|---|---|
 | P1: the staging files of a stalled fetch are removed and a second fetch starts. The first renames the second's partial file | Exit code 0 with a wrong output | Fixed in `dc1b2f8` |
 | Open Interests were limited per session only | 1,000 sessions grew a router with an 8 MiB cache by 164 MiB | 46 MiB after `e82cefb` |
-| Clients that request and do not receive pin the cache, and starve other clients' misses | A cold 10 MB fetch takes 0.1 s alone, 13 to 15 s beside one such session, and times out beside 64 | `tests/e2e/test_faulty_client.py` reproduces it |
+| Clients that request and do not receive pin the cache, and starve other clients' misses | A cold 10 MB fetch takes 0.1 s alone, 13 to 15 s beside one such session, and times out beside 64 | Fixed in `710c492`, "Stop slow readers from starving cache misses". `tests/e2e/test_faulty_client.py` tests it |
 
 Before its first commit, that test's warm-up for 64 sessions went from 256 rounds to 64, because the Python client
 needed over 120 s for 256, and its cases began to share their origins.
@@ -65,6 +65,13 @@ of each hop. The ratios are to the median loss-free time:
 | 1 MB | 20 | 1.40, 1.64 | 1.43, 1.92 |
 | 10 MB | 8 | 1.16, 1.44 | 1.26, 1.46 |
 | 50 MB | 3 | 1.07, 1.09 | 1.05, 1.08 |
+
+## Final code
+
+On `0cabb32`, seeds 2001 to 2032, 513, 514, 516 and 520 each ran once with the command above, at a load average of 4 to
+23. The 36 runs had 14,771 commands, 3,869 faults and no violation. Each run's longest stall had a median of 0.66 s
+and a maximum of 2.12 s. The four seeds that once failed gave at most 0.91 s. The load was lower than before, so
+the cause of their stalls remains unproven.
 
 ## Second client
 
