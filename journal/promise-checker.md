@@ -38,3 +38,14 @@ unchanged: that client had seen no mismatch.
 Each check has a test that plants a bug through a simulator hook and expects a violation within seeds 0 to 99. The first
 P1 bug, a client disk that silently drops writes to the staging file, produced no wrong output in 100 seeds. The planted
 bug now alters the file just before its rename.
+
+## Seeds 10000 to 19999
+
+Three seeds failed at commit 0cabb32.
+
+- 14429 (P3), fixed. The client excluded a quarantined router that was honest again, while its other router waited
+  forever on a corrupting parent. Quarantined hops are now usable once requests on every other hop have waited 4 s.
+- 19376 (one PIT entry remains), not fixed. It passes after that change, which alters the trace. The likely cause:
+  a router keeps requesting upstream for an idle partial entry, so the 5 s idle lifetimes of successive routers add up.
+  The new trace drains 8.5 s after the last fetch, and the limit is 10 s.
+- 16175 (P4, 2.3 times the loss-free time at 10% loss on every link), not investigated. It fails after that change.

@@ -3,6 +3,12 @@
 #include "consumer/path_scheduler.hpp"
 
 namespace rankcast {
+namespace {
+
+// A hop whose requests wait this long may have no working upstream, so quarantined hops become usable.
+constexpr Duration kStallTimeout = 4s;
+
+}  // namespace
 
 NextHop* NextHopTable::find_or_add_hop(FaceId face_id) {
   if (const auto entry = hops_.find(face_id); entry != hops_.end()) return &entry->second;
@@ -58,7 +64,10 @@ std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, ContentFetch
       hops.push_back(hop);
   }
   const auto is_quarantined = [now](const NextHop* hop) { return now < hop->quarantine_end_time; };
-  if (!std::ranges::all_of(hops, is_quarantined)) std::erase_if(hops, is_quarantined);
+  const auto is_healthy = [&](const NextHop* hop) {
+    return !is_quarantined(hop) && std::max(hop->mean_wait, hop->oldest_wait) < kStallTimeout;
+  };
+  if (std::ranges::any_of(hops, is_healthy)) std::erase_if(hops, is_quarantined);
   return hops;
 }
 
