@@ -8,8 +8,10 @@
 namespace rankcast {
 namespace {
 
-// An overloaded table returns to its driver after this many faces, so that feedback is still received.
+// An overloaded table returns to its driver after this many faces or slices. Otherwise sending outpaces
+// receiving, and the socket drops feedback and upstream Data.
 constexpr size_t kMaxFacesPerPoll = 32;
+constexpr size_t kMaxSlicesPerPoll = 4 * kMaxBurstDatagrams;
 
 }  // namespace
 
@@ -99,8 +101,10 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   table.now = now;
   table.context.has_notified_listeners = false;
   table.endpoint.send_replies(sink);
+  const uint64_t slice_limit = table.context.counters.slices_sent + kMaxSlicesPerPoll;
   for (size_t count = 0; count < kMaxFacesPerPoll && table.registry.get_next_deadline() <= now; ++count) {
     table.poll_face(table.registry.get_next_due_face(), sink);
+    if (table.context.counters.slices_sent >= slice_limit) break;
   }
   return table.context.has_notified_listeners ? now : table.registry.get_next_deadline();
 }
