@@ -25,23 +25,34 @@ constexpr Duration kObservationLifetime = 1s;
 constexpr Duration kExclusionTime = 1s;
 constexpr Duration kRestrictionTime = 5s;
 
+/// More than the paths of one console.
+constexpr size_t kManyFacesCount = 8;
+
 }  // namespace
 
 std::vector<ShedDecision> PinLimiter::select_faces(TimePoint now, std::span<const FaceUsage> faces,
-                                                   size_t shared_count) {
+                                                   size_t shared_count, size_t max_address_count) {
   struct AddressUsage {
     size_t answer_count = 0;
+    size_t pinning_face_count = 0;
     size_t granted_count = 0;
   };
   std::map<IpAddress, AddressUsage> addresses;
-  for (const FaceUsage& face : faces) addresses[face.address].answer_count += face.answer_count;
+  for (const FaceUsage& face : faces) {
+    addresses[face.address].answer_count += face.answer_count;
+    addresses[face.address].pinning_face_count += face.answer_count > 0 ? 1 : 0;
+  }
 
   std::vector<ShedDecision> decisions;
   for (const FaceUsage& face : faces) {
     const size_t address_share = (shared_count + addresses.size() - 1) / addresses.size();
     AddressUsage& address = addresses[face.address];
-    const std::optional<size_t> justified_count =
+    std::optional<size_t> justified_count =
         observe_face(now, face, shared_count == 0 ? 0 : kMaxUnconfirmedCount);
+    if (face.answer_count > 0 && address.pinning_face_count >= kManyFacesCount &&
+        address.answer_count > max_address_count) {
+      justified_count = 0;
+    }
     if (!justified_count || address.answer_count <= address_share) continue;
     const size_t retained_count = *justified_count + (address.granted_count++ < address_share ? 1 : 0);
     observations_.at(face.face_id).answer_count = retained_count;

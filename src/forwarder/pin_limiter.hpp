@@ -27,10 +27,10 @@ class PinLimiter {
  public:
   /// Returns the faces that must release answers, and restricts their new Interests for a few seconds. The
   /// addresses of `faces` divide `shared_count` generations equally, however slowly they read them. If it is
-  /// 0,
-  /// only completed answers justify memory.
-  std::vector<ShedDecision> select_faces(TimePoint now, std::span<const FaceUsage> faces,
-                                         size_t shared_count);
+  /// 0, only completed answers justify memory. No rate justifies more than `max_address_count` answers on the
+  /// many faces of one address.
+  std::vector<ShedDecision> select_faces(TimePoint now, std::span<const FaceUsage> faces, size_t shared_count,
+                                         size_t max_address_count);
 
   /// Returns the most open Interests that the face may have, or nullopt if it is not restricted.
   [[nodiscard]] std::optional<size_t> find_interest_limit(TimePoint now, FaceId face_id) const;

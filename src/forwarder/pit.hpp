@@ -76,6 +76,7 @@ class Pit {
 
   [[nodiscard]] PitEntry* find_entry(const GenerationKey& key);
   [[nodiscard]] const EntryMap& get_entries() const { return entries_; }
+  [[nodiscard]] size_t get_address_count() const { return address_loads_.size(); }
   [[nodiscard]] size_t get_demand_count() const { return demand_count_; }
   [[nodiscard]] size_t get_demand_count(const WorkerFaceId& face) const;
   [[nodiscard]] size_t get_demand_count(const IpAddress& client_address) const;

@@ -119,7 +119,8 @@ void ServingWorker::handle_forwarder_message(TimePoint now, const ShedRequest& r
     usages.push_back({face_id, get_quota_address(face.path.remote.ip), count_answered_interests(face_id),
                       face.bytes_sent, face.smoothed_rtt});
   }
-  for (const auto& [face_id, retained_count] : pin_limiter_.select_faces(now, usages, request.shared_count)) {
+  for (const auto& [face_id, retained_count] :
+       pin_limiter_.select_faces(now, usages, request.shared_count, request.max_address_count)) {
     const size_t open_count = faces_.get_open_interest_count(face_id);
     faces_.shed_answers(face_id, retained_count, kOverloadNack);
     // The face's waiting Interests would pin the released memory again.

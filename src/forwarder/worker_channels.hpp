@@ -33,6 +33,7 @@ struct DemandReply {
 /// Asks a worker to release generations that its faces pin without consuming them.
 struct ShedRequest {
   size_t shared_count = 0;  ///< See PinLimiter::select_faces().
+  size_t max_address_count = SIZE_MAX;
 };
 
 using ForwarderMessage = std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice>;
