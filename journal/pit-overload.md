@@ -46,3 +46,18 @@ Isolation costs honest consoles 0.05 of stretch on a cache that small, and nothi
 - Re-verification first fetched a reported generation through the PIT. Behind a corrupt parent that request never ended,
   which 16 of 3,000 fault seeds found. It now checks only cached copies, and the router's own requests have an owner
   or a timeout.
+
+## Greedy clients on a router that is short of CPU time
+
+`test_faulty_client.py` passed in optimized builds and failed 3 cases under ThreadSanitizer, which slows the router until 64
+sessions saturate it. The limits of the test stayed. Measured on real processes with that build; the times are those of an
+honest 10 MB fetch beside the worst behavior, `request_at_maximum_rate`. Each row adds to the previous ones.
+
+| Change | Runs that failed | The others |
+|---|---|---|
+| Throttle cancelled and rejected Interests; requeue a preempted entry at the front. This fixed the other two behaviors | 3 of 12 | 3-37 s |
+| Return to the socket after 208 slices instead of 1,664 | 1 of 6 | 9-24 s |
+| Shed an address whose many faces pin half of the cache while another address waits | 0 of 12 | 2-11 s |
+
+The second change was expected to be enough, because the honest client saw "no response". The larger cause was memory:
+sessions that keep completing cache hits justified every pin by their rate.

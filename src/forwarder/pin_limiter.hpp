@@ -30,7 +30,7 @@ class PinLimiter {
   /// 0, only completed answers justify memory. No rate justifies more than `max_address_count` answers on the
   /// many faces of one address.
   std::vector<ShedDecision> select_faces(TimePoint now, std::span<const FaceUsage> faces, size_t shared_count,
-                                         size_t max_address_count);
+                                         size_t max_address_count = SIZE_MAX);
 
   /// Returns the most open Interests that the face may have, or nullopt if it is not restricted.
   [[nodiscard]] std::optional<size_t> find_interest_limit(TimePoint now, FaceId face_id) const;
