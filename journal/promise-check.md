@@ -66,12 +66,14 @@ of each hop. The ratios are to the median loss-free time:
 | 10 MB | 8 | 1.16, 1.44 | 1.26, 1.46 |
 | 50 MB | 3 | 1.07, 1.09 | 1.05, 1.08 |
 
-## Final code
+## Repeated check
 
 On `0cabb32`, seeds 2001 to 2032, 513, 514, 516 and 520 each ran once with the command above, at a load average of 4 to
 23. The 36 runs had 14,771 commands, 3,869 faults and no violation. Each run's longest stall had a median of 0.66 s
 and a maximum of 2.12 s. The four seeds that once failed gave at most 0.91 s. The load was lower than before, so
 the cause of their stalls remains unproven.
+
+On `05d852f`, after the last changes to fairness and quarantine, 12 further seeds from 3001 had no violation.
 
 ## Second client
 
