@@ -42,18 +42,23 @@ def format_toml(value: Any) -> str:
 
 @dataclass(frozen=True)
 class FetchCase:
-    """Each access link ends at its own router, which has a backbone link to each of two origins."""
+    """Each access link ends at its own router. Backbone links join it to two origins, directly or through a
+    core router."""
 
     seed: int
     size_bytes: int
     access_links: list[Link]
     backbone: Link = field(default_factory=BACKBONE.copy)
+    has_core_router: bool = False
 
     def format_scenario(self, output: str) -> str:
         names = [f"path{index}" for index in range(len(self.access_links))]
-        routers = [{"name": name, "role": "router", "count": 1, "cache_mib": 1024} for name in names]
-        links = [{"downstream": name, "upstream": "origin", "link_class": "backbone", "degree": 2}
-                 for name in names]
+        parents = dict.fromkeys(names, "origin")
+        if self.has_core_router:
+            parents = dict.fromkeys(names, "core") | {"core": "origin"}
+        routers = [{"name": name, "role": "router", "count": 1, "cache_mib": 1024} for name in parents]
+        links = [{"downstream": name, "upstream": parent, "link_class": "backbone",
+                  "degree": 2 if parent == "origin" else 1} for name, parent in parents.items()]
         return SCENARIO_TEMPLATE.format(
             seed=self.seed,
             size_bytes=self.size_bytes,

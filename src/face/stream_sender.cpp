@@ -4,6 +4,8 @@ namespace rankcast {
 namespace {
 
 // A small chunk travels in this many consecutive packets, so that one loss does not block the stream.
+// Once retransmitted, it travels in every packet: it blocks the stream, and a loss burst can cover any fixed
+// number of copies.
 constexpr uint32_t kRedundantSendCount = 3;
 constexpr size_t kMaxRedundantChunkBytes = 700;
 
@@ -45,11 +47,13 @@ std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeo
   for (size_t index = 0; index < in_flight_.size(); ++index) {
     Chunk& chunk = in_flight_[index];
     const bool is_due = chunk.get_retransmission_time(timeout) <= now;
-    const bool is_redundant = !chunk.is_acknowledged && chunk.send_count < kRedundantSendCount &&
+    const bool is_redundant = !chunk.is_acknowledged &&
+                              (chunk.is_retransmitted || chunk.send_count < kRedundantSendCount) &&
                               chunk.bytes.size() <= kMaxRedundantChunkBytes;
     if ((!is_due && !is_redundant) || chunk.bytes.size() + kMaxChunkHeaderBytes > budget_bytes) continue;
     budget_bytes -= chunk.bytes.size() + kMaxChunkHeaderBytes;
-    chunk.send_count = is_due ? 1 : chunk.send_count + 1;
+    ++chunk.send_count;
+    chunk.is_retransmitted = chunk.is_retransmitted || is_due;
     chunk.last_send_time = now;
     chunk.is_lost = false;
     chunks.push_back({first_number_ + index, chunk.bytes});

@@ -38,6 +38,7 @@ class StreamSender {
     uint32_t send_count = 1;
     bool is_acknowledged = false;
     bool is_lost = false;
+    bool is_retransmitted = false;
 
     [[nodiscard]] TimePoint get_retransmission_time(Duration timeout) const;
   };

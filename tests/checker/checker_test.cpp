@@ -26,6 +26,12 @@ TEST_P(FixedSeedTest, KeepsAllPromises) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(uint64_t{0}, kFixedSeedCount, kSeedsPerTest));
 
+// Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
+TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const Violation& violation : check_seed(16175).violations) ADD_FAILURE() << violation.message;
+}
+
 TEST(LossScenarioTest, BothVariantsHaveTheSameLinks) {
   for (uint64_t seed = 0; seed < kSeedsPerTest; ++seed) {
     const auto lossy =
