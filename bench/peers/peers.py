@@ -23,11 +23,15 @@ class Content:
     """Random bytes, as a file for nginx and as a published store for an origin."""
 
     def __init__(self, directory: Path, size_bytes: int, log_path: Path) -> None:
-        directory.mkdir()
+        """Creates `directory`, or reuses it if an earlier run has published `size_bytes` there."""
         self.directory = directory
         self.path = directory / "patch.bin"
         self.trust_option = f"--trust={directory}/publisher.pub"
         self.network_key_option = f"--network-key={directory}/network.key"
+        marker_path = directory / f"published-{size_bytes}"
+        if marker_path.exists():
+            return
+        directory.mkdir()
         subprocess.run(["dd", "if=/dev/urandom", f"of={self.path}", "bs=1M", f"count={size_bytes}B",
                         "status=none"], check=True)
         subprocess.run([RANKCAST, "keygen", directory], check=True, stdout=subprocess.DEVNULL)
@@ -38,6 +42,7 @@ class Content:
             read_line(namespace.start_process(
                 [RANKCAST, "publish", self.path, CONTENT_NAME, f"--key={directory}/publisher.key", "--json",
                  self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
+        marker_path.touch()
 
     def start_origin(self, namespace: Namespace, address: str, store_directory: Path) -> None:
         read_line(namespace.start_process(

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <cstring>
+#include <latch>
 #include <thread>
 
 #include "base/random.hpp"
@@ -20,6 +21,7 @@ namespace {
 constexpr size_t kStoreGenerationCount = 4096;
 constexpr size_t kHeaderBytes = 17;
 constexpr size_t kDatagramBytes = kHeaderBytes + kSliceBytes + sizeof(uint32_t);
+constexpr size_t kBatchPayloadBytes = kGenerationSize * kSliceBytes;
 
 enum class SliceKind : uint8_t { kSystematic, kDense };
 
@@ -106,27 +108,53 @@ class SocketPair {
   std::jthread receiver_thread_;
 };
 
+double measure_send_rate(BatchBuilder& builder, SocketPair& sockets, SliceKind kind, size_t burst_packets) {
+  return measure_gbps_per_core([&] {
+    sockets.send_batch(builder.build_batch(kind), burst_packets);
+    return kBatchPayloadBytes;
+  });
+}
+
 void measure_send_path(BatchBuilder& builder, SliceKind kind, std::string_view label) {
-  constexpr size_t kBatchPayloadBytes = kGenerationSize * kSliceBytes;
   fmt::print("{:10} slices, not sent:          {:5.1f}\n", label, measure_gbps_per_core([&] {
                builder.build_batch(kind);
                return kBatchPayloadBytes;
              }));
   for (const size_t burst_packets : {1, 4, 8, 32}) {
     SocketPair sockets;
-    const double rate_gbps = measure_gbps_per_core([&] {
-      sockets.send_batch(builder.build_batch(kind), burst_packets);
-      return kBatchPayloadBytes;
-    });
+    const double rate_gbps = measure_send_rate(builder, sockets, kind, burst_packets);
     fmt::print("{:10} slices, {:2} per system call: {:5.1f} ({:.0f}% received)\n", label, burst_packets,
                rate_gbps, sockets.get_received_percent());
   }
 }
 
+/// Each sender has its own store and sockets, so the senders share only the kernel and the hardware.
+void measure_scaling(size_t sender_count) {
+  std::latch start_latch(static_cast<ptrdiff_t>(sender_count));
+  std::atomic<double> total_gbps = 0;
+  std::vector<std::jthread> senders(sender_count);
+  for (std::jthread& sender : senders) {
+    sender = std::jthread([&] {
+      BatchBuilder builder;
+      SocketPair sockets;
+      start_latch.arrive_and_wait();
+      total_gbps += measure_send_rate(builder, sockets, SliceKind::kSystematic, kGenerationSize);
+    });
+  }
+  senders.clear();
+  fmt::print("{} concurrent senders: {:.1f} Gbit/s per core\n", sender_count,
+             total_gbps / static_cast<double>(sender_count));
+}
+
 }  // namespace
 }  // namespace rankcast
 
-int main() {
+/// The optional argument is a sender count, and selects only the measurement of that many concurrent senders.
+int main(int argument_count, char** arguments) {
+  if (argument_count > 1) {
+    rankcast::measure_scaling(std::stoul(arguments[1]));
+    return 0;
+  }
   rankcast::BatchBuilder builder;
   fmt::print("Gbit/s of payload per core\nSHA-256 of generations: {:.1f}\n",
              rankcast::measure_gbps_per_core([&] { return builder.hash_generation(); }));

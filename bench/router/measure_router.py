@@ -158,6 +158,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="builds of rankcast whose routers are measured alternately")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--size-bytes", type=int, default=6_000_000_000)
+    parser.add_argument("--content-directory", type=Path, help="keeps the published content for later runs")
     parser.add_argument("--log", type=Path, default=Path(os.devnull), help="receives every process's stderr")
     return parser.parse_args()
 
@@ -168,7 +169,8 @@ def main() -> None:
             for index in range(len(arguments.routers) if name in ROUTER_CASES else 1)]
     results: dict[tuple[str, int], list[Figures]] = {row: [] for row in rows}
     with tempfile.TemporaryDirectory(prefix="rankcast-bench-") as directory:
-        content = Content(Path(directory) / "content", arguments.size_bytes, arguments.log)
+        content_directory = arguments.content_directory or Path(directory) / "content"
+        content = Content(content_directory.resolve(), arguments.size_bytes, arguments.log)
         for name, index in rows * arguments.repeats:
             with contextlib.ExitStack() as cleanup:
                 namespace = Namespace(cleanup, arguments.log)
