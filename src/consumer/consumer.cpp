@@ -10,9 +10,10 @@ Consumer::Consumer(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerO
 Consumer::~Consumer() = default;
 
 void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifest, GenerationIndex index,
-                                  std::optional<StripeCounts> required_ranks) {
+                                  std::optional<StripeCounts> required_ranks, size_t queue_position) {
   FetchTable& fetches = implementation_->fetches_;
-  GenerationFetch& fetch = fetches.find_or_add_fetch(fetches.find_or_add_content(manifest), index);
+  GenerationFetch& fetch =
+      fetches.find_or_add_fetch(fetches.find_or_add_content(manifest), index, queue_position);
   fetch.is_requested = true;
   const StripeCounts previous_ranks = fetch.target_ranks;
   const StripeCounts ranks = required_ranks.value_or(fetch.full_ranks);
@@ -24,10 +25,6 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
     fetches.set_stage(fetch, GenerationFetch::Stage::kActive);
   fetches.queue_update(fetch);
   implementation_->needs_scheduling_ = true;
-}
-
-void Consumer::set_queue_position(const GenerationKey& key, size_t position) {
-  implementation_->fetches_.set_queue_position(key, position);
 }
 
 void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,

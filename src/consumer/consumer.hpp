@@ -70,13 +70,12 @@ class Consumer {
 
   /// Requests one data generation or hash page; the hash pages that verify it are fetched automatically.
   /// `required_ranks` below full rank permit a partial result, but spare upstream capacity still fills the
-  /// generation. nullopt means full rank. A repeated call can only raise the ranks.
+  /// generation. nullopt means full rank. `queue_position` is the number of generations that the same
+  /// requester already waits for, and makes requesters take turns. A repeated call can only raise the ranks
+  /// and advance the start.
   void request_generation(const std::shared_ptr<const Manifest>& manifest, GenerationIndex index,
-                          std::optional<StripeCounts> required_ranks = std::nullopt);
-
-  /// Orders a generation that has not started by its `position` in its requester's own queue, so that
-  /// requesters take turns. Otherwise generations start in the order of their requests.
-  void set_queue_position(const GenerationKey& key, size_t position);
+                          std::optional<StripeCounts> required_ranks = std::nullopt,
+                          size_t queue_position = 0);
 
   /// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
   /// ascending order. Ranges of different contents advance in turn.

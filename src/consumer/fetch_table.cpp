@@ -38,15 +38,23 @@ void FetchTable::remove_idle_contents() {
   });
 }
 
-GenerationFetch& FetchTable::find_or_add_fetch(ContentFetch& content, GenerationIndex index) {
+GenerationFetch& FetchTable::find_or_add_fetch(ContentFetch& content, GenerationIndex index,
+                                               size_t queue_position) {
   RANKCAST_ASSERT(index < content.layout.get_generation_count());
   const auto [entry, is_new] = content.generations.try_emplace(index);
   GenerationFetch& fetch = entry->second;
-  if (!is_new) return fetch;
+  const uint64_t round = content.current_round + queue_position;
+  if (!is_new) {
+    if (fetch.stage == GenerationFetch::Stage::kPending && round < fetch.pending_position->first) {
+      content.pending.erase(fetch.pending_position);
+      fetch.pending_position = content.pending.emplace(round, &fetch);
+    }
+    return fetch;
+  }
   fetch.content = &content;
   fetch.key = {content.manifest->content_id, index};
   fetch.full_ranks = get_full_ranks(content.layout.get_generation_size(index));
-  fetch.pending_position = content.pending.emplace(content.current_round, &fetch);
+  fetch.pending_position = content.pending.emplace(round, &fetch);
   if (content.layout.is_hash_page(index)) {
     fetch.target_ranks = fetch.full_ranks;
     set_stage(fetch, GenerationFetch::Stage::kActive);
@@ -107,14 +115,6 @@ void FetchTable::remove_fetch(GenerationFetch& fetch) {
   }
   const GenerationIndex index = fetch.key.index;
   fetch.content->generations.erase(index);
-}
-
-void FetchTable::set_queue_position(const GenerationKey& key, size_t position) {
-  GenerationFetch* fetch = find_fetch(key);
-  if (fetch == nullptr || fetch->stage != GenerationFetch::Stage::kPending) return;
-  ContentFetch& content = *fetch->content;
-  content.pending.erase(fetch->pending_position);
-  fetch->pending_position = content.pending.emplace(content.current_round + position, fetch);
 }
 
 bool FetchTable::can_start_generation(const ContentFetch& content) const {

@@ -18,15 +18,15 @@ class FetchTable {
   /// Removes the contents that have no demand.
   void remove_idle_contents();
 
-  /// A new data generation is pending. A new hash page is active at once, because generations wait for it.
-  GenerationFetch& find_or_add_fetch(ContentFetch& content, GenerationIndex index);
+  /// A new data generation is pending for at most `queue_position` rounds. A new hash page is active at once,
+  /// because generations wait for it.
+  GenerationFetch& find_or_add_fetch(ContentFetch& content, GenerationIndex index, size_t queue_position = 0);
   GenerationFetch* find_fetch(const GenerationKey& key);
   void remove_fetch_if_unused(GenerationFetch& fetch);
 
   /// Gives the hashes in a verified page to its dependents, and removes the fetch.
   void complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation);
 
-  void set_queue_position(const GenerationKey& key, size_t position);
   [[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
 
   /// Activates the content's next generation. Requires can_start_generation().

@@ -164,10 +164,8 @@ void Forwarder::recheck_entry(TimePoint now, const GenerationKey& key, const Rou
 
 void Forwarder::merge_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest) {
   const GenerationKey& key = demand.interest.key;
-  const PitEntry* old_entry = pit_.find_entry(key);
-  const StripeCounts old_ranks = old_entry == nullptr ? StripeCounts{} : old_entry->get_required_ranks();
   ++counters_.demands;
-  if (old_entry != nullptr) ++counters_.merged_demands;
+  if (pit_.find_entry(key) != nullptr) ++counters_.merged_demands;
 
   const PendingDemand& pending = pit_.add_demand(demand, manifest);
   const PitEntry& entry = *pit_.find_entry(key);
@@ -177,17 +175,14 @@ void Forwarder::merge_demand(const Demand& demand, const std::shared_ptr<const M
   admission_.add_demand(key, flow, layout.get_generation_size(key.index), layout.is_hash_page(key.index));
   if (entry.can_answer_partially(pending)) {
     answer_demand(demand.id, entry.get_partial_source());
-  } else if (entry.get_required_ranks() != old_ranks && admission_.get_admission_time(key) &&
-             !disk_reads_.contains(key)) {
+  } else if (admission_.get_admission_time(key) && !disk_reads_.contains(key)) {
     request_upstream(key, entry);
   }
 }
 
 void Forwarder::request_upstream(const GenerationKey& key, const PitEntry& entry) {
-  consumer_.request_generation(entry.get_manifest(), key.index, entry.get_required_ranks());
-  if (!entry.get_demands().empty()) {
-    consumer_.set_queue_position(key, pit_.get_demand_count(entry.get_demands().begin()->first.face));
-  }
+  consumer_.request_generation(entry.get_manifest(), key.index, entry.get_required_ranks(),
+                               entry.get_queue_position());
 }
 
 void Forwarder::start_disk_read(TimePoint start_time, const GenerationKey& key, const Manifest& manifest) {

@@ -14,7 +14,8 @@ PitEntry::PitEntry(std::shared_ptr<const Manifest> manifest, GenerationIndex ind
     : manifest_(std::move(manifest)),
       full_ranks_(get_full_ranks(ContentLayout(manifest_->size_bytes).get_generation_size(index))) {}
 
-const PendingDemand& PitEntry::add_demand(Demand demand) {
+const PendingDemand& PitEntry::add_demand(Demand demand, size_t queue_position) {
+  queue_position_ = std::min(queue_position_, queue_position);
   if (requester_counts_.size() >= kMaxRequesterRecords) demand.interest.verified_only = true;
   StripeCounts ranks = full_ranks_;
   if (!demand.interest.verified_only) {
@@ -53,7 +54,7 @@ const PendingDemand& Pit::add_demand(const Demand& demand, const std::shared_ptr
     ++load.face_demand_counts[demand.id.face];
   }
   ++demand_count_;
-  return entry->second.add_demand(demand);
+  return entry->second.add_demand(demand, demands.size() - 1);
 }
 
 std::optional<GenerationKey> Pit::remove_demand(const DemandId& id, DemandOutcome outcome) {

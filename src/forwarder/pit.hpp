@@ -22,7 +22,8 @@ class PitEntry {
  public:
   PitEntry(std::shared_ptr<const Manifest> manifest, GenerationIndex index);
 
-  const PendingDemand& add_demand(Demand demand);
+  /// `queue_position` is the number of earlier demands of the same face that are still pending.
+  const PendingDemand& add_demand(Demand demand, size_t queue_position);
 
   /// Removes the demand. Its counts stay in the requester's record, unless withdraw_counts() came first.
   void remove_demand(const DemandId& id) { demands_.erase(id); }
@@ -38,6 +39,9 @@ class PitEntry {
 
   /// Returns the maximum over requesters, never the sum. It does not decrease.
   [[nodiscard]] const StripeCounts& get_required_ranks() const { return required_ranks_; }
+
+  /// Returns the minimum over all demands so far.
+  [[nodiscard]] size_t get_queue_position() const { return queue_position_; }
   [[nodiscard]] const std::shared_ptr<const SliceSource>& get_partial_source() const {
     return partial_source_;
   }
@@ -50,6 +54,7 @@ class PitEntry {
   std::shared_ptr<const Manifest> manifest_;
   StripeCounts full_ranks_;
   StripeCounts required_ranks_{};
+  size_t queue_position_ = SIZE_MAX;
   std::shared_ptr<const SliceSource> partial_source_;
   std::map<DemandId, PendingDemand> demands_;
 

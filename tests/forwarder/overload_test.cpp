@@ -59,6 +59,22 @@ TEST_F(OverloadTest, QueuedEntriesOfOneFaceDoNotDelayAnother) {
   EXPECT_GT(router.get_metric("rankcast_pit_queued_entries"), 50);
 }
 
+TEST_F(OverloadTest, FirstMissOfEachFacePrecedesLaterMisses) {
+  const TestRouter& router = add_router({{add_origin(100), kAccessLink}});
+  const std::array probes{&add_probe(router), &add_probe(router), &add_probe(router)};
+  std::vector<const ProbeNode::Request*> first_requests;
+  GenerationIndex index = 0;
+  for (const GenerationIndex end_index : {25, 55, 100}) {
+    ProbeNode& probe = *probes.at(first_requests.size());
+    first_requests.push_back(&probe.send_interest({get_key(index++)}));
+    while (index < end_index) probe.send_interest({get_key(index++)});
+  }
+  network.run_for(700ms);  // The upstream link carries about 14 generations in this time.
+  for (const ProbeNode::Request* request : first_requests) {
+    EXPECT_EQ(request->verified_slice_count, kGenerationSize * kStripeCount);
+  }
+}
+
 TEST_F(OverloadTest, FaceLimitRejectsFurtherMisses) {
   const TestRouter& router =
       add_router({{add_origin(5)}}, {.pit_limits = {.max_demands_per_client_face = 4}});
