@@ -20,8 +20,9 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
   for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
     fetch.target_ranks[stripe] = std::clamp(ranks[stripe], previous_ranks[stripe], fetch.full_ranks[stripe]);
   }
-  if (fetch.target_ranks == previous_ranks) return;
-  if (fetch.stage == GenerationFetch::Stage::kSettled)
+  const bool is_suspended = fetch.stage == GenerationFetch::Stage::kSuspended;
+  if (fetch.target_ranks == previous_ranks && !is_suspended) return;
+  if (is_suspended || fetch.stage == GenerationFetch::Stage::kSettled)
     fetches.set_stage(fetch, GenerationFetch::Stage::kActive);
   fetches.queue_update(fetch);
   implementation_->needs_scheduling_ = true;
@@ -44,6 +45,18 @@ void Consumer::resume_ranges(const ContentId& content_id) {
     content->is_paused = false;
     implementation_->needs_scheduling_ = true;
   }
+}
+
+void Consumer::suspend_generation(const GenerationKey& key) {
+  GenerationFetch* fetch = implementation_->fetches_.find_fetch(key);
+  if (fetch == nullptr || fetch->stage == GenerationFetch::Stage::kSettled) return;
+  if (!fetch->attempt || fetch->content->layout.is_hash_page(key.index)) {
+    cancel_generation(key);
+    return;
+  }
+  implementation_->requests_.remove_requests(*fetch);
+  implementation_->fetches_.set_stage(*fetch, GenerationFetch::Stage::kSuspended);
+  implementation_->needs_scheduling_ = true;
 }
 
 void Consumer::cancel_generation(const GenerationKey& key) {

@@ -86,6 +86,9 @@ class Consumer {
   void pause_ranges(const ContentId& content_id);
   void resume_ranges(const ContentId& content_id);
 
+  /// Stops requesting a generation, but keeps its decoder for the next request_generation().
+  void suspend_generation(const GenerationKey& key);
+
   /// Undoes request_generation().
   void cancel_generation(const GenerationKey& key);
 

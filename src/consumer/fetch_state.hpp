@@ -101,6 +101,7 @@ struct GenerationFetch {
     kPending,  ///< Waits in its content's queue.
     kActive,
     kSettled,  ///< Has delivered a partial result.
+    kSuspended,
   };
 
   ContentFetch* content = nullptr;

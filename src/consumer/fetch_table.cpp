@@ -171,7 +171,7 @@ GenerationFetch* FetchTable::take_update() {
     update_queue_.pop_front();
     if (fetch == nullptr || !fetch->is_queued_for_update) continue;
     fetch->is_queued_for_update = false;
-    return fetch;
+    if (fetch->stage == GenerationFetch::Stage::kActive) return fetch;
   }
   return nullptr;
 }

@@ -79,7 +79,7 @@ void Forwarder::handle_worker_message(TimePoint now, const DemandCancellation& c
   if (!key) return;
   const PitEntry& entry = *pit_.find_entry(*key);
   if (entry.get_partial_source()) {
-    retire_entry_if_unused(now, *key);
+    suspend_entry_if_unused(now, *key);
   } else if (entry.get_demands().empty() && !disk_reads_.contains(*key)) {
     remove_entry(*key);  // The requester has moved on, so the upstream capacity goes to other entries.
   }
@@ -238,7 +238,13 @@ void Forwarder::answer_demand(DemandId id, std::shared_ptr<const SliceSource> so
 
 void Forwarder::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
   send_reply({.id = id, .nack = nack});
-  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) retire_entry_if_unused(now, *key);
+  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) suspend_entry_if_unused(now, *key);
+}
+
+// An idle entry that kept requesting would renew its parent's entry, so the lifetimes on a path would add up.
+void Forwarder::suspend_entry_if_unused(TimePoint now, const GenerationKey& key) {
+  if (pit_.find_entry(key)->get_demands().empty()) consumer_.suspend_generation(key);
+  retire_entry_if_unused(now, key);
 }
 
 void Forwarder::retire_entry_if_unused(TimePoint now, const GenerationKey& key) {

@@ -58,6 +58,7 @@ class Forwarder final : private ConsumerDelegate, private RoutingDelegate, priva
   void send_reply(DemandReply reply);
   void answer_demand(DemandId id, std::shared_ptr<const SliceSource> source);
   void reject_demand(TimePoint now, DemandId id, const Nack& nack);
+  void suspend_entry_if_unused(TimePoint now, const GenerationKey& key);
   void retire_entry_if_unused(TimePoint now, const GenerationKey& key);
   void remove_entry(const GenerationKey& key);
 

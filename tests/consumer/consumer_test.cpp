@@ -165,6 +165,16 @@ TEST_F(ConsumerTest, CompletesOverTheOnlyPathIfItIsRarelyCorrupt) {
   EXPECT_GT(consumer_.get_counters().verification_failures, 0);
 }
 
+TEST_F(ConsumerTest, UsesQuarantinedFaceIfTheOtherNeverAnswers) {
+  add_server(100, 20ms).behavior = MemoryServer::Behavior::kWait;
+  MemoryServer& corrupt_server = add_server(100, 20ms);
+  corrupt_server.corruption.probability = 1;
+  request_content(4 * kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return !quarantined_faces_.empty(); }, 5s));
+  corrupt_server.corruption.probability = 0;
+  EXPECT_TRUE(wait_for_content(10s));
+}
+
 TEST_F(ConsumerTest, DoesNotCountWrongSlicesAsProgress) {
   add_server(20, 20ms).corruption.probability = 1;
   request_content(4 * kGenerationBytes);

@@ -108,6 +108,26 @@ TEST_F(RouterFaultTest, LostRouteRejectsPendingInterests) {
   EXPECT_EQ(router.get_metric("rankcast_pit_entries"), 0);
 }
 
+TEST_F(RouterFaultTest, RejectedEntryKeepsItsSlicesButRequestsNoMore) {
+  const TestRouter& router = add_router({{add_origin(1), testbed::make_symmetric_link(2, 20ms)}});
+  ProbeNode& probe = add_probe(router);
+  const ProbeNode::Request& request = probe.send_interest({get_key(0)});
+  network.run_for(500ms);
+  network.block_link(router.links[0]);
+  ASSERT_TRUE(network.run_until([&] { return request.nack_reason.has_value(); }, 3s));
+  const double slice_count = router.get_metric("rankcast_slices_received_total");
+  const double interest_count = router.get_metric("rankcast_interests_sent_total");
+  ASSERT_GT(slice_count, 50);
+  network.unblock_link(router.links[0]);
+  network.run_for(2s);
+  EXPECT_EQ(router.get_metric("rankcast_interests_sent_total"), interest_count);
+
+  const ProbeNode::Request& retry = probe.send_interest({get_key(0)});
+  network.run_for(2s);
+  EXPECT_EQ(retry.verified_slice_count, kGenerationSize * kStripeCount);
+  EXPECT_LT(router.get_metric("rankcast_slices_received_total"), (kGenerationSize * kStripeCount) + 30);
+}
+
 TEST_F(RouterFaultTest, CorruptCachedGenerationIsReplacedAfterMismatchReport) {
   RouterOptions options{.worker_count = 2};
   options.faces.wrap_source = [is_corrupted = false](std::shared_ptr<const SliceSource> source) mutable {
