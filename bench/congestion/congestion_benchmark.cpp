@@ -70,7 +70,7 @@ void print_row(const LinkClass& link_class, std::string_view controller_name,
 }
 
 template <class Controller>
-std::unique_ptr<CongestionController> make_baseline(TimePoint /*now*/, Duration rtt, uint64_t /*seed*/) {
+std::unique_ptr<CongestionController> make_baseline(Duration rtt, double /*initial_window_packets*/) {
   return std::make_unique<Controller>(rtt);
 }
 

@@ -76,10 +76,11 @@ constexpr double kUrgentRateErrorPackets = 0.7;
 
 class QueueTargetController final : public CongestionController {
  public:
-  explicit QueueTargetController(Duration handshake_rtt) {
+  QueueTargetController(Duration handshake_rtt, double initial_window_packets) {
     model_.base_rtt_s = std::max(to_seconds(handshake_rtt), kMinRttSeconds);
     model_.capacity_pps =
-        std::clamp(kInitialWindowPackets / model_.base_rtt_s, kMinInitialRatePps, kMaxInitialRatePps) / gain_;
+        std::clamp(initial_window_packets / model_.base_rtt_s, kMinInitialRatePps, kMaxInitialRatePps) /
+        gain_;
     model_.random_loss_rate = loss_classifier_.get_random_loss_rate();
     allowance_ = compute_send_allowance(model_, get_pacing_rate_pps());
   }
@@ -259,6 +260,10 @@ class QueueTargetController final : public CongestionController {
   }
 
   [[nodiscard]] double compute_startup_gain() const {
+    // The link is too fast for the clock to separate the packets of a burst.
+    if (model_.link_rate_pps == 0 && model_.are_arrivals_batched && model_.is_queue_empty()) {
+      return kMaxStartupGain;
+    }
     const bool is_link_rate_precise = model_.jitter_s < kNegligibleJitterSeconds && model_.link_rate_pps > 0;
     const double min_gain = is_link_rate_precise || !model_.is_queue_empty() ? kMinStartupGain : kStartupGain;
     return std::clamp(get_link_rate_gain(), min_gain, kMaxStartupGain);
@@ -334,9 +339,9 @@ class QueueTargetController final : public CongestionController {
 
 }  // namespace
 
-std::unique_ptr<CongestionController> make_congestion_controller(TimePoint /*now*/, Duration handshake_rtt,
-                                                                 uint64_t /*seed*/) {
-  return std::make_unique<QueueTargetController>(handshake_rtt);
+std::unique_ptr<CongestionController> make_congestion_controller(Duration handshake_rtt,
+                                                                 double initial_window_packets) {
+  return std::make_unique<QueueTargetController>(handshake_rtt, initial_window_packets);
 }
 
 }  // namespace rankcast

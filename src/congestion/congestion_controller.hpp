@@ -11,6 +11,12 @@ namespace rankcast {
 /// Below this loss rate, neither the controller nor the consumer adds a margin for loss.
 inline constexpr double kNegligibleLossRate = 0.005;
 
+inline constexpr double kClientInitialWindowPackets = 32;
+
+/// One generation and its hash page. Links between routers are fast, and a cold router adds its start-up to
+/// that of each node behind it.
+inline constexpr double kPeerInitialWindowPackets = 256;
+
 /// The arrival of one Data packet that is not a duplicate.
 struct DataArrival {
   uint64_t sequence_number = 0;  ///< Consecutive from 0 at the sender, so gaps are losses or reordering.
@@ -55,7 +61,8 @@ class CongestionController {
   [[nodiscard]] virtual double get_loss_rate() const = 0;
 };
 
-std::unique_ptr<CongestionController> make_congestion_controller(TimePoint now, Duration handshake_rtt,
-                                                                 uint64_t seed);
+/// The first rate sends `initial_window_packets` per round trip, within fixed limits.
+std::unique_ptr<CongestionController> make_congestion_controller(Duration handshake_rtt,
+                                                                 double initial_window_packets);
 
 }  // namespace rankcast

@@ -6,8 +6,6 @@
 
 namespace rankcast {
 
-inline constexpr double kInitialWindowPackets = 32;
-
 SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_pps);
 
 }  // namespace rankcast

@@ -14,10 +14,9 @@ constexpr double kRateLimitedBurstSeconds = 0.01;
 
 }  // namespace
 
-DataReceiver::DataReceiver(TimePoint now, FaceContext& context, FaceId face_id, Duration rtt)
-    : context_(&context),
-      face_id_(face_id),
-      controller_(context.options.make_controller(now, rtt, context.random())) {}
+DataReceiver::DataReceiver(FaceContext& context, FaceId face_id,
+                           std::unique_ptr<CongestionController> controller)
+    : context_(&context), face_id_(face_id), controller_(std::move(controller)) {}
 
 RequestId DataReceiver::add_request(const StripeCounts& counts, uint64_t tag) {
   const Request request{tag, counts, static_cast<uint16_t>(sum_counts(counts))};

@@ -12,7 +12,7 @@ namespace rankcast {
 
 class DataReceiver {
  public:
-  DataReceiver(TimePoint now, FaceContext& context, FaceId face_id, Duration rtt);
+  DataReceiver(FaceContext& context, FaceId face_id, std::unique_ptr<CongestionController> controller);
 
   RequestId add_request(const StripeCounts& counts, uint64_t tag);
 

@@ -22,7 +22,7 @@ struct FaceTableOptions {
   size_t max_client_faces_per_address = 16'384;  ///< Many consoles can share one carrier NAT address.
   PayloadMode payload_mode = PayloadMode::kIncluded;
 
-  std::function<std::unique_ptr<CongestionController>(TimePoint, Duration, uint64_t)> make_controller =
+  std::function<std::unique_ptr<CongestionController>(Duration, double)> make_controller =
       make_congestion_controller;
 
   /// If set, replaces the source of every answer. The testbed injects faults and baselines through it.

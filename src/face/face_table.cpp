@@ -204,12 +204,12 @@ void FaceTable::set_receive_rate_limit(FaceId face_id, std::optional<double> rat
   Face* face = implementation_->registry.find_face(face_id);
   if (face == nullptr) return;
   face->receive_rate_limit_pps = rate_pps;
-  if (face->session) face->session->set_receive_rate_limit(implementation_->now, rate_pps);
+  if (face->session) face->session->set_receive_rate_limit(rate_pps);
 }
 
 LinkEstimate FaceTable::get_link_estimate(FaceId face_id) const {
   Session* session = implementation_->find_session(face_id);
-  return session == nullptr ? LinkEstimate{} : session->get_link_estimate(implementation_->now);
+  return session == nullptr ? LinkEstimate{} : session->get_link_estimate();
 }
 
 }  // namespace rankcast

@@ -51,8 +51,12 @@ Session::Session(TimePoint now, FaceContext& context, FaceId face_id, FaceInfo& 
   schedule_control_packet(now, Urgency::kRedundant);
 }
 
-DataReceiver& Session::get_receiver(TimePoint now) {
-  if (!receiver_) receiver_ = std::make_unique<DataReceiver>(now, *context_, face_id_, rtt_.get_minimum());
+DataReceiver& Session::get_receiver() {
+  if (!receiver_) {
+    const double window_packets = is_anonymous_ ? kClientInitialWindowPackets : kPeerInitialWindowPackets;
+    receiver_ = std::make_unique<DataReceiver>(
+        *context_, face_id_, context_->options.make_controller(rtt_.get_minimum(), window_packets));
+  }
   return *receiver_;
 }
 
@@ -136,7 +140,7 @@ void Session::cancel_waiting_interests(TimePoint now) {
 
 std::optional<RequestId> Session::send_interest(TimePoint now, const Interest& interest, uint64_t tag) {
   RANKCAST_ASSERT(context_->slice_handler != nullptr && sum_counts(interest.counts) > 0);
-  DataReceiver& receiver = get_receiver(now);
+  DataReceiver& receiver = get_receiver();
   // Half of the neighbor's limit is left for requests that have ended here and are not settled there.
   if (receiver.get_request_count() >= get_request_limit() / 2) return std::nullopt;
   const Urgency urgency =
@@ -157,11 +161,11 @@ void Session::cancel_request(TimePoint now, RequestId request_id) {
 
 void Session::abandon_request(TimePoint now, RequestId request_id) {
   cancel_request(now, request_id);
-  get_receiver(now).remove_request(request_id);
+  get_receiver().remove_request(request_id);
 }
 
-void Session::set_receive_rate_limit(TimePoint now, std::optional<double> rate_pps) {
-  get_receiver(now).set_rate_limit(rate_pps);
+void Session::set_receive_rate_limit(std::optional<double> rate_pps) {
+  get_receiver().set_rate_limit(rate_pps);
 }
 
 std::optional<uint64_t> Session::find_tag(RequestId request_id) const {

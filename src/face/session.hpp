@@ -43,8 +43,8 @@ class Session {
   std::optional<RequestId> send_interest(TimePoint now, const Interest& interest, uint64_t tag);
   void cancel_request(TimePoint now, RequestId request_id);
   void abandon_request(TimePoint now, RequestId request_id);
-  void set_receive_rate_limit(TimePoint now, std::optional<double> rate_pps);
-  LinkEstimate get_link_estimate(TimePoint now) { return get_receiver(now).get_link_estimate(); }
+  void set_receive_rate_limit(std::optional<double> rate_pps);
+  LinkEstimate get_link_estimate() { return get_receiver().get_link_estimate(); }
 
   [[nodiscard]] TimePoint get_deadline() const;
   [[nodiscard]] SessionToken get_remote_token() const { return output_.remote_token; }
@@ -73,7 +73,7 @@ class Session {
     bool is_challenge_due = false;
   };
 
-  DataReceiver& get_receiver(TimePoint now);
+  DataReceiver& get_receiver();
   void send_frame(TimePoint now, const TransferFrame& frame, Urgency urgency);
   void check_backlog(size_t stream);
   void end_with_error(FaceDropReason reason);

@@ -11,7 +11,7 @@ namespace {
 
 TEST(CongestionControllerTest, IdleSenderDoesNotLowerTheDeliveryRate) {
   TimePoint now{100s};
-  const auto controller = make_congestion_controller(now, 20ms, 1);
+  const auto controller = make_congestion_controller(20ms, kClientInitialWindowPackets);
   uint64_t sequence_number = 0;
   const auto deliver_packets = [&](Duration spacing, bool is_application_limited) {
     for (int count = 0; count < 2000; ++count) {
@@ -43,7 +43,8 @@ TEST(CongestionControllerTest, ArbitraryTimestampsAndSequenceNumbersGiveUsableAl
       return random.sample_below(uint64_t{1} << random.sample_below(max_bits));
     };
     TimePoint now{100s};
-    const auto controller = make_congestion_controller(now, Duration(sample_magnitude(33)), seed);
+    const auto controller =
+        make_congestion_controller(Duration(sample_magnitude(33)), kClientInitialWindowPackets);
     DataArrival arrival{.sequence_number = 1'000'000};
     for (int step = 0; step < 2000; ++step) {
       now += Duration(sample_magnitude(15 + (seed % 20)));

@@ -168,6 +168,13 @@ TEST_P(LinkBehaviorTest, SharesAShallowBufferWithAnotherFace) {
 }
 TEST_P(LinkBehaviorTest, SharesADeepBufferWithAnotherFace) { expect_fair_share<FaceFlow>(200ms); }
 
+TEST(StartupTest, LinkThatIsTooFastForDispersionIsFullAfterEightRoundTrips) {
+  Network network({.payload_mode = PayloadMode::kOmitted, .timer_resolution = 100us});
+  FaceFlow flow(network, make_symmetric_link(1000, 80ms));
+  network.run_for(640ms);
+  EXPECT_GT(measure_flow(network, flow.get_link(), 160ms).utilization, 0.8);
+}
+
 INSTANTIATE_TEST_SUITE_P(Paths, LinkBehaviorTest, testing::Values(Path{100, 20}, Path{30, 60}, Path{5, 40}),
                          [](const auto& test) { return std::to_string(test.param.rate_mbps) + "Mbps"; });
 
