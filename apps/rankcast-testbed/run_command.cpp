@@ -74,6 +74,7 @@ Result<int> run_on_processes(const RunArguments& arguments) {
   const Result<Scenario> scenario =
       parse_scenario(*text, arguments.scenario.scenario_path, arguments.scenario.seed);
   RANKCAST_RETURN_IF_ERROR(scenario);
+  log_warnings(*scenario, arguments.scenario.scenario_path);
   RANKCAST_RETURN_IF_ERROR(check_report_paths(arguments.scenario.reports));
   const Result<RunOptions> options = make_run_options(arguments, *scenario);
   RANKCAST_RETURN_IF_ERROR(options);

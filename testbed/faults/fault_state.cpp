@@ -1,6 +1,7 @@
 #include "testbed/faults/fault_state.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace rankcast::testbed {
 namespace {
@@ -60,26 +61,23 @@ FaultState::FaultState(const Scenario& scenario)
     backbone_links_[link.upstream_host_index].push_back(index);
   }
   is_reachable_.assign(scenario.contents.size(), std::vector<bool>(get_node_count()));
-  std::vector<size_t> affected_links;
-  update_reachability(affected_links);
-  update_paths(affected_links);
+  update_reachability();
+  take_restored_links();
 }
 
-std::vector<size_t> FaultState::apply_event(const FaultEvent& event) {
+void FaultState::apply_event(const FaultEvent& event) {
   const Fault& fault = scenario_->faults[event.fault_index];
   update_hosts_and_links(fault, !event.is_revert);
 
-  std::vector<size_t> affected_links;
   bool affects_backbone = false;
   for (const size_t host_index : fault.host_indices) {
     affects_backbone = affects_backbone || host_index < get_node_count();
-    std::ranges::copy(scenario_->hosts[host_index].link_indices, std::back_inserter(affected_links));
+    std::ranges::copy(scenario_->hosts[host_index].link_indices, std::back_inserter(affected_links_));
   }
   if (affects_backbone) {
     ++backbone_version_;
-    update_reachability(affected_links);
+    update_reachability();
   }
-  return update_paths(affected_links);
 }
 
 bool FaultState::is_host_usable(size_t host_index) const {
@@ -121,21 +119,21 @@ std::vector<bool> FaultState::find_reachable_nodes(const std::vector<size_t>& or
   return is_reachable;
 }
 
-void FaultState::update_reachability(std::vector<size_t>& affected_links) {
+void FaultState::update_reachability() {
   for (size_t content_index = 0; content_index < is_reachable_.size(); ++content_index) {
     std::vector<bool> is_reachable =
         find_reachable_nodes(scenario_->contents[content_index].origin_host_indices);
     for (size_t node_index = 0; node_index < get_node_count(); ++node_index) {
       if (is_reachable[node_index] == is_reachable_[content_index][node_index]) continue;
-      std::ranges::copy(scenario_->hosts[node_index].link_indices, std::back_inserter(affected_links));
+      std::ranges::copy(scenario_->hosts[node_index].link_indices, std::back_inserter(affected_links_));
     }
     is_reachable_[content_index] = std::move(is_reachable);
   }
 }
 
-std::vector<size_t> FaultState::update_paths(const std::vector<size_t>& affected_links) {
+std::vector<size_t> FaultState::take_restored_links() {
   std::vector<size_t> restored_links;
-  for (const size_t link_index : affected_links) {
+  for (const size_t link_index : std::exchange(affected_links_, {})) {
     const ScenarioLink& link = scenario_->links[link_index];
     const ScenarioHost& host = scenario_->hosts[link.downstream_host_index];
     if (host.role != HostRole::kClient) continue;

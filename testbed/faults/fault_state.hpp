@@ -35,8 +35,11 @@ class FaultState {
   /// `scenario` must outlive the state.
   explicit FaultState(const Scenario& scenario);
 
-  /// Returns the indexes of the clients' links whose path to an origin the event has restored.
-  std::vector<size_t> apply_event(const FaultEvent& event);
+  void apply_event(const FaultEvent& event);
+
+  /// Returns the indexes of the clients' links that have a path to an origin, and had none at the last call.
+  /// Call it after the last event of each instant: a path that another event cuts at once is not restored.
+  std::vector<size_t> take_restored_links();
 
   /// Returns whether the host is neither crashed, paused nor corrupting.
   [[nodiscard]] bool is_host_usable(size_t host_index) const;
@@ -56,9 +59,8 @@ class FaultState {
  private:
   void update_hosts_and_links(const Fault& fault, bool is_active);
 
-  /// Appends the links of each node whose reachability has changed to `affected_links`.
-  void update_reachability(std::vector<size_t>& affected_links);
-  std::vector<size_t> update_paths(const std::vector<size_t>& affected_links);
+  /// Appends the links of each node whose reachability has changed to `affected_links_`.
+  void update_reachability();
 
   const Scenario* scenario_;
   std::vector<HostState> hosts_;
@@ -66,6 +68,7 @@ class FaultState {
   std::vector<bool> has_path_;                       ///< By link.
   std::vector<std::vector<size_t>> backbone_links_;  ///< By node.
   std::vector<std::vector<bool>> is_reachable_;      ///< By content and node.
+  std::vector<size_t> affected_links_;               ///< Since the last take_restored_links().
   uint64_t backbone_version_ = 0;
 };
 

@@ -91,11 +91,17 @@ std::vector<std::string> FileClients::collect_exits() {
   return descriptions;
 }
 
-void FileClients::finish_records(std::vector<ClientRecord>& clients) {
+void FileClients::stop_clients() {
   for (auto& [host_index, client] : clients_) {
     client.process.kill_process();
     client.process.wait_for_exit();
     if (!client.is_finished && std::filesystem::exists(client.output_path)) start_comparison(client);
+    client.is_finished = true;
+  }
+}
+
+void FileClients::finish_records(std::vector<ClientRecord>& clients) {
+  for (auto& [host_index, client] : clients_) {
     const FileComparison comparison =
         client.comparison.valid() ? client.comparison.get() : FileComparison::kIdentical;
     ClientRecord& record = *std::ranges::lower_bound(clients, host_index, {}, &ClientRecord::client_index);

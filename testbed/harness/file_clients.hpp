@@ -30,7 +30,10 @@ class FileClients {
   /// Reports the finished fetches to the emulator. Returns one description per process that has crashed.
   std::vector<std::string> collect_exits();
 
-  /// Ends the processes, and adds their peak memory and the checks of their outputs to `clients`.
+  /// Ends the processes. Later faults do not restart them.
+  void stop_clients();
+
+  /// Adds the peak memory and the output checks of the stopped clients to `clients`.
   void finish_records(std::vector<ClientRecord>& clients);
 
  private:

@@ -202,7 +202,9 @@ class Harness {
     while (!events_.empty() && events_.begin()->first <= time) {
       const FaultEvent event = events_.extract(events_.begin()).mapped();
       const Fault& fault = scenario_->faults[event.fault_index];
-      emulator_.apply_event(event, faults_.apply_event(event));
+      faults_.apply_event(event);
+      emulator_.apply_event(
+          event, events_.contains(event.time) ? std::vector<size_t>() : faults_.take_restored_links());
       std::vector<size_t> targets = fault.host_indices;
       std::erase_if(targets, [&](size_t host_index) { return find_process(host_index) == nullptr; });
       for (const size_t host_index : targets) {
@@ -251,11 +253,20 @@ class Harness {
                     total_bytes));
   }
 
+  /// The fault schedule continues, so that a router that is paused at the end of the last fetch is counted.
+  void wait_for_drain() {
+    const TimePoint end_time = get_current_time() + kResidualDelay + (context_.get_options().shard ? 1s : 0s);
+    while (get_current_time() < end_time) {
+      apply_due_events(get_current_time() - time_zero_);
+      wait_for_events(kPollInterval);
+    }
+  }
+
   void collect_records() {
     const bool needs_residual =
         std::ranges::count(scenario_->criteria, "residual_pending_entry_count", &Criterion::metric) > 0;
-    if (needs_residual)
-      wait_until(get_current_time() + kResidualDelay + (context_.get_options().shard ? 1s : 0s));
+    file_clients_.stop_clients();
+    if (needs_residual) wait_for_drain();
     wait_for_events(0s);
     RunRecord node_record = nodes_.finish_record();
     for (NodeRecord& node : node_record.nodes) {

@@ -59,8 +59,8 @@ class Network::Implementation {
   void inject_datagram(ChannelIndex channel_index, Bytes datagram) {
     const Channel& channel = topology_.channels[channel_index];
     const Socket& source = topology_.sockets[channel.source];
-    const PacketRoute route{channel_index, source.address_index,
-                            topology_.sockets[channel.destination].address_index};
+    const PacketRoute route{channel_index, channel.source_address_index,
+                            topology_.channels[channel_index ^ 1U].source_address_index};
     get_host(source.host).transmit_datagram(now_, route, datagram, outboxes_[0]);
     distribute_batches();
   }
@@ -114,8 +114,8 @@ class Network::Implementation {
   void add_channel(SocketIndex source, SocketIndex destination) {
     topology_.sockets[source].outgoing_channels.push_back(
         static_cast<ChannelIndex>(topology_.channels.size()));
-    topology_.channels.push_back(
-        {source, destination, std::make_shared<LinkModel>(DirectionParameters{}, random_())});
+    topology_.channels.push_back({source, destination, topology_.sockets[source].address_index,
+                                  std::make_shared<LinkModel>(DirectionParameters{}, random_())});
     for (Outbox& outbox : outboxes_) outbox.newest_batch_indices.push_back(0);
   }
 
@@ -251,8 +251,8 @@ void Network::share_bottleneck(LinkId link, LinkId other_link) {
 }
 
 void Network::rebind_nat(LinkId link) {
-  implementation_->get_topology().assign_new_address(
-      implementation_->get_channel(link, Direction::kUplink).source);
+  Channel& uplink = implementation_->get_channel(link, Direction::kUplink);
+  uplink.source_address_index = implementation_->get_topology().allocate_address(uplink.source);
 }
 
 void Network::inject_datagram(LinkId link, Direction direction, ByteSpan datagram) {

@@ -123,7 +123,7 @@ class Network {
   /// `max_window` and `thread_count`.
   void share_bottleneck(LinkId link, LinkId other_link);
 
-  /// Gives the downstream socket of `link` a new address and port. Packets for the old one are dropped.
+  /// Gives the downstream host a new address and port on `link`. Packets for the old one are dropped.
   void rebind_nat(LinkId link);
 
   /// Sends `datagram` as the sender of that direction would, without the filter.

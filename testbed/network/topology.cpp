@@ -15,9 +15,9 @@ SocketAddress make_socket_address(AddressIndex address_index) {
   return {IpAddress::from_ipv4(kFirstIpv4Address + address_index), get_port(address_index)};
 }
 
-void Topology::assign_new_address(SocketIndex socket_index) {
-  sockets[socket_index].address_index = static_cast<AddressIndex>(address_owners.size());
+AddressIndex Topology::allocate_address(SocketIndex socket_index) {
   address_owners.push_back(socket_index);
+  return static_cast<AddressIndex>(address_owners.size() - 1);
 }
 
 std::optional<AddressIndex> Topology::find_address(const SocketAddress& address) const {

@@ -7,7 +7,7 @@
 
 namespace rankcast::testbed {
 
-/// An index into Topology::sockets. A NAT rebinding gives a socket a new AddressIndex.
+/// An index into Topology::sockets.
 using SocketIndex = uint32_t;
 using AddressIndex = uint32_t;
 
@@ -32,6 +32,7 @@ struct Socket {
 struct Channel {
   SocketIndex source = 0;
   SocketIndex destination = 0;
+  AddressIndex source_address_index = 0;  ///< That of the socket, until a NAT rebinding on this link.
   std::shared_ptr<LinkModel> model;
   bool is_source_behind_nat = false;
   TimePoint last_send_time;
@@ -46,7 +47,7 @@ struct Topology {
   PacketFilter packet_filter;
   ArrivalObserver arrival_observer;
 
-  void assign_new_address(SocketIndex socket_index);
+  AddressIndex allocate_address(SocketIndex socket_index);
   [[nodiscard]] std::optional<AddressIndex> find_address(const SocketAddress& address) const;
   [[nodiscard]] std::optional<ChannelIndex> find_channel(SocketIndex source, SocketIndex destination) const;
 };

@@ -26,7 +26,7 @@ SocketIndex VirtualHost::open_socket(uint16_t index_in_host) {
   while (sockets_.size() <= index_in_host) {
     topology_->sockets.push_back({.host = id_, .index_in_host = static_cast<uint16_t>(sockets_.size())});
     sockets_.push_back(static_cast<SocketIndex>(topology_->sockets.size() - 1));
-    topology_->assign_new_address(sockets_.back());
+    topology_->sockets.back().address_index = topology_->allocate_address(sockets_.back());
   }
   return sockets_[index_in_host];
 }
@@ -125,7 +125,8 @@ std::optional<NetworkPath> VirtualHost::find_arrival_path(const PacketRoute& rou
   const Socket& socket = topology_->sockets[reverse_channel.source];
   const bool is_filtered =
       reverse_channel.is_source_behind_nat && now_ > reverse_channel.last_send_time + kNatTimeout;
-  if (node_ == nullptr || is_filtered || socket.address_index != route.destination_address_index) {
+  if (node_ == nullptr || is_filtered ||
+      reverse_channel.source_address_index != route.destination_address_index) {
     return std::nullopt;
   }
   return NetworkPath{.remote = make_socket_address(route.source_address_index),
@@ -175,7 +176,8 @@ std::optional<PacketRoute> VirtualHost::find_route(const NetworkPath& path) cons
   const SocketIndex source = sockets_[path.socket_index];
   const auto channel_index = topology_->find_channel(source, topology_->address_owners[*address_index]);
   if (!channel_index) return std::nullopt;
-  return PacketRoute{*channel_index, topology_->sockets[source].address_index, *address_index};
+  return PacketRoute{*channel_index, topology_->channels[*channel_index].source_address_index,
+                     *address_index};
 }
 
 void VirtualHost::send_allocated_datagrams() {

@@ -113,8 +113,12 @@ Result<Scenario> load_scenario(const std::filesystem::path& path, std::optional<
   if (!text) return make_error(ErrorCode::kInvalidArgument, "{}", text.error().message);
   Result<Scenario> scenario = parse_scenario(*text, path.string(), seed);
   RANKCAST_RETURN_IF_ERROR(scenario);
-  for (const std::string& warning : scenario->warnings) spdlog::warn("{}: {}", path.string(), warning);
+  log_warnings(*scenario, path.string());
   return scenario;
+}
+
+void log_warnings(const Scenario& scenario, std::string_view source_name) {
+  for (const std::string& warning : scenario.warnings) spdlog::warn("{}: {}", source_name, warning);
 }
 
 }  // namespace rankcast::testbed

@@ -197,5 +197,6 @@ Result<Scenario> parse_scenario(std::string_view text, std::string_view source_n
                                 std::optional<uint64_t> seed = std::nullopt);
 Result<Scenario> load_scenario(const std::filesystem::path& path,
                                std::optional<uint64_t> seed = std::nullopt);
+void log_warnings(const Scenario& scenario, std::string_view source_name);
 
 }  // namespace rankcast::testbed

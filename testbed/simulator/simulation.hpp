@@ -38,6 +38,7 @@ class Simulation {
   void schedule_workload();
   void schedule_faults(const std::vector<FaultEvent>& events);
   void apply_fault(const FaultEvent& event);
+  void start_recoveries();
   void apply_host_fault(const Fault& fault, size_t host_index, bool is_active);
   void apply_link_fault(const Fault& fault, const LinkDirection& target, bool is_active);
   void record_samples();

@@ -18,7 +18,14 @@ void Simulation::apply_fault(const FaultEvent& event) {
   }
   for (const LinkDirection& target : fault.link_directions) apply_link_fault(fault, target, !event.is_revert);
   for (SimulatedPublisher& publisher : publishers_) publisher.apply_partition(fault, !event.is_revert);
-  for (const size_t link_index : fault_state_.apply_event(event)) {
+  fault_state_.apply_event(event);
+  // This action runs after the other events of the same instant.
+  get_network().schedule_action(get_network().get_time(), [this] { start_recoveries(); });
+}
+
+void Simulation::start_recoveries() {
+  const Scenario& scenario = *context_.scenario;
+  for (const size_t link_index : fault_state_.take_restored_links()) {
     get_client(scenario.links[link_index].downstream_host_index)
         .start_recovery(get_interface_index(scenario, link_index));
   }

@@ -84,8 +84,10 @@ TEST(FaultState, RestoresAPathOnlyWhenItsLastOutageEnds) {
                                                make_fault("crash", "core", 3, "duration_s = 2"));
   FaultState state(scenario);
   std::vector<size_t> restored_counts;
-  for (const FaultEvent& event : list_fault_events(scenario))
-    restored_counts.push_back(state.apply_event(event).size());
+  for (const FaultEvent& event : list_fault_events(scenario)) {
+    state.apply_event(event);
+    restored_counts.push_back(state.take_restored_links().size());
+  }
   EXPECT_THAT(restored_counts, testing::ElementsAre(0, 0, 0, 2));
 }
 

@@ -101,6 +101,20 @@ TEST(SimulationTest, CancelEndsAFetch) {
   EXPECT_NEAR(client.end_s, 1, 0.1);
 }
 
+TEST(SimulationTest, NatRebindingOnAnUpstreamLinkKeepsTheRouterAddressOnOtherLinks) {
+  const ClientRecord client =
+      simulate_fetch({"{at_s = 1, action = 'nat_rebind', group = 'edge', interface_index = 0}"});
+  EXPECT_EQ(client.outcome, Outcome::kSuccess) << client.error_message;
+}
+
+TEST(SimulationTest, ConsecutiveOutagesHaveOneRecovery) {
+  const ClientRecord client =
+      simulate_fetch({"{at_s = 1, action = 'crash', group = 'edge', duration_s = 1},"
+                      "{at_s = 2, action = 'partition', group = 'edge', duration_s = 1}"});
+  EXPECT_THAT(client.interfaces[0].recoveries,
+              testing::ElementsAre(testing::Field(&RecoveryRecord::restore_s, 3)));
+}
+
 TEST(SimulationTest, AFetchContinuesAfterNatRebinding) {
   const SimulatedRun run =
       simulate_release({"{at_s = 1, action = 'nat_rebind', group = 'console', interface_index = 0}"});
