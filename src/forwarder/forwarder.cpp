@@ -363,7 +363,8 @@ void Forwarder::handle_memory_pressure(bool is_stalled) {
       is_stalled ? 0 : std::max<size_t>(1, generation_count / 2 / channels_->get_worker_count());
   const size_t max_address_count = pit_.get_address_count() > 1 ? generation_count / 2 : SIZE_MAX;
   for (size_t worker_index = 0; worker_index < channels_->get_worker_count(); ++worker_index) {
-    channels_->send_to_worker(worker_index, ShedRequest{shared_count, max_address_count});
+    channels_->send_to_worker(worker_index,
+                              ShedRequest{shared_count, max_address_count, pit_.find_only_waiting_face()});
   }
 }
 

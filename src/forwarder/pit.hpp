@@ -89,6 +89,11 @@ class Pit {
   /// Returns how many faces of the address have demands.
   [[nodiscard]] size_t get_face_count(const IpAddress& client_address) const;
 
+  /// Returns the face that all demands belong to, if there is one.
+  [[nodiscard]] std::optional<WorkerFaceId> find_only_waiting_face() const {
+    return face_demands_.size() == 1 ? std::optional(face_demands_.begin()->first) : std::nullopt;
+  }
+
   /// Returns the newest demand of the face that has the most. The table must have a demand.
   [[nodiscard]] DemandId find_heaviest_demand() const;
 

@@ -115,6 +115,7 @@ void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const DirectoryM
 void ServingWorker::handle_forwarder_message(TimePoint now, const ShedRequest& request) {
   std::vector<FaceUsage> usages;
   for (const FaceId face_id : faces_.list_faces()) {
+    if (request.exempt_face == WorkerFaceId{worker_index_, face_id}) continue;
     const FaceInfo& face = *faces_.find_face(face_id);
     usages.push_back({face_id, get_quota_address(face.path.remote.ip), count_answered_interests(face_id),
                       face.bytes_sent, face.smoothed_rtt});

@@ -34,6 +34,7 @@ struct DemandReply {
 struct ShedRequest {
   size_t shared_count = 0;  ///< See PinLimiter::select_faces().
   size_t max_address_count = SIZE_MAX;
+  std::optional<WorkerFaceId> exempt_face;  ///< Its pins delay only its own misses.
 };
 
 using ForwarderMessage = std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice>;

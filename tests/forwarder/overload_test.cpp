@@ -32,6 +32,16 @@ TEST_F(OverloadTest, FaceThatPinsAllMemoryIsShed) {
   EXPECT_GT(router.get_drop_count("pinned_memory"), 0);
 }
 
+TEST_F(OverloadTest, FaceThatDelaysOnlyItselfIsNotShed) {
+  const TestRouter& router = add_router({{add_origin(40)}}, {.cache_size_bytes = kSmallCacheBytes});
+  ProbeNode& probe = add_probe(router);
+  probe.limit_rate(1);
+  for (GenerationIndex index = 0; index < 40; ++index) probe.send_interest({get_key(index)});
+  network.run_for(2s);
+  EXPECT_GT(router.get_metric("rankcast_pit_queued_entries"), 0);
+  EXPECT_EQ(router.get_drop_count("pinned_memory"), 0);
+}
+
 TEST_F(OverloadTest, ManySlowReadersDoNotStarveMisses) {
   const TestRouter& router =
       add_router({{add_origin(80)}}, {.worker_count = 2, .cache_size_bytes = kSmallCacheBytes});
