@@ -4,19 +4,26 @@
 
 **Problem.** With one entry and one timer per request, a slow upstream multiplies both.
 
-The `per_request_timers` baseline requests one piece per Interest and repeats it every 100 ms. Its router keeps one entry
-per request for 4 s. It uses the product's faces. Simulated with `bench/baselines/compare_baselines.py` at `710c492`,
-origins paused for 10 s, worst of 3 seeds:
+The `per_request_timers` baseline sends one datagram per slice request, and repeats each after 500 ms. That timer is its
+only loss repair. New requests are paced at the link's capacity, within the product's limit of 160 open generations. Its
+router keeps one entry per client and slice for 4 s. Simulated with `bench/baselines/compare_baselines.py`, origins paused
+for 10 s, worst of 3 seeds:
 
 | Peak PIT entries / client packets per second, steady / paused / stretch / rank waste | per_request_timers | rankcast |
 |---|---|---|
-| 3 consoles | 1536 / 338 / 403 / inf / 92.44% | 9 / 100 / 90 / 1.02 / 0.08% |
-| 30 consoles | 3584 / 368 / 386 / inf / 92.79% | 8 / 99 / 96 / 1.02 / 0.12% |
+| 3 consoles | 38703 / 2210 / 40273 / 1.09 / 0.03% | 9 / 100 / 91 / 1.02 / 0.07% |
+| 30 consoles | 347373 / 2205 / 36712 / 1.10 / 0.08% | 8 / 99 / 96 / 1.02 / 0.11% |
 
-We expected the baseline's packet rate to explode, and it did not: faces batch Interests and cap the open ones at 512,
-which also caps its PIT. The storm appears in the Data instead. Every repeat is one more combination, the duplicates
-delay later requests past their timers, and the slowest fetch does not finish in 120 s. The timeout is close to the
-request latency here, so this collapse does not need the pause. Longer timeouts were not measured.
+The paused rate is the open requests divided by the timeout, so the size of the storm follows from those two choices.
+With 16 open generations, 3 consoles give 10752 / 2210 / 7170 / 1.09 / 0.02%. A window of less than one timeout of
+requests would have no storm (calculated). A router that merges requests by name would have fewer entries, but as many
+per-face records.
+
+**The first model was not faithful.** It sent one Interest per piece through the product's faces, with a 100 ms timer.
+3 consoles gave 1536 / 338 / 403 / inf / 92.44%. We expected its packet rate to rise sharply, and it did not: a face packs
+many Interests into one datagram and caps the open ones, and both are mechanisms that the baseline should lack. The faces
+also repaired loss, so every repeat was a duplicate, and the timeout was below the latency of its own queue. That model
+collapsed without any pause, which showed a badly chosen constant and not the design.
 
 rankcast's entries follow the missing generations. It still keeps one small record per waiting Interest.
 

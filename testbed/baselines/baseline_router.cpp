@@ -59,7 +59,16 @@ BaselineRouter::BaselineRouter(Baseline baseline, const FaceTableOptions& face_o
 }
 
 void BaselineRouter::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
-  faces_.handle_datagram(now, path, datagram);
+  const std::optional<SliceRequest> request = parse_slice_request(datagram);
+  if (!request) {
+    faces_.handle_datagram(now, path, datagram);
+  } else if (CachedGeneration* generation = find_or_add_generation(request->key)) {
+    if (generation->slice_requests.empty() ||
+        request->slice_index < generation->stripes[request->stripe].size())
+      changed_keys_.insert(request->key);
+    generation->required_ranks = generation->full_ranks;
+    generation->slice_requests[{*request, path.remote}] = {path, now + kRequestLifetime};
+  }
 }
 
 TimePoint BaselineRouter::poll(TimePoint now, DatagramSink& sink) {
@@ -68,11 +77,12 @@ TimePoint BaselineRouter::poll(TimePoint now, DatagramSink& sink) {
     next_scan_time_ = now + kScanInterval;
     for (auto& [key, generation] : generations_) {
       expire_requests(now, generation);
-      if (!generation.pending_requests.empty()) changed_keys_.insert(key);
+      if (generation.get_entry_count() > 0) changed_keys_.insert(key);
     }
   }
   for (const GenerationKey& key : std::exchange(changed_keys_, {})) {
     answer_requests(generations_.at(key));
+    answer_slice_requests(generations_.at(key), sink);
     request_missing_slices(key, generations_.at(key));
   }
   return std::min({routing_deadline, next_scan_time_, faces_.poll(now, sink)});
@@ -80,21 +90,18 @@ TimePoint BaselineRouter::poll(TimePoint now, DatagramSink& sink) {
 
 void BaselineRouter::collect_metrics(MetricList& metrics) const {
   size_t entry_count = 0;
-  for (const auto& [key, generation] : generations_) entry_count += generation.pending_requests.size();
+  for (const auto& [key, generation] : generations_) entry_count += generation.get_entry_count();
   metrics.add_gauge("rankcast_pit_entries", "Pending requests.", entry_count);
   faces_.collect_metrics(metrics);
 }
 
 void BaselineRouter::handle_interest(TimePoint now, FaceId face_id, RequestId request_id,
                                      const Interest& interest) {
-  const auto manifest = routing_.find_manifest(interest.key.content_id);
-  if (!manifest) {
+  if (find_or_add_generation(interest.key) == nullptr) {
     faces_.reject_interest(face_id, request_id, {NackReason::kNoRoute});
     return;
   }
-  const size_t size_bytes = ContentLayout(manifest->size_bytes).get_generation_size(interest.key.index);
-  CachedGeneration& generation =
-      generations_.try_emplace(interest.key, size_bytes, faces_.get_options().payload_mode).first->second;
+  CachedGeneration& generation = generations_.at(interest.key);
   StripeCounts& counts = generation.requested_counts[face_id];
   const StripeCounts earlier_counts = counts;
   for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
@@ -121,7 +128,7 @@ void BaselineRouter::handle_slice(TimePoint /*now*/, uint64_t tag, const Receive
                                         ? expand_seed(slice.seed)
                                         : ByteReader(slice.coefficients).read_array<kGenerationSize>();
   if (generation.decoder.add_slice(slice.stripe, coefficients, slice.payload, 0) &&
-      baseline_ == Baseline::kUnmixedForwarding) {
+      baseline_ != Baseline::kCounterRule) {
     generation.stripes[slice.stripe].push_back({coefficients, {slice.payload.begin(), slice.payload.end()}});
   }
   --generation.outstanding_counts[slice.stripe];
@@ -143,7 +150,32 @@ void BaselineRouter::handle_face_down(TimePoint now, FaceId face_id) {
   }
 }
 
+BaselineRouter::CachedGeneration* BaselineRouter::find_or_add_generation(const GenerationKey& key) {
+  const auto manifest = routing_.find_manifest(key.content_id);
+  if (!manifest) return nullptr;
+  const ContentLayout layout(manifest->size_bytes);
+  if (key.index >= layout.get_generation_count()) return nullptr;
+  return &generations_
+              .try_emplace(key, layout.get_generation_size(key.index), faces_.get_options().payload_mode)
+              .first->second;
+}
+
+void BaselineRouter::answer_slice_requests(CachedGeneration& generation, DatagramSink& sink) {
+  std::erase_if(generation.slice_requests, [&](const auto& entry) {
+    const SliceRequest& request = entry.first.first;
+    if (request.slice_index >= generation.stripes[request.stripe].size()) return false;
+    const StoredSlice& slice = generation.stripes[request.stripe][request.slice_index];
+    const MutableByteSpan reply = sink.allocate_datagrams(entry.second.path, kSliceReplyBytes, 1);
+    std::ranges::fill(reply, 0);  // An omitted payload travels as zeros.
+    std::memcpy(reply.data(), &request, sizeof request);
+    std::ranges::copy(slice.payload, std::ranges::copy(slice.coefficients, &reply[sizeof request]).out);
+    return true;
+  });
+}
+
 void BaselineRouter::expire_requests(TimePoint now, CachedGeneration& generation) {
+  std::erase_if(generation.slice_requests,
+                [&](const auto& entry) { return entry.second.expiry_time <= now; });
   auto& requests = generation.pending_requests;
   for (; !requests.empty() && requests.front().expiry_time <= now; requests.pop_front()) {
     faces_.reject_interest(requests.front().face_id, requests.front().request_id, {NackReason::kUnavailable});

@@ -8,6 +8,7 @@
 
 #include "coding/decoder.hpp"
 #include "routing/routing_agent.hpp"
+#include "testbed/baselines/slice_request.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace rankcast::testbed {
@@ -24,7 +25,7 @@ bool uses_baseline_router(Baseline baseline);
 
 class BaselineRouter final : public Node, InterestHandler, SliceHandler, FaceListener, RoutingDelegate {
  public:
-  /// With Baseline::kUnmixedForwarding it forwards the slices that it has received. Otherwise it recodes.
+  /// With Baseline::kCounterRule it recodes. Otherwise it forwards the slices that it has received.
   BaselineRouter(Baseline baseline, const FaceTableOptions& face_options, const TrustStore& trust_store,
                  const std::vector<SocketAddress>& peers);
 
@@ -41,6 +42,11 @@ class BaselineRouter final : public Node, InterestHandler, SliceHandler, FaceLis
     TimePoint expiry_time;
   };
 
+  struct PendingSliceRequest {
+    NetworkPath path;
+    TimePoint expiry_time;
+  };
+
   struct CachedGeneration {
     explicit CachedGeneration(size_t size_bytes, PayloadMode mode)
         : decoder(size_bytes, mode), full_ranks(get_full_ranks(size_bytes)) {}
@@ -53,6 +59,11 @@ class BaselineRouter final : public Node, InterestHandler, SliceHandler, FaceLis
     std::map<FaceId, StripeCounts> requested_counts;
     std::map<FaceId, StripeCounts> next_indexes;  ///< The stored slices that unmixed forwarding sends next.
     std::list<PendingRequest> pending_requests;
+
+    /// A repeated request renews its entry.
+    std::map<std::pair<SliceRequest, SocketAddress>, PendingSliceRequest> slice_requests;
+
+    [[nodiscard]] size_t get_entry_count() const { return pending_requests.size() + slice_requests.size(); }
   };
 
   struct UpstreamRequest {
@@ -72,6 +83,9 @@ class BaselineRouter final : public Node, InterestHandler, SliceHandler, FaceLis
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_routes_changed(TimePoint /*now*/) override {}
 
+  /// Returns nullptr if the content is unknown or lacks the generation.
+  CachedGeneration* find_or_add_generation(const GenerationKey& key);
+  static void answer_slice_requests(CachedGeneration& generation, DatagramSink& sink);
   void expire_requests(TimePoint now, CachedGeneration& generation);
   void answer_requests(CachedGeneration& generation);
   void request_missing_slices(const GenerationKey& key, CachedGeneration& generation);

@@ -4,8 +4,17 @@
 
 #include "client/file_output.hpp"
 #include "coding/generation.hpp"
+#include "testbed/baselines/per_request_client.hpp"
+#include "testbed/baselines/uncoded_client.hpp"
 
 namespace rankcast::testbed {
+namespace {
+
+bool uses_baseline_client(Baseline baseline) {
+  return baseline == Baseline::kUncodedMultipath || baseline == Baseline::kPerRequestTimers;
+}
+
+}  // namespace
 
 SimulatedClient::SimulatedClient(SimulationContext& context, size_t host_index, ClientRecord& record)
     : SimulatedProcess(context, host_index), record_(&record), meter_(record, series_) {
@@ -89,15 +98,25 @@ Node* SimulatedClient::create_node() {
     options.paths.emplace_back().routers = {context.network.get_uplink_path(to_link_id(link_index))};
   }
   if (context.options.configure_fetch) context.options.configure_fetch(get_host_index(), options);
-  if (const Baseline baseline = context.scenario->run.baseline; uses_baseline_client(baseline)) {
-    baseline_node_ = std::make_unique<BaselineClient>(
-        baseline, options, std::bind_front(&SimulatedClient::check_generation, this));
+  if (uses_baseline_client(context.scenario->run.baseline)) {
+    baseline_node_ = create_baseline_node(options);
   } else {
     node_ = std::make_unique<FetchNode>(std::move(options), *output_);
   }
   meter_.reset_counters();
   arrival_time_ = context.time_zero + get_host().fetch.arrival_time;
   return this;
+}
+
+std::unique_ptr<BaselineClient> SimulatedClient::create_baseline_node(const FetchOptions& options) {
+  const Scenario& scenario = *get_context().scenario;
+  const auto handle_generation = std::bind_front(&SimulatedClient::check_generation, this);
+  if (scenario.run.baseline == Baseline::kUncodedMultipath)
+    return std::make_unique<UncodedClient>(options, handle_generation);
+  std::vector<double> capacities_bps;
+  for (const size_t link_index : get_host().link_indices)
+    capacities_bps.push_back(scenario.links[link_index].parameters.downlink.get_capacity_bps(0s));
+  return std::make_unique<PerRequestClient>(options, handle_generation, capacities_bps);
 }
 
 void SimulatedClient::destroy_node() {

@@ -41,6 +41,7 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   }
   [[nodiscard]] const ContentObject& get_object() const;
   Result<std::unique_ptr<FetchOutput>> create_output();
+  std::unique_ptr<BaselineClient> create_baseline_node(const FetchOptions& options);
   void check_generation(GenerationIndex index, const Generation& generation);
 
   /// Checks the file at the output path, and returns whether it exists.
