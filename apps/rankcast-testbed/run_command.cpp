@@ -6,6 +6,7 @@
 #include "testbed/harness/harness.hpp"
 #include "testbed/harness/run_context.hpp"
 #include "testbed/harness/shard_files.hpp"
+#include "testbed/harness/thread_counts.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -44,8 +45,8 @@ Result<RunOptions> make_run_options(const RunArguments& arguments, const Scenari
   RunOptions options = arguments.options;
   options.testbed_path = std::filesystem::read_symlink("/proc/self/exe");
   if (options.rankcast_path.empty()) options.rankcast_path = options.testbed_path.parent_path() / "rankcast";
-  options.thread_count = arguments.thread_count.value_or(
-      std::clamp<size_t>(scenario.links.size(), 1, std::min(scenario.run.cores, count_available_cores())));
+  options.thread_count =
+      arguments.thread_count.value_or(choose_emulator_thread_count(scenario, count_available_cores()));
   if (!arguments.host_list_path.empty()) {
     Result<ShardOptions> shard = make_shard_options(arguments);
     RANKCAST_RETURN_IF_ERROR(shard);
@@ -130,7 +131,7 @@ void add_run_command(CLI::App& app, int& exit_code) {
   add_scenario_arguments(command, arguments->scenario);
   command
       .add_option("--threads", arguments->thread_count,
-                  "Threads for links and hash_sink clients; default: up to run.cores, or 8 in a shard")
+                  "Threads for links and hash_sink clients; default: by the load, or 8 in a shard")
       ->check(CLI::Range(1, 256))
       ->type_name("N");
   command

@@ -1,38 +1,37 @@
 #include "testbed/emulator/emulator.hpp"
 
+#include "testbed/scenario/peak_load.hpp"
+
 namespace rankcast::testbed {
 namespace {
 
 /// A fetch holds decoders and packets in flight for about this much of its rate, plus kFetchBaseBytes.
 constexpr double kFetchWindowS = 0.25;
 constexpr double kFetchBaseBytes = 1e6;
-constexpr double kMaxReservedBytes = 4e9;
 
-/// Returns the peak memory of the local hash_sink clients, if each runs at the rate of its links.
+/// Each direction of a link has two partly filled chunks.
+constexpr double kLinkBaseBytes = 4 * kPacketChunkBytes;
+
+constexpr double kMaxReservedBytes = 8e9;
+
+/// Returns the peak memory of the local hash_sink clients.
 size_t estimate_peak_buffer_bytes(const EmulatorOptions& options) {
   const Scenario& scenario = *options.scenario;
-  std::map<double, double> byte_changes;
+  PeakLoad load(scenario);
   for (size_t index = 0; index < scenario.hosts.size(); ++index) {
     const ScenarioHost& host = scenario.hosts[index];
     if (host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile ||
         !options.is_local_host(index))
       continue;
-    double bytes_per_second = 0;
-    for (const size_t link_index : host.link_indices)
-      bytes_per_second += scenario.links[link_index].parameters.downlink.rate_bps / 8;
+    const double window_bytes =
+        kFetchBaseBytes + (sum_downlink_rates_bps(scenario, host) / 8 * kFetchWindowS);
     const auto object_bytes = static_cast<double>(scenario.objects[host.fetch.object_index].size_bytes);
-    const double buffer_bytes = std::min(object_bytes, kFetchBaseBytes + (bytes_per_second * kFetchWindowS));
-    const double arrival_s = to_seconds(host.fetch.arrival_time);
-    byte_changes[arrival_s] += buffer_bytes;
-    byte_changes[arrival_s + kFetchWindowS + (object_bytes / bytes_per_second)] -= buffer_bytes;
+    // A small object can be in its decoders and in flight at once.
+    load.add_fetch(host, std::min(2 * object_bytes, window_bytes) +
+                             (kLinkBaseBytes * static_cast<double>(host.link_indices.size())));
   }
-  double total_bytes = 0;
-  double peak_bytes = 0;
-  for (const auto& [time_s, change] : byte_changes) {
-    total_bytes += change;
-    peak_bytes = std::max(peak_bytes, total_bytes);
-  }
-  return static_cast<size_t>(std::min(peak_bytes, kMaxReservedBytes));
+  return static_cast<size_t>(
+      std::min({load.compute_peak(), kMaxReservedBytes, scenario.run.memory_gib * (1U << 30U) / 2}));
 }
 
 }  // namespace

@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kMaxEventCount = 1024;
 constexpr uint32_t kTaskEventTag = UINT32_MAX;
 
+/// Lag is measured when a packet enters the send batch, so the batch must not wait for the end of a long
+/// loop.
+constexpr Duration kMaxBatchDelay = 100us;
+
 void watch_descriptor(int epoll_descriptor, int descriptor, uint32_t tag) {
   epoll_event event{.events = EPOLLIN, .data = {.u32 = tag}};
   throw_if_failed(::epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
@@ -138,6 +142,7 @@ void Reactor::run_tasks() {
 
 void Reactor::run_timers() {
   const TimePoint start_time = get_current_time();
+  TimePoint flush_time = start_time;
   while (!timers_.empty() && timers_.top().first <= start_time) {
     const auto [deadline, timer] = timers_.top();
     timers_.pop();
@@ -145,6 +150,9 @@ void Reactor::run_timers() {
     timer->deadline = kNoDeadline;
     timer->last_call_time = get_current_time();
     timer->callback(timer->last_call_time);
+    if (timer->last_call_time < flush_time + kMaxBatchDelay) continue;
+    flush_time = timer->last_call_time;
+    send_batch_.flush();
   }
 }
 

@@ -1,39 +1,14 @@
 #include "testbed/harness/node_command.hpp"
 
 #include <algorithm>
-#include <cmath>
+
+#include "testbed/harness/thread_counts.hpp"
 
 namespace rankcast::testbed {
 namespace {
 
-/// The rate of paced faces that one router worker sustains with headroom.
-constexpr double kRouterThreadRateBps = 3e9;
-
-/// The routers' share of the scenario's `cores` and `memory_gib`. Clients and the emulator use the rest.
-constexpr double kRouterCoreShare = 0.5;
+/// The routers' share of the scenario's `memory_gib`. Clients and the emulator use the rest.
 constexpr double kRouterMemoryShare = 0.8;
-
-size_t count_hosts(const Scenario& scenario, HostRole role) {
-  size_t count = 0;
-  for (const HostGroup& group : scenario.groups) count += group.role == role ? group.count : 0;
-  return count;
-}
-
-size_t choose_thread_count(const Scenario& scenario, const ScenarioHost& router) {
-  double client_rate_bps = 0;
-  double client_count = 0;
-  for (const size_t link_index : router.link_indices) {
-    const ScenarioLink& link = scenario.links[link_index];
-    const ScenarioHost& client = scenario.hosts[link.downstream_host_index];
-    if (client.role != HostRole::kClient) continue;
-    client_rate_bps += link.parameters.downlink.rate_bps;
-    client_count += 1 / static_cast<double>(client.link_indices.size());
-  }
-  if (client_count == 0) return 1;
-  const double core_share = kRouterCoreShare * static_cast<double>(scenario.run.cores) * client_count /
-                            static_cast<double>(count_hosts(scenario, HostRole::kClient));
-  return static_cast<size_t>(std::ceil(std::min(core_share, client_rate_bps / kRouterThreadRateBps)));
-}
 
 /// The cache is in memory, unless its contents would exceed the router's share of the scenario's memory.
 void add_cache_options(Command& command, const RunContext& context, size_t host_index) {
@@ -64,7 +39,7 @@ void add_router_options(Command& command, const RunContext& context, size_t host
   command.add_option(
       "--threads",
       std::to_string(thread_count > 0 ? thread_count
-                                      : choose_thread_count(scenario, scenario.hosts[host_index])));
+                                      : choose_router_thread_count(scenario, scenario.hosts[host_index])));
   if (scenario.run.baseline == Baseline::kFullRankOnly) {
     select_modified_router(command, context);
     command.arguments.emplace_back("--full-rank-only");
@@ -75,7 +50,7 @@ void add_router_options(Command& command, const RunContext& context, size_t host
 void add_origin_options(Command& command, const RunContext& context, size_t host_index) {
   const Scenario& scenario = context.get_scenario();
   command.add_option("--store", context.get_host_directory(host_index));
-  command.add_option("--origin-count", std::to_string(count_hosts(scenario, HostRole::kOrigin)));
+  command.add_option("--origin-count", std::to_string(scenario.count_hosts(HostRole::kOrigin)));
   if (const uint64_t cache_bytes = scenario.hosts[host_index].cache_bytes; cache_bytes > 0)
     command.add_option("--cache-size", std::to_string(cache_bytes));
   // No object has three name components. Without any --prefix, the origin would replicate every content.

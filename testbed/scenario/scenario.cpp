@@ -86,6 +86,12 @@ std::string Scenario::get_host_name(size_t host_index) const {
   return fmt::format("{}-{}", escape_name(group.name), host_index - group.first_host_index);
 }
 
+size_t Scenario::count_hosts(HostRole role) const {
+  size_t count = 0;
+  for (const HostGroup& group : groups) count += group.role == role ? group.count : 0;
+  return count;
+}
+
 std::string read_unique_name(TableReader& table, const std::vector<std::string_view>& existing_names) {
   std::string name = table.get_string("name");
   if (name.empty() || name.size() > kMaxNameBytes) {

@@ -186,6 +186,7 @@ struct Scenario {
 
   /// Returns GROUP-INDEX, such as edge-3. It is a valid file name.
   [[nodiscard]] std::string get_host_name(size_t host_index) const;
+  [[nodiscard]] size_t count_hosts(HostRole role) const;
 };
 
 /// Returns `name` as a file name or name component. Unusual characters are percent-encoded.
