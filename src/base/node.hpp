@@ -34,6 +34,10 @@ class Node {
   /// remains. The driver calls it at that deadline, and after each batch of datagrams, executor completions
   /// or other calls into the node.
   virtual TimePoint poll(TimePoint now, DatagramSink& sink) = 0;
+
+  /// If the next deadline is at most this far away, the driver may leave all input queued until then, which
+  /// saves a wake-up per datagram.
+  [[nodiscard]] virtual Duration get_max_input_delay(TimePoint /*now*/) const { return {}; }
 };
 
 }  // namespace rankcast

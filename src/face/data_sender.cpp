@@ -104,7 +104,7 @@ size_t DataSender::get_sendable_count() const {
 
 TimePoint DataSender::get_send_time() const {
   const size_t count = get_sendable_count();
-  return count == 0 ? kNoDeadline : pacer_.get_send_time(count);
+  return count == 0 ? kNoDeadline : pacer_.get_send_time(count, output_->context->burst_timing);
 }
 
 void DataSender::send_burst(TimePoint now, DatagramSink& sink) {

@@ -4,6 +4,7 @@
 #include "base/metric.hpp"
 #include "base/random.hpp"
 #include "face/face_options.hpp"
+#include "face/pacer.hpp"
 
 namespace rankcast {
 
@@ -52,6 +53,7 @@ struct FaceContext {
 
   FaceTableOptions options;
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
+  BurstTiming burst_timing = BurstTiming::kExact;
   SecureRandom secure_random;
   Random random;
   FaceCounters counters;

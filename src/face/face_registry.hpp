@@ -65,6 +65,7 @@ class FaceRegistry {
   }
   [[nodiscard]] Face& get_next_due_face() const { return *timers_.begin()->second; }
 
+  [[nodiscard]] size_t get_face_count() const { return faces_.size(); }
   [[nodiscard]] Face* find_face(FaceId face_id) const;
   [[nodiscard]] Face* find_by_local_token(SessionToken token) const;
 

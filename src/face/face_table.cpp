@@ -13,6 +13,12 @@ namespace {
 constexpr size_t kMaxFacesPerPoll = 32;
 constexpr size_t kMaxSlicesPerPoll = 4 * kMaxBurstDatagrams;
 
+// With fewer faces, two bursts rarely share a tick, so waiting for one would only add delay.
+constexpr size_t kMinCoalescingFaceCount = 32;
+
+// Congestion control needs exact arrival times, so input is not deferred for this long after a Data packet.
+constexpr Duration kDataIdleTimeout = 250ms;
+
 }  // namespace
 
 class FaceTable::Implementation {
@@ -57,6 +63,7 @@ class FaceTable::Implementation {
   FaceRegistry registry;
   HandshakeEndpoint endpoint;
   TimePoint now;  // Of the latest call from the driver.
+  TimePoint data_idle_time;
 };
 
 FaceTable::FaceTable(FaceTableOptions options)
@@ -89,6 +96,7 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
   if (face == nullptr || !face->session) {
     table.endpoint.handle_packet(now, path, *header, datagram);
   } else if (header->type == PacketType::kData) {
+    table.data_idle_time = now + kDataIdleTimeout;
     table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram));
   } else {
     face->session->handle_control_packet(now, path, datagram);
@@ -100,6 +108,9 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   Implementation& table = *implementation_;
   table.now = now;
   table.context.has_notified_listeners = false;
+  table.context.burst_timing = table.registry.get_face_count() >= kMinCoalescingFaceCount
+                                   ? BurstTiming::kCoalesced
+                                   : BurstTiming::kExact;
   table.endpoint.send_replies(sink);
   const uint64_t slice_limit = table.context.counters.slices_sent + kMaxSlicesPerPoll;
   for (size_t count = 0; count < kMaxFacesPerPoll && table.registry.get_next_deadline() <= now; ++count) {
@@ -107,6 +118,12 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
     if (table.context.counters.slices_sent >= slice_limit) break;
   }
   return table.context.has_notified_listeners ? now : table.registry.get_next_deadline();
+}
+
+Duration FaceTable::get_max_input_delay(TimePoint now) const {
+  const Implementation& table = *implementation_;
+  const bool can_defer = table.context.burst_timing == BurstTiming::kCoalesced && now >= table.data_idle_time;
+  return can_defer ? Pacer::kMaxTickInterval : Duration{};
 }
 
 FaceId FaceTable::open_face(const NetworkPath& path) {

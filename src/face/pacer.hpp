@@ -2,26 +2,38 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/node.hpp"
 
 namespace rankcast {
 
+/// kCoalesced delays a burst to a tick that all pacers share, so that one wake-up serves many faces.
+enum class BurstTiming : uint8_t { kExact, kCoalesced };
+
 class Pacer {
  public:
+  static constexpr Duration kMaxTickInterval{1 << 20};  ///< About 1 ms.
+
   void set_rate(TimePoint now, double rate_pps, size_t burst_packets) {
     update_tokens(now);
     const bool is_first_rate = rate_pps_ == 0;
     rate_pps_ = std::max(rate_pps, 1.0);
     burst_packets_ = std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams);
+    const Duration burst_duration = from_seconds(static_cast<double>(burst_packets_) / rate_pps_);
+    const Duration max_delay =
+        std::clamp<Duration>(burst_duration / kMinTicksPerBurst, 1ns, kMaxTickInterval);
+    tick_interval_ns_ = static_cast<int64_t>(std::bit_floor(static_cast<uint64_t>(max_delay.count())));
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
 
   /// Returns when a burst, or all `queued_count` packets if they are fewer, may be sent. Requires a rate.
-  [[nodiscard]] TimePoint get_send_time(size_t queued_count) const {
+  [[nodiscard]] TimePoint get_send_time(size_t queued_count, BurstTiming timing) const {
     const double deficit = static_cast<double>(std::min(queued_count, burst_packets_)) - tokens_;
-    return deficit <= 0 ? update_time_ : update_time_ + from_seconds(deficit / rate_pps_) + 2ns;
+    if (deficit <= 0) return update_time_;
+    const TimePoint send_time = update_time_ + from_seconds(deficit / rate_pps_) + 2ns;
+    return timing == BurstTiming::kExact ? send_time : round_up_to_tick(send_time);
   }
 
   /// Consumes the tokens for up to `max_count` packets, and returns their number. `lateness` is how long the
@@ -41,6 +53,13 @@ class Pacer {
   // Without this allowance, every late wake-up of the event loop would lower the rate.
   static constexpr Duration kMaxLateness = 3ms;
 
+  // Tokens accumulate until the tick, so this limits the growth of a burst, which a shallow buffer must hold.
+  static constexpr int kMinTicksPerBurst = 8;
+
+  [[nodiscard]] TimePoint round_up_to_tick(TimePoint time) const {
+    return time + Duration(-time.time_since_epoch().count() & (tick_interval_ns_ - 1));
+  }
+
   void update_tokens(TimePoint now) {
     const double capacity = static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(kMaxLateness));
     tokens_ = std::min(capacity, tokens_ + (rate_pps_ * to_seconds(now - update_time_)));
@@ -50,6 +69,7 @@ class Pacer {
   double rate_pps_ = 0;
   double tokens_ = 0;
   size_t burst_packets_ = 1;
+  int64_t tick_interval_ns_ = 1;  // A power of two, so that the ticks of different intervals coincide.
   TimePoint update_time_;
   Duration last_lateness_{};
 };

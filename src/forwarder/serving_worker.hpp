@@ -22,6 +22,9 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
+  [[nodiscard]] Duration get_max_input_delay(TimePoint now) const override {
+    return faces_.get_max_input_delay(now);
+  }
   void collect_metrics(MetricList& metrics) const override;
   void set_network_key(const NetworkKey& network_key) override;
   void shut_down() override;

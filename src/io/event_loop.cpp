@@ -6,6 +6,7 @@
 #include <deque>
 #include <list>
 #include <mutex>
+#include <thread>
 
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
@@ -102,6 +103,7 @@ class EventLoop::Implementation {
     while (true) {
       const TimePoint deadline = poll_node(node, get_current_time());
       if (std::exchange(is_stopping_, false) || (is_finished && is_finished())) break;
+      defer_input(node, deadline);
       for (const epoll_event& event : wait_for_events(deadline)) handle_event(node, event.data.u64);
       for (const Task& task : task_queue_.take_tasks()) task(get_current_time());
       run_periodic_tasks();
@@ -167,6 +169,13 @@ class EventLoop::Implementation {
     socket.reset();
   }
 
+  void defer_input(const Node& node, TimePoint deadline) {
+    if (std::exchange(has_unread_datagrams_, false)) return;
+    const TimePoint now = get_current_time();
+    if (deadline > now && deadline <= now + node.get_max_input_delay(now))
+      std::this_thread::sleep_for(deadline - now);
+  }
+
   std::span<const epoll_event> wait_for_events(TimePoint deadline) {
     for (const PeriodicTask& periodic : periodic_tasks_) deadline = std::min(deadline, periodic.deadline);
     const TimePoint now = get_current_time();
@@ -200,8 +209,9 @@ class EventLoop::Implementation {
         message.visit_datagrams(
             [&](ByteSpan datagram) { node.handle_datagram(now, message.path, datagram); });
       }
-      if (receive_batch_.is_socket_drained()) break;
+      if (receive_batch_.is_socket_drained()) return;
     }
+    has_unread_datagrams_ = true;
   }
 
   void run_periodic_tasks() {
@@ -224,6 +234,7 @@ class EventLoop::Implementation {
   SendBatch send_batch_;
   ReceiveBatch receive_batch_;
   bool is_stopping_ = false;
+  bool has_unread_datagrams_ = false;
 };
 
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}

@@ -36,6 +36,9 @@ struct RecordingNode final : Node {
     return poll_interval ? now + *poll_interval : kNoDeadline;
   }
 
+  [[nodiscard]] Duration get_max_input_delay(TimePoint /*now*/) const override { return max_input_delay; }
+
+  Duration max_input_delay{};
   std::vector<Datagram> outgoing;
   std::vector<Datagram> received;
   std::optional<Duration> poll_interval;
@@ -90,6 +93,36 @@ TEST_F(EventLoopTest, SplitsCoalescedDatagrams) {
   EXPECT_TRUE(std::ranges::equal(node.received, expected, {}, &Datagram::bytes, &Datagram::bytes));
   EXPECT_EQ(get_metric("rankcast_udp_system_calls_total", {{"direction", "sent"}}), 1);
   EXPECT_EQ(get_metric("rankcast_udp_datagrams_total", {{"direction", "received"}}), 71);
+}
+
+TEST_F(EventLoopTest, DefersInputUntilADeadlineWithinTheMaxInputDelay) {
+  node.poll_interval = node.max_input_delay = 20ms;
+  queue_datagrams({.remote = open_socket()}, 1);
+  run_until_received(1);
+  EXPECT_GE(node.poll_times.at(1), node.poll_times.at(0) + 20ms);
+}
+
+TEST_F(EventLoopTest, DoesNotDeferInputUntilALaterDeadline) {
+  node.max_input_delay = 1h;
+  node.poll_interval = 2h;
+  queue_datagrams({.remote = open_socket()}, 1);
+  run_until_received(1);
+  EXPECT_EQ(node.received.size(), 1);
+}
+
+TEST_F(EventLoopTest, DoesNotDeferInputWhileASocketHasABacklog) {
+  constexpr size_t kMessageCount = 150;
+  const NetworkPath path{.remote = open_socket()};
+  // Increasing sizes keep the datagrams in separate messages.
+  for (size_t size_bytes = 1; size_bytes <= kMessageCount; ++size_bytes)
+    node.outgoing.push_back({path, Bytes(size_bytes)});
+  node.poll_interval = 1h;
+  loop.run_node(node, [&] {
+    if (node.received.size() == kMessageCount) return true;
+    if (!node.received.empty()) node.max_input_delay = 1h;
+    return false;
+  });
+  EXPECT_EQ(node.max_input_delay, 1h);
 }
 
 TEST_F(EventLoopTest, FallsBackWhenTheKernelRefusesSegmentation) {
