@@ -46,4 +46,10 @@ void Generation::encode_slices(StripeIndex stripe, std::span<const SliceOutput> 
   batch.flush_slices();
 }
 
+void Generation::prefetch_slice(StripeIndex stripe, CoefficientSeed seed) const {
+  if (!bytes_.empty() && seed < ranks_[stripe]) {
+    StripeView(buffer_.get_bytes(), stripe).prefetch_slot(seed);
+  }
+}
+
 }  // namespace rankcast

@@ -30,6 +30,7 @@ class Generation final : public SliceSource {
   [[nodiscard]] bool is_verified() const override { return true; }
   [[nodiscard]] StripeCounts get_ranks() const override { return ranks_; }
   void encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const override;
+  void prefetch_slice(StripeIndex stripe, CoefficientSeed seed) const override;
 
  private:
   size_t size_bytes_;

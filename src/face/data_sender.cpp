@@ -13,6 +13,28 @@ constexpr size_t kMaxUnsettledRuns = 16384;
 // Adding a 16-bit offset to a first seed must not wrap into the seeds of the source segments.
 constexpr uint64_t kFirstSeedRange = UINT32_MAX - UINT16_MAX - kGenerationSize;
 
+// Slices. Distances of 3 to 8 are equally fast (journal/router-speed.md).
+constexpr size_t kPrefetchDistance = 4;
+
+// Builds the payloads, and calls `seal_packet` with each index in ascending order.
+void encode_payloads(const SliceSource& source, StripeIndex stripe, std::span<const SliceOutput> slices,
+                     const auto& seal_packet) {
+  if (slices.back().seed >= kGenerationSize) {
+    source.encode_slices(stripe, slices);  // Combinations share one pass over the stripe.
+    for (size_t index = 0; index < slices.size(); ++index) seal_packet(index);
+    return;
+  }
+  // Memory latency overlaps the checksums. A checksum directly after its own copy would wait for the stores.
+  size_t prefetched_count = 0;
+  for (size_t index = 0; index < slices.size(); ++index) {
+    while (prefetched_count < slices.size() && prefetched_count <= index + kPrefetchDistance)
+      source.prefetch_slice(stripe, slices[prefetched_count++].seed);
+    source.encode_slices(stripe, slices.subspan(index, 1));
+    if (index > 0) seal_packet(index - 1);
+  }
+  seal_packet(slices.size() - 1);
+}
+
 }  // namespace
 
 bool DataSender::add_interest(RequestId request_id, const Interest& interest) {
@@ -174,11 +196,10 @@ void DataSender::send_run(TimePoint now, DatagramSink& sink, OpenInterest& open_
     write_data_header(header, packet);
     slices[index] = {header.seed, packet + get_payload_offset(header), packet + kDataCoefficientsOffset};
   }
-  source.encode_slices(run.stripe, std::span(slices).first(run.count));
-  for (size_t index = 0; index < run.count; ++index) {
+  encode_payloads(source, run.stripe, std::span(slices).first(run.count), [&](size_t index) {
     output_->protection.seal_packet(packets.subspan(index * packet_size, packet_size),
                                     next_sequence_number_++);
-  }
+  });
 
   // A stripe of one Interest has at most kGenerationSize unsettled packets, so the sum fits.
   if (!unsettled_runs_.empty() && unsettled_runs_.back().serial_number == run.serial_number &&
