@@ -19,6 +19,7 @@ LoadClient::LoadClient(const LoadOptions& options, size_t client_index, const Ne
       faces_(make_face_options(Role::kClient)),
       face_id_(faces_.open_face(path)),
       consumer_(faces_, *this, {.requests_source_segments = options.requests_source_segments}) {
+  faces_.add_listener(*this);
   if (!options.verifies_generations) faces_.set_slice_handler(*this);
   const auto get_part_begin = [&](size_t part_index) {
     return static_cast<GenerationIndex>(options.manifest->size_bytes / kGenerationBytes * part_index /

@@ -8,7 +8,7 @@
 
 namespace rankcast {
 
-class LoadClient final : public Node, ConsumerDelegate, SliceHandler {
+class LoadClient final : public Node, ConsumerDelegate, FaceListener, SliceHandler {
  public:
   LoadClient(const LoadOptions& options, size_t client_index, const NetworkPath& path);
 
@@ -23,7 +23,13 @@ class LoadClient final : public Node, ConsumerDelegate, SliceHandler {
 
   [[nodiscard]] const ConsumerCounters& get_counters() const { return consumer_.get_counters(); }
 
+  /// Returns how often the face was declared silent, which abandons its requests.
+  [[nodiscard]] size_t get_silence_count() const { return silence_count_; }
+
  private:
+  void handle_face_liveness(TimePoint /*now*/, FaceId /*face_id*/, FaceState state) override {
+    if (state == FaceState::kSilent) ++silence_count_;
+  }
   Route get_route(const ContentId& /*content_id*/) override { return {{face_id_}}; }
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override;
@@ -44,6 +50,7 @@ class LoadClient final : public Node, ConsumerDelegate, SliceHandler {
   GenerationIndex end_index_ = 1;
   size_t remaining_generation_count_ = 0;
   size_t outstanding_slice_count_ = 0;
+  size_t silence_count_ = 0;
   std::atomic<uint64_t> received_bytes_ = 0;
   std::atomic<bool> is_finished_ = false;
 };

@@ -71,7 +71,8 @@ LoadThread::LoadThread(const LoadOptions& options, size_t thread_index)
     : socket_(UdpSocket::open({.local_address = {IpAddress::from_ipv4(0)},
                                .interface_name = "lo",
                                .buffer_bytes = size_t{64} << 20})
-                  .value()) {
+                  .value()),
+      drains_socket_before_timers_(options.pattern == RequestPattern::kSingleRequest) {
   send_batch_.set_socket(0, socket_.get_descriptor());
   for (size_t index = thread_index; index < options.client_count; index += options.thread_count) {
     // The last two bytes of the address are the position in `clients_`.
@@ -91,6 +92,7 @@ void LoadThread::run_loop(const std::stop_token& stop_token) {
       LinkedClient& client = clients_.at(load_big_endian(&message.path.local.bytes[14], 2));
       message.visit_datagrams([&](ByteSpan datagram) { client.receive_datagram(now, datagram); });
     }
+    if (drains_socket_before_timers_ && !receive_batch_.is_socket_drained()) continue;
     for (LinkedClient& client : clients_) client.advance_time(now, send_batch_);
     send_batch_.flush();
     if (receive_batch_.is_socket_drained()) std::this_thread::sleep_until(now + kIdleSleep);

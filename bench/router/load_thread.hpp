@@ -64,6 +64,9 @@ class LoadThread {
   void run_loop(const std::stop_token& stop_token);
 
   UdpSocket socket_;
+
+  // Otherwise, thousands of simultaneous clients time out while their datagrams wait in the shared socket.
+  bool drains_socket_before_timers_;
   SendBatch send_batch_;
   ReceiveBatch receive_batch_;
   std::deque<LinkedClient> clients_;

@@ -68,6 +68,7 @@ nlohmann::json summarize_interval(const ClientList& clients, const Sample& first
   double total_bps = 0;
   double squared_bps = 0;
   double capacity_bps = 0;
+  size_t silence_count = 0;
   ConsumerCounters totals;
   for (size_t index = 0; index < clients.size(); ++index) {
     const double rate_bps =
@@ -75,6 +76,7 @@ nlohmann::json summarize_interval(const ClientList& clients, const Sample& first
     total_bps += rate_bps;
     squared_bps += rate_bps * rate_bps;
     capacity_bps += clients[index]->get_capacity_bps();
+    silence_count += clients[index]->get_client().get_silence_count();
     const ConsumerCounters& counters = clients[index]->get_client().get_counters();
     totals.slices_received += counters.slices_received;
     totals.slices_non_innovative += counters.slices_non_innovative;
@@ -88,6 +90,7 @@ nlohmann::json summarize_interval(const ClientList& clients, const Sample& first
           {"link_utilization", total_bps / capacity_bps},
           {"jain_fairness", total_bps * total_bps / squared_bps / static_cast<double>(clients.size())},
           {"unserved_clients", std::ranges::count(last.received_bytes, 0)},
+          {"silent_faces", silence_count},
           {"rank_waste", static_cast<double>(totals.slices_non_innovative) /
                              std::max(1.0, static_cast<double>(totals.slices_received))},
           {"verification_failures", totals.verification_failures}};

@@ -10,7 +10,9 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from peers import CONTENT_NAME, ORIGIN_ADDRESSES, RANKCAST, Content
@@ -33,12 +35,13 @@ class RouterCase:
 
 
 PACED_OPTIONS = "--clients 2000 --threads 20 --warmup 4"
+PACED_250_OPTIONS = "--clients 250 --threads 3 --warmup 4 --min-mbps 5 --max-mbps 50"
 COLD_OPTIONS = "--pattern partitioned --clients 8 --warmup 0 --duration 60"
 ROUTER_CASES = {
     "warm": RouterCase(),
     "warm-dense": RouterCase("--dense"),
     "paced": RouterCase(f"{PACED_OPTIONS} --min-mbps 5 --max-mbps 50", worker_count=8),
-    "paced-250": RouterCase("--clients 250 --threads 3 --warmup 4 --min-mbps 5 --max-mbps 50"),
+    "paced-250": RouterCase(PACED_250_OPTIONS),
     "paced-slow": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13", worker_count=4),
     "paced-dense": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13 --dense", worker_count=8),
     "workers-1": RouterCase("--no-verify"),
@@ -50,14 +53,16 @@ ROUTER_CASES = {
     "cold": RouterCase(COLD_OPTIONS, is_warm=False),
     "cold-evicting": RouterCase(COLD_OPTIONS, cache_size="512MiB", is_warm=False),
     "disk": RouterCase(COLD_OPTIONS, cache_size="512MiB", has_disk_cache=True),
+    "disk-paced": RouterCase(PACED_250_OPTIONS, cache_size="1GiB", has_disk_cache=True),
     "merge": RouterCase("--pattern single --clients 10000 --threads 16 --warmup 0 --duration 60",
                         worker_count=4, is_warm=False),
     "load-300": RouterCase("--clients 300 --threads 12 --warmup 4 --min-mbps 50 --max-mbps 50"),
     "load-1000": RouterCase("--clients 1000 --threads 12 --warmup 4 --min-mbps 50 --max-mbps 50"),
 }
-CASE_NAMES = ["roofline", *NGINX_URLS, *ROUTER_CASES]
+ROOFLINE_SENDER_COUNTS = {"roofline-1": 1, "roofline-8": 8}
+CASE_NAMES = ["roofline", *ROOFLINE_SENDER_COUNTS, *NGINX_URLS, *ROUTER_CASES]
 COLUMNS = ["gbps", "gbps_per_core", "gbps_per_client_core", "link_utilization", "jain_fairness", "rank_waste",
-           "peak_rss_mib", "upstream_generations"]
+           "peak_rss_mib", "upstream_generations", "disk_read_gb"]
 
 
 def find_number(pattern: str, text: str) -> float:
@@ -77,10 +82,35 @@ def run_command(namespace: Namespace, command: Command) -> str:
     return output
 
 
-def measure_router(namespace: Namespace, content: Content, program: Path, case: RouterCase) -> Figures:
+@contextlib.contextmanager
+def evict_from_page_cache(path: Path) -> Iterator[None]:
+    """Evicts the file's pages every 100 ms, as on a host whose memory is much smaller than the file."""
+    stop_event = threading.Event()
+
+    def evict_pages() -> None:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def evict_until_stopped() -> None:
+        while not stop_event.wait(0.1):
+            evict_pages()
+
+    with path.open("rb") as file:
+        os.fdatasync(file)
+        evict_pages()
+        thread = threading.Thread(target=evict_until_stopped)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop_event.set()
+            thread.join()
+
+
+def measure_router(namespace: Namespace, content: Content, program: Path, case: RouterCase,
+                   cache_directory: Path) -> Figures:
     for index, address in enumerate(ORIGIN_ADDRESSES):
         content.start_origin(namespace, address, content.directory / f"store{index}")
-    disk_options = [f"--disk-cache={content.directory}/cache", "--disk-cache-size=64GiB"]
+    disk_options = [f"--disk-cache={cache_directory}", "--disk-cache-size=64GiB"]
     router = namespace.start_process(
         [program, "router", "--listen", ROUTER_ADDRESS, "--admin", ROUTER_ADDRESS, content.trust_option,
          content.network_key_option, f"--threads={case.worker_count}", f"--cache-size={case.cache_size}",
@@ -90,9 +120,15 @@ def measure_router(namespace: Namespace, content: Content, program: Path, case: 
     if case.is_warm:
         run_command(namespace, [RANKCAST, "prefetch", CONTENT_NAME, "--router", ROUTER_ADDRESS,
                                 content.network_key_option])
-    figures: Figures = json.loads(run_command(
-        namespace, [BUILD_DIRECTORY / "bench/bin/router_load_benchmark", CONTENT_NAME, content.trust_option,
-                    f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", *case.load_options.split()]))
+    with contextlib.ExitStack() as cleanup:
+        if case.has_disk_cache:
+            cleanup.enter_context(evict_from_page_cache(cache_directory / "rankcast-cache.data"))
+        figures: Figures = json.loads(run_command(namespace, [
+            BUILD_DIRECTORY / "bench/bin/router_load_benchmark", CONTENT_NAME, content.trust_option,
+            f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", *case.load_options.split()]))
+    if case.has_disk_cache:
+        io_counters = Path(f"/proc/{router.pid}/io").read_text()
+        figures["disk_read_gb"] = find_number(r"read_bytes: (\d+)", io_counters) / 1e9
     if figures["verification_failures"] or figures["unserved_clients"]:
         raise RuntimeError(f"a client has received wrong data or none: {figures}")
     status = json.loads(run_command(namespace, [RANKCAST, "status", ROUTER_ADDRESS, "--json"]))
@@ -136,10 +172,15 @@ def measure_nginx(namespace: Namespace, content: Content, url: str) -> Figures:
 def measure_case(namespace: Namespace, content: Content, program: Path, name: str) -> Figures:
     namespace.run_ip_commands("link set lo mtu 1500")
     if name in ROUTER_CASES:
-        return measure_router(namespace, content, program, ROUTER_CASES[name])
+        with tempfile.TemporaryDirectory(prefix="rankcast-cache-") as cache_directory:
+            return measure_router(namespace, content, program, ROUTER_CASES[name], Path(cache_directory))
     if name in NGINX_URLS:
         return measure_nginx(namespace, content, NGINX_URLS[name])
-    output = run_command(namespace, [BUILD_DIRECTORY / "bench/bin/roofline_benchmark"])
+    roofline_program = BUILD_DIRECTORY / "bench/bin/roofline_benchmark"
+    if name in ROOFLINE_SENDER_COUNTS:
+        output = run_command(namespace, [roofline_program, str(ROOFLINE_SENDER_COUNTS[name])])
+        return {"gbps_per_core": find_number(r"senders: ([\d.]+)", output)}
+    output = run_command(namespace, [roofline_program])
     return {"gbps_per_core": find_number(r"systematic slices, 32 per system call: *([\d.]+)", output)}
 
 
