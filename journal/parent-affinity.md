@@ -44,3 +44,21 @@ tiers; the cause was not traced. Clients keep splitting, because their links are
 
 A node ID changes at each restart, so a restarted parent receives a different share of the generations. With an empty
 cache that costs its siblings some misses; with a disk tier it also wastes part of what the parent had stored.
+
+## Under a backlog
+
+A compares with the latency of an idle parent, so any queue disables the affinity, and a restarted router made both parents
+fetch everything. The variants now compare with 1.5 times the shortest queue. Cells as above, means of 2 seeds; the unequal
+parents (100 and 30 Mbit/s, saturated) have 8 seeds where marked.
+
+| Affinity under a backlog | `butterfly` | Restart, 200 Mbit/s backbone | 50 Mbit/s backbone | Unequal parents |
+|---|---|---|---|---|
+| Never (A) | 1.085 / 1.10 | 1.093 / 1.81 | 1.244 / 2.03 | 1.20 / 2.00 (8) |
+| Always | 1.372 / 1.40 | 1.085 / 1.13 | 1.233 / 1.29 | 1.11 / 1.83 |
+| For generations fetched at full rank | 1.372 / 1.40 | 1.082 / 1.14 | 1.240 / 1.38 | 1.73 / 2.02 |
+| While the parents answer within 100 ms | 1.085 / 1.10 | 1.085 / 1.13 | 1.239 / 1.37 | 1.39 / 1.95 (8) |
+| The same, between parents of similar rates | 1.085 / 1.10 | 1.085 / 1.13 | 1.239 / 1.37 | 1.37 / 1.99 (8) |
+| **The same, with the urgent backlog counted** | 1.085 / 1.10 | 1.086 / 1.12 | 1.237 / 1.36 | 1.21 / 1.99 (8) |
+
+The loss on unequal parents looked like the hash's equal shares, and the rate condition was meant to fix it. It did not: the
+cause was a scheduler bug that the affinity only made more likely; see [cold-restart.md](cold-restart.md).

@@ -45,7 +45,9 @@ Three seeds failed at commit 0cabb32.
 
 - 14429 (P3), fixed. The client excluded a quarantined router that was honest again, while its other router waited
   forever on a corrupting parent. Quarantined hops are now usable once requests on every other hop have waited 4 s.
-- 19376 (one PIT entry remains), not fixed. It passes after that change, which alters the trace. The likely cause:
-  a router keeps requesting upstream for an idle partial entry, so the 5 s idle lifetimes of successive routers add up.
-  The new trace drains 8.5 s after the last fetch, and the limit is 10 s.
-- 16175 (P4, 2.3 times the loss-free time at 10% loss on every link), not investigated. It fails after that change.
+- 19376 (one PIT entry remains). Any change alters the trace, so the cause came from reading the code: a router kept
+  requesting upstream for an idle entry, and the 5 s idle lifetimes of successive routers added up. An idle entry now
+  keeps its decoder and requests nothing.
+- 16175 (P4, 2.3 times the loss-free time). Uplink bursts blocked a loss report for 350 ms. The router, with a 4 MiB
+  cache, then took its only client for a slow reader and restricted it for 5 s. A retransmitted chunk is now repeated in
+  every packet, and a face that delays only itself is not shed.

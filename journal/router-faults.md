@@ -46,7 +46,7 @@ accumulates 26 to 67 active generations, and a router requests upstream in arriv
 | Start nothing while retries exceed the sum of the windows | The maximum stretch of scenarios/mesh.toml rose from 1.04-1.06 to 1.13-1.29 over 4 seeds |
 | Retry demand that had no route before starting a generation | The peak of active generations was unchanged in 5 of 5 seeds |
 
-Fair queueing between faces for a router's upstream requests is the next thing to try.
+[cold-restart.md](cold-restart.md) continues with fair queueing between faces.
 
 ## Stale state
 
@@ -65,17 +65,3 @@ is 1.34 on both back ends. The likely cause is the roughly 30 Hellos that a reco
 Two fixes for burst loss had multiplied there: Hellos 2 ms apart, and three copies of each for 300 ms. A client now copies
 only its first Hello. Simulated with 1,000 fetches of 100 KB at 10% burst loss, two seeds, p99 time went from 316-322 ms to
 334-342 ms, and bytes received per content byte from 1.158 to 1.137.
-
-## Recovery of a loaded router
-
-At full size, p99 recovery after a crash was 3.4 s, with up to 700 PIT entries. The guess was queueing order: the first faces to
-reconnect put their whole windows ahead of the others. Upstream requests now start in turns between faces. Simulated on
-`release-1-percent.toml` with 160 consoles and one crash, seeds 1 to 3:
-
-| Order | p50 recovery, s | p99, s |
-|---|---|---|
-| Arrival | 0.50, 0.45, 0.47 | 0.92, 0.77, 0.83 |
-| Turns (chosen) | 0.41, 0.36, 0.39 | 0.92, 0.72, 0.72 |
-
-So order explains little, and the simulator does not reproduce 3 s at all. The rest is specific to real processes and has not
-been traced; first-touch page faults of the empty cache in a virtual machine are a candidate.

@@ -36,6 +36,7 @@ struct NextHop {
   TimePoint last_slice_time;
   size_t request_count = 0;
   size_t outstanding_slices = 0;
+  size_t urgent_slices = 0;  ///< The part of `outstanding_slices` that the neighbor sends first.
   size_t window_slices = 0;  ///< New generations start while `outstanding_slices` is below it.
   Duration mean_wait{};      ///< How long requests have recently waited for the neighbor's upstream.
   Duration oldest_wait{};    ///< The longest get_delay() of its requests.

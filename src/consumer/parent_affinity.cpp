@@ -11,6 +11,19 @@ constexpr Duration kMaxAddedDelay = 50ms;
 // A longer wait means that the parents' own upstreams are saturated, so they no longer fill generations.
 constexpr Duration kMaxUnsaturatedWait = 100ms;
 
+// The hash gives equal shares, which suit only hops of similar rates.
+constexpr double kMaxRateRatio = 2;
+
+// Returns the queue that any choice would wait in, plus a margin for the hash's short-term imbalance.
+Duration compute_common_queue_time(std::span<NextHop* const> hops) {
+  const auto [slowest, fastest] = std::ranges::minmax(hops, {}, &NextHop::get_rate_pps);
+  if (fastest->get_rate_pps() > kMaxRateRatio * slowest->get_rate_pps()) return {};
+  Duration queue_time = Duration::max();
+  for (const NextHop* hop : hops)
+    queue_time = std::min(queue_time, hop->get_transfer_time(hop->outstanding_slices));
+  return queue_time * 3 / 2;
+}
+
 }  // namespace
 
 NextHop* select_preferred_parent(const GenerationKey& key, std::span<NextHop* const> hops) {
@@ -22,7 +35,9 @@ NextHop* select_preferred_parent(const GenerationKey& key, std::span<NextHop* co
   const Duration start_time =
       std::max(preferred->get_latency(), preferred->get_transfer_time(preferred->outstanding_slices));
   const Duration finish_time = start_time + preferred->get_transfer_time(kGenerationSize * kStripeCount);
-  return finish_time <= min_latency + kMaxAddedDelay ? preferred : nullptr;
+  const Duration queue_time =
+      fastest->get_latency() == min_latency ? compute_common_queue_time(hops) : Duration{};
+  return finish_time <= std::max(min_latency, queue_time) + kMaxAddedDelay ? preferred : nullptr;
 }
 
 }  // namespace rankcast

@@ -130,8 +130,9 @@ std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const Stri
 std::vector<Assignment> split_by_finish_time(std::span<NextHop* const> hops, const StripeCounts& counts) {
   return assign_pieces(hops, counts, [](std::vector<Assignment>& assignments) -> Assignment& {
     return *std::ranges::min_element(assignments, {}, [](const Assignment& assignment) {
-      return assignment.hop->get_latency() +
-             assignment.hop->get_transfer_time(sum_counts(assignment.counts) + kStripeCount);
+      const NextHop& hop = *assignment.hop;
+      return std::max(hop.get_latency(), hop.get_transfer_time(hop.urgent_slices)) +
+             hop.get_transfer_time(sum_counts(assignment.counts) + kStripeCount);
     });
   });
 }
@@ -139,7 +140,8 @@ std::vector<Assignment> split_by_finish_time(std::span<NextHop* const> hops, con
 std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
                                               const HopLister& list_hops) {
   std::vector<uint64_t> tags;
-  std::map<FaceId, size_t> later_slices;  // Per hop, those of the requests after the current one.
+  // By hop and urgency, the slices of the requests after the current one.
+  std::map<std::pair<FaceId, bool>, size_t> later_slices;
   size_t moving_slices = 0;
   for (const auto& [tag, request] : requests)
     moving_slices += request.is_cancelled ? request.remaining_total : 0;
@@ -147,9 +149,10 @@ std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable:
   // The newest requests move first, because the neighbor is about to serve the oldest.
   for (const auto& [tag, request] : std::views::reverse(requests)) {
     const NextHop& source = *request.hop;
-    const size_t queued_slices = request.is_urgent ? request.remaining_total
-                                                   : source.outstanding_slices - later_slices[source.face_id];
-    later_slices[source.face_id] += request.remaining_total;
+    size_t& later_count = later_slices[{source.face_id, request.is_urgent}];
+    const size_t queued_slices =
+        (request.is_urgent ? source.urgent_slices : source.outstanding_slices) - later_count;
+    later_count += request.remaining_total;
     if (request.is_cancelled) continue;
     // A request that has waited for some time is expected to wait as long again.
     const Duration finish_time = source.get_transfer_time(queued_slices) + request.get_delay(now);

@@ -24,6 +24,7 @@ bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& 
     fetch.outstanding_counts[stripe] += interest.counts[stripe];
   ++hop.request_count;
   hop.outstanding_slices += total;
+  if (interest.is_urgent) hop.urgent_slices += total;
   return true;
 }
 
@@ -32,6 +33,7 @@ void RequestTable::count_slice(uint64_t tag, StripeIndex stripe) {
   --request.remaining_counts[stripe];
   --request.fetch->outstanding_counts[stripe];
   --request.hop->outstanding_slices;
+  if (request.is_urgent) --request.hop->urgent_slices;
   if (--request.remaining_total == 0) remove_request(tag);
 }
 
@@ -49,6 +51,7 @@ void RequestTable::remove_request(uint64_t tag) {
   std::erase(request.fetch->request_tags, tag);
   --request.hop->request_count;
   request.hop->outstanding_slices -= request.remaining_total;
+  if (request.is_urgent) request.hop->urgent_slices -= request.remaining_total;
   requests_.erase(std::exchange(recent_request_, requests_.end()));
 }
 

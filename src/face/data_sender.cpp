@@ -71,7 +71,13 @@ void DataSender::answer_interest(OpenInterest& open_interest, std::shared_ptr<co
   }
   open_interest.source = std::move(source);
   if (!was_queued && open_interest.sent_counts != open_interest.answered_counts) {
-    get_initial_queue(open_interest).push_back(&open_interest);
+    // A miss that has waited for the upstream does not wait again behind the hits that followed it.
+    Queue& queue = get_initial_queue(open_interest);
+    const auto get_age = [&](const OpenInterest* queued) {
+      return next_serial_number_ - queued->serial_number;
+    };
+    queue.insert(std::ranges::upper_bound(queue, get_age(&open_interest), std::greater{}, get_age),
+                 &open_interest);
   }
 }
 

@@ -75,6 +75,19 @@ TEST_F(AnswerPolicyTest, HundredClientsPullOneCopy) {
   EXPECT_EQ(router.get_metric("rankcast_pit_entries"), 0);
 }
 
+TEST_F(AnswerPolicyTest, BacklogDoesNotMakeBothParentsFetchEachGeneration) {
+  const testbed::HostId origin = add_origin(100);
+  const TestRouter& left = add_router({{origin}});
+  const TestRouter& right = add_router({{origin}});
+  const testbed::LinkParameters link = make_symmetric_link(100, 20ms);
+  ProbeNode& probe = add_probe(add_router({{left.host, link}, {right.host, link}}));
+  for (GenerationIndex index = 0; index < 100; ++index) probe.send_interest({get_key(index)});
+  network.run_for(2s);
+  const double copy_count = count_copies({left.links[0], right.links[0]});
+  EXPECT_GE(copy_count, 1);
+  EXPECT_LE(copy_count, 1.35);
+}
+
 TEST_F(AnswerPolicyTest, PartialEntriesExpireAfterLastFetch) {
   const testbed::HostId origin = add_origin(80);
   const TestRouter& left = add_router({{origin, make_symmetric_link(20, 20ms)}});

@@ -85,6 +85,17 @@ TEST_F(OverloadTest, FirstMissOfEachFacePrecedesLaterMisses) {
   }
 }
 
+TEST_F(OverloadTest, AnsweredMissPrecedesLaterHits) {
+  ProbeNode& probe = add_probe(add_router({{add_origin(20)}}));
+  for (GenerationIndex index = 1; index < 20; ++index) probe.send_interest({get_key(index)});
+  network.run_for(2s);
+  probe.limit_rate(1000);
+  const ProbeNode::Request& miss = probe.send_interest({get_key(0)});
+  for (GenerationIndex index = 1; index < 20; ++index) probe.send_interest({get_key(index)});
+  network.run_for(500ms);
+  EXPECT_EQ(miss.verified_slice_count, kGenerationSize * kStripeCount);
+}
+
 TEST_F(OverloadTest, FaceLimitRejectsFurtherMisses) {
   const TestRouter& router =
       add_router({{add_origin(5)}}, {.pit_limits = {.max_demands_per_client_face = 4}});

@@ -1,0 +1,42 @@
+# Recovery of a loaded router
+
+## Problem
+
+In the release runs, p99 `recovery_time_s` after a router crash was 1.6 to 3.4 s, against a goal of 1 s. Some 30 consoles at
+different positions return at once and ask an empty cache for over 400 generations.
+
+## Wrong guesses
+
+The first guess was queueing order. Turns between faces moved the simulated p99 only from 0.92, 0.77 and 0.83 s to 0.92, 0.72
+and 0.72 s, so we concluded that order explains little, and blamed first-touch page faults in the virtual machines.
+
+Both conclusions were wrong. The turns had a bug: an entry's position was its face's total demand at admission, not its own
+index in that face's queue, so a face with a large window still waited behind everything. And the simulator did reproduce the
+problem, once the backbone was slower or longer than in the release scenario.
+
+## Changes
+
+Two edge routers under two parents, 60 consoles of 100 + 30 Mbit/s, one crash of 2 s. Simulated p99 `recovery_time_s`, seeds 1
+and 2. Each row adds to the previous ones. The last three rows use a 160 MB patch instead of 256 MB, and an earlier crash.
+
+| Change | Backbone of 1 Gbit/s, 20 ms | 200 Mbit/s | 80 ms |
+|---|---|---|---|
+| None | 0.74, 0.70 | 1.74, 1.83 | 1.52, 1.47 |
+| An entry's turn is its earliest position in any face's queue | 0.48, 0.45 | 0.94, 0.70 | 1.19, 1.12 |
+| Faces between routers start faster ([congestion-control.md](congestion-control.md)) | | | 1.01 |
+| A face sends answers in the order of their Interests | 0.45, 0.54 | 0.86, 1.85 | 0.79, 0.84 |
+| Parent affinity also under a backlog ([parent-affinity.md](parent-affinity.md)) | 0.53, 0.64 | 0.87, 0.68 | 0.77, 0.70 |
+| The scheduler counts a hop's urgent backlog | 0.46, 1.67 | 0.67, 0.80 | |
+
+With about 60 interfaces the p99 is the maximum. We traced one such outlier of seed 2: consecutive loss bursts on one hotspot
+link dropped some 25 probes or their replies.
+
+The order of answers came from a trace of real processes. The router requested each face's first generation within 0.15 s, but
+some arrived only after 1.1 s. They had missed in the parent's cache, and then queued behind 35,000 slices of later hits.
+
+The last row came from parents of 100 and 30 Mbit/s. Moved demand is urgent, and the scheduler assumed that urgent demand never
+queues. The slow hop collected 3 s of it while the fast one was idle. Mean p99 stretch over 8 seeds fell from 1.37 to 1.21.
+
+A further worry did not hold. Behind saturated upstream links a router fetches only the required rank and caches nothing, so we
+expected that it might never leave that state. With consoles 6 s apart and 60 Mbit/s upstream, the restarted router
+received 2.1 copies in all, and the maximum stretch was 1.12.

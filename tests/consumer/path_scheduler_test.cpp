@@ -1,0 +1,46 @@
+#include "consumer/path_scheduler.hpp"
+
+#include <gtest/gtest.h>
+
+namespace rankcast {
+namespace {
+
+/// A near hop with 3 s of urgent demand, beside an idle hop that is farther but faster.
+class UrgentBacklogTest : public testing::Test {
+ protected:
+  static constexpr size_t kRequestCount = 90;
+  static constexpr size_t kRequestSlices = 100;
+
+  NextHop busy_hop_{.face_id = FaceId{1},
+                    .link = {.delivery_rate_pps = 3000},
+                    .smoothed_rtt = 20ms,
+                    .outstanding_slices = kRequestCount * kRequestSlices,
+                    .urgent_slices = kRequestCount * kRequestSlices};
+  NextHop idle_hop_{.face_id = FaceId{2},
+                    .link = {.delivery_rate_pps = 10'000},
+                    .smoothed_rtt = 200ms,
+                    .window_slices = 3000};
+  std::vector<NextHop*> hops_{&busy_hop_, &idle_hop_};
+};
+
+TEST_F(UrgentBacklogTest, FurtherUrgentDemandGoesToIdleHop) {
+  const std::vector<Assignment> assignments = split_by_finish_time(hops_, get_full_ranks(kGenerationBytes));
+  ASSERT_EQ(assignments.size(), 1);
+  EXPECT_EQ(assignments[0].hop, &idle_hop_);
+}
+
+TEST_F(UrgentBacklogTest, NewestRequestsMoveUntilWindowIsFull) {
+  std::vector<GenerationFetch> fetches(kRequestCount);
+  RequestTable::Requests requests;
+  for (uint64_t tag = 0; tag < kRequestCount; ++tag) {
+    requests[tag] = {
+        .fetch = &fetches[tag], .hop = &busy_hop_, .remaining_total = kRequestSlices, .is_urgent = true};
+  }
+  const std::vector<uint64_t> tags =
+      select_requests_to_move(TimePoint{}, requests, [&](const GenerationFetch& /*fetch*/) { return hops_; });
+  ASSERT_EQ(tags.size(), idle_hop_.window_slices / kRequestSlices);
+  EXPECT_EQ(tags.front(), kRequestCount - 1);
+}
+
+}  // namespace
+}  // namespace rankcast
