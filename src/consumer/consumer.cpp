@@ -31,7 +31,10 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
 void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                              GenerationIndex end) {
   if (begin >= end) return;
-  implementation_->fetches_.find_or_add_content(manifest).ranges.push_back({begin, end});
+  ContentFetch& content = implementation_->fetches_.find_or_add_content(manifest);
+  content.ranges.push_back({begin, end});
+  content.range_bytes =
+      std::min(manifest->size_bytes, content.range_bytes + ((end - begin) * kGenerationBytes));
   implementation_->needs_scheduling_ = true;
 }
 

@@ -5,7 +5,7 @@
 namespace rankcast {
 namespace {
 
-// The budget of a content, which keeps the rank waste of all but the smallest fetches under 0.5%.
+// The budget of a content's ranges, which keeps the rank waste of all but the smallest fetches under 0.5%.
 constexpr double kWasteFraction = 0.002;
 constexpr double kMinWasteSlices = 1;
 constexpr double kMaxWasteSlices = 100;
@@ -24,7 +24,7 @@ bool is_in_endgame(const GenerationFetch& fetch) {
 }
 
 double get_remaining_budget(const ContentFetch& content) {
-  const double slice_count = static_cast<double>(content.manifest->size_bytes) / kSliceBytes;
+  const double slice_count = static_cast<double>(content.range_bytes) / kSliceBytes;
   return std::clamp(kWasteFraction * slice_count, kMinWasteSlices, kMaxWasteSlices) -
          content.expected_waste_slices;
 }

@@ -180,6 +180,7 @@ struct ContentFetch {
   uint64_t current_round = 0;                         ///< That of the generation that started last.
   std::deque<Range> ranges;
   size_t active_count = 0;
+  uint64_t range_bytes = 0;          ///< Of all ranges so far.
   double expected_waste_slices = 0;  ///< Of the duplicate requests so far.
   bool is_paused = false;
 };

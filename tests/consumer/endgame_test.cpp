@@ -44,6 +44,15 @@ TEST_F(EndgameTest, LossFreePathReceivesNoRedundantSlice) {
   EXPECT_EQ(consumer_.get_counters().slices_non_innovative, 0);
 }
 
+TEST_F(EndgameTest, WasteBudgetFollowsTheRangeInsteadOfTheContent) {
+  add_server(100, 20ms, 0.1);
+  create_content(5 * kEndgameContentBytes);
+  consumer_.request_range(manifest_, 0, 1);
+  network_.run_for(1s);
+  EXPECT_EQ(delivered_indexes_.size(), 1);
+  EXPECT_LT(get_rank_waste(), 0.005);
+}
+
 TEST_F(EndgameTest, RedundantRepairsStayWithinTheWasteBudget) {
   add_server(100, 20ms, 0.1);
   add_server(30, 60ms, 0.1);
