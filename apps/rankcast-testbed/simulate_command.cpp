@@ -1,10 +1,9 @@
 // rankcast-testbed simulate
 #include <sys/resource.h>
 
-#include <thread>
-
 #include "apps/rankcast-testbed/commands.hpp"
 #include "io/system.hpp"
+#include "testbed/harness/harness.hpp"
 #include "testbed/simulator/simulation.hpp"
 
 namespace rankcast::testbed {
@@ -21,8 +20,8 @@ struct SimulateArguments {
 };
 
 size_t choose_thread_count(const Scenario& scenario) {
-  const size_t useful_count = std::min({scenario.run.cores, scenario.hosts.size() / kMinHostsPerThread,
-                                        size_t{std::thread::hardware_concurrency()}});
+  const size_t useful_count =
+      std::min({scenario.run.cores, scenario.hosts.size() / kMinHostsPerThread, count_available_cores()});
   return std::max<size_t>(useful_count, 1);
 }
 

@@ -15,6 +15,10 @@ namespace {
 
 /// With fewer due hosts, waking the threads costs more than it saves.
 constexpr size_t kMinParallelHostCount = 16;
+constexpr size_t kMinParallelDistributionHostCount = 256;
+
+/// Consecutive hosts share cache lines, so one thread distributes to all of them.
+constexpr size_t kHostsPerPartitionRange = 8;
 
 constexpr std::array kDirections = {Direction::kDownlink, Direction::kUplink};
 
@@ -52,8 +56,7 @@ class Network::Implementation {
   }
 
   void schedule_host(HostId id) {
-    const TimePoint time = get_host(id).get_next_event_time();
-    if (std::exchange(get_wake_time(id), time) != time && time != kNoDeadline) wake_queue_.emplace(time, id);
+    if (update_wake_time(id)) wake_queue_.emplace(get_wake_time(id), id);
   }
 
   void inject_datagram(ChannelIndex channel_index, Bytes datagram) {
@@ -114,7 +117,8 @@ class Network::Implementation {
   void add_channel(SocketIndex source, SocketIndex destination) {
     topology_.sockets[source].outgoing_channels.push_back(
         static_cast<ChannelIndex>(topology_.channels.size()));
-    topology_.channels.push_back({source, destination, topology_.sockets[source].address_index,
+    topology_.channels.push_back({source, destination, topology_.sockets[destination].host,
+                                  topology_.sockets[source].address_index,
                                   std::make_shared<LinkModel>(DirectionParameters{}, random_())});
     for (Outbox& outbox : outboxes_) outbox.newest_batch_indices.push_back(0);
   }
@@ -143,21 +147,53 @@ class Network::Implementation {
       });
     }
     now_ = end_time - 1ns;
-    for (const HostId id : due_hosts_) schedule_host(id);
     distribute_batches();
   }
 
+  /// Moves the batches to their destinations, and reschedules those and the due hosts.
   void distribute_batches() {
-    for (Outbox& outbox : outboxes_) {
-      for (PacketBatch& batch : outbox.batches) {
-        const ChannelIndex channel_index = batch.get_route().channel_index;
-        const HostId id = topology_.sockets[topology_.channels[channel_index].destination].host;
-        const bool is_earliest_event = batch.get_front_time() < get_wake_time(id);
-        get_host(id).receive_batch(std::move(batch));
-        if (is_earliest_event) schedule_host(id);
-      }
-      outbox.batches.clear();
+    const size_t partition_count =
+        due_hosts_.size() < kMinParallelDistributionHostCount ? 1 : outboxes_.size();
+    if (partition_count == 1) {
+      distribute_partition(0, 1);
+    } else {
+      parallel_loop_.run_iterations(partition_count, [&](size_t index, size_t /*thread_index*/) {
+        distribute_partition(index, partition_count);
+      });
     }
+    for (Outbox& outbox : outboxes_) {
+      for (const HostId id : outbox.rescheduled_hosts) wake_queue_.emplace(get_wake_time(id), id);
+      outbox.rescheduled_hosts.clear();
+      outbox.batches.clear();
+      outbox.destinations.clear();
+    }
+    due_hosts_.clear();
+  }
+
+  void distribute_partition(size_t partition_index, size_t partition_count) {
+    const auto is_in_partition = [&](HostId id) {
+      return static_cast<size_t>(id) / kHostsPerPartitionRange % partition_count == partition_index;
+    };
+    const auto reschedule_hosts = [&](const std::vector<HostId>& ids) {
+      for (const HostId id : ids) {
+        if (is_in_partition(id) && update_wake_time(id))
+          outboxes_[partition_index].rescheduled_hosts.push_back(id);
+      }
+    };
+    for (Outbox& outbox : outboxes_) {
+      for (size_t index = 0; index < outbox.batches.size(); ++index) {
+        const HostId id = outbox.destinations[index];
+        if (is_in_partition(id)) get_host(id).receive_batch(std::move(outbox.batches[index]));
+      }
+    }
+    reschedule_hosts(due_hosts_);
+    for (const Outbox& outbox : outboxes_) reschedule_hosts(outbox.destinations);
+  }
+
+  /// Returns whether the host needs a new entry in the wake queue.
+  bool update_wake_time(HostId id) {
+    const TimePoint time = get_host(id).get_next_event_time();
+    return std::exchange(get_wake_time(id), time) != time && time != kNoDeadline;
   }
 
   Topology topology_;

@@ -18,8 +18,12 @@ struct PacketRoute {
 class PacketBatch {
  public:
   /// `sequence_number` orders the batches of one channel.
-  PacketBatch(const PacketRoute& route, uint64_t sequence_number)
-      : route_(route), sequence_number_(sequence_number) {}
+  PacketBatch(const PacketRoute& route, uint64_t sequence_number, Bytes storage)
+      : route_(route), sequence_number_(sequence_number), records_(std::move(storage)) {
+    records_.clear();
+  }
+
+  Bytes take_storage() { return std::move(records_); }
 
   [[nodiscard]] bool can_push_packet(const PacketRoute& route, TimePoint arrival_time) const {
     return route == route_ && arrival_time >= back_time_ && records_.size() < kMaxRecordBytes;
@@ -49,6 +53,15 @@ class PacketBatch {
     return datagram;
   }
 
+  /// Another thread wrote the packets at least one window ago, so they are not in the cache.
+  void prefetch_packets() const {
+    constexpr size_t kCacheLineBytes = 64;
+    constexpr size_t kMaxPrefetchBytes = 512;
+    const size_t end_offset = std::min(records_.size(), read_offset_ + kMaxPrefetchBytes);
+    for (size_t offset = read_offset_; offset < end_offset; offset += kCacheLineBytes)
+      __builtin_prefetch(&records_[offset]);
+  }
+
   [[nodiscard]] bool is_empty() const { return read_offset_ == records_.size(); }
   [[nodiscard]] TimePoint get_front_time() const { return front_time_; }
   [[nodiscard]] const PacketRoute& get_route() const { return route_; }
@@ -71,13 +84,40 @@ class PacketBatch {
   Bytes records_;
 };
 
+/// Reuses the storage of delivered batches. Freeing it would lock the heap of the thread that sent them.
+class BatchStoragePool {
+ public:
+  Bytes take_storage() {
+    if (free_storage_.empty()) return {};
+    Bytes storage = std::move(free_storage_.back());
+    free_storage_.pop_back();
+    return storage;
+  }
+
+  void release_storage(Bytes storage) {
+    if (storage.capacity() <= kMaxStorageBytes && free_storage_.size() < kMaxStorageCount)
+      free_storage_.push_back(std::move(storage));
+  }
+
+ private:
+  static constexpr size_t kMaxStorageBytes = 8192;
+  static constexpr size_t kMaxStorageCount = 16'384;
+
+  std::vector<Bytes> free_storage_;
+};
+
 /// What the hosts of one thread have sent during the current window.
 struct alignas(64) Outbox {
   std::vector<PacketBatch> batches;
+  std::vector<HostId> destinations;  ///< One per batch.
 
   /// The index in `batches` of each channel's newest batch. A stale index is recognized by its route.
   std::vector<uint32_t> newest_batch_indices;
   Bytes send_buffer;
+  BatchStoragePool storage_pool;
+
+  /// It is written while other threads read the members above.
+  alignas(64) std::vector<HostId> rescheduled_hosts;
 };
 
 }  // namespace rankcast::testbed

@@ -32,6 +32,7 @@ struct Socket {
 struct Channel {
   SocketIndex source = 0;
   SocketIndex destination = 0;
+  HostId destination_host{};
   AddressIndex source_address_index = 0;  ///< That of the socket, until a NAT rebinding on this link.
   std::shared_ptr<LinkModel> model;
   bool is_source_behind_nat = false;

@@ -83,6 +83,11 @@ TimePoint VirtualHost::get_next_event_time() const {
 
 void VirtualHost::run_window(TimePoint end_time, Outbox& outbox) {
   outbox_ = &outbox;
+  for (const PacketBatch& batch : arrivals_) {
+    if (batch.get_front_time() >= end_time) continue;
+    batch.prefetch_packets();
+    __builtin_prefetch(&topology_->channels[batch.get_route().channel_index ^ 1U]);
+  }
   for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
     now_ = time;
     deliver_due_packets();
@@ -113,6 +118,7 @@ void VirtualHost::deliver_due_packets() {
       deliver_packet(batch.get_route(), *path, datagram);
     }
     if (batch.is_empty()) {
+      outbox_->storage_pool.release_storage(batch.take_storage());
       arrivals_.pop_back();
     } else {
       std::ranges::push_heap(arrivals_, kArrivesLater);
@@ -220,7 +226,8 @@ void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, Mut
   uint32_t& index = outbox.newest_batch_indices[route.channel_index];
   if (index >= outbox.batches.size() || !outbox.batches[index].can_push_packet(route, arrival_time)) {
     index = static_cast<uint32_t>(outbox.batches.size());
-    outbox.batches.emplace_back(route, channel.batch_count++);
+    outbox.batches.emplace_back(route, channel.batch_count++, outbox.storage_pool.take_storage());
+    outbox.destinations.push_back(channel.destination_host);
   }
   outbox.batches[index].push_packet(arrival_time, datagram);
   if (transmission.is_duplicated) outbox.batches[index].push_packet(arrival_time, datagram);

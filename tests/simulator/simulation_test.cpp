@@ -47,6 +47,11 @@ TEST(SimulationTest, OneSeedGivesOneTraceWithAnyThreadCount) {
   EXPECT_NE(simulate_scenario(run.scenario)->notes, run.record.notes);
 }
 
+TEST(SimulationTest, ParallelDistributionToManyHostsKeepsTheTrace) {
+  const ScenarioText text{.client_keys = "count = 300", .content_keys = "size_bytes = 20_000"};
+  EXPECT_EQ(simulate_release(text, {.thread_count = 3}).summary, simulate_release(text).summary);
+}
+
 TEST(SimulationTest, OmittingThePayloadKeepsTimesAndByteCounts) {
   const SimulatedRun included = simulate_release({});
   const SimulatedRun omitted = simulate_release({}, {.payload_mode = PayloadMode::kOmitted});
