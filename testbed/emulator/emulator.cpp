@@ -1,48 +1,17 @@
 #include "testbed/emulator/emulator.hpp"
 
-#include "testbed/scenario/peak_load.hpp"
+#include <latch>
+
+#include "testbed/emulator/memory_reserve.hpp"
 
 namespace rankcast::testbed {
-namespace {
-
-/// A fetch holds decoders and packets in flight for about this much of its rate, plus kFetchBaseBytes.
-constexpr double kFetchWindowS = 0.25;
-constexpr double kFetchBaseBytes = 1e6;
-
-/// Each direction of a link has two partly filled chunks.
-constexpr double kLinkBaseBytes = 4 * kPacketChunkBytes;
-
-constexpr double kMaxReservedBytes = 8e9;
-
-/// Returns the peak memory of the local hash_sink clients.
-size_t estimate_peak_buffer_bytes(const EmulatorOptions& options) {
-  const Scenario& scenario = *options.scenario;
-  PeakLoad load(scenario);
-  for (size_t index = 0; index < scenario.hosts.size(); ++index) {
-    const ScenarioHost& host = scenario.hosts[index];
-    if (host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile ||
-        !options.is_local_host(index))
-      continue;
-    const double window_bytes =
-        kFetchBaseBytes + (sum_downlink_rates_bps(scenario, host) / 8 * kFetchWindowS);
-    const auto object_bytes = static_cast<double>(scenario.objects[host.fetch.object_index].size_bytes);
-    // A small object can be in its decoders and in flight at once.
-    load.add_fetch(host, std::min(2 * object_bytes, window_bytes) +
-                             (kLinkBaseBytes * static_cast<double>(host.link_indices.size())));
-  }
-  return static_cast<size_t>(
-      std::min({load.compute_peak(), kMaxReservedBytes, scenario.run.memory_gib * (1U << 30U) / 2}));
-}
-
-}  // namespace
 
 Emulator::Emulator(EmulatorOptions options)
     : options_(std::move(options)),
       link_addresses_(options_.scenario->hosts.size()),
       publisher_addresses_(options_.scenario->objects.size()) {
   const Scenario& scenario = *options_.scenario;
-  reserve_coding_buffers(
-      estimate_peak_buffer_bytes(options_));  // A page fault delays all clients of a thread.
+  retain_heap_memory();
   for (size_t index = 0; index < options_.thread_count; ++index) workers_.emplace_back(options_, index);
   for (size_t index = 0; index < scenario.hosts.size(); ++index) add_host(index);
   for (size_t index = 0; index < scenario.objects.size(); ++index) {
@@ -56,6 +25,18 @@ Emulator::Emulator(EmulatorOptions options)
   for (Worker& worker : workers_)
     threads_.push_back(
         std::async(std::launch::async, &Reactor::run_loop, &worker.get_reactor(), stop_source_.get_token()));
+  reserve_memory();
+}
+
+void Emulator::reserve_memory() {
+  const MemoryEstimate estimate = estimate_client_memory(options_);
+  const auto latch = std::make_shared<std::latch>(std::ssize(workers_));
+  post_to_workers([latch, size_bytes = estimate.heap_bytes / workers_.size()](Worker&, TimePoint) {
+    reserve_thread_heap(size_bytes);
+    latch->count_down();
+  });
+  reserve_coding_buffers(estimate.pool_bytes);
+  latch->wait();
 }
 
 void Emulator::start_measurement(TimePoint time_zero) {

@@ -46,6 +46,7 @@ class Emulator {
   RunRecord finish_record();
 
  private:
+  void reserve_memory();
   void add_host(size_t host_index);
   Worker& get_link_worker(size_t link_index) {
     return workers_[options_.placement.link_thread_indices[link_index]];

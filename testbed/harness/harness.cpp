@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <fstream>
 #include <iostream>
 
 #include "content/trust_store.hpp"
@@ -13,6 +14,7 @@
 #include "testbed/harness/node_processes.hpp"
 #include "testbed/harness/publications.hpp"
 #include "testbed/harness/readiness.hpp"
+#include "testbed/report/evaluation.hpp"
 #include "testbed/report/progress_printer.hpp"
 
 namespace rankcast::testbed {
@@ -39,6 +41,17 @@ void reserve_descriptors(size_t link_count) {
 }
 
 double get_process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+/// Returns the CPU time that the hypervisor has withheld from all cores since the boot.
+double read_steal_time_s() {
+  constexpr int kStealColumnIndex = 8;
+  std::ifstream statistics("/proc/stat");
+  std::string column;
+  for (int index = 0; index < kStealColumnIndex; ++index) statistics >> column;
+  double tick_count = 0;
+  statistics >> tick_count;
+  return tick_count / static_cast<double>(::sysconf(_SC_CLK_TCK));
+}
 
 EmulatorOptions make_emulator_options(const RunContext& context) {
   const RunOptions& options = context.get_options();
@@ -83,11 +96,16 @@ class Harness {
   RunRecord execute_run() && {
     set_up();
     const double initial_cpu_s = get_process_cpu_s();
+    const double initial_steal_s = read_steal_time_s();
     run_timeline();
     emulator_.stop_measurement();
     nodes_.stop_measurement();
     const double cpu_s = get_process_cpu_s() - initial_cpu_s;
+    const double steal_s = read_steal_time_s() - initial_steal_s;
     collect_records();
+    if (steal_s > 0 && !list_invalid_reasons(record_.emulators.front()).empty())
+      record_.notes.push_back(
+          fmt::format("The hypervisor withheld {:.1f} CPU s (steal time), which causes lag.", steal_s));
     record_.emulators.front().cpu_s = cpu_s;
     record_.emulators.front().core_count = count_available_cores();
     record_.emulators.front().convergence_s = convergence_s_;
