@@ -36,6 +36,10 @@ class File {
   /// Starts writing a range to disk so that a later sync_data() is short. It guarantees nothing.
   virtual void start_writeback(uint64_t offset, uint64_t size_bytes) = 0;
 
+  /// Hints that this handle's reads and writes should skip the page cache. Their offsets, sizes and buffer
+  /// addresses must then be multiples of 4,096.
+  virtual void bypass_page_cache() {}
+
   /// Takes an exclusive advisory lock until the file is closed. Returns false if it is held elsewhere.
   virtual Result<bool> try_lock() = 0;
 };

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kIndexBytesPerSlot = 128;
 
 /// All operations on a slot use one executor queue, so a read never overtakes the write before it.
-constexpr size_t kQueueCount = 4;
+constexpr size_t kQueueCount = 16;
 constexpr size_t kRecordsPerRead = 4096;
 
 uint64_t get_record_offset(uint64_t slot_index) { return kDiskHeaderBytes + (slot_index * kSlotRecordBytes); }
@@ -88,7 +88,10 @@ Result<> DiskCache::open_files(const DiskCacheOptions& options) {
     return make_error(ErrorCode::kIo, "disk cache {} is in use by another router",
                       options.directory.string());
   }
-  RANKCAST_RETURN_IF_ERROR(open_file(options.directory / "rankcast-cache.data", data_file_));
+  const std::filesystem::path data_path = options.directory / "rankcast-cache.data";
+  RANKCAST_RETURN_IF_ERROR(open_file(data_path, data_file_));
+  RANKCAST_RETURN_IF_ERROR(open_file(data_path, direct_data_file_));
+  direct_data_file_->bypass_page_cache();
   RANKCAST_RETURN_IF_ERROR(prepare_index_file(*index_file_, index_path));
   RANKCAST_RETURN_IF_ERROR(truncate_file(*index_file_, get_record_offset(slot_count_)));
   return truncate_file(*data_file_, slot_count_ * kGenerationBytes);
@@ -120,7 +123,8 @@ void DiskCache::read_generation(const GenerationKey& key, size_t size_bytes, con
   const auto result = std::make_shared<Result<GenerationPointer>>();
   executor_->submit_task(
       slot_index % kQueueCount,
-      [result, file = data_file_, slot_index, buffer = Generation::allocate(size_bytes),
+      [result, file = size_bytes == kGenerationBytes ? direct_data_file_ : data_file_, slot_index,
+       buffer = Generation::allocate(size_bytes),
        expected_hash]() mutable { *result = read_slot(*file, slot_index, std::move(buffer), expected_hash); },
       [this, result, key, handler = std::move(handler)](TimePoint now) {
         GenerationPointer generation = result->value_or(nullptr);

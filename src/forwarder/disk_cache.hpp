@@ -55,6 +55,8 @@ class DiskCache {
   MemoryBudget::Charge index_charge_;
   std::shared_ptr<File> index_file_;
   std::shared_ptr<File> data_file_;
+  std::shared_ptr<File>
+      direct_data_file_;  ///< Reads whole slots without the page cache (journal/disk-tier.md).
   CacheIndex<SlotIndex> index_;
   std::vector<SlotIndex> free_slots_;
   std::list<GenerationPointer> pending_writes_;  ///< Not owned by the tasks, which can outlive the budget.

@@ -82,6 +82,8 @@ class PosixFile final : public File {
                       SYNC_FILE_RANGE_WRITE);
   }
 
+  void bypass_page_cache() override { ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT); }
+
   Result<bool> try_lock() override {
     if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
     if (errno == EWOULDBLOCK) return false;

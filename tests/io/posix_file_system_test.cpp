@@ -31,6 +31,19 @@ TEST_F(PosixFileSystemTest, ReadsAndWritesPast4GiB) {
   EXPECT_EQ(file_system.get_status(path).value(), file->get_status().value());
 }
 
+TEST_F(PosixFileSystemTest, DirectReadReturnsUnsyncedWritesOfAnotherHandle) {
+  const std::shared_ptr<File> writer = file_system.open_file(path, OpenMode::kReadWriteOrCreate).value();
+  const std::shared_ptr<File> reader = file_system.open_file(path, OpenMode::kRead).value();
+  reader->bypass_page_cache();
+  alignas(4096) std::array<uint8_t, 4096> page{};
+  for (const uint8_t fill_value : {1, 2}) {
+    ASSERT_TRUE(writer->write_at(page.size(), Bytes(page.size(), fill_value)));
+    EXPECT_EQ(reader->read_at(page.size(), page).value(), page.size());
+    EXPECT_THAT(page, testing::Each(fill_value));
+  }
+  EXPECT_EQ(reader->read_at(2 * page.size(), page).value(), 0U);
+}
+
 TEST_F(PosixFileSystemTest, LockIsExclusiveUntilTheFileIsClosed) {
   std::shared_ptr<File> first = file_system.open_file(path, OpenMode::kReadWriteOrCreate).value();
   const std::shared_ptr<File> second = file_system.open_file(path, OpenMode::kReadWrite).value();
