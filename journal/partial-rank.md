@@ -31,7 +31,17 @@ Option 3 was expected to cost a little on the butterfly, since it forbids more. 
 ## Cost
 
 Two routers in series that both lack the capacity for whole generations get no coding gain: the second makes the
-first fetch full rank. No such topology was measured.
+first fetch full rank. Simulated at `d8b6f73` on random networks of 1 to 3 router tiers, 60 seeds per row,
+with 80 MB and consoles of 13 to 85 Mbit/s:
+
+| Backbone links | Consoles | Worst stretch of a run: p50 / p90 / max |
+|---|---|---|
+| 300 to 2,000 Mbit/s, with up to 4 faults | 8 | 1.04 / 1.05 / 1.20 |
+| 10 to 1,000 Mbit/s | 1 | 1.04 / 1.07 / 1.83 |
+| 5 to 60 Mbit/s | 1 | 1.07 / 1.38 / 2.18 |
+| 5 to 60 Mbit/s | 6, which share links | 1.35 / 1.94 / 2.50 |
+
+In the worst runs, some routers received twice or more what they passed on. Rank waste stayed below 0.5% in all.
 
 A side effect helps integrity: every input of a recoding router is marked as verified, so a wrong slice is always at
 most one honest hop from the node that can identify its sender.
