@@ -21,10 +21,6 @@ class Generation final : public SliceSource {
   /// Adopts `buffer`, which is empty or has get_padded_size(size_bytes), and zeroes its padding.
   Generation(size_t size_bytes, CodingBuffer buffer);
 
-  /// Codes and stores `pieces`. Requires a generation of kGenerationBytes with its payload.
-  void store_shared_pieces(SharedPieces pieces);
-  [[nodiscard]] SharedPieces get_shared_pieces() const override { return shared_pieces_; }
-
   /// Both return get_size() bytes, or an empty span with PayloadMode::kOmitted.
   [[nodiscard]] MutableByteSpan get_mutable_bytes() { return bytes_; }
   [[nodiscard]] ByteSpan get_bytes() const { return bytes_; }
@@ -41,8 +37,6 @@ class Generation final : public SliceSource {
   StripeCounts ranks_;
   CodingBuffer buffer_;
   MutableByteSpan bytes_;
-  SharedPieces shared_pieces_;
-  CodingBuffer shared_buffer_;
 };
 
 }  // namespace rankcast

@@ -15,12 +15,6 @@ struct SliceOutput {
       nullptr;  ///< kGenerationSize bytes. Only a source that is not verified writes them.
 };
 
-/// Consecutive seeds whose pieces a source has stored, so that their slices are copied instead of computed.
-struct SharedPieces {
-  CoefficientSeed first_seed = 0;
-  size_t count = 0;
-};
-
 /// An immutable subspace of one generation. Several threads may use it at once.
 class SliceSource {
  public:
@@ -31,8 +25,6 @@ class SliceSource {
   [[nodiscard]] virtual bool is_verified() const = 0;
 
   [[nodiscard]] virtual StripeCounts get_ranks() const = 0;
-
-  [[nodiscard]] virtual SharedPieces get_shared_pieces() const { return {}; }
 
   /// Builds one slice of `stripe` per output. For a source that is not verified, any r out of 224 consecutive
   /// seeds give independent slices, where r is the rank of the stripe.

@@ -16,24 +16,10 @@ constexpr uint64_t kFirstSeedRange = UINT32_MAX - UINT16_MAX - kGenerationSize;
 // Slices. Distances of 3 to 8 are equally fast (journal/router-speed.md).
 constexpr size_t kPrefetchDistance = 4;
 
-// The Interests of one client have disjoint segment ranges. Each range owns a proportional part of the shared
-// pieces, so two faces that end at one router never get the same piece.
-std::optional<CoefficientSeed> find_shared_seed(SharedPieces pieces, const Interest& interest,
-                                                StripeIndex stripe, size_t offset) {
-  if (!interest.first_segment) return std::nullopt;
-  const auto get_piece = [&](size_t segment) {
-    return ((std::min(segment, kGenerationSize) * pieces.count) + (kGenerationSize / 2)) / kGenerationSize;
-  };
-  const size_t piece = get_piece(*interest.first_segment) + offset;
-  if (piece >= get_piece(*interest.first_segment + interest.counts[stripe])) return std::nullopt;
-  return pieces.first_seed + piece;
-}
-
 // Builds the payloads, and calls `seal_packet` with each index in ascending order.
 void encode_payloads(const SliceSource& source, StripeIndex stripe, std::span<const SliceOutput> slices,
                      const auto& seal_packet) {
-  const SharedPieces pieces = source.get_shared_pieces();
-  if (slices.back().seed >= kGenerationSize && slices.back().seed - pieces.first_seed >= pieces.count) {
+  if (slices.back().seed >= kGenerationSize) {
     source.encode_slices(stripe, slices);  // Combinations share one pass over the stripe.
     for (size_t index = 0; index < slices.size(); ++index) seal_packet(index);
     return;
@@ -201,16 +187,8 @@ void DataSender::send_run(TimePoint now, DatagramSink& sink, OpenInterest& open_
   const MutableByteSpan packets =
       output_->allocate_packets(sink, output_->info->path, packet_size, run.count);
 
-  const SharedPieces pieces = source.get_shared_pieces();
-  const auto take_coded_seed = [&] {
-    const uint16_t offset = open_interest.seed_offsets[run.stripe]++;
-    return find_shared_seed(pieces, open_interest.interest, run.stripe, offset)
-        .value_or(open_interest.first_seed + offset);
-  };
   const size_t segment_count =
-      kind == SliceKind::kInitial && pieces.count < kGenerationSize && source.is_verified()
-          ? source.get_ranks()[run.stripe]
-          : 0;
+      kind == SliceKind::kInitial && source.is_verified() ? source.get_ranks()[run.stripe] : 0;
   size_t segment =
       open_interest.interest.first_segment.value_or(kGenerationSize) + open_interest.sent_counts[run.stripe];
   std::array<SliceOutput, kGenerationSize> slices;
@@ -218,7 +196,9 @@ void DataSender::send_run(TimePoint now, DatagramSink& sink, OpenInterest& open_
     uint8_t* packet = &packets[index * packet_size];
     header.truncated_sequence_number = (next_sequence_number_ + index) & kTruncatedMask;
     header.is_application_limited = std::exchange(was_idle_, false);
-    header.seed = segment < segment_count ? static_cast<CoefficientSeed>(segment) : take_coded_seed();
+    header.seed = segment < segment_count
+                      ? static_cast<CoefficientSeed>(segment)
+                      : open_interest.first_seed + open_interest.seed_offsets[run.stripe]++;
     write_data_header(header, packet);
     slices[index] = {header.seed, packet + get_payload_offset(header), packet + kDataCoefficientsOffset};
   }

@@ -1,16 +1,6 @@
 #include "forwarder/content_store.hpp"
 
 namespace rankcast {
-namespace {
-
-// For measurements only (journal/slice-coding.md): the pieces are not charged to the memory budget. 32 pieces
-// replace the source segments, and fewer serve the first repairs.
-size_t get_shared_piece_count() {
-  const char* text = std::getenv("RANKCAST_SHARED_PIECES");
-  return text == nullptr ? 0 : std::min(std::stoul(text), kGenerationSize);
-}
-
-}  // namespace
 
 uint64_t get_generation_footprint(size_t size_bytes) {
   constexpr uint64_t kOverheadBytes = 4608;  // One page of a pooled buffer, and the table entries.
@@ -18,7 +8,7 @@ uint64_t get_generation_footprint(size_t size_bytes) {
 }
 
 ContentStore::ContentStore(uint64_t capacity_bytes, size_t worker_count, uint64_t seed)
-    : budget_(capacity_bytes), reader_mutexes_(worker_count), index_(readers_, seed), random_(~seed) {}
+    : budget_(capacity_bytes), reader_mutexes_(worker_count), index_(readers_, seed) {}
 
 GenerationPointer ContentStore::find_generation(size_t worker_index, const GenerationKey& key) const {
   const std::scoped_lock lock(reader_mutexes_[worker_index]);
@@ -39,13 +29,6 @@ MemoryBudget::Charge ContentStore::reserve_memory(uint64_t size_bytes) {
 }
 
 GenerationPointer ContentStore::insert_generation(const GenerationKey& key, GenerationPointer generation) {
-  if (const size_t count = get_shared_piece_count();
-      count > 0 && generation->get_bytes().size() == kGenerationBytes) {
-    const auto copy = Generation::copy_from(generation->get_bytes());
-    copy->store_shared_pieces(
-        {static_cast<CoefficientSeed>(kGenerationSize + random_.sample_below(INT32_MAX)), count});
-    generation = copy;
-  }
   MemoryBudget::Charge charge = budget_.charge_bytes(get_generation_footprint(generation->get_size()));
   GenerationPointer charged_generation = attach_charge(std::move(generation), std::move(charge));
   const auto locks = lock_readers();

@@ -50,7 +50,6 @@ class ContentStore {
   ReaderTracker readers_;
   mutable std::vector<ReaderMutex> reader_mutexes_;
   CacheIndex<GenerationPointer> index_;
-  Random random_;
   uint64_t eviction_count_ = 0;
 };
 
