@@ -27,6 +27,9 @@ started a second one, the first verified its unlinked descriptor, renamed the se
 and exited 0. The locks had been assumed to tie the path to the descriptor. Their statuses are now compared before and
 after the rename, and before each removal.
 
+A kill between the rename and the exit left nothing to resume from, so the same command fetched everything again. An
+output of the right size is now hashed first. A different file of the same size costs that pass for nothing.
+
 ## Work after the last packet
 
 Measured with strace from the last write to exit, ext4 on a virtual disk, on a busy 32-core machine; 3 runs each.

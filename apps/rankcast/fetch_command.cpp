@@ -134,6 +134,11 @@ void print_summary(const std::string& name, const std::filesystem::path& output_
       spdlog::warn("via {}: no response", path.label);
     }
   }
+  if (progress.resumed_bytes > 0 && progress.resumed_bytes == progress.size_bytes) {
+    print_line(fmt::format("fetched {} to {}: all {} were already on disk", name, output_path.string(),
+                           format_size(progress.resumed_bytes)));
+    return;
+  }
   const double elapsed_s = progress.elapsed_time.count();
   const auto fetched_bytes = static_cast<double>(progress.verified_bytes - progress.resumed_bytes);
   std::string summary = fmt::format(

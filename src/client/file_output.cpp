@@ -42,15 +42,12 @@ class StagedFileOutput final : public FileOutput {
     manifest_ = std::move(manifest);
     listener_ = &listener;
     layout_ = ContentLayout(manifest_->size_bytes);
-    const GenerationIndex count = layout_.get_data_generation_count();
-    is_stored_.resize(count);
-    const uint64_t staged_bytes = staging_.get_initial_size();
-    scan_end_ = staged_bytes >= manifest_->size_bytes ? count : staged_bytes / kGenerationBytes;
-    if (scan_end_ < count) missing_ranges_[scan_end_] = count;
-
-    // Content of one generation has no partial state that a pinned content ID could protect.
-    if (count > 1) {
-      run_task(Queue::kScanAndCommit, [this] { return staging_.save_state({name_, manifest_->content_id}); });
+    if (staging_.get_initial_size() == 0)
+      existing_output_ = staging_.find_existing_output(manifest_->size_bytes);
+    if (existing_output_ != nullptr) {
+      is_stored_.assign(layout_.get_data_generation_count(), true);
+    } else {
+      begin_staging();
     }
     advance_pipeline();
   }
@@ -103,11 +100,36 @@ class StagedFileOutput final : public FileOutput {
         });
   }
 
+  void begin_staging() {
+    const GenerationIndex count = layout_.get_data_generation_count();
+    is_stored_.assign(count, false);
+    const uint64_t staged_bytes = staging_.get_initial_size();
+    scan_end_ = staged_bytes >= manifest_->size_bytes ? count : staged_bytes / kGenerationBytes;
+    if (scan_end_ < count) missing_ranges_[scan_end_] = count;
+
+    // Content of one generation has no partial state that a pinned content ID could protect.
+    if (count > 1) {
+      run_task(Queue::kScanAndCommit, [this] { return staging_.save_state({name_, manifest_->content_id}); });
+    }
+  }
+
+  void discard_existing_output() {
+    existing_output_ = nullptr;
+    content_hash_ = {};
+    hashed_count_ = 0;
+    begin_staging();
+  }
+
   void advance_pipeline() {
+    if (existing_output_ != nullptr && is_hash_complete() && !check_content_hash()) discard_existing_output();
     request_hash_pages();
     request_missing_generations();
     hash_stored_prefix();
-    if (hashed_count_ == is_stored_.size() && task_count_ == 0 && !is_committed_) commit_output();
+    if (is_hash_complete()) commit_output();
+  }
+
+  [[nodiscard]] bool is_hash_complete() const {
+    return hashed_count_ == is_stored_.size() && task_count_ == 0 && !is_committed_;
   }
 
   void request_hash_pages() {
@@ -190,7 +212,10 @@ class StagedFileOutput final : public FileOutput {
 
   Result<> read_generation(GenerationIndex index, Bytes& buffer) const {
     buffer.resize(layout_.get_generation_size(index));
-    const auto size_bytes = staging_.get_data_file().read_at(get_offset(index), buffer);
+    // An unreadable part of the existing output only makes it differ.
+    const Result<size_t> size_bytes = existing_output_ != nullptr
+                                          ? existing_output_->read_at(get_offset(index), buffer).value_or(0)
+                                          : staging_.get_data_file().read_at(get_offset(index), buffer);
     RANKCAST_RETURN_IF_ERROR(size_bytes);
     buffer.resize(*size_bytes);
     return {};
@@ -200,11 +225,13 @@ class StagedFileOutput final : public FileOutput {
     run_task(
         Queue::kScanAndCommit,
         [this]() -> Result<> {
+          if (existing_output_ != nullptr) return staging_.keep_existing_output();
           RANKCAST_RETURN_IF_ERROR(check_content_hash());
           return staging_.commit_output(manifest_->size_bytes);
         },
         [this](TimePoint now) {
           is_committed_ = true;
+          if (existing_output_ != nullptr) listener_->handle_output_progress(now, manifest_->size_bytes);
           listener_->handle_output_result(now, {});
         });
     is_committing_ = true;
@@ -229,6 +256,7 @@ class StagedFileOutput final : public FileOutput {
   FetchOutputListener* listener_ = nullptr;
 
   // Used by one task at a time.
+  File* existing_output_ = nullptr;  ///< Hashed instead of the data file, until it turns out to differ.
   Sha256 content_hash_;
   Bytes hash_buffer_;
 

@@ -39,6 +39,7 @@ Result<StagingArea> StagingArea::open(FileSystem& file_system, const std::filesy
   // fetch that has locked a state file after its removal.
   RANKCAST_RETURN_IF_ERROR(area.open_state_file());
   RANKCAST_RETURN_IF_ERROR(area.open_data_file());
+  std::ignore = area.open_existing_output();
   return area;
 }
 
@@ -78,6 +79,27 @@ Result<> StagingArea::open_data_file() {
   RANKCAST_RETURN_IF_ERROR(status);
   initial_size_bytes_ = status->size_bytes;
   return {};
+}
+
+Result<> StagingArea::open_existing_output() {
+  const auto file = file_system_->open_file(output_path_, OpenMode::kRead);
+  RANKCAST_RETURN_IF_ERROR(file);
+  const auto status = (*file)->get_status();
+  RANKCAST_RETURN_IF_ERROR(status);
+  existing_output_ = *file;
+  existing_output_status_ = *status;
+  return {};
+}
+
+Result<> StagingArea::keep_existing_output() const {
+  RANKCAST_RETURN_IF_ERROR(existing_output_->sync_data());
+  const auto status = file_system_->get_status(output_path_);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (*status != existing_output_status_) {
+    return make_error(ErrorCode::kIo, "{} has changed during the fetch", output_path_.string());
+  }
+  RANKCAST_RETURN_IF_ERROR(remove_if_empty());
+  return file_system_->sync_directory(directory_);
 }
 
 Result<> StagingArea::save_state(const StagingState& state) const {

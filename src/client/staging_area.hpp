@@ -21,6 +21,15 @@ class StagingArea {
   [[nodiscard]] File& get_data_file() const { return *data_file_; }
   [[nodiscard]] const std::filesystem::path& get_data_path() const { return data_path_; }
 
+  /// Returns the existing output, or nullptr unless it is readable and has `size_bytes`.
+  [[nodiscard]] File* find_existing_output(uint64_t size_bytes) const {
+    return existing_output_status_.size_bytes == size_bytes ? existing_output_.get() : nullptr;
+  }
+
+  /// Makes the existing output durable, and removes the empty staging files. Fails if it has changed since
+  /// open().
+  Result<> keep_existing_output() const;
+
   Result<> save_state(const StagingState& state) const;
 
   /// Durably replaces the output with the first `size_bytes` of the data file, and removes the state file.
@@ -35,6 +44,7 @@ class StagingArea {
   Result<std::shared_ptr<File>> open_locked_file(const std::filesystem::path& path) const;
   Result<> open_state_file();
   Result<> open_data_file();
+  Result<> open_existing_output();
 
   /// Fails unless `path` names `file`. After a user has removed the files, another fetch can own their paths.
   Result<> check_file_identity(File& file, const std::filesystem::path& path) const;
@@ -47,6 +57,8 @@ class StagingArea {
   std::filesystem::path data_path_;
   std::shared_ptr<File> state_file_;
   std::shared_ptr<File> data_file_;
+  std::shared_ptr<File> existing_output_;
+  FileStatus existing_output_status_;
   std::optional<StagingState> initial_state_;
   uint64_t initial_size_bytes_ = 0;
 };

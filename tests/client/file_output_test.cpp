@@ -118,7 +118,8 @@ struct Machine {
   }
 
   void expect_exact_resume(const Content& content) {
-    const auto expected = content.list_missing_generations(disk.read_file(kDataPath).value_or(Bytes{}));
+    const char* resumed_path = disk.read_file(kOutputPath) == content.bytes ? kOutputPath : kDataPath;
+    const auto expected = content.list_missing_generations(disk.read_file(resumed_path).value_or(Bytes{}));
     ASSERT_TRUE(fetch_content(content));
     EXPECT_EQ(requested_generations, expected);
     EXPECT_TRUE(disk.read_file(kOutputPath).value() == content.bytes);
@@ -180,6 +181,43 @@ TEST_F(FileOutputTest, RefetchesOnlyDamagedGenerationsAcrossHashPages) {
   ASSERT_TRUE(disk.write_file(kDataPath, staged_bytes));
   expect_exact_resume(large_content);
   EXPECT_THAT(requested_generations, ElementsAre(0, 7, 8, 255, 256, 259));
+}
+
+TEST_F(FileOutputTest, KeepsCorrectOutputDurably) {
+  const auto file = disk.open_file(kOutputPath, OpenMode::kReadWriteOrCreate).value();
+  ASSERT_TRUE(file->write_at(0, content.bytes));
+  expect_exact_resume(content);
+  EXPECT_THAT(requested_generations, ElementsAre());
+  disk.cut_power();
+  EXPECT_TRUE(disk.read_file(kOutputPath) == content.bytes);
+}
+
+TEST_F(FileOutputTest, ReplacesOutputThatDiffersInOneBit) {
+  Bytes bytes = content.bytes;
+  bytes.back() ^= 1;
+  ASSERT_TRUE(disk.write_file(kOutputPath, bytes));
+  expect_exact_resume(content);
+}
+
+TEST_F(FileOutputTest, ReplacesUnreadableOutput) {
+  ASSERT_TRUE(disk.write_file(kOutputPath, content.bytes));
+  inject_fault(DiskOperation::kRead, kOutputPath, DiskFault::kIoError);
+  ASSERT_TRUE(fetch_content(content));
+  EXPECT_EQ(requested_generations.size(), content.layout.get_data_generation_count());
+}
+
+TEST_F(FileOutputTest, FailsIfCorrectOutputIsReplacedWhileHashed) {
+  ASSERT_TRUE(disk.write_file(kOutputPath, content.bytes));
+  bool is_replaced = false;
+  disk.set_fault_injector([&](DiskOperation operation, const std::filesystem::path& path) {
+    if (operation == DiskOperation::kRead && path == kOutputPath && !std::exchange(is_replaced, true)) {
+      EXPECT_TRUE(disk.remove_file(kOutputPath) && disk.write_file(kOutputPath, old_output));
+    }
+    return DiskFault::kNone;
+  });
+  const Result<> result = fetch_content(content);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("has changed"));
 }
 
 TEST_F(FileOutputTest, ResumesContentWithoutHashPage) {
