@@ -53,6 +53,7 @@ LINK_CLASSES: dict[str, Callable[[LinkSampler], Link]] = {
     },
     "slow-uplink": lambda sampler: {"uplink_mbps": sampler.rate_mbps / sampler.sample_range(20, 100)},
     "jitter": lambda sampler: {"jitter_ms": sampler.sample_range(2, 30), "buffer_ms": 200},
+    "large-jitter": lambda sampler: {"jitter_ms": sampler.sample_range(30, 100), "buffer_ms": 200},
     "reordering": lambda sampler: {
         "reorder_rate": sampler.sample_range(0.005, 0.1),
         "reorder_delay_ms": sampler.sample_range(2, 30),

@@ -56,6 +56,12 @@ constexpr double kMaxProbePeriodSeconds = 0.2;
 constexpr double kMaxLinkRateMismatch = 0.2;
 constexpr double kDeepBufferSeconds = 0.05;
 
+// After an overflow beside other traffic, a flow gives up a part of its share above one half.
+constexpr double kEqualShare = 0.5;
+constexpr double kMaxYieldingShare = 0.93;
+constexpr double kYieldedFraction = 0.75;
+constexpr double kMinSharedJitterPackets = 0.05;
+
 // An overflow can be a false detection, so the estimate of the buffer grows again. Dropping it at once would
 // send a full-sized burst into a queue of 8 packets.
 constexpr Duration kBufferGrowthDelay = 10s;
@@ -106,8 +112,9 @@ class QueueTargetController final : public CongestionController {
 
   void handle_rtt_sample(TimePoint /*now*/, Duration rtt) override {
     const double rtt_s = std::clamp(to_seconds(rtt), kMinRttSeconds, 2 * model_.base_rtt_s);
-    const double weight =
-        model_.queue_delay_s < 1.5 * model_.get_target_delay_s() ? kRttIncreaseSmoothing : 0;
+    const bool is_queue_short =
+        model_.sample_duration_s > 0 && model_.queue_delay_s < 1.5 * model_.get_target_delay_s();
+    const double weight = is_queue_short ? kRttIncreaseSmoothing : 0;
     model_.base_rtt_s = std::min(rtt_s, std::lerp(model_.base_rtt_s, rtt_s, weight));
   }
 
@@ -193,7 +200,11 @@ class QueueTargetController final : public CongestionController {
         !model_.is_queue_empty() && probe_period_count_ < 1 &&
         queue_.get_queue_delay_s(sample.max_delay_s) < kNearlyFullBufferFraction * model_.peak_queue_delay_s;
     const bool may_overflow = exceeds_link_rate || (model_.has_shallow_buffer && !is_queue_partly_full);
-    return may_overflow ? LossPhase::kProbing : LossPhase::kUnconstrained;
+    if (may_overflow) {
+      return LossPhase::kProbing;
+    }
+    return model_.is_in_startup && model_.jitter_s < kNegligibleJitterSeconds ? LossPhase::kStartup
+                                                                              : LossPhase::kUnconstrained;
   }
 
   void start_hold(TimePoint now, double measured_capacity_pps) {
@@ -212,6 +223,18 @@ class QueueTargetController final : public CongestionController {
     if (!matches_link_rate) {
       // The estimate of random loss may include a policer's loss, which only a lower rate reveals.
       model_.capacity_pps *= 1 - (kHoldDecreasePerLossRate * model_.random_loss_rate);
+      yield_major_share();
+    }
+  }
+
+  /// A full shallow buffer gives neither flow a delay to react to, so the faster one yields.
+  void yield_major_share() {
+    const double share = model_.get_link_share();
+    const bool has_other_traffic = model_.jitter_s * model_.link_rate_pps > kMinSharedJitterPackets;
+    if (has_other_traffic && model_.peak_queue_delay_s > 0 && share > kEqualShare &&
+        share < kMaxYieldingShare) {
+      model_.capacity_pps = std::lerp(share, kEqualShare, kYieldedFraction) * model_.link_rate_pps;
+      congested_capacity_ratio_ = model_.get_capacity_ratio();
     }
   }
 

@@ -24,6 +24,11 @@ constexpr double kMinThresholdPackets = 4;
 constexpr double kThresholdBurstDeviations = 2.5;
 constexpr double kThresholdPacketsPerDeviation = 70;
 
+// A short history can lack loss bursts by chance, so the drift also covers the error of its mean. A false
+// overflow in start-up costs about 15 round trips.
+constexpr double kShortHistoryPackets = 2000;
+constexpr double kEstimateErrorFactor = 2;
+
 }  // namespace
 
 std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample, LossPhase phase) {
@@ -33,10 +38,15 @@ std::optional<Overflow> LossClassifier::detect_overflow(const PathSample& sample
   extend_excursion(sample);
   const double deviation =
       std::min(kMaxDeviation, std::sqrt(random_loss_.squared_gap_sum / random_loss_.sent_count));
-  const double tolerated_loss_rate = get_random_loss_rate() + kMinDrift + (kDriftPerDeviation * deviation);
+  const double estimate_error = phase != LossPhase::kStartup
+                                    ? 0
+                                    : kEstimateErrorFactor / std::sqrt(random_loss_.sent_count) *
+                                          (1 - (random_loss_.sent_count / kShortHistoryPackets));
+  const double tolerated_loss_rate =
+      get_random_loss_rate() + kMinDrift + std::max(kDriftPerDeviation * deviation, estimate_error);
   excursion_.excess_loss_count += (sample.sent_count * (1 - tolerated_loss_rate)) - sample.received_count;
   if (excursion_.excess_loss_count <= 0) {
-    if (phase == LossPhase::kUnconstrained || phase == LossPhase::kHolding) {
+    if (phase != LossPhase::kProbing && phase != LossPhase::kCompeting) {
       learn_from_excursion();
     }
     excursion_ = {};

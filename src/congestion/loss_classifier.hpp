@@ -16,6 +16,7 @@ struct Overflow {
 
 /// How the send rate of a sample relates to the capacity of the last overflow.
 enum class LossPhase : uint8_t {
+  kStartup,        ///< The flow has reached no capacity yet, and has seen no other traffic.
   kUnconstrained,  ///< There was no recent overflow.
   kHolding,        ///< Below the capacity.
   kProbing,        ///< Possibly above it, so the sample is no evidence of random loss.

@@ -123,6 +123,7 @@ PathSample PathSampler::finish_interval() {
       .last_delay_s = to_seconds(position_.get_delay()),
       .max_delay_s = to_seconds(interval_.max_delay),
       .jitter_s = 2 * to_seconds(interval_.reversal_sum) / interval_.burst_count,
+      .batched_fraction = batched_pair_count_ / std::max(dispersion_pair_count_, 1.0),
       .sustained_rate_pps =
           compute_rate(sent_count, std::max(duration, position_.send_time - start.send_time)),
       .arrival_rate_pps = compute_rate(anchored_count, last.arrival_time - first.arrival_time),

@@ -21,6 +21,8 @@ struct PathSample {
   double last_delay_s = 0;
   double max_delay_s = 0;
   double jitter_s = 0;  ///< How far the typical delay exceeds `min_delay_s` for reasons other than a queue.
+  double batched_fraction =
+      0;  ///< Of the recent packets in bursts, those that arrived with the previous one.
 
   double sustained_rate_pps = 0;       ///< The lower of the send rate and the arrival rate.
   double arrival_rate_pps = 0;         ///< Over the last few intervals.

@@ -46,7 +46,10 @@ double compute_window_packets(const PathModel& model, double pacing_rate_pps) {
   const double round_trip_s =
       (kWindowRoundTrips * model.base_rtt_s) + (model.is_competing() ? model.queue_delay_s : 0);
   const double window_s =
-      round_trip_s + (model.is_in_startup ? 2 * model.get_min_sample_interval_s() : tolerance_s);
+      round_trip_s + (model.is_in_startup
+                          ? (2 * model.get_min_sample_interval_s()) +
+                                (model.sample_duration_s == 0 ? 0 : model.get_target_delay_s())
+                          : tolerance_s);
   const double min_packets = model.sample_duration_s == 0 ? kClientInitialWindowPackets : kMinWindowPackets;
   return std::clamp(pacing_rate_pps * window_s, min_packets, kMaxWindowPackets);
 }

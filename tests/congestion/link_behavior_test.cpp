@@ -108,6 +108,14 @@ TEST_P(LinkBehaviorTest, JitterAndReorderingDoNotReduceTheRate) {
   EXPECT_GT(measure_for(10s).utilization, 0.95);
 }
 
+TEST_P(LinkBehaviorTest, LargeJitterIsNotAQueue) {
+  LinkParameters parameters = make_link(0.03);
+  parameters.downlink.buffer = 200ms;
+  parameters.downlink.jitter = parameters.uplink.jitter = 100ms;
+  start_flow(parameters);
+  EXPECT_GT(measure_for(10s).utilization, 0.9);
+}
+
 TEST_P(LinkBehaviorTest, FollowsRateChanges) {
   start_flow(make_link(0.03));
   for (const double multiplier : {0.25, 1.0, 3.0, 0.5}) {
@@ -166,6 +174,7 @@ TEST_P(LinkBehaviorTest, SharesADeepBufferWithCubic) { expect_fair_share<CubicFl
 TEST_P(LinkBehaviorTest, SharesAShallowBufferWithAnotherFace) {
   expect_fair_share<FaceFlow>(GetParam().rtt_ms * 1ms);
 }
+TEST_P(LinkBehaviorTest, SharesAQueueOfEightPacketsWithAnotherFace) { expect_fair_share<FaceFlow>(0ms); }
 TEST_P(LinkBehaviorTest, SharesADeepBufferWithAnotherFace) { expect_fair_share<FaceFlow>(200ms); }
 
 TEST(StartupTest, LinkThatIsTooFastForDispersionIsFullAfterEightRoundTrips) {
