@@ -17,6 +17,8 @@ Row = dict[str, str]
 
 REFERENCE_LOSS_PERCENTS = [(0, 0), (1, 1), (2, 6), (8, 8), (10, 10)]
 LOSS_SWEEP_SIZES = [10**exponent for exponent in range(3, 9)]
+LOSS_MODELS = {"independent": make_loss(0.1), "bursts of 4": make_loss(0.1, 4),
+               "bursts of 8": make_loss(0.1, 8)}
 
 
 def format_percentiles(values: Iterable[float], digit_count: int) -> str:
@@ -31,6 +33,14 @@ def compute_size_bytes(link: Link, duration_s: float) -> int:
     return int(min(2e9, link.get("policer_mbps", link["downlink_mbps"]) * 125e3 * duration_s))
 
 
+def make_loss_case(seed: int, size_bytes: int, hop_count: int, loss: Link) -> FetchCase:
+    """Two hops are the first reference link and the backbone. Three have 50 Mbit/s and 20 ms each."""
+    if hop_count == 2:
+        return FetchCase(seed, size_bytes, make_reference_links(loss, loss)[:1], BACKBONE | loss)
+    link = {"downlink_mbps": 50, "uplink_mbps": 50, "rtt_ms": 20} | loss
+    return FetchCase(seed, size_bytes, [link], link, has_core_router=True)
+
+
 @dataclass
 class Sweep:
     testbed: Testbed
@@ -38,6 +48,7 @@ class Sweep:
     seeds: range
     class_names: list[str]
     sizes_bytes: list[int]
+    hop_count: int
     invalid_run_count: int = 0
 
     def run_fetches(self, cases: Iterable[FetchCase]) -> list[FetchResult]:
@@ -81,12 +92,10 @@ class Sweep:
     def sweep_loss(self) -> Iterator[Row]:
         """10% loss on every hop and in both directions, against the same path without loss."""
         for size_bytes in self.sizes_bytes or LOSS_SWEEP_SIZES:
-            baselines, independent_results, burst_results = (
-                self.run_fetches(
-                    FetchCase(seed, size_bytes, make_reference_links(loss, loss)[:1], BACKBONE | loss)
-                    for seed in self.seeds)
-                for loss in (make_loss(0), make_loss(0.1), make_loss(0.1, 4)))
-            for model, results in (("independent", independent_results), ("bursts of 4", burst_results)):
+            baselines, *lossy_results = (
+                self.run_fetches(make_loss_case(seed, size_bytes, self.hop_count, loss) for seed in self.seeds)
+                for loss in (make_loss(0), *LOSS_MODELS.values()))
+            for model, results in zip(LOSS_MODELS, lossy_results):
                 ratios = [result.completion_time_s / baseline.completion_time_s
                           for result, baseline in zip(results, baselines)]
                 mean_waste = sum(result.non_innovative_ratio for result in results) / len(results)
@@ -135,6 +144,7 @@ def main() -> None:
     parser.add_argument("--seed-count", type=int, default=30)
     parser.add_argument("--classes", nargs="+", choices=LINK_CLASSES, default=list(LINK_CLASSES))
     parser.add_argument("--sizes", nargs="+", type=float, default=[], metavar="BYTES")
+    parser.add_argument("--hops", type=int, choices=[2, 3], default=2, help="of the loss sweep")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--testbed", type=Path,
                         default=Path(__file__).resolve().parents[2] / "build/bin/rankcast-testbed")
@@ -142,7 +152,7 @@ def main() -> None:
     with ThreadPoolExecutor(arguments.jobs) as executor:
         sweep = Sweep(Testbed(arguments.testbed, arguments.back_end), executor,
                       range(arguments.first_seed, arguments.first_seed + arguments.seed_count),
-                      arguments.classes, [int(size) for size in arguments.sizes])
+                      arguments.classes, [int(size) for size in arguments.sizes], arguments.hops)
         print_table(SWEEPS[arguments.sweep](sweep))
     if sweep.invalid_run_count:
         raise SystemExit(f"error: the emulator lagged or dropped packets in {sweep.invalid_run_count} runs")

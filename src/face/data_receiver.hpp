@@ -43,6 +43,7 @@ class DataReceiver {
   void set_rate_limit(std::optional<double> rate_pps) { rate_limit_pps_ = rate_pps; }
 
   [[nodiscard]] TimePoint get_feedback_time() const { return feedback_time_; }
+  [[nodiscard]] uint64_t get_next_sequence_number() const { return loss_detector_.get_next_number(); }
   [[nodiscard]] size_t get_request_count() const { return requests_.size(); }
   [[nodiscard]] bool is_sender_active() const { return is_sender_active_; }
 

@@ -49,6 +49,8 @@ struct FaceInfo {
   Duration min_rtt{};
   uint64_t bytes_received = 0;  ///< UDP payload, over all sessions.
   uint64_t bytes_sent = 0;
+
+  [[nodiscard]] bool has_had_session() const { return bytes_sent > 0; }
 };
 
 /// The congestion controller's model of the direction from the neighbor to this node.

@@ -11,6 +11,11 @@ constexpr int kHelloCopyCount = 3;
 // The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
 constexpr Duration kMinHelloInterval = 2ms;
 
+// A small fetch has no time for a backoff, so a client's first connection outlasts a burst of 33 packets.
+// Reconnections do not, because all clients of a restarted router make them at once.
+constexpr Duration kDenseHelloInterval = 1500us;
+constexpr Duration kDenseHelloTime = 45ms;
+
 // A Challenge that was delayed for longer carries a cookie that is about to expire.
 constexpr Duration kNonceLifetime = kCookieLifetime / 2;
 
@@ -69,7 +74,10 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   for (int copy = 0; copy < copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
   // A neighbor that refuses is reachable, so there is no outage whose end must be detected quickly.
   const Duration probe_interval = sample_outage_probe_interval(context_->random);
-  const Duration backoff = kMinHelloInterval + ((now - face.first_hello_time) / 4);
+  const Duration elapsed_time = now - face.first_hello_time;
+  const bool is_dense = context_->options.role == Role::kClient && !face.info.has_had_session() &&
+                        elapsed_time < kDenseHelloTime;
+  const Duration backoff = is_dense ? kDenseHelloInterval : kMinHelloInterval + (elapsed_time / 4);
   const bool is_refused = face.info.handshake_error != HandshakeError::kNone;
   face.next_hello_time = now + (is_refused ? 10 * probe_interval : std::min(backoff, probe_interval));
   return face.next_hello_time;
@@ -108,9 +116,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   Face* face = registry_->find_by_local_token(challenge->initiator_token);
   if (face == nullptr || face->is_closing) return FaceDropReason::kUnknownSession;
   if (face->session) {
-    // A neighbor that was paused answers the oldest Hello first, so only the later replies measure the path.
-    if (!face->session->is_confirmed())
-      face->session->add_rtt_sample(now, get_timestamp_age(now, challenge->timestamp_echo));
+    face->session->handle_challenge(now, get_timestamp_age(now, challenge->timestamp_echo));
     return std::nullopt;
   }
   face->hello.timestamp = challenge->timestamp_echo;
@@ -123,6 +129,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   face->info.remote_node_id = challenge->node_id;
   registry_->start_session(now, *face, {face->hello, challenge->cookie}, keys,
                            get_timestamp_age(now, challenge->timestamp_echo));
+  face->session->handle_challenge(now, get_timestamp_age(now, challenge->timestamp_echo));
   return std::nullopt;
 }
 

@@ -15,8 +15,17 @@ struct SessionLimits {
 constexpr SessionLimits kAnonymousLimits{1024, size_t{16} << 10, size_t{128} << 10};
 constexpr SessionLimits kAuthenticatedLimits{8192, size_t{192} << 10, size_t{64} << 20};
 
+// Behind a slow uplink, the first rate assumes a downlink that is 9 times as fast.
+constexpr double kDataPacketsPerHello = 0.5;
+
 const SessionLimits& get_limits(bool is_anonymous) {
   return is_anonymous ? kAnonymousLimits : kAuthenticatedLimits;
+}
+
+RepeatPolicy::SessionKind get_session_kind(bool is_anonymous, const FaceInfo& info) {
+  using enum RepeatPolicy::SessionKind;
+  if (!is_anonymous) return kPeer;
+  return info.has_had_session() ? kReconnectedClient : kNewClient;
 }
 
 StreamSender make_stream_sender(bool is_anonymous) {
@@ -40,6 +49,7 @@ Session::Session(TimePoint now, FaceContext& context, FaceId face_id, FaceInfo& 
               PacketProtection(keys.mode, info.is_outgoing ? keys.initiator_key : keys.responder_key)},
       receive_protection_(keys.mode, info.is_outgoing ? keys.responder_key : keys.initiator_key),
       liveness_(now, is_anonymous_ ? kClientLiveness : kPeerLiveness),
+      repeats_(now, get_session_kind(is_anonymous_, info)),
       sender_(output_),
       stream_senders_{make_stream_sender(is_anonymous_), make_stream_sender(is_anonymous_)},
       stream_receivers_{make_stream_receiver(is_anonymous_, kMaxTransferFrameBytes),
@@ -53,7 +63,11 @@ Session::Session(TimePoint now, FaceContext& context, FaceId face_id, FaceInfo& 
 
 DataReceiver& Session::get_receiver() {
   if (!receiver_) {
-    const double window_packets = is_anonymous_ ? kClientInitialWindowPackets : kPeerInitialWindowPackets;
+    double window_packets = is_anonymous_ ? kClientInitialWindowPackets : kPeerInitialWindowPackets;
+    if (uplink_.get_packet_time() > 0ns) {
+      window_packets = std::min(window_packets, kDataPacketsPerHello * to_seconds(rtt_.get_minimum()) /
+                                                    to_seconds(uplink_.get_packet_time()));
+    }
     receiver_ = std::make_unique<DataReceiver>(
         *context_, face_id_, context_->options.make_controller(rtt_.get_minimum(), window_packets));
   }
@@ -143,8 +157,10 @@ std::optional<RequestId> Session::send_interest(TimePoint now, const Interest& i
   DataReceiver& receiver = get_receiver();
   // Half of the neighbor's limit is left for requests that have ended here and are not settled there.
   if (receiver.get_request_count() >= get_request_limit() / 2) return std::nullopt;
-  const Urgency urgency =
-      interest.is_urgent || receiver.get_request_count() == 0 ? Urgency::kRedundant : Urgency::kImmediate;
+  const Urgency urgency = interest.is_urgent || receiver.get_request_count() == 0 ||
+                                  (!is_receiving_data() && repeats_.has_budget())
+                              ? Urgency::kRedundant
+                              : Urgency::kImmediate;
   const RequestId request_id = receiver.add_request(interest.counts, tag);
   if (interest.key.content_id != sent_content_id_) {
     sent_content_id_ = interest.key.content_id;

@@ -8,9 +8,11 @@
 #include "face/handshake.hpp"
 #include "face/interest_throttle.hpp"
 #include "face/liveness_monitor.hpp"
+#include "face/repeat_policy.hpp"
 #include "face/rtt_estimator.hpp"
 #include "face/stream_receiver.hpp"
 #include "face/stream_sender.hpp"
+#include "face/uplink_estimator.hpp"
 
 namespace rankcast {
 
@@ -29,6 +31,9 @@ class Session {
   /// Returns whether this session sealed the Control packet that `reset` quotes.
   bool is_valid_reset(ByteSpan reset);
   void add_rtt_sample(TimePoint now, Duration rtt);
+
+  /// Handles the reply to any of the session's Hellos.
+  void handle_challenge(TimePoint now, Duration rtt);
 
   void poll(TimePoint now, DatagramSink& sink);
   void send_close(TimePoint now, DatagramSink& sink);
@@ -64,8 +69,8 @@ class Session {
 
  private:
   // When a Control packet must leave. kRedundant sends it at once and repeats it, because no further traffic
-  // would repair its loss before a timeout.
-  enum class Urgency : uint8_t { kDelayed, kImmediate, kRedundant, kAfterTimeout };
+  // would repair its loss before a timeout. kReply is immediate except on a slow link.
+  enum class Urgency : uint8_t { kDelayed, kReply, kImmediate, kRedundant };
 
   struct PathValidation {
     NetworkPath path;
@@ -105,6 +110,8 @@ class Session {
   [[nodiscard]] TimePoint get_retransmission_time() const;
   [[nodiscard]] TimePoint get_tail_probe_time() const;
   [[nodiscard]] Duration get_ack_delay() const;
+  [[nodiscard]] bool is_sender_stalled() const;
+  [[nodiscard]] bool is_reply_pending() const;
   [[nodiscard]] bool is_receiving_data() const { return receiver_ && receiver_->is_sender_active(); }
   [[nodiscard]] bool is_serving_client() const { return is_anonymous_ && !info_->is_outgoing; }
 
@@ -116,9 +123,11 @@ class Session {
   SessionOutput output_;
   PacketProtection receive_protection_;
   LivenessMonitor liveness_;
+  RepeatPolicy repeats_;
   std::unique_ptr<DataReceiver> receiver_;  // Created on first use: a router never requests from a client.
   DataSender sender_;
   RttEstimator rtt_;
+  UplinkEstimator uplink_;
   std::array<StreamSender, kStreamCount> stream_senders_;
   std::array<StreamReceiver, kStreamCount> stream_receivers_;
   ContentId sent_content_id_;
@@ -138,7 +147,6 @@ class Session {
   TimePoint tail_probe_base_time_;
   int tail_probe_count_ = 0;
   int retransmission_count_ = 0;  // Since the last packet from the neighbor.
-  int remaining_repeat_count_ = 0;
   bool is_ping_due_ = true;
 };
 

@@ -57,6 +57,7 @@ void Session::handle_control_packet(TimePoint now, const NetworkPath& path, Byte
     context_->counters.count_drop(FaceDropReason::kDuplicate);
     return;
   }
+  if (packet->number > next_receive_number_) repeats_.record_loss(now);
   next_receive_number_ = packet->number + 1;
   if (receiver_ && packet->path_challenge) receiver_->get_controller().handle_outage_end(now);
   count_packet(datagram.size());
@@ -98,13 +99,20 @@ void Session::add_rtt_sample(TimePoint now, Duration rtt) {
   if (receiver_) receiver_->get_controller().handle_rtt_sample(now, rtt);
 }
 
+void Session::handle_challenge(TimePoint now, Duration rtt) {
+  if (is_confirmed() || rtt > kMaxRttSample) return;
+  // A neighbor that was paused answers the oldest Hello first, so only the later replies measure the path.
+  add_rtt_sample(now, rtt);
+  uplink_.add_challenge(now, rtt);
+}
+
 void Session::apply_latest_state(TimePoint now, const NetworkPath& path, const ControlPacket& packet) {
   remote_timestamp_ = packet.timestamp;
   remote_timestamp_arrival_time_ = now;
   if (packet.timestamp_echo) add_rtt_sample(now, get_timestamp_age(now, *packet.timestamp_echo));
   if (packet.feedback) sender_.handle_feedback(now, *packet.feedback);
   if (receiver_) receiver_->handle_sender_status(now, packet);
-  if (packet.is_ping) schedule_control_packet(now, Urgency::kImmediate);
+  if (packet.is_ping) schedule_control_packet(now, Urgency::kReply);
   if (packet.path_challenge) {
     path_response_ = packet.path_challenge;
     schedule_control_packet(now, Urgency::kImmediate);
@@ -187,7 +195,8 @@ bool Session::handle_frame(TimePoint now, const CancelFrame& frame) {
   return true;
 }
 
-bool Session::handle_frame(TimePoint /*now*/, const LossReportFrame& frame) {
+bool Session::handle_frame(TimePoint now, const LossReportFrame& frame) {
+  if (frame.run_lengths.size() > 1) repeats_.record_loss(now);
   return sender_.handle_loss_report(frame);
 }
 

@@ -12,10 +12,7 @@ constexpr Duration kBusyAckDelay = 40ms;
 constexpr Duration kIdleAckDelay = 2ms;
 constexpr Duration kMaxAckAdvance = 25ms;
 
-// Burst loss drops packets by count, so only further packets end a burst. A timeout is evidence of one.
-constexpr int kRedundantPacketCount = 3;
-constexpr int kPacketCountAfterTimeout = 10;
-constexpr Duration kRepeatInterval = 1ms;
+constexpr int kClosePacketCount = 3;
 
 // Streams have no congestion control; this caps them at about 60 Mbit/s.
 constexpr int kMaxControlBurstPackets = 8;
@@ -43,10 +40,19 @@ Duration Session::get_ack_delay() const {
 }
 
 void Session::schedule_control_packet(TimePoint now, Urgency urgency) {
-  control_time_ = std::min(control_time_, urgency == Urgency::kDelayed ? now + get_ack_delay() : now);
-  if (urgency == Urgency::kRedundant)
-    remaining_repeat_count_ = std::max(remaining_repeat_count_, kRedundantPacketCount - 1);
-  if (urgency == Urgency::kAfterTimeout) remaining_repeat_count_ = kPacketCountAfterTimeout - 1;
+  TimePoint time = urgency == Urgency::kDelayed ? now + get_ack_delay() : now;
+  if (urgency <= Urgency::kReply) time = std::max(time, repeats_.get_link_idle_time());
+  control_time_ = std::min(control_time_, time);
+  if (urgency == Urgency::kRedundant) repeats_.start_series();
+}
+
+bool Session::is_sender_stalled() const {
+  return sender_.has_unsettled_packets() && sender_.get_send_time() == kNoDeadline;
+}
+
+bool Session::is_reply_pending() const {
+  return is_sender_stalled() || !is_confirmed() || get_message_backlog() > 0 ||
+         stream_senders_[kTransferStream].get_backlog_bytes() > 0;
 }
 
 TimePoint Session::get_liveness_time() const {
@@ -74,8 +80,7 @@ TimePoint Session::get_control_time() const {
 
 // A sender that has stopped with unsettled packets asks for feedback: either they or the feedback were lost.
 TimePoint Session::get_tail_probe_time() const {
-  if (!sender_.has_unsettled_packets() || liveness_.is_silent() || sender_.get_send_time() != kNoDeadline)
-    return kNoDeadline;
+  if (!is_sender_stalled() || liveness_.is_silent()) return kNoDeadline;
   return tail_probe_base_time_ + apply_backoff(rtt_.get_timeout(), tail_probe_count_);
 }
 
@@ -125,20 +130,26 @@ void Session::poll_data(TimePoint now, DatagramSink& sink) {
     tail_probe_base_time_ = now;
     tail_probe_count_ = 0;
     // A Control packet after the last slice reveals tail loss. After any burst it shares the system call.
-    if (!sender_.has_queued_slices() || control_time_ <= now + kMaxAckAdvance)
+    if (is_sender_stalled() && repeats_.has_budget()) {
+      schedule_control_packet(now, Urgency::kRedundant);
+    } else if (!sender_.has_queued_slices() || control_time_ <= now + kMaxAckAdvance) {
       schedule_control_packet(now, Urgency::kImmediate);
+    }
   } else if (get_tail_probe_time() <= now) {
     tail_probe_base_time_ = now;
     is_ping_due_ = true;
-    schedule_control_packet(now, ++tail_probe_count_ == 2 ? Urgency::kAfterTimeout : Urgency::kRedundant);
+    repeats_.record_timeout(now, tail_probe_count_++);
+    schedule_control_packet(now, Urgency::kRedundant);
   }
 }
 
 void Session::poll_control(TimePoint now, DatagramSink& sink) {
   const bool is_retransmission = get_retransmission_time() <= now;
   if (!is_retransmission && get_control_time() > now) return;
-  if (is_retransmission && !is_receiving_data() && !sender_.has_queued_slices())
-    schedule_control_packet(now, retransmission_count_ < 2 ? Urgency::kAfterTimeout : Urgency::kRedundant);
+  if (is_retransmission && !is_receiving_data() && !sender_.has_queued_slices()) {
+    repeats_.record_timeout(now, retransmission_count_);
+    schedule_control_packet(now, Urgency::kRedundant);
+  }
   int packet_count = 0;
   while (packet_count < kMaxControlBurstPackets &&
          std::min(get_control_time(), get_retransmission_time()) <= now) {
@@ -154,7 +165,10 @@ void Session::send_control_packet(TimePoint now, DatagramSink& sink) {
   ControlPacket packet{.is_ping = is_ping_due_, .path_response = std::exchange(path_response_, std::nullopt)};
   if (receiver_) {
     const Urgency urgency = receiver_->has_tail_loss() ? Urgency::kRedundant : Urgency::kImmediate;
-    while (auto report = receiver_->take_loss_report(now)) send_frame(now, std::move(*report), urgency);
+    while (auto report = receiver_->take_loss_report(now)) {
+      if (report->run_lengths.size() > 1) repeats_.record_loss(now);
+      send_frame(now, std::move(*report), urgency);
+    }
     packet.feedback = receiver_->take_feedback(now);
   }
   const Duration echo_delay = now - remote_timestamp_arrival_time_;
@@ -164,27 +178,25 @@ void Session::send_control_packet(TimePoint now, DatagramSink& sink) {
     packet.timestamp_echo = (remote_timestamp_ + (echo_delay / kTimestampUnit)) & kTruncatedMask;
   }
   if (sender_.has_unsettled_packets()) packet.next_sequence_number = sender_.get_next_sequence_number();
+  repeats_.begin_packet(
+      now, sender_.get_next_sequence_number() + (receiver_ ? receiver_->get_next_sequence_number() : 0));
+  const size_t extra_copy_bytes = repeats_.get_extra_copy_bytes(now);
   size_t budget_bytes = kChunkBudgetBytes;
   for (size_t stream = 0; stream < kStreamCount; ++stream) {
-    if (remaining_repeat_count_ >= kRedundantPacketCount) stream_senders_[stream].renew_redundancy();
-    packet.streams[stream] = {
-        stream_receivers_[stream].take_ack(),
-        stream_senders_[stream].take_chunks(now, rtt_.get_timeout() + get_ack_delay(), budget_bytes)};
+    packet.streams[stream] = {stream_receivers_[stream].take_ack(),
+                              stream_senders_[stream].take_chunks(now, rtt_.get_timeout() + get_ack_delay(),
+                                                                  budget_bytes, extra_copy_bytes)};
   }
   transmit_packet(now, sink, info_->path, std::move(packet));
 
-  if (remaining_repeat_count_ > 0 && !liveness_.is_silent()) {
-    --remaining_repeat_count_;
-    control_time_ = now + kRepeatInterval;
-  } else {
-    control_time_ = kNoDeadline;
-    is_ping_due_ = false;
-  }
+  if (liveness_.is_silent()) repeats_.stop_series();
+  control_time_ = repeats_.finish_packet(now, rtt_, uplink_.get_packet_time(), is_reply_pending());
+  is_ping_due_ = is_ping_due_ && repeats_.is_in_series();
 }
 
 void Session::send_close(TimePoint now, DatagramSink& sink) {
   if (!has_ended_ && get_message_backlog() > 0) send_control_packet(now, sink);
-  const int packet_count = has_ended_ ? 1 : kRedundantPacketCount;
+  const int packet_count = has_ended_ ? 1 : kClosePacketCount;
   for (int index = 0; index < packet_count; ++index)
     transmit_packet(now, sink, info_->path, {.is_close = true});
 }

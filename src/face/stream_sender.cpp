@@ -13,7 +13,7 @@ constexpr size_t kMaxRedundantChunkBytes = 700;
 
 TimePoint StreamSender::Chunk::get_retransmission_time(Duration timeout) const {
   if (is_acknowledged) return kNoDeadline;
-  return is_lost ? last_send_time : last_send_time + timeout;
+  return is_lost ? last_send_time : timer_start_time + timeout;
 }
 
 void StreamSender::write_record(ByteSpan prefix, ByteSpan suffix) {
@@ -42,19 +42,26 @@ bool StreamSender::handle_ack(const StreamAck& ack) {
   return true;
 }
 
-std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeout, size_t& budget_bytes) {
+std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeout, size_t& budget_bytes,
+                                                   size_t extra_copy_bytes) {
+  size_t first_extra_index = in_flight_.size();
+  while (first_extra_index > 0 && in_flight_[first_extra_index - 1].get_encoded_size() <= extra_copy_bytes)
+    extra_copy_bytes -= in_flight_[--first_extra_index].get_encoded_size();
+
   std::vector<StreamChunk> chunks;
   for (size_t index = 0; index < in_flight_.size(); ++index) {
     Chunk& chunk = in_flight_[index];
     const bool is_due = chunk.get_retransmission_time(timeout) <= now;
-    const bool is_redundant = !chunk.is_acknowledged &&
-                              (chunk.is_retransmitted || chunk.send_count < kRedundantSendCount) &&
-                              chunk.bytes.size() <= kMaxRedundantChunkBytes;
-    if ((!is_due && !is_redundant) || chunk.bytes.size() + kMaxChunkHeaderBytes > budget_bytes) continue;
-    budget_bytes -= chunk.bytes.size() + kMaxChunkHeaderBytes;
+    const bool is_redundant =
+        !chunk.is_acknowledged &&
+        (chunk.is_retransmitted || chunk.send_count < kRedundantSendCount || index >= first_extra_index) &&
+        chunk.bytes.size() <= kMaxRedundantChunkBytes;
+    if ((!is_due && !is_redundant) || chunk.get_encoded_size() > budget_bytes) continue;
+    budget_bytes -= chunk.get_encoded_size();
     ++chunk.send_count;
     chunk.is_retransmitted = chunk.is_retransmitted || is_due;
     chunk.last_send_time = now;
+    if (is_due) chunk.timer_start_time = now;
     chunk.is_lost = false;
     chunks.push_back({first_number_ + index, chunk.bytes});
   }
@@ -63,7 +70,7 @@ std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeo
   const size_t size =
       std::min({unsent_.size() - unsent_offset_, kMaxChunkBytes, budget_bytes - kMaxChunkHeaderBytes});
   const ByteSpan bytes = ByteSpan(unsent_).subspan(unsent_offset_, size);
-  in_flight_.push_back({Bytes(bytes.begin(), bytes.end()), now, now});
+  in_flight_.push_back({Bytes(bytes.begin(), bytes.end()), now, now, now});
   chunks.push_back({first_number_ + in_flight_.size() - 1, in_flight_.back().bytes});
   budget_bytes -= size + kMaxChunkHeaderBytes;
   in_flight_bytes_ += size;
@@ -73,10 +80,6 @@ std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeo
     unsent_offset_ = 0;
   }
   return chunks;
-}
-
-void StreamSender::renew_redundancy() {
-  for (Chunk& chunk : in_flight_) chunk.send_count = 0;
 }
 
 bool StreamSender::can_send_new_chunk() const {

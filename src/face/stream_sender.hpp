@@ -18,11 +18,10 @@ class StreamSender {
   bool handle_ack(const StreamAck& ack);
 
   /// Returns the chunks for one packet and subtracts their size from `budget_bytes`: those unacknowledged for
-  /// `timeout`, redundant copies of recent small ones, and new ones. They are valid until the next call.
-  std::vector<StreamChunk> take_chunks(TimePoint now, Duration timeout, size_t& budget_bytes);
-
-  /// Makes the small unacknowledged chunks travel in the next three packets again.
-  void renew_redundancy();
+  /// `timeout`, redundant copies of recent small ones, and new ones. They are valid until the next call. The
+  /// newest `extra_copy_bytes` of chunks are copied however often they have been sent.
+  std::vector<StreamChunk> take_chunks(TimePoint now, Duration timeout, size_t& budget_bytes,
+                                       size_t extra_copy_bytes = 0);
 
   [[nodiscard]] bool can_send_new_chunk() const;
   [[nodiscard]] TimePoint get_retransmission_time(Duration timeout) const;
@@ -35,12 +34,14 @@ class StreamSender {
     Bytes bytes;
     TimePoint first_send_time;
     TimePoint last_send_time;
+    TimePoint timer_start_time;  ///< A redundant copy does not postpone the timeout.
     uint32_t send_count = 1;
     bool is_acknowledged = false;
     bool is_lost = false;
     bool is_retransmitted = false;
 
     [[nodiscard]] TimePoint get_retransmission_time(Duration timeout) const;
+    [[nodiscard]] size_t get_encoded_size() const { return bytes.size() + kMaxChunkHeaderBytes; }
   };
 
   size_t window_bytes_;

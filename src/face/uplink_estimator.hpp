@@ -1,0 +1,31 @@
+// Measures a slow uplink during the handshake: Hellos that queue on it are answered at regular intervals.
+#pragma once
+
+#include <utility>
+
+#include "base/time.hpp"
+
+namespace rankcast {
+
+class UplinkEstimator {
+ public:
+  /// Records the arrival of a Challenge and the round-trip time of its Hello.
+  void add_challenge(TimePoint now, Duration rtt) {
+    const Duration spacing = now - std::exchange(arrival_time_, now);
+    const bool was_queued = rtt - (spacing / 4) > std::exchange(rtt_, rtt);
+    const Duration previous_spacing = std::exchange(spacing_, was_queued ? spacing : Duration{});
+    // Jitter also separates packets, but rarely twice by the same time.
+    if (std::chrono::abs(spacing_ - previous_spacing) < spacing_ / 10) packet_time_ = spacing_;
+  }
+
+  /// Returns how long one Hello occupies the uplink, or 0 if the Hellos did not queue.
+  [[nodiscard]] Duration get_packet_time() const { return packet_time_; }
+
+ private:
+  TimePoint arrival_time_;
+  Duration rtt_ = Duration::max();
+  Duration spacing_{};
+  Duration packet_time_{};
+};
+
+}  // namespace rankcast
