@@ -39,12 +39,24 @@ size_t get_interface_index(const Scenario& scenario, size_t link_index) {
 
 void HostState::apply_fault(const Fault& fault, bool is_active) {
   using enum FaultAction;
-  if (fault.action == kCrash || fault.action == kPowerLoss) is_crashed = is_active;
-  if (fault.action == kStart) is_crashed = !is_active;
-  if (fault.action == kPause) is_paused = is_active;
-  if (fault.action == kCorruptPayload) is_corrupting = is_active && fault.probability > 0;
+  const auto is_crash = [](const Fault* other) {
+    return other->action == kCrash || other->action == kPowerLoss;
+  };
+  const auto is_pause = [](const Fault* other) { return other->action == kPause; };
+  if (!is_active) {
+    std::erase(active_faults, &fault);
+  } else if (is_crash(&fault) || is_pause(&fault) || fault.action == kCorruptPayload) {
+    active_faults.push_back(&fault);
+  }
+  if (fault.action == kStart) std::erase_if(active_faults, is_crash);
   if (fault.action == kCancel) is_cancelled = true;
-  if (is_crashed) is_paused = false;
+  is_crashed = std::ranges::any_of(active_faults, is_crash);
+  if (is_crashed) std::erase_if(active_faults, is_pause);
+  is_paused = std::ranges::any_of(active_faults, is_pause);
+  corruption_probability = 0;
+  for (const Fault* other : active_faults) {
+    if (other->action == kCorruptPayload) corruption_probability = other->probability;
+  }
 }
 
 FaultState::FaultState(const Scenario& scenario)
@@ -82,7 +94,7 @@ void FaultState::apply_event(const FaultEvent& event) {
 
 bool FaultState::is_host_usable(size_t host_index) const {
   const HostState& host = hosts_[host_index];
-  return !host.is_crashed && !host.is_paused && !host.is_corrupting;
+  return !host.is_crashed && !host.is_paused && host.corruption_probability == 0;
 }
 
 bool FaultState::is_link_usable(size_t link_index) const {

@@ -21,11 +21,13 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario, size_t conte
 /// Returns the index of the link in the ScenarioHost::link_indices of its downstream host.
 size_t get_interface_index(const Scenario& scenario, size_t link_index);
 
+/// Overlapping faults combine: a host recovers when the last one is reverted, or at a `start`.
 struct HostState {
   bool is_crashed = false;
   bool is_paused = false;
-  bool is_corrupting = false;
   bool is_cancelled = false;
+  double corruption_probability = 0;
+  std::vector<const Fault*> active_faults;
 
   void apply_fault(const Fault& fault, bool is_active);
 };
@@ -40,6 +42,8 @@ class FaultState {
   /// Returns the indexes of the clients' links that have a path to an origin, and had none at the last call.
   /// Call it after the last event of each instant: a path that another event cuts at once is not restored.
   std::vector<size_t> take_restored_links();
+
+  [[nodiscard]] const HostState& get_host_state(size_t host_index) const { return hosts_[host_index]; }
 
   /// Returns whether the host is neither crashed, paused nor corrupting.
   [[nodiscard]] bool is_host_usable(size_t host_index) const;

@@ -71,7 +71,7 @@ void NodeProcesses::apply_fault(size_t host_index, const Fault& fault, bool is_a
   NodeProcess& node = nodes_.at(host_index);
   node.state.apply_fault(fault, is_active);
   if (fault.action == FaultAction::kCorruptPayload)
-    node.corruption->probability = is_active ? fault.probability : 0;
+    node.corruption->probability = node.state.corruption_probability;
   if (!is_process_fault(fault.action)) return;
   if (!node.state.is_crashed && !node.process.is_running()) {
     node.process.wait_for_exit();

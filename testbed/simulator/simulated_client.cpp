@@ -75,7 +75,8 @@ void SimulatedClient::finish_record(TimeSeries& series) {
                                    .network.get_link_model(to_link_id(link_index), Direction::kDownlink)
                                    .get_queue_delays());
   }
-  record_->queue_delay_p95_ms = 1000 * to_seconds(queue_delays.get_quantile(0.95));
+  if (const Duration delay = queue_delays.get_quantile(0.95); delay > 0s)
+    record_->queue_delay_p95_ms = 1000 * to_seconds(delay);
   series.add_series(std::exchange(series_, {}));
 }
 

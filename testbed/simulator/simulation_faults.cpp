@@ -13,12 +13,12 @@ void Simulation::schedule_faults(const std::vector<FaultEvent>& events) {
 void Simulation::apply_fault(const FaultEvent& event) {
   const Scenario& scenario = *context_.scenario;
   const Fault& fault = scenario.faults[event.fault_index];
+  fault_state_.apply_event(event);
   for (const size_t host_index : fault.host_indices) {
     if (host_index < daemons_.size() || !has_ended_) apply_host_fault(fault, host_index, !event.is_revert);
   }
   for (const LinkDirection& target : fault.link_directions) apply_link_fault(fault, target, !event.is_revert);
   for (SimulatedPublisher& publisher : publishers_) publisher.apply_partition(fault, !event.is_revert);
-  fault_state_.apply_event(event);
   // This action runs after the other events of the same instant.
   get_network().schedule_action(get_network().get_time(), [this] { start_recoveries(); });
 }
@@ -34,11 +34,12 @@ void Simulation::start_recoveries() {
 void Simulation::apply_host_fault(const Fault& fault, size_t host_index, bool is_active) {
   using enum FaultAction;
   SimulatedProcess& process = get_process(host_index);
+  const HostState& state = fault_state_.get_host_state(host_index);
   Random random(fault.seed + host_index);
   switch (fault.action) {
     case kCrash:
     case kPowerLoss:
-      is_active ? process.crash_process() : process.restart_process();
+      state.is_crashed ? process.crash_process() : process.restart_process();
       if (is_active && fault.action == kPowerLoss && process.get_disk() != nullptr) {
         process.get_disk()->cut_power(context_.options.has_torn_writes ? std::optional(random())
                                                                        : std::nullopt);
@@ -48,13 +49,13 @@ void Simulation::apply_host_fault(const Fault& fault, size_t host_index, bool is
       process.restart_process();
       break;
     case kPause:
-      is_active ? process.pause_process() : process.resume_process();
+      state.is_paused ? process.pause_process() : process.resume_process();
       break;
     case kCancel:
       get_client(host_index).cancel_fetch();
       break;
     case kCorruptPayload:
-      get_daemon(host_index).set_corruption(is_active ? fault.probability : 0, random());
+      get_daemon(host_index).set_corruption(state.corruption_probability, random());
       break;
     case kCorruptStorage:
       corrupt_storage(*context_.scenario, fault, random, *process.get_disk());

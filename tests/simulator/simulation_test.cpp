@@ -77,6 +77,17 @@ TEST_P(OutageTest, DelaysAFetchUntilItIsReverted) {
   EXPECT_NEAR(client.end_s, 5.3, 1);
 }
 
+TEST(SimulationTest, OverlappingFaultsEndWithTheLastOne) {
+  for (const char* action : {"crash", "pause", "partition"}) {
+    const ClientRecord client =
+        simulate_fetch({fmt::format("{{at_s = 1, action = '{0}', group = 'edge', duration_s = 1}},"
+                                    "{{at_s = 1.5, action = '{0}', group = 'edge', duration_s = 2.5}}",
+                                    action)});
+    EXPECT_EQ(client.outcome, Outcome::kSuccess) << action;
+    EXPECT_GT(client.end_s, 5) << action;
+  }
+}
+
 TEST_P(OutageTest, FailsAFetchIfItIsPermanent) {
   const ClientRecord client =
       simulate_fetch({fmt::format("{{at_s = 0.5, {}}}", GetParam()), "count = 1, output = 'file'"});
