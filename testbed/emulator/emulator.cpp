@@ -16,7 +16,7 @@ Emulator::Emulator(EmulatorOptions options)
   for (size_t index = 0; index < scenario.hosts.size(); ++index) add_host(index);
   for (size_t index = 0; index < scenario.objects.size(); ++index) {
     const ContentGroup& content = scenario.contents[scenario.objects[index].content_index];
-    if (!content.timed_publish) continue;
+    if (!content.timed_publish || !is_local_host(content.origin_host_indices.front())) continue;
     for (const size_t origin_index : content.origin_host_indices) {
       publisher_addresses_[index].push_back(
           workers_[(index + origin_index) % workers_.size()].add_publisher_link(origin_index));

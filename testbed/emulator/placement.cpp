@@ -25,9 +25,17 @@ bool has_clients(const Scenario& scenario, const ScenarioHost& node) {
   });
 }
 
+bool receives_timed_publish(const Scenario& scenario, size_t host_index) {
+  return std::ranges::any_of(scenario.contents, [&](const ContentGroup& content) {
+    return content.timed_publish && std::ranges::count(content.origin_host_indices, host_index) > 0;
+  });
+}
+
 /// Returns the units in descending order of load.
 std::vector<PlacementUnit> group_hosts(const Scenario& scenario) {
-  std::vector<PlacementUnit> units(scenario.region_count);
+  // A publisher has links only to the origins of its own shard.
+  const size_t publisher_unit_index = scenario.region_count;
+  std::vector<PlacementUnit> units(publisher_unit_index + 1);
   std::vector<size_t> node_unit_indices;
   for (size_t host_index = 0; host_index < scenario.hosts.size(); ++host_index) {
     const ScenarioHost& host = scenario.hosts[host_index];
@@ -36,6 +44,9 @@ std::vector<PlacementUnit> group_hosts(const Scenario& scenario) {
           units[node_unit_indices[scenario.links[host.link_indices.front()].upstream_host_index]];
       unit.host_indices.push_back(host_index);
       unit.load_bytes += scenario.objects[host.fetch.object_index].size_bytes;
+    } else if (receives_timed_publish(scenario, host_index)) {
+      node_unit_indices.push_back(publisher_unit_index);
+      units[publisher_unit_index].host_indices.push_back(host_index);
     } else if (host.region_index && has_clients(scenario, host)) {
       node_unit_indices.push_back(*host.region_index);
       units[*host.region_index].host_indices.push_back(host_index);

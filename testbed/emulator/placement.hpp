@@ -13,7 +13,8 @@ struct Placement {
 };
 
 /// Keeps each client with the router of its first interface, and the routers of a region that serve clients
-/// with each other. Balances the bytes that the clients fetch, and spreads the other nodes evenly.
+/// with each other. The origins of timed publishes share a shard. Balances the bytes that the clients fetch,
+/// and spreads the other nodes evenly.
 Placement place_hosts(const Scenario& scenario, size_t shard_count, size_t thread_count);
 
 }  // namespace rankcast::testbed

@@ -353,9 +353,10 @@ Result<> check_run_options(const Scenario& scenario, const RunOptions& options) 
     return make_error(kCode, "--hosts: {} must start a range of {} ports (--threads)", address.to_string(),
                       options.thread_count);
   }
-  for (const ContentGroup& content : scenario.contents) {
-    if (content.timed_publish)
-      return make_error(kCode, "content \"{}\": publish_at_s is not supported with --hosts", content.name);
+  for (const Fault& fault : scenario.faults) {
+    if (!fault.after_publish_content_index) continue;
+    return make_error(kCode, "after_publish = \"{}\" is not supported with --hosts; use at_s",
+                      scenario.contents[*fault.after_publish_content_index].name);
   }
   return {};
 }

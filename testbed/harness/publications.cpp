@@ -32,6 +32,7 @@ void Publications::prepare_contents() {
       import_content(content);
       continue;
     }
+    if (!emulator_->is_local_host(content.origin_host_indices.front())) continue;
     for (size_t index = content.first_object_index; index < content.first_object_index + content.count;
          ++index) {
       write_source_file(index);

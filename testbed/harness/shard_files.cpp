@@ -34,8 +34,11 @@ Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports) {
 
 /// Returns whether the record has each host of the scenario once, in order.
 bool matches_scenario(const RunRecord& record, const Scenario& scenario) {
-  if (record.nodes.size() + record.clients.size() != scenario.hosts.size() || !record.publishes.empty())
-    return false;
+  if (record.nodes.size() + record.clients.size() != scenario.hosts.size()) return false;
+  for (const PublishRecord& publish : record.publishes) {
+    if (publish.object_index >= scenario.objects.size() || publish.end_s < 0 || publish.end_s > record.end_s)
+      return false;
+  }
   size_t index = 0;
   for (const NodeRecord& node : record.nodes) {
     if (node.node_index != index || scenario.hosts[index].role == HostRole::kClient) return false;

@@ -201,19 +201,29 @@ def test_no_process_outlives_the_harness(start_run, signal_number, expected_code
     wait_until(lambda: not any(map(is_process_running, process_ids)), "all child processes to end")
 
 
+def test_key_without_effect_gives_a_warning(start_run):
+    fault = make_fault("cancel", "console", at_s=0, probability=0.5)
+    run = start_run(make_scenario(make_clients("hash_sink", expected_result="cancelled"), fault))
+    run.read_report()
+    assert "probability" in run.read_stderr()
+
+
 def test_invalid_scenario_names_the_key(start_run):
     run = start_run(make_scenario(make_clients("file"), run="timeout = 1"))
     run.wait_for_exit(2)
     assert "timeout" in run.read_stderr()
 
 
-def test_shards_merge_into_one_report(start_run, tmp_path):
+@pytest.mark.parametrize("has_timed_publish", [False, True])
+def test_shards_merge_into_one_report(start_run, tmp_path, has_timed_publish):
     run_rankcast("keygen", tmp_path / "keys")
     # Loopback addresses that contain the process ID make fixed ports safe in concurrent test runs.
     prefix = f"127.{2 + os.getpid() // 256 % 60}.{os.getpid() % 256}"
     (tmp_path / "hosts").write_text("".join(f"{prefix}.{index}:7000\n" for index in (1, 2, 3)))
     scenario = make_scenario(*(make_clients(output, name=output) for output in OUTPUTS),
                              make_fault("crash", "edge", at_s=0.5), run="timeout_s = 15")
+    if has_timed_publish:
+        scenario += '[[content]]\nname = "update"\nsize_bytes = 100_000\npublish_at_s = 1\n'
     options = ["--hosts", tmp_path / "hosts", "--keys", tmp_path / "keys", "--threads", 2,
                "--start-time", int(time.time()) + 10]
     shards = [start_run(scenario, *options, "--shard-index", index) for index in range(3)]
@@ -229,6 +239,7 @@ def test_shards_merge_into_one_report(start_run, tmp_path):
     report = json.loads((tmp_path / "merged.json").read_text())
     assert [client["outcome"] for client in report["clients"]] == ["success"] * 2
     assert all(entry["passed"] for entry in report["criteria"])
+    assert [publish["outcome"] for publish in report["publishes"]] == ["success"] * has_timed_publish
     spare_router = report["nodes"][3]
     assert spare_router["bytes_sent"] > 2_000_000 and spare_router["cpu_s"] > 0
 
