@@ -62,6 +62,44 @@ Only fewer runnable threads made the run valid. It is not the default, because o
 three other runs with that option were invalid, at 26 to 38 Gbit/s. Pinning each emulator thread to a core raised the lag
 to 42 ms.
 
+On a second machine with 32 virtual Zen 5 cores, the same scenario takes 21 cores, and the defaults are valid with or without
+the changes of the next section: 42.5 Gbit/s with a lag of 4.2, 3.5 and 3.7 ms before, and 3.2, 2.8 and 3.0 ms after, in
+alternating runs. The product changed between those builds too, so the difference has no single cause.
+
+## Thousands of clients
+
+6,000 clients at 0.6 Mbit/s made a run invalid. The first guess was the cost of a cache-cold poll. The cause was the default
+thread count: it was `run.cores`, so 8 threads were overloaded beside idle cores. With `cores = 32`, the unchanged code had a
+lag of 1.2 ms. The emulator is not under test, so its threads now follow the estimated peak load.
+
+Measured on the second machine, with the variants alternating. Each change is compared with the build before it.
+
+| Change | Workload | p99 lag in ms, before | After | Kept |
+|---|---|---|---|---|
+| Grow the descriptor table before the threads start | 4,000 slow clients on 12 cores | 10.2, 12.9, 13.1 | 7.7, 9.4, 8.4 | yes |
+| Reserve packet chunks too, and up to 8 GB | the same | 7.7, 9.4, 8.4 | 5.9, 5.9, 9.7 | yes |
+| Skip the client's poll when only its uplink is due | the same | 5.9, 5.9, 9.7 | 7.5, 6.8, 4.6 | no: equal CPU time |
+| Huge pages for the heap | the same | 5.2, 7.1 | 8.4, 4.3 | no: equal CPU time |
+| The consumer's periodic check every 40 ms, not 10 | the same | 5.2, 7.1 | 10.0, 5.6 | no: 12% less CPU time, but it changes the product |
+| Threads by peak load, with the first two rows | 6,000 slow clients, `cores = 8`, on 32 cores | 21.5 | 1.2 | yes |
+| Touch each thread's heap in setup, and grow it in steps of 64 MiB | 2,000 clients of 10 Mbit/s start at once, 1 MB | 5.0, 2.4, 1.7 | 2.8, 1.7, 1.5 | yes |
+| Start one client per 0.5 ms and thread | three such workloads, one run each | 4.2, 1.3, 2.2 | 3.8, 1.3, 2.8 | no |
+
+On 12 cores, 4,000 clients stay invalid: their handshakes saturate the cores. Touching the reserve adds up to 13 s of setup on a
+virtual machine whose memory is not yet backed.
+
+A router's workers followed only its rate. With 6,000 slow faces on one worker, the run was valid and the median stretch
+was 1.38. One worker per 1,024 active faces gave 1.14, for 63 instead of 24 CPU s in the nodes (one run each).
+
+**Steal time decides the remaining invalid runs.** The 2,000 simultaneous starts had a lag of 336 ms while the hypervisor
+withheld 19 CPU s, and 1.7 ms with the same binary at 0.3 s. `emulator-clients.toml` had 5.8, 2.1 and 2.5 ms at 51, 10 and 16 s of
+steal time; the old defaults had 27.8, 26.2 and 25.7 ms. An invalid run now reports its steal time.
+
+5,000 clients of 28 Mbit/s that fetch one generation at the same instant offer 140 Gbit/s. That run is invalid, at 124 ms.
+
+Lag is sampled when a packet enters the send batch, and the batch could wait for the end of a long pass over the timers. It is
+now sent at least every 100 us of such a pass.
+
 ## Power loss on real files
 
 | Option | Assessment |
