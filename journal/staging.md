@@ -30,6 +30,10 @@ after the rename, and before each removal.
 A kill between the rename and the exit left nothing to resume from, so the same command fetched everything again. An
 output of the right size is now hashed first. A different file of the same size costs that pass for nothing.
 
+At first only the commit synced, on the assumption that writeback is enough. No file system promises that, and in the
+simulator a power loss discarded everything: stretch 1.31 and 1.36 bytes received per byte, against 1.11 and 1.15 with one
+sync per second. On one core of a busy machine, a fetch to ext4 ran at 1.55-1.85 Gbit/s without the syncs and 1.65-1.75 with them.
+
 ## Work after the last packet
 
 Measured with strace from the last write to exit, ext4 on a virtual disk, on a busy 32-core machine; 3 runs each.

@@ -25,6 +25,9 @@ constexpr size_t kMaxScannedPages = 8;
 /// but leaves more work after the last packet.
 constexpr GenerationIndex kGenerationsPerHashTask = 16;
 
+/// Bounds the transfer that a power loss discards.
+constexpr Duration kSyncInterval = 1s;
+
 constexpr uint64_t get_offset(GenerationIndex index) { return uint64_t{index} * kGenerationBytes; }
 
 class StagedFileOutput final : public FileOutput {
@@ -37,10 +40,11 @@ class StagedFileOutput final : public FileOutput {
     return state && state->name == name_ ? std::optional(state->content_id) : std::nullopt;
   }
 
-  void begin_content(TimePoint /*now*/, std::shared_ptr<const Manifest> manifest,
+  void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override {
     manifest_ = std::move(manifest);
     listener_ = &listener;
+    next_sync_time_ = now + kSyncInterval;
     layout_ = ContentLayout(manifest_->size_bytes);
     if (staging_.get_initial_size() == 0)
       existing_output_ = staging_.find_existing_output(manifest_->size_bytes);
@@ -65,9 +69,10 @@ class StagedFileOutput final : public FileOutput {
         [this, index, generation = std::move(generation)] {
           return staging_.get_data_file().write_at(get_offset(index), generation->get_bytes());
         },
-        [this, index](TimePoint /*now*/) {
+        [this, index](TimePoint now) {
           --queued_write_count_;
           is_stored_[index] = true;
+          if (now >= next_sync_time_) start_sync();
         });
   }
 
@@ -111,6 +116,13 @@ class StagedFileOutput final : public FileOutput {
     if (count > 1) {
       run_task(Queue::kScanAndCommit, [this] { return staging_.save_state({name_, manifest_->content_id}); });
     }
+  }
+
+  void start_sync() {
+    next_sync_time_ = kNoDeadline;
+    run_task(
+        Queue::kScanAndCommit, [this] { return staging_.sync_data(); },
+        [this](TimePoint now) { next_sync_time_ = now + kSyncInterval; });
   }
 
   void discard_existing_output() {
@@ -270,6 +282,7 @@ class StagedFileOutput final : public FileOutput {
   size_t requested_count_ = 0;
   size_t queued_write_count_ = 0;
   size_t task_count_ = 0;
+  TimePoint next_sync_time_;
   bool is_hashing_ = false;
   bool is_committing_ = false;
   bool is_committed_ = false;

@@ -123,14 +123,17 @@ Result<> StagingArea::remove_own_file(File& file, const std::filesystem::path& p
   return check_file_identity(file, path) ? file_system_->remove_file(path) : Result<>{};
 }
 
+Result<> StagingArea::sync_data() const {
+  Result<> result = data_file_->sync_data();
+  // After a failed sync, the page cache can return bytes that are not on disk, and a second sync succeeds.
+  // A resumed fetch would accept those bytes.
+  if (!result) std::ignore = data_file_->set_size(0);
+  return result;
+}
+
 Result<> StagingArea::commit_output(uint64_t size_bytes) const {
   if (initial_size_bytes_ > size_bytes) RANKCAST_RETURN_IF_ERROR(data_file_->set_size(size_bytes));
-  if (auto result = data_file_->sync_data(); !result) {
-    // After a failed sync, the page cache can return bytes that are not on disk, and a second sync succeeds.
-    // A resumed fetch would accept those bytes.
-    std::ignore = data_file_->set_size(0);
-    return result;
-  }
+  RANKCAST_RETURN_IF_ERROR(sync_data());
   RANKCAST_RETURN_IF_ERROR(check_file_identity(*data_file_, data_path_));
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(data_path_, output_path_));
   // No system call renames a descriptor, so the file can also be replaced between the check and the rename.

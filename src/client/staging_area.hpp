@@ -32,6 +32,9 @@ class StagingArea {
 
   Result<> save_state(const StagingState& state) const;
 
+  /// Makes the data file durable, or empties it and fails.
+  Result<> sync_data() const;
+
   /// Durably replaces the output with the first `size_bytes` of the data file, and removes the state file.
   Result<> commit_output(uint64_t size_bytes) const;
 

@@ -71,6 +71,16 @@ TEST_F(FetchNodeTest, CompletesDespiteRepeatedKillsAndPowerLosses) {
   EXPECT_EQ(compute_sha256(disk.read_file("/output").value()), fetch->get_manifest()->content_hash);
 }
 
+TEST_F(FetchNodeTest, PowerLossDiscardsOnlyTheLastSecond) {
+  add_path(10);
+  start_file_fetch();
+  wait_for_verified_bytes(8'000'000);
+  disk.cut_power();
+  start_file_fetch();
+  ASSERT_TRUE(wait_for_result());
+  EXPECT_GT(fetch->get_progress().resumed_bytes, 6'000'000);
+}
+
 TEST_F(FetchNodeTest, SendsNothingAndDoesNotTimeOutWhilePaused) {
   add_path();
   start_fetch();
