@@ -93,7 +93,8 @@ class Sweep:
         """10% loss on every hop and in both directions, against the same path without loss."""
         for size_bytes in self.sizes_bytes or LOSS_SWEEP_SIZES:
             baselines, *lossy_results = (
-                self.run_fetches(make_loss_case(seed, size_bytes, self.hop_count, loss) for seed in self.seeds)
+                self.run_fetches(make_loss_case(seed, size_bytes, self.hop_count, loss)
+                                 for seed in self.seeds)
                 for loss in (make_loss(0), *LOSS_MODELS.values()))
             for model, results in zip(LOSS_MODELS, lossy_results):
                 ratios = [result.completion_time_s / baseline.completion_time_s

@@ -13,7 +13,7 @@ namespace {
 /// A poll this late means that the process was stopped, which says nothing about the network.
 constexpr Duration kSuspensionThreshold = 1s;
 
-/// The largest window that keeps the process below 64 MiB. It limits long, fast, lossy paths.
+/// The largest number of decoders that keeps the process below 64 MiB. It limits long, fast, lossy paths.
 constexpr size_t kMaxActiveGenerations = 160;
 
 /// Returns a text such as "4.1 of 6.0 GB".
@@ -70,7 +70,8 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
         output_(&output),
         faces_(std::move(options.faces)),
         resolver_(faces_, *options.trust_store),
-        consumer_(faces_, *this, {.max_active_generations = kMaxActiveGenerations}),
+        consumer_(faces_, *this,
+                  {.max_active_generations = kMaxActiveGenerations, .overcommits_decoders = true}),
         paths_(faces_, consumer_) {
     for (PathOptions& path : options.paths) paths_.add_path(std::move(path));
     paths_.set_rate_limit(options.rate_limit_bps);

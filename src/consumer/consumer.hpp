@@ -41,6 +41,11 @@ struct ConsumerOptions {
   /// Bounds decoder memory, about 256 KiB each. Further requests wait in order, without a decoder.
   size_t max_active_generations = 128;
 
+  /// Also requests generations whose decoders are expected to be free when their slices arrive, and discards
+  /// the slices otherwise. It fills long, fast paths, and needs a single content; see
+  /// journal/client-window.md.
+  bool overcommits_decoders = false;
+
   /// If false, every slice is a random combination. Only benchmarks clear it; see journal/slice-coding.md.
   bool requests_source_segments = true;
 };

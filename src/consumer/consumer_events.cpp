@@ -70,6 +70,11 @@ void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const R
   requests_.count_slice(tag, slice.stripe);
 
   if (!fetch.attempt) {
+    if (lacks_decoder(fetch)) {
+      handle_late_slice(hop.face_id);
+      if (fetch.request_tags.empty()) fetches_.queue_update(fetch);
+      return;
+    }
     fetch.attempt = std::make_unique<DecodeAttempt>(
         fetch.content->layout.get_generation_size(fetch.key.index), faces_->get_options().payload_mode);
   }

@@ -2,6 +2,7 @@
 // calls the delegate.
 #pragma once
 
+#include "consumer/decoder_overcommit.hpp"
 #include "consumer/endgame.hpp"
 #include "consumer/fetch_table.hpp"
 #include "consumer/generation_verifier.hpp"
@@ -37,6 +38,7 @@ class Consumer::Implementation final : public FaceListener, public SliceHandler 
   void deliver_generation(TimePoint now, GenerationFetch& fetch,
                           std::shared_ptr<const Generation> generation);
   void assign_urgent_demand(TimePoint now, GenerationFetch& fetch);
+  [[nodiscard]] bool lacks_decoder(const GenerationFetch& fetch) const;
   void start_generations(TimePoint now);
   bool start_generation(TimePoint now, ContentFetch& content);
 
@@ -53,6 +55,7 @@ class Consumer::Implementation final : public FaceListener, public SliceHandler 
   RequestTable requests_;
   GenerationVerifier verifier_;
   FetchTable fetches_;
+  DecoderOvercommit overcommit_{options_.overcommits_decoders ? options_.max_active_generations : 0};
   std::vector<GenerationKey> blocked_keys_;  // Active fetches with demand that no hop can take now.
   ContentId last_started_content_id_;
   bool needs_scheduling_ = false;

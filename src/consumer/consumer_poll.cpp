@@ -146,13 +146,14 @@ void Consumer::Implementation::deliver_generation(TimePoint now, GenerationFetch
                                                   std::shared_ptr<const Generation> generation) {
   const GenerationKey key = fetch.key;
   const bool is_requested = fetch.is_requested || fetch.is_in_range;
+  overcommit_.record_completion(now);
   fetches_.complete_fetch(fetch, generation);
   if (is_requested) delegate_->handle_generation(now, key, std::move(generation));
 }
 
 void Consumer::Implementation::assign_urgent_demand(TimePoint now, GenerationFetch& fetch) {
   std::vector<NextHop*> hops = hops_.list_usable_hops(now, fetch);
-  if (hops.empty() || now < fetch.retry_time) {
+  if (hops.empty() || now < fetch.retry_time || lacks_decoder(fetch)) {
     const GenerationKey key = fetch.key;
     blocked_keys_.push_back(key);
     const auto nack = fetch.is_requested && !fetch.is_rejection_reported
@@ -167,6 +168,16 @@ void Consumer::Implementation::assign_urgent_demand(TimePoint now, GenerationFet
   if (hops.size() > 1) std::erase_if(hops, [&](const NextHop* hop) { return hop->face_id == moved_from; });
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
   send_interests(now, fetch, hops, Priority::kUrgent);
+}
+
+bool Consumer::Implementation::lacks_decoder(const GenerationFetch& fetch) const {
+  const ContentFetch& content = *fetch.content;
+  if (fetch.attempt || !options_.overcommits_decoders ||
+      content.active_count <= options_.max_active_generations || content.layout.is_hash_page(fetch.key.index))
+    return false;
+  const auto has_decoder = [](const auto& entry) { return entry.second.attempt != nullptr; };
+  return std::cmp_greater_equal(std::ranges::count_if(content.generations, has_decoder),
+                                options_.max_active_generations);
 }
 
 void Consumer::Implementation::start_generations(TimePoint now) {
@@ -184,7 +195,8 @@ void Consumer::Implementation::start_generations(TimePoint now) {
 }
 
 bool Consumer::Implementation::start_generation(TimePoint now, ContentFetch& content) {
-  if (!fetches_.can_start_generation(content)) return false;
+  if (!fetches_.can_start_generation(content, overcommit_.get_extra_count(now, hops_.get_min_rtt())))
+    return false;
   std::vector<NextHop*> hops = hops_.list_usable_hops(now, content);
   if (content.pending.empty() && content.ranges.size() == 1)
     remove_late_hops(hops, content.count_unstarted_slices());

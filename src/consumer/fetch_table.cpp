@@ -117,10 +117,10 @@ void FetchTable::remove_fetch(GenerationFetch& fetch) {
   fetch.content->generations.erase(index);
 }
 
-bool FetchTable::can_start_generation(const ContentFetch& content) const {
+bool FetchTable::can_start_generation(const ContentFetch& content, size_t extra_count) const {
   const bool is_guaranteed = content.active_count < std::min(kGuaranteedGenerations, max_active_generations_);
   return content.has_startable_generation() &&
-         active_count_ < (is_guaranteed ? 2 : 1) * max_active_generations_;
+         active_count_ < ((is_guaranteed ? 2 : 1) * max_active_generations_) + extra_count;
 }
 
 GenerationFetch& FetchTable::start_generation(ContentFetch& content) {

@@ -27,7 +27,8 @@ class FetchTable {
   /// Gives the hashes in a verified page to its dependents, and removes the fetch.
   void complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation);
 
-  [[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
+  /// `extra_count` raises the limit on active generations.
+  [[nodiscard]] bool can_start_generation(const ContentFetch& content, size_t extra_count = 0) const;
 
   /// Activates the content's next generation. Requires can_start_generation().
   GenerationFetch& start_generation(ContentFetch& content);

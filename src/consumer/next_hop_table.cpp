@@ -44,6 +44,14 @@ void NextHopTable::refresh_hops() {
   }
 }
 
+Duration NextHopTable::get_min_rtt() const {
+  std::optional<Duration> rtt;
+  for (const auto& [face_id, hop] : hops_) {
+    if (hop.is_up) rtt = std::min(rtt.value_or(hop.min_rtt), hop.min_rtt);
+  }
+  return rtt.value_or(Duration{});
+}
+
 void NextHopTable::update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests) {
   for (auto& [face_id, hop] : hops_) hop.oldest_wait = {};
   for (const auto& [tag, request] : requests) {

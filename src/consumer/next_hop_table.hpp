@@ -14,6 +14,9 @@ class NextHopTable {
   NextHop* find_or_add_hop(FaceId face_id);
   [[nodiscard]] const NextHop* find_hop(FaceId face_id) const;
 
+  /// Returns 0 if no hop is up.
+  [[nodiscard]] Duration get_min_rtt() const;
+
   /// Copies the state of every hop's face, and removes the hops whose faces are gone.
   void refresh_hops();
 

@@ -56,7 +56,9 @@ class MemoryServer final : public InterestHandler {
 
 class ConsumerTest : public testing::Test, public Node, public ConsumerDelegate {
  protected:
-  ConsumerTest() { network_.start_node(host_, *this); }
+  explicit ConsumerTest(const ConsumerOptions& options = {}) : consumer_(faces_, *this, options) {
+    network_.start_node(host_, *this);
+  }
   void TearDown() override { EXPECT_EQ(network_.get_busy_loop_count(), 0); }
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
@@ -134,7 +136,7 @@ class ConsumerTest : public testing::Test, public Node, public ConsumerDelegate 
   std::shared_ptr<const Manifest> manifest_;
   std::deque<MemoryServer> servers_;
   FaceTable faces_{FaceTableOptions{}};
-  Consumer consumer_{faces_, *this, {}};
+  Consumer consumer_;
   Route route_;
   std::vector<GenerationIndex> delivered_indexes_;
   std::map<GenerationIndex, StripeCounts> partial_ranks_;
