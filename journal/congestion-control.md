@@ -71,11 +71,62 @@ The utilizations here are from endless flows on 60 seeded links per class.
 | Forget the buffer size after 20 s | A burst of 43 packets hit a queue of 8: 94.5% | The estimate grows by 10% per second |
 | Dispersion from batched socket reads | A receiver limited by its CPU "competed" with itself. Measured: 30-47% loss on loopback | No share if over 90% of pairs have equal arrival times; no loss measured since |
 
+## Start-up
+
+30 MB over 20-1,000 Mbit/s and 60-300 ms had a p99 stretch of 4.9 (200 seeds). The worst run took 15.7 round trips: 3 until
+the first Data, 9.5 in start-up, and 3 for repairs.
+
+| Change, alone | Result |
+|---|---|
+| Gain 6 instead of 2 when the link is too fast for dispersion, and 256 packets per round trip at first between routers | p99 stretch 3.5. Recovery from a router restart behind an 80 ms backbone: 1.0 s instead of 1.5 s |
+| A request window that follows the gain | No gain (3.6), and one pair of paths 16% slower. Not kept |
+| Gain 12 | 3.4, for twice the overshoot when dispersion is wrong. Not kept |
+| A first rate of at most 9 times a slow uplink's | 500 ms buffers: p90 / max of the p95 queue 41 / 189 ms instead of 147 / 394 ms |
+| A loss test that allows for a short history | RTT of 0.3-1 s: worst stretch of 150 seeds 1.11 instead of 1.19 |
+| The same beyond start-up, or beside other traffic | Congestion loss was learned as random: over 70% beside CUBIC on 31 of 80 links instead of 8. Not kept |
+| The capacity after an overflow from the last 50 packets | 1.15 alone, and nothing on top of the previous change. Not kept |
+| A start-up window that covers the target delay | A link of 4 Mbit/s and 2 ms had never left start-up: worst stretch of its class 1.06 instead of 1.17 |
+
+## Large jitter
+
+With 50 or 100 ms of jitter that preserves order, the rate collapsed to a few hundred packets per second. Each packet waits
+for the slowest earlier one, so the delay rises with the rate, as in a queue. The links here have 20 Mbit/s and 300 ms of
+buffer, with 20 seeds each.
+
+| Option | Stretch p50 / max at 100 ms | Mean p95 queue at 30 ms | Two flows without jitter, 500 ms buffer |
+|---|---|---|---|
+| The margin of at most 22 ms | 5.10 / 11.25 | 21 ms | 23-138 ms of queue |
+| A margin of 4 x jitter^2 x rate | 1.18 / 2.69 | 114 ms | 32-189 ms, mostly above 100 ms |
+| Raise the base delay towards the lowest maximum of any 32 packets (chosen) | 1.12 / 1.26 | 31 ms | 23-90 ms |
+
+The estimate from the second option is too coarse for a target, but it bounds the third. It applies only when packets
+arrive in batches, because a slow link's first window would otherwise pass for jitter.
+
+## Sharing a shallow buffer
+
+The later of two flows takes the standing queue for base delay, and a full queue gives neither flow a delay to react to.
+After an overflow beside other traffic, a flow now gives up part of its share above one half. Cells count the links, of 80
+with 3-120 Mbit/s and 10-100 ms, on which the later flow has under 30% or over 70%.
+
+| Other flow, buffer | No yielding | Yield 3/4 (chosen) |
+|---|---|---|
+| rankcast, one round trip | 24 | 1 |
+| rankcast, one round trip, 3% loss | 19 | 3 |
+| rankcast, 8 packets | 29 | 6 |
+| rankcast, 8 packets, 3% loss | 36 | 14 |
+| CUBIC, one round trip | 8 | 2 |
+| CUBIC, 8 packets | 62 | 44 |
+
+Yielding one half left two to five times as many unfair links between two rankcast flows. Letting a reduced minimum share
+recover at low loss gained almost nothing, and filled the queue beside constant cross traffic.
+
 ## Open problems
 
-- Under about 1.2 Mbit/s the first window alone is several hundred milliseconds of queue, which dominates the p95 of a
-  30 s fetch. A smaller window would slow the start of every other link.
+- Three round trips pass before the first Data: the handshake, the name and the Interest. A request for the name inside the
+  Hello would need Hellos padded to a third of the reply, which a slow uplink cannot carry 33 times.
+- When the rate falls to a third, one loop delay of packets is already in flight. That dominates the p95 queue of a link
+  whose rate changes every second or two. Under 1 Mbit/s, such a link has too few packets per change: stretch up to 1.6.
 - Constant-rate cross traffic above half of the link can pass for a competitor, and the queue then fills for a few
   seconds. Throughput is unaffected.
 - A policer drops a median of 4-8% of the packets, and up to 30% below 1 Mbit/s.
-- With a queue of about 8 packets, two flows share unevenly: 8-90% on the one such link of the sweep.
+- In a queue of 8 packets, CUBIC keeps less than 30% on about half of the links.

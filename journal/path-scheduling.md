@@ -51,6 +51,7 @@ retransmission or second tail probe is 10 packets instead of 3. Together with th
 | 10 MB | 4 | 0 | 2.9 | 1.4 |
 
 The worst run lost 13 Hellos and then 5 Challenges in a row. No bounded redundancy covers every such run.
+[small-fetches.md](small-fetches.md) has the design that replaced this one.
 
 ## Mistakes
 
@@ -61,7 +62,7 @@ The worst run lost 13 Hellos and then 5 Challenges in a row. No bounded redundan
 
 ## Open problems
 
-- A client decodes at most 128 generations (32 MiB) at once, and a lossy generation stays open for about four round trips.
-  Above a bandwidth-delay product of about 7 MB the link is not full: stretch 1.29 at 408 Mbit/s, 148 ms and 9% loss.
 - Two of 192 random pairs of links are 7-8% slower together than the better link alone. In one, a link of 0.7 Mbit/s got 1,700
   slices before its rate was known. Moving that excess early gave only 1.055 instead of 1.073, so I did not keep it.
+- Of 850 later pairs, 21 were over 2% slower. In the four worst (14 to 40%), the fast link has over 60 ms of jitter or under
+  1 ms of buffer, and its controller reached the capacity later or less often than in the run alone.

@@ -61,6 +61,7 @@ constexpr double kEqualShare = 0.5;
 constexpr double kMaxYieldingShare = 0.93;
 constexpr double kYieldedFraction = 0.75;
 constexpr double kMinSharedJitterPackets = 0.05;
+constexpr double kMinSharedJitterSeconds = 0.0001;  ///< Timer noise alone causes less.
 
 // An overflow can be a false detection, so the estimate of the buffer grows again. Dropping it at once would
 // send a full-sized burst into a queue of 8 packets.
@@ -230,7 +231,8 @@ class QueueTargetController final : public CongestionController {
   /// A full shallow buffer gives neither flow a delay to react to, so the faster one yields.
   void yield_major_share() {
     const double share = model_.get_link_share();
-    const bool has_other_traffic = model_.jitter_s * model_.link_rate_pps > kMinSharedJitterPackets;
+    const bool has_other_traffic = model_.jitter_s > kMinSharedJitterSeconds &&
+                                   model_.jitter_s * model_.link_rate_pps > kMinSharedJitterPackets;
     if (has_other_traffic && model_.peak_queue_delay_s > 0 && share > kEqualShare &&
         share < kMaxYieldingShare) {
       model_.capacity_pps = std::lerp(share, kEqualShare, kYieldedFraction) * model_.link_rate_pps;

@@ -1,0 +1,61 @@
+# Small fetches under burst loss
+
+All figures are simulated.
+
+## Problem
+
+A fetch of 1 KB to 1 MB lasts 3.5 to 10 round trips, so a few timeouts double it. With 10% loss in bursts of 4 or 8 on
+two or three hops, 3% and 8% of such fetches broke P4, and the worst took 29 times its loss-free time. The traces
+showed five causes:
+
+1. Hellos or Challenges were lost 13 to 80 times in a row, while the Hello interval backed off.
+2. One burst covered all three copies of a directory message or an Interest.
+3. The single Control packet that reveals tail loss was lost in the same burst as the tail.
+4. Each redundant copy of a chunk restarted its timer, so a lost reply waited for a second timeout.
+5. While Data flowed, a chunk had three copies per timeout. In seed 16175 of `check`, three bursts hit one loss report and
+   blocked the stream for 350 ms. A router with 4 MiB of cache saw no settled answer, and shed its only client.
+
+## Design
+
+A burst lasts a number of packets, so small packets are the cheapest way to end it. `RepeatPolicy` sends series of 8
+Control packets, and of 24 after the session's first loss. [protocol.md](../docs/protocol.md#timers) has the rules.
+
+Each row changes one mechanism of a prototype. Cells count the runs above 2 among 8,000: four sizes, two and three
+hops, 1,000 seeds. Differences under about 15 are noise.
+
+| Variant | Independent | Bursts of 4 | Bursts of 8 |
+|---|---|---|---|
+| Commit `1af9ab3`, scaled from 4,000 runs | 24 | 274 | 676 |
+| Prototype | 8 | 14 | 77 |
+| Hellos back off from the start | 9 | 72 | 325 |
+| Dense Hellos for 33 ms / 70 ms instead of 45 ms | 8 / 8 | 14 / 14 | 104 / 52 |
+| Series of 3 / 16 before the first loss | 7 / 5 | 17 / 12 | 113 / 71 |
+| Series of 16 / 32 after it | 12 / 9 | 13 / 15 | 85 / 80 |
+| Copies restart the timer | 9 | 15 | 95 |
+| A budget of 256 packets | 8 | 12 | 70 |
+| No series for loss reports in the last two round trips (adopted: less code) | 7 | 17 | 85 |
+
+A retransmitted chunk travels in every packet, which alone took seed 16175 from 2.31 to 1.35. Over 600 seeds of the same
+topology, the worst ratio was 2.56 before, 2.52 with that change alone, and 1.88 with all changes. Further copies of
+recent chunks, 2 bytes per Data packet, do nothing for small fetches. They lower the worst stretch of 150 seeds from
+1.086 to 1.059 under burst loss, and from 1.193 to 1.138 behind a policer.
+
+## Costs
+
+- Dense Hellos are up to 1.3 kB more, before anything is known about the link. They queue on an uplink under 0.35 Mbit/s,
+  and delay a loss-free fetch by about 0.1 s at 100 kbit/s and by up to 1 s at 20 kbit/s. I found no schedule that outlasts
+  30 losses within 50 ms and is free on such a link.
+- A client sends 2 to 8 kB more per face, and about 0.1% of the content more on a lossy link.
+
+## What failed
+
+| Attempt | Result | Replacement |
+|---|---|---|
+| Series at a fixed fraction of the RTT | On an uplink of 120 kbit/s with 8 ms, repeats and the replies to them built a queue of 800 ms, which caused more timeouts | The spacing of Challenges measures the uplink, and repeats slow down with it and with an inflated RTT |
+| Refill a client's budget by Data, and give reconnections one | `uplink_burst_ratio` 1.34 in `restart-storm.toml` | The budget lasts 2 s, and only on the first connection: 1.06 |
+| Duplicate up to 12 slices instead of 1 at the end | 153 instead of 200 runs above 2 among 36,000, for up to 12 wasted slices per fetch | Not kept |
+
+## Open problems
+
+- A burst that outlasts the 33 dense Hellos meets the backoff. The worst of 1,000 seeds lost 82 Challenges and took 3 s.
+- Each round of repairs fails again with a probability of 15 to 30%. Four rounds on the hops together exceed the limit for 10 KB.
