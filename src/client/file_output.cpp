@@ -25,6 +25,9 @@ constexpr size_t kMaxScannedPages = 8;
 /// but leaves more work after the last packet.
 constexpr GenerationIndex kGenerationsPerHashTask = 16;
 
+/// Older generations have been written back. Reusing their page cache costs less than growing it.
+constexpr GenerationIndex kCachedGenerations = 256;
+
 /// Bounds the transfer that a power loss discards.
 constexpr Duration kSyncInterval = 1s;
 
@@ -219,6 +222,8 @@ class StagedFileOutput final : public FileOutput {
       content_hash_.add_bytes(hash_buffer_);
     }
     staging_.get_data_file().start_writeback(get_offset(begin), get_offset(end - begin));
+    if (begin > kCachedGenerations)
+      staging_.get_data_file().release_cached_prefix(get_offset(begin - kCachedGenerations));
     return {};
   }
 

@@ -82,6 +82,12 @@ class PosixFile final : public File {
                       SYNC_FILE_RANGE_WRITE);
   }
 
+  void release_cached_prefix(uint64_t size_bytes) override {
+    // A length of 0 would mean the whole file.
+    if (size_bytes > 0)
+      posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(size_bytes), POSIX_FADV_DONTNEED);
+  }
+
   void bypass_page_cache() override { ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT); }
 
   Result<bool> try_lock() override {
