@@ -53,8 +53,24 @@ fifth. The rest is the product's code and the allocator.
 The run is sensitive to other load, because each window waits for its slowest thread. At a load average of 100, 12
 threads at low priority received 4.7 cores.
 
+## The cost of packet batches
+
+Measured on 12 virtual Zen 5 cores, with the first 2 s of `cilverne.toml` at 64 MB. Each row is compared with the one
+before it, in alternating runs. The trace hash did not change.
+
+| Change | Wall s, before | After | User CPU s, before | After |
+|---|---|---|---|---|
+| Prefetch a host's due batches | 14.1, 14.7, 14.4 | 13.7, 13.8, 14.3 | 107, 112, 113 | 105, 106, 110 |
+| Reuse the storage of a batch in the receiving thread | 13.7, 13.8, 14.3 | 11.7, 12.4, 12.0 | 105, 106, 110 | 92, 95, 98 |
+| Move the batches to their hosts on all threads | 11.8, 11.2, 10.0 | 10.6, 10.4, 9.4 | 93, 91, 81 | 90, 91, 81 |
+
+Before the last change, one thread worked alone for 17% of the time in windows, which would have been a third on 32 cores.
+
 ## The size of the patch
 
 With 64 MB, the full topology took 20 minutes, 7,600 CPU seconds (1.7 µs per packet) and 1.6 GiB, while its 12 threads
 received 6.3 cores. An attempt with 128 MB was stopped after 5 minutes, when it had 4.7 cores and was headed for an hour.
-Extrapolated, 128 MB takes about 25 minutes on 12 idle cores. The scenario keeps the size that was measured.
+
+With the changes above and on the Zen 5 machine, 128 MB took 24.3 minutes, 11,560 CPU seconds and 3.4 GiB. Its 10 threads
+received 7.9 cores beside other jobs. The scenario has that size. Extrapolated from 90 CPU seconds per MB, 32 idle cores
+allow about 400 MB if they are 70% utilized.
