@@ -54,6 +54,21 @@ In a profile at 2.5 Gbit/s, the generation hashes take 24% of the CPU, the whole
 Reading the data back for the hash, instead of keeping it in memory, copies for 2%, and detects lost writes. The
 hash tree alone would authenticate every byte, but the promise names the content hash, so the second pass stays.
 
+## The page cache
+
+On ext4, one core filled only half of a 2.5 Gbit/s link, and 44% of its profile was the kernel clearing new pages. That virtual
+machine returns free memory to its host, so each new page faults. Measured with `bench/links/measure_fast_link`, AVX2, as
+percent of capacity in 3 alternating runs:
+
+| Variant | That machine, busy | An idle machine that keeps its memory |
+|---|---|---|
+| Keep all pages | 48-52 | 90.8-94.5, on 0.78-0.89 cores |
+| Release them after each sync | 74-82 | |
+| **Release all but the last 64 MiB** | 87-93 | 94.0-94.4, on 0.80-0.88 cores |
+
+So it gains nothing where new pages are cheap. It also keeps a 6 GB fetch from evicting other programs' pages, at the price
+that the first reader of the output reads from disk.
+
 ## Memory
 
 RSS follows the request window and not the content: 18 MB for 6 GB on loopback. On a 1 Gbit/s path with 200 ms and
