@@ -66,6 +66,12 @@ On a second machine with 32 virtual Zen 5 cores, the same scenario takes 21 core
 the changes of the next section: 42.5 Gbit/s with a lag of 4.2, 3.5 and 3.7 ms before, and 3.2, 2.8 and 3.0 ms after, in
 alternating runs. The product changed between those builds too, so the difference has no single cause.
 
+Later, the hypervisor withheld more CPU time, and a fourth run was invalid: 13.6 ms at 69 CPU s of steal time. Of 12 further runs with
+half the content, only the one with 2 s of steal time was valid, at 3.7 ms. The lag followed the steal time in every build: about
+6 ms at 11 to 18 s, and 8 to 29 ms at 28 to 74 s, of about 300 s. `--threads 20` (7.5, 5.0 and 3.5 ms at 17, 4 and 1 s) and nodes at nice 15
+(11 to 15 ms at 34 to 44 s) did not change that. A client stays on its thread, so a descheduled core delays all of its clients.
+Moving clients between threads was not tried.
+
 ## Thousands of clients
 
 6,000 clients at 0.6 Mbit/s made a run invalid. The first guess was the cost of a cache-cold poll. The cause was the default
