@@ -40,10 +40,12 @@ topology, the worst ratio was 2.56 before, 2.52 with that change alone, and 1.88
 recent chunks, 2 bytes per Data packet, do nothing for small fetches. They lower the worst stretch of 150 seeds from
 1.086 to 1.059 under burst loss, and from 1.193 to 1.138 behind a policer.
 
+On 2,000 new seeds, the final code exceeded 2 in 24, 29 and 137 of 16,000 runs, and commit `1af9ab3` in 59, 649 and 1,385.
+
 ## Costs
 
 - Dense Hellos are up to 1.3 kB more, before anything is known about the link. They queue on an uplink under 0.35 Mbit/s,
-  and delay a loss-free fetch by about 0.1 s at 100 kbit/s and by up to 1 s at 20 kbit/s. I found no schedule that outlasts
+  and with the repeats delay a loss-free fetch by 0.13 s at 100 kbit/s and by 1.2 s at 20 kbit/s. I found no schedule that outlasts
   30 losses within 50 ms and is free on such a link.
 - A client sends 2 to 8 kB more per face, and about 0.1% of the content more on a lossy link.
 
