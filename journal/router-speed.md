@@ -42,15 +42,75 @@ measured a lower rate and asked for smaller bursts, which cost more CPU per pack
 now gets the packets of its whole delay, up to one segmentation-offload message. Jain's fairness index at 1,000 faces
 rose from 0.64-0.99 to 0.997.
 
-## What misses its target
+## Paced faces
 
-**Paced faces: 4.7 against 6.** With faces of 3 to 13 Mbit/s it is 3.5, and with 50 Mbit/s it is 10.8. The cost is per
-burst and per feedback packet, and a burst of 14 ms is 10 packets at 7 Mbit/s. A profile of the slow case has 43% in
-sendmmsg, of which 14 points are the loopback's receive side, 14% in copying slices from memory, 9% in repairs and 7% in
-waking up. None of the rejected candidates above would close the gap. The load generator matters too: one worker with
-250 of the same faces reaches 5.9 (5.8-5.9) while the other cores are idle. Longer bursts would gain most, but they add
-queueing delay at the console and were not tried.
+On the machine above, 2,000 paced faces reached 4.7 against a target of 6, with all 8 workers nearly saturated. The rest of
+this entry is from a faster machine (32 vCPUs, Zen 5), where the same code reached 6.0. Its speed drifts by 20% within
+minutes, so only alternating runs are comparable. Routers were warmed once and then loaded repeatedly.
 
-**8 workers: 5.2 times one against 6,** and 5.6 times when all clients request one generation. 4 workers give 3.9
-times. The 8-worker runs keep 30 of 32 vCPUs busy, and the case that reads no DRAM scales better, which suggests
-shared cores and memory rather than a lock. A second machine for the clients would settle it.
+| Case of `bench/router/run` | `75c60bb` | `459cd53` |
+|---|---|---|
+| `paced` | 6.0 (5.9-6.2) | 7.0 (6.5-7.2) |
+| Its share of the links' capacity; headers limit it to 95.9% | 95.2-95.7% | 95.0-95.8% |
+| `warm`, 2 s (busy) | 19.0 (17.5-19.5) | 23.6 (21.1-25.4) |
+| `load-1000`, 3 s (busy) | 10.1 (9.9-10.9) | 11.3 (11.1-12.5) |
+| 500 faces of 3 to 13 Mbit/s on one worker (busy) | 3.7 (3.6-3.9) | 3.7 (3.7-3.9) |
+
+A profile had 13% in copying slices, 11% in waking up, and 8% in repairs. Each candidate was then switched on and off in
+one running router, 11 times for 0.3 s, under 750 faces on 3 workers (busy). The table has medians.
+
+| Candidate | Effect | Kept |
+|---|---|---|
+| Bursts wait for a common tick of up to 1 ms | 6.34 to 6.76 | Yes |
+| Feedback packets also wait for that tick | 6.76 to 7.52; waking up falls to 3% | Yes |
+| Prefetching 4 slices ahead, between the checksums | 7.63 to 7.83-7.95 at distances of 3, 5 and 8; unshaped 22.6 to 25.0-25.3 | Yes |
+| Prefetching a whole burst / a repair's whole stripe, non-temporal | 7.52 to 7.57 / 7.45 | No |
+| A flush after each face, so that the send buffer stays in L1 | 7.52 to 7.63, within the noise | No |
+| Resending the lost segment instead of a combination | 7.52 to 8.19; see [slice-coding.md](slice-coding.md) | No |
+
+One core reads about 12 GB/s from memory with or without prefetching, so a prefetch gains only if other work follows it.
+A checksum directly after its own copy was the worst order: 300 ns per slice in a copy loop, against 210 for all copies
+first and 160 for the pipeline.
+
+Ticks do not change the simulated `flash-crowd` scenario, on 3 seeds: p99 stretch 1.038-1.044 before and 1.039-1.040
+after. The simulator does not defer input.
+
+### Slow faces and longer bursts
+
+Faces of 3 to 13 Mbit/s gained nothing. Their worker is 85% busy, so it seldom slept before either. Their messages average
+6 slices, and sendmmsg takes 49% of the time, 16 points of it in the loopback's receive side. Their bursts last 11 ms
+instead of 14, because the receivers measure 0.45 ms of jitter and reserve queueing delay for it. We guessed that the
+router causes this jitter by giving up to 32 bursts one timestamp. Polls of 8 or 4 faces left it at 0.41 to 0.54 ms.
+
+| Burst duration | 500 slow faces (busy) | 750 faces of 5 to 50 Mbit/s (busy) | p95 queueing delay in `flash-crowd`, median / p95 console (simulated, one seed) |
+|---|---|---|---|
+| **8 to 14 ms, by the target delay** | 3.6 (3.3-3.8) | 7.5 (7.3-7.6) | 23.6 / 25.7 ms |
+| 14 ms | 4.2 (3.9-4.2) | | 28.8 / 30.9 ms |
+| 20 ms | 4.3 (4.2-4.6) | 7.7 (7.5-7.8) | 33.0 / 34.6 ms |
+
+Both longer bursts exceed the limit of 30 ms. In `sweep_links.py classes`, they changed no median stretch by more than
+0.002, shallow buffers included, and raised the median p95 queue of the `jitter` class from 29 to 33 and 37 ms.
+
+## Workers
+
+8 workers gave 5.2 times one on the first machine, and 5.6 times on one generation. `roofline_benchmark 8` runs 8 senders
+that share nothing but the kernel and the hardware. On the second machine, with runs of 2 s, in Gbit/s:
+
+| | 1 | 8 | Ratio |
+|---|---|---|---|
+| Roofline senders, rate per core times their number | 20.7 (16.9-22.9) | 130 (120-138) | 6.3 (6.0-7.1) |
+| Workers at `459cd53`, scattered positions | 24.2 (21.8-24.9) | 157 (150-162) | 6.5 (6.0-7.4) |
+| The same, one generation | 29.5 (27.9-31.6) | 192 (181-193) | 6.5 (6.1-6.5) |
+
+The router scales as the roofline does, so the loss is the machine's. All 8 workers are over 99% busy, and the content
+store's lookup, with its shared counters, takes 0.7% of the profile. Nothing was changed for this: one run of the older
+code gave 6.8 and 6.4 here.
+
+## 10,000 faces on one generation
+
+These fetches wasted 5 to 10% of their slices, and 24 to 29% with half of the load threads. The router was not the cause.
+
+| Cause | Rank waste after the fix, 8 load threads (busy) |
+|---|---|
+| The endgame's budget was a share of the content, not of the requested range, so a fetch of 234 slices could duplicate 100. With 500 clients this was all of the waste: 4.0% to 0.003% | 9.7-10.4% |
+| The load generator ran timers before it had drained its socket, so 8,000 clients declared their face silent and requested their slices again | Under 0.01% |
