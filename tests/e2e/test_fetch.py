@@ -69,6 +69,16 @@ def test_resume_after_kill_refetches_only_missing_generations(network, router, c
     assert list_output_directory(fetch) == ["output"]
 
 
+def test_existing_output_is_kept_only_if_it_is_the_content(network, router, content):
+    output_path = shutil.copyfile(content.path, network.directory / "output")
+    report = network.fetch_content(content, [router], output_path=output_path)
+    assert (report["resumed_bytes"], report["slices_received"]) == (SIZE_BYTES, 0)
+
+    data = content.path.read_bytes()
+    output_path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+    assert network.fetch_content(content, [router], output_path=output_path)["resumed_bytes"] == 0
+
+
 def test_staging_of_format_version_1_is_resumed(network, router):
     content = network.create_content(0, "/fixture/patch")
     content.path.write_bytes(bytes(range(251)) * 2500)

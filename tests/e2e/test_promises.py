@@ -14,6 +14,7 @@ from tests.promises.history import (DaemonExit, Fault, History, Operation, Store
 ORIGINS = ["origin0", "origin1"]
 FAILURE = {"message": "error: reason", "sha256": None, "observed_sha256s": []}
 TIMEOUT = {**FAILURE, "exit_code": 3, "end_s": 70}
+KEPT_REPORT = {"sha256": "correct", "size_bytes": 100, "resumed_bytes": 100}
 
 
 def make_publish(**changes):
@@ -46,6 +47,7 @@ VALID_HISTORIES = {
     "timeout_without_a_holder": [make_publish(), make_fetch(**TIMEOUT), Fault("wipe", "origin0", 4, 5),
                                  Fault("pause", "origin1", 3)],
     "not_found_during_the_publish": [make_publish(end_s=10.5), make_fetch(**FAILURE, exit_code=4)],
+    "kept_output": [make_publish(), make_fetch(previous_sha256="correct", report=KEPT_REPORT)],
     "slow_progress": [make_publish(), make_fetch(end_s=16, progress_times_s=[12, 14])],
 }
 
@@ -75,6 +77,9 @@ INVALID_HISTORIES = [
     ("time_limits", [make_fetch(**FAILURE, exit_code=3)]),
     ("time_limits", [make_fetch(**TIMEOUT, deadline_s=5)]),
     ("resume", [make_publish(), make_fetch(staged_bytes=262_144)]),
+    ("resume", [make_publish(), make_fetch(report=KEPT_REPORT)]),
+    ("resume",
+     [make_publish(), make_fetch(previous_sha256="correct", report={**KEPT_REPORT, "resumed_bytes": 0})]),
     ("unpublish", [make_publish(), Operation("unpublish", "/name", ORIGINS), make_fetch(phase="recovery")]),
     ("two_copies", [make_publish(stored_on=["origin1"])]),
     ("two_copies", [make_publish(report={"origins": [{"store_id": "same", "confirmed": True}] * 2})]),

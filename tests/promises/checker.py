@@ -127,8 +127,17 @@ class Checker:
             yield f"ran for {elapsed_s:.1f} s with --deadline {operation.deadline_s}"
 
     def check_resume(self, operation: Operation) -> Iterator[str]:
-        if operation.exit_code == 0 and operation.report["resumed_bytes"] < operation.staged_bytes:
-            yield f"resumed {operation.report['resumed_bytes']} of {operation.staged_bytes} staged bytes"
+        """A fetch reuses its staged data or a correct output. Without either, it downloads everything."""
+        if operation.exit_code != 0:
+            return
+        resumed_bytes = operation.report["resumed_bytes"]
+        if resumed_bytes < operation.staged_bytes:
+            yield f"resumed {resumed_bytes} of {operation.staged_bytes} staged bytes"
+        if not operation.has_staged_data:
+            was_correct = operation.previous_sha256 == operation.report["sha256"]
+            expected_bytes = operation.report["size_bytes"] if was_correct else 0
+            if resumed_bytes != expected_bytes:
+                yield f"resumed {resumed_bytes} bytes without staged data, expected {expected_bytes}"
 
     def check_unpublish(self, operation: Operation) -> Iterator[str]:
         """After recovery, a name that was unpublished or never published is not found."""

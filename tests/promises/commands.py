@@ -139,7 +139,8 @@ def run_fetch(deployment: Deployment, fetch: Operation, output_path: Path, sourc
         fetch.command.append(f"--deadline={fetch.deadline_s}")
     monitor = OutputMonitor(fetch, output_path)
     fetch.previous_sha256 = hash_file(output_path)
-    if source_path and monitor.staging_path.exists():
+    fetch.has_staged_data = monitor.staging_path.exists() and monitor.staging_path.stat().st_size > 0
+    if source_path and fetch.has_staged_data:
         fetch.staged_bytes = count_correct_bytes(monitor.staging_path, source_path)
     run_command(fetch, interruption, monitor.poll_files)
     fetch.sha256 = hash_file(output_path)

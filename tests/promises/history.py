@@ -38,6 +38,7 @@ class Operation:
     observed_sha256s: list[str | None] = field(default_factory=list)  # One per change of the output path.
     progress_times_s: list[float] = field(default_factory=list)  # Changes of the staging file.
     longest_poll_interval_s: float = 0  # Shows an overloaded machine. It excuses no violation.
+    has_staged_data: bool = False  # Whether a nonempty staging file existed at the start.
     staged_bytes: int = 0  # The size of the correct generations in the staging file at the start.
     other_files: list[str] = field(default_factory=list)  # Beside the output after the exit.
 

@@ -29,6 +29,13 @@ def choose_interruption(generator: random.Random) -> Interruption | None:
     return Interruption(signal_number, 10 ** generator.uniform(-2, 0.2), generator.choice([0.3, 2.5, 6]))
 
 
+def write_damaged_copy(source_path: Path, copy_path: Path, generator: random.Random) -> None:
+    """Copies `source_path` with one bit flipped, unless it is empty."""
+    if data := bytearray(source_path.read_bytes()):
+        data[generator.randrange(len(data))] ^= 1
+        copy_path.write_bytes(data)
+
+
 class Workload:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
@@ -162,9 +169,15 @@ class Workload:
             name = generator.choice(generator.choice([names[-3:], [*names, "/promises/absent"]]))
             with tempfile.TemporaryDirectory(dir=self._deployment.directory) as directory:
                 output_path = Path(directory) / "output"
-                if generator.random() < 0.3:
+                variant = generator.random()
+                variant_generator = random.Random(variant)
+                if variant < 0.3:
                     output_path.write_text("previous output")
+                elif variant < 0.45 and name in self._sources:
+                    write_damaged_copy(self._sources[name][0], output_path, variant_generator)
                 self._fetch_with_retries(name, output_path, generator)
+                if variant > 0.85 and output_path.exists():
+                    self._fetch_with_retries(name, output_path, variant_generator)
 
     def _fetch_with_retries(self, name: str, output_path: Path, generator: random.Random) -> None:
         edges = generator.sample(self._deployment.edges, generator.choice([1, 2, 2, 3]))
