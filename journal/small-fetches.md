@@ -61,3 +61,6 @@ On 2,000 new seeds, the final code exceeded 2 in 24, 29 and 137 of 16,000 runs, 
 
 - A burst that outlasts the 33 dense Hellos meets the backoff. The worst of 1,000 seeds lost 82 Challenges and took 3 s.
 - Each round of repairs fails again with a probability of 15 to 30%. Four rounds on the hops together exceed the limit for 10 KB.
+
+The independent promise check found that the uplink estimate had no bound. Four handshake packets that left a queue 200 ms
+apart delayed every later reply, and a healthy peer was declared silent in 4 of 4 runs. Replies now wait at most 50 ms.

@@ -12,7 +12,7 @@ namespace rankcast {
 
 struct FileStatus {
   uint64_t size_bytes = 0;
-  int64_t modification_time_ns = 0;
+  int64_t change_time_ns = 0;  ///< Unlike the modification time, a writer cannot restore it.
   bool is_regular_file = false;
   bool is_directory = false;
   std::pair<uint64_t, uint64_t>

@@ -41,6 +41,9 @@ constexpr int kUplinkPacketTimesPerRepeat = 4;
 constexpr Duration kMaxDataQueueDelay = 30ms;
 constexpr Duration kMaxCongestionSpacing = 25ms;
 
+// The uplink's estimate can come from a transient queue, and late replies make a healthy session seem silent.
+constexpr Duration kMaxReplyDelay = 50ms;
+
 }  // namespace
 
 RepeatPolicy::RepeatPolicy(TimePoint now, SessionKind kind)
@@ -78,7 +81,7 @@ TimePoint RepeatPolicy::finish_packet(TimePoint now, const RttEstimator& rtt, Du
   const Duration excess_delay = rtt.get_smoothed() - rtt.get_minimum() - kMaxDataQueueDelay;
   const Duration spacing = std::max(kUplinkPacketTimesPerRepeat * uplink_packet_time,
                                     std::min(excess_delay, kMaxCongestionSpacing));
-  link_idle_time_ = now + spacing;
+  link_idle_time_ = now + std::min(spacing, kMaxReplyDelay);
   if (!sent_count_) return kNoDeadline;
 
   const SeriesShape shape = has_recent_loss(now) ? kLossySeries : kLossFreeSeries;

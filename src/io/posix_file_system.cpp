@@ -30,7 +30,7 @@ Path get_directory_path(const Path& path) { return path.empty() ? Path(".") : pa
 
 FileStatus to_file_status(const struct stat& status) {
   return {.size_bytes = static_cast<uint64_t>(status.st_size),
-          .modification_time_ns = (status.st_mtim.tv_sec * 1'000'000'000) + status.st_mtim.tv_nsec,
+          .change_time_ns = (status.st_ctim.tv_sec * 1'000'000'000) + status.st_ctim.tv_nsec,
           .is_regular_file = S_ISREG(status.st_mode),
           .is_directory = S_ISDIR(status.st_mode),
           .file_id = {status.st_dev, status.st_ino}};
