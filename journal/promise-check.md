@@ -23,7 +23,7 @@ then stop, and finally each origin serves alone through empty caches.
 | P4: the output appears atomically or not at all, and a failure keeps an existing output | `atomic_output` |
 | P4: a failure has a documented exit code and a message, and respects `--timeout` and `--deadline` | `explicit_error`, `time_limits` |
 | A published name is never "not found". An unpublished one is, after recovery | `not_found`, `unpublish` |
-| The same command reuses every correct generation on disk | `resume` |
+| The same command reuses every correct staged generation, and keeps an output only if it is the content | `resume` |
 | One store never confirms two contents of a name. Each content stays fetchable by its ID | `immutability`, `integrity` |
 | A publish to two reachable origins succeeds | `publish_progress` |
 | An origin with an empty, old or damaged disk catches up | `replication` |
@@ -74,6 +74,36 @@ and a maximum of 2.12 s. The four seeds that once failed gave at most 0.91 s. Th
 the cause of their stalls remains unproven.
 
 On `05d852f`, after the last changes to fairness and quarantine, 12 further seeds from 3001 had no violation.
+
+## Check after kept outputs, repeat series and direct disk reads
+
+`fetch` now keeps an output that is already the content. That made no check vacuous, because each fetch sequence has a
+new directory, but no sequence started from an output of the right size. Now 15% start from a copy with one flipped bit,
+and 15% fetch again into their result. Each seed ran once.
+
+| Commit | Seeds | Commands | Faults | Longest stall per run: median, maximum | Violations |
+|---|---|---|---|---|---|
+| `ec8ccc5` | 4001 to 4032 | 14,789 | 3,619 | 0.72 s, 1.45 s | 0 |
+| `ec8ccc5`, ASan with UBSan, stall limit 8 s | 4101 to 4106 | 2,571 | 644 | 0.52 s, 0.97 s | 0 |
+| `412971f` | 4201 to 4208 | 2,659 | 820 | 0.61 s, 1.59 s | 0 |
+
+463 fetches kept a correct output, and 478 replaced a damaged copy. Reading the changes suggested two defects, which
+directed tests confirmed. `412971f` fixes both, and the same tests then passed:
+
+| Defect | Evidence |
+|---|---|
+| The handshake's uplink estimate delayed replies without a limit, for the whole session | The first 4 packets of a peer left a queue 100 or 200 ms apart. 8 to 12 s later, on a loss-free idle link, it was silent in 2 to 6 of 200 status samples in 4 of 4 runs; never on `1af9ab3` |
+| P1: a writer changed a correct output while it was hashed, and restored its modification time | Exit code 0 with a wrong output; now exit code 6 |
+
+Directed tests that found nothing:
+- Existing outputs: boundary sizes from 0, flipped bits, symbolic links, read-only and unreadable files, an untrusted
+  key; a write, replacement, append, truncation or removal during hashing; 60 races of three fetches; 200 kills around
+  the rename.
+- The disk tier on ext4 and tmpfs: short last generations, a kill and restart, a truncated and a damaged data file.
+
+`FileOutputTest.SurvivesPowerLossAtEveryOperation` is as strict as before. Its seeds, faults and limits are the same,
+and in the 36 of 160 cases with a correct output it expects no request instead of all. It fails with each of five
+planted bugs: no sync before the rename, a wrong output kept, a correct one not kept, staging files left, and no resume.
 
 ## Second client
 
