@@ -16,6 +16,8 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
     const auto current = std::ranges::find(hops, fetch.attempt->sources.back().face_id, &NextHop::face_id);
     if (current != hops.end()) return *current;
   }
+  // A fixed choice would move the demand back and forth between two faces that never answer.
+  if (fetch.moved_from) return std::ranges::min(hops, {}, &NextHop::get_latency);
   return hops[(fetch.key.index + fetch.failure_count) % hops.size()];
 }
 
@@ -164,9 +166,11 @@ void Consumer::Implementation::assign_urgent_demand(TimePoint now, GenerationFet
     delegate_->handle_generation_rejected(now, key, *nack);
     return;
   }
-  const auto moved_from = std::exchange(fetch.moved_from, std::nullopt);
-  if (hops.size() > 1) std::erase_if(hops, [&](const NextHop* hop) { return hop->face_id == moved_from; });
+
+  if (hops.size() > 1)
+    std::erase_if(hops, [&](const NextHop* hop) { return hop->face_id == fetch.moved_from; });
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
+  fetch.moved_from.reset();
   send_interests(now, fetch, hops, Priority::kUrgent);
 }
 

@@ -175,6 +175,18 @@ TEST_F(ConsumerTest, UsesQuarantinedFaceIfTheOtherNeverAnswers) {
   EXPECT_TRUE(wait_for_content(10s));
 }
 
+TEST_F(ConsumerTest, RefetchDoesNotAlternateBetweenFacesThatNeverAnswer) {
+  MemoryServer& clean_server = add_server(100, 20ms);
+  for (int count = 0; count < 2; ++count) add_server(100, 20ms).corruption.probability = 1;
+  network_.run_for(100ms);
+  request_content(kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return consumer_.get_counters().verification_failures > 0; }, 5s));
+  for (MemoryServer& server : servers_) {
+    if (&server != &clean_server) server.behavior = MemoryServer::Behavior::kWait;
+  }
+  EXPECT_TRUE(wait_for_content(2s));
+}
+
 TEST_F(ConsumerTest, DoesNotCountWrongSlicesAsProgress) {
   add_server(20, 20ms).corruption.probability = 1;
   request_content(4 * kGenerationBytes);
