@@ -27,7 +27,7 @@
 | 100%, first attempt | Launching 247 shards took 39 s, and the start time allowed 40 s. Two shards were in time, and ran alone until `timeout_s` | 80 s of margin |
 | 100% | Passed | |
 
-docs/testbed-shards.md has the figures. The small runs suggested that the slowest consoles would be those of crashed
+docs/performance.md has the figures. The small runs suggested that the slowest consoles would be those of crashed
 routers. At full size the tail came from slow machines instead: all 507 consoles above 1.2 were in 15 regions, and the
 worst three machines showed 50 to 70% steal time.
 
@@ -42,5 +42,8 @@ guess that the busiest machine would sustain its mean of 6 Gbit/s was wrong: arr
 54% steal time while the slowest consoles ran. The other two machines had a maximum stretch of 1.05, and the consoles
 that met the faults 1.10.
 
-The committed scenario spreads the same consoles over 50 edge routers, and starts them within 20 s. That keeps the
-release's 2 Gbit/s per router, but the consoles are closer to each other's position in the patch.
+The second attempt spread the same consoles over 50 edge routers, and started them within 20 s. It was valid, with a p99
+stretch of 1.058, but its consoles were much closer to each other's position in the patch than in a release.
+
+The committed scenario returns to 6 edge routers, with arrivals over 3,100 s so that the last fetch ends within the hour. That
+is the release's own rate, and the machines kept about half of their CPU time. The run was valid.

@@ -40,3 +40,13 @@ queues. The slow hop collected 3 s of it while the fast one was idle. Mean p99 s
 A further worry did not hold. Behind saturated upstream links a router fetches only the required rank and caches nothing, so we
 expected that it might never leave that state. With consoles 6 s apart and 60 Mbit/s upstream, the restarted router
 received 2.1 copies in all, and the maximum stretch was 1.12.
+
+## Result
+
+Measured p99 `recovery_time_s` on separate machines, one run each. The full-size run, with 3.4 s, was too costly to repeat.
+
+| Scenario | Before | After |
+|---|---|---|
+| `release-1-percent` | 1.6 | 0.54 |
+| `release-10-percent` | 1.8 | 0.88 |
+| 6 GB; 50 edge routers before, 6 after | 3.2 | 0.92 |

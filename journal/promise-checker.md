@@ -51,3 +51,9 @@ Three seeds failed at commit 0cabb32.
 - 16175 (P4, 2.3 times the loss-free time). Uplink bursts blocked a loss report for 350 ms. The router, with a 4 MiB
   cache, then took its only client for a slow reader and restricted it for 5 s. A retransmitted chunk is now repeated in
   every packet, and a face that delays only itself is not shed.
+
+## Seeds from 20000
+
+Seeds 20000 to 25999 passed at `c40c5ad`. Of 30000 to 39999 at `412971f`, 36356 failed P3. After a hash mismatch one face supplies
+the whole generation, and that face was chosen by index. A move therefore alternated between two faces that never answered, beside
+an idle clean one. This is the rotation that the first guess above had suspected. A move now selects the lowest latency.
