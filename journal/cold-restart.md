@@ -50,3 +50,6 @@ Measured p99 `recovery_time_s` on separate machines, one run each. The full-size
 | `release-1-percent` | 1.6 | 0.54 |
 | `release-10-percent` | 1.8 | 0.88 |
 | 6 GB; 50 edge routers before, 6 after | 3.2 | 0.92 |
+
+Of the 10,000 seeds of `router_faults_test`, one instead of four now has a gap above 1 s. In seed 6817, the face between two
+routers reconnects about 1 s after their link returns. The link has burst loss; its packets were not traced.
