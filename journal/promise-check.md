@@ -105,6 +105,9 @@ Directed tests that found nothing:
 and in the 36 of 160 cases with a correct output it expects no request instead of all. It fails with each of five
 planted bugs: no sync before the rename, a wrong output kept, a correct one not kept, staging files left, and no resume.
 
+On `8edccfe`, which includes the refetch fix `38a78e9`, seeds 5001 to 5012 each ran once. The 12 runs had 5,671 commands,
+1,262 faults and no violation. The longest stall was 1.26 s.
+
 ## Second client
 
 `tests/e2e/second_client` was written from `docs/protocol.md` and `docs/content-format.md` before reading `src/`, and
