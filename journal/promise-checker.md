@@ -57,3 +57,6 @@ Three seeds failed at commit 0cabb32.
 Seeds 20000 to 25999 passed at `c40c5ad`. Of 30000 to 39999 at `412971f`, 36356 failed P3. After a hash mismatch one face supplies
 the whole generation, and that face was chosen by index. A move therefore alternated between two faces that never answered, beside
 an idle clean one. This is the rotation that the first guess above had suspected. A move now selects the lowest latency.
+
+The independent review of that fix found a related stall. Two close faces that passed Control packets but no Data kept their low
+latency, because only a cancelled wait for the upstream counted. Any delay of a cancelled request now counts.

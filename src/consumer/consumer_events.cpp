@@ -113,9 +113,8 @@ void Consumer::Implementation::handle_nack(TimePoint now, uint64_t tag, const Na
   GenerationFetch& fetch = *request.fetch;
   if (nack.reason == NackReason::kCancelled && request.is_cancelled) {
     fetch.moved_from = request.hop->face_id;
-    // Otherwise a face that never answers keeps a low latency, and demand alternates between two such faces.
-    if (request.state == OutstandingRequest::State::kWaiting)
-      request.hop->mean_wait = std::max(request.hop->mean_wait, request.get_wait(now));
+    // Otherwise a face without Data keeps a low latency, and demand alternates between two such faces.
+    request.hop->mean_wait = std::max(request.hop->mean_wait, request.get_delay(now));
   } else {
     (covers_content(nack.reason) ? fetch.content->rejections : fetch.rejections)
         .add_rejection(now, request.hop->face_id, nack);

@@ -187,6 +187,18 @@ TEST_F(ConsumerTest, RefetchDoesNotAlternateBetweenFacesThatNeverAnswer) {
   EXPECT_TRUE(wait_for_content(2s));
 }
 
+TEST_F(ConsumerTest, DoesNotAlternateBetweenFacesThatDropData) {
+  const MemoryServer& far_server = add_server(100, 60ms);
+  for (int count = 0; count < 2; ++count) add_server(100, 20ms);
+  network_.set_packet_filter([&](const testbed::SentPacket& packet) {
+    return packet.link == far_server.link || packet.datagram.size() <= 900;
+  });
+  network_.run_for(500ms);
+  create_content(kGenerationBytes);
+  consumer_.request_generation(manifest_, 0);
+  EXPECT_TRUE(wait_for_content(3s));
+}
+
 TEST_F(ConsumerTest, DoesNotCountWrongSlicesAsProgress) {
   add_server(20, 20ms).corruption.probability = 1;
   request_content(4 * kGenerationBytes);
