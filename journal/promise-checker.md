@@ -60,3 +60,5 @@ an idle clean one. This is the rotation that the first guess above had suspected
 
 The independent review of that fix found a related stall. Two close faces that passed Control packets but no Data kept their low
 latency, because only a cancelled wait for the upstream counted. Any delay of a cancelled request now counts.
+
+Seeds 50000 to 59999 all passed at `084c6f8`, which has both fixes.

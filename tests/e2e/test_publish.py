@@ -189,7 +189,9 @@ def test_scrub_repairs_bit_rot(network):
 
 def test_second_origin_cannot_open_a_store_in_use(network):
     origin = network.start_origin()
-    assert "locked" in run_rankcast(*origin.arguments[1:], expected_code=6).stderr
+    arguments = ["127.0.0.1:0" if argument == origin.address else argument
+                 for argument in origin.arguments[1:]]
+    assert "locked" in run_rankcast(*arguments, expected_code=6).stderr
 
 
 def test_store_of_format_version_1_opens(network):

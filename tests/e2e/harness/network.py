@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .capture import Capture
 from .namespace import Namespace
+from .ports import find_free_address
 from .processes import RANKCAST, Daemon, Process, run_rankcast, wait_until
 from .relay import Relay
 
@@ -78,7 +79,8 @@ class Network(contextlib.ExitStack):
         daemon.wait_until_ready()
         return daemon
 
-    def _start_node(self, role, arguments, peers=None, listen="127.0.0.1:0", keys=None, namespace=None):
+    def _start_node(self, role, arguments, peers=None, listen=None, keys=None, namespace=None):
+        listen = listen or find_free_address()
         keys = keys or self.keys
         return self.start_daemon(
             role, "--listen", listen, "--admin", "127.0.0.1:0", "--trust", keys.public_key, "--network-key",

@@ -1,0 +1,16 @@
+"""Listen addresses for daemons that tests restart."""
+import contextlib
+import secrets
+import socket
+
+# The kernel can give a port of its ephemeral range to any other socket while the daemon is down.
+NON_EPHEMERAL_PORTS = range(10_000, 32_768)
+
+
+def find_free_address():
+    for _ in range(100):
+        port = secrets.choice(NON_EPHEMERAL_PORTS)
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return f"127.0.0.1:{port}"
+    raise OSError(f"no free UDP port in {NON_EPHEMERAL_PORTS}")
