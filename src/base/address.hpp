@@ -5,6 +5,7 @@
 #include <compare>
 #include <cstdint>
 #include <string>
+#include <tuple>
 
 namespace rankcast {
 
@@ -32,13 +33,28 @@ struct SocketAddress {
   auto operator<=>(const SocketAddress&) const = default;
 };
 
+/// The ECN field of an IP header (RFC 3168).
+enum class EcnCodepoint : uint8_t { kNotEct = 0, kEct1 = 1, kEct0 = 2, kCe = 3 };
+
 /// Both ends of a datagram's path. A reply uses the path of its request.
 struct NetworkPath {
   SocketAddress remote;
   IpAddress local;            ///< Unspecified lets the kernel choose the source address.
   uint16_t socket_index = 0;  ///< A client has one socket per link. A daemon has only socket 0.
 
-  auto operator<=>(const NetworkPath&) const = default;
+  /// The codepoint with which one datagram is sent or has arrived. Comparisons ignore it.
+  EcnCodepoint ecn = EcnCodepoint::kNotEct;
+
+  [[nodiscard]] NetworkPath copy_with_ecn(EcnCodepoint codepoint) const {
+    return {remote, local, socket_index, codepoint};
+  }
+
+  std::strong_ordering operator<=>(const NetworkPath& other) const {
+    return std::tie(remote, local, socket_index) <=> std::tie(other.remote, other.local, other.socket_index);
+  }
+  bool operator==(const NetworkPath& other) const {
+    return remote == other.remote && local == other.local && socket_index == other.socket_index;
+  }
 };
 
 }  // namespace rankcast

@@ -94,12 +94,12 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
   const bool is_session_packet = header->type == PacketType::kData || header->type == PacketType::kControl;
   Face* face = is_session_packet ? table.registry.find_by_local_token(header->token) : nullptr;
   if (face == nullptr || !face->session) {
-    table.endpoint.handle_packet(now, path, *header, datagram);
+    table.endpoint.handle_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), *header, datagram);
   } else if (header->type == PacketType::kData) {
     table.data_idle_time = now + kDataIdleTimeout;
     table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram));
   } else {
-    face->session->handle_control_packet(now, path, datagram);
+    face->session->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
     table.registry.advance_deadline(now, *face, face->session->get_deadline());
   }
 }

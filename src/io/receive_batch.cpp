@@ -1,5 +1,6 @@
 #include "io/receive_batch.hpp"
 
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
@@ -68,6 +69,10 @@ ReceivedMessage ReceiveBatch::parse_message(size_t index, uint16_t socket_index)
       message.path.local = to_ip_address(read_control_value<in_pktinfo>(control).ipi_addr);
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
       message.path.local = to_ip_address(read_control_value<in6_pktinfo>(control).ipi6_addr);
+    } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
+      message.path.ecn = static_cast<EcnCodepoint>(IPTOS_ECN(read_control_value<uint8_t>(control)));
+    } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_TCLASS) {
+      message.path.ecn = static_cast<EcnCodepoint>(IPTOS_ECN(read_control_value<int>(control)));
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = read_control_value<timespec>(control);
       message.kernel_time += std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);

@@ -17,7 +17,7 @@ struct ReceiveCounters {
   uint64_t system_calls = 0;
 };
 
-/// Consecutive datagrams of one path. All but the last have `datagram_bytes`; the last can be shorter.
+/// Consecutive datagrams of one path and ECN codepoint. Only the last can be shorter than `datagram_bytes`.
 struct ReceivedMessage {
   NetworkPath path;
   ByteSpan bytes;
@@ -54,7 +54,7 @@ class ReceiveBatch {
   static constexpr size_t kBufferBytes = 65'536 + 320;
 
   static constexpr size_t kControlBytes =
-      CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec));
+      CMSG_SPACE(sizeof(in6_pktinfo)) + (2 * CMSG_SPACE(sizeof(int))) + CMSG_SPACE(sizeof(timespec));
 
   using Buffers = std::array<std::array<uint8_t, kBufferBytes>, kMaxMessageCount>;
 

@@ -39,6 +39,14 @@ void append_source_address(msghdr& header, const IpAddress& source) {
   }
 }
 
+void append_ecn_codepoint(msghdr& header, const NetworkPath& path) {
+  if (path.remote.ip.is_ipv4()) {
+    append_control_message(header, IPPROTO_IP, IP_TOS, static_cast<int>(path.ecn));
+  } else {
+    append_control_message(header, IPPROTO_IPV6, IPV6_TCLASS, static_cast<int>(path.ecn));
+  }
+}
+
 }  // namespace
 
 int send_to_kernel(int descriptor, std::span<mmsghdr> messages) {
@@ -80,7 +88,8 @@ size_t SendBatch::get_appendable_count(const NetworkPath& path, size_t datagram_
   if (messages_.empty() || !sockets_[path.socket_index].supports_segmentation) return 0;
   const Message& message = messages_.back();
   const bool has_short_datagram = message.size_bytes != message.datagram_count * message.datagram_bytes;
-  if (has_short_datagram || datagram_bytes > message.datagram_bytes || message.path != path) return 0;
+  if (has_short_datagram || datagram_bytes > message.datagram_bytes) return 0;
+  if (message.path != path || message.path.ecn != path.ecn) return 0;
   const size_t free_count = std::min(kMaxSegmentCount - message.datagram_count,
                                      (kMaxSegmentedBytes - message.size_bytes) / datagram_bytes);
   return datagram_bytes == message.datagram_bytes ? free_count : std::min<size_t>(free_count, 1);
@@ -107,6 +116,7 @@ mmsghdr SendBatch::build_header(const Message& message, HeaderStorage& storage) 
                 .msg_iovlen = 1,
                 .msg_control = storage.control.data()};
   if (message.path.local != IpAddress{}) append_source_address(header, message.path.local);
+  if (message.path.ecn != EcnCodepoint::kNotEct) append_ecn_codepoint(header, message.path);
   if (message.datagram_count > 1) {
     append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(message.datagram_bytes));
   }

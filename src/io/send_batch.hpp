@@ -47,7 +47,7 @@ class SendBatch final : public DatagramSink {
     bool supports_segmentation = true;
   };
 
-  /// Consecutive datagrams of one path. All but the last have `datagram_bytes`; the last can be shorter.
+  /// Consecutive datagrams of one path and ECN codepoint. Only the last can be shorter than `datagram_bytes`.
   struct Message {
     NetworkPath path;
     size_t offset = 0;
@@ -61,7 +61,7 @@ class SendBatch final : public DatagramSink {
     NativeAddress destination;
     iovec payload{};
     alignas(cmsghdr)
-        std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))> control{};
+        std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + (2 * CMSG_SPACE(sizeof(int)))> control{};
   };
 
   [[nodiscard]] size_t get_appendable_count(const NetworkPath& path, size_t datagram_bytes) const;

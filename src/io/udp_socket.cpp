@@ -32,6 +32,9 @@ void tune_socket(int descriptor, size_t buffer_bytes) {
   if (!set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, size))
     set_option(descriptor, SOL_SOCKET, SO_SNDBUF, size);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
+  // A dual-stack socket needs both options to report the ECN field.
+  set_option(descriptor, IPPROTO_IP, IP_RECVTOS, 1);
+  set_option(descriptor, IPPROTO_IPV6, IPV6_RECVTCLASS, 1);
 }
 
 bool configure_addressing(int descriptor, const IpAddress& local_ip) {

@@ -95,6 +95,27 @@ TEST_F(EventLoopTest, SplitsCoalescedDatagrams) {
   EXPECT_EQ(get_metric("rankcast_udp_datagrams_total", {{"direction", "received"}}), 71);
 }
 
+TEST_F(EventLoopTest, PreservesTheEcnCodepointOfEachDatagram) {
+  using enum EcnCodepoint;
+  const auto get_codepoint = [](const Datagram& datagram) { return datagram.path.ecn; };
+  for (const auto& [local, remote] :
+       {std::pair{"0.0.0.0:0", "127.0.0.1:0"}, {"[::]:0", "127.0.0.1:0"}, {"[::]:0", "[::1]:0"}}) {
+    if (!UdpSocket::open(make_options(local)) || !UdpSocket::open(make_options(remote)))
+      GTEST_SKIP() << "no IPv6";
+    const IpAddress ip = resolve_address(remote)->ip;
+    const NetworkPath path{.remote = {ip, open_socket(make_options(local)).port},
+                           .local = ip,
+                           .socket_index = loop.add_socket(UdpSocket::open(make_options(local)).value())};
+    for (const EcnCodepoint codepoint : {kEct0, kNotEct, kCe, kEct1})
+      queue_datagrams(path.copy_with_ecn(codepoint), 3);
+    const std::vector<Datagram> expected = node.outgoing;
+    node.received.clear();
+    run_until_received(expected.size());
+    EXPECT_TRUE(std::ranges::equal(node.received, expected, {}, get_codepoint, get_codepoint))
+        << local << " to " << remote;
+  }
+}
+
 TEST_F(EventLoopTest, DefersInputUntilADeadlineWithinTheMaxInputDelay) {
   node.poll_interval = node.max_input_delay = 20ms;
   queue_datagrams({.remote = open_socket()}, 1);
