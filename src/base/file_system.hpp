@@ -47,7 +47,18 @@ class File {
   virtual Result<bool> try_lock() = 0;
 };
 
-enum class OpenMode : uint8_t { kRead, kReadWrite, kReadWriteOrCreate };
+enum class OpenMode : uint8_t {
+  kRead,
+  /// Reads, of any offset and size, first write back the dirty pages of their range and then return what the
+  /// device holds. The page cache can differ from that after bit rot or a failed sync_data().
+  kReadUncached,
+  kReadWrite,
+  kReadWriteOrCreate,
+};
+
+constexpr bool is_read_only(OpenMode mode) {
+  return mode == OpenMode::kRead || mode == OpenMode::kReadUncached;
+}
 
 class FileSystem {
  public:

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "io/direct_read.hpp"
 #include "io/file_descriptor.hpp"
 
 namespace rankcast {
@@ -42,11 +43,12 @@ class PosixFile final : public File {
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Result<size_t> read_at(uint64_t offset, MutableByteSpan destination) override {
+    const auto read_range = is_direct_ ? pread_direct : ::pread;
     size_t total_bytes = 0;
     while (total_bytes < destination.size()) {
-      const ssize_t size_bytes = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &destination[total_bytes],
-                                                            destination.size() - total_bytes,
-                                                            static_cast<off_t>(offset + total_bytes)));
+      const ssize_t size_bytes = TEMP_FAILURE_RETRY(read_range(descriptor_.get(), &destination[total_bytes],
+                                                               destination.size() - total_bytes,
+                                                               static_cast<off_t>(offset + total_bytes)));
       if (size_bytes < 0) return make_file_error("read", path_);
       if (size_bytes == 0) break;
       total_bytes += static_cast<size_t>(size_bytes);
@@ -88,7 +90,7 @@ class PosixFile final : public File {
       posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(size_bytes), POSIX_FADV_DONTNEED);
   }
 
-  void bypass_page_cache() override { ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT); }
+  void bypass_page_cache() override { is_direct_ = ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0; }
 
   Result<bool> try_lock() override {
     if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
@@ -99,17 +101,20 @@ class PosixFile final : public File {
  private:
   FileDescriptor descriptor_;
   Path path_;
+  bool is_direct_ = false;
 };
 
 }  // namespace
 
 Result<std::shared_ptr<File>> PosixFileSystem::open_file(const Path& path, OpenMode mode) {
   // O_NONBLOCK has no effect on a regular file, and keeps open() from waiting for the other end of a FIFO.
-  const int flags = O_CLOEXEC | O_NONBLOCK | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
+  const int flags = O_CLOEXEC | O_NONBLOCK | (is_read_only(mode) ? O_RDONLY : O_RDWR) |
                     (mode == OpenMode::kReadWriteOrCreate ? O_CREAT : 0);
   FileDescriptor descriptor(::open(path.c_str(), flags, DEFFILEMODE));
   if (!descriptor.is_valid()) return make_file_error("open", path);
-  return std::make_shared<PosixFile>(std::move(descriptor), path);
+  auto file = std::make_shared<PosixFile>(std::move(descriptor), path);
+  if (mode == OpenMode::kReadUncached) file->bypass_page_cache();
+  return file;
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) {

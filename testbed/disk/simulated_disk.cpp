@@ -23,11 +23,14 @@ tl::unexpected<Error> make_disk_error(const std::filesystem::path& path, std::er
   return make_error(ErrorCode::kIo, "{}: {}", path.string(), std::make_error_code(code).message());
 }
 
-void SimulatedInode::read_bytes(uint64_t offset, MutableByteSpan destination) const {
+void SimulatedInode::read_bytes(uint64_t offset, MutableByteSpan destination, DiskLayer layer) const {
   while (!destination.empty()) {
     const size_t block_offset = offset % kDiskBlockBytes;
     const size_t count = std::min(destination.size(), kDiskBlockBytes - block_offset);
-    if (const auto block = current.blocks.find(offset / kDiskBlockBytes); block != current.blocks.end()) {
+    const uint64_t block_index = offset / kDiskBlockBytes;
+    const Version& version =
+        layer == DiskLayer::kPageCache || dirty_blocks.contains(block_index) ? current : durable;
+    if (const auto block = version.blocks.find(block_index); block != version.blocks.end()) {
       std::copy_n(block->second->data() + block_offset, count, destination.data());
     } else {
       std::fill_n(destination.data(), count, 0);
@@ -76,11 +79,18 @@ void SimulatedInode::discard_changes() {
   open_count = 0;
 }
 
-Result<bool> SimulatedDisk::inject_fault(DiskOperation operation, const std::filesystem::path& path) const {
+void SimulatedInode::fail_writeback() {
+  std::erase_if(dirty_blocks, [this](uint64_t block_index) { return current.blocks.contains(block_index); });
+}
+
+Result<bool> SimulatedDisk::inject_fault(DiskOperation operation, const std::filesystem::path& path,
+                                         SimulatedInode* inode) const {
   const uint64_t initial_boot_count = boot_count;
   const DiskFault fault = fault_injector ? fault_injector(operation, path) : DiskFault::kNone;
   if (fault == DiskFault::kNoSpace) return make_disk_error(path, std::errc::no_space_on_device);
-  if (fault == DiskFault::kIoError || boot_count != initial_boot_count) {
+  if (fault == DiskFault::kWritebackError && operation == DiskOperation::kSyncData) inode->fail_writeback();
+  if (fault == DiskFault::kIoError || fault == DiskFault::kWritebackError ||
+      boot_count != initial_boot_count) {
     return make_disk_error(path, std::errc::io_error);
   }
   return fault == DiskFault::kNone;

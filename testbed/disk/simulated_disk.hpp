@@ -21,7 +21,8 @@ struct SimulatedInode {
     uint64_t size_bytes = 0;
   };
 
-  void read_bytes(uint64_t offset, MutableByteSpan destination) const;
+  /// A read of the device sees the dirty blocks, which it writes back without making them durable.
+  void read_bytes(uint64_t offset, MutableByteSpan destination, DiskLayer layer) const;
   Block& get_mutable_block(uint64_t block_index);
   void set_size(uint64_t size_bytes);
 
@@ -29,10 +30,13 @@ struct SimulatedInode {
   void persist_changes(Random* random);
   void discard_changes();
 
+  /// Marks the written blocks as clean without making them durable.
+  void fail_writeback();
+
   bool is_directory = false;
   bool is_locked = false;
   size_t open_count = 0;
-  Version current;
+  Version current;  ///< The page cache, which evicts nothing before a power loss.
   Version durable;
   std::set<uint64_t> dirty_blocks;
 };
@@ -41,8 +45,9 @@ struct SimulatedDisk {
   /// In a pending operation, a null inode removes the entry.
   using Entries = std::map<std::filesystem::path, std::shared_ptr<SimulatedInode>>;
 
-  /// Returns whether the operation takes effect.
-  [[nodiscard]] Result<bool> inject_fault(DiskOperation operation, const std::filesystem::path& path) const;
+  /// Returns whether the operation takes effect. DiskOperation::kSyncData requires `inode`.
+  [[nodiscard]] Result<bool> inject_fault(DiskOperation operation, const std::filesystem::path& path,
+                                          SimulatedInode* inode = nullptr) const;
   [[nodiscard]] std::shared_ptr<SimulatedInode> find_inode(const std::filesystem::path& path) const;
   [[nodiscard]] Result<> check_directory(const std::filesystem::path& path) const;
   [[nodiscard]] uint64_t get_used_bytes() const;

@@ -33,7 +33,8 @@ class SimulatedFile final : public File {
     RANKCAST_RETURN_IF_ERROR(start_operation(DiskOperation::kRead));
     const uint64_t size_bytes = inode_->current.size_bytes;
     const size_t count = std::min<uint64_t>(destination.size(), size_bytes - std::min(offset, size_bytes));
-    inode_->read_bytes(offset, destination.first(count));
+    inode_->read_bytes(offset, destination.first(count),
+                       mode_ == OpenMode::kReadUncached ? DiskLayer::kDevice : DiskLayer::kPageCache);
     return count;
   }
 
@@ -71,11 +72,10 @@ class SimulatedFile final : public File {
  private:
   Result<bool> start_operation(DiskOperation operation) {
     if (boot_count_ != disk_->boot_count) return make_disk_error(path_, std::errc::io_error);
-    if (mode_ == OpenMode::kRead &&
-        (operation == DiskOperation::kWrite || operation == DiskOperation::kSetSize)) {
+    if (is_read_only(mode_) && (operation == DiskOperation::kWrite || operation == DiskOperation::kSetSize)) {
       return make_disk_error(path_, std::errc::bad_file_descriptor);
     }
-    return disk_->inject_fault(operation, path_);
+    return disk_->inject_fault(operation, path_, inode_.get());
   }
 
   Result<> write_blocks(uint64_t offset, ByteSpan source) {
@@ -225,12 +225,20 @@ Result<> SimulatedFileSystem::write_file(const Path& path, ByteSpan contents) {
   return {};
 }
 
-Result<Bytes> SimulatedFileSystem::read_file(const Path& path) {
-  const auto file = open_file(path, OpenMode::kRead);
+Result<Bytes> SimulatedFileSystem::read_file(const Path& path, OpenMode mode) {
+  const auto file = open_file(path, mode);
   RANKCAST_RETURN_IF_ERROR(file);
   Bytes contents((*file)->get_status()->size_bytes);
   RANKCAST_RETURN_IF_ERROR((*file)->read_at(0, contents));
   return contents;
+}
+
+void SimulatedFileSystem::flip_bit(const Path& path, uint64_t offset, DiskLayer layer) {
+  SimulatedInode& inode = *disk_->entries.at(normalize_path(path));
+  auto& block =
+      (layer == DiskLayer::kDevice ? inode.durable : inode.current).blocks.at(offset / kDiskBlockBytes);
+  block = std::make_shared<SimulatedInode::Block>(*block);
+  (*block)[offset % kDiskBlockBytes] ^= 1;
 }
 
 uint64_t SimulatedFileSystem::get_used_bytes() const { return disk_->get_used_bytes(); }

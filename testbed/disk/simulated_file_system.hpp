@@ -21,9 +21,14 @@ enum class DiskOperation : uint8_t {
 enum class DiskFault : uint8_t {
   kNone,
   kIoError,
+  /// Like kIoError, but a sync also marks the file's dirty blocks as clean, as Linux does. They stay readable
+  /// in the page cache, and no later sync writes them.
+  kWritebackError,
   kNoSpace,
   kSkip,  ///< The operation reports success and has no effect.
 };
+
+enum class DiskLayer : uint8_t { kPageCache, kDevice };
 
 /// Runs before each operation. It may call the file system, for example cut_power().
 using DiskFaultInjector = std::function<DiskFault(DiskOperation, const std::filesystem::path&)>;
@@ -58,7 +63,10 @@ class SimulatedFileSystem final : public FileSystem {
 
   /// Creates or replaces a durable file, and its parent directories.
   Result<> write_file(const std::filesystem::path& path, ByteSpan contents);
-  Result<Bytes> read_file(const std::filesystem::path& path);
+  Result<Bytes> read_file(const std::filesystem::path& path, OpenMode mode = OpenMode::kRead);
+
+  /// Flips a bit of the synced byte at `offset` in one layer only.
+  void flip_bit(const std::filesystem::path& path, uint64_t offset, DiskLayer layer);
 
   /// Counts the allocated blocks, those of removed files that are still open included.
   [[nodiscard]] uint64_t get_used_bytes() const;

@@ -28,6 +28,29 @@ TEST_F(SimulatedFileSystemTest, PowerLossDiscardsUnsyncedWritesAndInvalidatesOpe
   EXPECT_FALSE(file->sync_data());
 }
 
+TEST_F(SimulatedFileSystemTest, WritebackErrorLeavesCleanPagesThatOnlyARewritePersists) {
+  ASSERT_TRUE(disk.write_file("/file", Bytes{1}));
+  const auto file = open_file("/file");
+  ASSERT_TRUE(file->write_at(0, Bytes{2}));
+  disk.set_fault_injector([](auto, const auto&) { return DiskFault::kWritebackError; });
+  EXPECT_FALSE(file->sync_data());
+  disk.set_fault_injector({});
+  EXPECT_TRUE(file->sync_data());
+  EXPECT_EQ(disk.read_file("/file").value(), Bytes{2});
+  EXPECT_EQ(disk.read_file("/file", OpenMode::kReadUncached).value(), Bytes{1});
+  ASSERT_TRUE(file->write_at(0, Bytes{2}));
+  EXPECT_EQ(disk.read_file("/file", OpenMode::kReadUncached).value(), Bytes{2});
+}
+
+TEST_F(SimulatedFileSystemTest, PageCacheHidesBitRotUntilAPowerLoss) {
+  ASSERT_TRUE(disk.write_file("/file", Bytes{2}));
+  disk.flip_bit("/file", 0, DiskLayer::kDevice);
+  EXPECT_EQ(disk.read_file("/file").value(), Bytes{2});
+  EXPECT_EQ(disk.read_file("/file", OpenMode::kReadUncached).value(), Bytes{3});
+  disk.cut_power();
+  EXPECT_EQ(disk.read_file("/file").value(), Bytes{3});
+}
+
 TEST_F(SimulatedFileSystemTest, SyncedFileNeedsEveryAncestorDirectorySynced) {
   ASSERT_TRUE(disk.create_directories("/a"));
   ASSERT_TRUE(open_file("/a/file")->sync_data());
