@@ -140,6 +140,10 @@ bool OriginNode::holds_content(const ContentId& content_id) const {
   return implementation_->inventory_.find_served_manifest(content_id) != nullptr;
 }
 
+std::vector<ServiceError> OriginNode::list_service_errors() const {
+  return implementation_->routing_.list_service_errors();
+}
+
 nlohmann::json OriginNode::get_status() const {
   const Implementation& node = *implementation_;
   const InventorySummary summary = node.inventory_.get_summary();

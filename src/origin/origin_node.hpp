@@ -9,6 +9,7 @@
 #include "face/face_table.hpp"
 #include "origin/executor_queues.hpp"
 #include "origin/origin_options.hpp"
+#include "routing/service_error.hpp"
 
 namespace rankcast {
 
@@ -39,6 +40,7 @@ class OriginNode final : public Node {
 
   /// Returns the keys of RoutingAgent::get_status(), and "role", "store", "transfers" and "cache".
   [[nodiscard]] nlohmann::json get_status() const;
+  [[nodiscard]] std::vector<ServiceError> list_service_errors() const;
   void collect_metrics(MetricList& metrics) const;
 
  private:

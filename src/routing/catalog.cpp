@@ -27,6 +27,7 @@ bool has_same_key(const CatalogRecord& left, const CatalogRecord& right) {
 }  // namespace
 
 void Catalog::set_trust_store(TrustStore trust_store) {
+  for (const auto& [name, entries] : names_) add_revocation_candidates(name);
   trust_store_ = std::move(trust_store);
   for (const NodeId origin_id : list_logs()) repeat_changes(origin_id);
 }
@@ -85,6 +86,9 @@ void Catalog::add_entry(NodeId origin_id, const CatalogEntry& entry, SignatureCh
   stored->version = entry.version;
   stored->state = entry.state;
   evaluate_entry(*stored);
+  if (entry.state == HoldingState::kRemoved || !stored->is_key_trusted ||
+      get_manifest(entry.record) == nullptr)
+    add_revocation_candidates(get_name(entry.record));
 
   const auto name = names_.try_emplace(get_name(entry.record)).first;
   log.names_by_version.emplace(entry.version, name);
@@ -142,6 +146,31 @@ void Catalog::repeat_changes(NodeId origin_id) {
   for (const auto& [version, name] : logs_.at(origin_id).names_by_version) {
     evaluate_entry(get_entry(name, origin_id, version));
   }
+}
+
+void Catalog::add_revocation_candidates(std::string_view name) {
+  for (const StoredEntry& entry : get_entries(name)) {
+    if (const Publication* publication = get_valid_publication(entry))
+      revocation_candidates_.insert(publication->manifest->content_id);
+  }
+}
+
+std::set<ContentId> Catalog::take_revoked_contents() {
+  std::erase_if(revocation_candidates_,
+                [this](const ContentId& content_id) { return find_manifest(content_id) != nullptr; });
+  return std::exchange(revocation_candidates_, {});
+}
+
+bool Catalog::has_only_untrusted_publications() const {
+  bool has_publication = false;
+  for (const auto& [name, entries] : names_) {
+    for (const StoredEntry& entry : entries) {
+      if (get_manifest(*entry.record) == nullptr || entry.state == HoldingState::kRemoved) continue;
+      if (entry.is_key_trusted && entry.is_certified) return false;
+      has_publication = true;
+    }
+  }
+  return has_publication;
 }
 
 std::shared_ptr<const Manifest> Catalog::find_manifest(const ContentId& content_id) const {

@@ -60,6 +60,10 @@ class Catalog {
   /// Returns the trusted kHeld entries that were added since the last call.
   std::vector<CatalogChange> take_changes() { return std::exchange(changes_, {}); }
 
+  /// Returns the contents that have lost their last valid manifest since the last call, by a withdrawal or a
+  /// change of trust. The expiry of an unreachable origin's log revokes nothing.
+  std::set<ContentId> take_revoked_contents();
+
   /// Makes take_changes() return the log's entries again.
   void repeat_changes(NodeId origin_id);
 
@@ -86,6 +90,9 @@ class Catalog {
   /// Returns the first name under `name_prefix` that follows `after_name` and has any entry, or nullptr.
   [[nodiscard]] const std::string* find_next_name(const std::string& name_prefix,
                                                   const std::string& after_name) const;
+
+  /// Returns whether origins announce publications, and none of them is trusted and certified.
+  [[nodiscard]] bool has_only_untrusted_publications() const;
 
   [[nodiscard]] size_t get_name_count() const { return names_.size(); }
   [[nodiscard]] size_t get_entry_count() const { return entry_count_; }
@@ -121,6 +128,9 @@ class Catalog {
   /// Calls `visit` with each entry of the content, until it returns false.
   void visit_entries(const ContentId& content_id, const std::function<bool(const StoredEntry&)>& visit) const;
 
+  /// Call it before a change that can invalidate the publications of `name`.
+  void add_revocation_candidates(std::string_view name);
+
   std::optional<StoredEntry> intern_record(CatalogRecord record, SignatureCheck check);
   void evaluate_entry(StoredEntry& entry);
   void remove_entry(NameMap::iterator name, NodeId origin_id, uint64_t version);
@@ -131,6 +141,7 @@ class Catalog {
   std::set<std::pair<ContentId, std::string_view>> names_by_content_;  ///< The views are keys of `names_`.
   std::map<NodeId, Log> logs_;
   std::vector<CatalogChange> changes_;
+  std::set<ContentId> revocation_candidates_;
   size_t entry_count_ = 0;
   uint64_t revision_ = 0;
   Counters counters_;

@@ -147,6 +147,8 @@ class RoutingAgent::Implementation final : public FaceListener {
     for (const Tombstone& tombstone : std::exchange(received_tombstones_, {}))
       adopt_tombstone(now, tombstone);
     for (const CatalogChange& change : catalog_.take_changes()) report_change(now, change);
+    for (const ContentId& content_id : catalog_.take_revoked_contents())
+      delegate_->handle_content_revoked(now, content_id);
     const std::pair catalog_state(catalog_.get_revision(), queries_.has_loading_logs());
     if (std::exchange(reported_catalog_state_, catalog_state) != catalog_state || have_routes_changed) {
       delegate_->handle_routes_changed(now);
@@ -162,7 +164,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   void report_change(TimePoint now, const CatalogChange& change) {
     if (const auto* tombstone = std::get_if<Tombstone>(change.record.get())) {
       adopt_tombstone(now, *tombstone);
-      report_revocations(now, *tombstone);
+      send_tombstone_to_holders(*tombstone);
       return;
     }
     const auto& publication = std::get<Publication>(*change.record);
@@ -173,18 +175,13 @@ class RoutingAgent::Implementation final : public FaceListener {
     }
   }
 
-  void report_revocations(TimePoint now, const Tombstone& tombstone) {
-    std::set<ContentId> content_ids;
+  void send_tombstone_to_holders(const Tombstone& tombstone) {
     for (const NodeId origin_id : catalog_.list_logs()) {
       for (const CatalogEntry& entry : catalog_.find_entries(origin_id, tombstone.reference.name)) {
         const auto* publication = std::get_if<Publication>(&entry.record);
         if (publication == nullptr || !is_revoked_by(*publication->manifest, tombstone)) continue;
         if (entry.state != HoldingState::kRemoved) send_tombstone(origin_id, tombstone);
-        content_ids.insert(publication->manifest->content_id);
       }
-    }
-    for (const ContentId& content_id : content_ids) {
-      if (!catalog_.find_manifest(content_id)) delegate_->handle_content_revoked(now, content_id);
     }
   }
 
@@ -324,6 +321,11 @@ void RoutingAgent::answer_directory_request(TimePoint now, ByteSpan request,
 }
 
 TimePoint RoutingAgent::poll(TimePoint now) { return implementation_->poll(now); }
+
+std::vector<ServiceError> RoutingAgent::list_service_errors() const {
+  const Implementation& agent = *implementation_;
+  return rankcast::list_service_errors(*agent.faces_, agent.neighbors_, agent.routes_, agent.catalog_);
+}
 
 nlohmann::json RoutingAgent::get_status() const {
   const Implementation& agent = *implementation_;

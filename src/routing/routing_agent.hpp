@@ -7,6 +7,7 @@
 #include "content/trust_store.hpp"
 #include "face/face_table.hpp"
 #include "routing/publication.hpp"
+#include "routing/service_error.hpp"
 
 namespace rankcast {
 
@@ -24,7 +25,8 @@ class RoutingDelegate {
   /// A trusted tombstone has arrived. An origin stores it and deletes what it revokes.
   virtual void handle_tombstone(TimePoint /*now*/, const Tombstone& /*tombstone*/) {}
 
-  /// A tombstone has revoked the last name of the content. A router drops it from its caches.
+  /// The content has lost its last valid manifest, by a withdrawal or a change of trust. A router stops
+  /// serving it and erases it from its caches.
   virtual void handle_content_revoked(TimePoint /*now*/, const ContentId& /*content_id*/) {}
 };
 
@@ -52,6 +54,7 @@ class RoutingAgent {
   std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id);
 
   /// Returns whether an origin is reachable and the catalogs of all reachable origins are loaded.
+  /// While it is true, a router erases every cached content for which find_manifest() returns nullptr.
   [[nodiscard]] bool is_catalog_synchronized() const;
 
   /// Returns the number of reachable origins other than this node.
@@ -90,6 +93,9 @@ class RoutingAgent {
 
   /// Call it before Consumer::poll() and FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
+
+  /// Returns every reason why this node cannot serve. Health checks call it, so it must be fast.
+  [[nodiscard]] std::vector<ServiceError> list_service_errors() const;
 
   /// Returns an object with the keys "neighbors", "routes", "catalog" and "conflicts".
   [[nodiscard]] nlohmann::json get_status() const;

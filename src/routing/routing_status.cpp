@@ -1,5 +1,7 @@
 #include "routing/routing_status.hpp"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "routing/catalog_replicator.hpp"
@@ -61,7 +63,40 @@ json describe_routes(const FaceTable& faces, const DistanceVector& routes, const
   return rows;
 }
 
+std::vector<std::string> list_peers_with_wrong_key(const FaceTable& faces, const NeighborTable& neighbors) {
+  std::vector<std::string> addresses;
+  for (const auto& [address, face_id] : neighbors.get_peers()) {
+    const FaceInfo* face = faces.find_face(face_id);
+    if (face != nullptr && face->state == FaceState::kConnecting &&
+        face->handshake_error == HandshakeError::kWrongNetworkKey) {
+      addresses.push_back(address.to_string());
+    }
+  }
+  return addresses;
+}
+
 }  // namespace
+
+std::vector<ServiceError> list_service_errors(const FaceTable& faces, const NeighborTable& neighbors,
+                                              const DistanceVector& routes, const Catalog& catalog) {
+  std::vector<ServiceError> errors;
+  if (const auto addresses = list_peers_with_wrong_key(faces, neighbors);
+      !addresses.empty() && neighbors.get_neighbors().empty()) {
+    errors.push_back(
+        {"wrong_network_key", fmt::format("no neighbor is connected, and --network-key is refused by {}",
+                                          fmt::join(addresses, ", "))});
+  }
+  if (routes.list_remote_origins().empty() && !routes.is_reachable(faces.get_options().node_id)) {
+    errors.push_back(
+        {"no_route", fmt::format("no route to an origin ({} peers configured, {} neighbors connected)",
+                                 neighbors.get_peers().size(), neighbors.get_neighbors().size())});
+  }
+  if (catalog.has_only_untrusted_publications()) {
+    errors.push_back(
+        {"untrusted_catalog", "no published name in the catalog is valid under --trust and --network-key"});
+  }
+  return errors;
+}
 
 json make_routing_status(const FaceTable& faces, const NeighborTable& neighbors, const DistanceVector& routes,
                          const Catalog& catalog) {

@@ -5,8 +5,12 @@
 
 #include "routing/catalog.hpp"
 #include "routing/distance_vector.hpp"
+#include "routing/service_error.hpp"
 
 namespace rankcast {
+
+std::vector<ServiceError> list_service_errors(const FaceTable& faces, const NeighborTable& neighbors,
+                                              const DistanceVector& routes, const Catalog& catalog);
 
 nlohmann::json make_routing_status(const FaceTable& faces, const NeighborTable& neighbors,
                                    const DistanceVector& routes, const Catalog& catalog);

@@ -212,6 +212,26 @@ TEST_F(RoutingAgentTest, ContentIsRevokedWithItsLastName) {
   EXPECT_THAT(get_node(router).revoked_contents, Contains(content_id));
 }
 
+TEST_F(RoutingAgentTest, ContentIsRevokedWhenItsKeyLeavesTheTrustStore) {
+  run_for(1s);
+  EXPECT_THAT(get_agent(router).list_service_errors(), IsEmpty());
+  get_agent(router).set_trust_store({});
+  run_for(1s);
+  EXPECT_THAT(get_node(router).revoked_contents, ElementsAre(content_id));
+  EXPECT_THAT(get_agent(router).list_service_errors(),
+              ElementsAre(testing::Field(&ServiceError::reason, "untrusted_catalog")));
+}
+
+TEST_F(RoutingAgentTest, UnreachableOriginIsAServiceErrorAndRevokesNothing) {
+  run_for(1s);
+  EXPECT_THAT(get_agent(origin).list_service_errors(), IsEmpty());
+  stop_node(origin);
+  run_for(60s);
+  EXPECT_THAT(get_node(router).revoked_contents, IsEmpty());
+  EXPECT_THAT(get_agent(router).list_service_errors(),
+              ElementsAre(testing::Field(&ServiceError::reason, "no_route")));
+}
+
 TEST_F(RoutingAgentTest, ReturningOriginsLearnATombstoneWhoseHolderIsDown) {
   const HostId partitioned = add_holder_above(router);
   const HostId crashed = add_holder_above(router);
