@@ -202,6 +202,15 @@ size_t FaceTable::get_open_interest_count(FaceId face_id) const {
   return session == nullptr ? 0 : session->get_open_interest_count();
 }
 
+std::vector<std::pair<RequestId, GenerationKey>> FaceTable::list_open_interests(FaceId face_id) const {
+  std::vector<std::pair<RequestId, GenerationKey>> interests;
+  if (const Session* session = implementation_->find_session(face_id)) {
+    for (const auto& [request_id, open_interest] : session->get_open_interests())
+      interests.emplace_back(request_id, open_interest.interest.key);
+  }
+  return interests;
+}
+
 std::optional<RequestId> FaceTable::send_interest(FaceId face_id, const Interest& interest, uint64_t tag) {
   Session* session = implementation_->activate_session(face_id);
   return session == nullptr ? std::nullopt : session->send_interest(implementation_->now, interest, tag);

@@ -75,6 +75,7 @@ class FaceTable final : public Node {
 
   /// Returns the number of the neighbor's Interests that have not ended, answered or not.
   [[nodiscard]] size_t get_open_interest_count(FaceId face_id) const;
+  [[nodiscard]] std::vector<std::pair<RequestId, GenerationKey>> list_open_interests(FaceId face_id) const;
 
   /// Returns nullopt if the face has no session or too many open requests. The request ends when all of its
   /// slices have arrived, with a Nack, with abandon_request(), or with its session.

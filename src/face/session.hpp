@@ -56,6 +56,7 @@ class Session {
   [[nodiscard]] size_t get_message_backlog() const {
     return stream_senders_[kMessageStream].get_backlog_bytes();
   }
+  [[nodiscard]] const auto& get_open_interests() const { return sender_.get_interests(); }
   [[nodiscard]] size_t get_open_interest_count() const { return sender_.get_interests().size(); }
 
   /// Returns an estimate of the memory that the neighbor's requests occupy.
