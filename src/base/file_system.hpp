@@ -30,6 +30,10 @@ class File {
   virtual Result<> set_size(uint64_t size_bytes) = 0;
   virtual Result<FileStatus> get_status() = 0;
 
+  /// Makes the part of the range that is inside the file read as zeros. The default implementation writes
+  /// them.
+  virtual Result<> erase_range(uint64_t offset, size_t size_bytes);
+
   /// Makes the contents and size durable, but not the directory entry.
   virtual Result<> sync_data() = 0;
 

@@ -79,6 +79,12 @@ class PosixFile final : public File {
 
   Result<> sync_data() override { return check_system_call(::fdatasync(descriptor_.get()), "sync", path_); }
 
+  Result<> erase_range(uint64_t offset, size_t size_bytes) override {
+    const int result = ::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                   static_cast<off_t>(offset), static_cast<off_t>(size_bytes));
+    return result == 0 ? Result<>() : File::erase_range(offset, size_bytes);
+  }
+
   void start_writeback(uint64_t offset, uint64_t size_bytes) override {
     ::sync_file_range(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes),
                       SYNC_FILE_RANGE_WRITE);
