@@ -127,14 +127,29 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     progress_.verified_bytes += resumed_bytes;
   }
 
+  void handle_output_verified(TimePoint /*now*/) override { phase_ = Phase::kConfirming; }
+
   void handle_output_result(TimePoint /*now*/, Result<> result) override {
     if (result_) return;
     if (!result) result.error().message += "\n  fix the cause, then run the same command to resume";
-    result_ = std::move(result);
+    if (phase_ == Phase::kCommitting) {
+      result_ = std::move(result);
+      return;
+    }
+    // The content of a newer record can succeed, for example because it is smaller.
+    output_error_ = std::move(result.error());
+    phase_ = Phase::kConfirming;
+    consumer_.cancel_content(manifest_->content_id);
   }
 
  private:
   friend class FetchNode;
+
+  enum class Phase : uint8_t {
+    kTransferring,  ///< Includes the first resolution of the name.
+    kConfirming,    ///< The output is verified or has failed, but a path can still show a newer record.
+    kCommitting,    ///< The content can become visible at any time, so only the output can end the fetch.
+  };
 
   void resolve_name() {
     auto reference = parse_content_reference(name_);
@@ -142,28 +157,48 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
       result_ = tl::unexpected(reference.error());
       return;
     }
-    if (!reference->content_id) reference->content_id = output_->get_pinned_content_id();
-    resolver_.resolve_name(
-        *reference, [this](TimePoint now, Result<std::shared_ptr<const Manifest>> manifest) {
-          if (!manifest) {
-            fail_fetch(manifest.error().code, manifest.error().message);
-            return;
-          }
-          manifest_ = std::move(*manifest);
-          progress_.size_bytes = manifest_->size_bytes;
-          data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
-          last_progress_time_ = now;
-          output_->begin_content(now, manifest_, *this);
-        });
+    resolver_.resolve_name(*reference, std::bind_front(&Implementation::handle_record, this));
+  }
+
+  /// Runs for the first record of the name, and again for each newer one.
+  void handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest) {
+    if (result_ || phase_ == Phase::kCommitting) return;
+    if (!manifest) {
+      if (manifest_ && manifest.error().code == ErrorCode::kNotFound) output_->discard_content(now);
+      result_ = tl::unexpected(std::move(manifest.error()));
+      return;
+    }
+    const std::shared_ptr<const Manifest> previous_manifest = std::exchange(manifest_, std::move(*manifest));
+    if (previous_manifest) {
+      if (previous_manifest->content_id == manifest_->content_id) return;
+      consumer_.cancel_content(previous_manifest->content_id);
+    }
+    phase_ = Phase::kTransferring;
+    output_error_.reset();
+    progress_ = {.size_bytes = manifest_->size_bytes};
+    data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
+    last_progress_time_ = now;
+    output_->begin_content(now, manifest_, *this);
   }
 
   TimePoint poll_transfer(TimePoint now) {
-    const bool is_idle = paths_.is_paused() || output_->is_backlogged() || output_->is_committing();
+    const bool is_idle = paths_.is_paused() || output_->is_backlogged();
     if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
+    if (phase_ != Phase::kTransferring) paths_.handle_idle_fetch(now);
     apply_back_pressure();
     const TimePoint deadline = std::min({paths_.poll(now), resolver_.poll(now), consumer_.poll(now)});
-    if (result_ || output_->is_committing()) return deadline;
+    if (!result_ && phase_ == Phase::kConfirming && resolver_.is_record_confirmed()) finish_content(now);
+    if (result_ || phase_ == Phase::kCommitting) return deadline;
     return std::min({deadline, check_deadline(now), check_timeout(now)});
+  }
+
+  void finish_content(TimePoint now) {
+    if (output_error_) {
+      result_ = tl::unexpected(*output_error_);
+    } else {
+      phase_ = Phase::kCommitting;
+      output_->commit_content(now);
+    }
   }
 
   void reset_timeout(TimePoint now) {
@@ -202,6 +237,8 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     if (code == ErrorCode::kNotFound) outcome = "is not found";
     if (code == ErrorCode::kUntrusted) outcome = "has no trusted manifest";
     std::string message = fmt::format("{} {}: {}", name_, outcome, cause);
+    if (phase_ == Phase::kConfirming)
+      message += "\n  the paths have not confirmed that the record is current";
     for (PathIndex index = 0; index < paths_.get_path_count(); ++index) {
       const PathStatistics path = paths_.get_statistics(index);
       if (path.state == PathState::kRemoved || path.state == PathState::kStandby) continue;
@@ -216,11 +253,6 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     if (progress_.verified_bytes > 0) {
       message += fmt::format("\n  {} is verified; run the same command to resume",
                              format_fraction(progress_.verified_bytes, manifest_->size_bytes));
-    } else if (const auto content_id = output_->get_pinned_content_id(); content_id && !manifest_) {
-      message += fmt::format(
-          "\n  an interrupted fetch has pinned content {}; to resolve the name again, remove the "
-          ".rankcast-state file",
-          to_string(*content_id));
     }
     result_ = tl::unexpected(Error{code, std::move(message)});
   }
@@ -237,6 +269,8 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
   std::shared_ptr<const Manifest> manifest_;
   GenerationIndex data_generation_count_ = 0;
   FetchProgress progress_;
+  Phase phase_ = Phase::kTransferring;
+  std::optional<Error> output_error_;
   std::optional<Result<>> result_;
   std::optional<TimePoint> start_time_;
   TimePoint last_progress_time_;
@@ -275,13 +309,17 @@ void FetchNode::pause_fetch() { implementation_->paths_.pause_paths(); }
 void FetchNode::resume_fetch() { implementation_->paths_.resume_paths(); }
 
 void FetchNode::cancel_fetch() {
-  if (get_result() || implementation_->output_->is_committing()) return;
+  if (get_result() || is_committing()) return;
   implementation_->is_cancelled_ = true;
   implementation_->fail_fetch(ErrorCode::kOther,
                               fmt::format("the fetch of {} is cancelled", implementation_->name_));
 }
 
 const std::optional<Result<>>& FetchNode::get_result() const { return implementation_->result_; }
+
+bool FetchNode::is_committing() const {
+  return implementation_->phase_ == Implementation::Phase::kCommitting;
+}
 
 bool FetchNode::is_cancelled() const { return implementation_->is_cancelled_; }
 

@@ -57,7 +57,11 @@ class FetchNode final : public Node {
   [[nodiscard]] const std::optional<Result<>>& get_result() const;
   [[nodiscard]] bool is_cancelled() const;
 
-  /// Returns nullptr until the name is resolved.
+  /// Once it returns true, the content can no longer change, and cancel_fetch() has no effect.
+  [[nodiscard]] bool is_committing() const;
+
+  /// Returns nullptr until the name is resolved. A newer record replaces the manifest and resets the
+  /// progress.
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const;
   [[nodiscard]] const FetchProgress& get_progress() const;
   [[nodiscard]] const ConsumerCounters& get_counters() const;

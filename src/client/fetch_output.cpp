@@ -10,7 +10,7 @@ void CallbackOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest
   listener_ = &listener;
   missing_count_ = ContentLayout(manifest->size_bytes).get_data_generation_count();
   if (missing_count_ == 0) {
-    listener.handle_output_result(now, {});
+    listener.handle_output_verified(now);
   } else {
     listener.request_range(0, missing_count_);
   }
@@ -19,7 +19,7 @@ void CallbackOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest
 void CallbackOutput::handle_generation(TimePoint now, GenerationIndex index,
                                        std::shared_ptr<const Generation> generation) {
   callback_(index, *generation);
-  if (--missing_count_ == 0) listener_->handle_output_result(now, {});
+  if (--missing_count_ == 0) listener_->handle_output_verified(now);
 }
 
 }  // namespace rankcast

@@ -25,7 +25,10 @@ class FetchOutputListener {
   /// Reports local work, which resets the timeout. It has found `resumed_bytes` more of the content on disk.
   virtual void handle_output_progress(TimePoint now, uint64_t resumed_bytes) = 0;
 
-  /// Ends the fetch.
+  /// The output has the whole content, and waits for FetchOutput::commit_content().
+  virtual void handle_output_verified(TimePoint now) = 0;
+
+  /// Reports the end of the commit, or a failure at any time. The output is idle afterwards.
   virtual void handle_output_result(TimePoint now, Result<> result) = 0;
 };
 
@@ -33,10 +36,8 @@ class FetchOutput {
  public:
   virtual ~FetchOutput() = default;
 
-  /// Returns the content that an interrupted fetch of the same name had resolved.
-  [[nodiscard]] virtual std::optional<ContentId> get_pinned_content_id() const { return std::nullopt; }
-
-  /// Called once, with a trusted manifest. The output requests the generations that it lacks.
+  /// The output abandons any earlier content, and requests the generations of `manifest` that it lacks. It
+  /// may be called at any time before commit_content().
   virtual void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                              FetchOutputListener& listener) = 0;
 
@@ -44,17 +45,20 @@ class FetchOutput {
   virtual void handle_generation(TimePoint now, GenerationIndex index,
                                  std::shared_ptr<const Generation> generation) = 0;
 
+  /// Makes the verified content visible. Only the output can end the fetch afterwards.
+  virtual void commit_content(TimePoint now) = 0;
+
+  /// The content is withdrawn, so no later fetch can use what the output has stored.
+  virtual void discard_content(TimePoint /*now*/) {}
+
   /// While it returns true, no further generation starts.
   [[nodiscard]] virtual bool is_backlogged() const { return false; }
 
   /// While it returns true, the fetch waits for the output and not for the network, so it cannot time out.
   [[nodiscard]] virtual bool has_pending_work() const { return false; }
-
-  /// Once it returns true, the content can become visible at any time, so only the output can end the fetch.
-  [[nodiscard]] virtual bool is_committing() const { return false; }
 };
 
-/// Passes each data generation to a function and stores nothing.
+/// Passes each data generation to a function and stores nothing. Indexes repeat if the content changes.
 class CallbackOutput final : public FetchOutput {
  public:
   using Callback = std::function<void(GenerationIndex, const Generation&)>;
@@ -65,6 +69,7 @@ class CallbackOutput final : public FetchOutput {
                      FetchOutputListener& listener) override;
   void handle_generation(TimePoint now, GenerationIndex index,
                          std::shared_ptr<const Generation> generation) override;
+  void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
 
  private:
   Callback callback_;

@@ -9,15 +9,15 @@ namespace rankcast {
 
 class FileOutput : public FetchOutput {
  public:
-  /// Removes the staging files if they hold no data. It blocks, so call it after the executor has stopped.
-  virtual void remove_empty_staging() = 0;
+  /// Removes the staging file if it is empty or discarded. It blocks, so call it after the executor has
+  /// stopped.
+  virtual void remove_unused_staging() = 0;
 };
 
-/// Opens and locks the staging files for a fetch of `name`. It blocks, so call it before the node runs.
+/// Opens and locks the staging file. It blocks, so call it before the node runs.
 /// The output needs PayloadMode::kIncluded, and uses the executor's queues 0 to kFileOutputQueueCount - 1.
 Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Executor& executor,
-                                                     const std::filesystem::path& output_path,
-                                                     const std::string& name);
+                                                     const std::filesystem::path& output_path);
 
 inline constexpr size_t kFileOutputQueueCount = 3;
 

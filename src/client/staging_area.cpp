@@ -1,5 +1,9 @@
 #include "client/staging_area.hpp"
 
+#include <utility>
+
+#include "base/identifiers.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -29,52 +33,29 @@ StagingArea::StagingArea(FileSystem& file_system, const std::filesystem::path& o
     : file_system_(&file_system),
       output_path_(output_path),
       directory_(output_path.has_parent_path() ? output_path.parent_path() : "."),
-      state_path_(make_staging_path(output_path, ".rankcast-state")),
       data_path_(make_staging_path(output_path, ".rankcast-part")) {}
 
 Result<StagingArea> StagingArea::open(FileSystem& file_system, const std::filesystem::path& output_path) {
   RANKCAST_RETURN_IF_ERROR(check_output_path(file_system, output_path));
   StagingArea area(file_system, output_path);
-  // The first lock prevents opening a data file that its owner is about to rename. The second one excludes a
-  // fetch that has locked a state file after its removal.
-  RANKCAST_RETURN_IF_ERROR(area.open_state_file());
   RANKCAST_RETURN_IF_ERROR(area.open_data_file());
+  // Staging format 1 has a second file, which a resumed fetch does not need.
+  std::ignore = file_system.remove_file(make_staging_path(output_path, ".rankcast-state"));
   std::ignore = area.open_existing_output();
   return area;
 }
 
-Result<std::shared_ptr<File>> StagingArea::open_locked_file(const std::filesystem::path& path) const {
-  auto file = file_system_->open_file(path, OpenMode::kReadWriteOrCreate);
+Result<> StagingArea::open_data_file() {
+  const auto file = file_system_->open_file(data_path_, OpenMode::kReadWriteOrCreate);
   RANKCAST_RETURN_IF_ERROR(file);
-  const auto is_locked = (*file)->try_lock();
+  data_file_ = *file;
+  const auto is_locked = data_file_->try_lock();
   RANKCAST_RETURN_IF_ERROR(is_locked);
-  if (!*is_locked) {
+  // The previous owner can have renamed the file to the output between the two calls above.
+  if (!*is_locked || !check_data_file_identity(data_path_)) {
     return make_error(ErrorCode::kIo, "another fetch is writing {}; wait for it or choose another output",
                       output_path_.string());
   }
-  return file;
-}
-
-Result<> StagingArea::open_state_file() {
-  const auto file = open_locked_file(state_path_);
-  RANKCAST_RETURN_IF_ERROR(file);
-  state_file_ = *file;
-  Bytes bytes(kMaxStagingStateBytes);
-  const auto size_bytes = state_file_->read_at(0, bytes);
-  RANKCAST_RETURN_IF_ERROR(size_bytes);
-  const auto state = parse_staging_state(ByteSpan(bytes).first(*size_bytes));
-  if (!state) {
-    return make_error(ErrorCode::kIo, "cannot resume from {}: {}; upgrade rankcast or remove the file",
-                      state_path_.string(), state.error().message);
-  }
-  initial_state_ = *state;
-  return {};
-}
-
-Result<> StagingArea::open_data_file() {
-  const auto file = open_locked_file(data_path_);
-  RANKCAST_RETURN_IF_ERROR(file);
-  data_file_ = *file;
   const auto status = data_file_->get_status();
   RANKCAST_RETURN_IF_ERROR(status);
   initial_size_bytes_ = status->size_bytes;
@@ -98,20 +79,16 @@ Result<> StagingArea::keep_existing_output() const {
   if (*status != existing_output_status_) {
     return make_error(ErrorCode::kIo, "{} has changed during the fetch", output_path_.string());
   }
-  RANKCAST_RETURN_IF_ERROR(remove_if_empty());
+  RANKCAST_RETURN_IF_ERROR(remove_data_file());
   return file_system_->sync_directory(directory_);
 }
 
-Result<> StagingArea::save_state(const StagingState& state) const {
-  const Bytes bytes = encode_staging_state(state);
-  RANKCAST_RETURN_IF_ERROR(state_file_->write_at(0, bytes));
-  RANKCAST_RETURN_IF_ERROR(state_file_->set_size(bytes.size()));
-  RANKCAST_RETURN_IF_ERROR(state_file_->sync_data());
-  return file_system_->sync_directory(directory_);
+Result<uint64_t> StagingArea::prepare_data_file(uint64_t /*size_bytes*/) {
+  return data_file_->get_status().map([](const FileStatus& status) { return status.size_bytes; });
 }
 
-Result<> StagingArea::check_file_identity(File& file, const std::filesystem::path& path) const {
-  const auto file_status = file.get_status();
+Result<> StagingArea::check_data_file_identity(const std::filesystem::path& path) const {
+  const auto file_status = data_file_->get_status();
   RANKCAST_RETURN_IF_ERROR(file_status);
   const auto path_status = file_system_->get_status(path);
   RANKCAST_RETURN_IF_ERROR(path_status);
@@ -119,11 +96,16 @@ Result<> StagingArea::check_file_identity(File& file, const std::filesystem::pat
   return make_error(ErrorCode::kIo, "{} has been removed or replaced during the fetch", path.string());
 }
 
-Result<> StagingArea::remove_own_file(File& file, const std::filesystem::path& path) const {
-  return check_file_identity(file, path) ? file_system_->remove_file(path) : Result<>{};
+Result<> StagingArea::remove_data_file() const {
+  return check_data_file_identity(data_path_) ? file_system_->remove_file(data_path_) : Result<>{};
 }
 
-Result<> StagingArea::sync_data() const {
+Result<> StagingArea::sync_data() {
+  RANKCAST_RETURN_IF_ERROR(sync_data_file());
+  return std::exchange(is_directory_synced_, true) ? Result<>{} : file_system_->sync_directory(directory_);
+}
+
+Result<> StagingArea::sync_data_file() const {
   Result<> result = data_file_->sync_data();
   // After a failed sync, the page cache can return bytes that are not on disk, and a second sync succeeds.
   // A resumed fetch would accept those bytes.
@@ -132,25 +114,24 @@ Result<> StagingArea::sync_data() const {
 }
 
 Result<> StagingArea::commit_output(uint64_t size_bytes) const {
-  if (initial_size_bytes_ > size_bytes) RANKCAST_RETURN_IF_ERROR(data_file_->set_size(size_bytes));
-  RANKCAST_RETURN_IF_ERROR(sync_data());
-  RANKCAST_RETURN_IF_ERROR(check_file_identity(*data_file_, data_path_));
+  const auto status = data_file_->get_status();
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (status->size_bytes > size_bytes) RANKCAST_RETURN_IF_ERROR(data_file_->set_size(size_bytes));
+  RANKCAST_RETURN_IF_ERROR(sync_data_file());
+  RANKCAST_RETURN_IF_ERROR(check_data_file_identity(data_path_));
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(data_path_, output_path_));
   // No system call renames a descriptor, so the file can also be replaced between the check and the rename.
-  if (auto result = check_file_identity(*data_file_, output_path_); !result) {
+  if (auto result = check_data_file_identity(output_path_); !result) {
     std::ignore = file_system_->rename_file(output_path_, data_path_);
     return result;
   }
-  RANKCAST_RETURN_IF_ERROR(remove_own_file(*state_file_, state_path_));
   return file_system_->sync_directory(directory_);
 }
 
 Result<> StagingArea::remove_if_empty() const {
   const auto status = data_file_->get_status();
   RANKCAST_RETURN_IF_ERROR(status);
-  if (status->size_bytes > 0) return {};
-  RANKCAST_RETURN_IF_ERROR(remove_own_file(*data_file_, data_path_));
-  return remove_own_file(*state_file_, state_path_);
+  return status->size_bytes == 0 ? remove_data_file() : Result<>{};
 }
 
 }  // namespace rankcast

@@ -65,8 +65,7 @@ void validate_rate_limit(std::optional<double> rate_limit_bps) {
 FetchSession::FetchSession(EventLoop& loop, FetchOptions options, const std::filesystem::path& output_path)
     : loop_(&loop),
       executor_(loop, kFileOutputQueueCount),
-      output_(unwrap_result(
-          open_file_output(file_system_, executor_, resolve_output_path(output_path), options.name))),
+      output_(unwrap_result(open_file_output(file_system_, executor_, resolve_output_path(output_path)))),
       node_(std::move(options), *output_),
       connector_(loop, node_) {}
 
@@ -84,7 +83,7 @@ FetchSession::FetchSession(EventLoop& loop, const Options& options)
 
 FetchSession::~FetchSession() {
   executor_.stop_threads();
-  output_->remove_empty_staging();
+  output_->remove_unused_staging();
 }
 
 Outcome FetchSession::run_fetch() {

@@ -75,6 +75,8 @@ class Resolver::Implementation final : public FaceListener {
 
   void cancel_operation() { handler_ = nullptr; }
 
+  [[nodiscard]] bool is_record_confirmed() const { return is_complete_ && !handler_; }
+
   TimePoint poll(TimePoint now) {
     if (!handler_) return kNoDeadline;
     update_paths();
@@ -251,6 +253,8 @@ void Resolver::resolve_name(const ContentReference& reference, ManifestHandler h
         }));
       });
 }
+
+bool Resolver::is_record_confirmed() const { return implementation_->is_record_confirmed(); }
 
 void Resolver::describe_name(const ContentReference& reference, ListingHandler handler) {
   implementation_->start_operation({.operation = DirectoryOperation::kDescribe, .reference = reference},

@@ -21,6 +21,9 @@ class Resolver {
   /// Delivers the first trusted manifest that matches `reference`, or kNotFound, or kUntrusted.
   void resolve_name(const ContentReference& reference, ManifestHandler handler);
 
+  /// Returns whether a fetch may commit the manifest that resolve_name() has delivered last.
+  [[nodiscard]] bool is_record_confirmed() const;
+
   /// Delivers every publication that matches `reference`, with its holders, or kNotFound, or kUntrusted. With
   /// an empty trust store, this and list_names() accept any key whose signature is valid.
   void describe_name(const ContentReference& reference, ListingHandler handler);

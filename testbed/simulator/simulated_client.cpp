@@ -163,8 +163,7 @@ const ContentObject& SimulatedClient::get_object() const {
 Result<std::unique_ptr<FetchOutput>> SimulatedClient::create_output() {
   if (disk_) {
     check_output_file();
-    return open_file_output(*disk_, get_context().network.get_executor(get_host_id()), kSimulatedOutputPath,
-                            get_object().name);
+    return open_file_output(*disk_, get_context().network.get_executor(get_host_id()), kSimulatedOutputPath);
   }
   output_checker_.emplace(get_object());
   return std::make_unique<CallbackOutput>(std::bind_front(&SimulatedClient::check_generation, this));

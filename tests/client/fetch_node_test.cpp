@@ -1,4 +1,5 @@
 // Timeouts, errors, pausing and restarts of a fetch, with payload bytes, in virtual time.
+#include "client/disk_tasks.hpp"
 #include "client/file_output.hpp"
 #include "tests/client/fetch_fixture.hpp"
 
@@ -18,7 +19,7 @@ class FetchNodeTest : public FetchFixture {
   void start_file_fetch() {
     network.stop_node(client_host);
     file_output.reset();
-    file_output = open_file_output(disk, network.get_executor(client_host), "/output", options.name).value();
+    file_output = open_file_output(disk, network.get_executor(client_host), "/output").value();
     start_fetch(file_output.get());
   }
 
@@ -127,7 +128,7 @@ TEST_F(FetchNodeTest, CancellationStopsTheSender) {
 TEST_F(FetchNodeTest, NeverReportsCancellationOfAVisibleOutput) {
   add_path(200);
   start_file_fetch();
-  ASSERT_TRUE(network.run_until([&] { return file_output->is_committing(); }, 10s));
+  ASSERT_TRUE(network.run_until([&] { return fetch->is_committing(); }, 10s));
   fetch->cancel_fetch();
   EXPECT_TRUE(wait_for_result());
 }
@@ -168,16 +169,25 @@ TEST_F(FetchNodeTest, UsesAlternateRouterIfTheFirstSendsCorruptData) {
   EXPECT_GT(fetch->get_counters().verification_failures, 0);
 }
 
-/// A disk on which no operation ever completes.
+/// A disk on which no write ever completes.
 class StalledExecutor final : public Executor {
-  void submit_task(size_t /*queue_index*/, std::function<void()> /*work*/,
-                   std::function<void(TimePoint)> /*completion*/) override {}
+ public:
+  explicit StalledExecutor(Executor& executor) : executor_(&executor) {}
+
+  void submit_task(size_t queue_index, std::function<void()> work,
+                   std::function<void(TimePoint)> completion) override {
+    if (queue_index == static_cast<size_t>(DiskQueue::kWrite)) return;
+    executor_->submit_task(queue_index, std::move(work), std::move(completion));
+  }
+
+ private:
+  Executor* executor_;
 };
 
 TEST_F(FetchNodeTest, StopsRequestingButDoesNotTimeOutWhileTheDiskIsStalled) {
   add_path();
-  StalledExecutor executor;
-  file_output = open_file_output(disk, executor, "/output", options.name).value();
+  StalledExecutor executor(network.get_executor(client_host));
+  file_output = open_file_output(disk, executor, "/output").value();
   start_fetch(file_output.get());
   network.run_for(60s);
   EXPECT_FALSE(fetch->get_result().has_value());

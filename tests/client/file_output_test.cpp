@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/random.hpp"
-#include "client/staging_state.hpp"
 #include "coding/generation.hpp"
 #include "content/hash_tree.hpp"
 #include "content/manifest.hpp"
@@ -60,11 +59,18 @@ struct Content {
 /// Answers the requests of an output from memory, slightly out of order.
 class FakeFetch final : public Node, public FetchOutputListener {
  public:
-  FakeFetch(const Content& content, FetchOutput& output) : content_(&content), output_(&output) {
-    output.begin_content({}, content.manifest, *this);
+  FakeFetch(const Content& content, FetchOutput& output) : output_(&output) { begin_content({}, content); }
+
+  void begin_content(TimePoint now, const Content& content) {
+    content_ = &content;
+    requests_.clear();
+    requested_generations.clear();
+    is_verified = false;
+    output_->begin_content(now, content.manifest, *this);
   }
 
   TimePoint poll(TimePoint now, DatagramSink& /*sink*/) override {
+    if (is_confirmed && std::exchange(is_verified, false)) output_->commit_content(now);
     if (requests_.empty() || output_->is_backlogged() || result) return kNoDeadline;
     std::swap(requests_.front(), requests_[random_.sample_below(std::min<size_t>(3, requests_.size()))]);
     const GenerationIndex index = requests_.front();
@@ -86,35 +92,53 @@ class FakeFetch final : public Node, public FetchOutputListener {
   void request_hash_page(GenerationIndex index) override { requests_.push_front(index); }
   void handle_datagram(TimePoint /*now*/, const NetworkPath& /*path*/, ByteSpan /*datagram*/) override {}
   void handle_output_progress(TimePoint /*now*/, uint64_t /*resumed_bytes*/) override {}
+  void handle_output_verified(TimePoint /*now*/) override { is_verified = true; }
   void handle_output_result(TimePoint /*now*/, Result<> output_result) override { result = output_result; }
 
   std::vector<GenerationIndex> requested_generations;
   std::optional<Result<>> result;
+  bool is_verified = false;
+  bool is_confirmed = false;
 
  private:
-  const Content* content_;
+  const Content* content_ = nullptr;
   FetchOutput* output_;
   std::deque<GenerationIndex> requests_;
   Random random_{1};
 };
 
+/// A fetch whose record is not confirmed until finish_fetch().
+struct RunningFetch {
+  Result<> start_fetch(FileSystem& disk, const Content& content) {
+    const testbed::HostId host = network.add_host();
+    auto opened_output = open_file_output(disk, network.get_executor(host), kOutputPath);
+    RANKCAST_RETURN_IF_ERROR(opened_output);
+    output = std::move(*opened_output);
+    fetch = std::make_unique<FakeFetch>(content, *output);
+    network.start_node(host, *fetch);
+    return {};
+  }
+
+  Result<> finish_fetch() {
+    fetch->is_confirmed = true;
+    EXPECT_TRUE(network.run_until([&] { return fetch->result.has_value(); }, 10s));
+    return fetch->result.value();
+  }
+
+  testbed::Network network;
+  std::unique_ptr<FileOutput> output;
+  std::unique_ptr<FakeFetch> fetch;
+};
+
 /// One client machine.
 struct Machine {
   Result<> fetch_content(const Content& content) {
-    testbed::Network network;
-    const testbed::HostId host = network.add_host();
-    const auto output = open_file_output(disk, network.get_executor(host), kOutputPath, kName);
-    RANKCAST_RETURN_IF_ERROR(output);
-    FakeFetch fetch(content, **output);
-    network.start_node(host, fetch);
-    EXPECT_TRUE(network.run_until([&] { return fetch.result.has_value(); }, 10s));
-    requested_generations = fetch.requested_generations;
+    RunningFetch run;
+    RANKCAST_RETURN_IF_ERROR(run.start_fetch(disk, content));
+    Result<> result = run.finish_fetch();
+    requested_generations = run.fetch->requested_generations;
     std::ranges::sort(requested_generations);
-    return fetch.result.value();
-  }
-
-  Result<std::unique_ptr<FileOutput>> open_output(const std::string& path, const std::string& name = kName) {
-    return open_file_output(disk, idle_network.get_executor(idle_network.add_host()), path, name);
+    return result;
   }
 
   void expect_exact_resume(const Content& content) {
@@ -133,7 +157,6 @@ struct Machine {
   }
 
   testbed::SimulatedFileSystem disk;
-  testbed::Network idle_network;
   std::vector<GenerationIndex> requested_generations;
 };
 
@@ -155,13 +178,13 @@ TEST_F(FileOutputTest, WritesBoundarySizesDurably) {
 
 TEST_F(FileOutputTest, SurvivesPowerLossAtEveryOperation) {
   size_t interrupted_count = 0;
-  for (uint64_t seed = 0; seed < 160; ++seed) {
+  for (uint64_t seed = 0; seed < 240; ++seed) {
     SCOPED_TRACE(seed);
     Machine machine;
     ASSERT_TRUE(machine.disk.write_file(kOutputPath, old_output));
     uint64_t operation_count = 0;
     machine.disk.set_fault_injector([&](DiskOperation /*operation*/, const std::filesystem::path& /*path*/) {
-      return operation_count++ >= seed / 5 ? DiskFault::kIoError : DiskFault::kNone;
+      return operation_count++ >= seed / 10 ? DiskFault::kIoError : DiskFault::kNone;
     });
     if (!machine.fetch_content(content)) ++interrupted_count;
     machine.disk.cut_power(seed);
@@ -171,7 +194,7 @@ TEST_F(FileOutputTest, SurvivesPowerLossAtEveryOperation) {
     machine.expect_exact_resume(content);
   }
   EXPECT_GT(interrupted_count, 100);
-  EXPECT_LT(interrupted_count, 160) << "the seeds do not reach the last operation";
+  EXPECT_LT(interrupted_count, 240) << "the seeds do not reach the last operation";
 }
 
 TEST_F(FileOutputTest, RefetchesOnlyDamagedGenerationsAcrossHashPages) {
@@ -229,7 +252,7 @@ TEST_F(FileOutputTest, ResumesContentWithoutHashPage) {
 
 TEST_F(FileOutputTest, ReplacesLongerStagingOfOtherContent) {
   ASSERT_TRUE(disk.write_file(kDataPath, Content(9 * kGenerationBytes, 2).bytes));
-  ASSERT_TRUE(disk.write_file(kStatePath, encode_staging_state({"/another/and/longer/name", {}})));
+  ASSERT_TRUE(disk.write_file(kStatePath, as_byte_span("RKCSTAGE")));
   expect_exact_resume(content);
 }
 
@@ -241,8 +264,7 @@ TEST_F(FileOutputTest, ResumesAfterFullDiskWithSpaceForTheRestOnly) {
     ASSERT_FALSE(result);
     EXPECT_EQ(result.error().code, ErrorCode::kIo);
     EXPECT_THAT(result.error().message, HasSubstr("No space left"));
-    EXPECT_THAT(disk.list_directory("/").value(),
-                ElementsAre("output", "output.rankcast-part", "output.rankcast-state"));
+    EXPECT_THAT(disk.list_directory("/").value(), ElementsAre("output", "output.rankcast-part"));
     EXPECT_EQ(disk.read_file(kOutputPath).value(), old_output);
   }
   disk.set_capacity(content.bytes.size() + (3 * 4096));
@@ -286,43 +308,77 @@ TEST_F(FileOutputTest, DetectsLostWrites) {
   EXPECT_FALSE(disk.read_file(kOutputPath));
 }
 
-TEST_F(FileOutputTest, PinsContentOfTheSameNameAcrossPowerLoss) {
-  inject_fault(DiskOperation::kSyncData, kDataPath, DiskFault::kIoError);
-  ASSERT_FALSE(fetch_content(content));
-  disk.cut_power();
-  EXPECT_EQ(open_output(kOutputPath).value()->get_pinned_content_id(), content.manifest->content_id);
-  EXPECT_EQ(open_output(kOutputPath, "/other").value()->get_pinned_content_id(), std::nullopt);
+TEST_F(FileOutputTest, SwitchesContentAtAnyTimeBeforeTheCommit) {
+  for (const size_t size_bytes : {size_t{0}, size_t{100}, content.bytes.size(), 8 * kGenerationBytes}) {
+    const Content new_content(size_bytes, 2);
+    bool was_verified = false;
+    for (size_t operation_limit = 0; !was_verified; ++operation_limit) {
+      SCOPED_TRACE(fmt::format("{} bytes after {} operations", size_bytes, operation_limit));
+      Machine machine;
+      ASSERT_TRUE(machine.disk.write_file(kDataPath, ByteSpan(content.bytes).first(2 * kGenerationBytes)));
+      size_t operation_count = 0;
+      machine.disk.set_fault_injector(
+          [&](DiskOperation /*operation*/, const std::filesystem::path& /*path*/) {
+            ++operation_count;
+            return DiskFault::kNone;
+          });
+      RunningFetch run;
+      ASSERT_TRUE(run.start_fetch(machine.disk, content));
+      run.network.run_until([&] { return operation_count >= operation_limit || run.fetch->is_verified; },
+                            10s);
+      was_verified = run.fetch->is_verified;
+      run.fetch->begin_content(run.network.get_time(), new_content);
+      ASSERT_TRUE(run.finish_fetch());
+      EXPECT_TRUE(machine.disk.read_file(kOutputPath) == new_content.bytes);
+      EXPECT_THAT(machine.disk.list_directory("/").value(), ElementsAre("output"));
+    }
+  }
+}
+
+TEST_F(FileOutputTest, CommitsOnlyWhenPermitted) {
+  for (const Content& new_content : {content, content, Content(0)}) {
+    const Bytes previous_output = disk.read_file(kOutputPath).value_or(old_output);
+    RunningFetch run;
+    ASSERT_TRUE(run.start_fetch(disk, new_content));
+    run.network.run_for(10s);
+    EXPECT_TRUE(run.fetch->is_verified);
+    EXPECT_FALSE(run.fetch->result.has_value());
+    EXPECT_TRUE(disk.read_file(kOutputPath).value_or(old_output) == previous_output);
+    EXPECT_TRUE(run.finish_fetch());
+  }
+}
+
+TEST_F(FileOutputTest, KeepsCurrentOutputAfterStagingAStaleRecord) {
+  ASSERT_TRUE(disk.write_file(kOutputPath, content.bytes));
+  const Content stale_content(content.bytes.size(), 2);
+  RunningFetch run;
+  ASSERT_TRUE(run.start_fetch(disk, stale_content));
+  run.network.run_for(10s);
+  run.fetch->begin_content(run.network.get_time(), content);
+  ASSERT_TRUE(run.finish_fetch());
+  EXPECT_THAT(run.fetch->requested_generations, ElementsAre());
+  EXPECT_TRUE(disk.read_file(kOutputPath) == content.bytes);
+  EXPECT_THAT(disk.list_directory("/").value(), ElementsAre("output"));
+}
+
+TEST_F(FileOutputTest, RemovesDiscardedContent) {
+  RunningFetch run;
+  ASSERT_TRUE(run.start_fetch(disk, content));
+  ASSERT_TRUE(run.network.run_until([&] { return !disk.read_file(kDataPath)->empty(); }, 10s));
+  run.output->discard_content(run.network.get_time());
+  run.network.run_for(10s);
+  run.output->remove_unused_staging();
+  EXPECT_THAT(disk.list_directory("/").value(), ElementsAre());
 }
 
 TEST_F(FileOutputTest, RefusesSecondFetchToTheSameOutput) {
-  auto first_output = open_output(kOutputPath).value();
+  RunningFetch first_run;
+  ASSERT_TRUE(first_run.start_fetch(disk, content));
   const Result<> result = fetch_content(content);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr("another fetch is writing /output"));
-  first_output.reset();
+  first_run.output.reset();
   expect_exact_resume(content);
-}
-
-TEST_F(FileOutputTest, RefusesStateOfLaterVersionAndKeepsIt) {
-  Bytes state{'R', 'K', 'C', 'S', 'T', 'A', 'G', 'E', 0, 2};
-  ByteWriter(state).write_bytes(compute_sha256(state));
-  ASSERT_TRUE(disk.write_file(kStatePath, state));
-  const Result<> result = fetch_content(content);
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("version is 2"));
-  EXPECT_EQ(disk.read_file(kStatePath).value(), state);
-}
-
-TEST(StagingStateTest, IgnoresEveryDamagedOrTruncatedFile) {
-  const StagingState state{kName, {{1, 2, 3}}};
-  const Bytes bytes = encode_staging_state(state);
-  EXPECT_EQ(parse_staging_state(bytes).value(), state);
-  for (size_t offset = 0; offset < bytes.size(); ++offset) {
-    Bytes damaged_bytes = bytes;
-    damaged_bytes[offset] ^= 1;
-    EXPECT_EQ(parse_staging_state(damaged_bytes).value(), std::nullopt);
-    EXPECT_EQ(parse_staging_state(ByteSpan(bytes).first(offset)).value(), std::nullopt);
-  }
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ from harness import RANKCAST, SOURCE_DIRECTORY, Keys, run_command, run_rankcast,
 
 GENERATION_BYTES = 256 * 1024
 SIZE_BYTES = 24 * GENERATION_BYTES
-STAGING_FILES = ["output.rankcast-part", "output.rankcast-state"]
+STAGING_FILES = ["output.rankcast-part"]
 STAGING_FIXTURE = SOURCE_DIRECTORY / "tests/client/fixtures/staging-v1"
 
 
@@ -88,14 +88,11 @@ def test_staging_of_format_version_1_is_resumed(network, router):
     assert report["resumed_bytes"] == GENERATION_BYTES
 
 
-def test_staging_of_format_version_1_pins_its_content(network, router):
+def test_staging_of_other_content_is_replaced(network, router):
     content = network.publish_content(1000, "/fixture/patch")
     directory = shutil.copytree(STAGING_FIXTURE, network.make_path("fetch"))
-    fetch = network.start_fetch(content, [router], output_path=directory / "output")
-    fetch.wait_for_exit(4)
-    assert "an interrupted fetch has pinned content" in fetch.read_stderr()
-    (directory / STAGING_FILES[1]).unlink()
-    assert network.fetch_content(content, [router], output_path=fetch.output_path)["resumed_bytes"] == 0
+    assert network.fetch_content(content, [router], output_path=directory / "output")["resumed_bytes"] == 0
+    assert os.listdir(directory) == ["output"]
 
 
 def test_timeout_keeps_existing_output_until_a_fetch_succeeds(network, router, content):

@@ -1,0 +1,195 @@
+#include "client/staging_pipeline.hpp"
+
+#include "coding/generation.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxQueuedWrites = 16;
+
+/// Exceeds the consumer's window. It is finite so that a gap that the scan finds is filled soon, and the
+/// content hash can advance past it.
+constexpr size_t kMaxRequestedGenerations = 256;
+constexpr size_t kMaxScannedPages = 8;
+
+/// Each task also starts the writeback of its range. A larger value saves thread wake-ups and disk requests,
+/// but leaves more work after the last packet.
+constexpr GenerationIndex kGenerationsPerHashTask = 16;
+
+/// Older generations have been written back. Reusing their page cache costs less than growing it.
+constexpr GenerationIndex kCachedGenerations = 256;
+
+/// Bounds the transfer that a power loss discards.
+constexpr Duration kSyncInterval = 1s;
+
+constexpr uint64_t get_offset(GenerationIndex index) { return uint64_t{index} * kGenerationBytes; }
+
+}  // namespace
+
+StagingPipeline::StagingPipeline(StagingArea& staging, DiskTasks& tasks, const Manifest& manifest,
+                                 FetchOutputListener& listener, DiskTasks::Completion completion)
+    : staging_(&staging),
+      tasks_(&tasks),
+      manifest_(manifest),
+      layout_(manifest.size_bytes),
+      listener_(&listener),
+      completion_(std::move(completion)),
+      is_stored_(layout_.get_data_generation_count()) {
+  auto staged_bytes = std::make_shared<uint64_t>();
+  run_task(
+      DiskQueue::kScanAndCommit,
+      [this, staged_bytes] {
+        return staging_->prepare_data_file(manifest_.size_bytes).map([&](uint64_t value) {
+          *staged_bytes = value;
+        });
+      },
+      [this, staged_bytes](TimePoint now) {
+        const GenerationIndex count = layout_.get_data_generation_count();
+        scan_end_ = *staged_bytes >= manifest_.size_bytes ? count : *staged_bytes / kGenerationBytes;
+        if (scan_end_ < count) missing_ranges_[scan_end_] = count;
+        next_sync_time_ = now + kSyncInterval;
+      });
+}
+
+void StagingPipeline::handle_generation(GenerationIndex index, std::shared_ptr<const Generation> generation) {
+  if (layout_.is_hash_page(index)) {
+    scan_generations(scanned_pages_.at(index), generation->get_bytes());
+    return;
+  }
+  --requested_count_;
+  ++queued_write_count_;
+  run_task(
+      DiskQueue::kWrite,
+      [this, index, generation = std::move(generation)] {
+        return staging_->get_data_file().write_at(get_offset(index), generation->get_bytes());
+      },
+      [this, index](TimePoint now) {
+        --queued_write_count_;
+        is_stored_[index] = true;
+        if (now >= next_sync_time_) start_sync();
+      });
+}
+
+bool StagingPipeline::is_backlogged() const { return queued_write_count_ >= kMaxQueuedWrites; }
+
+void StagingPipeline::run_task(DiskQueue queue, std::function<Result<>()> work,
+                               DiskTasks::Completion completion) {
+  tasks_->run_task(queue, std::move(work), [this, completion = std::move(completion)](TimePoint now) {
+    completion(now);
+    advance_pipeline();
+  });
+}
+
+void StagingPipeline::advance_pipeline() {
+  request_hash_pages();
+  request_missing_generations();
+  hash_stored_prefix();
+  if (hashed_count_ == is_stored_.size() && !tasks_->has_tasks()) {
+    tasks_->run_task(DiskQueue::kHash, [this] { return check_content_hash(); }, completion_);
+  }
+}
+
+void StagingPipeline::start_sync() {
+  next_sync_time_ = kNoDeadline;
+  run_task(
+      DiskQueue::kScanAndCommit, [this] { return staging_->sync_data(); },
+      [this](TimePoint now) { next_sync_time_ = now + kSyncInterval; });
+}
+
+void StagingPipeline::request_hash_pages() {
+  for (; scan_begin_ < scan_end_ && scanned_pages_.size() < kMaxScannedPages; scan_begin_ += kHashesPerPage) {
+    if (const auto location = layout_.get_hash_location(scan_begin_)) {
+      scanned_pages_[location->page_index] = scan_begin_;
+      listener_->request_hash_page(location->page_index);
+    } else {
+      scan_generations(scan_begin_, manifest_.tree_root);
+    }
+  }
+}
+
+void StagingPipeline::scan_generations(GenerationIndex begin, ByteSpan hashes) {
+  auto is_valid = std::make_shared<std::vector<bool>>(std::min<size_t>(kHashesPerPage, scan_end_ - begin));
+  run_task(
+      DiskQueue::kScanAndCommit,
+      [this, begin, is_valid, expected_hashes = Bytes(hashes.begin(), hashes.end())]() -> Result<> {
+        Bytes buffer;
+        for (size_t slot = 0; slot < is_valid->size(); ++slot) {
+          RANKCAST_RETURN_IF_ERROR(read_generation(begin + slot, buffer));
+          const ByteSpan expected = ByteSpan(expected_hashes).subspan(slot * kDigestBytes, kDigestBytes);
+          (*is_valid)[slot] = std::ranges::equal(compute_sha256(buffer), expected);
+        }
+        return {};
+      },
+      [this, begin, is_valid](TimePoint now) { apply_scan_result(now, begin, *is_valid); });
+}
+
+void StagingPipeline::apply_scan_result(TimePoint now, GenerationIndex begin,
+                                        const std::vector<bool>& is_valid) {
+  std::erase_if(scanned_pages_, [begin](const auto& page) { return page.second == begin; });
+  GenerationIndex gap_begin = begin;
+  for (GenerationIndex index = begin; index < begin + is_valid.size(); ++index) {
+    if (is_valid[index - begin]) {
+      is_stored_[index] = true;
+      gap_begin = index + 1;
+      listener_->handle_output_progress(now, layout_.get_generation_size(index));
+    } else {
+      missing_ranges_[gap_begin] = index + 1;
+    }
+  }
+}
+
+void StagingPipeline::request_missing_generations() {
+  while (!missing_ranges_.empty() && requested_count_ < kMaxRequestedGenerations) {
+    const auto [begin, end] = *missing_ranges_.begin();
+    missing_ranges_.erase(begin);
+    const GenerationIndex request_end = std::min<size_t>(end, begin + kMaxRequestedGenerations);
+    if (request_end < end) missing_ranges_[request_end] = end;
+    requested_count_ += request_end - begin;
+    listener_->request_range(begin, request_end);
+  }
+}
+
+void StagingPipeline::hash_stored_prefix() {
+  if (is_hashing_) return;
+  const GenerationIndex begin = hashed_count_;
+  const GenerationIndex end = std::min<size_t>(is_stored_.size(), begin + kGenerationsPerHashTask);
+  if (begin == end || std::count(is_stored_.begin() + begin, is_stored_.begin() + end, false) > 0) return;
+  is_hashing_ = true;
+  run_task(
+      DiskQueue::kHash, [this, begin, end] { return hash_generations(begin, end); },
+      [this, end](TimePoint /*now*/) {
+        is_hashing_ = false;
+        hashed_count_ = end;
+      });
+}
+
+/// Reads from the file, so that no generation stays in memory while it waits for an earlier one.
+Result<> StagingPipeline::hash_generations(GenerationIndex begin, GenerationIndex end) {
+  for (GenerationIndex index = begin; index < end; ++index) {
+    RANKCAST_RETURN_IF_ERROR(read_generation(index, hash_buffer_));
+    content_hash_.add_bytes(hash_buffer_);
+  }
+  staging_->get_data_file().start_writeback(get_offset(begin), get_offset(end - begin));
+  if (begin > kCachedGenerations)
+    staging_->get_data_file().release_cached_prefix(get_offset(begin - kCachedGenerations));
+  return {};
+}
+
+Result<> StagingPipeline::read_generation(GenerationIndex index, Bytes& buffer) const {
+  buffer.resize(layout_.get_generation_size(index));
+  return staging_->get_data_file().read_at(get_offset(index), buffer).map([&](size_t size_bytes) {
+    buffer.resize(size_bytes);
+  });
+}
+
+Result<> StagingPipeline::check_content_hash() {
+  const Digest digest = content_hash_.finish_digest();
+  if (digest == manifest_.content_hash) return {};
+  return make_error(ErrorCode::kIo,
+                    "{} has SHA-256 {}, but the manifest has {}: the file has changed during the fetch, or "
+                    "the manifest contradicts its own hash tree",
+                    staging_->get_data_path().string(), format_hex(digest),
+                    format_hex(manifest_.content_hash));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,70 @@
+// The step of a file output that fills the staging file with one content.
+//
+// Three executor queues work at once: one writes generations, one computes the content hash over the complete
+// prefix of the file, and one compares the bytes that the file already had with the signed hashes.
+#pragma once
+
+#include <map>
+
+#include "client/disk_tasks.hpp"
+#include "client/fetch_output.hpp"
+#include "client/staging_area.hpp"
+#include "content/layout.hpp"
+#include "content/manifest.hpp"
+
+namespace rankcast {
+
+/// It must outlive its tasks.
+class StagingPipeline {
+ public:
+  /// Starts the work. `completion` runs once the file has the content hash, and no task is left.
+  StagingPipeline(StagingArea& staging, DiskTasks& tasks, const Manifest& manifest,
+                  FetchOutputListener& listener, DiskTasks::Completion completion);
+
+  void handle_generation(GenerationIndex index, std::shared_ptr<const Generation> generation);
+  [[nodiscard]] bool is_backlogged() const;
+
+ private:
+  /// Advances the pipeline after `completion`.
+  void run_task(DiskQueue queue, std::function<Result<>()> work, DiskTasks::Completion completion);
+  void advance_pipeline();
+  void start_sync();
+
+  void request_hash_pages();
+
+  /// Compares the staged generations from `begin` with the concatenated `hashes`.
+  void scan_generations(GenerationIndex begin, ByteSpan hashes);
+  void apply_scan_result(TimePoint now, GenerationIndex begin, const std::vector<bool>& is_valid);
+  void request_missing_generations();
+
+  void hash_stored_prefix();
+  Result<> hash_generations(GenerationIndex begin, GenerationIndex end);
+  Result<> read_generation(GenerationIndex index, Bytes& buffer) const;
+  Result<> check_content_hash();
+
+  // Constant, so that tasks may read them.
+  StagingArea* staging_;
+  DiskTasks* tasks_;
+  Manifest manifest_;
+  ContentLayout layout_;
+  FetchOutputListener* listener_;
+  DiskTasks::Completion completion_;
+
+  // Used by one task at a time.
+  Sha256 content_hash_;
+  Bytes hash_buffer_;
+
+  // Used on the node's thread.
+  std::vector<bool> is_stored_;
+  std::map<GenerationIndex, GenerationIndex> missing_ranges_;  ///< Begin to end. Not requested yet.
+  std::map<GenerationIndex, GenerationIndex> scanned_pages_;   ///< Page index to its first generation.
+  GenerationIndex scan_begin_ = 0;
+  GenerationIndex scan_end_ = 0;
+  GenerationIndex hashed_count_ = 0;
+  size_t requested_count_ = 0;
+  size_t queued_write_count_ = 0;
+  TimePoint next_sync_time_;
+  bool is_hashing_ = false;
+};
+
+}  // namespace rankcast
