@@ -32,6 +32,14 @@ std::optional<HashLocation> ContentLayout::get_hash_location(GenerationIndex ind
                       .slot_index = index_in_level % kHashesPerPage};
 }
 
+GenerationRange ContentLayout::get_children(GenerationIndex page_index) const {
+  const size_t level = find_level(page_index);
+  RANKCAST_ASSERT(level > 0);
+  const auto begin = static_cast<GenerationIndex>(level_offsets_[level - 1] +
+                                                  ((page_index - level_offsets_[level]) * kHashesPerPage));
+  return {begin, std::min<GenerationIndex>(begin + kHashesPerPage, level_offsets_[level])};
+}
+
 size_t ContentLayout::find_level(GenerationIndex index) const {
   RANKCAST_ASSERT(index < get_generation_count());
   size_t level = 0;

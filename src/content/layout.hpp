@@ -18,6 +18,12 @@ struct HashLocation {
   bool operator==(const HashLocation&) const = default;
 };
 
+/// The generations [begin, end).
+struct GenerationRange {
+  GenerationIndex begin = 0;
+  GenerationIndex end = 0;
+};
+
 /// Data generations come first, then each level of hash pages, from the leaves to the root page. Empty
 /// content has no generation, and a single data generation has no page.
 class ContentLayout {
@@ -40,10 +46,14 @@ class ContentLayout {
   /// the manifest's tree_root. `index` must be below get_generation_count().
   [[nodiscard]] std::optional<HashLocation> get_hash_location(GenerationIndex index) const;
 
+  /// Returns the generations or pages whose hashes the page holds.
+  [[nodiscard]] GenerationRange get_children(GenerationIndex page_index) const;
+
+  /// Returns 0 for a data generation, 1 for a page of data hashes, and so on.
+  [[nodiscard]] size_t find_level(GenerationIndex index) const;
+
  private:
   static constexpr size_t kMaxLevelCount = 5;
-
-  [[nodiscard]] size_t find_level(GenerationIndex index) const;
 
   uint64_t size_bytes_;
   size_t level_count_ = 1;  ///< Level 0 is the data.
