@@ -54,6 +54,12 @@ void OriginLog::reissue_certificates() {
   }
 }
 
+void OriginLog::end_withdrawal(const ContentId& content_id) {
+  const auto damaged = damaged_contents_.find(content_id);
+  if (damaged != damaged_contents_.end() && damaged->second.state == HoldingState::kDamaged)
+    damaged->second.state_end_time = TimePoint();
+}
+
 void OriginLog::mark_repaired(const ContentId& content_id) {
   if (damaged_contents_.erase(content_id) > 0) announce_again(content_id);
 }

@@ -22,6 +22,7 @@ class OriginLog {
   void reissue_certificates();
 
   void mark_damaged(const ContentId& content_id) { damaged_contents_.try_emplace(content_id); }
+  void end_withdrawal(const ContentId& content_id);
   void mark_repaired(const ContentId& content_id);
 
   /// Call it after any change of the catalog or the routes. Returns the next deadline.

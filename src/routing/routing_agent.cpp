@@ -311,6 +311,10 @@ void RoutingAgent::mark_content_damaged(const ContentId& content_id) {
   implementation_->modify_origin_log().mark_damaged(content_id);
 }
 
+void RoutingAgent::end_withdrawal(const ContentId& content_id) {
+  implementation_->modify_origin_log().end_withdrawal(content_id);
+}
+
 void RoutingAgent::mark_content_repaired(const ContentId& content_id) {
   implementation_->modify_origin_log().mark_repaired(content_id);
 }

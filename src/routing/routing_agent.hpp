@@ -87,6 +87,9 @@ class RoutingAgent {
   void mark_content_damaged(const ContentId& content_id);
   void mark_content_repaired(const ContentId& content_id);
 
+  /// Announces a damaged content again for a short time, because the other holders are damaged too.
+  void end_withdrawal(const ContentId& content_id);
+
   /// Answers a request that the DirectoryService of another worker has forwarded. `send_reply` runs at most
   /// once, on this thread, inside this call or a later poll().
   void answer_directory_request(TimePoint now, ByteSpan request, std::function<void(Bytes)> send_reply);
