@@ -3,6 +3,17 @@
 #include "store/store_paths.hpp"
 
 namespace rankcast {
+namespace {
+
+/// An uncached read has no readahead, so it must be large.
+constexpr GenerationIndex kHashBufferGenerationCount = 16;
+
+/// The alignment avoids a bounce buffer.
+struct alignas(4096) HashBuffer {
+  std::array<uint8_t, kHashBufferGenerationCount * kGenerationBytes> bytes;
+};
+
+}  // namespace
 
 ContentFiles::ContentFiles(FileSystem& file_system, std::filesystem::path store_directory,
                            const Manifest& manifest)
@@ -21,6 +32,7 @@ Result<ContentFiles> ContentFiles::open(FileSystem& file_system, const std::file
   ContentFiles files(file_system, store_directory, manifest);
   files.payload_file_ = std::move(*payload_file);
   files.pages_file_ = std::move(*pages_file);
+  files.is_writable_ = !is_read_only(mode);
   return files;
 }
 
@@ -46,13 +58,46 @@ Result<Digest> ContentFiles::get_expected_hash(GenerationIndex index) {
       .read_array<kDigestBytes>();
 }
 
+Result<bool> ContentFiles::verify_or_restore_generation(GenerationIndex index, MutableByteSpan buffer) {
+  const Result<Digest> expected_hash = get_expected_hash(index);
+  if (!expected_hash) return false;
+  if (read_generation(index, buffer)) return true;
+  const MutableByteSpan bytes = buffer.first(layout_.get_generation_size(index));
+  const auto [file, offset] = locate_generation(index);
+  if (file->read_at(offset, bytes) != bytes.size() || compute_sha256(bytes) != *expected_hash) return false;
+  return write_generation(index, bytes).map([] { return true; });
+}
+
 Result<ByteSpan> ContentFiles::read_unverified(GenerationIndex index, MutableByteSpan destination) const {
   const MutableByteSpan bytes = destination.first(layout_.get_generation_size(index));
+  return read_bytes(index, bytes).map([&] { return ByteSpan(bytes); });
+}
+
+Result<> ContentFiles::read_bytes(GenerationIndex index, MutableByteSpan destination) const {
   const auto [file, offset] = locate_generation(index);
-  const Result<size_t> read_bytes = file->read_at(offset, bytes);
-  RANKCAST_RETURN_IF_ERROR(read_bytes);
-  if (*read_bytes == bytes.size()) return bytes;
-  return make_error(ErrorCode::kIo, "{}: generation {} is truncated", get_path(index), index);
+  // Permanent uncached handles would double the descriptors of each transfer.
+  const auto uncached_file =
+      is_writable_ ? file_system_->open_file(get_path(index), OpenMode::kReadUncached) : nullptr;
+  RANKCAST_RETURN_IF_ERROR(uncached_file);
+  const Result<size_t> size_bytes =
+      (is_writable_ ? uncached_file->get() : file)->read_at(offset, destination);
+  RANKCAST_RETURN_IF_ERROR(size_bytes);
+  if (*size_bytes == destination.size()) return {};
+  return make_error(ErrorCode::kIo, "{}: generation {} is truncated", get_path(index),
+                    index + (*size_bytes / kGenerationBytes));
+}
+
+Result<> ContentFiles::hash_range(GenerationIndex begin, GenerationIndex end, Sha256& hash) const {
+  const auto buffer = std::make_unique_for_overwrite<HashBuffer>();
+  for (; begin < end; begin += kHashBufferGenerationCount) {
+    const GenerationIndex last_index = std::min(begin + kHashBufferGenerationCount, end) - 1;
+    const auto bytes =
+        MutableByteSpan(buffer->bytes)
+            .first(((last_index - begin) * kGenerationBytes) + layout_.get_generation_size(last_index));
+    RANKCAST_RETURN_IF_ERROR(read_bytes(begin, bytes));
+    hash.add_bytes(bytes);
+  }
+  return {};
 }
 
 Result<> ContentFiles::write_generation(GenerationIndex index, ByteSpan bytes) const {

@@ -10,6 +10,8 @@ namespace rankcast {
 /// Copies share the open files. Each copy may be used by a different thread.
 class ContentFiles {
  public:
+  /// Only with OpenMode::kRead do reads use the page cache. A writer reads the device, because the page cache
+  /// keeps the pages of a failed sync as if they were durable.
   static Result<ContentFiles> open(FileSystem& file_system, const std::filesystem::path& store_directory,
                                    const Manifest& manifest, OpenMode mode);
 
@@ -17,8 +19,19 @@ class ContentFiles {
   /// tree root through the stored hash pages.
   Result<> read_generation(GenerationIndex index, MutableByteSpan destination);
 
-  /// Reads without verification, and returns the filled part of `destination`.
+  /// Returns the generation's hash from its verified hash page, or the tree root.
+  Result<Digest> get_expected_hash(GenerationIndex index);
+
+  /// Returns whether the generation is intact, after writing it again if only the page cache had it intact.
+  /// The files must be writable. `buffer` has room for the generation.
+  Result<bool> verify_or_restore_generation(GenerationIndex index, MutableByteSpan buffer);
+
+  /// Reads without verification, and returns the filled part of `destination`. For a truncated generation it
+  /// reads the bytes that exist and returns an error.
   [[nodiscard]] Result<ByteSpan> read_unverified(GenerationIndex index, MutableByteSpan destination) const;
+
+  /// Adds the data generations [begin, end) to `hash`.
+  [[nodiscard]] Result<> hash_range(GenerationIndex begin, GenerationIndex end, Sha256& hash) const;
   [[nodiscard]] Result<> write_generation(GenerationIndex index, ByteSpan bytes) const;
 
   /// Starts writing the data generations [begin, end) to disk.
@@ -29,11 +42,13 @@ class ContentFiles {
 
   /// Returns the number of data generations that start within the payload file.
   [[nodiscard]] Result<GenerationIndex> count_allocated_generations() const;
+  [[nodiscard]] const ContentLayout& get_layout() const { return layout_; }
 
  private:
   ContentFiles(FileSystem& file_system, std::filesystem::path store_directory, const Manifest& manifest);
 
-  Result<Digest> get_expected_hash(GenerationIndex index);
+  /// Fills `destination` from the start of the generation.
+  [[nodiscard]] Result<> read_bytes(GenerationIndex index, MutableByteSpan destination) const;
   [[nodiscard]] std::pair<File*, uint64_t> locate_generation(GenerationIndex index) const;
   [[nodiscard]] std::string get_path(GenerationIndex index) const;
 
@@ -44,6 +59,7 @@ class ContentFiles {
   ContentLayout layout_;
   std::shared_ptr<File> payload_file_;
   std::shared_ptr<File> pages_file_;
+  bool is_writable_ = false;
   std::optional<GenerationIndex> cached_page_index_;
   Bytes cached_page_;
 };
