@@ -61,9 +61,13 @@ class OriginNode::Implementation final : public RoutingDelegate, public Generati
   ReadFunction make_read_function(const std::shared_ptr<const Manifest>& manifest,
                                   GenerationIndex index) override {
     return [store = &store_, manifest, index](MutableByteSpan destination) {
-      return store->open_content(*manifest, OpenMode::kRead).and_then([&](ContentFiles files) {
-        return files.read_generation(index, destination);
-      });
+      const auto read_generation = [&](OpenMode mode) {
+        return store->open_content(*manifest, mode).and_then([&](ContentFiles files) {
+          return files.read_generation(index, destination);
+        });
+      };
+      // A repair reads the device, so it would never find damage that is only in the page cache.
+      return read_generation(OpenMode::kRead) ? Result<>{} : read_generation(OpenMode::kReadUncached);
     };
   }
 

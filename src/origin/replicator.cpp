@@ -31,7 +31,7 @@ void Replicator::handle_damage(const GenerationKey& key, const Error& error) {
   transfers_->collect_results();
   if (const auto transfer = transfers_->find_transfer(key.content_id)) transfer->handle_damage(key.index);
   if (!inventory_->mark_damaged(key.content_id)) return;
-  spdlog::error("{} is damaged and will be repaired from another origin: {}", manifest->name, error.message);
+  spdlog::error("{} is damaged and will be repaired: {}", manifest->name, error.message);
   add_job({.manifest = manifest});
 }
 
@@ -77,12 +77,13 @@ void Replicator::start_jobs(TimePoint now) {
       waiting = waiting_jobs_.erase(waiting);
       continue;
     }
-    // A repair uses whichever name of the content is still served. Its first attempt needs no source,
-    // because the read error can be transient.
+    // A repair uses whichever name of the content is still served. It can succeed without a source,
+    // because hash pages are rebuilt from the data and a disk error can be transient.
     const ContentId& content_id = job.manifest->content_id;
     const auto manifest = job.certificate ? job.manifest : inventory_->find_served_manifest(content_id);
-    const bool needs_source =
-        job.retry_delay > Duration::zero() || (job.certificate && !inventory_->find_entry(key));
+    const bool needs_source = job.certificate
+                                  ? job.retry_delay > Duration::zero() || !inventory_->find_entry(key)
+                                  : now < job.local_retry_time;
     if (!manifest || now < job.retry_time || running_jobs_.contains(key) ||
         (needs_source && routing_->get_route(content_id).next_hops.empty())) {
       ++waiting;
@@ -111,6 +112,8 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
     running.progress_time = now;
   }
   if (now < running.progress_time + kStallTimeout) return false;
+  running.job.local_retry_time = now + kMaxRetryDelay;
+  if (routing_->get_route(running.job.manifest->content_id).next_hops.empty()) running.job.retry_delay = {};
   retry_job(now, running.job, "no reachable origin supplies the missing generations");
   return true;
 }

@@ -31,6 +31,7 @@ class Replicator {
     std::optional<Certificate> certificate;  ///< Empty for a repair.
     Duration retry_delay{};
     TimePoint retry_time;
+    TimePoint local_retry_time;  ///< Until then, a stalled repair starts only if it has a source.
   };
 
   struct RunningJob {

@@ -1,6 +1,7 @@
 #include "origin/scrubber.hpp"
 
 #include "origin/executor_queues.hpp"
+#include "store/damage_markers.hpp"
 
 namespace rankcast {
 namespace {
@@ -17,7 +18,7 @@ struct ScrubFailure {
 /// Each data generation is verified through its hash pages, so the data generations cover all pages.
 std::optional<ScrubFailure> verify_generations(const Store& store, const Manifest& manifest,
                                                GenerationIndex begin, GenerationIndex end) {
-  Result<ContentFiles> files = store.open_content(manifest, OpenMode::kRead);
+  Result<ContentFiles> files = store.open_content(manifest, OpenMode::kReadUncached);
   if (!files) return ScrubFailure{begin, files.error()};
   Bytes buffer(kGenerationBytes);
   for (GenerationIndex index = begin; index < end; ++index) {
@@ -29,7 +30,24 @@ std::optional<ScrubFailure> verify_generations(const Store& store, const Manifes
 
 }  // namespace
 
+void Scrubber::load_damage_markers() {
+  tasks_.submit_task(
+      kScrubQueue, [store = store_] { return list_damage_markers(*store); },
+      [this](TimePoint /*now*/, const Result<std::vector<ContentId>>& markers) {
+        log_store_error(markers.map([this](const auto& content_ids) { marked_contents_ = content_ids; }));
+      });
+}
+
+void Scrubber::resume_repairs() {
+  std::erase_if(marked_contents_, [this](const ContentId& content_id) {
+    if (!inventory_->find_served_manifest(content_id)) return false;
+    replicator_->handle_damage({content_id, 0}, {ErrorCode::kIo, "a restart interrupted its repair"});
+    return true;
+  });
+}
+
 TimePoint Scrubber::poll(TimePoint now) {
+  resume_repairs();
   if (options_.bytes_per_second == 0) return kNoDeadline;
   if (next_pass_time_ == kNoDeadline) next_pass_time_ = now + std::min(options_.interval, kFirstPassDelay);
   if (remaining_contents_.empty() && now >= next_pass_time_) start_pass(now);

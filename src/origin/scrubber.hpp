@@ -1,5 +1,6 @@
 // Verifies all stored content periodically, at a limited rate, so that damage is repaired while a second copy
-// is intact.
+// is intact. It reads the device, not the page cache. At start-up it reports the damage that the previous
+// process left unrepaired.
 #pragma once
 
 #include "base/random.hpp"
@@ -16,13 +17,17 @@ class Scrubber {
         store_(&store),
         inventory_(&inventory),
         replicator_(&replicator),
-        tasks_(executor) {}
+        tasks_(executor) {
+    load_damage_markers();
+  }
 
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
   void collect_metrics(MetricList& metrics) const;
 
  private:
+  void load_damage_markers();
+  void resume_repairs();
   void start_pass(TimePoint now);
   void verify_batch(TimePoint now, const std::shared_ptr<const Manifest>& manifest);
   void finish_content();
@@ -33,6 +38,7 @@ class Scrubber {
   Inventory* inventory_;
   Replicator* replicator_;
   TaskScope tasks_;
+  std::vector<ContentId> marked_contents_;     ///< Each is reported once the inventory serves it.
   std::vector<ContentId> remaining_contents_;  ///< The last one is being verified.
   GenerationIndex next_index_ = 0;
   TimePoint next_pass_time_ = kNoDeadline;  ///< kNoDeadline until the first poll().

@@ -73,6 +73,10 @@ void Transfer::start_transfer() {
       [this, data_count](const OpenedFiles& opened) {
         attempt_.files = std::make_shared<const ContentFiles>(opened.first);
         attempt_.allocated_count = opened.second;
+        if (attempt_.allocated_count > 0 && attempt_.missing_page_count > 0) {
+          attempt_.rebuilder = std::make_shared<HashPageRebuilder>(opened.first);
+          attempt_.rebuildable_pages = {layout_.get_generation_count() - 1};
+        }
         scan_range(data_count, layout_.get_generation_count());
       });
 }
@@ -90,6 +94,7 @@ void Transfer::advance_transfer() {
                  std::min(attempt_.scanned_count + kBatchGenerationCount, attempt_.allocated_count));
     }
   }
+  rebuild_next_page();
   hash_stored_prefix();
   if (attempt_.hashed_count == data_count && attempt_.missing_page_count == 0 && pending_task_count_ == 0)
     sync_content();
@@ -102,8 +107,13 @@ void Transfer::scan_range(GenerationIndex begin, GenerationIndex end) {
       [files = *attempt_.files, begin, end]() mutable -> Result<std::vector<GenerationIndex>> {
         std::vector<GenerationIndex> valid_indexes;
         Bytes buffer(kGenerationBytes);
-        for (GenerationIndex index = begin; index < end; ++index) {
-          if (files.read_generation(index, buffer)) valid_indexes.push_back(index);
+        for (GenerationIndex offset = 0; offset < end - begin; ++offset) {
+          // A page is verified through its parent, which has a higher index.
+          const GenerationIndex index =
+              files.get_layout().is_hash_page(begin) ? end - 1 - offset : begin + offset;
+          const Result<bool> is_intact = files.verify_or_restore_generation(index, buffer);
+          RANKCAST_RETURN_IF_ERROR(is_intact);
+          if (*is_intact) valid_indexes.push_back(index);
         }
         return valid_indexes;
       },
@@ -142,11 +152,29 @@ void Transfer::handle_generation(GenerationIndex index, const std::shared_ptr<co
       });
 }
 
+void Transfer::rebuild_next_page() {
+  std::set<GenerationIndex>& pages = attempt_.rebuildable_pages;
+  while (!pages.empty() && attempt_.is_received[*pages.begin()]) pages.erase(pages.begin());
+  if (pages.empty() || std::exchange(attempt_.is_rebuilding, true)) return;
+  const GenerationIndex index = *pages.begin();
+  submit_step(
+      first_queue_index_ + kScanQueueOffset,
+      [rebuilder = attempt_.rebuilder, index] { return rebuilder->rebuild_page(index); },
+      [this, index](RebuildState state) {
+        attempt_.is_rebuilding = false;
+        if (state != RebuildState::kInProgress) attempt_.rebuildable_pages.erase(index);
+        if (state == RebuildState::kWritten && !attempt_.is_received[index]) mark_stored(index);
+      });
+}
+
 void Transfer::mark_stored(GenerationIndex index) {
   attempt_.is_received[index] = true;
   attempt_.is_stored[index] = true;
   if (layout_.is_hash_page(index)) {
     --attempt_.missing_page_count;
+    const auto [begin, end] = layout_.get_children(index);
+    if (!attempt_.rebuilder || !layout_.is_hash_page(begin)) return;
+    for (GenerationIndex child = begin; child < end; ++child) attempt_.rebuildable_pages.insert(child);
   } else {
     stored_bytes_ += layout_.get_generation_size(index);
   }
@@ -162,14 +190,8 @@ void Transfer::hash_stored_prefix() {
     ++attempt_.pending_hash_count;
     submit_step(
         first_queue_index_ + kHashQueueOffset,
-        [files = attempt_.files, content_hash = attempt_.content_hash, begin, end]() -> Result<> {
-          Bytes buffer(kGenerationBytes);
-          for (GenerationIndex index = begin; index < end; ++index) {
-            const Result<ByteSpan> bytes = files->read_unverified(index, buffer);
-            RANKCAST_RETURN_IF_ERROR(bytes);
-            content_hash->add_bytes(*bytes);
-          }
-          return {};
+        [files = attempt_.files, content_hash = attempt_.content_hash, begin, end] {
+          return files->hash_range(begin, end, *content_hash);
         },
         [this] { --attempt_.pending_hash_count; });
     // Writeback blocks while the device is busy. On the write queue, that slows the sender to the disk's rate

@@ -1,13 +1,16 @@
 // Makes the stored copy of one content complete, verified and durable. Uploads, resumed uploads, replication
 // and repair are all this one procedure:
-//   1. Verify the hash pages on disk, and fetch the others.
+//   1. Verify the hash pages on disk. Both fetch the others and rebuild them from the stored data; the first
+//      result is used.
 //   2. Verify the data generations on disk, and fetch the others.
 //   3. Meanwhile, read the complete prefix back and compute its SHA-256.
 //   4. Compare that with the manifest, and sync the files.
+// All reads bypass the page cache, so an earlier failed sync cannot make a generation appear stored.
 #pragma once
 
 #include "consumer/consumer.hpp"
 #include "origin/task_scope.hpp"
+#include "store/hash_page_rebuilder.hpp"
 #include "store/store.hpp"
 
 namespace rankcast {
@@ -58,6 +61,7 @@ class Transfer {
   void advance_transfer();
   void scan_range(GenerationIndex begin, GenerationIndex end);
   void request_missing(GenerationIndex begin, GenerationIndex end);
+  void rebuild_next_page();
   void mark_stored(GenerationIndex index);
   void hash_stored_prefix();
   void sync_content();
@@ -69,12 +73,15 @@ class Transfer {
     std::vector<bool> is_received;              ///< Stored, or queued for writing.
     std::vector<bool> is_stored;
     GenerationIndex missing_page_count = 0;
-    GenerationIndex allocated_count = 0;  ///< Data generations from this index on need no scan.
+    std::shared_ptr<HashPageRebuilder> rebuilder;  ///< Null if there is no data to rebuild from.
+    std::set<GenerationIndex> rebuildable_pages;   ///< Pages with a stored parent that were not tried yet.
+    GenerationIndex allocated_count = 0;           ///< Data generations from this index on need no scan.
     GenerationIndex scanned_count = 0;
     GenerationIndex hashed_count = 0;
     std::shared_ptr<Sha256> content_hash = std::make_shared<Sha256>();
     bool are_pages_scanned = false;
     bool is_scanning = true;
+    bool is_rebuilding = false;
     size_t pending_hash_count = 0;
     bool must_repeat = false;
   };

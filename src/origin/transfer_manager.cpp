@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "origin/executor_queues.hpp"
+#include "store/damage_markers.hpp"
 
 namespace rankcast {
 namespace {
@@ -11,6 +12,9 @@ constexpr Duration kSourceCheckInterval = 100ms;
 
 /// A shorter outage of all sources keeps the partly decoded generations.
 constexpr Duration kSuspendDelay = 1s;
+
+/// A repair without progress for this long stops waiting for holders that lack the same generation.
+constexpr Duration kRejectionTimeout = 1s;
 
 constexpr auto kIsExpired = [](const auto& pointer) { return pointer.expired(); };
 
@@ -22,12 +26,14 @@ TransferManager::TransferManager(FaceTable& faces, RoutingAgent& routing, Invent
       routing_(&routing),
       inventory_(&inventory),
       consumer_(faces, *this, {}),
-      context_{&store, &executor, &consumer_, faces.get_options().payload_mode} {}
+      context_{&store, &executor, &consumer_, faces.get_options().payload_mode},
+      tasks_(executor) {}
 
 std::shared_ptr<TransferHandle> TransferManager::start_transfer(
     const std::shared_ptr<const Manifest>& manifest, std::optional<FaceId> publisher_face_id) {
   collect_results();
   inventory_->add_upload(manifest);
+  update_damage_marker(manifest->content_id, create_damage_marker);
   RunningTransfer& running = transfers_[manifest->content_id];
   auto handle = std::make_shared<TransferHandle>(TransferHandle{running.transfer.lock(), publisher_face_id});
   if (!handle->transfer) {
@@ -59,14 +65,21 @@ void TransferManager::collect_results() {
     const std::optional<Result<>>& result = transfer->get_result();
     if (!result) return false;
     if (*result) {
+      update_damage_marker(content_id, remove_damage_marker);
       inventory_->mark_repaired(content_id);
     } else if (result->error().code == ErrorCode::kIo) {
-      // After a failed fsync, Linux can return data from the page cache that will never reach the disk, so
-      // the next attempt must not reuse the file. Removing it also frees a full disk.
+      // Removing the upload frees a full disk.
       inventory_->remove_uploads([&](const Manifest& manifest) { return manifest.content_id == content_id; });
     }
     return true;
   });
+}
+
+void TransferManager::update_damage_marker(const ContentId& content_id, MarkerUpdate update) {
+  if (!inventory_->get_damaged_contents().contains(content_id)) return;
+  tasks_.submit_task(
+      kMetadataQueue, [store = context_.store, content_id, update] { return update(*store, content_id); },
+      [](TimePoint /*now*/, const Result<>& result) { log_store_error(result); });
 }
 
 TimePoint TransferManager::poll(TimePoint now) {
@@ -82,6 +95,7 @@ void TransferManager::check_sources(TimePoint now, const ContentId& content_id, 
   const Route route = get_route(content_id);
   if (std::exchange(running.route, route) != route) consumer_.invalidate_routes();
   const std::shared_ptr<Transfer> transfer = running.transfer.lock();
+  check_rejections(now, content_id, running);
   if (std::ranges::any_of(route.next_hops, [this](FaceId face_id) { return is_face_up(face_id); })) {
     running.suspend_time = kNoDeadline;
     transfer->resume_requests();
@@ -89,6 +103,19 @@ void TransferManager::check_sources(TimePoint now, const ContentId& content_id, 
   }
   running.suspend_time = std::min(running.suspend_time, now + kSuspendDelay);
   if (now >= running.suspend_time) transfer->suspend_requests();
+}
+
+void TransferManager::check_rejections(TimePoint now, const ContentId& content_id, RunningTransfer& running) {
+  const uint64_t step_count = running.transfer.lock()->get_step_count();
+  if (std::exchange(running.step_count, step_count) != step_count || running.route.next_hops.empty())
+    running.progress_time = now;
+  const auto has_rejected = [this](FaceId face_id) {
+    return consumer_.get_next_hop_status(face_id).last_nack_reason == NackReason::kUnavailable;
+  };
+  if (now >= running.progress_time + kRejectionTimeout &&
+      inventory_->get_damaged_contents().contains(content_id) &&
+      std::ranges::all_of(running.route.next_hops, has_rejected))
+    routing_->end_withdrawal(content_id);
 }
 
 bool TransferManager::is_face_up(FaceId face_id) const {

@@ -48,16 +48,26 @@ class TransferManager final : public ConsumerDelegate {
     std::vector<std::weak_ptr<const Inventory::Entry>> entries;  ///< The files exist while one of them does.
     Route route;
     TimePoint suspend_time = kNoDeadline;
+    uint64_t step_count = 0;
+    TimePoint progress_time;  ///< When `step_count` last changed, or the route was last empty.
   };
 
+  using MarkerUpdate = Result<> (*)(const Store& store, const ContentId& content_id);
+
+  /// Does nothing unless the inventory has the content as damaged.
+  void update_damage_marker(const ContentId& content_id, MarkerUpdate update);
   [[nodiscard]] bool is_face_up(FaceId face_id) const;
   void check_sources(TimePoint now, const ContentId& content_id, RunningTransfer& running);
+
+  /// Ends the withdrawal of a damaged content whose sources are damaged too, so that they can repair first.
+  void check_rejections(TimePoint now, const ContentId& content_id, RunningTransfer& running);
 
   FaceTable* faces_;
   RoutingAgent* routing_;
   Inventory* inventory_;
   Consumer consumer_;
   TransferContext context_;
+  TaskScope tasks_;
   std::map<ContentId, RunningTransfer> transfers_;
   size_t started_count_ = 0;
   TimePoint next_check_time_;

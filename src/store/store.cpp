@@ -156,6 +156,7 @@ Result<> Store::remove_publication_record(const Manifest& manifest) const {
 Result<> Store::remove_content(const ContentId& content_id) const {
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_payload_path(directory_, content_id)));
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_hash_pages_path(directory_, content_id)));
+  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_damage_marker_path(directory_, content_id)));
   restore_reserve();
   return {};
 }

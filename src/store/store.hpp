@@ -23,6 +23,7 @@ class Store {
 
   [[nodiscard]] const StoreId& get_id() const { return id_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
   [[nodiscard]] Result<StoreRecords> load_records() const;
 
   /// Atomically and durably creates the record, or replaces the one of the same type and reference.

@@ -26,4 +26,11 @@ inline std::filesystem::path get_hash_pages_path(const std::filesystem::path& st
   return get_content_directory(store_directory) / (to_string(content_id) + ".hashes");
 }
 
+inline constexpr std::string_view kDamageMarkerExtension = ".damaged";
+
+inline std::filesystem::path get_damage_marker_path(const std::filesystem::path& store_directory,
+                                                    const ContentId& content_id) {
+  return get_content_directory(store_directory) / to_string(content_id).append(kDamageMarkerExtension);
+}
+
 }  // namespace rankcast

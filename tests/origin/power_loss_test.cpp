@@ -20,7 +20,8 @@ enum class Fault : uint8_t {
   kIoError,
 };
 
-/// Cuts the power of both origins now, and then has each one serve alone through a cold router.
+/// Cuts the power of both origins now, and then has each one serve alone through a cold router,
+/// without a repair.
 testing::AssertionResult check_durability(OriginCluster& cluster, const Bytes& content) {
   for (const size_t index : {0, 1}) {
     cluster.stop_origin(index);
@@ -30,6 +31,8 @@ testing::AssertionResult check_durability(OriginCluster& cluster, const Bytes& c
     cluster.restart_origin(index);
     if (auto result = cluster.serves_content({index}, content); !result)
       return result << " (origin " << index << ")";
+    if (cluster.get_metric(index, "rankcast_origin_read_failures_total") > 0)
+      return testing::AssertionFailure() << "the stored copy was damaged (origin " << index << ")";
     cluster.stop_origin(index);
   }
   return testing::AssertionSuccess();

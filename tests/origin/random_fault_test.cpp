@@ -17,7 +17,7 @@ class RandomHistory {
       origin.options.scrub.interval = 20s;
       origin.disk.set_fault_injector(
           [this, &origin](DiskOperation /*operation*/, const std::filesystem::path& /*path*/) {
-            return has_faults_ && origin.node && random_.sample_below(100) == 0 ? DiskFault::kIoError
+            return has_faults_ && origin.node && random_.sample_below(100) == 0 ? DiskFault::kWritebackError
                                                                                 : DiskFault::kNone;
           });
       cluster_.restart_origin(index);
