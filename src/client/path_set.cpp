@@ -31,8 +31,6 @@ constexpr Duration kBudgetHorizon = 4 * kUpdateInterval;
 constexpr double kEqualRateShare = 0.04;
 constexpr double kPacketCountDecay = 0.5;
 
-size_t get_ip_header_bytes(const NetworkPath& path) { return path.remote.ip.is_ipv4() ? 28 : 48; }
-
 }  // namespace
 
 size_t PathSet::Path::count_faces() const {

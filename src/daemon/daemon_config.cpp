@@ -16,6 +16,7 @@ namespace {
 constexpr uint64_t kMinSocketBufferBytes = 4096;
 constexpr uint64_t kMaxSocketBufferBytes = uint64_t{512} << 20;
 constexpr uint64_t kMaxCacheSizeBytes = uint64_t{1} << 50;
+constexpr double kMinEgressLimitBps = 100e3;
 constexpr uint64_t kMaxIntervalSeconds = 1'000'000'000;
 
 /// Stores parsed settings in their destinations. A missing key leaves its destination unchanged. The reader
@@ -96,6 +97,13 @@ Result<uint64_t> parse_byte_rate(std::string_view text) {
       [](double bits_per_second) { return static_cast<uint64_t>(bits_per_second / 8); });
 }
 
+Result<double> parse_egress_limit(std::string_view text) {
+  Result<double> rate_bps = parse_rate(text);
+  if (!rate_bps || *rate_bps >= kMinEgressLimitBps) return rate_bps;
+  return make_error(ErrorCode::kInvalidArgument, "expected at least {}, found \"{}\"",
+                    format_rate(kMinEgressLimitBps), text);
+}
+
 Result<spdlog::level::level_enum> parse_log_level(std::string_view text) {
   const spdlog::level::level_enum level = spdlog::level::from_str(std::string(trim_text(text)));
   if (level <= spdlog::level::err) return level;
@@ -139,6 +147,7 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
   reader.read_value("cache-size", options.cache_size_bytes,
                     make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
   reader.read_value("threads", options.worker_count, make_integer_parser<size_t>(1, kMaxRouterWorkers));
+  reader.read_value("egress-limit", options.egress_limit_bps, parse_egress_limit);
   if (!reader.has_key("disk-cache") && !reader.has_key("disk-cache-size")) return;
   reader.require_keys({"disk-cache", "disk-cache-size"});
   DiskCacheOptions& disk_cache = options.disk_cache.emplace();

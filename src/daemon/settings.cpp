@@ -98,6 +98,7 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
       {"threads", "N", "Worker threads (default: 1)"},
       {"disk-cache", "DIRECTORY", "Second cache tier, which persists across restarts (default: off)"},
       {"disk-cache-size", "SIZE", "Capacity of the disk cache (required with --disk-cache)"},
+      {"egress-limit", "RATE", "Most traffic to all clients together, such as 10Gbit/s (default: none)"},
   };
   const std::vector<SettingDefinition> origin_definitions{
       {"store", "DIRECTORY", "Durable store of published content (required)"},

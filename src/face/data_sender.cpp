@@ -98,7 +98,7 @@ void DataSender::handle_feedback(TimePoint now, const Feedback& feedback) {
   pacer_.set_rate(now, feedback.pacing_rate_pps, feedback.burst_packets);
 }
 
-bool DataSender::handle_loss_report(const LossReportFrame& report) {
+bool DataSender::handle_loss_report(TimePoint now, const LossReportFrame& report) {
   bool is_lost = false;
   for (uint32_t remaining_count : report.run_lengths) {
     while (remaining_count > 0) {
@@ -122,23 +122,29 @@ bool DataSender::handle_loss_report(const LossReportFrame& report) {
     }
     is_lost = !is_lost;
   }
+  limits_.handle_loss_report(now, report);
+  ecn_validator_.handle_loss_report(report, next_sequence_number_);
   return true;
 }
 
 size_t DataSender::get_sendable_count() const {
-  if (next_sequence_number_ >= sequence_limit_ || unsettled_runs_.size() >= kMaxUnsettledRuns) return 0;
-  return std::min({queued_count_, sequence_limit_ - next_sequence_number_, kMaxBurstDatagrams});
+  const uint64_t sequence_limit = std::min(sequence_limit_, limits_.get_sequence_limit());
+  if (next_sequence_number_ >= sequence_limit || unsettled_runs_.size() >= kMaxUnsettledRuns) return 0;
+  return std::min({queued_count_, sequence_limit - next_sequence_number_, kMaxBurstDatagrams});
 }
 
 TimePoint DataSender::get_send_time() const {
   const size_t count = get_sendable_count();
-  return count == 0 ? kNoDeadline : pacer_.get_send_time(count, output_->context->burst_timing);
+  if (count == 0) return kNoDeadline;
+  return std::max(pacer_.get_send_time(count, output_->context->burst_timing), limits_.get_send_time());
 }
 
 void DataSender::send_burst(TimePoint now, DatagramSink& sink) {
-  size_t count = pacer_.take_tokens(now, get_sendable_count(), output_->context->poll_lateness);
+  const size_t max_count = limits_.begin_burst(now, get_sendable_count(), queued_count_);
+  const size_t count = pacer_.take_tokens(now, max_count, output_->context->poll_lateness);
   queued_count_ -= count;
-  while (count > 0) count -= send_next_run(now, sink, count);
+  for (size_t sent_count = 0; sent_count < count;) sent_count += send_next_run(now, sink, count - sent_count);
+  limits_.finish_burst(now, count, queued_count_);
   was_idle_ = was_idle_ || queued_count_ == 0;
 }
 
@@ -159,7 +165,8 @@ size_t DataSender::send_next_run(TimePoint now, DatagramSink& sink, size_t max_c
   };
 
   const StripeIndex stripe = find_queued_stripe();
-  const auto count = static_cast<uint8_t>(std::min(max_count, get_queued_count(stripe)));
+  const auto count = static_cast<uint8_t>(
+      std::min({max_count, get_queued_count(stripe), ecn_validator_.get_run_limit(next_sequence_number_)}));
   send_run(now, sink, open_interest, {open_interest.serial_number, open_interest.request_id, stripe, count},
            kind);
   FaceCounters& counters = output_->context->counters;
@@ -184,8 +191,10 @@ void DataSender::send_run(TimePoint now, DatagramSink& sink, OpenInterest& open_
                     .has_explicit_coefficients = !source.is_verified()};
   const size_t packet_size =
       get_data_body_size(header, output_->context->options.payload_mode) + output_->protection.get_tag_size();
-  const MutableByteSpan packets =
-      output_->allocate_packets(sink, output_->info->path, packet_size, run.count);
+  const NetworkPath path =
+      output_->info->path.copy_with_ecn(ecn_validator_.get_codepoint(next_sequence_number_));
+  if (path.ecn != EcnCodepoint::kNotEct) output_->context->counters.ecn_capable_slices_sent += run.count;
+  const MutableByteSpan packets = output_->allocate_packets(sink, path, packet_size, run.count);
 
   const size_t segment_count =
       kind == SliceKind::kInitial && source.is_verified() ? source.get_ranks()[run.stripe] : 0;

@@ -6,8 +6,10 @@
 #include <map>
 
 #include "coding/slice_source.hpp"
+#include "face/ecn_validator.hpp"
 #include "face/face_context.hpp"
 #include "face/pacer.hpp"
+#include "face/send_limits.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/packet_protection.hpp"
 #include "wire/transfer_frame.hpp"
@@ -24,6 +26,7 @@ struct SessionOutput {
   MutableByteSpan allocate_packets(DatagramSink& sink, const NetworkPath& path, size_t size_bytes,
                                    size_t count) const {
     info->bytes_sent += size_bytes * count;
+    info->packets_sent += count;
     context->counters.bytes_sent += size_bytes * count;
     return sink.allocate_datagrams(path, size_bytes, count);
   }
@@ -48,7 +51,7 @@ struct OpenInterest {
 
 class DataSender {
  public:
-  explicit DataSender(SessionOutput& output) : output_(&output) {}
+  explicit DataSender(SessionOutput& output) : output_(&output), limits_(*output.context, *output.info) {}
 
   /// Returns false if `request_id` is in use.
   bool add_interest(RequestId request_id, const Interest& interest);
@@ -59,7 +62,7 @@ class DataSender {
   void handle_feedback(TimePoint now, const Feedback& feedback);
 
   /// Queues a repair for each lost slice. Returns false if the report covers a packet that was never sent.
-  bool handle_loss_report(const LossReportFrame& report);
+  bool handle_loss_report(TimePoint now, const LossReportFrame& report);
 
   /// Sends at most kMaxBurstDatagrams, so that the faces of a table take turns. Requires get_send_time() <=
   /// now.
@@ -97,6 +100,8 @@ class DataSender {
                 SliceKind kind);
 
   SessionOutput* output_;
+  SendLimits limits_;
+  EcnValidator ecn_validator_;
   std::map<RequestId, OpenInterest> interests_;
   Queue repair_queue_;
   Queue urgent_queue_;

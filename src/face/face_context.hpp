@@ -33,6 +33,10 @@ struct FaceCounters {
   uint64_t slices_lost = 0;
   uint64_t sessions_started = 0;
   uint64_t sessions_reset = 0;
+  uint64_t ecn_capable_slices_sent = 0;
+  uint64_t delivery_limit_activations = 0;
+  uint64_t circuit_breaker_trips = 0;
+  uint64_t egress_limit_waits = 0;
   std::array<uint64_t, kFaceDropReasonCount> drops{};
 
   void count_drop(FaceDropReason reason) { ++drops[static_cast<size_t>(reason)]; }

@@ -9,6 +9,7 @@
 
 namespace rankcast {
 
+class EgressLimiter;
 class SliceSource;
 
 struct FaceTableOptions {
@@ -21,6 +22,7 @@ struct FaceTableOptions {
   size_t max_client_faces = 100'000;
   size_t max_client_faces_per_address = 16'384;  ///< Many consoles can share one carrier NAT address.
   PayloadMode payload_mode = PayloadMode::kIncluded;
+  std::shared_ptr<EgressLimiter> egress_limiter;  ///< If set, caps the traffic to clients of all its tables.
 
   std::function<std::unique_ptr<CongestionController>(Duration, double)> make_controller =
       make_congestion_controller;
@@ -38,6 +40,9 @@ inline std::string_view describe_handshake_error(HandshakeError error) {
   return kDescriptions.at(static_cast<size_t>(error));
 }
 
+/// Returns the size of the IP and UDP headers of each datagram on `path`.
+inline size_t get_ip_header_bytes(const NetworkPath& path) { return path.remote.ip.is_ipv4() ? 28 : 48; }
+
 struct FaceInfo {
   FaceState state = FaceState::kConnecting;
   NetworkPath path;
@@ -49,6 +54,7 @@ struct FaceInfo {
   Duration min_rtt{};
   uint64_t bytes_received = 0;  ///< UDP payload, over all sessions.
   uint64_t bytes_sent = 0;
+  uint64_t packets_sent = 0;
 
   [[nodiscard]] bool has_had_session() const { return bytes_sent > 0; }
 };

@@ -197,7 +197,7 @@ bool Session::handle_frame(TimePoint now, const CancelFrame& frame) {
 
 bool Session::handle_frame(TimePoint now, const LossReportFrame& frame) {
   if (frame.run_lengths.size() > 1) repeats_.record_loss(now);
-  return sender_.handle_loss_report(frame);
+  return sender_.handle_loss_report(now, frame);
 }
 
 bool Session::handle_frame(TimePoint now, const WaitingFrame& frame) {

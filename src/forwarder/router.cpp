@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "face/egress_limiter.hpp"
 #include "forwarder/forwarder.hpp"
 #include "forwarder/serving_worker.hpp"
 
@@ -58,9 +59,12 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
     RANKCAST_RETURN_IF_ERROR(disk_cache);
     state->disk_cache = std::move(*disk_cache);
   }
+  const auto egress_limiter =
+      options.egress_limit_bps ? std::make_shared<EgressLimiter>(*options.egress_limit_bps) : nullptr;
   for (size_t worker_index = 0; worker_index < options.worker_count; ++worker_index) {
-    state->workers.push_back(std::make_unique<ServingWorker>(
-        make_face_options(options, worker_index, random.generate_digest()), state->store, state->channels));
+    FaceTableOptions face_options = make_face_options(options, worker_index, random.generate_digest());
+    face_options.egress_limiter = egress_limiter;
+    state->workers.push_back(std::make_unique<ServingWorker>(face_options, state->store, state->channels));
   }
   ServingWorker& first_worker = *state->workers.front();
   state->forwarder = std::make_unique<Forwarder>(options, trust_store, first_worker.get_faces(),

@@ -46,6 +46,7 @@ struct RouterOptions {
   std::optional<DiskCacheOptions> disk_cache;
   AnswerPolicy answer_policy = AnswerPolicy::kSettled;
   PitLimits pit_limits;
+  std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
 
   /// Makes the driver call poll() on a worker soon. Any worker's thread calls it. Unused with one worker.
   std::function<void(size_t worker_index)> wake_worker;
