@@ -61,10 +61,12 @@ struct ConsumerCounters {
   uint64_t quarantines = 0;
 };
 
-/// What the consumer knows about one next hop, for error messages and status.
+/// What the consumer knows about one next hop, for failover, error messages and status.
 struct NextHopStatus {
   std::optional<NackReason> last_nack_reason;  ///< Cleared by the next slice.
   bool is_quarantined = false;
+  uint64_t innovative_slice_count = 0;
+  TimePoint last_innovative_slice_time = TimePoint::min();
 };
 
 class Consumer {

@@ -83,8 +83,10 @@ void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const R
   if (!is_innovative) {
     ++counters_.slices_non_innovative;
     if (++fetch.non_innovative_count > kMaxChanceDependencies) fetch.moved_from = hop.face_id;
-  } else if (!has_unresolved_mismatch_) {
-    progress_time_ = now;
+  } else {
+    ++hop.innovative_slice_count;
+    hop.last_innovative_slice_time = now;
+    if (!has_unresolved_mismatch_) progress_time_ = now;
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.

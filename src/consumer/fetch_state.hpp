@@ -34,6 +34,8 @@ struct NextHop {
   Duration min_rtt{};
 
   TimePoint last_slice_time;
+  TimePoint last_innovative_slice_time = TimePoint::min();
+  uint64_t innovative_slice_count = 0;
   size_t request_count = 0;
   size_t outstanding_slices = 0;
   size_t urgent_slices = 0;  ///< The part of `outstanding_slices` that the neighbor sends first.
