@@ -75,10 +75,16 @@ class EventLoop::Implementation {
     if (sockets_.size() > UINT16_MAX)
       throw std::length_error("an event loop can open at most 65,536 sockets");
     const auto socket_index = static_cast<uint16_t>(sockets_.size());
+    sockets_.emplace_back();
+    replace_socket(socket_index, std::move(socket));
+    return socket_index;
+  }
+
+  void replace_socket(uint16_t socket_index, UdpSocket socket) {
+    close_socket(socket_index);
     register_descriptor(socket.get_descriptor(), 0, EventSource::kSocket, socket_index);
     send_batch_.set_socket(socket_index, socket.get_descriptor());
-    sockets_.emplace_back(std::move(socket));
-    return socket_index;
+    sockets_[socket_index] = std::move(socket);
   }
 
   void remove_socket(uint16_t socket_index) { closing_socket_indexes_.push_back(socket_index); }
@@ -246,6 +252,10 @@ void EventLoop::post_task(Task task) { implementation_->post_task(std::move(task
 void EventLoop::wake_node() { implementation_->post_task({}); }
 void EventLoop::request_stop() { implementation_->request_stop(); }
 void EventLoop::collect_metrics(MetricList& metrics) const { implementation_->collect_metrics(metrics); }
+
+void EventLoop::replace_socket(uint16_t socket_index, UdpSocket socket) {
+  implementation_->replace_socket(socket_index, std::move(socket));
+}
 
 void EventLoop::watch_descriptor(int descriptor, Task task) {
   implementation_->watch_descriptor(descriptor, std::move(task));

@@ -22,6 +22,9 @@ class EventLoop {
   /// Returns the socket's NetworkPath::socket_index. Indexes count from 0 and are not reused.
   uint16_t add_socket(UdpSocket socket);
 
+  /// Closes the socket at once, and gives its index to `socket`. To the node this is a NAT rebinding.
+  void replace_socket(uint16_t socket_index, UdpSocket socket);
+
   /// Closes the socket after the next Node::poll(). Later datagrams for it are dropped.
   void remove_socket(uint16_t socket_index);
 
