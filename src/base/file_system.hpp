@@ -20,6 +20,11 @@ struct FileStatus {
   bool operator==(const FileStatus&) const = default;
 };
 
+enum class AttributeCopyMode : uint8_t {
+  kExact,
+  kWritable,  ///< The file keeps its owner, who can read and write it, and gets no set-ID bits.
+};
+
 class File {
  public:
   virtual ~File() = default;
@@ -47,6 +52,17 @@ class File {
   /// addresses must then be multiples of 4,096.
   virtual void bypass_page_cache() {}
 
+  /// Fails if a size limit, the free space or a quota keeps the file from growing to `size_bytes`. Allocates
+  /// the space where the file system can, without changing the size. set_size() releases what is past the
+  /// end.
+  virtual Result<> reserve_space(uint64_t /*size_bytes*/) { return {}; }
+
+  /// Copies the owner, mode, ACL and extended attributes of `source`, if it exists. Where one of them cannot
+  /// be copied, other users get no more access than they have to `source`.
+  virtual Result<> copy_attributes(const std::filesystem::path& /*source*/, AttributeCopyMode /*mode*/) {
+    return {};
+  }
+
   /// Takes an exclusive advisory lock until the file is closed. Returns false if it is held elsewhere.
   virtual Result<bool> try_lock() = 0;
 };
@@ -69,6 +85,14 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) = 0;
+
+  /// Like open_file(), for a file that is to be renamed to `destination`. It does not follow a symbolic link
+  /// at `path`. If `destination` exists, only its owner can open a newly created file.
+  virtual Result<std::shared_ptr<File>> open_replacement_file(const std::filesystem::path& path,
+                                                              OpenMode mode,
+                                                              const std::filesystem::path& /*destination*/) {
+    return open_file(path, mode);
+  }
 
   /// Returns nullopt if `path` does not exist.
   virtual Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) = 0;
