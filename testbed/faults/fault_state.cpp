@@ -21,6 +21,29 @@ std::vector<FaultEvent> list_triggered_events(const Scenario& scenario, std::opt
   return events;
 }
 
+using RateFaults = std::multimap<size_t, const Fault*>;
+
+void update_rate_faults(RateFaults& faults, const std::vector<size_t>& indices, const Fault& fault,
+                        bool is_active) {
+  for (const size_t index : indices) {
+    const RateFaults::value_type entry(index, &fault);
+    if (is_active) {
+      faults.insert(entry);
+    } else {
+      faults.erase(std::find(faults.lower_bound(index), faults.end(), entry));
+    }
+  }
+}
+
+double multiply_rate_factors(const RateFaults& faults, size_t index) {
+  // Below this factor, one packet could occupy the link long after the fault has been reverted.
+  constexpr double kMinRateFactor = 1e-6;
+  double factor = 1;
+  for (auto [entry, end] = faults.equal_range(index); entry != end; ++entry)
+    factor *= entry->second->rate_multiplier;
+  return factor < kMinRateFactor ? 0 : factor;
+}
+
 }  // namespace
 
 std::vector<FaultEvent> list_fault_events(const Scenario& scenario) {
@@ -103,12 +126,33 @@ bool FaultState::is_link_usable(size_t link_index) const {
          is_host_usable(link.upstream_host_index);
 }
 
+double FaultState::get_link_rate_factor(size_t link_index) const {
+  return multiply_rate_factors(link_rate_faults_, link_index);
+}
+
+double FaultState::get_shared_link_rate_factor(size_t shared_link_index) const {
+  return multiply_rate_factors(shared_link_rate_faults_, shared_link_index);
+}
+
+std::vector<std::pair<size_t, double>> FaultState::list_hop_rate_factors(const Fault& fault,
+                                                                         const HopPlan& plan) const {
+  std::vector<std::pair<size_t, double>> factors;
+  factors.reserve(fault.egress_link_indices.size() + fault.rate_link_indices.size());
+  for (const size_t index : fault.egress_link_indices)
+    factors.emplace_back(index, get_shared_link_rate_factor(index));
+  for (const size_t index : fault.rate_link_indices)
+    factors.emplace_back(plan.routes[index].back(), get_link_rate_factor(index));
+  return factors;
+}
+
 void FaultState::update_hosts_and_links(const Fault& fault, bool is_active) {
   using enum FaultAction;
   if (fault.action == kPartition || fault.action == kLinkDown) {
     for (const LinkDirection& direction : fault.link_directions)
       block_counts_[direction.link_index] += is_active ? 1 : -1;
   }
+  update_rate_faults(link_rate_faults_, fault.rate_link_indices, fault, is_active);
+  update_rate_faults(shared_link_rate_faults_, fault.egress_link_indices, fault, is_active);
   for (const size_t host_index : fault.host_indices) hosts_[host_index].apply_fault(fault, is_active);
 }
 
@@ -145,13 +189,16 @@ void FaultState::update_reachability() {
 
 std::vector<size_t> FaultState::take_restored_links() {
   std::vector<size_t> restored_links;
-  for (const size_t link_index : std::exchange(affected_links_, {})) {
+  for (const size_t affected_index : std::exchange(affected_links_, {})) {
+    const size_t link_index = scenario_->links[affected_index].primary_link_index.value_or(affected_index);
     const ScenarioLink& link = scenario_->links[link_index];
     const ScenarioHost& host = scenario_->hosts[link.downstream_host_index];
     if (host.role != HostRole::kClient) continue;
     const size_t content_index = scenario_->objects[host.fetch.object_index].content_index;
-    const bool has_path =
-        is_link_usable(link_index) && is_reachable_[content_index][link.upstream_host_index];
+    const bool has_path = std::ranges::any_of(scenario_->list_interface_links(link_index), [&](size_t index) {
+      return is_link_usable(index) &&
+             is_reachable_[content_index][scenario_->links[index].upstream_host_index];
+    });
     if (has_path && !has_path_[link_index]) restored_links.push_back(link_index);
     has_path_[link_index] = has_path;
   }

@@ -1,6 +1,9 @@
 // The fault timeline, and which hosts, links and paths are usable at each point of it.
 #pragma once
 
+#include <map>
+
+#include "testbed/link/hop_plan.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace rankcast::testbed {
@@ -39,7 +42,8 @@ class FaultState {
 
   void apply_event(const FaultEvent& event);
 
-  /// Returns the indexes of the clients' links that have a path to an origin, and had none at the last call.
+  /// Returns the indexes of the links of the clients' interfaces that have a path to an origin through any of
+  /// their routers, and had none at the last call.
   /// Call it after the last event of each instant: a path that another event cuts at once is not restored.
   std::vector<size_t> take_restored_links();
 
@@ -50,6 +54,14 @@ class FaultState {
 
   /// Returns whether both directions are up and both ends are usable.
   [[nodiscard]] bool is_link_usable(size_t link_index) const;
+
+  // The products of the multipliers of the active set_rate faults.
+  [[nodiscard]] double get_link_rate_factor(size_t link_index) const;
+  [[nodiscard]] double get_shared_link_rate_factor(size_t shared_link_index) const;
+
+  /// Returns the hops of `plan` whose rate `fault` changes, with their current factors.
+  [[nodiscard]] std::vector<std::pair<size_t, double>> list_hop_rate_factors(const Fault& fault,
+                                                                             const HopPlan& plan) const;
 
   /// Changes with every event that affects an origin, a router or a link between them.
   [[nodiscard]] uint64_t get_backbone_version() const { return backbone_version_; }
@@ -73,6 +85,8 @@ class FaultState {
   std::vector<std::vector<size_t>> backbone_links_;  ///< By node.
   std::vector<std::vector<bool>> is_reachable_;      ///< By content and node.
   std::vector<size_t> affected_links_;               ///< Since the last take_restored_links().
+  std::multimap<size_t, const Fault*> link_rate_faults_;
+  std::multimap<size_t, const Fault*> shared_link_rate_faults_;
   uint64_t backbone_version_ = 0;
 };
 

@@ -3,9 +3,6 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr size_t kMinBufferPackets = 8;
-constexpr size_t kEthernetMtuBytes = 1500;
-
 double count_bytes(double rate_bps, Duration duration) {
   return rate_bps * static_cast<double>(duration.count()) * (1e-9 / 8);
 }
@@ -19,40 +16,65 @@ LinkModel::LinkModel(DirectionParameters parameters, uint64_t seed)
 
 void LinkModel::set_parameters(DirectionParameters parameters) {
   parameters_ = std::move(parameters);
-  nanoseconds_per_byte_ = 8e9 / parameters_.rate_bps;
-  const size_t min_buffer_bytes = kMinBufferPackets * std::min(parameters_.mtu_bytes, kEthernetMtuBytes);
-  buffer_bytes_ =
-      std::max(static_cast<double>(min_buffer_bytes), count_bytes(parameters_.rate_bps, parameters_.buffer));
+  set_rate_factor(rate_factor_);
+  buffer_bytes_ = static_cast<double>(parameters_.get_buffer_bytes());
   is_in_loss_burst_ = sample_event(parameters_.loss_rate);
 }
 
-Transmission LinkModel::transmit_packet(TimePoint now, size_t ip_size_bytes) {
-  ++counters_.packets_sent;
-  counters_.bytes_sent += ip_size_bytes;
-  if (is_blocked()) return drop_packet(LinkDrop::kBlocked);
-  if (ip_size_bytes > parameters_.mtu_bytes) return drop_packet(LinkDrop::kMtu);
+void LinkModel::set_rate_factor(double rate_factor) {
+  rate_factor_ = rate_factor;
+  if (rate_factor > 0) nanoseconds_per_byte_ = 8e9 / (parameters_.rate_bps * rate_factor);
+}
 
+Transmission LinkModel::transmit_packet(TimePoint now, size_t ip_size_bytes) {
+  if (const LinkDrop drop = admit_packet(ip_size_bytes); drop != LinkDrop::kNone) return {.drop = drop};
+  if (!take_policer_tokens(now, ip_size_bytes)) return drop_packet(LinkDrop::kPolicer);
   drain_queue(now);
   const auto size_bytes = static_cast<double>(ip_size_bytes);
-  if (parameters_.policer_rate_bps != kUnlimitedRate) {
-    if (policer_tokens_bytes_ < size_bytes) return drop_packet(LinkDrop::kPolicer);
-    policer_tokens_bytes_ -= size_bytes;
-  }
   if (queue_bytes_ + size_bytes > buffer_bytes_) return drop_packet(LinkDrop::kQueue);
 
-  Transmission transmission{.queue_delay = compute_service_time(now, queue_bytes_)};
+  const Duration queue_delay = compute_service_time(now, queue_bytes_);
   queue_bytes_ += size_bytes;
-  queue_delays_.add_sample(transmission.queue_delay);
-  if (sample_loss()) return drop_packet(LinkDrop::kLoss);
+  Transmission transmission = propagate_packet(now + compute_service_time(now, queue_bytes_));
+  if (transmission.drop != LinkDrop::kNone) return transmission;
+  transmission.queue_delay = queue_delay;
+  count_delivery(ip_size_bytes, queue_delay);
+  if (transmission.is_duplicated) count_delivery(ip_size_bytes, queue_delay);
+  return transmission;
+}
 
-  transmission.arrival_time = compute_arrival_time(now + compute_service_time(now, queue_bytes_));
+LinkDrop LinkModel::admit_packet(size_t ip_size_bytes) {
+  ++counters_.packets_sent;
+  counters_.bytes_sent += ip_size_bytes;
+  if (is_blocked()) return drop_packet(LinkDrop::kBlocked).drop;
+  return ip_size_bytes > parameters_.mtu_bytes ? drop_packet(LinkDrop::kMtu).drop : LinkDrop::kNone;
+}
+
+bool LinkModel::take_policer_tokens(TimePoint now, size_t ip_size_bytes) {
+  if (parameters_.policer_rate_bps == kUnlimitedRate || rate_factor_ == kUnlimitedRate) return true;
+  const Duration elapsed_time = std::max(now - policer_update_time_, 0ns);
+  policer_update_time_ += elapsed_time;
+  policer_tokens_bytes_ =
+      std::min(parameters_.policer_burst_bytes,
+               policer_tokens_bytes_ + count_bytes(parameters_.policer_rate_bps, elapsed_time));
+  if (policer_tokens_bytes_ < static_cast<double>(ip_size_bytes)) return false;
+  policer_tokens_bytes_ -= static_cast<double>(ip_size_bytes);
+  return true;
+}
+
+Transmission LinkModel::propagate_packet(TimePoint departure_time) {
+  if (sample_loss()) return drop_packet(LinkDrop::kLoss);
+  Transmission transmission{.arrival_time = compute_arrival_time(departure_time)};
   transmission.is_duplicated = sample_event(parameters_.duplicate_rate);
   transmission.is_corrupted = sample_event(parameters_.corruption_rate);
   transmission.is_truncated = sample_event(parameters_.truncation_rate);
-  const size_t copy_count = transmission.is_duplicated ? 2 : 1;
-  counters_.packets_delivered += copy_count;
-  counters_.bytes_delivered += copy_count * ip_size_bytes;
   return transmission;
+}
+
+void LinkModel::count_delivery(size_t ip_size_bytes, Duration queue_delay) {
+  ++counters_.packets_delivered;
+  counters_.bytes_delivered += ip_size_bytes;
+  queue_delays_.add_sample(queue_delay);
 }
 
 size_t LinkModel::damage_datagram(const Transmission& transmission, MutableByteSpan datagram) {
@@ -70,11 +92,8 @@ Transmission LinkModel::drop_packet(LinkDrop drop) {
 }
 
 void LinkModel::drain_queue(TimePoint now) {
-  if (parameters_.rate_bps == kUnlimitedRate) queue_bytes_ = 0;
+  if (nanoseconds_per_byte_ == 0) queue_bytes_ = 0;
   if (now <= update_time_) return;
-  policer_tokens_bytes_ =
-      std::min(parameters_.policer_burst_bytes,
-               policer_tokens_bytes_ + count_bytes(parameters_.policer_rate_bps, now - update_time_));
 
   // The limit bounds the loop after a long idle period. No queue depends on earlier rates.
   const Duration end_time = now - time_zero_;
@@ -84,7 +103,8 @@ void LinkModel::drain_queue(TimePoint now) {
   const bool is_constant = cycle.multipliers.empty();
   while (time < end_time) {
     const Duration step_end_time = is_constant ? end_time : std::min(end_time, cycle.get_next_change(time));
-    const double rate_bps = parameters_.rate_bps * (is_constant ? 1 : cycle.get_multiplier(time));
+    const double rate_bps =
+        parameters_.rate_bps * rate_factor_ * (is_constant ? 1 : cycle.get_multiplier(time));
     queue_bytes_ += count_bytes(parameters_.cross_traffic_bps - rate_bps, step_end_time - time);
     queue_bytes_ = std::clamp(queue_bytes_, 0.0, buffer_bytes_);
     time = step_end_time;

@@ -1,5 +1,5 @@
-// The link model of both back ends. It decides each packet's outcome when the packet is sent, and stores no
-// packets. One thread at a time uses a model.
+// The link model of both back ends. It stores no packets: behind a private FIFO queue, each packet's outcome
+// is known when the packet is sent. One thread at a time uses a model.
 #pragma once
 
 #include "base/random.hpp"
@@ -39,12 +39,29 @@ class LinkModel {
   /// Sends an IP packet of `ip_size_bytes`. `now` must not decrease.
   Transmission transmit_packet(TimePoint now, size_t ip_size_bytes);
 
+  // The stages of transmit_packet(), for a caller that has its own queue.
+
+  /// Counts the packet as sent, and applies the blocks and the MTU.
+  LinkDrop admit_packet(size_t ip_size_bytes);
+
+  /// Returns false if the policer drops the packet.
+  bool take_policer_tokens(TimePoint now, size_t ip_size_bytes);
+  [[nodiscard]] Duration compute_service_time(TimePoint start_time, double size_bytes) const;
+
+  /// Applies the loss, the delay and the damage to a packet whose last bit is sent at `departure_time`.
+  Transmission propagate_packet(TimePoint departure_time);
+  void count_delivery(size_t ip_size_bytes, Duration queue_delay);
+
   /// Applies the corruption and truncation of `transmission` to the UDP payload, and returns its new size.
   size_t damage_datagram(const Transmission& transmission, MutableByteSpan datagram);
 
   /// Sets the reference of the rate and delay cycles. The default is TimePoint{}.
   void set_time_zero(TimePoint time_zero) { time_zero_ = time_zero; }
   void set_mtu(size_t mtu_bytes) { parameters_.mtu_bytes = mtu_bytes; }
+
+  /// Multiplies the rate for later packets. No packet may be sent while it is zero.
+  void set_rate_factor(double rate_factor);
+  [[nodiscard]] double get_rate_factor() const { return rate_factor_; }
 
   /// Applies to later packets.
   void set_parameters(DirectionParameters parameters);
@@ -62,7 +79,6 @@ class LinkModel {
  private:
   Transmission drop_packet(LinkDrop drop);
   void drain_queue(TimePoint now);
-  [[nodiscard]] Duration compute_service_time(TimePoint start_time, double size_bytes) const;
   TimePoint compute_arrival_time(TimePoint departure_time);
   bool sample_loss();
   bool sample_event(double probability) { return probability > 0 && random_.sample_uniform() < probability; }
@@ -71,7 +87,9 @@ class LinkModel {
   Random random_;
   TimePoint time_zero_;
   TimePoint update_time_;
+  TimePoint policer_update_time_;
   TimePoint last_arrival_time_;
+  double rate_factor_ = 1;
   double nanoseconds_per_byte_ = 0;
   double buffer_bytes_ = 0;
   double queue_bytes_ = 0;  ///< Cross traffic is included as a fluid.

@@ -1,9 +1,12 @@
 #include "testbed/link/link_parameters.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace rankcast::testbed {
 namespace {
+
+constexpr size_t kMinBufferPackets = 8;
 
 /// Returns floor(time / interval).
 int64_t count_intervals(Duration time, Duration interval) {
@@ -23,9 +26,15 @@ Duration MultiplierCycle::get_next_change(Duration time) const {
   return multipliers.empty() ? Duration::max() : (count_intervals(time, interval) + 1) * interval;
 }
 
-double DirectionParameters::get_capacity_bps(Duration time) const {
-  const double available_bps = (rate_bps * rate_cycle.get_multiplier(time)) - cross_traffic_bps;
+double DirectionParameters::get_capacity_bps(Duration time, double rate_factor) const {
+  const double available_bps = (rate_bps * rate_factor * rate_cycle.get_multiplier(time)) - cross_traffic_bps;
   return loss_rate >= 1 ? 0 : std::clamp(available_bps, 0.0, policer_rate_bps) * (1 - loss_rate);
+}
+
+size_t DirectionParameters::get_buffer_bytes() const {
+  if (rate_bps == kUnlimitedRate) return SIZE_MAX;
+  return std::max(kMinBufferPackets * std::min(mtu_bytes, kEthernetMtuBytes),
+                  static_cast<size_t>(std::llround(rate_bps * to_seconds(buffer) / 8)));
 }
 
 Duration DirectionParameters::get_min_delay() const {

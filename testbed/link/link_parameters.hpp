@@ -1,8 +1,10 @@
 // The sampled properties of one link. Both back ends and the ideal-time computation read them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <limits>
+#include <string_view>
 #include <vector>
 
 #include "base/time.hpp"
@@ -12,12 +14,18 @@ namespace rankcast::testbed {
 /// The IPv4 and UDP headers. Link rates and byte counts include them.
 inline constexpr size_t kIpOverheadBytes = 28;
 
+inline constexpr size_t kEthernetMtuBytes = 1500;
+
 inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 
 /// kDownlink is towards the downstream host.
 enum class Direction : uint8_t { kDownlink, kUplink };
+inline constexpr std::array kDirections{Direction::kDownlink, Direction::kUplink};
 
 enum class LossModel : uint8_t { kBernoulli, kGilbert };
+
+enum class QueueKind : uint8_t { kFifo, kCodel, kPie, kFqCodel };
+inline constexpr std::array<std::string_view, 4> kQueueNames{"fifo", "codel", "pie", "fq_codel"};
 
 /// A factor that changes cyclically. Times are relative to time 0 and may be negative.
 struct MultiplierCycle {
@@ -39,8 +47,10 @@ struct DirectionParameters {
   LossModel loss_model = LossModel::kBernoulli;
   double loss_rate = 0;
   double mean_burst_packets = 1;
-  Duration buffer = 20ms;  ///< Queue size at `rate_bps`; at least 8 packets.
-  size_t mtu_bytes = 1500;
+  Duration buffer = 20ms;              ///< Queue size at `rate_bps`; at least 8 packets.
+  QueueKind queue = QueueKind::kFifo;  ///< Any other kind requires a QueuedLink.
+  bool has_ecn = false;
+  size_t mtu_bytes = kEthernetMtuBytes;
   MultiplierCycle rate_cycle;  ///< At least one multiplier must be positive.
   MultiplierCycle delay_cycle;
   double cross_traffic_bps = 0;
@@ -52,8 +62,10 @@ struct DirectionParameters {
   double corruption_rate = 0;
   double truncation_rate = 0;
 
-  /// Returns min(current rate - cross traffic, policer rate) x (1 - loss), in bit/s.
-  [[nodiscard]] double get_capacity_bps(Duration time) const;
+  /// Returns min(current rate x `rate_factor` - cross traffic, policer rate) x (1 - loss), in bit/s.
+  [[nodiscard]] double get_capacity_bps(Duration time, double rate_factor = 1) const;
+
+  [[nodiscard]] size_t get_buffer_bytes() const;
 
   /// Returns a lower bound on the time from sending to arrival.
   [[nodiscard]] Duration get_min_delay() const;

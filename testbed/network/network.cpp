@@ -3,11 +3,10 @@
 #include "testbed/network/network.hpp"
 
 #include <deque>
-#include <queue>
 #include <utility>
 
 #include "base/result.hpp"
-#include "testbed/network/parallel_loop.hpp"
+#include "testbed/network/hop_scheduler.hpp"
 #include "testbed/network/virtual_host.hpp"
 
 namespace rankcast::testbed {
@@ -20,8 +19,6 @@ constexpr size_t kMinParallelDistributionHostCount = 256;
 /// Consecutive hosts share cache lines, so one thread distributes to all of them.
 constexpr size_t kHostsPerPartitionRange = 8;
 
-constexpr std::array kDirections = {Direction::kDownlink, Direction::kUplink};
-
 }  // namespace
 
 class Network::Implementation {
@@ -31,12 +28,13 @@ class Network::Implementation {
         random_(options.seed),
         window_(options.max_window),
         outboxes_(options.thread_count),
-        parallel_loop_(options.thread_count) {}
+        parallel_loop_(options.thread_count),
+        hops_(topology_, outboxes_, parallel_loop_) {}
 
   HostId add_host() {
     const HostId id{static_cast<uint32_t>(hosts_.size())};
     hosts_.emplace_back(id, topology_, now_, random_());
-    wake_times_.push_back(kNoDeadline);
+    wake_queue_.set_id_count(hosts_.size());
     return id;
   }
 
@@ -49,15 +47,23 @@ class Network::Implementation {
 
   void limit_window(Duration link_delay) { window_ = std::min(window_, std::max(link_delay, Duration(1))); }
 
+  /// The delay of a link with a route no longer limits the window.
+  void create_hops() {
+    window_ = topology_.options.max_window;
+    limit_window(hops_.create_hops());
+    for (ChannelIndex index = 0; index < topology_.channels.size(); ++index) {
+      if (!topology_.hop_plan.has_route(index / 2))
+        limit_window(topology_.channels[index].model->get_parameters().get_min_delay());
+    }
+  }
+
   /// Calls `method` of the host and reschedules the host.
   void change_host(HostId id, void (VirtualHost::*method)()) {
     (get_host(id).*method)();
     schedule_host(id);
   }
 
-  void schedule_host(HostId id) {
-    if (update_wake_time(id)) wake_queue_.emplace(get_wake_time(id), id);
-  }
+  void schedule_host(HostId id) { wake_queue_.schedule_wake(id, get_host(id).get_next_event_time()); }
 
   void inject_datagram(ChannelIndex channel_index, Bytes datagram) {
     const Channel& channel = topology_.channels[channel_index];
@@ -65,6 +71,7 @@ class Network::Implementation {
     const PacketRoute route{channel_index, channel.source_address_index,
                             topology_.channels[channel_index ^ 1U].source_address_index};
     get_host(source.host).transmit_datagram(now_, route, datagram, outboxes_[0]);
+    hops_.distribute_packets();
     distribute_batches();
   }
 
@@ -77,7 +84,7 @@ class Network::Implementation {
       change_host(HostId{index}, &VirtualHost::wake_node);
     while (!condition()) {
       const TimePoint action_time = actions_.empty() ? kNoDeadline : actions_.begin()->first;
-      const TimePoint wake_time = find_next_wake_time();
+      const TimePoint wake_time = std::min(wake_queue_.find_next_wake_time(), hops_.find_next_wake_time());
       if (std::min(action_time, wake_time) > end_time) {
         now_ = end_time;
         return condition();
@@ -106,14 +113,11 @@ class Network::Implementation {
     return topology_.channels[get_channel_index(link, direction)];
   }
   Topology& get_topology() { return topology_; }
+  HopScheduler& get_hops() { return hops_; }
   [[nodiscard]] const std::deque<VirtualHost>& get_hosts() const { return hosts_; }
   [[nodiscard]] TimePoint get_time() const { return now_; }
 
  private:
-  using WakeEntry = std::pair<TimePoint, HostId>;
-
-  TimePoint& get_wake_time(HostId id) { return wake_times_[static_cast<size_t>(id)]; }
-
   void add_channel(SocketIndex source, SocketIndex destination) {
     topology_.sockets[source].outgoing_channels.push_back(
         static_cast<ChannelIndex>(topology_.channels.size()));
@@ -123,20 +127,8 @@ class Network::Implementation {
     for (Outbox& outbox : outboxes_) outbox.newest_batch_indices.push_back(0);
   }
 
-  /// Removes the stale entries from the top of the wake queue.
-  TimePoint find_next_wake_time() {
-    while (!wake_queue_.empty() && wake_queue_.top().first != get_wake_time(wake_queue_.top().second)) {
-      wake_queue_.pop();
-    }
-    return wake_queue_.empty() ? kNoDeadline : wake_queue_.top().first;
-  }
-
   void run_window(TimePoint end_time) {
-    due_hosts_.clear();
-    while (find_next_wake_time() < end_time) {
-      due_hosts_.push_back(wake_queue_.top().second);
-      get_wake_time(due_hosts_.back()) = kNoDeadline;
-    }
+    wake_queue_.take_due_ids(end_time, due_hosts_);
     if (outboxes_.size() == 1 || due_hosts_.size() < kMinParallelHostCount) {
       for (const HostId id : due_hosts_) get_host(id).run_window(end_time, outboxes_[0]);
     } else {
@@ -146,6 +138,7 @@ class Network::Implementation {
         get_host(due_hosts_[index]).run_window(end_time, outboxes_[thread_index]);
       });
     }
+    hops_.run_window(end_time);
     now_ = end_time - 1ns;
     distribute_batches();
   }
@@ -162,7 +155,7 @@ class Network::Implementation {
       });
     }
     for (Outbox& outbox : outboxes_) {
-      for (const HostId id : outbox.rescheduled_hosts) wake_queue_.emplace(get_wake_time(id), id);
+      for (const HostId id : outbox.rescheduled_hosts) wake_queue_.push_entry(id);
       outbox.rescheduled_hosts.clear();
       outbox.batches.clear();
       outbox.destinations.clear();
@@ -176,7 +169,7 @@ class Network::Implementation {
     };
     const auto reschedule_hosts = [&](const std::vector<HostId>& ids) {
       for (const HostId id : ids) {
-        if (is_in_partition(id) && update_wake_time(id))
+        if (is_in_partition(id) && wake_queue_.update_wake_time(id, get_host(id).get_next_event_time()))
           outboxes_[partition_index].rescheduled_hosts.push_back(id);
       }
     };
@@ -190,23 +183,17 @@ class Network::Implementation {
     for (const Outbox& outbox : outboxes_) reschedule_hosts(outbox.destinations);
   }
 
-  /// Returns whether the host needs a new entry in the wake queue.
-  bool update_wake_time(HostId id) {
-    const TimePoint time = get_host(id).get_next_event_time();
-    return std::exchange(get_wake_time(id), time) != time && time != kNoDeadline;
-  }
-
   Topology topology_;
   Random random_;
   Duration window_;
   TimePoint now_ = kNetworkStartTime;
   std::deque<VirtualHost> hosts_;
-  std::vector<TimePoint> wake_times_;  ///< An entry of `wake_queue_` with another time is stale.
-  std::priority_queue<WakeEntry, std::vector<WakeEntry>, std::greater<>> wake_queue_;
+  WakeQueue<HostId> wake_queue_;
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::vector<HostId> due_hosts_;
   std::vector<Outbox> outboxes_;
   ParallelLoop parallel_loop_;
+  HopScheduler hops_;
 };
 
 Network::Network(const NetworkOptions& options)
@@ -226,13 +213,14 @@ LinkId Network::add_link(HostId downstream, HostId upstream, const LinkParameter
 
 SocketAddress Network::get_address(HostId host, uint16_t socket_index) const {
   const SocketIndex socket = implementation_->get_host(host).get_socket(socket_index);
-  return make_socket_address(implementation_->get_topology().sockets[socket].address_index);
+  const Topology& topology = implementation_->get_topology();
+  return topology.addresses[topology.sockets[socket].address_index].address;
 }
 
 NetworkPath Network::get_uplink_path(LinkId link) const {
   const Channel& uplink = implementation_->get_channel(link, Direction::kUplink);
   const std::vector<Socket>& sockets = implementation_->get_topology().sockets;
-  return {.remote = make_socket_address(sockets[uplink.destination].address_index),
+  return {.remote = get_address(uplink.destination_host),
           .socket_index = sockets[uplink.source].index_in_host};
 }
 
@@ -286,9 +274,44 @@ void Network::share_bottleneck(LinkId link, LinkId other_link) {
   }
 }
 
+void Network::set_hop_plan(HopPlan plan) {
+  RANKCAST_ASSERT(get_hop_plan().hops.empty());
+  implementation_->get_topology().hop_plan = std::move(plan);
+  implementation_->create_hops();
+}
+
+const HopPlan& Network::get_hop_plan() const { return implementation_->get_topology().hop_plan; }
+
+const LinkLoad& Network::get_hop_load(size_t hop_index, Direction direction) const {
+  return implementation_->get_hops().get_link(get_directed_index(hop_index, direction)).get_load();
+}
+
+void Network::set_hop_rate_factor(size_t hop_index, double rate_factor) {
+  for (const Direction direction : kDirections)
+    implementation_->get_hops().set_rate_factor(get_time(), get_directed_index(hop_index, direction),
+                                                rate_factor);
+}
+
+void Network::start_measurement() {
+  for (const Channel& channel : implementation_->get_topology().channels)
+    channel.model->set_time_zero(get_time());
+  for (uint32_t index = 0; index < 2 * get_hop_plan().hops.size(); ++index)
+    implementation_->get_hops().get_link(index).set_time_zero(get_time());
+}
+
+void Network::share_public_address(std::span<const LinkId> links) {
+  const SocketIndex owner = implementation_->get_channel(links.front(), Direction::kUplink).source;
+  const AddressIndex address_index = implementation_->get_topology().allocate_address(owner);
+  for (const LinkId link : links) {
+    implementation_->get_channel(link, Direction::kUplink).public_address_index = address_index;
+    rebind_nat(link);
+  }
+}
+
 void Network::rebind_nat(LinkId link) {
   Channel& uplink = implementation_->get_channel(link, Direction::kUplink);
-  uplink.source_address_index = implementation_->get_topology().allocate_address(uplink.source);
+  uplink.source_address_index =
+      implementation_->get_topology().allocate_address(uplink.source, uplink.public_address_index);
 }
 
 void Network::inject_datagram(LinkId link, Direction direction, ByteSpan datagram) {

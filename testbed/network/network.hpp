@@ -17,7 +17,8 @@
 #include "base/executor.hpp"
 #include "base/geometry.hpp"
 #include "base/node.hpp"
-#include "testbed/link/link.hpp"
+#include "testbed/link/hop_plan.hpp"
+#include "testbed/link/queued_link.hpp"
 #include "wire/protocol.hpp"
 
 namespace rankcast::testbed {
@@ -123,7 +124,23 @@ class Network {
   /// `max_window` and `thread_count`.
   void share_bottleneck(LinkId link, LinkId other_link);
 
-  /// Gives the downstream host a new address and port on `link`. Packets for the old one are dropped.
+  /// Routes the packets of links through hops, which can be shared and can have any queue. Call it at most
+  /// once, before the first run.
+  void set_hop_plan(HopPlan plan);
+  [[nodiscard]] const HopPlan& get_hop_plan() const;
+  [[nodiscard]] const LinkLoad& get_hop_load(size_t hop_index, Direction direction) const;
+
+  /// Multiplies both rates of the hop, in place of the previous `rate_factor`.
+  void set_hop_rate_factor(size_t hop_index, double rate_factor);
+
+  /// Makes the current time the reference of all rate and delay cycles, and of the hops' loads.
+  void start_measurement();
+
+  /// Gives the downstream hosts of `links` one IP address on them.
+  void share_public_address(std::span<const LinkId> links);
+
+  /// Gives the downstream host a new port on `link`, and a new IP address unless it shares one. Packets for
+  /// the old ones are dropped.
   void rebind_nat(LinkId link);
 
   /// Sends `datagram` as the sender of that direction would, without the filter.

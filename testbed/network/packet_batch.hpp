@@ -11,7 +11,22 @@ struct PacketRoute {
   ChannelIndex channel_index = 0;
   AddressIndex source_address_index = 0;
   AddressIndex destination_address_index = 0;
+  EcnCodepoint ecn = EcnCodepoint::kNotEct;
   bool operator==(const PacketRoute&) const = default;
+
+  [[nodiscard]] LinkPacket make_link_packet(TimePoint time, ByteSpan datagram, size_t ip_size_bytes) const {
+    return {.time = time,
+            .datagram = Bytes(datagram.begin(), datagram.end()),
+            .ip_size_bytes = static_cast<uint32_t>(ip_size_bytes),
+            .flow_id = channel_index,
+            .ecn = ecn,
+            .tag = (uint64_t{source_address_index} << 32U) | destination_address_index};
+  }
+
+  static PacketRoute from_link_packet(const LinkPacket& packet) {
+    return {packet.flow_id, static_cast<AddressIndex>(packet.tag >> 32U),
+            static_cast<AddressIndex>(packet.tag), packet.ecn};
+  }
 };
 
 /// A queue of packets with one route and non-decreasing arrival times.
@@ -106,8 +121,20 @@ class BatchStoragePool {
   std::vector<Bytes> free_storage_;
 };
 
-/// What the hosts of one thread have sent during the current window.
+/// What the hosts and hops of one thread have sent during the current window.
 struct alignas(64) Outbox {
+  /// Adds a packet for the destination host of `channel`.
+  void push_packet(Channel& channel, const PacketRoute& route, TimePoint arrival_time, ByteSpan datagram) {
+    uint32_t& index = newest_batch_indices[route.channel_index];
+    if (index >= batches.size() || !batches[index].can_push_packet(route, arrival_time)) {
+      index = static_cast<uint32_t>(batches.size());
+      batches.emplace_back(route, channel.batch_count++, storage_pool.take_storage());
+      destinations.push_back(channel.destination_host);
+    }
+    batches[index].push_packet(arrival_time, datagram);
+  }
+
+  std::vector<std::pair<uint32_t, LinkPacket>> hop_packets;  ///< With the directed index of their next hop.
   std::vector<PacketBatch> batches;
   std::vector<HostId> destinations;  ///< One per batch.
 

@@ -1,5 +1,7 @@
 #include "testbed/network/topology.hpp"
 
+#include <stdexcept>
+
 namespace rankcast::testbed {
 namespace {
 
@@ -11,19 +13,30 @@ uint16_t get_port(AddressIndex address_index) {
 
 }  // namespace
 
-SocketAddress make_socket_address(AddressIndex address_index) {
-  return {IpAddress::from_ipv4(kFirstIpv4Address + address_index), get_port(address_index)};
-}
-
-AddressIndex Topology::allocate_address(SocketIndex socket_index) {
-  address_owners.push_back(socket_index);
-  return static_cast<AddressIndex>(address_owners.size() - 1);
+AddressIndex Topology::allocate_address(SocketIndex socket_index,
+                                        std::optional<AddressIndex> public_address_index) {
+  const auto index = static_cast<AddressIndex>(addresses.size());
+  SocketAddress address{IpAddress::from_ipv4(kFirstIpv4Address + index), get_port(index)};
+  if (public_address_index) {
+    std::vector<AddressIndex>& mappings = nat_mappings[*public_address_index];
+    mappings.push_back(index);
+    if (mappings.size() > UINT16_MAX)
+      throw std::runtime_error("a simulated NAT has used all of its 65535 ports");
+    address = addresses[*public_address_index].address;
+    address.port = static_cast<uint16_t>(address.port + mappings.size());
+  }
+  addresses.push_back({address, socket_index});
+  return index;
 }
 
 std::optional<AddressIndex> Topology::find_address(const SocketAddress& address) const {
   const auto index = static_cast<AddressIndex>(load_big_endian(&address.ip.bytes[12], 4) - kFirstIpv4Address);
-  if (index >= address_owners.size() || address.port != get_port(index)) return std::nullopt;
-  return index;
+  if (index >= addresses.size()) return std::nullopt;
+  const auto port_offset = static_cast<uint16_t>(address.port - get_port(index));
+  if (port_offset == 0) return index;
+  const auto mappings = nat_mappings.find(index);
+  if (mappings == nat_mappings.end() || port_offset > mappings->second.size()) return std::nullopt;
+  return mappings->second[port_offset - 1];
 }
 
 std::optional<ChannelIndex> Topology::find_channel(SocketIndex source, SocketIndex destination) const {

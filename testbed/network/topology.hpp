@@ -1,7 +1,9 @@
-// The sockets and links of a Network. During a window, only a channel's sender changes the channel.
+// The sockets and links of a Network. During a window, only a channel's sender, and then its last hop,
+// changes the channel.
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 
 #include "testbed/network/network.hpp"
 
@@ -15,12 +17,9 @@ using AddressIndex = uint32_t;
 using ChannelIndex = uint32_t;
 
 constexpr ChannelIndex get_channel_index(LinkId link, Direction direction) {
-  return (2 * static_cast<uint32_t>(link)) + static_cast<uint32_t>(direction);
+  return get_directed_index(static_cast<size_t>(link), direction);
 }
 constexpr LinkId get_link_id(ChannelIndex channel_index) { return LinkId{channel_index / 2}; }
-constexpr Direction get_direction(ChannelIndex channel_index) {
-  return static_cast<Direction>(channel_index % 2);
-}
 
 struct Socket {
   HostId host{};
@@ -36,23 +35,33 @@ struct Channel {
   AddressIndex source_address_index = 0;  ///< That of the socket, until a NAT rebinding on this link.
   std::shared_ptr<LinkModel> model;
   bool is_source_behind_nat = false;
+  std::optional<AddressIndex> public_address_index;  ///< Has the IP address of a NAT that the source shares.
   TimePoint last_send_time;
   uint64_t batch_count = 0;
+};
+
+struct AddressEntry {
+  SocketAddress address;
+  SocketIndex owner = 0;
 };
 
 struct Topology {
   NetworkOptions options;
   std::vector<Socket> sockets;
-  std::vector<SocketIndex> address_owners;  ///< Indexed by AddressIndex.
+  std::vector<AddressEntry> addresses;  ///< Indexed by AddressIndex.
+
+  /// The addresses that have the IP address of the key, with the ports that follow its port.
+  std::unordered_map<AddressIndex, std::vector<AddressIndex>> nat_mappings;
+  HopPlan hop_plan;
   std::vector<Channel> channels;
   PacketFilter packet_filter;
   ArrivalObserver arrival_observer;
 
-  AddressIndex allocate_address(SocketIndex socket_index);
+  /// With `public_address_index`, the result is another port of that IP address.
+  AddressIndex allocate_address(SocketIndex socket_index,
+                                std::optional<AddressIndex> public_address_index = {});
   [[nodiscard]] std::optional<AddressIndex> find_address(const SocketAddress& address) const;
   [[nodiscard]] std::optional<ChannelIndex> find_channel(SocketIndex source, SocketIndex destination) const;
 };
-
-SocketAddress make_socket_address(AddressIndex address_index);
 
 }  // namespace rankcast::testbed

@@ -135,8 +135,9 @@ std::optional<NetworkPath> VirtualHost::find_arrival_path(const PacketRoute& rou
       reverse_channel.source_address_index != route.destination_address_index) {
     return std::nullopt;
   }
-  return NetworkPath{.remote = make_socket_address(route.source_address_index),
-                     .socket_index = socket.index_in_host};
+  return NetworkPath{.remote = topology_->addresses[route.source_address_index].address,
+                     .socket_index = socket.index_in_host,
+                     .ecn = route.ecn};
 }
 
 void VirtualHost::deliver_packet(const PacketRoute& route, const NetworkPath& path, ByteSpan datagram) {
@@ -180,10 +181,10 @@ std::optional<PacketRoute> VirtualHost::find_route(const NetworkPath& path) cons
   const std::optional<AddressIndex> address_index = topology_->find_address(path.remote);
   if (!address_index || path.socket_index >= sockets_.size()) return std::nullopt;
   const SocketIndex source = sockets_[path.socket_index];
-  const auto channel_index = topology_->find_channel(source, topology_->address_owners[*address_index]);
+  const auto channel_index = topology_->find_channel(source, topology_->addresses[*address_index].owner);
   if (!channel_index) return std::nullopt;
-  return PacketRoute{*channel_index, topology_->channels[*channel_index].source_address_index,
-                     *address_index};
+  return PacketRoute{*channel_index, topology_->channels[*channel_index].source_address_index, *address_index,
+                     path.ecn};
 }
 
 void VirtualHost::send_allocated_datagrams() {
@@ -215,22 +216,23 @@ void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, Mut
                                     Outbox& outbox) {
   Channel& channel = topology_->channels[route.channel_index];
   channel.last_send_time = now;
-  const Transmission transmission =
-      channel.model->transmit_packet(now, get_ip_size(topology_->options.payload_mode, datagram));
+  const size_t ip_size_bytes = get_ip_size(topology_->options.payload_mode, datagram);
+  if (topology_->hop_plan.has_route(route.channel_index / 2)) {
+    if (channel.model->admit_packet(ip_size_bytes) != LinkDrop::kNone) return;
+    LinkPacket packet = route.make_link_packet(now, datagram, ip_size_bytes);
+    const uint32_t hop_index = *topology_->hop_plan.find_next_hop(packet);
+    outbox.hop_packets.emplace_back(hop_index, std::move(packet));
+    return;
+  }
+  const Transmission transmission = channel.model->transmit_packet(now, ip_size_bytes);
   if (transmission.drop != LinkDrop::kNone) return;
   if (transmission.is_corrupted || transmission.is_truncated) {
     datagram = datagram.first(channel.model->damage_datagram(transmission, datagram));
   }
 
   const TimePoint arrival_time = std::max(transmission.arrival_time, now + 1ns);
-  uint32_t& index = outbox.newest_batch_indices[route.channel_index];
-  if (index >= outbox.batches.size() || !outbox.batches[index].can_push_packet(route, arrival_time)) {
-    index = static_cast<uint32_t>(outbox.batches.size());
-    outbox.batches.emplace_back(route, channel.batch_count++, outbox.storage_pool.take_storage());
-    outbox.destinations.push_back(channel.destination_host);
-  }
-  outbox.batches[index].push_packet(arrival_time, datagram);
-  if (transmission.is_duplicated) outbox.batches[index].push_packet(arrival_time, datagram);
+  outbox.push_packet(channel, route, arrival_time, datagram);
+  if (transmission.is_duplicated) outbox.push_packet(channel, route, arrival_time, datagram);
 }
 
 }  // namespace rankcast::testbed

@@ -1,1 +1,1 @@
-rankcast_add_library(testbed_record rankcast_base nlohmann_json::nlohmann_json)
+rankcast_add_library(testbed_record rankcast_scenario nlohmann_json::nlohmann_json)

@@ -95,6 +95,23 @@ uint64_t NodeMeter::update_metrics(double time_s, const MetricList& metrics) {
   return pending_entries;
 }
 
+void add_node_traffic(const Scenario& scenario, LinkDirection link_direction, uint64_t bytes_sent,
+                      uint64_t bytes_delivered, std::map<size_t, NodeRecord>& nodes) {
+  if (bytes_sent == 0 && bytes_delivered == 0) return;
+  const ScenarioLink& link = scenario.links[link_direction.link_index];
+  size_t sender_index = link.upstream_host_index;
+  size_t receiver_index = link.downstream_host_index;
+  if (link_direction.direction == Direction::kUplink) std::swap(sender_index, receiver_index);
+  const ScenarioHost& sender = scenario.hosts[sender_index];
+  const ScenarioHost& receiver = scenario.hosts[receiver_index];
+  if (sender.role == HostRole::kClient) return;
+  nodes[sender_index].bytes_sent += bytes_sent;
+  if (receiver.role == HostRole::kClient) return;
+  nodes[receiver_index].bytes_received_from_nodes += bytes_delivered;
+  if (sender.group_index != receiver.group_index)
+    nodes[receiver_index].bytes_received_from_other_groups += bytes_delivered;
+}
+
 double sum_metric(const MetricList& metrics, std::string_view name) {
   double sum = 0;
   for (const Metric& metric : metrics.metrics) sum += metric.name == name ? metric.value : 0;

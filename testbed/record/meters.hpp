@@ -5,6 +5,7 @@
 #include "base/metric.hpp"
 #include "testbed/record/duration_histogram.hpp"
 #include "testbed/record/run_record.hpp"
+#include "testbed/scenario/scenario.hpp"
 
 namespace rankcast::testbed {
 
@@ -73,6 +74,11 @@ class NodeMeter {
   std::map<std::string, double> last_counters_;
   int64_t last_interval_index_ = -1;
 };
+
+/// Adds the bytes of one direction of a link to the records of the nodes at its ends. `nodes` is by host
+/// index.
+void add_node_traffic(const Scenario& scenario, LinkDirection link_direction, uint64_t bytes_sent,
+                      uint64_t bytes_delivered, std::map<size_t, NodeRecord>& nodes);
 
 /// Returns the sum over all labels.
 double sum_metric(const MetricList& metrics, std::string_view name);

@@ -46,17 +46,19 @@ NLOHMANN_JSON_SERIALIZE_ENUM(BackEnd, {{BackEnd::kRun, "run"}, {BackEnd::kSimula
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryRecord, restore_s, recovered_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InterfaceRecord, bytes_received, bytes_sent, recoveries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientRecord, client_index, outcome, error_message, end_s,
-                                   has_corrupt_output, has_partial_output, slices_received,
+                                   has_corrupt_output, has_partial_output, bytes_offered, slices_received,
                                    slices_non_innovative, queue_delay_p95_ms, peak_rss_mib, interfaces,
                                    first_packet_second, packets_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, node_index, bytes_sent, bytes_received_from_nodes,
-                                   peak_pending_entries, residual_pending_entries, peak_rss_mib, cpu_s,
-                                   counters)
+                                   bytes_received_from_other_groups, peak_pending_entries,
+                                   residual_pending_entries, peak_rss_mib, cpu_s, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedLinkRecord, link_index, packets_offered, packets_dropped,
+                                   packets_marked, first_interval_index, transmitted_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishRecord, object_index, outcome, error_message, end_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRecord, shard_index, packet_count, unintended_drop_count,
                                    tunnel_drop_count, lags, cpu_s, core_count, convergence_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, back_end, seed, end_s, wall_time_s, clients, nodes, publishes,
-                                   unscheduled_exits, series, emulators, notes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, back_end, seed, end_s, wall_time_s, clients, nodes,
+                                   shared_links, publishes, unscheduled_exits, series, emulators, notes)
 // NOLINTEND
 
 nlohmann::json encode_record(const RunRecord& record) { return record; }

@@ -19,8 +19,7 @@ void merge_nodes(std::vector<NodeRecord>& total, const std::vector<NodeRecord>& 
       total.insert(sum, node);
       continue;
     }
-    sum->bytes_sent += node.bytes_sent;
-    sum->bytes_received_from_nodes += node.bytes_received_from_nodes;
+    for (const auto counter : kNodeByteCounters) (*sum).*counter += node.*counter;
     sum->peak_pending_entries = std::max(sum->peak_pending_entries, node.peak_pending_entries);
     sum->residual_pending_entries = std::max(sum->residual_pending_entries, node.residual_pending_entries);
     sum->peak_rss_mib = std::max(sum->peak_rss_mib, node.peak_rss_mib);
@@ -61,6 +60,7 @@ void merge_record(RunRecord& total, const RunRecord& shard) {
   total.wall_time_s = std::max(total.wall_time_s, shard.wall_time_s);
   append_elements(total.clients, shard.clients);
   merge_nodes(total.nodes, shard.nodes);
+  append_elements(total.shared_links, shard.shared_links);
   append_elements(total.publishes, shard.publishes);
   append_elements(total.unscheduled_exits, shard.unscheduled_exits);
   append_elements(total.emulators, shard.emulators);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "testbed/link/queued_link.hpp"
 #include "testbed/record/duration_histogram.hpp"
 
 namespace rankcast::testbed {
@@ -38,6 +39,7 @@ struct ClientRecord {
   double end_s = 0;  ///< Ignored with Outcome::kUnfinished.
   bool has_corrupt_output = false;
   bool has_partial_output = false;
+  uint64_t bytes_offered = 0;  ///< Sent to it by routers, before any queue or loss.
   uint64_t slices_received = 0;
   uint64_t slices_non_innovative = 0;
   std::optional<double> queue_delay_p95_ms;
@@ -50,13 +52,22 @@ struct ClientRecord {
 /// One origin or router. Counters start at time 0 and are summed over restarts.
 struct NodeRecord {
   size_t node_index = 0;
-  uint64_t bytes_sent = 0;                 ///< Offered to any link, before loss.
-  uint64_t bytes_received_from_nodes = 0;  ///< Delivered by the links to routers and origins.
+  uint64_t bytes_sent = 0;                        ///< Offered to any link, before loss.
+  uint64_t bytes_received_from_nodes = 0;         ///< Delivered by the links to routers and origins.
+  uint64_t bytes_received_from_other_groups = 0;  ///< A part of `bytes_received_from_nodes`.
   uint64_t peak_pending_entries = 0;
   std::optional<uint64_t> residual_pending_entries;  ///< 10 s after the last fetch has ended.
   std::optional<double> peak_rss_mib;
   std::optional<double> cpu_s;
   std::map<std::string, double> counters;  ///< Self-reported, by Prometheus name and labels.
+};
+
+inline constexpr std::array kNodeByteCounters{&NodeRecord::bytes_sent, &NodeRecord::bytes_received_from_nodes,
+                                              &NodeRecord::bytes_received_from_other_groups};
+
+/// The downlink of one egress or shared link.
+struct SharedLinkRecord : LinkLoad {
+  size_t link_index = 0;
 };
 
 /// One scheduled publish. Publishes during setup are not recorded.
@@ -127,6 +138,7 @@ struct RunRecord {
   double wall_time_s = 0;
   std::vector<ClientRecord> clients;
   std::vector<NodeRecord> nodes;
+  std::vector<SharedLinkRecord> shared_links;
   std::vector<PublishRecord> publishes;
   std::vector<std::string> unscheduled_exits;  ///< One description each.
   TimeSeries series;

@@ -70,9 +70,12 @@ const std::vector<double>& Evaluation::get_sorted_samples(std::string_view metri
 Evaluation evaluate_run(const Scenario& scenario, const RunRecord& record) {
   Evaluation evaluation{.verdict = Verdict::kPassed,
                         .invalid_reasons = list_invalid_reasons(sum_emulators(record.emulators)),
-                        .ideal_fetches = compute_ideal_fetches(scenario, record)};
-  const MetricInput input{
-      .scenario = &scenario, .record = &record, .ideal_fetches = evaluation.ideal_fetches};
+                        .ideal_fetches = compute_ideal_fetches(scenario, record),
+                        .fair_schedule = compute_fair_schedule(scenario, record)};
+  const MetricInput input{.scenario = &scenario,
+                          .record = &record,
+                          .ideal_fetches = evaluation.ideal_fetches,
+                          .fair_schedule = &evaluation.fair_schedule};
   for (const MetricDefinition& definition : get_metric_definitions()) {
     evaluation.metrics.push_back({definition.name, collect_sorted_samples(definition, input)});
   }

@@ -30,6 +30,7 @@ struct Evaluation {
   std::vector<CriterionResult> criteria;
   std::vector<MetricSamples> metrics;     ///< All metrics, over all applicable groups.
   std::vector<IdealFetch> ideal_fetches;  ///< One per element of RunRecord::clients.
+  FairSchedule fair_schedule;
 
   [[nodiscard]] const std::vector<double>& get_sorted_samples(std::string_view metric_name) const;
 };

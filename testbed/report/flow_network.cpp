@@ -17,13 +17,23 @@ void FlowNetwork::add_arc(size_t tail_index, size_t head_index, double capacity)
   arcs_.push_back({head_index, 0, 0});
 }
 
-double FlowNetwork::compute_max_flow(std::span<const SinkArc> sink_arcs) {
+void FlowNetwork::shrink_to(Size size) {
+  // Each arc's tail is the head of its reverse.
+  for (; arcs_.size() > size.arc_count; arcs_.pop_back())
+    vertices_[arcs_.back().tail_index].incoming_arcs.pop_back();
+  vertices_.resize(size.vertex_count);
+}
+
+double FlowNetwork::compute_max_flow(std::span<const SinkArc> sink_arcs, const CutObserver& observe_cut) {
   // An augmentation never makes a vertex reachable from the sources, so one pass over the arcs is enough.
   double total_flow = 0;
   for (const SinkArc& sink_arc : sink_arcs) {
     for (double residual_capacity = sink_arc.capacity; residual_capacity > kMinCapacity;) {
       const double flow = augment_flow(sink_arc.vertex_index, residual_capacity);
-      if (flow <= 0) break;
+      if (flow <= 0) {
+        if (observe_cut) observe_cut(search_queue_);
+        break;
+      }
       residual_capacity -= flow;
       total_flow += flow;
     }

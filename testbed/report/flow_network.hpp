@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -15,14 +16,33 @@ struct SinkArc {
 
 class FlowNetwork {
  public:
+  struct Size {
+    size_t vertex_count = 0;
+    size_t arc_count = 0;
+  };
+
+  /// Gets the vertices on the sink's side of a saturated cut.
+  using CutObserver = std::function<void(std::span<const size_t> vertex_indices)>;
+
   explicit FlowNetwork(size_t vertex_count) : vertices_(vertex_count) {}
+
+  size_t add_vertex() {
+    vertices_.emplace_back();
+    return vertices_.size() - 1;
+  }
 
   /// Gives the vertex an unlimited supply.
   void add_source(size_t vertex_index) { vertices_[vertex_index].is_source = true; }
   void add_arc(size_t tail_index, size_t head_index, double capacity);
 
-  /// Leaves the network unchanged. The capacities of `sink_arcs` must be finite.
-  double compute_max_flow(std::span<const SinkArc> sink_arcs);
+  [[nodiscard]] Size get_size() const { return {vertices_.size(), arcs_.size()}; }
+
+  /// Removes what has been added since get_size() returned `size`.
+  void shrink_to(Size size);
+
+  /// Leaves the network unchanged. The capacities of `sink_arcs` must be finite. `observe_cut` is called for
+  /// each of them that the flow does not fill.
+  double compute_max_flow(std::span<const SinkArc> sink_arcs, const CutObserver& observe_cut = {});
 
  private:
   /// Arc i and arc i ^ 1 are each other's reverse.

@@ -15,6 +15,7 @@ constexpr int kReportVersion = 1;
 
 /// JSON has no infinity.
 json encode_number(double value) { return std::isinf(value) ? json("inf") : json(value); }
+json encode_number(std::optional<double> value) { return value ? encode_number(*value) : json(); }
 
 json encode_criterion(const Scenario& scenario, const CriterionResult& result) {
   const Criterion& criterion = result.criterion;
@@ -44,7 +45,7 @@ json encode_metric(const std::vector<double>& sorted_samples) {
 }
 
 void annotate_client(json& object, const Scenario& scenario, const ClientRecord& client,
-                     const IdealFetch& ideal) {
+                     const IdealFetch& ideal, double fair_time_s) {
   const ScenarioHost& host = scenario.hosts[client.client_index];
   object["name"] = scenario.get_host_name(client.client_index);
   object["object"] = scenario.objects[host.fetch.object_index].name;
@@ -52,11 +53,24 @@ void annotate_client(json& object, const Scenario& scenario, const ClientRecord&
   object["completion_time_s"] = encode_number(get_completion_time_s(scenario, client));
   object["ideal_time_s"] = encode_number(ideal.ideal_time_s);
   object["stretch"] = encode_number(compute_stretch(scenario, client, ideal));
+  object["fair_time_s"] = encode_number(fair_time_s);
+  object["fair_stretch"] = encode_number(compute_fair_stretch(scenario, client, fair_time_s));
   for (size_t index = 0; index < client.interfaces.size(); ++index) {
     const ScenarioLink& link = scenario.links[host.link_indices[index]];
     object["interfaces"][index]["link_class"] = scenario.link_class_names[link.class_index];
     object["interfaces"][index]["router"] = scenario.get_host_name(link.upstream_host_index);
   }
+}
+
+void annotate_shared_link(json& object, const Scenario& scenario, const SharedLinkRecord& record,
+                          const FairSchedule& schedule) {
+  const SharedLink& link = scenario.shared_links[record.link_index];
+  object["kind"] = link.is_egress ? "egress" : "shared";
+  object["router"] = scenario.get_host_name(link.router_index);
+  object["link_class"] = scenario.link_class_names[link.class_index];
+  object["downlink_mbps"] = link.parameters.downlink.rate_bps / 1e6;
+  object["utilization"] =
+      encode_number(compute_utilization(record, schedule.saturated_periods[record.link_index]));
 }
 
 json encode_fault_events(const Scenario& scenario, const RunRecord& record) {
@@ -96,10 +110,14 @@ std::string format_json_report(const Scenario& scenario, const RunRecord& record
   }
   for (size_t index = 0; index < record.clients.size(); ++index) {
     annotate_client(report["clients"][index], scenario, record.clients[index],
-                    evaluation.ideal_fetches[index]);
+                    evaluation.ideal_fetches[index], evaluation.fair_schedule.fair_times_s[index]);
   }
   for (size_t index = 0; index < record.nodes.size(); ++index) {
     report["nodes"][index]["name"] = scenario.get_host_name(record.nodes[index].node_index);
+  }
+  for (size_t index = 0; index < record.shared_links.size(); ++index) {
+    annotate_shared_link(report["shared_links"][index], scenario, record.shared_links[index],
+                         evaluation.fair_schedule);
   }
   return format_json(report) + "\n";
 }

@@ -13,11 +13,13 @@ using Samples = std::vector<double>;
 constexpr double kStretchAllowanceS = 0.5;
 constexpr double kMinActiveAfterRestoreS = 5;
 constexpr size_t kFirstBurstWindowS = 5;
+constexpr uint64_t kMinOfferedPacketCount = 1000;
 
 struct Fetch {
   const ClientRecord* record = nullptr;
   const FetchPlan* plan = nullptr;
   const IdealFetch* ideal = nullptr;
+  double fair_time_s = 0;
   double size_bytes = 0;
   double end_s = 0;  ///< The end of the run if the fetch is unfinished.
 };
@@ -28,10 +30,30 @@ bool has_group_of_role(const MetricInput& input, HostRole role) {
                              [&](size_t index) { return input.scenario->groups[index].role == role; });
 }
 
+bool is_group_selected(const MetricInput& input, size_t group_index) {
+  return !has_group_of_role(input, input.scenario->groups[group_index].role) ||
+         std::ranges::count(input.group_indices, group_index) > 0;
+}
+
 bool is_selected(const MetricInput& input, size_t host_index) {
-  const ScenarioHost& host = input.scenario->hosts[host_index];
-  return !has_group_of_role(input, host.role) ||
-         std::ranges::count(input.group_indices, host.group_index) > 0;
+  return is_group_selected(input, input.scenario->hosts[host_index].group_index);
+}
+
+/// Returns the egress and shared links between the selected routers and clients.
+std::vector<const SharedLinkRecord*> select_shared_links(const MetricInput& input) {
+  std::vector<bool> is_link_selected(input.scenario->shared_links.size());
+  for (const ScenarioLink& link : input.scenario->links) {
+    if (!is_selected(input, link.upstream_host_index) || !is_selected(input, link.downstream_host_index))
+      continue;
+    for (const std::optional<size_t>& index : {link.egress_link_index, link.shared_link_index}) {
+      if (index) is_link_selected[*index] = true;
+    }
+  }
+  std::vector<const SharedLinkRecord*> links;
+  for (const SharedLinkRecord& link : input.record->shared_links) {
+    if (is_link_selected[link.link_index]) links.push_back(&link);
+  }
+  return links;
 }
 
 std::vector<Fetch> select_fetches(const MetricInput& input) {
@@ -40,7 +62,7 @@ std::vector<Fetch> select_fetches(const MetricInput& input) {
     const ClientRecord& client = input.record->clients[index];
     if (!is_selected(input, client.client_index)) continue;
     const FetchPlan& plan = input.scenario->hosts[client.client_index].fetch;
-    fetches.push_back({&client, &plan, &input.ideal_fetches[index],
+    fetches.push_back({&client, &plan, &input.ideal_fetches[index], input.fair_schedule->fair_times_s[index],
                        static_cast<double>(input.scenario->objects[plan.object_index].size_bytes),
                        client.outcome == Outcome::kUnfinished ? input.record->end_s : client.end_s});
   }
@@ -151,6 +173,12 @@ Samples collect_stretches(const MetricInput& input) {
   });
 }
 
+Samples collect_fair_stretches(const MetricInput& input) {
+  return map_samples(select_timed_fetches(input), [&](const Fetch& fetch) {
+    return compute_fair_stretch(*input.scenario, *fetch.record, fetch.fair_time_s);
+  });
+}
+
 Samples collect_error_latencies(const MetricInput& input) {
   return map_samples(select_fetches(input), [](const Fetch& fetch) -> std::optional<double> {
     const Outcome outcome = fetch.record->outcome;
@@ -241,6 +269,40 @@ Samples collect_router_ingress_amplifications(const MetricInput& input) {
       sum_distinct_requested_bytes(input));
 }
 
+Samples collect_group_ingress_amplifications(const MetricInput& input) {
+  std::map<size_t, double> group_bytes;
+  for (const NodeRecord* node : select_nodes(input, HostRole::kRouter)) {
+    group_bytes[input.scenario->hosts[node->node_index].group_index] +=
+        static_cast<double>(node->bytes_received_from_other_groups);
+  }
+  MetricInput whole_run = input;
+  whole_run.group_indices = {};
+  const auto byte_counts = std::views::values(group_bytes);
+  return divide_samples({byte_counts.begin(), byte_counts.end()}, sum_distinct_requested_bytes(whole_run));
+}
+
+Samples compute_send_amplification(const MetricInput& input) {
+  const Samples byte_counts = map_samples(select_fetches(input), [](const Fetch& fetch) {
+    return static_cast<double>(fetch.record->bytes_offered);
+  });
+  if (byte_counts.empty()) return {};
+  const double completed_bytes = sum_completed_bytes(input);
+  return {completed_bytes > 0 ? sum_samples(byte_counts) / completed_bytes : kInfinity};
+}
+
+Samples collect_congestion_drop_ratios(const MetricInput& input) {
+  return map_samples(select_shared_links(input), [](const SharedLinkRecord* link) -> std::optional<double> {
+    if (link->packets_offered < kMinOfferedPacketCount) return std::nullopt;
+    return static_cast<double>(link->packets_dropped) / static_cast<double>(link->packets_offered);
+  });
+}
+
+Samples collect_link_utilizations(const MetricInput& input) {
+  return map_samples(select_shared_links(input), [&](const SharedLinkRecord* link) {
+    return compute_utilization(*link, input.fair_schedule->saturated_periods[link->link_index]);
+  });
+}
+
 Samples collect_queue_delays(const MetricInput& input) {
   return map_samples(select_fetches(input),
                      [](const Fetch& fetch) { return fetch.record->queue_delay_p95_ms; });
@@ -274,16 +336,21 @@ constexpr auto kMetricDefinitions = std::to_array<MetricDefinition>({
     {"unscheduled_exit_count", kTotal, count_unscheduled_exits},
     {"completion_time_s", kPerHost, collect_completion_times},
     {"stretch", kPerHost, collect_stretches},
+    {"fair_stretch", kPerHost, collect_fair_stretches},
     {"error_latency_s", kPerEvent, collect_error_latencies},
     {"recovery_time_s", kPerEvent, collect_recovery_times},
     {"receive_amplification", kPerHost, collect_receive_amplifications},
+    {"send_amplification", kTotal, compute_send_amplification},
     {"uplink_ratio", kPerHost, collect_uplink_ratios},
     {"uplink_burst_ratio", kPerEvent, compute_uplink_burst_ratio},
     {"non_innovative_ratio", kPerHost, collect_non_innovative_ratios},
     {"origin_amplification", kTotal, compute_origin_amplification},
     {"origin_offload_ratio", kTotal, compute_origin_offload_ratio},
     {"router_ingress_amplification", kPerHost, collect_router_ingress_amplifications},
+    {"group_ingress_amplification", kPerHost, collect_group_ingress_amplifications},
     {"queue_delay_p95_ms", kPerHost, collect_queue_delays},
+    {"congestion_drop_ratio", kPerHost, collect_congestion_drop_ratios},
+    {"link_utilization", kPerHost, collect_link_utilizations},
     {"client_peak_rss_mib", kResource, collect_client_rss},
     {"router_peak_rss_mib", kResource, collect_router_rss},
     {"residual_pending_entry_count", kTotal, count_residual_pending_entries},
@@ -325,6 +392,13 @@ double compute_stretch(const Scenario& scenario, const ClientRecord& client, con
   const double completion_time_s = get_completion_time_s(scenario, client);
   return std::isinf(completion_time_s) ? kInfinity
                                        : completion_time_s / (ideal.ideal_time_s + kStretchAllowanceS);
+}
+
+std::optional<double> compute_fair_stretch(const Scenario& scenario, const ClientRecord& client,
+                                           double fair_time_s) {
+  const double completion_time_s = get_completion_time_s(scenario, client);
+  if (std::isinf(completion_time_s)) return kInfinity;
+  return fair_time_s > 0 ? std::optional(completion_time_s / fair_time_s) : std::nullopt;
 }
 
 bool has_expected_outcome(const Scenario& scenario, const ClientRecord& client) {

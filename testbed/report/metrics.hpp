@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "testbed/report/fair_time.hpp"
 #include "testbed/report/ideal_time.hpp"
 
 namespace rankcast::testbed {
@@ -11,12 +12,13 @@ struct MetricInput {
   const Scenario* scenario = nullptr;
   const RunRecord* record = nullptr;
   std::span<const IdealFetch> ideal_fetches;  ///< One per element of RunRecord::clients.
-  std::span<const size_t> group_indices;      ///< Empty: all applicable groups.
+  const FairSchedule* fair_schedule = nullptr;
+  std::span<const size_t> group_indices;  ///< Empty: all applicable groups.
 };
 
 enum class MetricKind : uint8_t {
-  kTotal,  ///< One value for the run.
-  kPerHost,
+  kTotal,     ///< One value for the run.
+  kPerHost,   ///< Or per link or group.
   kPerEvent,  ///< A correct run can have no samples.
   kResource,  ///< Only real processes have it.
 };
@@ -38,6 +40,10 @@ double get_percentile(std::span<const double> sorted_samples, size_t per_mille);
 /// Returns infinity unless the fetch has succeeded.
 double get_completion_time_s(const Scenario& scenario, const ClientRecord& client);
 double compute_stretch(const Scenario& scenario, const ClientRecord& client, const IdealFetch& ideal);
+
+/// Returns nullopt if `fair_time_s` is 0, as for an empty object.
+std::optional<double> compute_fair_stretch(const Scenario& scenario, const ClientRecord& client,
+                                           double fair_time_s);
 bool has_expected_outcome(const Scenario& scenario, const ClientRecord& client);
 
 }  // namespace rankcast::testbed

@@ -5,9 +5,9 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr std::array<std::string_view, 11> kActionNames = {
-    "crash",      "start",   "power_loss", "pause",           "partition",      "link_down",
-    "nat_rebind", "set_mtu", "cancel",     "corrupt_payload", "corrupt_storage"};
+constexpr std::array<std::string_view, 12> kActionNames = {
+    "crash",      "start",   "power_loss", "pause",           "partition",       "link_down",
+    "nat_rebind", "set_mtu", "cancel",     "corrupt_payload", "corrupt_storage", "set_rate"};
 
 constexpr size_t kMaxFaultCount = 2'000'000;
 
@@ -65,7 +65,7 @@ void add_partition_directions(TableReader& table, const Scenario& scenario, Faul
     if (host.role == HostRole::kClient && is_in_regions(host, regions)) members.insert(index);
   }
   for (const size_t host_index : members) {
-    for (const size_t link_index : scenario.hosts[host_index].link_indices) {
+    for (const size_t link_index : scenario.list_host_links(host_index)) {
       const ScenarioLink& link = scenario.links[link_index];
       if (members.contains(link.downstream_host_index) && members.contains(link.upstream_host_index))
         continue;
@@ -80,15 +80,40 @@ void add_partition_directions(TableReader& table, const Scenario& scenario, Faul
   fault.blocks_inbound = selection != Selection::kFirst;
 }
 
+/// Returns the links of `interface_index`, or of all interfaces of the host.
+std::vector<size_t> read_interface_links(TableReader& table, const Scenario& scenario, size_t host_index) {
+  if (!table.has_key("interface_index")) return scenario.list_host_links(host_index);
+  const ScenarioHost& host = scenario.hosts[host_index];
+  const Interval limits{0, static_cast<double>(host.link_indices.size()) - 1};
+  const size_t link_index = host.link_indices[table.get_integer("interface_index", limits)];
+  if (host.role != HostRole::kClient) return {link_index};
+  std::vector<size_t> link_indices;
+  std::ranges::copy(scenario.list_interface_links(link_index), std::back_inserter(link_indices));
+  return link_indices;
+}
+
+void read_rate_change(TableReader& table, const Scenario& scenario, Fault& fault) {
+  fault.rate_multiplier = table.get_number("rate_multiplier", {0, 1000});
+  const bool is_egress_only = table.get_flag("egress");
+  std::set<size_t> link_indices;
+  for (const size_t host_index : fault.host_indices) {
+    const std::optional<size_t> egress_index = scenario.hosts[host_index].egress_link_index;
+    if (is_egress_only && !egress_index)
+      table.throw_error("egress", "requires a group with egress_link_class");
+    if (egress_index && (is_egress_only || !table.has_key("interface_index")))
+      fault.egress_link_indices.push_back(*egress_index);
+    if (is_egress_only) continue;
+    for (const size_t link_index : read_interface_links(table, scenario, host_index)) {
+      if (!scenario.links[link_index].primary_link_index) link_indices.insert(link_index);
+    }
+  }
+  fault.rate_link_indices.assign(link_indices.begin(), link_indices.end());
+}
+
 void add_interface_directions(TableReader& table, const Scenario& scenario, Selection selection,
                               Fault& fault) {
   for (const size_t host_index : fault.host_indices) {
-    std::span<const size_t> link_indices = scenario.hosts[host_index].link_indices;
-    if (table.has_key("interface_index")) {
-      const Interval limits{0, static_cast<double>(link_indices.size()) - 1};
-      link_indices = link_indices.subspan(table.get_integer("interface_index", limits), 1);
-    }
-    for (const size_t link_index : link_indices) {
+    for (const size_t link_index : read_interface_links(table, scenario, host_index)) {
       if (selection != Selection::kSecond) fault.link_directions.push_back({link_index, Direction::kUplink});
       if (selection != Selection::kFirst) fault.link_directions.push_back({link_index, Direction::kDownlink});
     }
@@ -111,6 +136,9 @@ void read_action_parameters(TableReader& table, const Scenario& scenario, Fault&
     case FaultAction::kSetMtu:
       add_interface_directions(table, scenario, Selection::kBoth, fault);
       fault.mtu_bytes = table.get_integer("mtu_bytes", {68, 65'536});
+      break;
+    case FaultAction::kSetRate:
+      read_rate_change(table, scenario, fault);
       break;
     case FaultAction::kCorruptPayload:
       fault.probability = table.get_number("probability", {0, 1});
@@ -148,7 +176,7 @@ std::string_view to_string(FaultAction action) { return kActionNames[static_cast
 void expand_fault(TableReader& table, ExpansionState& state) {
   table.reject_unknown_keys({"action", "at_s", "after_publish", "duration_s", "interval_s", "group",
                              "indices", "fraction", "regions", "direction", "interface_index", "mtu_bytes",
-                             "probability", "content", "byte_count"});
+                             "probability", "content", "byte_count", "rate_multiplier", "egress"});
   Scenario& scenario = state.scenario;
   Fault prototype{.action = table.get_choice<FaultAction>("action", kActionNames)};
   read_schedule(table, scenario, prototype);

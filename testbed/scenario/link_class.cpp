@@ -60,6 +60,8 @@ LinkClass read_link_class(TableReader table) {
                              "loss_rate",
                              "mean_burst_packets",
                              "buffer_ms",
+                             "queue",
+                             "ecn",
                              "mtu_bytes",
                              "nat",
                              "metered",
@@ -88,8 +90,12 @@ LinkClass read_link_class(TableReader table) {
       .duplicate_rate = table.get_interval("duplicate_rate", kProbabilityLimits, 0),
       .corruption_rate = table.get_interval("corruption_rate", kProbabilityLimits, 0),
       .truncation_rate = table.get_interval("truncation_rate", kProbabilityLimits, 0),
+      .queue = table.get_choice<QueueKind>("queue", kQueueNames, QueueKind::kFifo),
+      .has_ecn = table.get_flag("ecn"),
       .has_nat = table.get_flag("nat"),
       .is_metered = table.get_flag("metered")};
+  if (link_class.has_ecn && link_class.queue == QueueKind::kFifo)
+    table.add_warning("ecn", "has no effect with queue = \"fifo\"");
   read_loss(table, link_class);
   read_cycles(table, link_class);
   if (table.has_key("policer_mbps")) {
@@ -111,6 +117,8 @@ LinkParameters sample_link(const LinkClass& link_class, Random& random) {
   uplink.loss_rate = link_class.loss_rate.sample_log_uniform(random);
   uplink.mean_burst_packets = link_class.mean_burst_packets.sample_log_uniform(random);
   uplink.buffer = sample_milliseconds(link_class.buffer_ms, random);
+  uplink.queue = link_class.queue;
+  uplink.has_ecn = link_class.has_ecn;
   uplink.mtu_bytes = static_cast<size_t>(link_class.mtu_bytes.sample_log_uniform(random));
   uplink.reorder_rate = link_class.reorder_rate.sample_log_uniform(random);
   uplink.reorder_delay = sample_milliseconds(link_class.reorder_delay_ms, random);

@@ -15,6 +15,8 @@ struct LinkClass {
   std::vector<double> rate_multipliers, rtt_multipliers;
   Interval rate_interval_s, rtt_interval_s, policer_mbps, policer_burst_bytes;
   Interval reorder_rate, reorder_delay_ms, duplicate_rate, corruption_rate, truncation_rate;
+  QueueKind queue = QueueKind::kFifo;
+  bool has_ecn = false;
   bool has_nat = false;
   bool is_metered = false;
 };

@@ -92,6 +92,14 @@ size_t Scenario::count_hosts(HostRole role) const {
   return count;
 }
 
+std::vector<size_t> Scenario::list_host_links(size_t host_index) const {
+  if (hosts[host_index].role != HostRole::kClient) return hosts[host_index].link_indices;
+  std::vector<size_t> link_indices;
+  for (const size_t link_index : hosts[host_index].link_indices)
+    std::ranges::copy(list_interface_links(link_index), std::back_inserter(link_indices));
+  return link_indices;
+}
+
 std::string read_unique_name(TableReader& table, const std::vector<std::string_view>& existing_names) {
   std::string name = table.get_string("name");
   if (name.empty() || name.size() > kMaxNameBytes) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <ranges>
 #include <string>
 
 #include "base/bytes.hpp"
@@ -60,12 +61,24 @@ struct ScenarioHost {
   std::optional<size_t> region_index;  ///< A client is in the region of its first router.
 
   /// Indexed by `interface_index`: the links on which the host is downstream, then the others. A client's
-  /// interface i is its socket i.
+  /// interface i is its socket i. A link to an alternate router is listed only by that router.
   std::vector<size_t> link_indices;
-  uint64_t cache_bytes = 0;  ///< 0: the default of the daemon.
-  FetchPlan fetch;           ///< Clients only.
+  std::optional<size_t> egress_link_index;  ///< In Scenario::shared_links.
+  uint64_t cache_bytes = 0;                 ///< 0: the default of the daemon.
+  FetchPlan fetch;                          ///< Clients only.
 };
 
+/// A link that carries the traffic of several clients: the egress link of a router, or a link between that
+/// and the access links.
+struct SharedLink {
+  bool is_egress = false;
+  size_t router_index = 0;  ///< The host that has the egress link, or that the clients have sampled.
+  size_t class_index = 0;
+  LinkParameters parameters;
+  uint64_t seed = 0;
+};
+
+/// Joins two hosts. For a client, `parameters` describes the access link.
 struct ScenarioLink {
   size_t downstream_host_index = 0;
   size_t upstream_host_index = 0;
@@ -73,6 +86,16 @@ struct ScenarioLink {
   LinkParameters parameters;
   uint64_t downlink_seed = 0;  ///< For LinkModel.
   uint64_t uplink_seed = 0;
+
+  // The other members apply to clients only.
+  std::optional<size_t> egress_link_index;  ///< In Scenario::shared_links.
+  std::optional<size_t> shared_link_index;
+
+  /// The links to the interface's alternate routers follow this one, and use its access link.
+  size_t alternate_count = 0;
+  std::optional<size_t> primary_link_index;  ///< Set in each of those links.
+  bool is_backup = false;
+  std::optional<uint64_t> budget_bytes;
 };
 
 /// A publish that happens after time 0.
@@ -89,6 +112,7 @@ struct ContentGroup {
   size_t first_object_index = 0;
   size_t count = 0;
   std::vector<size_t> origin_host_indices;
+  std::vector<size_t> warm_host_indices;  ///< The routers that hold every object at time 0.
   bool is_trusted = true;
   std::optional<TimedPublish> timed_publish;  ///< nullopt: published in setup.
   double zipf_exponent = 0;
@@ -119,6 +143,7 @@ enum class FaultAction : uint8_t {
   kCancel,
   kCorruptPayload,
   kCorruptStorage,
+  kSetRate,
 };
 
 /// Returns the value of the `action` key.
@@ -149,6 +174,11 @@ struct Fault {
   uint64_t byte_count = 0;   ///< kCorruptStorage: per target, over all objects of the content.
   uint64_t seed = 0;
 
+  // kSetRate
+  double rate_multiplier = 1;
+  std::vector<size_t> rate_link_indices;    ///< In Scenario::links. None leads to an alternate router.
+  std::vector<size_t> egress_link_indices;  ///< In Scenario::shared_links.
+
   /// kPartition: the directions to block on the targets' links to publishers, which are not in
   /// Scenario::links.
   bool blocks_outbound = false;
@@ -178,6 +208,7 @@ struct Scenario {
   std::vector<HostGroup> groups;
   std::vector<ScenarioHost> hosts;  ///< Origins and routers in file order, then clients.
   std::vector<ScenarioLink> links;
+  std::vector<SharedLink> shared_links;
   std::vector<ContentGroup> contents;
   std::vector<ContentObject> objects;
   std::vector<Fault> faults;  ///< In file order.
@@ -187,6 +218,19 @@ struct Scenario {
   /// Returns GROUP-INDEX, such as edge-3. It is a valid file name.
   [[nodiscard]] std::string get_host_name(size_t host_index) const;
   [[nodiscard]] size_t count_hosts(HostRole role) const;
+
+  /// Returns the link of an interface, followed by the links to its alternate routers.
+  [[nodiscard]] std::ranges::iota_view<size_t, size_t> list_interface_links(size_t link_index) const {
+    return std::views::iota(link_index, link_index + links[link_index].alternate_count + 1);
+  }
+
+  /// Returns whether the client of `link` has the public address of its shared link.
+  [[nodiscard]] bool has_shared_address(const ScenarioLink& link) const {
+    return link.shared_link_index && shared_links[*link.shared_link_index].parameters.has_nat;
+  }
+
+  /// Returns all links of the host, including those to alternate routers.
+  [[nodiscard]] std::vector<size_t> list_host_links(size_t host_index) const;
 };
 
 /// Returns `name` as a file name or name component. Unusual characters are percent-encoded.

@@ -1,35 +1,16 @@
-// [[node_groups]], [[links]] and [[client_groups]].
-#include "testbed/scenario/sampling.hpp"
-#include "testbed/scenario/sections.hpp"
+// [[node_groups]] and [[links]].
+#include "testbed/scenario/topology_sections.hpp"
 
 namespace rankcast::testbed {
 namespace {
 
-constexpr size_t kMaxInterfaceCount = 64;
+bool has_upstream_link(const Scenario& scenario, size_t host_index, size_t upstream_host_index) {
+  return std::ranges::any_of(scenario.hosts[host_index].link_indices, [&](size_t link_index) {
+    return scenario.links[link_index].upstream_host_index == upstream_host_index;
+  });
+}
 
-/// Indices within a group.
-struct IndexRange {
-  size_t begin = 0;
-  size_t end = 0;
-};
-
-struct InterfacePlan {
-  size_t class_index = 0;
-  size_t router_group_index = 0;
-  ZipfDistribution distribution;
-  bool is_in_same_region = false;
-};
-
-struct ArrivalProcess {
-  Duration start_time{};
-  double length_s = 0;
-  std::optional<double> scale_s;  ///< nullopt: uniform.
-
-  Duration sample_time(Random& random) const {
-    return start_time + from_seconds(scale_s ? sample_truncated_exponential(random, *scale_s, length_s)
-                                             : length_s * random.sample_uniform());
-  }
-};
+}  // namespace
 
 HostGroup add_group(TableReader& table, Scenario& scenario, HostRole role, uint64_t cache_bytes) {
   HostGroup group{read_unique_name(table, list_names(scenario.groups)), role, scenario.hosts.size(),
@@ -69,83 +50,40 @@ bool read_same_region(TableReader& table, const ExpansionState& state, size_t gr
   return true;
 }
 
-/// Returns the members of the group in the region that corresponds to that of the host.
 IndexRange find_region_members(const ExpansionState& state, size_t group_index, size_t host_index) {
   const size_t host_group_index = state.scenario.hosts[host_index].group_index;
   const HostGroup& host_group = state.scenario.groups[host_group_index];
   const size_t region_count =
-      std::min(state.region_counts[group_index], state.region_counts[host_group_index]);
+      std::max<size_t>(std::min(state.region_counts[group_index], state.region_counts[host_group_index]), 1);
   const size_t region_index = (host_index - host_group.first_host_index) * region_count / host_group.count;
   const size_t count = state.scenario.groups[group_index].count;
   return {((region_index * count) + region_count - 1) / region_count,
           (((region_index + 1) * count) + region_count - 1) / region_count};
 }
 
-std::vector<InterfacePlan> read_interfaces(TableReader& group_table, const ExpansionState& state) {
-  const Scenario& scenario = state.scenario;
-  std::vector<InterfacePlan> plans;
-  for (TableReader& table : group_table.get_tables("interfaces")) {
-    table.reject_unknown_keys({"link_class", "router_group", "zipf_exponent", "same_region"});
-    const auto group_index = table.get_choice<size_t>("router_group", list_names(scenario.groups));
-    const HostGroup& group = scenario.groups[group_index];
-    if (group.role == HostRole::kClient) table.throw_error("router_group", "must name a node group");
-    plans.push_back(
-        {table.get_choice<size_t>("link_class", scenario.link_class_names), group_index,
-         ZipfDistribution(group.count, table.get_number("zipf_exponent", kZipfExponentLimits, 0)),
-         !plans.empty() && read_same_region(table, state, group_index, plans[0].router_group_index)});
-    table.warn_about_unread_keys();
-  }
-  if (plans.empty() || plans.size() > kMaxInterfaceCount) {
-    group_table.throw_error("interfaces", fmt::format("must have from 1 to {} elements", kMaxInterfaceCount));
-  }
-  return plans;
+size_t add_shared_link(ExpansionState& state, SharedLink link) {
+  Random random(state.random());
+  link.seed = random();
+  link.parameters = sample_link(state.link_classes[link.class_index], random);
+  state.scenario.shared_links.push_back(std::move(link));
+  return state.scenario.shared_links.size() - 1;
 }
-
-ArrivalProcess read_arrival_process(TableReader table) {
-  table.reject_unknown_keys({"process", "start_s", "end_s", "scale_s"});
-  ArrivalProcess process{.start_time = table.get_seconds("start_s", 0s)};
-  process.length_s = to_seconds(table.get_seconds("end_s", process.start_time) - process.start_time);
-  if (process.length_s < 0) table.throw_error("end_s", "must not be less than start_s");
-  if (table.get_choice<bool>("process", {"uniform", "truncated_exponential"}, false)) {
-    process.scale_s = table.get_number("scale_s", {1e-6, 1e6});
-  }
-  table.warn_about_unread_keys();
-  return process;
-}
-
-void connect_client(ExpansionState& state, size_t host_index, const std::vector<InterfacePlan>& plans) {
-  std::optional<size_t> first_router_index;
-  for (const InterfacePlan& plan : plans) {
-    const HostGroup& group = state.scenario.groups[plan.router_group_index];
-    const IndexRange range = plan.is_in_same_region
-                                 ? find_region_members(state, plan.router_group_index, *first_router_index)
-                                 : IndexRange{0, group.count};
-    const size_t router_index =
-        group.first_host_index + plan.distribution.sample_index(state.random, range.begin, range.end);
-    add_link(state, host_index, router_index, plan.class_index);
-    if (!first_router_index) {
-      first_router_index = router_index;
-      state.scenario.hosts[host_index].region_index = state.scenario.hosts[router_index].region_index;
-    }
-  }
-}
-
-bool has_upstream_link(const Scenario& scenario, size_t host_index, size_t upstream_host_index) {
-  return std::ranges::any_of(scenario.hosts[host_index].link_indices, [&](size_t link_index) {
-    return scenario.links[link_index].upstream_host_index == upstream_host_index;
-  });
-}
-
-}  // namespace
 
 void expand_node_group(TableReader& table, ExpansionState& state) {
-  table.reject_unknown_keys({"name", "role", "count", "cache_mib", "region_count"});
+  table.reject_unknown_keys({"name", "role", "count", "cache_mib", "region_count", "egress_link_class"});
   const auto role = table.get_choice<HostRole>("role", {"origin", "router"});
   const double cache_mib = table.get_number("cache_mib", {1, 1e8}, role == HostRole::kRouter ? 1024 : 0);
   const HostGroup group =
       add_group(table, state.scenario, role, static_cast<uint64_t>(cache_mib * (1 << 20)));
   state.region_counts.push_back(table.get_integer("region_count", {1, static_cast<double>(group.count)}, 0));
   state.scenario.region_count = std::max(state.scenario.region_count, state.region_counts.back());
+  if (!table.has_key("egress_link_class")) return;
+  const auto class_index = table.get_choice<size_t>("egress_link_class", state.scenario.link_class_names);
+  for (size_t index = group.first_host_index; index < state.scenario.hosts.size(); ++index) {
+    ScenarioHost& host = state.scenario.hosts[index];
+    host.egress_link_index =
+        add_shared_link(state, {.is_egress = true, .router_index = index, .class_index = class_index});
+  }
 }
 
 void assign_regions(ExpansionState& state) {
@@ -191,33 +129,6 @@ void expand_links(TableReader& table, ExpansionState& state) {
     table.add_warning(
         "upstream",
         fmt::format("skips {} links that join a node to itself or to an existing neighbor", skipped_count));
-  }
-}
-
-void expand_client_group(TableReader& table, ExpansionState& state) {
-  table.reject_unknown_keys(
-      {"name", "count", "content", "object_selection", "interfaces", "arrival", "output", "expected_result"});
-  Scenario& scenario = state.scenario;
-  const HostGroup group = add_group(table, scenario, HostRole::kClient, 0);
-  const ContentGroup& content =
-      scenario.contents[table.get_choice<size_t>("content", list_names(scenario.contents))];
-  const ZipfDistribution popularity(content.count, content.zipf_exponent);
-  const bool is_round_robin =
-      table.get_choice<bool>("object_selection", {"popularity", "round_robin"}, false);
-  const std::vector<InterfacePlan> interfaces = read_interfaces(table, state);
-  check_link_count(table, "interfaces", scenario.links.size() + (group.count * interfaces.size()));
-  const ArrivalProcess arrival = read_arrival_process(table.get_table("arrival"));
-  const auto output = table.get_choice<OutputKind>("output", {"file", "hash_sink"}, OutputKind::kHashSink);
-  const auto expected_result = table.get_choice<ExpectedResult>(
-      "expected_result", {"success", "unavailable", "success_or_unavailable", "error", "cancelled"},
-      ExpectedResult::kSuccess);
-
-  for (size_t index = 0; index < group.count; ++index) {
-    const size_t popular_index = popularity.sample_index(state.random, 0, content.count);
-    scenario.hosts[group.first_host_index + index].fetch = {
-        content.first_object_index + (is_round_robin ? index % content.count : popular_index),
-        arrival.sample_time(state.random), output, expected_result};
-    connect_client(state, group.first_host_index + index, interfaces);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "coding/generation.hpp"
 #include "testbed/baselines/per_request_client.hpp"
 #include "testbed/baselines/uncoded_client.hpp"
+#include "testbed/workload/client_paths.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -70,7 +71,7 @@ void SimulatedClient::finish_record(TimeSeries& series) {
   disk_.reset();
 
   DelayHistogram queue_delays;
-  for (const size_t link_index : get_host().link_indices) {
+  for (const size_t link_index : get_context().scenario->list_host_links(get_host_index())) {
     queue_delays.add_histogram(get_context()
                                    .network.get_link_model(to_link_id(link_index), Direction::kDownlink)
                                    .get_queue_delays());
@@ -95,9 +96,9 @@ Node* SimulatedClient::create_node() {
   options.name = get_object().name;
   options.trust_store = context.client_trust_store;
   options.timeout = context.scenario->run.unavailable_timeout;
-  for (const size_t link_index : get_host().link_indices) {
-    options.paths.emplace_back().routers = {context.network.get_uplink_path(to_link_id(link_index))};
-  }
+  options.paths = make_client_paths(*context.scenario, get_host(), [&](size_t link_index) {
+    return context.network.get_uplink_path(to_link_id(link_index));
+  });
   if (context.options.configure_fetch) context.options.configure_fetch(get_host_index(), options);
   if (uses_baseline_client(context.scenario->run.baseline)) {
     baseline_node_ = create_baseline_node(options);

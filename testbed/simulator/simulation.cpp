@@ -48,11 +48,7 @@ Result<> Simulation::run_setup() {
   for (SimulatedDaemon& daemon : daemons_) daemon.record_metrics();
   update_link_totals();
   context_.time_zero = get_network().get_time();
-  for (size_t index = 0; index < context_.scenario->links.size(); ++index) {
-    for (const Direction direction : {Direction::kDownlink, Direction::kUplink}) {
-      get_network().get_link_model(to_link_id(index), direction).set_time_zero(context_.time_zero);
-    }
-  }
+  get_network().start_measurement();
   schedule_faults(list_fault_events(*context_.scenario));
   schedule_workload();
   record_samples();
@@ -179,19 +175,18 @@ bool Simulation::is_workload_finished() {
 }
 
 void Simulation::update_link_totals() {
-  for (NodeRecord& node : record_.nodes) {
-    uint64_t bytes_sent = 0;
-    uint64_t bytes_received = 0;
-    for (const size_t link_index : context_.scenario->hosts[node.node_index].link_indices) {
-      const size_t downstream_index = context_.scenario->links[link_index].downstream_host_index;
-      const LinkModel* outbound = &get_network().get_link_model(to_link_id(link_index), Direction::kDownlink);
-      const LinkModel* inbound = &get_network().get_link_model(to_link_id(link_index), Direction::kUplink);
-      if (downstream_index == node.node_index) std::swap(outbound, inbound);
-      bytes_sent += outbound->get_counters().bytes_sent;
-      if (downstream_index < daemons_.size()) bytes_received += inbound->get_counters().bytes_delivered;
+  const Scenario& scenario = *context_.scenario;
+  std::map<size_t, NodeRecord> totals;
+  for (size_t index = 0; index < scenario.links.size(); ++index) {
+    for (const Direction direction : kDirections) {
+      const LinkCounters& counters =
+          get_network().get_link_model(to_link_id(index), direction).get_counters();
+      add_node_traffic(scenario, {index, direction}, counters.bytes_sent, counters.bytes_delivered, totals);
     }
-    node.bytes_sent = bytes_sent - node.bytes_sent;
-    node.bytes_received_from_nodes = bytes_received - node.bytes_received_from_nodes;
+  }
+  for (NodeRecord& node : record_.nodes) {
+    for (const auto counter : kNodeByteCounters)
+      node.*counter = totals[node.node_index].*counter - node.*counter;
   }
 }
 
@@ -200,6 +195,14 @@ void Simulation::finish_record() {
   has_ended_ = true;
   record_.end_s = context_.get_time_s();
   update_link_totals();
+  for (ClientRecord& client : record_.clients) {
+    for (const size_t index : context_.scenario->list_host_links(client.client_index)) {
+      client.bytes_offered +=
+          get_network().get_link_model(to_link_id(index), Direction::kDownlink).get_counters().bytes_sent;
+    }
+  }
+  for (size_t index = 0; index < context_.scenario->shared_links.size(); ++index)
+    record_.shared_links.push_back({get_network().get_hop_load(index, Direction::kDownlink), index});
   for (SimulatedClient* client : active_clients_) client->finish_record(record_.series);
   for (const SimulatedPublisher& publisher : publishers_) record_.publishes.push_back(publisher.get_record());
 }

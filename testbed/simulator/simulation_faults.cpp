@@ -18,6 +18,9 @@ void Simulation::apply_fault(const FaultEvent& event) {
     if (host_index < daemons_.size() || !has_ended_) apply_host_fault(fault, host_index, !event.is_revert);
   }
   for (const LinkDirection& target : fault.link_directions) apply_link_fault(fault, target, !event.is_revert);
+  for (const auto& [hop_index, factor] :
+       fault_state_.list_hop_rate_factors(fault, get_network().get_hop_plan()))
+    get_network().set_hop_rate_factor(hop_index, factor);
   for (SimulatedPublisher& publisher : publishers_) publisher.apply_partition(fault, !event.is_revert);
   // This action runs after the other events of the same instant.
   get_network().schedule_action(get_network().get_time(), [this] { start_recoveries(); });

@@ -1,0 +1,135 @@
+#include "testbed/link/queued_link.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr uint32_t kCrossTrafficFlowId = UINT32_MAX;
+
+/// Bounds the work after an idle period. Earlier cross traffic has no effect on the queue.
+constexpr Duration kMaxCrossTrafficHistory = 2s;
+
+}  // namespace
+
+QueuedLink::QueuedLink(const DirectionParameters& parameters, uint64_t seed)
+    : model_(parameters, seed),
+      queue_seed_(Random(~seed)()),
+      next_cross_traffic_time_(parameters.cross_traffic_bps >= 1 ? TimePoint() : kNoDeadline) {}
+
+void QueuedLink::add_packet(LinkPacket packet) {
+  arrivals_.push_back({std::move(packet), arrival_count_++});
+  std::ranges::push_heap(arrivals_, std::greater{});
+}
+
+void QueuedLink::run_until(TimePoint end_time, const PacketReceiver& receiver) {
+  for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
+    next_cross_traffic_time_ = std::max(next_cross_traffic_time_, time - kMaxCrossTrafficHistory);
+    const TimePoint departure_time = get_next_departure_time();
+    now_ = std::min({time, departure_time, next_cross_traffic_time_});
+    if (now_ == departure_time) {
+      transmit_next_packet(receiver);
+    } else if (now_ == next_cross_traffic_time_) {
+      enqueue_cross_traffic();
+    } else {
+      enqueue_arrival();
+    }
+  }
+}
+
+TimePoint QueuedLink::get_next_event_time() const {
+  return std::min(get_next_arrival_time(),
+                  queued_packet_count_ > 0 ? get_next_departure_time() : kNoDeadline);
+}
+
+void QueuedLink::set_rate_factor(TimePoint now, double rate_factor) {
+  if (model_.get_rate_factor() == 0) transmission_end_time_ = std::max(transmission_end_time_, now);
+  model_.set_rate_factor(rate_factor);
+}
+
+void QueuedLink::set_time_zero(TimePoint time_zero) {
+  time_zero_ = time_zero;
+  model_.set_time_zero(time_zero);
+}
+
+TimePoint QueuedLink::get_next_arrival_time() const {
+  return arrivals_.empty() ? kNoDeadline : std::max(now_, arrivals_.front().packet.time);
+}
+
+TimePoint QueuedLink::get_next_departure_time() const {
+  if (queued_packet_count_ + queued_cross_traffic_count_ == 0 || model_.get_rate_factor() == 0)
+    return kNoDeadline;
+  return std::max(now_, transmission_end_time_);
+}
+
+QueueDiscipline& QueuedLink::get_queue() {
+  if (!queue_) {
+    const DirectionParameters& parameters = model_.get_parameters();
+    queue_ =
+        make_queue(parameters.queue, {.limit_bytes = parameters.get_buffer_bytes(),
+                                      .has_ecn = parameters.has_ecn,
+                                      .seed = queue_seed_,
+                                      .handle_drop = std::bind_front(&QueuedLink::handle_queue_drop, this),
+                                      .handle_mark = [this] { count_packet(load_.packets_marked); }});
+  }
+  return *queue_;
+}
+
+void QueuedLink::enqueue_arrival() {
+  std::ranges::pop_heap(arrivals_, std::greater{});
+  LinkPacket packet = std::move(arrivals_.back().packet);
+  arrivals_.pop_back();
+  packet.time = now_;
+  count_packet(load_.packets_offered);
+  if (model_.admit_packet(packet.ip_size_bytes) != LinkDrop::kNone) return;
+  if (!model_.take_policer_tokens(now_, packet.ip_size_bytes)) {
+    count_packet(load_.packets_dropped);
+    return;
+  }
+  ++queued_packet_count_;
+  get_queue().enqueue_packet(std::move(packet));
+}
+
+void QueuedLink::enqueue_cross_traffic() {
+  next_cross_traffic_time_ += from_seconds(8 * kEthernetMtuBytes / model_.get_parameters().cross_traffic_bps);
+  ++queued_cross_traffic_count_;
+  get_queue().enqueue_packet(
+      {.time = now_, .ip_size_bytes = kEthernetMtuBytes, .flow_id = kCrossTrafficFlowId});
+}
+
+void QueuedLink::transmit_next_packet(const PacketReceiver& receiver) {
+  std::optional<LinkPacket> packet = get_queue().dequeue_packet(now_);
+  if (!packet) return;
+  transmission_end_time_ = now_ + model_.compute_service_time(now_, packet->ip_size_bytes);
+  if (packet->flow_id == kCrossTrafficFlowId) {
+    --queued_cross_traffic_count_;
+    return;
+  }
+  --queued_packet_count_;
+  count_transmitted_bytes(packet->ip_size_bytes);
+  const Transmission transmission = model_.propagate_packet(transmission_end_time_);
+  if (transmission.drop != LinkDrop::kNone) return;
+  packet->datagram.resize(model_.damage_datagram(transmission, packet->datagram));
+  packet->queue_delay += now_ - packet->time;
+  packet->time = transmission.arrival_time;
+  ++packet->hop_count;
+  if (transmission.is_duplicated) receiver(*packet);
+  receiver(std::move(*packet));
+}
+
+void QueuedLink::handle_queue_drop(const LinkPacket& packet) {
+  if (packet.flow_id == kCrossTrafficFlowId) {
+    --queued_cross_traffic_count_;
+  } else {
+    --queued_packet_count_;
+    count_packet(load_.packets_dropped);
+  }
+}
+
+void QueuedLink::count_transmitted_bytes(size_t size_bytes) {
+  if (now_ < time_zero_) return;
+  const auto interval_index = static_cast<size_t>((now_ - time_zero_) / kLinkLoadInterval);
+  if (load_.transmitted_bytes.empty()) load_.first_interval_index = interval_index;
+  load_.transmitted_bytes.resize(interval_index - load_.first_interval_index + 1);
+  load_.transmitted_bytes.back() += size_bytes;
+}
+
+}  // namespace rankcast::testbed

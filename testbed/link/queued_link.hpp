@@ -1,0 +1,81 @@
+// One direction of a link that stores its packets, because their outcome depends on later events: packets of
+// other senders, the decisions of an AQM, or a change of the rate. One thread at a time uses it.
+#pragma once
+
+#include "testbed/link/link.hpp"
+#include "testbed/link/queue_discipline.hpp"
+
+namespace rankcast::testbed {
+
+inline constexpr Duration kLinkLoadInterval = 500ms;
+
+/// What a link has carried since time 0, without cross traffic. Bytes are IP bytes.
+struct LinkLoad {
+  uint64_t packets_offered = 0;
+  uint64_t packets_dropped = 0;  ///< By the queue or the policer.
+  uint64_t packets_marked = 0;
+  size_t first_interval_index = 0;
+  std::vector<uint64_t> transmitted_bytes;  ///< In each kLinkLoadInterval from `first_interval_index`.
+};
+
+class QueuedLink {
+ public:
+  using PacketReceiver = std::function<void(LinkPacket)>;
+
+  QueuedLink(const DirectionParameters& parameters, uint64_t seed);
+  QueuedLink(const QueuedLink&) = delete;
+  QueuedLink& operator=(const QueuedLink&) = delete;
+
+  /// Stores a packet that reaches the link at `packet.time`. Flows may be added in any order. A packet from
+  /// before the last event counts as arriving at that event.
+  void add_packet(LinkPacket packet);
+
+  /// Runs the events before `end_time`. `receiver` gets each packet when its transmission starts, with the
+  /// time at which it reaches the other end.
+  void run_until(TimePoint end_time, const PacketReceiver& receiver);
+  [[nodiscard]] TimePoint get_next_event_time() const;
+
+  /// Multiplies the rate from `now`, in place of the previous `rate_factor`. Zero stops the transmitter.
+  void set_rate_factor(TimePoint now, double rate_factor);
+
+  /// Sets the reference of the cycles, and starts to record the load then.
+  void set_time_zero(TimePoint time_zero);
+  [[nodiscard]] const LinkLoad& get_load() const { return load_; }
+
+ private:
+  struct Arrival {
+    LinkPacket packet;
+    uint64_t sequence_number = 0;
+
+    /// The order does not depend on how the packets of different flows were interleaved.
+    bool operator>(const Arrival& other) const {
+      return std::tie(packet.time, packet.flow_id, sequence_number) >
+             std::tie(other.packet.time, other.packet.flow_id, other.sequence_number);
+    }
+  };
+
+  [[nodiscard]] TimePoint get_next_arrival_time() const;
+  [[nodiscard]] TimePoint get_next_departure_time() const;
+  QueueDiscipline& get_queue();
+  void enqueue_arrival();
+  void enqueue_cross_traffic();
+  void transmit_next_packet(const PacketReceiver& receiver);
+  void handle_queue_drop(const LinkPacket& packet);
+  void count_packet(uint64_t& counter) const { counter += now_ >= time_zero_ ? 1 : 0; }
+  void count_transmitted_bytes(size_t size_bytes);
+
+  LinkModel model_;
+  uint64_t queue_seed_;
+  std::unique_ptr<QueueDiscipline> queue_;  ///< Created for the first packet.
+  std::vector<Arrival> arrivals_;           ///< A min-heap.
+  uint64_t arrival_count_ = 0;
+  size_t queued_packet_count_ = 0;  ///< Without cross traffic.
+  size_t queued_cross_traffic_count_ = 0;
+  TimePoint now_;
+  TimePoint transmission_end_time_;
+  TimePoint next_cross_traffic_time_;
+  TimePoint time_zero_ = kNoDeadline;
+  LinkLoad load_;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,52 @@
+// The capacities of a scenario's links over the fault timeline, and each client's maximum flow through them.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "testbed/faults/fault_state.hpp"
+#include "testbed/record/run_record.hpp"
+
+namespace rankcast::testbed {
+
+inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+struct Capacity {
+  double rate_bps = 0;                  ///< Finite, and after the link's loss.
+  Duration end_time = Duration::max();  ///< It holds until then, or until the sweep's interval ends.
+};
+
+/// Returns all fault events in time order, including those that the publishes of `record` triggered.
+std::vector<FaultEvent> list_fault_events(const Scenario& scenario, const RunRecord& record);
+
+class CapacityModel {
+ public:
+  /// Only the publishes of `record` are used.
+  CapacityModel(const Scenario& scenario, const RunRecord& record);
+  ~CapacityModel();
+
+  /// Divides the time from 0 into intervals in which no fault and no link between nodes changes. Calls
+  /// `advance_to` with the end of each, until it returns false. The getters apply within that interval.
+  void sweep_timeline(const std::function<bool(Duration end_time)>& advance_to);
+
+  [[nodiscard]] const Scenario& get_scenario() const { return *scenario_; }
+  [[nodiscard]] const FaultState& get_faults() const { return faults_; }
+
+  // The capacities of downlinks, whether or not their ends are usable.
+  [[nodiscard]] Capacity get_access_capacity(size_t link_index, Duration time) const;
+  [[nodiscard]] Capacity get_shared_capacity(std::optional<size_t> shared_link_index, Duration time) const;
+
+  /// Returns the maximum flow from the origins of the client's object, without other clients.
+  Capacity compute_client_flow(const ScenarioHost& client, Duration time);
+
+ private:
+  class Backbone;
+
+  const Scenario* scenario_;
+  FaultState faults_;
+  std::vector<FaultEvent> events_;
+  std::vector<Duration> publish_times_;  ///< By object.
+  std::unique_ptr<Backbone> backbone_;
+};
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,68 @@
+// The max-min fair goodputs of the active interfaces at one instant.
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "testbed/report/capacity_model.hpp"
+#include "testbed/report/max_min_solver.hpp"
+
+namespace rankcast::testbed {
+
+/// Ascending indices in Scenario::shared_links.
+using EgressSet = std::vector<size_t>;
+
+/// What limits the goodput of one interface.
+struct InterfaceDemand {
+  double max_rate_bps = 0;
+  std::optional<size_t> shared_link_index;
+
+  /// The interface may divide its traffic among these links. Equal sets must be one object. nullptr: none.
+  const EgressSet* egress_set = nullptr;
+
+  // The bits that must leave each link per bit of goodput.
+  double shared_weight = 1;
+  double egress_weight = 1;
+};
+
+class FairRates {
+ public:
+  FairRates(const CapacityModel& capacities, Duration time) : capacities_(&capacities), time_(time) {}
+
+  /// Adds the interfaces of one client, and returns the flow index of the first. The others follow.
+  size_t add_client(std::span<const InterfaceDemand> interfaces, double max_total_bps);
+
+  /// `saturated_sets` is a guess of the sets of egress links that are saturated, and is replaced by the
+  /// result. A good guess only saves time.
+  void compute_rates(std::set<EgressSet>& saturated_sets);
+
+  [[nodiscard]] double get_rate_bps(size_t flow_index) const { return solver_.get_rate(flow_index); }
+
+  /// Returns indices in Scenario::shared_links.
+  [[nodiscard]] std::set<size_t> list_saturated_links() const;
+
+ private:
+  /// The flows that have one EgressSet.
+  struct Pool {
+    const EgressSet* egress_set = nullptr;
+    std::vector<std::pair<size_t, double>> flows_and_weights;
+  };
+
+  /// Limits the flows that can use no other links to the total capacity of `egress_set`. Returns false if
+  /// that constraint exists.
+  bool add_egress_constraint(const EgressSet& egress_set);
+  [[nodiscard]] std::set<EgressSet> find_overloaded_sets() const;
+  [[nodiscard]] double get_capacity_bps(size_t shared_link_index) const {
+    return capacities_->get_shared_capacity(shared_link_index, time_).rate_bps;
+  }
+
+  const CapacityModel* capacities_;
+  Duration time_;
+  MaxMinSolver solver_;
+  std::unordered_map<size_t, size_t> shared_constraint_indices_;
+  std::map<EgressSet, size_t> egress_constraint_indices_;
+  std::unordered_map<const EgressSet*, size_t> pool_indices_;
+  std::vector<Pool> pools_;
+};
+
+}  // namespace rankcast::testbed

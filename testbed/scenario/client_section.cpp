@@ -1,0 +1,190 @@
+// [[client_groups]].
+#include <map>
+
+#include "testbed/scenario/sampling.hpp"
+#include "testbed/scenario/topology_sections.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr size_t kMaxInterfaceCount = 64;
+
+/// Each link behind a NAT takes one of Linux's 28,232 ephemeral ports.
+constexpr size_t kMaxLinksPerPublicAddress = 25'000;
+
+/// The shared link that the next client of a router joins.
+struct OpenSharedLink {
+  size_t link_index = 0;
+  size_t free_slot_count = 0;
+};
+
+struct InterfacePlan {
+  size_t class_index = 0;
+  size_t router_group_index = 0;
+  ZipfDistribution distribution;
+  bool is_in_same_region = false;
+  size_t router_count = 1;
+  bool is_backup = false;
+  std::optional<uint64_t> budget_bytes;
+  std::optional<size_t> shared_class_index;
+  size_t clients_per_shared_link = 0;
+  bool is_shared_across_routers = false;
+  std::map<size_t, OpenSharedLink> open_shared_links;  ///< By router, or only at 0.
+};
+
+struct ArrivalProcess {
+  Duration start_time{};
+  double length_s = 0;
+  std::optional<double> scale_s;  ///< nullopt: uniform.
+
+  Duration sample_time(Random& random) const {
+    return start_time + from_seconds(scale_s ? sample_truncated_exponential(random, *scale_s, length_s)
+                                             : length_s * random.sample_uniform());
+  }
+};
+
+void read_shared_link_keys(TableReader& table, const ExpansionState& state, InterfacePlan& plan) {
+  if (!table.has_key("shared_link_class")) return;
+  plan.shared_class_index = table.get_choice<size_t>("shared_link_class", state.scenario.link_class_names);
+  plan.clients_per_shared_link = table.get_integer("clients_per_shared_link", {1, kMaxHostCount});
+  plan.is_shared_across_routers = table.get_flag("shared_across_routers");
+  const size_t client_count = std::min(plan.clients_per_shared_link, state.scenario.groups.back().count);
+  if (state.link_classes[*plan.shared_class_index].has_nat &&
+      client_count * plan.router_count > kMaxLinksPerPublicAddress) {
+    table.throw_error(
+        "clients_per_shared_link",
+        fmt::format("times router_count must be at most {} with nat = true", kMaxLinksPerPublicAddress));
+  }
+}
+
+std::vector<InterfacePlan> read_interfaces(TableReader& group_table, const ExpansionState& state) {
+  const Scenario& scenario = state.scenario;
+  std::vector<InterfacePlan> plans;
+  for (TableReader& table : group_table.get_tables("interfaces")) {
+    table.reject_unknown_keys({"link_class", "router_group", "zipf_exponent", "same_region", "router_count",
+                               "shared_link_class", "clients_per_shared_link", "shared_across_routers",
+                               "backup", "budget_bytes"});
+    const auto group_index = table.get_choice<size_t>("router_group", list_names(scenario.groups));
+    const HostGroup& group = scenario.groups[group_index];
+    if (group.role == HostRole::kClient) table.throw_error("router_group", "must name a node group");
+    InterfacePlan plan{
+        .class_index = table.get_choice<size_t>("link_class", scenario.link_class_names),
+        .router_group_index = group_index,
+        .distribution =
+            ZipfDistribution(group.count, table.get_number("zipf_exponent", kZipfExponentLimits, 0)),
+        .is_in_same_region =
+            !plans.empty() && read_same_region(table, state, group_index, plans[0].router_group_index),
+        .router_count = std::min(group.count, table.get_integer("router_count", {1, kMaxHostCount}, 1)),
+        .is_backup = table.get_flag("backup")};
+    if (table.has_key("budget_bytes")) plan.budget_bytes = table.get_integer("budget_bytes", {0, 1e15});
+    read_shared_link_keys(table, state, plan);
+    table.warn_about_unread_keys();
+    plans.push_back(std::move(plan));
+  }
+  if (plans.empty() || plans.size() > kMaxInterfaceCount) {
+    group_table.throw_error("interfaces", fmt::format("must have from 1 to {} elements", kMaxInterfaceCount));
+  }
+  return plans;
+}
+
+ArrivalProcess read_arrival_process(TableReader table) {
+  table.reject_unknown_keys({"process", "start_s", "end_s", "scale_s"});
+  ArrivalProcess process{.start_time = table.get_seconds("start_s", 0s)};
+  process.length_s = to_seconds(table.get_seconds("end_s", process.start_time) - process.start_time);
+  if (process.length_s < 0) table.throw_error("end_s", "must not be less than start_s");
+  if (table.get_choice<bool>("process", {"uniform", "truncated_exponential"}, false)) {
+    process.scale_s = table.get_number("scale_s", {1e-6, 1e6});
+  }
+  table.warn_about_unread_keys();
+  return process;
+}
+
+void join_shared_link(ExpansionState& state, InterfacePlan& plan, ScenarioLink& link) {
+  if (!plan.shared_class_index) return;
+  OpenSharedLink& open_link =
+      plan.open_shared_links[plan.is_shared_across_routers ? 0 : link.upstream_host_index];
+  if (open_link.free_slot_count == 0) {
+    open_link.link_index = add_shared_link(state, {.router_index = link.upstream_host_index,
+
+                                                   .class_index = *plan.shared_class_index});
+    open_link.free_slot_count = plan.clients_per_shared_link;
+  }
+  --open_link.free_slot_count;
+  link.shared_link_index = open_link.link_index;
+  if (state.link_classes[*plan.shared_class_index].has_nat) link.parameters.has_nat = true;
+}
+
+/// Adds the link to the sampled router, and then those to its alternates.
+void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index, size_t router_index) {
+  Scenario& scenario = state.scenario;
+  const auto [begin, end] = find_region_members(state, plan.router_group_index, router_index);
+  const size_t first_router_index = scenario.groups[plan.router_group_index].first_host_index + begin;
+  const size_t router_count = std::min(plan.router_count, end - begin);
+  const size_t primary_index = scenario.links.size();
+  add_link(state, host_index, router_index, plan.class_index);
+  ScenarioLink& primary = scenario.links.back();
+  primary.egress_link_index = scenario.hosts[router_index].egress_link_index;
+  primary.is_backup = plan.is_backup;
+  primary.budget_bytes = plan.budget_bytes;
+  join_shared_link(state, plan, primary);
+
+  ScenarioLink alternate = primary;
+  primary.alternate_count = router_count - 1;
+  alternate.primary_link_index = primary_index;
+  for (size_t step = 1; step < router_count; ++step) {
+    alternate.upstream_host_index =
+        first_router_index + ((router_index - first_router_index + step) % (end - begin));
+    alternate.egress_link_index = scenario.hosts[alternate.upstream_host_index].egress_link_index;
+    scenario.links.push_back(alternate);
+  }
+}
+
+void connect_client(ExpansionState& state, size_t host_index, std::vector<InterfacePlan>& plans) {
+  std::optional<size_t> first_router_index;
+  for (InterfacePlan& plan : plans) {
+    const HostGroup& group = state.scenario.groups[plan.router_group_index];
+    const IndexRange range = plan.is_in_same_region
+                                 ? find_region_members(state, plan.router_group_index, *first_router_index)
+                                 : IndexRange{0, group.count};
+    const size_t router_index =
+        group.first_host_index + plan.distribution.sample_index(state.random, range.begin, range.end);
+    add_interface(state, plan, host_index, router_index);
+    if (!first_router_index) {
+      first_router_index = router_index;
+      state.scenario.hosts[host_index].region_index = state.scenario.hosts[router_index].region_index;
+    }
+  }
+}
+
+}  // namespace
+
+void expand_client_group(TableReader& table, ExpansionState& state) {
+  table.reject_unknown_keys(
+      {"name", "count", "content", "object_selection", "interfaces", "arrival", "output", "expected_result"});
+  Scenario& scenario = state.scenario;
+  const HostGroup group = add_group(table, scenario, HostRole::kClient, 0);
+  const ContentGroup& content =
+      scenario.contents[table.get_choice<size_t>("content", list_names(scenario.contents))];
+  const ZipfDistribution popularity(content.count, content.zipf_exponent);
+  const bool is_round_robin =
+      table.get_choice<bool>("object_selection", {"popularity", "round_robin"}, false);
+  std::vector<InterfacePlan> interfaces = read_interfaces(table, state);
+  size_t link_count = scenario.links.size();
+  for (const InterfacePlan& plan : interfaces) link_count += group.count * plan.router_count;
+  check_link_count(table, "interfaces", link_count);
+  const ArrivalProcess arrival = read_arrival_process(table.get_table("arrival"));
+  const auto output = table.get_choice<OutputKind>("output", {"file", "hash_sink"}, OutputKind::kHashSink);
+  const auto expected_result = table.get_choice<ExpectedResult>(
+      "expected_result", {"success", "unavailable", "success_or_unavailable", "error", "cancelled"},
+      ExpectedResult::kSuccess);
+
+  for (size_t index = 0; index < group.count; ++index) {
+    const size_t popular_index = popularity.sample_index(state.random, 0, content.count);
+    scenario.hosts[group.first_host_index + index].fetch = {
+        content.first_object_index + (is_round_robin ? index % content.count : popular_index),
+        arrival.sample_time(state.random), output, expected_result};
+    connect_client(state, group.first_host_index + index, interfaces);
+  }
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,33 @@
+#include "testbed/scenario/hop_planning.hpp"
+
+namespace rankcast::testbed {
+
+HopPlan plan_hops(const Scenario& scenario) {
+  std::vector<bool> has_rate_fault(scenario.links.size());
+  for (const Fault& fault : scenario.faults) {
+    for (const size_t link_index : fault.rate_link_indices) has_rate_fault[link_index] = true;
+  }
+  HopPlan plan;
+  for (const SharedLink& link : scenario.shared_links) plan.hops.push_back({link.parameters, link.seed});
+  plan.routes.resize(scenario.links.size());
+  for (size_t index = 0; index < scenario.links.size(); ++index) {
+    const ScenarioLink& link = scenario.links[index];
+    std::vector<uint32_t>& route = plan.routes[index];
+    for (const std::optional<size_t>& hop_index : {link.egress_link_index, link.shared_link_index}) {
+      if (hop_index) route.push_back(static_cast<uint32_t>(*hop_index));
+    }
+    if (link.primary_link_index) {
+      route.push_back(plan.routes[*link.primary_link_index].back());
+    } else if (!route.empty() || link.alternate_count > 0 || has_rate_fault[index] ||
+               link.parameters.downlink.queue != QueueKind::kFifo) {
+      route.push_back(static_cast<uint32_t>(plan.hops.size()));
+      plan.hops.push_back({link.parameters, link.downlink_seed});
+      // The link's own model applies the MTU, which a fault can raise.
+      LinkParameters& parameters = plan.hops.back().parameters;
+      parameters.downlink.mtu_bytes = parameters.uplink.mtu_bytes = SIZE_MAX;
+    }
+  }
+  return plan;
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,25 @@
+// The paths with which a client of a scenario fetches.
+#pragma once
+
+#include "client/path_options.hpp"
+#include "testbed/scenario/scenario.hpp"
+
+namespace rankcast::testbed {
+
+/// Returns one path per interface. `get_router_path` maps a link index to the NetworkPath of its router.
+std::vector<PathOptions> make_client_paths(const Scenario& scenario, const ScenarioHost& client,
+                                           const std::invocable<size_t> auto& get_router_path) {
+  std::vector<PathOptions> paths;
+  for (const size_t primary_index : client.link_indices) {
+    PathOptions& path = paths.emplace_back();
+    const ScenarioLink& link = scenario.links[primary_index];
+    path.label = scenario.get_host_name(link.upstream_host_index);
+    path.is_backup = link.is_backup;
+    path.budget_bytes = link.budget_bytes;
+    for (const size_t link_index : scenario.list_interface_links(primary_index))
+      path.routers.push_back(get_router_path(link_index));
+  }
+  return paths;
+}
+
+}  // namespace rankcast::testbed
