@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 Link = dict[str, Any]
+Report = dict[str, Any]
 
 BACKBONE: Link = {"downlink_mbps": 10000, "uplink_mbps": 10000, "rtt_ms": 10, "buffer_ms": 20}
 
@@ -89,18 +90,22 @@ class Testbed:
     program: Path
     back_end: str
 
-    def run_fetch(self, case: FetchCase) -> FetchResult:
-        is_simulated = self.back_end == "simulate"
+    def run_scenario(self, text: str) -> Report:
         with tempfile.TemporaryDirectory() as directory:
             scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
-            scenario_path.write_text(case.format_scenario("hash_sink" if is_simulated else "file"))
+            scenario_path.write_text(text)
             command = [str(self.program), self.back_end, str(scenario_path), "--report", str(report_path)]
-            if is_simulated:
+            if self.back_end == "simulate":
                 command += ["--payload", "omitted", "--threads", "1", "--timer-resolution", "50"]
             process = subprocess.run(command, capture_output=True, text=True, check=False)
             if not report_path.exists():
-                raise RuntimeError(f"{case} ended with exit code {process.returncode}: {process.stderr}")
-            report = json.loads(report_path.read_text())
+                raise RuntimeError(f"exit code {process.returncode}: {process.stderr}\n{text}")
+            report: Report = json.loads(report_path.read_text())
+        return report
+
+    def run_fetch(self, case: FetchCase) -> FetchResult:
+        output = "hash_sink" if self.back_end == "simulate" else "file"
+        report = self.run_scenario(case.format_scenario(output))
 
         def get_metric(name: str) -> float:
             return float(report["metrics"][name].get("max", math.nan))

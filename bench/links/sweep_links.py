@@ -1,19 +1,15 @@
 #!/usr/bin/python3
 """Measures single fetches through cold routers over seeded access links, and prints a Markdown table."""
 
-import argparse
 import math
-import os
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 from random import Random
 
 from fetch_case import BACKBONE, FetchCase, FetchResult, Link, Testbed
 from link_classes import LINK_CLASSES, LinkSampler, make_loss, make_reference_links
-
-Row = dict[str, str]
+from sweep_support import Row, exit_if_invalid, make_argument_parser, print_table
 
 REFERENCE_LOSS_PERCENTS = [(0, 0), (1, 1), (2, 6), (8, 8), (10, 10)]
 LOSS_SWEEP_SIZES = [10**exponent for exponent in range(3, 9)]
@@ -130,33 +126,19 @@ SWEEPS = {"classes": Sweep.sweep_classes, "paths": Sweep.sweep_paths, "loss": Sw
           "reference": Sweep.sweep_reference}
 
 
-def print_table(rows: Iterable[Row]) -> None:
-    for index, row in enumerate(rows):
-        if index == 0:
-            print(f"| {' | '.join(row)} |\n|{'---|' * len(row)}")
-        print(f"| {' | '.join(row.values())} |", flush=True)
-
-
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = make_argument_parser(__doc__, seed_count=30)
     parser.add_argument("sweep", choices=SWEEPS)
-    parser.add_argument("--back-end", choices=["simulate", "run"], default="simulate")
-    parser.add_argument("--first-seed", type=int, default=1)
-    parser.add_argument("--seed-count", type=int, default=30)
     parser.add_argument("--classes", nargs="+", choices=LINK_CLASSES, default=list(LINK_CLASSES))
     parser.add_argument("--sizes", nargs="+", type=float, default=[], metavar="BYTES")
     parser.add_argument("--hops", type=int, choices=[2, 3], default=2, help="of the loss sweep")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--testbed", type=Path,
-                        default=Path(__file__).resolve().parents[2] / "build/bin/rankcast-testbed")
     arguments = parser.parse_args()
     with ThreadPoolExecutor(arguments.jobs) as executor:
         sweep = Sweep(Testbed(arguments.testbed, arguments.back_end), executor,
                       range(arguments.first_seed, arguments.first_seed + arguments.seed_count),
                       arguments.classes, [int(size) for size in arguments.sizes], arguments.hops)
         print_table(SWEEPS[arguments.sweep](sweep))
-    if sweep.invalid_run_count:
-        raise SystemExit(f"error: the emulator lagged or dropped packets in {sweep.invalid_run_count} runs")
+    exit_if_invalid(sweep.invalid_run_count)
 
 
 if __name__ == "__main__":
