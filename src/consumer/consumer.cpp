@@ -82,7 +82,7 @@ NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
   const NextHop* hop = implementation_->hops_.find_hop(face_id);
   if (hop == nullptr) return {};
   return {hop->last_nack_reason, implementation_->last_poll_time_ < hop->quarantine_end_time,
-          hop->innovative_slice_count, hop->last_innovative_slice_time};
+          hop->innovative_slice_count, hop->dependent_slice_count, hop->last_innovative_slice_time};
 }
 
 const ConsumerCounters& Consumer::get_counters() const { return implementation_->counters_; }

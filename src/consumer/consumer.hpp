@@ -66,6 +66,7 @@ struct NextHopStatus {
   std::optional<NackReason> last_nack_reason;  ///< Cleared by the next slice.
   bool is_quarantined = false;
   uint64_t innovative_slice_count = 0;
+  uint64_t dependent_slice_count = 0;  ///< Requested slices that added no rank.
   TimePoint last_innovative_slice_time = TimePoint::min();
 };
 

@@ -81,6 +81,7 @@ void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const R
   ++counters_.slices_received;
   const bool is_innovative = add_slice(*fetch.attempt, source, slice);
   if (!is_innovative) {
+    ++hop.dependent_slice_count;
     ++counters_.slices_non_innovative;
     if (++fetch.non_innovative_count > kMaxChanceDependencies) fetch.moved_from = hop.face_id;
   } else {

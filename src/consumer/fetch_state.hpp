@@ -36,6 +36,7 @@ struct NextHop {
   TimePoint last_slice_time;
   TimePoint last_innovative_slice_time = TimePoint::min();
   uint64_t innovative_slice_count = 0;
+  uint64_t dependent_slice_count = 0;
   size_t request_count = 0;
   size_t outstanding_slices = 0;
   size_t urgent_slices = 0;  ///< The part of `outstanding_slices` that the neighbor sends first.
