@@ -72,7 +72,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
         resolver_(faces_, *options.trust_store),
         consumer_(faces_, *this,
                   {.max_active_generations = kMaxActiveGenerations, .overcommits_decoders = true}),
-        paths_(faces_, consumer_) {
+        paths_(faces_, consumer_, timeout_) {
     for (PathOptions& path : options.paths) paths_.add_path(std::move(path));
     paths_.set_rate_limit(options.rate_limit_bps);
     resolve_name();
@@ -91,15 +91,16 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     return next_poll_time_;
   }
 
-  [[nodiscard]] std::string describe_path_problem(PathIndex index) const {
+  [[nodiscard]] std::string describe_path_error(PathIndex index) const {
     const PathState state = paths_.get_statistics(index).state;
     if (state == PathState::kBudgetExhausted) return "the byte budget is exhausted";
     const auto face_id = paths_.find_face(index);
-    if (!face_id) return paths_.get_local_problem(index);
+    if (!face_id) return paths_.describe_path_error(index);
     const NextHopStatus status = consumer_.get_next_hop_status(*face_id);
     if (status.is_quarantined) return "the router has sent corrupt data";
     if (!manifest_ || state != PathState::kActive) return resolver_.get_path_status(*face_id);
-    return status.last_nack_reason ? describe_nack(*status.last_nack_reason) : "";
+    return status.last_nack_reason ? describe_nack(*status.last_nack_reason)
+                                   : paths_.describe_path_error(index);
   }
 
   Route get_route(const ContentId& /*content_id*/) override { return {.next_hops = paths_.list_faces()}; }
@@ -108,16 +109,19 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
                          std::shared_ptr<const Generation> generation) override {
     if (result_) return;
     last_progress_time_ = now;
+    --requested_count_;
     if (key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
     output_->handle_generation(now, key.index, std::move(generation));
     apply_back_pressure();
   }
 
   void request_range(GenerationIndex begin, GenerationIndex end) override {
+    requested_count_ += end - begin;
     if (!result_) consumer_.request_range(manifest_, begin, end);
   }
 
   void request_hash_page(GenerationIndex index) override {
+    ++requested_count_;
     if (!result_) consumer_.request_generation(manifest_, index);
   }
 
@@ -175,6 +179,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     }
     phase_ = Phase::kTransferring;
     output_error_.reset();
+    requested_count_ = 0;
     progress_ = {.size_bytes = manifest_->size_bytes};
     data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
     last_progress_time_ = now;
@@ -184,7 +189,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
   TimePoint poll_transfer(TimePoint now) {
     const bool is_idle = paths_.is_paused() || output_->is_backlogged();
     if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
-    if (phase_ != Phase::kTransferring) paths_.handle_idle_fetch(now);
+    if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_.handle_idle_fetch(now);
     apply_back_pressure();
     const TimePoint deadline = std::min({paths_.poll(now), resolver_.poll(now), consumer_.poll(now)});
     if (!result_ && phase_ == Phase::kConfirming && resolver_.is_record_confirmed()) finish_content(now);
@@ -242,9 +247,9 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     for (PathIndex index = 0; index < paths_.get_path_count(); ++index) {
       const PathStatistics path = paths_.get_statistics(index);
       if (path.state == PathState::kRemoved || path.state == PathState::kStandby) continue;
-      std::string problem = describe_path_problem(index);
-      if (problem.empty()) problem = "connected";
-      message += fmt::format("\n  via {}: {}", path.label, problem);
+      std::string error_message = describe_path_error(index);
+      if (error_message.empty()) error_message = "connected";
+      message += fmt::format("\n  via {}: {}", path.label, error_message);
     }
     fail_fetch(code, std::move(message));
   }
@@ -268,6 +273,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
 
   std::shared_ptr<const Manifest> manifest_;
   GenerationIndex data_generation_count_ = 0;
+  size_t requested_count_ = 0;  ///< Generations that the output has requested and not received.
   FetchProgress progress_;
   Phase phase_ = Phase::kTransferring;
   std::optional<Error> output_error_;
@@ -287,7 +293,7 @@ FetchNode::~FetchNode() = default;
 
 void FetchNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
   implementation_->faces_.handle_datagram(now, path, datagram);
-  implementation_->paths_.count_received_datagram(now, path, datagram);
+  implementation_->paths_.count_received_datagram(path, datagram);
 }
 
 TimePoint FetchNode::poll(TimePoint now, DatagramSink& sink) { return implementation_->poll(now, sink); }
@@ -300,8 +306,9 @@ void FetchNode::set_rate_limit(std::optional<double> rate_limit_bps) {
   implementation_->paths_.set_rate_limit(rate_limit_bps);
 }
 
-void FetchNode::set_path_routers(PathIndex index, std::vector<NetworkPath> routers, std::string problem) {
-  implementation_->paths_.set_routers(index, std::move(routers), std::move(problem));
+void FetchNode::set_path_routers(PathIndex index, const std::vector<NetworkPath>& routers,
+                                 std::string error_message) {
+  implementation_->paths_.set_routers(index, routers, std::move(error_message));
 }
 
 void FetchNode::pause_fetch() { implementation_->paths_.pause_paths(); }
@@ -337,8 +344,12 @@ std::vector<PathStatistics> FetchNode::get_path_statistics() const {
   return statistics;
 }
 
-std::string FetchNode::describe_path_problem(PathIndex index) const {
-  return implementation_->describe_path_problem(index);
+PathStatistics FetchNode::get_path_statistics(PathIndex index) const {
+  return implementation_->paths_.get_statistics(index);
+}
+
+std::string FetchNode::describe_path_error(PathIndex index) const {
+  return implementation_->describe_path_error(index);
 }
 
 void FetchNode::collect_metrics(MetricList& metrics) const {

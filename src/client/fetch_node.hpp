@@ -43,8 +43,9 @@ class FetchNode final : public Node {
   void remove_path(PathIndex index);
   void set_rate_limit(std::optional<double> rate_limit_bps);
 
-  /// Replaces the routers of a path. While there are none, `problem` says why.
-  void set_path_routers(PathIndex index, std::vector<NetworkPath> routers, std::string problem = {});
+  /// Replaces the routers of a path. While there are none, `error_message` says why.
+  void set_path_routers(PathIndex index, const std::vector<NetworkPath>& routers,
+                        std::string error_message = {});
 
   /// Closes all faces and stops the timeout until resume_fetch().
   void pause_fetch();
@@ -66,9 +67,10 @@ class FetchNode final : public Node {
   [[nodiscard]] const FetchProgress& get_progress() const;
   [[nodiscard]] const ConsumerCounters& get_counters() const;
   [[nodiscard]] std::vector<PathStatistics> get_path_statistics() const;
+  [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;
 
   /// Returns why the path delivers nothing, such as "no response", or an empty string.
-  [[nodiscard]] std::string describe_path_problem(PathIndex index) const;
+  [[nodiscard]] std::string describe_path_error(PathIndex index) const;
   void collect_metrics(MetricList& metrics) const;
 
  private:

@@ -39,6 +39,7 @@ struct PathStatistics {
   SocketAddress router;         ///< The router in use.
   uint64_t bytes_received = 0;  ///< UDP payload.
   uint64_t bytes_sent = 0;
+  bool is_stalled = false;  ///< The fetch needs the path, but receives no innovative slices from it.
 };
 
 }  // namespace rankcast

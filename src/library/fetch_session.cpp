@@ -78,7 +78,7 @@ FetchSession::FetchSession(EventLoop& loop, const Options& options)
     result = connector_.add_path(path);
     has_socket = has_socket || result.has_value();
   }
-  if (!has_socket && !result) throw Exception(Status::kInvalidArgument, result.error().message);
+  if (!has_socket) unwrap_result(result);
 }
 
 FetchSession::~FetchSession() {
@@ -110,7 +110,7 @@ Progress FetchSession::get_progress() const {
     progress.paths.push_back({.label = path.label,
                               .state = static_cast<PathState>(path.state),
                               .router = path.router.port == 0 ? "" : path.router.to_string(),
-                              .problem = node_.describe_path_problem(progress.paths.size()),
+                              .problem = node_.describe_path_error(progress.paths.size()),
                               .bytes_received = path.bytes_received,
                               .bytes_sent = path.bytes_sent});
   }

@@ -14,6 +14,11 @@ namespace {
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kLookupRetryDelay = 2s;
 
+/// The stall after which a path changes its source port. The delay doubles, because the replies to the old
+/// port are lost, and a handshake must be able to complete at any round-trip time.
+constexpr Duration kMinRebindDelay = 1s;
+constexpr Duration kMaxRebindDelay = 8s;
+
 bool is_numeric_address(const std::string& router) {
   return parse_ip_address(parse_host_and_port(router)->host).has_value();
 }
@@ -22,9 +27,9 @@ bool is_numeric_address(const std::string& router) {
 
 PathConnector::PathConnector(EventLoop& loop, FetchNode& node) : loop_(&loop), node_(&node) {
   owner_->connector = this;
-  loop.add_periodic_task(kRetryInterval, [this](TimePoint /*now*/) {
+  loop.add_periodic_task(kRetryInterval, [this](TimePoint now) {
     for (PathIndex index = 0; index < connections_.size(); ++index) {
-      if (!connections_[index].is_removed) std::ignore = update_connection(index);
+      if (!connections_[index].is_removed) std::ignore = update_connection(now, index);
     }
   });
 }
@@ -36,7 +41,9 @@ PathConnector::~PathConnector() {
 
 Result<> PathConnector::add_path(const Path& path) {
   connections_.push_back({.path = path});
-  return update_connection(node_->add_path({.label = path.label.empty() ? path.routers.front() : path.label,
+  connections_.back().addresses.resize(path.routers.size());
+  return update_connection(get_current_time(),
+                           node_->add_path({.label = path.label.empty() ? path.routers.front() : path.label,
                                             .is_backup = path.is_backup,
                                             .budget_bytes = path.budget_bytes}));
 }
@@ -47,7 +54,7 @@ void PathConnector::remove_path(PathIndex index) {
   close_socket(connections_[index]);
 }
 
-Result<> PathConnector::update_connection(PathIndex index) {
+Result<> PathConnector::update_connection(TimePoint now, PathIndex index) {
   Connection& connection = connections_[index];
   const std::string& interface_name = connection.path.interface_name;
   const unsigned interface_index = interface_name.empty() ? 0 : if_nametoindex(interface_name.c_str());
@@ -58,8 +65,25 @@ Result<> PathConnector::update_connection(PathIndex index) {
       return result;
     }
   }
-  if (get_current_time() >= connection.lookup_time) start_lookup(index);
+  update_source_port(now, index);
+  const bool needs_lookup = connection.needs_lookup || node_->get_path_statistics(index).is_stalled;
+  if (needs_lookup && now >= connection.lookup_time) start_lookup(index);
   return {};
+}
+
+/// A new port gets a new NAT mapping, firewall entry and ECMP route. The sessions migrate to it.
+void PathConnector::update_source_port(TimePoint now, PathIndex index) {
+  Connection& connection = connections_[index];
+  if (!node_->get_path_statistics(index).is_stalled) {
+    connection.rebind_time = kNoDeadline;
+  } else if (connection.rebind_time == kNoDeadline) {
+    connection.rebind_delay = kMinRebindDelay;
+    connection.rebind_time = now + connection.rebind_delay;
+  } else if (now >= connection.rebind_time) {
+    connection.rebind_delay = std::min(2 * connection.rebind_delay, kMaxRebindDelay);
+    connection.rebind_time = now + connection.rebind_delay;
+    std::ignore = open_socket(connection);  // On failure, the path keeps its socket.
+  }
 }
 
 Result<> PathConnector::open_socket(Connection& connection) {
@@ -67,9 +91,13 @@ Result<> PathConnector::open_socket(Connection& connection) {
   auto socket =
       UdpSocket::open({.local_address = {source}, .interface_name = connection.path.interface_name});
   RANKCAST_RETURN_IF_ERROR(socket);
-  connection.socket_index = loop_->add_socket(std::move(*socket));
-  connection.routers.clear();
-  connection.lookup_time = TimePoint::min();
+  if (connection.socket_index) {
+    loop_->replace_socket(*connection.socket_index, std::move(*socket));
+  } else {
+    connection.socket_index = loop_->add_socket(std::move(*socket));
+    connection.needs_lookup = true;
+    connection.lookup_time = TimePoint::min();
+  }
   return {};
 }
 
@@ -80,13 +108,7 @@ void PathConnector::close_socket(Connection& connection) {
 
 PathConnector::LookupResult PathConnector::resolve_routers(const std::vector<std::string>& routers) {
   LookupResult result;
-  for (const std::string& router : routers) {
-    if (const auto addresses = resolve_addresses(router)) {
-      result.addresses.insert(result.addresses.end(), addresses->begin(), addresses->end());
-    } else {
-      result.error_message = addresses.error().message;
-    }
-  }
+  std::ranges::transform(routers, std::back_inserter(result), resolve_addresses);
   return result;
 }
 
@@ -97,33 +119,52 @@ void PathConnector::start_lookup(PathIndex index) {
     apply_lookup(index, resolve_routers(routers));
     return;
   }
-  std::thread([owner = owner_, index, routers] {
+  auto run_lookup = [owner = owner_, index, routers] {
     const LookupResult result = resolve_routers(routers);
     const std::scoped_lock lock(owner->mutex);
     if (PathConnector* connector = owner->connector) {
       connector->loop_->post_task(
           [connector, index, result](TimePoint /*now*/) { connector->apply_lookup(index, result); });
     }
-  }).detach();
+  };
+  try {
+    std::thread(std::move(run_lookup)).detach();
+  } catch (const std::system_error& error) {
+    apply_lookup(
+        index, {make_error(ErrorCode::kOther, "cannot start a thread for the DNS lookup: {}", error.what())});
+  }
 }
 
 void PathConnector::apply_lookup(PathIndex index, const LookupResult& result) {
   Connection& connection = connections_[index];
   if (!connection.socket_index) return;
-  if (!result.error_message.empty()) connection.lookup_time = get_current_time() + kLookupRetryDelay;
+  connection.lookup_time = get_current_time() + kLookupRetryDelay;
+  connection.needs_lookup = false;
+  std::string error_message = "no router has the IP version of the source address";
+  for (size_t router_index = 0; router_index < result.size(); ++router_index) {
+    if (result[router_index]) {
+      connection.addresses[router_index] = *result[router_index];
+    } else {
+      connection.needs_lookup = true;
+      error_message = result[router_index].error().message;
+    }
+  }
+
   const auto source = parse_ip_address(connection.path.source_address);
-  // A repeated lookup only appends, so that a reordered or failed answer does not close a working face.
-  std::vector<NetworkPath>& routers = connection.routers;
-  for (const SocketAddress& address : result.addresses) {
+  std::vector<NetworkPath> routers;
+  const auto add_router = [&](const SocketAddress& address) {
     const NetworkPath router{.remote = address, .socket_index = *connection.socket_index};
     const bool is_reachable = !source || source->is_ipv4() == address.ip.is_ipv4();
     if (is_reachable && routers.size() < kMaxRoutersPerPath && std::ranges::count(routers, router) == 0) {
       routers.push_back(router);
     }
-  }
-  node_->set_path_routers(
-      index, routers,
-      result.addresses.empty() ? result.error_message : "no router has the IP version of the source address");
+  };
+  // A DNS server can answer with a changing subset of its addresses, which must not close a working face.
+  const PathStatistics statistics = node_->get_path_statistics(index);
+  if (statistics.state == rankcast::PathState::kActive && !statistics.is_stalled)
+    add_router(statistics.router);
+  for (const auto& addresses : connection.addresses) std::ranges::for_each(addresses, add_router);
+  node_->set_path_routers(index, routers, std::move(error_message));
 }
 
 }  // namespace rankcast::client

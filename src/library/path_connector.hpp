@@ -1,5 +1,5 @@
-// Gives each path of a FetchNode a socket and numeric router addresses, and retries while either is missing.
-// It runs on the thread of its event loop.
+// Gives each path of a FetchNode a socket and numeric router addresses, and renews both while the path is
+// stalled. It runs on the thread of its event loop.
 #pragma once
 
 #include <mutex>
@@ -26,15 +26,18 @@ class PathConnector {
     Path path;
     std::optional<uint16_t> socket_index;
     unsigned interface_index = 0;  ///< Changes if the interface is created again, as a USB tether is.
-    std::vector<NetworkPath> routers;
-    TimePoint lookup_time = kNoDeadline;
+    std::vector<std::vector<SocketAddress>>
+        addresses;  ///< The last successful lookup of each of `path.routers`.
+    TimePoint lookup_time =
+        TimePoint::min();  ///< The earliest next lookup. kNoDeadline while one is running.
+    TimePoint rebind_time = kNoDeadline;
+    Duration rebind_delay{};
+    bool needs_lookup = true;  ///< Even if the path is not stalled.
     bool is_removed = false;
   };
 
-  struct LookupResult {
-    std::vector<SocketAddress> addresses;
-    std::string error_message;  ///< Not empty if the lookup of any router has failed.
-  };
+  /// One element per router of a path.
+  using LookupResult = std::vector<Result<std::vector<SocketAddress>>>;
 
   /// A DNS lookup cannot be interrupted, so its thread can outlive the connector.
   struct SharedOwner {
@@ -44,7 +47,8 @@ class PathConnector {
 
   static LookupResult resolve_routers(const std::vector<std::string>& routers);
 
-  Result<> update_connection(PathIndex index);
+  Result<> update_connection(TimePoint now, PathIndex index);
+  void update_source_port(TimePoint now, PathIndex index);
   Result<> open_socket(Connection& connection);
   void close_socket(Connection& connection);
   void start_lookup(PathIndex index);

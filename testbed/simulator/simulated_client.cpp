@@ -31,7 +31,7 @@ void SimulatedClient::record_quarantines() {
   quarantine_count_ = node_->get_counters().quarantines;
   const std::vector<PathStatistics> paths = node_->get_path_statistics();
   for (PathIndex index = 0; index < paths.size(); ++index) {
-    if (node_->describe_path_problem(index).find("corrupt") != std::string::npos) {
+    if (node_->describe_path_error(index).find("corrupt") != std::string::npos) {
       quarantined_addresses_.push_back(paths[index].router.to_string());
     }
   }

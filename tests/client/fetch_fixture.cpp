@@ -47,6 +47,7 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
   origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
   if (options.faces.payload_mode == PayloadMode::kIncluded) {
     origin_options.faces.wrap_source = [&server](std::shared_ptr<const SliceSource> source) {
+      if (server.wrap_source) source = server.wrap_source(std::move(source));
       return make_corrupting_source(std::move(source), server.corruption);
     };
   }

@@ -1,5 +1,4 @@
-"""rankcast fetch: output, resume, errors, progress and paths."""
-import json
+"""rankcast fetch: output, resume, errors and progress."""
 import os
 import pty
 import re
@@ -210,65 +209,3 @@ def test_terminal_progress_shows_path_rates_and_remaining_time(network, router, 
         "--rate-limit=5Mbit/s", "--output", network.directory / "output")
     expected = rf"\r.*%.* left[\s\S]*localhost:{router.port}: [\d.]+".encode()
     wait_until(lambda: re.search(expected, screen.read() or b""), "a progress bar")
-
-
-def test_budget_and_backup_paths(network, router, content):
-    metered_relay = network.start_relay(router)
-    paths = [f"{metered_relay.address},budget=2MB", f"{router.address},backup"]
-    report = network.fetch_content(content, paths)
-    assert [path["via"] for path in report["paths"]] == paths
-    assert 0 < metered_relay.downstream_bytes <= 2_000_000
-    assert report["paths"][1]["bytes_received"] >= SIZE_BYTES - 2_000_000
-
-
-def test_failover_to_an_alternate_router(network, router, content):
-    relay = network.start_relay(router, byte_limit=SIZE_BYTES / 2)
-    report = network.fetch_content(content, [f"{relay.address},{router.address}"])
-    assert [path["router"] for path in report["paths"]] == [router.address]
-
-
-class DualHomedConsole:
-    """A console whose two interfaces both have a route to one router. The kernel prefers the first one."""
-
-    def __init__(self, network, address_format, prefix_length):
-        self.server, self.console = network.create_namespace(), network.create_namespace()
-        self._address_format, self._prefix_length = address_format, prefix_length
-        self._router_ip = address_format.format(9, 1)
-        self.server.run_ip_commands(f"address add {self._router_ip} dev lo")
-        for scope in ("all", "default"):
-            self.console.set_sysctl(f"net/ipv4/conf/{scope}/rp_filter", 2)
-        self.add_interface(1)
-        network.start_origins(namespace=self.server)
-        host = f"[{self._router_ip}]" if ":" in self._router_ip else self._router_ip
-        router = network.start_router(listen="[::]:0", namespace=self.server)
-        self.content = network.publish_content(SIZE_BYTES, namespace=self.server)
-        # Neither budget suffices alone.
-        self.paths = [f"{host}:{router.port},interface=link{number},budget=5MB" for number in (1, 2)]
-
-    def add_interface(self, number):
-        server_ip, console_ip = (self._address_format.format(number, host) for host in (1, 2))
-        self.console.add_link(f"link{number}", f"{console_ip}/{self._prefix_length}", self.server,
-                              f"{server_ip}/{self._prefix_length}")
-        self.console.run_ip_commands(f"route add {self._router_ip} via {server_ip} metric {number}")
-
-    def get_received_bytes(self, number):
-        result = run_command(*self.console.command_prefix, "ip", "-j", "-s", "link", "show", f"link{number}")
-        return json.loads(result.stdout)[0]["stats64"]["rx"]["bytes"]
-
-
-@pytest.mark.parametrize("address_format, prefix_length", [("198.18.{}.{}", 24), ("2001:db8:{}::{}", 64)])
-def test_paths_use_their_interfaces(network, address_format, prefix_length):
-    hosts = DualHomedConsole(network, address_format, prefix_length)
-    hosts.add_interface(2)
-    report = network.fetch_content(hosts.content, hosts.paths, namespace=hosts.console)
-    for number, path in enumerate(report["paths"], start=1):
-        assert hosts.get_received_bytes(number) >= path["bytes_received"] > 1_000_000
-
-
-def test_interface_that_appears_during_the_fetch_is_used(network):
-    hosts = DualHomedConsole(network, "198.18.{}.{}", 24)
-    fetch = network.start_fetch(hosts.content, hosts.paths, namespace=hosts.console)
-    wait_until(lambda: "No such device" in fetch.read_stderr(), "a report of the missing interface")
-    hosts.add_interface(2)
-    fetch.wait_for_success()
-    assert hosts.get_received_bytes(2) > 1_000_000

@@ -11,8 +11,9 @@ class Namespace:
     """An anonymous network namespace with only a loopback interface. Skips the test without CAP_SYS_ADMIN."""
 
     def __init__(self):
-        self._holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "ip link set lo up && echo && cat"],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "--mount", "sh", "-c", "ip link set lo up && echo && cat"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         if not self._holder.stdout.readline():
             self.close()
             pytest.skip("creating a network namespace needs root")
@@ -32,6 +33,11 @@ class Namespace:
             namespace.set_sysctl(f"net/ipv6/conf/{interface_name}/accept_dad", 0)
             namespace.run_ip_commands(f"address add {local_address} dev {interface_name}",
                                       f"link set dev {interface_name} up")
+
+    def mount_hosts_file(self, path):
+        """Makes `path` the /etc/hosts of the commands that start afterwards."""
+        self.command_prefix = [*self.command_prefix, "--mount"]
+        run_command(*self.command_prefix, "mount", "--bind", path, "/etc/hosts")
 
     def set_sysctl(self, path, value):
         run_command(*self.command_prefix, "tee", f"/proc/sys/{path}", input=str(value))

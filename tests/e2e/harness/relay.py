@@ -27,6 +27,7 @@ class Relay:
         self._selector = selectors.DefaultSelector()
         self._listen_socket = self._open_socket(client_address=None)
         self._upstream_sockets = {}
+        self._blocked_clients = set()
         self.address = "{}:{}".format(*self._listen_socket.getsockname())
         self._is_closing = False
         self._thread = threading.Thread(target=self._forward_datagrams)
@@ -37,6 +38,10 @@ class Relay:
 
     def remove_limit(self):
         self.byte_limit = math.inf
+
+    def block_current_clients(self):
+        """Drops all later traffic of the source ports seen so far, as a NAT with stale mappings does."""
+        self._blocked_clients = set(self._upstream_sockets)
 
     def close(self):
         self._is_closing = True
@@ -68,7 +73,8 @@ class Relay:
 
     def _forward_datagram(self, ready_socket, client_address):
         datagram, source = ready_socket.recvfrom(65536)
-        if self.is_blocked() or self._random.random() < self._loss_rate:
+        is_client_blocked = (client_address or source) in self._blocked_clients
+        if self.is_blocked() or is_client_blocked or self._random.random() < self._loss_rate:
             self.dropped_count += 1
         elif client_address:
             self.downstream_bytes += self._listen_socket.sendto(datagram, client_address)
