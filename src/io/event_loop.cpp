@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "io/overflow_counter.hpp"
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
 #include "io/system.hpp"
@@ -84,7 +85,7 @@ class EventLoop::Implementation {
     close_socket(socket_index);
     register_descriptor(socket.get_descriptor(), 0, EventSource::kSocket, socket_index);
     send_batch_.set_socket(socket_index, socket.get_descriptor());
-    sockets_[socket_index] = std::move(socket);
+    sockets_[socket_index] = OpenSocket{std::move(socket)};
   }
 
   void remove_socket(uint16_t socket_index) { closing_socket_indexes_.push_back(socket_index); }
@@ -119,7 +120,7 @@ class EventLoop::Implementation {
     while (poll_node(node, now) <= now && now < drain_deadline) now = get_current_time();
   }
 
-  void collect_metrics(MetricList& metrics) const {
+  void collect_metrics(MetricList& metrics) {
     const SendCounters& sent = send_batch_.get_counters();
     const ReceiveCounters& received = receive_batch_.get_counters();
     add_traffic_metrics(metrics, "sent", sent);
@@ -128,8 +129,8 @@ class EventLoop::Implementation {
                         "Sockets on which segmentation offload failed and was disabled.",
                         sent.segmentation_fallbacks);
     uint64_t overflow_count = closed_socket_overflow_count_;
-    for (const std::optional<UdpSocket>& socket : sockets_) {
-      if (socket) overflow_count += socket->get_overflow_count();
+    for (std::optional<OpenSocket>& socket : sockets_) {
+      if (socket) overflow_count += socket->update_drop_count();
     }
     metrics.add_drop_counter("receive_buffer_full", overflow_count);
     metrics.add_drop_counter("send_buffer_full", sent.buffer_full_drops);
@@ -137,6 +138,13 @@ class EventLoop::Implementation {
   }
 
  private:
+  struct OpenSocket {
+    UdpSocket udp;
+    OverflowCounter overflow_counter;
+
+    uint64_t update_drop_count() { return overflow_counter.update_drop_count(udp); }
+  };
+
   struct PeriodicTask {
     Duration interval;
     TimePoint deadline;
@@ -166,11 +174,11 @@ class EventLoop::Implementation {
   }
 
   void close_socket(uint16_t socket_index) {
-    std::optional<UdpSocket>& socket = sockets_.at(socket_index);
+    std::optional<OpenSocket>& socket = sockets_.at(socket_index);
     if (!socket) return;
-    closed_socket_overflow_count_ += socket->get_overflow_count();
+    closed_socket_overflow_count_ += socket->update_drop_count();
     // close() alone leaves the registration in place while a forked child has a copy of the descriptor.
-    ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->get_descriptor(), nullptr);
+    ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->udp.get_descriptor(), nullptr);
     send_batch_.set_socket(socket_index, -1);
     socket.reset();
   }
@@ -204,12 +212,13 @@ class EventLoop::Implementation {
   }
 
   void receive_datagrams(Node& node, uint16_t socket_index) {
-    const std::optional<UdpSocket>& socket = sockets_[socket_index];
+    std::optional<OpenSocket>& socket = sockets_[socket_index];
     if (!socket) return;
-    const int descriptor = socket->get_descriptor();
+    const int descriptor = socket->udp.get_descriptor();
     for (size_t count = 0; count < kMaxReceiveBatchesPerPoll; ++count) {
       const std::span<const ReceivedMessage> messages =
           receive_batch_.receive_messages(descriptor, socket_index);
+      socket->overflow_counter.count_messages(socket->udp, messages);
       const TimePoint now = get_current_time();
       for (const ReceivedMessage& message : messages) {
         message.visit_datagrams(
@@ -232,7 +241,7 @@ class EventLoop::Implementation {
   FileDescriptor epoll_descriptor_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   TaskQueue task_queue_;
   std::array<epoll_event, kMaxEventCount> events_{};
-  std::vector<std::optional<UdpSocket>> sockets_;
+  std::vector<std::optional<OpenSocket>> sockets_;
   std::vector<uint16_t> closing_socket_indexes_;
   uint64_t closed_socket_overflow_count_ = 0;
   std::deque<Task> watch_tasks_;  // A running task can add another, so elements must not move.

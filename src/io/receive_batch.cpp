@@ -45,7 +45,7 @@ std::span<const ReceivedMessage> ReceiveBatch::receive_messages(int descriptor, 
   for (size_t index = 0; index < message_count; ++index) {
     const ReceivedMessage& message = messages_[index] = parse_message(index, socket_index);
     total_bytes += message.bytes.size();
-    counters_.datagrams += (message.bytes.size() + message.datagram_bytes - 1) / message.datagram_bytes;
+    counters_.datagrams += message.get_datagram_count();
     reset_header(index);
   }
   counters_.bytes += total_bytes;

@@ -24,6 +24,10 @@ struct ReceivedMessage {
   size_t datagram_bytes = 0;
   std::chrono::system_clock::time_point kernel_time;  ///< Set only if the socket has SO_TIMESTAMPNS.
 
+  [[nodiscard]] size_t get_datagram_count() const {
+    return (bytes.size() + datagram_bytes - 1) / datagram_bytes;
+  }
+
   template <std::invocable<ByteSpan> Visitor>
   void visit_datagrams(const Visitor& visitor) const {
     for (size_t offset = 0; offset < bytes.size(); offset += datagram_bytes) {

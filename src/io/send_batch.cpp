@@ -61,13 +61,13 @@ SendBatch::SendBatch(SendFunction send_messages)
 
 void SendBatch::set_socket(uint16_t socket_index, int descriptor) {
   flush();
-  if (socket_index >= sockets_.size()) sockets_.resize(socket_index + size_t{1});
-  sockets_[socket_index] = {.descriptor = descriptor};
+  if (socket_index >= descriptors_.size()) descriptors_.resize(socket_index + size_t{1}, -1);
+  descriptors_[socket_index] = descriptor;
 }
 
 MutableByteSpan SendBatch::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
   RANKCAST_ASSERT(size_bytes > 0 && count <= kMaxBurstDatagrams && size_bytes * count <= kBufferBytes);
-  if (path.socket_index >= sockets_.size()) set_socket(path.socket_index, -1);
+  if (path.socket_index >= descriptors_.size()) set_socket(path.socket_index, -1);
   if (used_bytes_ + (size_bytes * count) > kBufferBytes || messages_.size() >= kFlushMessageCount) flush();
   const MutableByteSpan storage = MutableByteSpan(buffer_).subspan(used_bytes_, size_bytes * count);
   while (count > 0) {
@@ -85,7 +85,7 @@ MutableByteSpan SendBatch::allocate_datagrams(const NetworkPath& path, size_t si
 }
 
 size_t SendBatch::get_appendable_count(const NetworkPath& path, size_t datagram_bytes) const {
-  if (messages_.empty() || !sockets_[path.socket_index].supports_segmentation) return 0;
+  if (messages_.empty()) return 0;
   const Message& message = messages_.back();
   const bool has_short_datagram = message.size_bytes != message.datagram_count * message.datagram_bytes;
   if (has_short_datagram || datagram_bytes > message.datagram_bytes) return 0;
@@ -95,12 +95,26 @@ size_t SendBatch::get_appendable_count(const NetworkPath& path, size_t datagram_
   return datagram_bytes == message.datagram_bytes ? free_count : std::min<size_t>(free_count, 1);
 }
 
+void SendBatch::send_range(std::span<const Message> messages, std::span<mmsghdr> headers,
+                           const auto& handle_error) {
+  const int descriptor = descriptors_[messages.front().path.socket_index];
+  for (size_t begin = 0; begin < messages.size();) {
+    ++counters_.system_calls;
+    const int sent_count = send_messages_(descriptor, headers.subspan(begin, messages.size() - begin));
+    // After a partial send, the next call reports the error of the first message that was not sent.
+    if (sent_count <= 0) handle_error(messages[begin++], errno);
+    for (int index = 0; index < sent_count; ++index) count_sent(messages[begin++]);
+  }
+}
+
 void SendBatch::flush() {
   size_t begin = 0;
   for (size_t end = 1; end <= messages_.size(); ++end) {
     headers_[end - 1] = build_header(messages_[end - 1], header_storage_[end - 1]);
     if (end == messages_.size() || messages_[end].path.socket_index != messages_[begin].path.socket_index) {
-      send_range(std::exchange(begin, end), end);
+      send_range(std::span(messages_).subspan(begin, end - begin), std::span(headers_).subspan(begin),
+                 std::bind_front(&SendBatch::handle_send_error, this));
+      begin = end;
     }
   }
   messages_.clear();
@@ -123,17 +137,6 @@ mmsghdr SendBatch::build_header(const Message& message, HeaderStorage& storage) 
   return {.msg_hdr = header};
 }
 
-void SendBatch::send_range(size_t begin, size_t end) {
-  const int descriptor = sockets_[messages_[begin].path.socket_index].descriptor;
-  while (begin < end) {
-    ++counters_.system_calls;
-    const int sent_count = send_messages_(descriptor, std::span(headers_).subspan(begin, end - begin));
-    // After a partial send, the next call reports the error of the first message that was not sent.
-    if (sent_count <= 0) handle_send_error(messages_[begin++], errno);
-    for (int index = 0; index < sent_count; ++index) count_sent(messages_[begin++]);
-  }
-}
-
 void SendBatch::handle_send_error(const Message& message, int error_number) {
   // EIO: the device has no checksum offload. EINVAL and EMSGSIZE: its MTU is below the datagram size, or the
   // kernel refuses segmentation on this socket.
@@ -142,33 +145,32 @@ void SendBatch::handle_send_error(const Message& message, int error_number) {
     count_dropped(message, error_number);
     return;
   }
-  // An invalid destination, which a peer can forge, also gives EINVAL. It fails without segmentation too.
-  Socket& socket = sockets_[message.path.socket_index];
-  if (send_unsegmented(message) && std::exchange(socket.supports_segmentation, false)) {
-    ++counters_.segmentation_fallbacks;
-    spdlog::warn("UDP segmentation offload failed ({}); sending single datagrams, which uses more CPU",
-                 std::generic_category().message(error_number));
+  // The error depends on the route of one destination, so it is not remembered (journal/udp-io.md).
+  const uint64_t initial_count = counters_.datagrams;
+  send_unsegmented(message);
+  // An invalid destination also gives EINVAL, but fails without segmentation too.
+  if (counters_.datagrams > initial_count && ++counters_.segmentation_fallbacks == 1) {
+    spdlog::warn(
+        "UDP segmentation offload failed for {} ({}); such destinations get single datagrams, which uses "
+        "more CPU",
+        message.path.remote.to_string(), std::generic_category().message(error_number));
   }
 }
 
-bool SendBatch::send_unsegmented(const Message& message) {
-  bool is_any_sent = false;
-  for (size_t offset = 0; offset < message.size_bytes; offset += message.datagram_bytes) {
-    const Message datagram{.path = message.path,
-                           .offset = message.offset + offset,
-                           .size_bytes = std::min(message.datagram_bytes, message.size_bytes - offset),
-                           .datagram_count = 1};
-    HeaderStorage storage;
-    mmsghdr header = build_header(datagram, storage);
-    ++counters_.system_calls;
-    if (send_messages_(sockets_[message.path.socket_index].descriptor, {&header, 1}) == 1) {
-      count_sent(datagram);
-      is_any_sent = true;
-    } else {
-      count_dropped(datagram, errno);
-    }
+void SendBatch::send_unsegmented(const Message& message) {
+  std::array<Message, kMaxSegmentCount> datagrams;
+  std::array<HeaderStorage, kMaxSegmentCount> storage;
+  std::array<mmsghdr, kMaxSegmentCount> headers{};
+  for (size_t index = 0; index < message.datagram_count; ++index) {
+    const size_t offset = index * message.datagram_bytes;
+    datagrams[index] = {.path = message.path,
+                        .offset = message.offset + offset,
+                        .size_bytes = std::min(message.datagram_bytes, message.size_bytes - offset),
+                        .datagram_count = 1};
+    headers[index] = build_header(datagrams[index], storage[index]);
   }
-  return is_any_sent;
+  send_range(std::span(datagrams).first(message.datagram_count), headers,
+             std::bind_front(&SendBatch::count_dropped, this));
 }
 
 void SendBatch::count_sent(const Message& message) {

@@ -17,7 +17,7 @@ struct SendCounters {
   uint64_t system_calls = 0;
   uint64_t buffer_full_drops = 0;  ///< The socket buffer or the interface queue was full.
   uint64_t error_drops = 0;        ///< No route, an interface that is down, a firewall, or a closed socket.
-  uint64_t segmentation_fallbacks = 0;
+  uint64_t segmentation_fallbacks = 0;  ///< Messages that the kernel accepted only as single datagrams.
 };
 
 /// Has the contract of sendmmsg(): returns the number of messages sent, or -1 with errno set.
@@ -42,11 +42,6 @@ class SendBatch final : public DatagramSink {
   [[nodiscard]] const SendCounters& get_counters() const { return counters_; }
 
  private:
-  struct Socket {
-    int descriptor = -1;
-    bool supports_segmentation = true;
-  };
-
   /// Consecutive datagrams of one path and ECN codepoint. Only the last can be shorter than `datagram_bytes`.
   struct Message {
     NetworkPath path;
@@ -66,14 +61,14 @@ class SendBatch final : public DatagramSink {
 
   [[nodiscard]] size_t get_appendable_count(const NetworkPath& path, size_t datagram_bytes) const;
   mmsghdr build_header(const Message& message, HeaderStorage& storage);
-  void send_range(size_t begin, size_t end);
+  void send_range(std::span<const Message> messages, std::span<mmsghdr> headers, const auto& handle_error);
   void handle_send_error(const Message& message, int error_number);
-  bool send_unsegmented(const Message& message);
+  void send_unsegmented(const Message& message);
   void count_sent(const Message& message);
   void count_dropped(const Message& message, int error_number);
 
   SendFunction send_messages_;
-  std::vector<Socket> sockets_;
+  std::vector<int> descriptors_;
   Bytes buffer_;
   size_t used_bytes_ = 0;
   std::vector<Message> messages_;

@@ -35,7 +35,7 @@ class UdpSocket {
   /// Returns the bound address, with the port that the kernel has assigned.
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
 
-  /// Returns the number of datagrams that the kernel has dropped because the receive buffer was full.
+  /// Returns the number of messages that the kernel has dropped. OverflowCounter converts it to datagrams.
   [[nodiscard]] uint64_t get_overflow_count() const;
 
   /// Returns a message that names the sysctl to raise if the receive buffer is below `expected_bytes`.

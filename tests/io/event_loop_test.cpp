@@ -182,16 +182,18 @@ TEST(UdpSocketTest, NamesAnUnknownInterface) {
   EXPECT_EQ(socket.error().message, "cannot use network interface missing0: No such device");
 }
 
-TEST_F(EventLoopTest, SmallReceiveBufferGivesAWarningAndCountsDrops) {
+TEST_F(EventLoopTest, SmallReceiveBufferGivesAWarningAndCountsDroppedDatagrams) {
+  constexpr size_t kDatagramCount = 212;  // Four full segmentation-offload messages.
   UdpSocketOptions options = make_options("127.0.0.1:0");
   options.buffer_bytes = 4096;
   UdpSocket socket = UdpSocket::open(options).value();
   EXPECT_EQ(socket.check_buffer_size(4096), std::nullopt);
   EXPECT_THAT(socket.check_buffer_size(8192).value(), HasSubstr("sysctl -w net.core.rmem_max=8192"));
   open_socket();
-  queue_datagrams({.remote = add_socket(std::move(socket))}, 200);
+  queue_datagrams({.remote = add_socket(std::move(socket))}, kDatagramCount);
   run_until_received(1);
-  EXPECT_GT(get_metric("rankcast_drops_total", {{"reason", "receive_buffer_full"}}), 0);
+  EXPECT_EQ(get_metric("rankcast_drops_total", {{"reason", "receive_buffer_full"}}),
+            kDatagramCount - node.received.size());
 }
 
 TEST_F(EventLoopTest, RemovedSocketSendsItsLastDatagramsAndDropsLaterOnes) {

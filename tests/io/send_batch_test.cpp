@@ -132,26 +132,22 @@ TEST_F(SendBatchTest, FailedMessageIsCountedAndDoesNotAffectOtherPaths) {
 
 class SegmentationFailureTest : public SendBatchTest, public testing::WithParamInterface<int> {};
 
-TEST_P(SegmentationFailureTest, SendsTheBatchUnsegmentedAndStopsSegmenting) {
-  size_t failure_count = 0;
+TEST_P(SegmentationFailureTest, AffectsOnlyItsDestinationAndOnlyWhileItLasts) {
+  uint16_t failing_port = 2;
   get_send_error = [&](const auto& datagrams) {
-    if (datagrams.size() == 1 || datagrams[0].descriptor != kFirstDescriptor) return 0;
-    ++failure_count;
-    return GetParam();
+    return datagrams.size() > 1 && datagrams[0].port == failing_port ? GetParam() : 0;
   };
-  for (int round = 0; round < 2; ++round) {
-    failure_count = 0;
-    queue_datagrams(make_path(1), 30, 1);
-    queue_datagrams(make_path(2), 1200, 50);
+  for (const uint16_t port : {2, 2, 0}) {
+    failing_port = port;
+    queue_datagrams(make_path(1), 30, 4);
+    queue_datagrams(make_path(2), 1200, 2);
     queue_datagrams(make_path(2), 40, 1);
     queue_datagrams(make_path(3), 100, 50);
-    queue_datagrams(make_path(3, 1), 100, 7);
     batch.flush();
   }
   EXPECT_TRUE(sent == queued);
-  EXPECT_EQ(failure_count, 0U) << "in the second round";
-  EXPECT_EQ(segment_counts.back(), 7U) << "the other socket still segments";
-  EXPECT_EQ(batch.get_counters().segmentation_fallbacks, 1U);
+  EXPECT_THAT(segment_counts, ElementsAre(4, 1, 1, 1, 50, 4, 1, 1, 1, 50, 4, 3, 50));
+  EXPECT_EQ(batch.get_counters().segmentation_fallbacks, 2U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Errors, SegmentationFailureTest, testing::Values(EIO, EINVAL, EMSGSIZE));
