@@ -5,6 +5,7 @@
 #include "base/random.hpp"
 #include "face/face_options.hpp"
 #include "face/pacer.hpp"
+#include "face/probe_limiter.hpp"
 
 namespace rankcast {
 
@@ -55,12 +56,18 @@ struct FaceContext {
     for (FaceListener* listener : listeners) (listener->*method)(arguments...);
   }
 
+  /// A face that a client opens during a long fetch replaces a router, as a second session of one face does.
+  [[nodiscard]] bool is_reconnection(const FaceInfo& info) const {
+    return info.has_had_session() || probe_limiter.has_steady_rate();
+  }
+
   FaceTableOptions options;
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
   BurstTiming burst_timing = BurstTiming::kExact;
   SecureRandom secure_random;
   Random random;
   FaceCounters counters;
+  ProbeLimiter probe_limiter;  ///< Limits nothing unless the role is kClient.
   std::vector<FaceListener*> listeners;
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;

@@ -10,6 +10,8 @@
 
 namespace rankcast {
 
+enum class FaceInput : uint8_t { kNone, kReply, kData };
+
 struct Face {
   FaceId id{};
   FaceInfo info;
@@ -21,10 +23,12 @@ struct Face {
   std::optional<double> receive_rate_limit_pps;
   size_t charged_bytes = 0;
   bool is_closing = false;
+  FaceInput new_input = FaceInput::kNone;  ///< The highest value since the face last sent a packet.
 
   // The handshake of an outgoing face.
   Hello hello;
-  TimePoint first_hello_time;
+  TimePoint first_hello_time = kNoDeadline;
+  TimePoint nonce_time;
   TimePoint next_hello_time;
 };
 

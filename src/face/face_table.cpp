@@ -40,6 +40,26 @@ class FaceTable::Implementation {
   }
 
   void poll_face(Face& face, DatagramSink& sink) {
+    ProbeLimiter& limiter = context.probe_limiter;
+    if (face.new_input == FaceInput::kNone && !face.is_closing && now < limiter.get_send_time()) {
+      registry.set_deadline(face, limiter.get_send_time());
+      return;
+    }
+    const FaceId face_id = face.id;
+    const uint64_t initial_count = face.info.packets_sent;
+    run_face_timers(face, sink);
+    if (context.options.role != Role::kClient || registry.find_face(face_id) == nullptr) return;
+    const uint64_t packet_count = face.info.packets_sent - initial_count;
+    if (packet_count == 0) return;
+    if (std::exchange(face.new_input, FaceInput::kNone) == FaceInput::kData) {
+      limiter.count_feedback(now, packet_count);
+    } else {
+      limiter.count_probes(now, packet_count);
+    }
+  }
+
+  // Can remove the face.
+  void run_face_timers(Face& face, DatagramSink& sink) {
     if (!face.session) {
       if (face.is_closing) {
         registry.remove_face(face);
@@ -96,9 +116,11 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
   if (face == nullptr || !face->session) {
     table.endpoint.handle_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), *header, datagram);
   } else if (header->type == PacketType::kData) {
+    face->new_input = FaceInput::kData;
     table.data_idle_time = now + kDataIdleTimeout;
     table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram));
   } else {
+    face->new_input = std::max(face->new_input, FaceInput::kReply);
     face->session->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
     table.registry.advance_deadline(now, *face, face->session->get_deadline());
   }

@@ -1,20 +1,11 @@
 #include "face/handshake_endpoint.hpp"
 
+#include "face/hello_schedule.hpp"
+
 namespace rankcast {
 namespace {
 
 constexpr size_t kMaxQueuedReplies = 4096;
-
-// A loss burst drops a number of packets, so copies shorten it. Clients, which are many, copy only the first.
-constexpr int kHelloCopyCount = 3;
-
-// The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
-constexpr Duration kMinHelloInterval = 2ms;
-
-// A small fetch has no time for a backoff, so a client's first connection outlasts a burst of 33 packets.
-// Reconnections do not, because all clients of a restarted router make them at once.
-constexpr Duration kDenseHelloInterval = 1500us;
-constexpr Duration kDenseHelloTime = 45ms;
 
 // A Challenge that was delayed for longer carries a cookie that is about to expire.
 constexpr Duration kNonceLifetime = kCookieLifetime / 2;
@@ -61,25 +52,23 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::dispatch_packet(TimePoint now, con
 
 TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) {
   if (now < face.next_hello_time) return face.next_hello_time;
-  if (now >= face.first_hello_time + kNonceLifetime) registry_->release_token(face);
+  face.first_hello_time = std::min(face.first_hello_time, now);
+  if (now >= face.nonce_time + kNonceLifetime) registry_->release_token(face);
   while (!face.local_token) {
     face.hello = make_hello(context_->options.role, context_->options.node_id, context_->secure_random);
-    face.first_hello_time = now;
+    face.nonce_time = now;
     registry_->assign_token(face, face.hello.initiator_token);
   }
   face.hello.timestamp = make_timestamp(now);
   const Bytes datagram = encode_hello(face.hello);
-  const bool is_redundant = context_->options.role != Role::kClient || now == face.first_hello_time;
-  const int copy_count = is_redundant ? kHelloCopyCount : 1;
-  for (int copy = 0; copy < copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
-  // A neighbor that refuses is reachable, so there is no outage whose end must be detected quickly.
-  const Duration probe_interval = sample_outage_probe_interval(context_->random);
-  const Duration elapsed_time = now - face.first_hello_time;
-  const bool is_dense = context_->options.role == Role::kClient && !face.info.has_had_session() &&
-                        elapsed_time < kDenseHelloTime;
-  const Duration backoff = is_dense ? kDenseHelloInterval : kMinHelloInterval + (elapsed_time / 4);
-  const bool is_refused = face.info.handshake_error != HandshakeError::kNone;
-  face.next_hello_time = now + (is_refused ? 10 * probe_interval : std::min(backoff, probe_interval));
+  const HelloStep step = plan_hello_step({.elapsed_time = now - face.first_hello_time,
+                                          .is_client = context_->options.role == Role::kClient,
+                                          .is_reconnection = context_->is_reconnection(face.info),
+                                          .is_refused = face.info.handshake_error != HandshakeError::kNone},
+                                         context_->random);
+  for (int copy = 0; copy < step.copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
+  face.info.packets_sent += step.copy_count;
+  face.next_hello_time = now + step.interval;
   return face.next_hello_time;
 }
 

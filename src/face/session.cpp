@@ -22,10 +22,10 @@ const SessionLimits& get_limits(bool is_anonymous) {
   return is_anonymous ? kAnonymousLimits : kAuthenticatedLimits;
 }
 
-RepeatPolicy::SessionKind get_session_kind(bool is_anonymous, const FaceInfo& info) {
+RepeatPolicy::SessionKind get_session_kind(bool is_anonymous, bool is_reconnection) {
   using enum RepeatPolicy::SessionKind;
   if (!is_anonymous) return kPeer;
-  return info.has_had_session() ? kReconnectedClient : kNewClient;
+  return is_reconnection ? kReconnectedClient : kNewClient;
 }
 
 StreamSender make_stream_sender(bool is_anonymous) {
@@ -49,7 +49,7 @@ Session::Session(TimePoint now, FaceContext& context, FaceId face_id, FaceInfo& 
               PacketProtection(keys.mode, info.is_outgoing ? keys.initiator_key : keys.responder_key)},
       receive_protection_(keys.mode, info.is_outgoing ? keys.responder_key : keys.initiator_key),
       liveness_(now, is_anonymous_ ? kClientLiveness : kPeerLiveness),
-      repeats_(now, get_session_kind(is_anonymous_, info)),
+      repeats_(now, get_session_kind(is_anonymous_, context.is_reconnection(info))),
       sender_(output_),
       stream_senders_{make_stream_sender(is_anonymous_), make_stream_sender(is_anonymous_)},
       stream_receivers_{make_stream_receiver(is_anonymous_, kMaxTransferFrameBytes),
