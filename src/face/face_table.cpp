@@ -120,7 +120,6 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
     table.data_idle_time = now + kDataIdleTimeout;
     table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram));
   } else {
-    face->new_input = std::max(face->new_input, FaceInput::kReply);
     face->session->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
     table.registry.advance_deadline(now, *face, face->session->get_deadline());
   }
