@@ -10,11 +10,12 @@ constexpr size_t kScanQueueOffset = 0;
 constexpr size_t kWriteQueueOffset = 1;
 constexpr size_t kHashQueueOffset = 2;
 
-/// Generations per scan task and per hash task: 8 MiB.
+/// Generations per scan task and per writeback: 8 MiB.
 constexpr GenerationIndex kBatchGenerationCount = 32;
 
-/// With two tasks queued, the hashing thread does not wait for the node's thread.
-constexpr size_t kMaxPendingHashTasks = 2;
+/// The read-back has at most 4 batches of 2 MiB in memory. The scan queue reads while the hash queue hashes.
+constexpr GenerationIndex kHashBatchGenerationCount = 8;
+constexpr size_t kMaxPendingHashTasks = 4;
 
 /// Bounds the memory of generations that wait for a slow disk.
 constexpr size_t kMaxPendingWrites = 64;
@@ -95,6 +96,7 @@ void Transfer::advance_transfer() {
     }
   }
   rebuild_next_page();
+  write_back_stored_prefix();
   hash_stored_prefix();
   if (attempt_.hashed_count == data_count && attempt_.missing_page_count == 0 && pending_task_count_ == 0)
     sync_content();
@@ -180,20 +182,13 @@ void Transfer::mark_stored(GenerationIndex index) {
   }
 }
 
-void Transfer::hash_stored_prefix() {
-  while (attempt_.pending_hash_count < kMaxPendingHashTasks) {
-    const GenerationIndex begin = attempt_.hashed_count;
+void Transfer::write_back_stored_prefix() {
+  while (attempt_.writeback_count < layout_.get_data_generation_count()) {
+    const GenerationIndex begin = attempt_.writeback_count;
     const GenerationIndex end = std::min(begin + kBatchGenerationCount, layout_.get_data_generation_count());
     const auto flags = attempt_.is_stored.cbegin();
-    if (begin == end || std::find(flags + begin, flags + end, false) != flags + end) return;
-    attempt_.hashed_count = end;
-    ++attempt_.pending_hash_count;
-    submit_step(
-        first_queue_index_ + kHashQueueOffset,
-        [files = attempt_.files, content_hash = attempt_.content_hash, begin, end] {
-          return files->hash_range(begin, end, *content_hash);
-        },
-        [this] { --attempt_.pending_hash_count; });
+    if (std::find(flags + begin, flags + end, false) != flags + end) return;
+    attempt_.writeback_count = end;
     // Writeback blocks while the device is busy. On the write queue, that slows the sender to the disk's rate
     // and keeps the final sync short.
     submit_step(
@@ -202,8 +197,36 @@ void Transfer::hash_stored_prefix() {
           files->start_writeback(begin, end);
           return Result<>{};
         },
-        [] {});
+        [this, end] { attempt_.readable_count = end; });
   }
+}
+
+void Transfer::hash_stored_prefix() {
+  while (attempt_.pending_hash_count < kMaxPendingHashTasks &&
+         attempt_.hashed_count < attempt_.readable_count) {
+    const GenerationIndex begin = attempt_.hashed_count;
+    const GenerationIndex end = std::min(begin + kHashBatchGenerationCount, attempt_.readable_count);
+    attempt_.hashed_count = end;
+    ++attempt_.pending_hash_count;
+    submit_step(
+        first_queue_index_ + kScanQueueOffset,
+        [files = attempt_.files, begin, end] {
+          return files->read_range(begin, end).map([](Bytes bytes) {
+            return std::make_shared<const Bytes>(std::move(bytes));
+          });
+        },
+        [this](const std::shared_ptr<const Bytes>& bytes) { hash_batch(bytes); });
+  }
+}
+
+void Transfer::hash_batch(const std::shared_ptr<const Bytes>& bytes) {
+  submit_step(
+      first_queue_index_ + kHashQueueOffset,
+      [content_hash = attempt_.content_hash, bytes] {
+        content_hash->add_bytes(*bytes);
+        return Result<>{};
+      },
+      [this] { --attempt_.pending_hash_count; });
 }
 
 void Transfer::sync_content() {
@@ -215,6 +238,8 @@ void Transfer::sync_content() {
                                format_hex(actual_hash), format_hex(manifest_->content_hash)));
     return;
   }
+  // Rebuilt pages are still requested, and a late one must not enter a repeated attempt.
+  context_.consumer->cancel_content(manifest_->content_id);
   submit_step(
       first_queue_index_ + kWriteQueueOffset, [files = attempt_.files] { return files->sync_files(); },
       [this] { attempt_.must_repeat ? start_transfer() : finish_transfer({}); });

@@ -63,7 +63,9 @@ class Transfer {
   void request_missing(GenerationIndex begin, GenerationIndex end);
   void rebuild_next_page();
   void mark_stored(GenerationIndex index);
+  void write_back_stored_prefix();
   void hash_stored_prefix();
+  void hash_batch(const std::shared_ptr<const Bytes>& bytes);
   void sync_content();
   void finish_transfer(const Result<>& result);
 
@@ -77,6 +79,8 @@ class Transfer {
     std::set<GenerationIndex> rebuildable_pages;   ///< Pages with a stored parent that were not tried yet.
     GenerationIndex allocated_count = 0;           ///< Data generations from this index on need no scan.
     GenerationIndex scanned_count = 0;
+    GenerationIndex writeback_count = 0;  ///< The prefix whose writeback is submitted.
+    GenerationIndex readable_count = 0;   ///< The prefix whose writeback has started.
     GenerationIndex hashed_count = 0;
     std::shared_ptr<Sha256> content_hash = std::make_shared<Sha256>();
     bool are_pages_scanned = false;

@@ -3,17 +3,6 @@
 #include "store/store_paths.hpp"
 
 namespace rankcast {
-namespace {
-
-/// An uncached read has no readahead, so it must be large.
-constexpr GenerationIndex kHashBufferGenerationCount = 16;
-
-/// The alignment avoids a bounce buffer.
-struct alignas(4096) HashBuffer {
-  std::array<uint8_t, kHashBufferGenerationCount * kGenerationBytes> bytes;
-};
-
-}  // namespace
 
 ContentFiles::ContentFiles(FileSystem& file_system, std::filesystem::path store_directory,
                            const Manifest& manifest)
@@ -87,17 +76,10 @@ Result<> ContentFiles::read_bytes(GenerationIndex index, MutableByteSpan destina
                     index + (*size_bytes / kGenerationBytes));
 }
 
-Result<> ContentFiles::hash_range(GenerationIndex begin, GenerationIndex end, Sha256& hash) const {
-  const auto buffer = std::make_unique_for_overwrite<HashBuffer>();
-  for (; begin < end; begin += kHashBufferGenerationCount) {
-    const GenerationIndex last_index = std::min(begin + kHashBufferGenerationCount, end) - 1;
-    const auto bytes =
-        MutableByteSpan(buffer->bytes)
-            .first(((last_index - begin) * kGenerationBytes) + layout_.get_generation_size(last_index));
-    RANKCAST_RETURN_IF_ERROR(read_bytes(begin, bytes));
-    hash.add_bytes(bytes);
-  }
-  return {};
+Result<Bytes> ContentFiles::read_range(GenerationIndex begin, GenerationIndex end) const {
+  Bytes bytes(((end - 1 - begin) * kGenerationBytes) + layout_.get_generation_size(end - 1));
+  RANKCAST_RETURN_IF_ERROR(read_bytes(begin, bytes));
+  return bytes;
 }
 
 Result<> ContentFiles::write_generation(GenerationIndex index, ByteSpan bytes) const {

@@ -30,8 +30,8 @@ class ContentFiles {
   /// reads the bytes that exist and returns an error.
   [[nodiscard]] Result<ByteSpan> read_unverified(GenerationIndex index, MutableByteSpan destination) const;
 
-  /// Adds the data generations [begin, end) to `hash`.
-  [[nodiscard]] Result<> hash_range(GenerationIndex begin, GenerationIndex end, Sha256& hash) const;
+  /// Reads the data generations [begin, end), at least one, without verification.
+  [[nodiscard]] Result<Bytes> read_range(GenerationIndex begin, GenerationIndex end) const;
   [[nodiscard]] Result<> write_generation(GenerationIndex index, ByteSpan bytes) const;
 
   /// Starts writing the data generations [begin, end) to disk.
