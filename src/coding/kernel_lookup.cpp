@@ -9,14 +9,18 @@
 namespace rankcast {
 namespace {
 
-/// The products of one factor with 0x00 to 0x0F, then with 0x00 to 0xF0: ISA-L's table format.
+/// The products of one factor with 0x00 to 0x0F, then with 0x00 to 0xF0.
 using NibbleTable = std::array<uint8_t, 32>;
 
 const std::array<NibbleTable, 256>& get_nibble_tables() {
   alignas(64) static const auto tables = [] {
     std::array<NibbleTable, 256> result{};
     for (size_t factor = 0; factor < result.size(); ++factor) {
-      gf_vect_mul_init(static_cast<uint8_t>(factor), result[factor].data());
+      for (uint8_t nibble = 0; nibble < 16; ++nibble) {
+        result[factor][nibble] = multiply_elements(static_cast<uint8_t>(factor), nibble);
+        result[factor][16 + nibble] =
+            multiply_elements(static_cast<uint8_t>(factor), static_cast<uint8_t>(nibble << 4));
+      }
     }
     return result;
   }();
@@ -24,17 +28,18 @@ const std::array<NibbleTable, 256>& get_nibble_tables() {
 }
 
 void multiply_matrix(const MatrixProduct& product) {
-  const auto& nibble_tables = get_nibble_tables();
-  alignas(64) std::array<NibbleTable, kGenerationSize * kGenerationSize> tables;
-  size_t table_count = 0;
+  std::array<uint8_t, kGenerationSize * kGenerationSize> factors;
+  uint8_t* next_factor = factors.data();
   for (const Coefficients& row : product.matrix) {
-    for (size_t column = 0; column < product.sources.size(); ++column) {
-      tables[table_count++] = nibble_tables[row[column]];
-    }
+    next_factor = std::copy_n(row.data(), product.sources.size(), next_factor);
   }
+  const auto source_count = static_cast<int>(product.sources.size());
+  const auto row_count = static_cast<int>(product.matrix.size());
+  // Only the size of these tables is documented. Their format depends on the ISA-L version and the CPU.
+  alignas(64) std::array<uint8_t, 32 * kGenerationSize * kGenerationSize> tables;
+  ec_init_tables(source_count, row_count, factors.data(), tables.data());
   // ISA-L's prototypes lack const; it writes only through the output pointers.
-  ec_encode_data(static_cast<int>(product.width_bytes), static_cast<int>(product.sources.size()),
-                 static_cast<int>(product.matrix.size()), tables.front().data(),
+  ec_encode_data(static_cast<int>(product.width_bytes), source_count, row_count, tables.data(),
                  const_cast<uint8_t**>(product.sources.data()),
                  const_cast<uint8_t**>(product.outputs.data()));
 }
