@@ -1,9 +1,7 @@
 // The subcommands of rankcast-testbed. Each one's callback stores the exit code in `exit_code`.
 #pragma once
 
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
+#include <CLI/CLI.hpp>
 
 #include "testbed/report/report.hpp"
 

@@ -2,9 +2,7 @@
 // its options and a callback. A callback reports failure by throwing CommandError.
 #pragma once
 
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
+#include <CLI/CLI.hpp>
 #include <stdexcept>
 
 #include "base/address.hpp"

@@ -1,6 +1,7 @@
 #include "admin/status_format.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 #include <set>

@@ -1,6 +1,7 @@
 #include "base/bytes.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 

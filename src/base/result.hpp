@@ -1,7 +1,8 @@
 // Expected failures and invariant checks.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cstdint>
 #include <cstdlib>

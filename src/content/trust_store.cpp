@@ -1,6 +1,7 @@
 #include "content/trust_store.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace rankcast {
 

@@ -1,9 +1,7 @@
 // The command line of the daemons, for every program that runs one.
 #pragma once
 
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
+#include <CLI/CLI.hpp>
 
 #include "daemon/settings.hpp"
 

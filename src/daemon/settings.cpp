@@ -1,6 +1,7 @@
 #include "daemon/settings.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include "content/name.hpp"

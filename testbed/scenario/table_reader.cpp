@@ -1,6 +1,7 @@
 #include "testbed/scenario/table_reader.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 #include <numeric>
