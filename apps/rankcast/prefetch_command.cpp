@@ -1,13 +1,13 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/rankcast/command.hpp"
+#include "cli/address_probe.hpp"
 #include "cli/key_files.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/units.hpp"
 #include "content/name.hpp"
 #include "forwarder/prefetch_node.hpp"
-#include "io/address_resolution.hpp"
 #include "io/event_loop.hpp"
 #include "io/system.hpp"
 
@@ -46,7 +46,7 @@ void run_prefetch(const PrefetchArguments& arguments) {
   const PrefetchOptions options{
       .faces =
           make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path))),
-      .router_address = get_or_throw(resolve_address(arguments.router_address)),
+      .router_address = get_or_throw(resolve_daemon_address(arguments.router_address)),
       .name = to_string(get_or_throw(parse_content_reference(arguments.name))),
       .timeout = arguments.timeout};
   const uint64_t size_bytes =

@@ -3,9 +3,11 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
+
+#include "cli/address_probe.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
-#include "io/address_resolution.hpp"
 
 namespace rankcast {
 
@@ -26,8 +28,13 @@ std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& ad
                                               size_t required_count) {
   std::vector<OriginEndpoint> endpoints;
   size_t remaining_count = addresses.size();
-  for (const std::string& text : addresses) {
-    Result<SocketAddress> address = resolve_address(text);
+  // The lookups run concurrently, because each daemon that is down can take a probe timeout.
+  std::vector<std::pair<std::string_view, std::future<Result<SocketAddress>>>> lookups;
+  lookups.reserve(addresses.size());
+  for (const std::string& text : addresses)
+    lookups.emplace_back(text, std::async(resolve_daemon_address, text));
+  for (auto& [text, lookup] : lookups) {
+    Result<SocketAddress> address = lookup.get();
     if (!address && address.error().code == ErrorCode::kUnavailable && --remaining_count >= required_count) {
       spdlog::warn("{}", address.error().message);
       continue;

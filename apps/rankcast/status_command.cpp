@@ -16,10 +16,21 @@ struct StatusArguments {
   bool prints_json = false;
 };
 
+/// Tries the addresses in order. Each has an equal share of `timeout`.
+Result<nlohmann::json> request_first_status(const std::vector<SocketAddress>& addresses, Duration timeout) {
+  Result<nlohmann::json> status;
+  for (const SocketAddress& address : addresses) {
+    Result<nlohmann::json> result = request_status(address, timeout / std::ssize(addresses));
+    if (result) return result;
+    if (status) status = std::move(result);
+  }
+  return status;
+}
+
 void run_status(const StatusArguments& arguments) {
-  const SocketAddress address = get_or_throw(resolve_address(arguments.admin_address));
+  const std::vector<SocketAddress> addresses = get_or_throw(resolve_addresses(arguments.admin_address));
   const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
-  const nlohmann::json status = get_or_throw(request_status(address, arguments.timeout));
+  const nlohmann::json status = get_or_throw(request_first_status(addresses, arguments.timeout));
   std::signal(SIGPIPE, previous_handler);
   print_line(arguments.prints_json ? format_json(status) : format_status(status));
 }

@@ -8,6 +8,9 @@
 namespace rankcast {
 namespace {
 
+/// The current address has this long to respond, because a change ends the session.
+constexpr Duration kPeerProbeDelay = 1s;
+
 bool is_loopback(const IpAddress& address) {
   constexpr IpAddress kIpv6Loopback{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
   return address == kIpv6Loopback || (address.is_ipv4() && address.bytes[12] == 127);
@@ -38,14 +41,20 @@ void PeerResolver::run_refresh_loop(const std::stop_token& stop_token) {
     }
     std::erase_if(peers_, [&](const auto& entry) { return std::ranges::count(texts, entry.first) == 0; });
     report_addresses();
+    for (auto& [text, peer] : peers_) {
+      if (stop_token.stop_requested()) return;
+      select_responding_address(peer);
+      report_addresses();
+    }
   }
 }
 
 std::vector<std::string> PeerResolver::wait_for_refresh(const std::stop_token& stop_token) {
-  const bool is_any_failing =
-      std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.is_failing; });
+  const bool needs_retry = std::ranges::any_of(peers_, [](const auto& entry) {
+    return entry.second.is_failing || entry.second.candidates.size() > 1;
+  });
   std::unique_lock lock(mutex_);
-  condition_.wait_for(lock, stop_token, is_any_failing ? options_.retry_interval : options_.refresh_interval,
+  condition_.wait_for(lock, stop_token, needs_retry ? options_.retry_interval : options_.refresh_interval,
                       [this] { return has_new_configuration_; });
   has_new_configuration_ = false;
   return configured_texts_;
@@ -62,6 +71,7 @@ void PeerResolver::refresh_peer(const std::string& text, Peer& peer) const {
                  result ? "no address has the IP version of the listen address" : result.error().message);
   }
   peer.is_failing = addresses.empty();
+  if (!addresses.empty()) peer.candidates = addresses;
   // A DNS server can rotate its answers, so the current address stays for as long as it is listed.
   if (addresses.empty() || std::ranges::count(addresses, peer.address) != 0) return;
   peer.address = addresses.front();
@@ -72,6 +82,13 @@ void PeerResolver::refresh_peer(const std::string& text, Peer& peer) const {
         "listen on [::]:PORT or on the address of an interface",
         text, options_.local_ip.to_string());
   }
+}
+
+void PeerResolver::select_responding_address(Peer& peer) const {
+  if (peer.candidates.size() < 2) return;
+  std::ranges::rotate(peer.candidates, std::ranges::find(peer.candidates, peer.address));
+  const ProbeOptions probe_options{.local_ip = options_.local_ip, .attempt_delay = kPeerProbeDelay};
+  if (const auto address = options_.probe_addresses(peer.candidates, probe_options)) peer.address = address;
 }
 
 void PeerResolver::report_addresses() {

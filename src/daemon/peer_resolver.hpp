@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/time.hpp"
+#include "cli/address_probe.hpp"
 #include "io/address_resolution.hpp"
 
 namespace rankcast {
@@ -25,11 +26,16 @@ struct PeerResolverOptions {
   std::function<void(const std::vector<SocketAddress>&)> handle_addresses;
 
   std::function<Result<std::vector<SocketAddress>>(std::string_view)> resolve_peer = resolve_addresses;
+  std::function<std::optional<SocketAddress>(const std::vector<SocketAddress>&, const ProbeOptions&)>
+      probe_addresses = find_responding_address;
   Duration refresh_interval = 30s;
-  Duration retry_interval = 2s;  ///< Replaces `refresh_interval` while a lookup fails.
+
+  /// Replaces `refresh_interval` while a lookup fails or has several addresses.
+  Duration retry_interval = 2s;
 };
 
-/// A peer whose lookup fails keeps its last address, so a DNS outage closes no face.
+/// A peer whose lookup fails keeps its last address, so a DNS outage closes no face. A peer with
+/// several addresses keeps one for as long as it responds.
 class PeerResolver {
  public:
   explicit PeerResolver(PeerResolverOptions options) : options_(std::move(options)) {}
@@ -40,12 +46,14 @@ class PeerResolver {
  private:
   struct Peer {
     std::optional<SocketAddress> address;
+    std::vector<SocketAddress> candidates;  ///< From the last successful lookup.
     bool is_failing = false;
   };
 
   void run_refresh_loop(const std::stop_token& stop_token);
   std::vector<std::string> wait_for_refresh(const std::stop_token& stop_token);
   void refresh_peer(const std::string& text, Peer& peer) const;
+  void select_responding_address(Peer& peer) const;
   void report_addresses();
 
   PeerResolverOptions options_;

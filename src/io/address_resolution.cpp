@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 #include <memory>
 
 #include "content/name.hpp"
+#include "io/file_descriptor.hpp"
 #include "io/native_address.hpp"
 
 namespace rankcast {
@@ -40,9 +42,32 @@ Result<std::vector<SocketAddress>> look_up_host(const HostAndPort& target) {
   for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
     NativeAddress native;
     std::memcpy(&native.storage, entry->ai_addr, std::min(entry->ai_addrlen, native.size_bytes));
-    addresses.push_back({.ip = to_socket_address(native).ip, .port = target.port});
+    const SocketAddress address{.ip = to_socket_address(native).ip, .port = target.port};
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   }
   return addresses;
+}
+
+/// Connecting a UDP socket looks up the route and sends nothing.
+bool has_route(const SocketAddress& address) {
+  NativeAddress native = to_native_address(address);
+  const FileDescriptor descriptor(::socket(native.get()->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return descriptor.is_valid() && ::connect(descriptor.get(), native.get(), native.size_bytes) == 0;
+}
+
+/// With alternating IP versions, a broken one delays the other by one attempt, as in RFC 8305.
+std::vector<SocketAddress> sort_addresses(const std::vector<SocketAddress>& addresses) {
+  std::map<std::tuple<bool, size_t, bool>, SocketAddress> ordered_addresses;
+  size_t ipv4_count = 0;
+  size_t ipv6_count = 0;
+  for (const SocketAddress& address : addresses) {
+    const bool is_ipv6 = !address.ip.is_ipv4();
+    ordered_addresses[{!has_route(address), (is_ipv6 ? ipv6_count : ipv4_count)++, is_ipv6}] = address;
+  }
+  std::vector<SocketAddress> result;
+  result.reserve(addresses.size());
+  for (const auto& [key, address] : ordered_addresses) result.push_back(address);
+  return result;
 }
 
 }  // namespace
@@ -81,12 +106,7 @@ Result<std::vector<SocketAddress>> resolve_addresses(std::string_view text) {
   if (const Result<IpAddress> ip = parse_ip_address(target->host)) {
     return std::vector<SocketAddress>{{.ip = *ip, .port = target->port}};
   }
-  Result<std::vector<SocketAddress>> addresses = look_up_host(*target);
-  if (addresses) {
-    std::ranges::stable_partition(*addresses,
-                                  [](const SocketAddress& address) { return address.ip.is_ipv4(); });
-  }
-  return addresses;
+  return look_up_host(*target).map(sort_addresses);
 }
 
 Result<SocketAddress> resolve_address(std::string_view text) {

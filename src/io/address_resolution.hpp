@@ -21,8 +21,9 @@ Result<HostAndPort> parse_host_and_port(std::string_view text);
 /// Parses a numeric IPv4 or IPv6 address, with or without brackets.
 Result<IpAddress> parse_ip_address(std::string_view text);
 
-/// Returns at least one address for HOST:PORT, IPv4 addresses first. Invalid syntax is kInvalidArgument, and
-/// a failed DNS lookup is kUnavailable.
+/// Returns at least one address for HOST:PORT. Those to which this host has a route come first; otherwise
+/// IPv4 and IPv6 addresses alternate. Invalid syntax is kInvalidArgument, and a failed DNS lookup is
+/// kUnavailable.
 Result<std::vector<SocketAddress>> resolve_addresses(std::string_view text);
 
 /// Returns the first result of resolve_addresses().

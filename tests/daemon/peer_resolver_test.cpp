@@ -29,6 +29,8 @@ TEST(PeerResolverTest, ChangesTheAddressOnlyWhenDnsNoLongerListsIt) {
           },
       .resolve_peer =
           [&](std::string_view /*text*/) { return answers[std::min(lookup_count++, answers.size() - 1)]; },
+      .probe_addresses = [](const Addresses& /*addresses*/,
+                            const ProbeOptions& /*options*/) { return std::nullopt; },
       .refresh_interval = 1ms,
       .retry_interval = 1ms,
   });
