@@ -29,9 +29,9 @@ enum class Status {
   kOtherError = 1,
   kInvalidArgument = 2,
   kUnavailable = 3,  ///< The timeout or the deadline has expired. A later fetch resumes.
-  kNotFound = 4,
-  kUntrusted = 5,  ///< No trusted key has signed the name.
-  kIoError = 6,    ///< A local file operation has failed, or another fetch has the same output.
+  kNotFound = 4,     ///< The name does not exist, or has been withdrawn during the fetch.
+  kUntrusted = 5,    ///< No trusted key has signed the name.
+  kIoError = 6,      ///< A local file operation has failed, or another fetch has the same output.
   kCancelled = 8,
 };
 
@@ -86,7 +86,8 @@ struct PathProgress {
 };
 
 struct Progress {
-  // Empty until the name is resolved.
+  // Empty until the name is resolved. They change, and the byte counts restart, if the name gets other
+  // content.
   std::optional<std::uint64_t> size_bytes;
   std::string content_id;  ///< Hexadecimal.
   std::string sha256;      ///< Hexadecimal.
@@ -128,8 +129,8 @@ struct Options {
 /// A running fetch. All methods are thread-safe, and have no effect after the fetch has ended.
 class Fetch {
  public:
-  /// Reads the keys, locks the staging files and starts the fetch. It never waits for the network.
-  /// A fetch with the name and output path of an interrupted one resumes it. Throws Exception.
+  /// Reads the keys, locks the staging file and starts the fetch. It never waits for the network.
+  /// A fetch with the output path of an interrupted one resumes it. Throws Exception.
   explicit Fetch(Options options);
 
   /// Cancels the fetch and waits for its thread.

@@ -12,7 +12,11 @@ void DiskTasks::run_task(DiskQueue queue, std::function<Result<>()> work, Comple
   executor_->submit_task(
       static_cast<size_t>(queue),
       [this, result, work = std::move(work)] {
-        if (!is_cancelling_) *result = work();
+        try {
+          if (!is_cancelling_) *result = work();
+        } catch (const std::bad_alloc&) {
+          *result = tl::unexpected(Error{ErrorCode::kOther, "out of memory"});
+        }
       },
       [this, result, completion = std::move(completion)](TimePoint now) {
         --task_count_;

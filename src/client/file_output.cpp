@@ -47,7 +47,7 @@ class StagedFileOutput final : public FileOutput {
 
   void remove_unused_staging() override {
     if (step_ == Step::kCommitted) return;
-    std::ignore = step_ == Step::kDiscarded ? staging_.remove_data_file() : staging_.remove_if_empty();
+    std::ignore = step_ == Step::kDiscarded ? staging_.remove_staged_data() : staging_.remove_if_empty();
   }
 
  private:
@@ -106,8 +106,9 @@ class StagedFileOutput final : public FileOutput {
 }  // namespace
 
 Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Executor& executor,
-                                                     const std::filesystem::path& output_path) {
-  auto staging = StagingArea::open(file_system, output_path);
+                                                     const std::filesystem::path& output_path,
+                                                     uint64_t fetch_id) {
+  auto staging = StagingArea::open(file_system, output_path, fetch_id);
   RANKCAST_RETURN_IF_ERROR(staging);
   return std::make_unique<StagedFileOutput>(std::move(*staging), executor);
 }

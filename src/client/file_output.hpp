@@ -16,8 +16,10 @@ class FileOutput : public FetchOutput {
 
 /// Opens and locks the staging file. It blocks, so call it before the node runs.
 /// The output needs PayloadMode::kIncluded, and uses the executor's queues 0 to kFileOutputQueueCount - 1.
+/// On a file system without locks, `fetch_id` must differ between concurrent fetches.
 Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Executor& executor,
-                                                     const std::filesystem::path& output_path);
+                                                     const std::filesystem::path& output_path,
+                                                     uint64_t fetch_id = 0);
 
 inline constexpr size_t kFileOutputQueueCount = 3;
 

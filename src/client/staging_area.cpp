@@ -7,13 +7,21 @@
 namespace rankcast {
 namespace {
 
-/// Leaves space for the suffixes within the usual file name limit of 255 bytes.
-constexpr size_t kMaxStemBytes = 240;
+constexpr size_t kMaxFileNameBytes = 254;
+constexpr std::string_view kSharedSuffix = ".rankcast-part";
+constexpr size_t kFetchIdDigits = 16;
 
-std::filesystem::path make_staging_path(const std::filesystem::path& output_path, const char* suffix) {
+/// Bounds the time for which a cancellation waits.
+constexpr size_t kCopiedBytesPerCall = size_t{1} << 20;
+
+std::filesystem::path make_staging_path(const std::filesystem::path& output_path, std::string_view suffix) {
   std::string stem = output_path.filename().string();
-  if (stem.size() > kMaxStemBytes) stem = format_hex(compute_sha256(as_byte_span(stem)));
-  return output_path.parent_path() / (stem + suffix);
+  if (stem.size() + suffix.size() > kMaxFileNameBytes) stem = format_hex(compute_sha256(as_byte_span(stem)));
+  return output_path.parent_path() / stem.append(suffix);
+}
+
+std::filesystem::path make_private_path(const std::filesystem::path& output_path, uint64_t fetch_id) {
+  return make_staging_path(output_path, fmt::format("{}-{:0{}x}", kSharedSuffix, fetch_id, kFetchIdDigits));
 }
 
 /// Refuses a directory, and a device or pipe, which the final rename would replace.
@@ -33,33 +41,90 @@ StagingArea::StagingArea(FileSystem& file_system, const std::filesystem::path& o
     : file_system_(&file_system),
       output_path_(output_path),
       directory_(output_path.has_parent_path() ? output_path.parent_path() : "."),
-      data_path_(make_staging_path(output_path, ".rankcast-part")) {}
+      data_path_(make_staging_path(output_path, kSharedSuffix)) {}
 
-Result<StagingArea> StagingArea::open(FileSystem& file_system, const std::filesystem::path& output_path) {
+Result<StagingArea> StagingArea::open(FileSystem& file_system, const std::filesystem::path& output_path,
+                                      uint64_t fetch_id) {
   RANKCAST_RETURN_IF_ERROR(check_output_path(file_system, output_path));
   StagingArea area(file_system, output_path);
-  RANKCAST_RETURN_IF_ERROR(area.open_data_file());
+  const Result<bool> is_locked = area.open_shared_file();
+  RANKCAST_RETURN_IF_ERROR(is_locked);
   // Staging format 1 has a second file, which a resumed fetch does not need.
-  std::ignore = file_system.remove_file(make_staging_path(output_path, ".rankcast-state"));
+  std::ignore =
+      file_system.remove_file(std::filesystem::path(area.data_path_).replace_extension("rankcast-state"));
+  if (!*is_locked) RANKCAST_RETURN_IF_ERROR(area.open_private_file(fetch_id));
+  RANKCAST_RETURN_IF_ERROR(area.data_file_->copy_attributes(output_path, AttributeCopyMode::kWritable));
+  const auto status = area.data_file_->get_status();
+  RANKCAST_RETURN_IF_ERROR(status);
+  area.initial_size_bytes_ = status->size_bytes;
   std::ignore = area.open_existing_output();
   return area;
 }
 
-Result<> StagingArea::open_data_file() {
-  const auto file = file_system_->open_file(data_path_, OpenMode::kReadWriteOrCreate);
-  RANKCAST_RETURN_IF_ERROR(file);
-  data_file_ = *file;
-  const auto is_locked = data_file_->try_lock();
-  RANKCAST_RETURN_IF_ERROR(is_locked);
+Result<bool> StagingArea::open_shared_file() {
+  RANKCAST_RETURN_IF_ERROR(open_data_file());
+  const Result<bool> is_locked = data_file_->try_lock();
+  if (!is_locked) return false;
   // The previous owner can have renamed the file to the output between the two calls above.
   if (!*is_locked || !check_data_file_identity(data_path_)) {
     return make_error(ErrorCode::kIo, "another fetch is writing {}; wait for it or choose another output",
                       output_path_.string());
   }
-  const auto status = data_file_->get_status();
-  RANKCAST_RETURN_IF_ERROR(status);
-  initial_size_bytes_ = status->size_bytes;
+  // A FUSE file system can grant every lock.
+  const auto second_file = file_system_->open_file(data_path_, OpenMode::kReadWrite);
+  return !second_file || !(*second_file)->try_lock().value_or(false);
+}
+
+Result<> StagingArea::open_private_file(uint64_t fetch_id) {
+  std::ignore = remove_if_empty();
+  is_private_ = true;
+  data_path_ = make_private_path(output_path_, fetch_id);
+  uint64_t max_size_bytes = 0;
+  for (const std::filesystem::path& path : list_other_data_files()) {
+    const auto file = file_system_->open_replacement_file(path, OpenMode::kRead, output_path_);
+    const uint64_t size_bytes = file ? (*file)->get_status().value_or(FileStatus{}).size_bytes : 0;
+    if (size_bytes <= max_size_bytes) continue;
+    max_size_bytes = size_bytes;
+    previous_path_ = path;
+    previous_file_ = *file;
+  }
+  return open_data_file();
+}
+
+Result<> StagingArea::open_data_file() {
+  const auto open_file = [this](OpenMode mode) {
+    return file_system_->open_replacement_file(data_path_, mode, output_path_);
+  };
+  auto file = open_file(OpenMode::kReadWriteOrCreate);
+  if (!file) {
+    // An interrupted commit can leave the file with the mode of a read-only output.
+    if (const auto read_only_file = open_file(OpenMode::kRead);
+        read_only_file && (*read_only_file)->try_lock().value_or(false)) {
+      std::ignore = (*read_only_file)->copy_attributes(output_path_, AttributeCopyMode::kWritable);
+    }
+    file = open_file(OpenMode::kReadWriteOrCreate);
+  }
+  RANKCAST_RETURN_IF_ERROR(file);
+  data_file_ = *file;
   return {};
+}
+
+std::vector<std::filesystem::path> StagingArea::list_other_data_files() const {
+  if (!is_private_) return {};
+  std::vector paths{make_staging_path(output_path_, kSharedSuffix)};
+  const std::string own_name = data_path_.filename();
+  const std::string prefix = own_name.substr(0, own_name.size() - kFetchIdDigits);
+  for (const std::string& name :
+       file_system_->list_directory(directory_).value_or(std::vector<std::string>())) {
+    if (name != own_name && name.size() == own_name.size() && name.starts_with(prefix))
+      paths.push_back(directory_ / name);
+  }
+  return paths;
+}
+
+void StagingArea::remove_other_data_files() const {
+  for (const std::filesystem::path& path : list_other_data_files())
+    std::ignore = file_system_->remove_file(path);
 }
 
 Result<> StagingArea::open_existing_output() {
@@ -79,12 +144,26 @@ Result<> StagingArea::keep_existing_output() const {
   if (*status != existing_output_status_) {
     return make_error(ErrorCode::kIo, "{} has changed during the fetch", output_path_.string());
   }
-  RANKCAST_RETURN_IF_ERROR(remove_data_file());
+  RANKCAST_RETURN_IF_ERROR(remove_staged_data());
   return file_system_->sync_directory(directory_);
 }
 
-Result<uint64_t> StagingArea::prepare_data_file(uint64_t /*size_bytes*/) {
-  return data_file_->get_status().map([](const FileStatus& status) { return status.size_bytes; });
+bool StagingArea::copy_previous_range() {
+  Bytes buffer(kCopiedBytesPerCall);
+  buffer.resize(previous_file_->read_at(copied_bytes_, buffer).value_or(0));
+  const uint64_t offset = std::exchange(copied_bytes_, copied_bytes_ + buffer.size());
+  return data_file_->write_at(offset, buffer) && buffer.size() == kCopiedBytesPerCall;
+}
+
+Result<std::optional<uint64_t>> StagingArea::prepare_data_file(uint64_t size_bytes) {
+  if (previous_file_) {
+    if (copy_previous_range()) return std::nullopt;
+    previous_file_.reset();
+    std::ignore = file_system_->remove_file(previous_path_);
+  }
+  RANKCAST_RETURN_IF_ERROR(data_file_->reserve_space(size_bytes));
+  return data_file_->get_status().map(
+      [](const FileStatus& status) { return std::optional(status.size_bytes); });
 }
 
 Result<> StagingArea::check_data_file_identity(const std::filesystem::path& path) const {
@@ -93,7 +172,8 @@ Result<> StagingArea::check_data_file_identity(const std::filesystem::path& path
   const auto path_status = file_system_->get_status(path);
   RANKCAST_RETURN_IF_ERROR(path_status);
   if (*path_status == *file_status) return {};
-  return make_error(ErrorCode::kIo, "{} has been removed or replaced during the fetch", path.string());
+  return make_error(ErrorCode::kIo, "{} has been removed or replaced, by another fetch or program",
+                    path.string());
 }
 
 Result<> StagingArea::remove_data_file() const {
@@ -113,19 +193,26 @@ Result<> StagingArea::sync_data_file() const {
   return result;
 }
 
-Result<> StagingArea::commit_output(uint64_t size_bytes) const {
-  const auto status = data_file_->get_status();
-  RANKCAST_RETURN_IF_ERROR(status);
-  if (status->size_bytes > size_bytes) RANKCAST_RETURN_IF_ERROR(data_file_->set_size(size_bytes));
+Result<> StagingArea::commit_output(uint64_t size_bytes) {
+  existing_output_.reset();  // An SMB server refuses to replace an open file.
+  RANKCAST_RETURN_IF_ERROR(data_file_->set_size(size_bytes));
   RANKCAST_RETURN_IF_ERROR(sync_data_file());
+  RANKCAST_RETURN_IF_ERROR(data_file_->copy_attributes(output_path_, AttributeCopyMode::kExact));
   RANKCAST_RETURN_IF_ERROR(check_data_file_identity(data_path_));
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(data_path_, output_path_));
-  // No system call renames a descriptor, so the file can also be replaced between the check and the rename.
-  if (auto result = check_data_file_identity(output_path_); !result) {
+  // No system call renames a descriptor, so another fetch can take the shared path between the check and the
+  // rename.
+  if (auto result = check_data_file_identity(output_path_); !result && !is_private_) {
     std::ignore = file_system_->rename_file(output_path_, data_path_);
     return result;
   }
+  remove_other_data_files();
   return file_system_->sync_directory(directory_);
+}
+
+Result<> StagingArea::remove_staged_data() const {
+  remove_other_data_files();
+  return remove_data_file();
 }
 
 Result<> StagingArea::remove_if_empty() const {

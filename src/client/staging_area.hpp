@@ -1,7 +1,8 @@
-// The file in which a fetch stages its output. Every method that returns a Result blocks.
+// The file in which a fetch stages its output. Every method that is not inline blocks.
 //
 // The data file holds each generation at its final offset. Nothing records which generations it holds: a
-// resumed fetch compares them with the signed hashes. See journal/staging.md.
+// resumed fetch compares them with the signed hashes. A data file never has two writers: a fetch locks the
+// shared one or, on a file system without locks, creates a private one. See journal/staging.md.
 #pragma once
 
 #include "base/file_system.hpp"
@@ -10,8 +11,10 @@ namespace rankcast {
 
 class StagingArea {
  public:
-  /// Creates or opens the data file, and locks it until the object is destroyed.
-  static Result<StagingArea> open(FileSystem& file_system, const std::filesystem::path& output_path);
+  /// Creates or opens the data file, and owns it until the object is destroyed. `fetch_id` must differ
+  /// between concurrent fetches.
+  static Result<StagingArea> open(FileSystem& file_system, const std::filesystem::path& output_path,
+                                  uint64_t fetch_id);
 
   /// Returns the size of the data file at the time of open().
   [[nodiscard]] uint64_t get_initial_size() const { return initial_size_bytes_; }
@@ -24,31 +27,43 @@ class StagingArea {
     return existing_output_status_.size_bytes == size_bytes ? existing_output_.get() : nullptr;
   }
 
-  /// Makes the existing output durable, and removes the data file. Fails if the output has changed since
+  /// Makes the existing output durable, and removes the staged data. Fails if the output has changed since
   /// open().
   Result<> keep_existing_output() const;
 
-  /// Prepares for content of `size_bytes`. Returns the size of the data that is already staged.
-  Result<uint64_t> prepare_data_file(uint64_t size_bytes);
+  /// Does a bounded part of the preparation for content of `size_bytes`. Returns nullopt if another call is
+  /// needed, and otherwise the size of the data that is already staged.
+  Result<std::optional<uint64_t>> prepare_data_file(uint64_t size_bytes);
 
   /// Makes the data file durable, or empties it and fails.
   Result<> sync_data();
 
   /// Durably replaces the output with the first `size_bytes` of the data file.
-  Result<> commit_output(uint64_t size_bytes) const;
+  Result<> commit_output(uint64_t size_bytes);
 
-  Result<> remove_data_file() const;
+  Result<> remove_staged_data() const;
   Result<> remove_if_empty() const;
 
  private:
   StagingArea(FileSystem& file_system, const std::filesystem::path& output_path);
 
+  /// Returns false if the file system has no locks.
+  Result<bool> open_shared_file();
+  Result<> open_private_file(uint64_t fetch_id);
   Result<> open_data_file();
   Result<> open_existing_output();
+
+  /// Returns the data files of other fetches of the output, if the own one is private.
+  [[nodiscard]] std::vector<std::filesystem::path> list_other_data_files() const;
+  void remove_other_data_files() const;
+
+  /// Returns false at the end of the previous data file, or if it cannot be copied.
+  bool copy_previous_range();
   Result<> sync_data_file() const;
 
   /// Fails unless `path` names the data file. After its removal, another fetch can own its path.
   Result<> check_data_file_identity(const std::filesystem::path& path) const;
+  Result<> remove_data_file() const;
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;
@@ -58,7 +73,13 @@ class StagingArea {
   std::shared_ptr<File> existing_output_;
   FileStatus existing_output_status_;
   uint64_t initial_size_bytes_ = 0;
+  bool is_private_ = false;
   bool is_directory_synced_ = false;
+
+  // A private file starts as a copy of the largest other one, whose fetch may still be writing.
+  std::filesystem::path previous_path_;
+  std::shared_ptr<File> previous_file_;
+  uint64_t copied_bytes_ = 0;
 };
 
 }  // namespace rankcast

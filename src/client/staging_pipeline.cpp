@@ -35,15 +35,22 @@ StagingPipeline::StagingPipeline(StagingArea& staging, DiskTasks& tasks, const M
       listener_(&listener),
       completion_(std::move(completion)),
       is_stored_(layout_.get_data_generation_count()) {
-  auto staged_bytes = std::make_shared<uint64_t>();
+  prepare_staging();
+}
+
+void StagingPipeline::prepare_staging() {
+  auto result = std::make_shared<std::optional<uint64_t>>();
   run_task(
       DiskQueue::kScanAndCommit,
-      [this, staged_bytes] {
-        return staging_->prepare_data_file(manifest_.size_bytes).map([&](uint64_t value) {
-          *staged_bytes = value;
-        });
+      [this, result] {
+        return staging_->prepare_data_file(manifest_.size_bytes).map([&](auto value) { *result = value; });
       },
-      [this, staged_bytes](TimePoint now) {
+      [this, result](TimePoint now) {
+        const std::optional<uint64_t> staged_bytes = *result;
+        if (!staged_bytes) {
+          prepare_staging();
+          return;
+        }
         const GenerationIndex count = layout_.get_data_generation_count();
         scan_end_ = *staged_bytes >= manifest_.size_bytes ? count : *staged_bytes / kGenerationBytes;
         if (scan_end_ < count) missing_ranges_[scan_end_] = count;

@@ -27,6 +27,7 @@ class StagingPipeline {
  private:
   /// Advances the pipeline after `completion`.
   void run_task(DiskQueue queue, std::function<Result<>()> work, DiskTasks::Completion completion);
+  void prepare_staging();
   void advance_pipeline();
   void start_sync();
 

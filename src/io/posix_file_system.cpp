@@ -8,22 +8,28 @@
 #include <array>
 
 #include "io/direct_read.hpp"
+#include "io/file_attributes.hpp"
+#include "io/file_capacity.hpp"
 #include "io/file_descriptor.hpp"
+#include "io/file_error.hpp"
 
 namespace rankcast {
 namespace {
 
 using Path = std::filesystem::path;
 
-tl::unexpected<Error> make_file_error(std::string_view operation, const Path& path,
-                                      int error_number = errno) {
-  return make_error(ErrorCode::kIo, "cannot {} {}: {}", operation, path.native(),
-                    std::generic_category().message(error_number));
-}
-
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
   if (result < 0) return make_file_error(operation, path);
   return {};
+}
+
+Result<> check_sync_call(int result, std::string_view operation, const Path& path, SyncSupport sync_support) {
+  const bool is_unsupported = result < 0 && (errno == EINVAL || errno == ENOSYS || errno == ENOTSUP);
+  if (!is_unsupported) return check_system_call(result, operation, path);
+  if (sync_support == SyncSupport::kOptional) return {};
+  auto error = make_file_error(operation, path);
+  error.value().message += "; its file system cannot make changes durable";
+  return error;
 }
 
 /// The parent path of a bare file name is empty, and means the working directory.
@@ -39,8 +45,8 @@ FileStatus to_file_status(const struct stat& status) {
 
 class PosixFile final : public File {
  public:
-  PosixFile(FileDescriptor descriptor, Path path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  PosixFile(FileDescriptor descriptor, Path path, SyncSupport sync_support)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), sync_support_(sync_support) {}
 
   Result<size_t> read_at(uint64_t offset, MutableByteSpan destination) override {
     const auto read_range = is_direct_ ? pread_direct : ::pread;
@@ -77,7 +83,9 @@ class PosixFile final : public File {
     return to_file_status(status);
   }
 
-  Result<> sync_data() override { return check_system_call(::fdatasync(descriptor_.get()), "sync", path_); }
+  Result<> sync_data() override {
+    return check_sync_call(::fdatasync(descriptor_.get()), "sync", path_, sync_support_);
+  }
 
   Result<> erase_range(uint64_t offset, size_t size_bytes) override {
     const int result = ::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
@@ -98,6 +106,14 @@ class PosixFile final : public File {
 
   void bypass_page_cache() override { is_direct_ = ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0; }
 
+  Result<> reserve_space(uint64_t size_bytes) override {
+    return reserve_file_space(descriptor_.get(), path_, size_bytes);
+  }
+
+  Result<> copy_attributes(const Path& source, AttributeCopyMode mode) override {
+    return copy_file_attributes(source, descriptor_.get(), path_, mode);
+  }
+
   Result<bool> try_lock() override {
     if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
     if (errno == EWOULDBLOCK) return false;
@@ -107,20 +123,35 @@ class PosixFile final : public File {
  private:
   FileDescriptor descriptor_;
   Path path_;
+  SyncSupport sync_support_;
   bool is_direct_ = false;
 };
+
+Result<std::shared_ptr<File>> open_posix_file(const Path& path, OpenMode mode, SyncSupport sync_support,
+                                              int extra_flags, mode_t permissions) {
+  // O_NONBLOCK has no effect on a regular file, and keeps open() from waiting for the other end of a FIFO.
+  const int flags = O_CLOEXEC | O_NONBLOCK | (is_read_only(mode) ? O_RDONLY : O_RDWR) |
+                    (mode == OpenMode::kReadWriteOrCreate ? O_CREAT : 0);
+  FileDescriptor descriptor(::open(path.c_str(), flags | extra_flags, permissions));
+  if (!descriptor.is_valid()) return make_file_error("open", path);
+  auto file = std::make_shared<PosixFile>(std::move(descriptor), path, sync_support);
+  if (mode == OpenMode::kReadUncached) file->bypass_page_cache();
+  return file;
+}
 
 }  // namespace
 
 Result<std::shared_ptr<File>> PosixFileSystem::open_file(const Path& path, OpenMode mode) {
-  // O_NONBLOCK has no effect on a regular file, and keeps open() from waiting for the other end of a FIFO.
-  const int flags = O_CLOEXEC | O_NONBLOCK | (is_read_only(mode) ? O_RDONLY : O_RDWR) |
-                    (mode == OpenMode::kReadWriteOrCreate ? O_CREAT : 0);
-  FileDescriptor descriptor(::open(path.c_str(), flags, DEFFILEMODE));
-  if (!descriptor.is_valid()) return make_file_error("open", path);
-  auto file = std::make_shared<PosixFile>(std::move(descriptor), path);
-  if (mode == OpenMode::kReadUncached) file->bypass_page_cache();
-  return file;
+  return open_posix_file(path, mode, sync_support_, 0, DEFFILEMODE);
+}
+
+Result<std::shared_ptr<File>> PosixFileSystem::open_replacement_file(const Path& path, OpenMode mode,
+                                                                     const Path& destination) {
+  struct stat status{};
+  const mode_t permissions = ::stat(destination.c_str(), &status) == 0
+                                 ? (status.st_mode & S_IXUSR) | S_IRUSR | S_IWUSR
+                                 : DEFFILEMODE;
+  return open_posix_file(path, mode, sync_support_, O_NOFOLLOW, permissions);
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) {
@@ -162,8 +193,9 @@ Result<> PosixFileSystem::remove_file(const Path& path) {
 Result<> PosixFileSystem::sync_directory(const Path& path) {
   const Path directory = get_directory_path(path);
   const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_valid() && errno == EACCES && sync_support_ == SyncSupport::kOptional) return {};
   if (!descriptor.is_valid()) return make_file_error("open directory", directory);
-  return check_system_call(::fsync(descriptor.get()), "sync directory", directory);
+  return check_sync_call(::fsync(descriptor.get()), "sync directory", directory, sync_support_);
 }
 
 Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {
@@ -184,10 +216,10 @@ Result<> create_text_file(const Path& path, std::string_view text, std::filesyst
   FileDescriptor descriptor(
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, static_cast<mode_t>(permissions)));
   if (!descriptor.is_valid()) return make_file_error("create", path);
-  PosixFile file(std::move(descriptor), path);
+  PosixFile file(std::move(descriptor), path, SyncSupport::kOptional);
   Result<> result =
       file.write_at(0, as_byte_span(text)).and_then([&] { return file.sync_data(); }).and_then([&] {
-        return PosixFileSystem().sync_directory(path.parent_path());
+        return PosixFileSystem(SyncSupport::kOptional).sync_directory(path.parent_path());
       });
   if (!result) ::unlink(path.c_str());
   return result;

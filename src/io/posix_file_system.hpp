@@ -5,9 +5,17 @@
 
 namespace rankcast {
 
+/// Whether a sync fails if the file system does not implement it, or if the directory is not readable.
+/// A sync that is implemented and fails is always an error.
+enum class SyncSupport : uint8_t { kRequired, kOptional };
+
 class PosixFileSystem final : public FileSystem {
  public:
+  explicit PosixFileSystem(SyncSupport sync_support = SyncSupport::kRequired) : sync_support_(sync_support) {}
+
   Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) override;
+  Result<std::shared_ptr<File>> open_replacement_file(const std::filesystem::path& path, OpenMode mode,
+                                                      const std::filesystem::path& destination) override;
   Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
   Result<> create_directories(const std::filesystem::path& path) override;
@@ -15,6 +23,9 @@ class PosixFileSystem final : public FileSystem {
                        const std::filesystem::path& destination) override;
   Result<> remove_file(const std::filesystem::path& path) override;
   Result<> sync_directory(const std::filesystem::path& path) override;
+
+ private:
+  SyncSupport sync_support_;
 };
 
 /// Reads a whole file or pipe, such as a key or a configuration file. Fails above `max_size_bytes`.

@@ -1,6 +1,7 @@
 // Runs a FetchSession on its own thread. Calls from other threads become tasks of its event loop.
 #include "rankcast/fetch.hpp"
 
+#include <csignal>
 #include <future>
 #include <thread>
 
@@ -18,6 +19,21 @@ constexpr size_t kMaxPathCount = 1024;
 
 void validate_path_count(size_t path_count) {
   check_argument(path_count <= kMaxPathCount, "a fetch can have at most {} paths", kMaxPathCount);
+}
+
+/// A write above the file size limit then fails, instead of ending the application. Disk threads inherit the
+/// mask.
+void block_file_size_signal() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGXFSZ);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+std::string describe_system_error(const std::system_error& error) {
+  // std::thread reports only the error code.
+  if (error.code() != std::errc::resource_unavailable_try_again) return error.what();
+  return fmt::format("cannot start a thread: {}; check the limits of processes and memory", error.what());
 }
 
 }  // namespace
@@ -44,10 +60,15 @@ class Fetch::Implementation {
   friend class Fetch;
 
   void run_thread() {
+    block_file_size_signal();
     Outcome outcome;
     try {
       outcome = session_->run_fetch();
       publish_progress();
+    } catch (const std::bad_alloc&) {
+      outcome = {Status::kOtherError, "out of memory"};
+    } catch (const std::system_error& error) {
+      outcome = {Status::kOtherError, describe_system_error(error)};
     } catch (const std::exception& error) {
       outcome = {Status::kOtherError, error.what()};
     }
@@ -79,7 +100,10 @@ class Fetch::Implementation {
   std::thread thread_;
 };
 
-Fetch::Fetch(Options options) : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+Fetch::Fetch(Options options) try : implementation_(std::make_unique<Implementation>(std::move(options))) {
+} catch (const std::system_error& error) {
+  throw Exception(Status::kOtherError, describe_system_error(error));
+}
 
 Fetch::~Fetch() {
   cancel_transfer();

@@ -65,7 +65,8 @@ void validate_rate_limit(std::optional<double> rate_limit_bps) {
 FetchSession::FetchSession(EventLoop& loop, FetchOptions options, const std::filesystem::path& output_path)
     : loop_(&loop),
       executor_(loop, kFileOutputQueueCount),
-      output_(unwrap_result(open_file_output(file_system_, executor_, resolve_output_path(output_path)))),
+      output_(unwrap_result(open_file_output(file_system_, executor_, resolve_output_path(output_path),
+                                             static_cast<uint64_t>(generate_node_id())))),
       node_(std::move(options), *output_),
       connector_(loop, node_) {}
 

@@ -19,7 +19,7 @@ class FetchSession {
   FetchSession(const FetchSession&) = delete;
   FetchSession& operator=(const FetchSession&) = delete;
 
-  /// Waits for the running disk operations, and unlocks the staging files.
+  /// Waits for the running disk operations, and unlocks the staging file.
   ~FetchSession();
 
   /// Runs the loop until the fetch ends.
@@ -34,7 +34,7 @@ class FetchSession {
 
   TimePoint start_time_ = get_current_time();
   EventLoop* loop_;
-  PosixFileSystem file_system_;
+  PosixFileSystem file_system_{SyncSupport::kOptional};
   ThreadPoolExecutor executor_;
   std::unique_ptr<FileOutput> output_;
   FetchNode node_;

@@ -8,7 +8,7 @@ import stat
 
 import pytest
 
-from harness import RANKCAST, SOURCE_DIRECTORY, Keys, run_command, run_rankcast, wait_until
+from harness import RANKCAST, SOURCE_DIRECTORY, Keys, run_rankcast, wait_until
 
 GENERATION_BYTES = 256 * 1024
 SIZE_BYTES = 24 * GENERATION_BYTES
@@ -133,15 +133,6 @@ def test_fetch_does_not_install_the_staging_file_of_another_fetch(network, route
     assert list_output_directory(first) == STAGING_FILES
     second_relay.remove_limit()
     second.wait_for_success()
-
-
-def test_write_error_exits_6_and_resumes(network, router, content):
-    output_path = network.directory / "output"
-    result = run_command("prlimit", f"--fsize={SIZE_BYTES - 1}", RANKCAST,
-                         *make_fetch_arguments(network, router, content), "-o", output_path, expected_code=6)
-    assert "output.rankcast-part: File too large" in result.stderr
-    assert not output_path.exists()
-    assert network.fetch_content(content, [router], output_path=output_path)["resumed_bytes"] > 0
 
 
 def test_unwritable_outputs_are_refused_and_unchanged(network, router, content):

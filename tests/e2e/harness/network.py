@@ -134,12 +134,13 @@ class Network(contextlib.ExitStack):
         self.start_publish(content, **options).wait_for_exit()
         return content
 
-    def start_fetch(self, content, paths, *arguments, output_path=None, keys=None, namespace=None):
+    def start_fetch(self, content, paths, *arguments, output_path=None, keys=None, namespace=None,
+                    command_prefix=()):
         """Fetches over `paths`. By default, the output is the only file in a new directory."""
         output_path = output_path or self.make_path("fetch") / "output"
         output_path.parent.mkdir(exist_ok=True)
         return self.start_process(
-            RANKCAST, "fetch", content.name, *repeat_option("--via", paths), "--trust",
+            *command_prefix, RANKCAST, "fetch", content.name, *repeat_option("--via", paths), "--trust",
             (keys or self.keys).public_key, "--output", output_path, "--json", *arguments,
             namespace=namespace, process_class=Fetch, content=content, output_path=output_path)
 

@@ -1,0 +1,88 @@
+#include "io/file_attributes.hpp"
+
+#include <linux/limits.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <sstream>
+
+#include "io/file_error.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr const char* kAclAttribute = "system.posix_acl_access";
+
+/// These certify the bytes of the source, or grant them privileges.
+constexpr std::array<std::string_view, 3> kContentAttributes{"security.capability", "security.evm",
+                                                             "security.ima"};
+
+constexpr auto kUnchangedId = static_cast<uid_t>(-1);
+
+/// Returns whether the file has the same value as `source` afterwards, or both have none.
+bool copy_extended_attribute(const std::filesystem::path& source, int descriptor, const char* name) {
+  std::string value(XATTR_SIZE_MAX, '\0');
+  const ssize_t size_bytes = ::getxattr(source.c_str(), name, value.data(), value.size());
+  if (size_bytes >= 0) return ::fsetxattr(descriptor, name, value.data(), size_bytes, 0) == 0;
+  if (errno != ENODATA) return errno == ENOTSUP || errno == ENOSYS;
+  ::fremovexattr(descriptor, name);
+  return ::fgetxattr(descriptor, name, nullptr, 0) < 0;
+}
+
+/// Skips those that the process may not read or set.
+void copy_attributes_except_acl(const std::filesystem::path& source, int descriptor) {
+  std::string names(XATTR_LIST_MAX, '\0');
+  names.resize(std::max<ssize_t>(0, ::listxattr(source.c_str(), names.data(), names.size())));
+  std::istringstream stream(names);
+  for (std::string name; std::getline(stream, name, '\0');) {
+    if (name != kAclAttribute && std::ranges::count(kContentAttributes, name) == 0) {
+      copy_extended_attribute(source, descriptor, name.c_str());
+    }
+  }
+}
+
+/// Limits the group and the other users to the permissions that both have.
+mode_t intersect_group_and_other(mode_t mode) {
+  const mode_t common_bits = mode & (mode >> 3) & S_IRWXO;
+  return (mode & ~(S_ISGID | S_IRWXG | S_IRWXO)) | (common_bits << 3) | common_bits;
+}
+
+}  // namespace
+
+Result<> copy_file_attributes(const std::filesystem::path& source, int descriptor,
+                              const std::filesystem::path& path, AttributeCopyMode copy_mode) {
+  struct stat source_status{};
+  if (::stat(source.c_str(), &source_status) != 0) {
+    return errno == ENOENT ? Result<>{} : make_file_error("stat", source);
+  }
+  // The file is private while its group, ACL and mode do not match each other.
+  ::fchmod(descriptor, S_IRUSR | S_IWUSR);
+  copy_attributes_except_acl(source, descriptor);
+
+  mode_t mode = source_status.st_mode & ALLPERMS;
+  if (copy_mode == AttributeCopyMode::kExact) {
+    std::ignore = ::fchown(descriptor, source_status.st_uid, kUnchangedId);
+  } else {
+    mode = (mode & ACCESSPERMS) | S_IRUSR | S_IWUSR;
+  }
+  std::ignore = ::fchown(descriptor, kUnchangedId, source_status.st_gid);
+  struct stat status{};
+  if (::fstat(descriptor, &status) != 0) return make_file_error("stat", path);
+  if (status.st_uid != source_status.st_uid) mode &= ~S_ISUID;
+  const bool has_same_group = status.st_gid == source_status.st_gid;
+  if (!has_same_group) mode = intersect_group_and_other(mode);
+  // Without its ACL, or with another owning group, the mode could admit users whom the ACL excludes.
+  const bool is_acl_applicable = has_same_group || ::getxattr(source.c_str(), kAclAttribute, nullptr, 0) < 0;
+  if (!is_acl_applicable || !copy_extended_attribute(source, descriptor, kAclAttribute)) {
+    mode &= ~(S_IRWXG | S_IRWXO);
+  }
+
+  // A file system with fixed modes, such as FAT, refuses every change.
+  if (::fchmod(descriptor, mode) == 0 || (status.st_mode & ~mode & (S_IRWXG | S_IRWXO)) == 0) return {};
+  return make_file_error("restrict the permissions of", path);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,12 @@
+// File::copy_attributes() for the operating system.
+#pragma once
+
+#include "base/file_system.hpp"
+
+namespace rankcast {
+
+/// `path` names `descriptor` in errors.
+Result<> copy_file_attributes(const std::filesystem::path& source, int descriptor,
+                              const std::filesystem::path& path, AttributeCopyMode copy_mode);
+
+}  // namespace rankcast
