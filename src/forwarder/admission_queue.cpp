@@ -13,7 +13,7 @@ constexpr uint64_t kDecoderOverheadBytes = 16 * uint64_t{1024};
 
 /// Other workers release pinned memory without a notification.
 constexpr Duration kMemoryRetryInterval = 2ms;
-constexpr Duration kReliefInterval = 100ms;
+constexpr Duration kPressureCheckInterval = 100ms;
 
 /// The queue is stalled if it admits fewer than kProgressAdmissions in kStallTimeout.
 constexpr uint64_t kProgressAdmissions = 8;
@@ -80,7 +80,7 @@ TimePoint AdmissionQueue::poll(TimePoint now) {
   while (!idle_entries_.empty() && idle_entries_.begin()->first <= now) expire_oldest_entry();
   admit_pages(now);
   admit_data(now);
-  const TimePoint deadline = relieve_pressure(now);
+  const TimePoint deadline = check_memory_pressure(now);
   return idle_entries_.empty() ? deadline : std::min(deadline, idle_entries_.begin()->first);
 }
 
@@ -133,20 +133,21 @@ void AdmissionQueue::expire_oldest_entry() {
   delegate_->handle_expiry(key);
 }
 
-TimePoint AdmissionQueue::relieve_pressure(TimePoint now) {
+TimePoint AdmissionQueue::check_memory_pressure(TimePoint now) {
   if (data_.queue.empty()) {
     last_rounds_.clear();
-    next_relief_time_ = kNoDeadline;
+    next_pressure_check_time_ = kNoDeadline;
     return kNoDeadline;
   }
   const bool is_waiting_for_memory = data_.admitted_count < data_.max_admitted_count;
-  if (next_relief_time_ == kNoDeadline) {
+  if (next_pressure_check_time_ == kNoDeadline) {
     last_progress_time_ = now;
-    next_relief_time_ = now + kReliefInterval;
+    next_pressure_check_time_ = now + kPressureCheckInterval;
   }
-  if (now < next_relief_time_) return is_waiting_for_memory ? now + kMemoryRetryInterval : next_relief_time_;
+  if (now < next_pressure_check_time_)
+    return is_waiting_for_memory ? now + kMemoryRetryInterval : next_pressure_check_time_;
 
-  next_relief_time_ = now + kReliefInterval;
+  next_pressure_check_time_ = now + kPressureCheckInterval;
   std::erase_if(last_rounds_, [&](const auto& face_round) { return face_round.second <= current_round_; });
   const bool is_stalled = now - last_progress_time_ >= kStallTimeout;
   if (is_waiting_for_memory) delegate_->handle_memory_pressure(is_stalled);

@@ -91,7 +91,7 @@ class AdmissionQueue {
   void admit_data(TimePoint now);
   void admit_entry(TimePoint now, GenerationKey key, MemoryBudget::Charge charge);
   void expire_oldest_entry();
-  TimePoint relieve_pressure(TimePoint now);
+  TimePoint check_memory_pressure(TimePoint now);
   void preempt_for_starved_contents();
 
   ContentStore* store_;
@@ -104,7 +104,7 @@ class AdmissionQueue {
   Round current_round_ = 0;
   uint64_t admission_count_ = 0;
   TimePoint last_progress_time_;
-  TimePoint next_relief_time_ = kNoDeadline;
+  TimePoint next_pressure_check_time_ = kNoDeadline;
 };
 
 }  // namespace rankcast

@@ -8,6 +8,7 @@
 
 #include "base/identifiers.hpp"
 #include "base/random.hpp"
+#include "forwarder/content_set.hpp"
 #include "forwarder/reader_tracker.hpp"
 
 namespace rankcast {
@@ -39,6 +40,7 @@ class CacheIndex {
     position->second.insertion_number = insertion_count_++;
     position->second.sample_index = samples_.size();
     samples_.push_back(&*position);
+    ++entry_counts_[key.content_id];
   }
 
   /// Returns the removed value, or nullopt if `key` is absent.
@@ -48,6 +50,7 @@ class CacheIndex {
     samples_.back()->second.sample_index = node.mapped().sample_index;
     samples_[node.mapped().sample_index] = samples_.back();
     samples_.pop_back();
+    if (--entry_counts_.at(key.content_id) == 0) entry_counts_.erase(key.content_id);
     return std::move(node.mapped().value);
   }
 
@@ -72,12 +75,20 @@ class CacheIndex {
     return std::nullopt;
   }
 
-  [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentId& content_id) const {
+  [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentSet& content_ids) const {
     std::vector<GenerationKey> keys;
+    if (std::ranges::none_of(content_ids, [&](const ContentId& id) { return entry_counts_.contains(id); }))
+      return keys;
     for (const Item* item : samples_) {
-      if (item->first.content_id == content_id) keys.push_back(item->first);
+      if (content_ids.contains(item->first.content_id)) keys.push_back(item->first);
     }
     return keys;
+  }
+
+  [[nodiscard]] ContentSet list_contents() const {
+    ContentSet content_ids;
+    for (const auto& [content_id, entry_count] : entry_counts_) content_ids.insert(content_id);
+    return content_ids;
   }
 
   [[nodiscard]] size_t get_size() const { return entries_.size(); }
@@ -103,6 +114,7 @@ class CacheIndex {
   const ReaderTracker* readers_;
   std::unordered_map<GenerationKey, Entry> entries_;
   std::vector<Item*> samples_;  ///< Every entry, for random access.
+  std::unordered_map<ContentId, size_t> entry_counts_;
   uint64_t insertion_count_ = 0;
   Random random_;
 };

@@ -49,8 +49,8 @@ void ContentStore::evict_pinned_generations() {
   }
 }
 
-void ContentStore::remove_content(const ContentId& content_id) {
-  for (const GenerationKey& key : index_.list_keys(content_id)) remove_generation(key);
+void ContentStore::remove_contents(const ContentSet& content_ids) {
+  for (const GenerationKey& key : index_.list_keys(content_ids)) remove_generation(key);
 }
 
 std::vector<std::unique_lock<std::mutex>> ContentStore::lock_readers() {

@@ -33,7 +33,8 @@ class ContentStore {
 
   /// Evicts a quarter of the generations, pinned or not. Their memory returns when the faces release them.
   void evict_pinned_generations();
-  void remove_content(const ContentId& content_id);
+  void remove_contents(const ContentSet& content_ids);
+  [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
 
   [[nodiscard]] ReaderTracker& get_readers() { return readers_; }
   [[nodiscard]] MemoryBudget& get_budget() { return budget_; }

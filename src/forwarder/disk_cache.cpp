@@ -98,6 +98,8 @@ Result<> DiskCache::open_files(const DiskCacheOptions& options) {
 }
 
 Result<> DiskCache::load_index() {
+  const Result<FileStatus> data_status = data_file_->get_status();
+  RANKCAST_RETURN_IF_ERROR(data_status);
   Bytes records;
   for (SlotIndex slot_index = 0; slot_index < slot_count_; ++slot_index) {
     const size_t record_index = slot_index % kRecordsPerRead;
@@ -109,6 +111,8 @@ Result<> DiskCache::load_index() {
         parse_slot_record(ByteSpan(records).subspan(record_index * kSlotRecordBytes, kSlotRecordBytes));
     if (key && !has_generation(*key)) {
       index_.insert_value(*key, slot_index);
+    } else if (uint64_t{slot_index} * kGenerationBytes < data_status->size_bytes) {
+      unerased_slots_.push_back(slot_index);  // A crash can have left bytes without a record.
     } else {
       free_slots_.push_back(slot_index);
     }
@@ -150,9 +154,7 @@ void DiskCache::write_generation(const GenerationKey& key, const GenerationPoint
   executor_->submit_task(
       slot_index % kQueueCount,
       [this, result, key, slot_index, bytes = generation->get_bytes()] {
-        *result = data_file_->write_at(slot_index * kGenerationBytes, bytes).and_then([&] {
-          return index_file_->write_at(get_record_offset(slot_index), encode_slot_record(key));
-        });
+        *result = write_slot(slot_index, key, bytes);
       },
       [this, result, key, pin = pending_writes_.insert(pending_writes_.end(), generation)](TimePoint) {
         pending_writes_.erase(pin);
@@ -165,30 +167,52 @@ void DiskCache::write_generation(const GenerationKey& key, const GenerationPoint
       });
 }
 
+// No record ever names one content while its slot holds bytes of another, which a revocation would miss.
+Result<> DiskCache::write_slot(SlotIndex slot_index, const GenerationKey& key, ByteSpan bytes) {
+  RANKCAST_RETURN_IF_ERROR(bytes.size() < kGenerationBytes ? erase_slot(slot_index)
+                                                           : write_record(slot_index, std::nullopt));
+  RANKCAST_RETURN_IF_ERROR(data_file_->write_at(slot_index * kGenerationBytes, bytes));
+  return write_record(slot_index, key);
+}
+
+Result<> DiskCache::erase_slot(SlotIndex slot_index) {
+  RANKCAST_RETURN_IF_ERROR(data_file_->erase_range(slot_index * kGenerationBytes, kGenerationBytes));
+  return write_record(slot_index, std::nullopt);
+}
+
+Result<> DiskCache::write_record(SlotIndex slot_index, const std::optional<GenerationKey>& key) {
+  return index_file_->write_at(get_record_offset(slot_index), encode_slot_record(key));
+}
+
 DiskCache::SlotIndex DiskCache::allocate_slot() {
-  if (free_slots_.empty()) {
-    if (const auto victim = index_.select_victim([](SlotIndex) { return true; })) remove_generation(*victim);
-  }
-  const SlotIndex slot_index = free_slots_.back();
-  free_slots_.pop_back();
+  std::vector<SlotIndex>& slots = unerased_slots_.empty() ? free_slots_ : unerased_slots_;
+  if (slots.empty()) return *index_.remove_value(*index_.select_victim([](SlotIndex) { return true; }));
+  const SlotIndex slot_index = slots.back();
+  slots.pop_back();
   return slot_index;
 }
 
 void DiskCache::remove_generation(const GenerationKey& key) {
-  const std::optional<SlotIndex> slot_index = index_.remove_value(key);
-  if (!slot_index) return;
-  free_slots_.push_back(*slot_index);
-  executor_->submit_task(
-      *slot_index % kQueueCount,
-      // A record that survives a failed write costs one failed verification after a restart.
-      [this, offset = get_record_offset(*slot_index)] {
-        std::ignore = index_file_->write_at(offset, encode_slot_record(std::nullopt));
-      },
-      [](TimePoint) {});
+  if (const std::optional<SlotIndex> slot_index = index_.remove_value(key))
+    unerased_slots_.push_back(*slot_index);
 }
 
-void DiskCache::remove_content(const ContentId& content_id) {
-  for (const GenerationKey& key : index_.list_keys(content_id)) remove_generation(key);
+void DiskCache::erase_next_slot() {
+  if (is_erasing_ || unerased_slots_.empty()) return;
+  is_erasing_ = true;
+  const SlotIndex slot_index = free_slots_.emplace_back(unerased_slots_.back());
+  unerased_slots_.pop_back();
+  const auto result = std::make_shared<Result<>>();
+  executor_->submit_task(
+      slot_index % kQueueCount, [this, result, slot_index] { *result = erase_slot(slot_index); },
+      [this, result](TimePoint) {
+        is_erasing_ = false;
+        if (!*result) record_io_error(result->error());
+      });
+}
+
+void DiskCache::remove_contents(const ContentSet& content_ids) {
+  for (const GenerationKey& key : index_.list_keys(content_ids)) remove_generation(key);
 }
 
 void DiskCache::record_io_error(const Error& error) {
@@ -201,6 +225,7 @@ nlohmann::json DiskCache::get_status() const {
   return {{"capacity_bytes", slot_count_ * kGenerationBytes},
           {"generations", index_.get_size()},
           {"pending_writes", pending_writes_.size()},
+          {"pending_erasures", get_pending_erasure_count()},
           {"hits", hit_count_},
           {"corrupt_generations", corrupt_count_},
           {"io_errors", io_error_count_}};
@@ -208,6 +233,8 @@ nlohmann::json DiskCache::get_status() const {
 
 void DiskCache::collect_metrics(MetricList& metrics) const {
   metrics.add_gauge("rankcast_disk_cache_generations", "Generations in the disk cache.", index_.get_size());
+  metrics.add_gauge("rankcast_disk_cache_pending_erasures", "Unused slots whose bytes are not erased yet.",
+                    get_pending_erasure_count());
   metrics.add_counter("rankcast_disk_cache_hits_total", "Generations read from disk and verified.",
                       hit_count_);
   metrics.add_counter("rankcast_disk_cache_writes_total", "Generations written to disk.", write_count_);

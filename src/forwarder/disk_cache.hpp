@@ -30,7 +30,14 @@ class DiskCache {
 
   /// Does nothing if the generation is present or get_free_write_count() is 0.
   void write_generation(const GenerationKey& key, const GenerationPointer& generation);
-  void remove_content(const ContentId& content_id);
+
+  /// The generations are absent at once. Later calls of erase_next_slot() erase their bytes.
+  void remove_contents(const ContentSet& content_ids);
+  [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
+
+  /// Starts to erase one unused slot, unless another erasure is running. Call it after every completion. With
+  /// one erasure at a time, reads never queue behind a large content.
+  void erase_next_slot();
 
   /// Returns how many more writes may be queued. A slow disk loses writes instead of delaying consoles.
   [[nodiscard]] size_t get_free_write_count() const { return max_pending_writes_ - pending_writes_.size(); }
@@ -47,7 +54,15 @@ class DiskCache {
   Result<> load_index();
   SlotIndex allocate_slot();
   void remove_generation(const GenerationKey& key);
+  [[nodiscard]] size_t get_pending_erasure_count() const {
+    return unerased_slots_.size() + (is_erasing_ ? 1 : 0);
+  }
   void record_io_error(const Error& error);
+
+  // These run on the executor.
+  Result<> write_slot(SlotIndex slot_index, const GenerationKey& key, ByteSpan bytes);
+  Result<> erase_slot(SlotIndex slot_index);
+  Result<> write_record(SlotIndex slot_index, const std::optional<GenerationKey>& key);
 
   Executor* executor_;
   size_t slot_count_;
@@ -59,6 +74,8 @@ class DiskCache {
       direct_data_file_;  ///< Reads whole slots without the page cache (journal/disk-tier.md).
   CacheIndex<SlotIndex> index_;
   std::vector<SlotIndex> free_slots_;
+  std::vector<SlotIndex> unerased_slots_;  ///< Unused, but they can still hold bytes of a content.
+  bool is_erasing_ = false;
   std::list<GenerationPointer> pending_writes_;  ///< Not owned by the tasks, which can outlive the budget.
   uint64_t hit_count_ = 0;
   uint64_t write_count_ = 0;

@@ -11,7 +11,6 @@ namespace {
 /// A route that is missing this soon after a start or a route change is likely to appear within a round trip.
 constexpr Duration kConvergenceTime = 1s;
 constexpr Duration kConvergingRetryDelay = 50ms;
-constexpr Duration kNoRouteRetryDelay = 250ms;
 
 ConsumerOptions make_consumer_options(const AdmissionQueue& admission) {
   return {.max_active_generations = admission.get_max_admitted_count() + AdmissionQueue::kMaxAdmittedPages};
@@ -38,11 +37,14 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       consumer_(faces, *this, make_consumer_options(admission_)),
       local_fetcher_(channels),
       reverifier_(store, local_fetcher_),
-      prefetch_service_(faces, routing_, local_fetcher_, store.get_budget(), disk_cache) {}
+      prefetch_service_(faces, routing_, local_fetcher_, store.get_budget(), disk_cache),
+      revocations_(routing_, store, disk_cache) {}
 
 TimePoint Forwarder::poll(TimePoint now) {
   if (!last_route_change_time_) last_route_change_time_ = now;
   TimePoint deadline = routing_.poll(now);
+  cancel_transfers(now, revocations_.erase_revoked_contents(now));
+  if (disk_cache_ != nullptr) disk_cache_->erase_next_slot();
   local_fetcher_.dispatch_replies(now);
   deadline = std::min(deadline, prefetch_service_.poll(now));
   for (const ForwarderMessage& message : channels_->take_forwarder_messages()) {
@@ -53,7 +55,8 @@ TimePoint Forwarder::poll(TimePoint now) {
   // The consumer's callbacks release memory and start idle timers, which the admission queue must see.
   const auto get_table_sizes = [&] { return std::pair(pit_.get_entries().size(), pit_.get_demand_count()); };
   const auto table_sizes = get_table_sizes();
-  deadline = std::min({deadline, consumer_.poll(now), local_fetcher_.get_deadline()});
+  deadline =
+      std::min({deadline, consumer_.poll(now), local_fetcher_.get_deadline(), revocations_.get_deadline()});
   return local_fetcher_.take_pending_work() || get_table_sizes() != table_sizes ? now : deadline;
 }
 
@@ -311,6 +314,7 @@ void Forwarder::handle_generation_rejected(TimePoint now, const GenerationKey& k
 
 void Forwarder::handle_routes_changed(TimePoint now) {
   last_route_change_time_ = now;
+  revocations_.schedule_scan(now);
   consumer_.invalidate_routes();
   std::optional<ContentId> content_id;
   Route route;
@@ -321,16 +325,26 @@ void Forwarder::handle_routes_changed(TimePoint now) {
   }
 }
 
-void Forwarder::handle_content_revoked(TimePoint now, const ContentId& content_id) {
-  store_->remove_content(content_id);
-  if (disk_cache_ != nullptr) disk_cache_->remove_content(content_id);
+void Forwarder::handle_content_revoked(TimePoint /*now*/, const ContentId& content_id) {
+  revocations_.add_revoked_content(content_id);
+}
+
+void Forwarder::cancel_transfers(TimePoint now, ContentSet content_ids) {
+  if (content_ids.empty()) return;
   const Pit::EntryMap& entries = pit_.get_entries();
-  auto position = entries.lower_bound({content_id, 0});
-  while (position != entries.end() && position->first.content_id == content_id) {
-    const GenerationKey key = (position++)->first;
-    recheck_entry(now, key, Route{});
-    if (!disk_reads_.contains(key)) remove_entry(key);
+  for (const ContentId& content_id : content_ids) {
+    auto position = entries.lower_bound({content_id, 0});
+    while (position != entries.end() && position->first.content_id == content_id) {
+      const GenerationKey key = (position++)->first;
+      recheck_entry(now, key, Route{});
+      if (!disk_reads_.contains(key)) remove_entry(key);
+    }
+    consumer_.cancel_content(content_id);
   }
+  prefetch_service_.cancel_jobs(content_ids);
+  // Each mailbox delivers it after the replies that carry the contents, so it ends those answers too.
+  channels_->send_to_all_workers(
+      RevocationNotice{std::make_shared<const ContentSet>(std::move(content_ids))});
 }
 
 void Forwarder::handle_admission(TimePoint now, const GenerationKey& key) {
@@ -362,10 +376,7 @@ void Forwarder::handle_memory_pressure(bool is_stalled) {
   const size_t shared_count =
       is_stalled ? 0 : std::max<size_t>(1, generation_count / 2 / channels_->get_worker_count());
   const size_t max_address_count = pit_.get_address_count() > 1 ? generation_count / 2 : SIZE_MAX;
-  for (size_t worker_index = 0; worker_index < channels_->get_worker_count(); ++worker_index) {
-    channels_->send_to_worker(worker_index,
-                              ShedRequest{shared_count, max_address_count, pit_.find_only_waiting_face()});
-  }
+  channels_->send_to_all_workers(ShedRequest{shared_count, max_address_count, pit_.find_only_waiting_face()});
 }
 
 }  // namespace rankcast

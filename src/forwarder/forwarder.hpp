@@ -1,5 +1,5 @@
 // The miss path of a router: merges the workers' demands in the PIT, fetches from disk or upstream, and
-// answers by the settled policy. It runs on the thread of worker 0 and uses that worker's faces.
+// answers by its AnswerPolicy. It runs on the thread of worker 0 and uses that worker's faces.
 #pragma once
 
 #include "consumer/consumer.hpp"
@@ -7,6 +7,7 @@
 #include "forwarder/pit.hpp"
 #include "forwarder/prefetch_service.hpp"
 #include "forwarder/reverifier.hpp"
+#include "forwarder/revocation_tracker.hpp"
 
 namespace rankcast {
 
@@ -62,6 +63,9 @@ class Forwarder final : private ConsumerDelegate, private RoutingDelegate, priva
   void retire_entry_if_unused(TimePoint now, const GenerationKey& key);
   void remove_entry(const GenerationKey& key);
 
+  /// Ends the PIT entries, upstream requests, prefetches and queued answers of revoked contents.
+  void cancel_transfers(TimePoint now, ContentSet content_ids);
+
   Route get_route(const ContentId& content_id) override;
   void handle_generation(TimePoint now, const GenerationKey& key, GenerationPointer generation) override;
   void handle_partial_generation(TimePoint now, const GenerationKey& key,
@@ -90,6 +94,7 @@ class Forwarder final : private ConsumerDelegate, private RoutingDelegate, priva
   LocalFetcher local_fetcher_;
   Reverifier reverifier_;
   PrefetchService prefetch_service_;
+  RevocationTracker revocations_;
   std::set<GenerationKey> disk_reads_;  ///< Their PIT entries stay until the read has finished.
   std::optional<TimePoint> last_route_change_time_;
   Counters counters_;

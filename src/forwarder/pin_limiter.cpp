@@ -47,14 +47,14 @@ std::vector<ShedDecision> PinLimiter::select_faces(TimePoint now, std::span<cons
   for (const FaceUsage& face : faces) {
     const size_t address_share = (shared_count + addresses.size() - 1) / addresses.size();
     AddressUsage& address = addresses[face.address];
-    std::optional<size_t> justified_count =
+    std::optional<size_t> allowed_count =
         observe_face(now, face, shared_count == 0 ? 0 : kMaxUnconfirmedCount);
     if (face.answer_count > 0 && address.pinning_face_count >= kManyFacesCount &&
         address.answer_count > max_address_count) {
-      justified_count = 0;
+      allowed_count = 0;
     }
-    if (!justified_count || address.answer_count <= address_share) continue;
-    const size_t retained_count = *justified_count + (address.granted_count++ < address_share ? 1 : 0);
+    if (!allowed_count || address.answer_count <= address_share) continue;
+    const size_t retained_count = *allowed_count + (address.granted_count++ < address_share ? 1 : 0);
     observations_.at(face.face_id).answer_count = retained_count;
     restrictions_[face.face_id] = {now, retained_count};
     decisions.push_back({face.face_id, retained_count});
@@ -77,13 +77,13 @@ std::optional<size_t> PinLimiter::observe_face(TimePoint now, const FaceUsage& f
   const double completed_count = static_cast<double>(previous.answer_count + previous.later_answer_count) -
                                  static_cast<double>(face.answer_count);
   const double sent_count = static_cast<double>(face.bytes_sent - previous.bytes_sent) / kGenerationBytes;
-  const auto justified_count = static_cast<size_t>(
+  const auto allowed_count = static_cast<size_t>(
       std::max(completed_count * period_count, std::min(sent_count * period_count, max_unconfirmed_count)));
   if (elapsed_time > kObservationLifetime ||
-      std::min(previous.answer_count, face.answer_count) <= justified_count) {
+      std::min(previous.answer_count, face.answer_count) <= allowed_count) {
     return std::nullopt;
   }
-  return justified_count;
+  return allowed_count;
 }
 
 std::optional<size_t> PinLimiter::find_interest_limit(TimePoint now, FaceId face_id) const {

@@ -42,7 +42,7 @@ std::optional<PrefetchProgress> parse_prefetch_progress(ByteSpan message) {
   ByteReader reader(message);
   if (reader.read_integer<uint8_t>() != kProgressType) return std::nullopt;
   const PrefetchProgress progress{
-      .state = PrefetchState{reader.read_varint<uint8_t>(static_cast<uint8_t>(PrefetchState::kOverloaded))},
+      .state = PrefetchState{reader.read_varint<uint8_t>(static_cast<uint8_t>(PrefetchState::kRevoked))},
       .cached_bytes = reader.read_varint(),
       .size_bytes = reader.read_varint(),
       .capacity_bytes = reader.read_varint()};

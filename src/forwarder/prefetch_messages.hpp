@@ -13,6 +13,7 @@ enum class PrefetchState : uint8_t {
   kInvalidName,
   kTooLarge,    ///< The content exceeds `capacity_bytes`.
   kOverloaded,  ///< The router runs its maximum number of prefetches.
+  kRevoked,     ///< The content was withdrawn, or its key left the router's trust store.
 };
 
 struct PrefetchProgress {

@@ -70,6 +70,10 @@ std::optional<Result<>> PrefetchNode::evaluate_progress(TimePoint now) const {
                         options_.name, progress_.size_bytes, router, progress_.capacity_bytes);
     case PrefetchState::kOverloaded:
       return make_error(ErrorCode::kUnavailable, "{} runs too many prefetches; try again later", router);
+    case PrefetchState::kRevoked:
+      return make_error(ErrorCode::kNotFound,
+                        "{} was unpublished during the prefetch, or {} no longer trusts its publisher",
+                        options_.name, router);
     case PrefetchState::kResolving:
     case PrefetchState::kFetching:
       break;

@@ -41,8 +41,19 @@ void PrefetchService::handle_message(TimePoint /*now*/, FaceId face_id, MessageC
 
 void PrefetchService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   const auto job = jobs_.extract(face_id);
-  if (job.empty()) return;
-  for (const auto& [index, id] : job.mapped()->pending_demands) fetcher_->cancel_fetch(id);
+  if (!job.empty()) cancel_demands(*job.mapped());
+}
+
+void PrefetchService::cancel_jobs(const ContentSet& content_ids) {
+  for (const auto& [face_id, job] : jobs_) {
+    if (!job->manifest || !content_ids.contains(job->manifest->content_id)) continue;
+    job->progress.state = PrefetchState::kRevoked;
+    cancel_demands(*job);
+  }
+}
+
+void PrefetchService::cancel_demands(Job& job) {
+  for (const auto& [index, id] : std::exchange(job.pending_demands, {})) fetcher_->cancel_fetch(id);
 }
 
 TimePoint PrefetchService::poll(TimePoint now) {
@@ -101,7 +112,8 @@ void PrefetchService::request_generation(const std::shared_ptr<Job>& job, Genera
   job->pending_demands[index] =
       fetcher_->fetch_generation(key, [this, job, key](TimePoint now, const GenerationPointer& generation) {
         --pending_count_;
-        job->pending_demands.erase(key.index);
+        // A reply that was queued before a revocation must not reach the disk.
+        if (job->pending_demands.erase(key.index) == 0) return;
         if (!generation) {
           job->rejected_indexes.push_back(key.index);
           job->retry_time = now + kRetryDelay;

@@ -19,6 +19,9 @@ class PrefetchService final : private FaceListener {
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
+  /// Ends the jobs of revoked contents.
+  void cancel_jobs(const ContentSet& content_ids);
+
  private:
   struct Job {
     ContentReference reference;
@@ -33,6 +36,7 @@ class PrefetchService final : private FaceListener {
 
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
+  void cancel_demands(Job& job);
   void resolve_name(Job& job) const;
   void advance_job(TimePoint now, const std::shared_ptr<Job>& job);
   void request_generation(const std::shared_ptr<Job>& job, GenerationIndex index);

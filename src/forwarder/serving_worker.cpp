@@ -33,6 +33,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   metrics.add_counter("rankcast_cache_misses_total", "Interests that missed the memory cache.", miss_count_);
   metrics.add_drop_counter("forwarder_backlog", backlog_drop_count_);
   metrics.add_drop_counter("pinned_memory", pin_limit_drop_count_);
+  metrics.add_drop_counter("content_revoked", revocation_drop_count_);
   faces_.collect_metrics(metrics);
   if (directory_service_) directory_service_->collect_metrics(metrics);
   if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);
@@ -132,6 +133,17 @@ void ServingWorker::handle_forwarder_message(TimePoint now, const ShedRequest& r
       faces_.reject_interest(face_id, request_id, kOverloadNack);
     }
     pin_limit_drop_count_ += open_count - faces_.get_open_interest_count(face_id);
+  }
+}
+
+void ServingWorker::handle_forwarder_message(TimePoint now, const RevocationNotice& notice) {
+  for (const FaceId face_id : faces_.list_faces()) {
+    for (const auto& [request_id, key] : faces_.list_open_interests(face_id)) {
+      if (!notice.content_ids->contains(key.content_id)) continue;
+      ++revocation_drop_count_;
+      handle_cancel(now, face_id, request_id, key);
+      faces_.reject_interest(face_id, request_id, {NackReason::kNoRoute, kNoRouteRetryDelay});
+    }
   }
 }
 

@@ -40,6 +40,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   void handle_forwarder_message(TimePoint now, const DemandReply& reply);
   void handle_forwarder_message(TimePoint now, const DirectoryMessage& reply);
   void handle_forwarder_message(TimePoint now, const ShedRequest& request);
+  void handle_forwarder_message(TimePoint now, const RevocationNotice& notice);
 
   /// Returns false, and counts a drop, if the forwarder's mailbox is full.
   bool forward_request(ForwarderMessage message);
@@ -57,6 +58,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   uint64_t miss_count_ = 0;
   uint64_t backlog_drop_count_ = 0;
   uint64_t pin_limit_drop_count_ = 0;
+  uint64_t revocation_drop_count_ = 0;
 };
 
 }  // namespace rankcast

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "coding/slice_source.hpp"
+#include "forwarder/content_set.hpp"
 #include "forwarder/demand.hpp"
 #include "forwarder/mailbox.hpp"
 
@@ -37,10 +38,16 @@ struct ShedRequest {
   std::optional<WorkerFaceId> exempt_face;  ///< Its pins delay only its own misses.
 };
 
+/// Makes a worker reject every open Interest for the contents, answered or not.
+struct RevocationNotice {
+  std::shared_ptr<const ContentSet> content_ids;
+};
+
 using ForwarderMessage = std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice>;
-using WorkerMessage = std::variant<DemandReply, DirectoryMessage, ShedRequest>;
+using WorkerMessage = std::variant<DemandReply, DirectoryMessage, ShedRequest, RevocationNotice>;
 
 inline constexpr Nack kOverloadNack{NackReason::kOverloaded, 200ms};
+inline constexpr Duration kNoRouteRetryDelay = 250ms;
 
 class WorkerChannels {
  public:
@@ -55,6 +62,11 @@ class WorkerChannels {
     if (worker_mailboxes_[worker_index].push_message(std::move(message)) && worker_index != 0) {
       wake_worker_(worker_index);
     }
+  }
+
+  void send_to_all_workers(const WorkerMessage& message) {
+    for (size_t worker_index = 0; worker_index < get_worker_count(); ++worker_index)
+      send_to_worker(worker_index, message);
   }
 
   /// While this is true, workers send only cancellations. Every cancellation and reply follows an accepted

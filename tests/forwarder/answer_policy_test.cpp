@@ -1,4 +1,4 @@
-// Merging and the settled answer policy, with real clients in virtual time.
+// Merging and the default answer policy, with real clients in virtual time.
 #include "tests/forwarder/router_network.hpp"
 
 namespace rankcast {

@@ -23,7 +23,7 @@ class ContentStoreTest : public testing::Test {
 TEST_F(ContentStoreTest, PinnedGenerationsCountUntilReleased) {
   std::vector<GenerationPointer> pinned{insert_generation(0), insert_generation(1), insert_generation(2)};
   EXPECT_FALSE(insert_generation(3));
-  store.remove_content({});
+  store.remove_contents({ContentId{}});
   EXPECT_FALSE(store.find_generation(0, {.index = 1}));
   EXPECT_FALSE(insert_generation(3));
   pinned.clear();

@@ -116,6 +116,20 @@ TEST_F(PrefetchTest, WarmsDiskTierAcrossRouterRestart) {
   EXPECT_LT(measure_fetch_copies(), 0.01);
 }
 
+TEST_F(PrefetchTest, EndsWithARevocationAndLeavesNoBytes) {
+  for (Duration time = 0ms; time < 1s; time += 1ms) {
+    network.schedule_action(network.get_time() + time, [&] {
+      if (router.get_metric("rankcast_disk_cache_generations") >= 10) router.router->set_trust_store({});
+    });
+  }
+  EXPECT_EQ(run_prefetch(kContentName, make_face_options(Role::kPublisher)).error().code,
+            ErrorCode::kNotFound);
+  network.run_for(2s);
+  const Bytes data = router_disk.read_file(kDataPath).value();
+  EXPECT_GE(data.size(), 9 * kGenerationBytes);
+  EXPECT_EQ(std::ranges::count(data, 0), data.size());
+}
+
 TEST_F(PrefetchTest, ReportsEachFailure) {
   EXPECT_EQ(run_prefetch("/unknown", make_face_options(Role::kPublisher)).error().code,
             ErrorCode::kUnavailable);

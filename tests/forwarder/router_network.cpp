@@ -91,13 +91,21 @@ TestRouter& RouterNetworkTest::add_router(const std::vector<Uplink>& uplinks, co
   return router;
 }
 
-void RouterNetworkTest::restart_router(TestRouter& router) {
+TrustStore RouterNetworkTest::make_trust_store(const std::string& name_prefix) const {
+  TrustStore trust_store;
+  trust_store.add_key(derive_public_key(private_key_), name_prefix);
+  return trust_store;
+}
+
+void RouterNetworkTest::restart_router(TestRouter& router) { restart_router(router, *trust_store_); }
+
+void RouterNetworkTest::restart_router(TestRouter& router, const TrustStore& trust_store) {
   if (router.router) network.stop_node(router.host);
   router.router.reset();
   const auto wrap_source = router.options.faces.wrap_source;
   router.options.faces = make_face_options(Role::kRouter);
   router.options.faces.wrap_source = wrap_source;
-  router.router = Router::create(router.options, *trust_store_).value();
+  router.router = Router::create(router.options, trust_store).value();
   std::vector<SocketAddress> peers(router.links.size());
   std::ranges::transform(router.links, peers.begin(),
                          [&](testbed::LinkId link) { return network.get_uplink_path(link).remote; });

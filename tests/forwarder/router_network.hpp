@@ -94,6 +94,10 @@ class RouterNetworkTest : public testing::Test {
   /// Runs the network until the probe is connected and the routes have converged.
   ProbeNode& add_probe(const TestRouter& router, Role role = Role::kClient);
   void restart_router(TestRouter& router);
+  void restart_router(TestRouter& router, const TrustStore& trust_store);
+
+  /// Returns a trust store that limits the publisher's key to `name_prefix`.
+  [[nodiscard]] TrustStore make_trust_store(const std::string& name_prefix) const;
 
   /// Runs until every client has a result, and expects that each has received the correct bytes.
   void complete_fetches(Duration timeout = 60s);

@@ -1,0 +1,36 @@
+// Decides which contents a router must stop serving and erase (journal/revocation.md).
+#pragma once
+
+#include "forwarder/disk_cache.hpp"
+#include "routing/routing_agent.hpp"
+
+namespace rankcast {
+
+class RevocationTracker {
+ public:
+  /// `disk_cache` is nullptr if the router has none.
+  RevocationTracker(RoutingAgent& routing, ContentStore& store, DiskCache* disk_cache)
+      : routing_(&routing), store_(&store), disk_cache_(disk_cache) {}
+
+  void add_revoked_content(const ContentId& content_id) { revoked_contents_.insert(content_id); }
+
+  /// Schedules a comparison of the caches with the catalog. It finds the contents that were revoked while the
+  /// router was down. Call it when the catalog or the routes have changed.
+  void schedule_scan(TimePoint now) { scan_time_ = std::max(now, earliest_scan_time_); }
+
+  /// Removes the revoked contents from both cache tiers, and returns them.
+  ContentSet erase_revoked_contents(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const { return scan_time_; }
+
+ private:
+  void scan_caches(TimePoint now);
+
+  RoutingAgent* routing_;
+  ContentStore* store_;
+  DiskCache* disk_cache_;
+  ContentSet revoked_contents_;
+  TimePoint scan_time_ = kNoDeadline;
+  TimePoint earliest_scan_time_ = TimePoint::min();
+};
+
+}  // namespace rankcast
