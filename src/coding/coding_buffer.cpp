@@ -1,8 +1,10 @@
 #include "coding/coding_buffer.hpp"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <new>
 
@@ -28,10 +30,10 @@ class BlockPool {
  public:
   uint8_t* allocate_block() {
     const std::scoped_lock lock(mutex_);
-    if (resident_blocks_.empty() && nonresident_blocks_.empty()) {
-      map_slab();
-    }
-    auto& blocks = resident_blocks_.empty() ? nonresident_blocks_ : resident_blocks_;
+    auto& reusable_blocks = resident_blocks_.empty() ? returned_blocks_ : resident_blocks_;
+    auto& blocks = reusable_blocks.empty() ? unused_blocks_ : reusable_blocks;
+    if (blocks.empty()) map_slab();
+    if (&blocks == &returned_blocks_) count_returned_blocks(blocks.back(), -1);
     uint8_t* block = blocks.back();
     blocks.pop_back();
     return block;
@@ -43,10 +45,11 @@ class BlockPool {
       resident_blocks_.push_back(block);
       return;
     }
+    count_returned_blocks(block, 1);
     lock.unlock();
     madvise(block, kBlockBytes, MADV_DONTNEED);
     lock.lock();
-    nonresident_blocks_.push_back(block);
+    returned_blocks_.push_back(block);
   }
 
   void raise_resident_limit(size_t block_count) {
@@ -55,23 +58,41 @@ class BlockPool {
   }
 
  private:
+  struct Slab {
+    MutableByteSpan huge_pages;
+    int returned_block_count = 0;
+  };
+
+  /// A slab has no new huge pages while it has returned blocks, which the kernel would make resident again.
+  void count_returned_blocks(uint8_t* block, int increment) {
+    Slab& slab = std::prev(slabs_.upper_bound(block))->second;
+    if (slab.returned_block_count == 0)
+      madvise(slab.huge_pages.data(), slab.huge_pages.size(), MADV_NOHUGEPAGE);
+    slab.returned_block_count += increment;
+    if (slab.returned_block_count == 0)
+      madvise(slab.huge_pages.data(), slab.huge_pages.size(), MADV_HUGEPAGE);
+  }
+
   void map_slab() {
     void* mapping = mmap(nullptr, kSlabBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (mapping == MAP_FAILED) {
       throw std::bad_alloc();
     }
     auto* slab = static_cast<uint8_t*>(mapping);
-    const size_t huge_page_offset = slab_count_++ == 0 ? kSmallPageRegionBytes : 0;
-    madvise(slab + huge_page_offset, kSlabBytes - huge_page_offset, MADV_HUGEPAGE);
+    const MutableByteSpan huge_pages =
+        MutableByteSpan(slab, kSlabBytes).subspan(slabs_.empty() ? kSmallPageRegionBytes : 0);
+    madvise(huge_pages.data(), huge_pages.size(), MADV_HUGEPAGE);
+    slabs_[slab].huge_pages = huge_pages;
     for (size_t index = kBlocksPerSlab; index-- > 0;) {
-      nonresident_blocks_.push_back(slab + (index * kBlockBytes));
+      unused_blocks_.push_back(slab + (index * kBlockBytes));
     }
   }
 
   std::mutex mutex_;
   std::vector<uint8_t*> resident_blocks_;
-  std::vector<uint8_t*> nonresident_blocks_;
-  size_t slab_count_ = 0;
+  std::vector<uint8_t*> returned_blocks_;  ///< Their pages were returned to the kernel.
+  std::vector<uint8_t*> unused_blocks_;
+  std::map<uint8_t*, Slab> slabs_;
   size_t max_resident_free_blocks_ = kMaxResidentFreeBlocks;
 };
 
@@ -82,6 +103,20 @@ BlockPool& get_block_pool() {
 }
 
 std::atomic<size_t> live_buffer_bytes = 0;
+
+std::atomic<bool> is_heap_trimming_enabled = false;
+
+void trim_heap_after_release(size_t size_bytes) {
+  constexpr size_t kMinTrimBytes = size_t{8} << 20;
+  constexpr size_t kLiveBytesPerTrimByte = 32;
+  static std::atomic<size_t> released_bytes = 0;
+  if (!is_heap_trimming_enabled) return;
+  if ((released_bytes += size_bytes) <
+      std::max(kMinTrimBytes, get_live_buffer_bytes() / kLiveBytesPerTrimByte))
+    return;
+  released_bytes = 0;
+  malloc_trim(0);
+}
 
 uint8_t* allocate_bytes(size_t size_bytes) {
   return size_bytes == kGenerationBytes ? get_block_pool().allocate_block()
@@ -100,6 +135,7 @@ void CodingBuffer::Deleter::operator()(uint8_t* bytes) const {
     get_block_pool().release_block(bytes);
   } else {
     delete[] bytes;
+    trim_heap_after_release(size_bytes);
   }
 }
 
@@ -111,6 +147,8 @@ void reserve_coding_buffers(size_t size_bytes) {
     std::ranges::fill(buffer.get_bytes(), 0);
   }
 }
+
+void enable_heap_trimming() { is_heap_trimming_enabled = true; }
 
 size_t get_live_buffer_bytes() { return live_buffer_bytes.load(std::memory_order_relaxed); }
 

@@ -32,6 +32,11 @@ class CodingBuffer {
 /// faults, which can take 10 ms per huge page in a virtual machine, to the start of a process.
 void reserve_coding_buffers(size_t size_bytes);
 
+/// Returns the memory of freed short buffers to the kernel from now on. They are on the heap, which the pool
+/// cannot use, so a cache that moves from short to whole generations would otherwise hold both
+/// (journal/router-memory.md). It trims the whole heap, so only the daemons turn it on.
+void enable_heap_trimming();
+
 /// Returns the total size of the buffers of all generations, partial generations and decoders in the process.
 size_t get_live_buffer_bytes();
 

@@ -1,6 +1,7 @@
 #include "coding/coding_buffer.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <thread>
 
@@ -19,6 +20,29 @@ TEST(CodingBufferTest, CountsLiveBytes) {
     EXPECT_EQ(get_live_buffer_bytes(), initial_bytes + kGenerationBytes + 100);
   }
   EXPECT_EQ(get_live_buffer_bytes(), initial_bytes);
+}
+
+bool is_resident(uint8_t* address) {
+  uint8_t flags = 0;
+  return mincore(address - (std::bit_cast<uintptr_t>(address) % getpagesize()), 1, &flags) == 0 &&
+         (flags & 1) != 0;
+}
+
+TEST(CodingBufferTest, FreedShortBuffersLeaveTheResidentSet) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer replaces the heap";
+#endif
+  enable_heap_trimming();
+  std::vector<CodingBuffer> buffers;
+  std::vector<uint8_t*> addresses;
+  for (int index = 0; index < 1000; ++index) {
+    const MutableByteSpan bytes = buffers.emplace_back(65'536).get_bytes();
+    std::ranges::fill(bytes, 1);
+    addresses.push_back(&bytes[bytes.size() / 2]);
+  }
+  // The last buffer keeps the top of the heap in use.
+  for (CodingBuffer& buffer : std::span(buffers).first(999)) buffer = {};
+  EXPECT_LE(std::ranges::count_if(addresses, is_resident), 129);
 }
 
 void check_exclusive_ownership(uint8_t fill_value) {
