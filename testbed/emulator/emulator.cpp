@@ -22,10 +22,15 @@ Emulator::Emulator(EmulatorOptions options)
           workers_[(index + origin_index) % workers_.size()].add_publisher_link(origin_index));
     }
   }
-  for (Worker& worker : workers_)
-    threads_.push_back(
-        std::async(std::launch::async, &Reactor::run_loop, &worker.get_reactor(), stop_source_.get_token()));
-  reserve_memory();
+  try {
+    for (Worker& worker : workers_)
+      threads_.push_back(std::async(std::launch::async, &Reactor::run_loop, &worker.get_reactor(),
+                                    stop_source_.get_token()));
+    reserve_memory();
+  } catch (const std::exception&) {
+    stop_source_.request_stop();  // The destructor of `threads_` waits for them.
+    throw;
+  }
 }
 
 void Emulator::reserve_memory() {

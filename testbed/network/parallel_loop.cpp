@@ -3,14 +3,20 @@
 namespace rankcast::testbed {
 
 ParallelLoop::ParallelLoop(size_t thread_count) : barrier_(static_cast<ptrdiff_t>(thread_count)) {
-  for (size_t thread_index = 1; thread_index < thread_count; ++thread_index) {
-    threads_.emplace_back([this, thread_index] {
-      while (true) {
-        barrier_.arrive_and_wait();
-        if (body_ == nullptr) return;
-        run_remaining_iterations(thread_index);
-      }
-    });
+  try {
+    for (size_t thread_index = 1; thread_index < thread_count; ++thread_index) {
+      threads_.emplace_back([this, thread_index] {
+        while (true) {
+          barrier_.arrive_and_wait();
+          if (body_ == nullptr) return;
+          run_remaining_iterations(thread_index);
+        }
+      });
+    }
+  } catch (const std::system_error&) {
+    // The started threads end once the barrier opens.
+    std::ignore = barrier_.arrive(static_cast<ptrdiff_t>(thread_count - threads_.size()));
+    throw;
   }
 }
 

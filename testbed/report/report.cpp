@@ -15,8 +15,9 @@ Result<> check_writable(const std::filesystem::path& path) {
   if (path.empty()) return {};
   if (std::filesystem::is_directory(path))
     return make_error(ErrorCode::kInvalidArgument, "cannot write {}: it is a directory", path.string());
+  std::error_code error;  // Without a working directory, `checked_path` is empty and access() fails.
   const auto checked_path =
-      std::filesystem::exists(path) ? path : std::filesystem::absolute(path).parent_path();
+      std::filesystem::exists(path) ? path : std::filesystem::absolute(path, error).parent_path();
   if (::access(checked_path.c_str(), W_OK) == 0) return {};
   return make_error(ErrorCode::kInvalidArgument, "cannot write {}: {}", path.string(), describe_errno());
 }
