@@ -1,6 +1,9 @@
 #include "io/system.hpp"
 
+#include <sys/auxv.h>
 #include <unistd.h>
+
+#include <bit>
 
 #include "base/serialization.hpp"
 #include "io/file_descriptor.hpp"
@@ -19,6 +22,10 @@ Duration get_thread_cpu_time() {
   timespec time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::filesystem::path get_program_path() {
+  return std::filesystem::canonical(std::bit_cast<const char*>(::getauxval(AT_EXECFN)));
 }
 
 }  // namespace rankcast

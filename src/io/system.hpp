@@ -1,5 +1,7 @@
-// The clocks and the random source of the operating system.
+// The clocks, the random source and the program path from the operating system.
 #pragma once
+
+#include <filesystem>
 
 #include "base/digest.hpp"
 #include "base/identifiers.hpp"
@@ -16,5 +18,8 @@ NodeId generate_node_id();
 
 /// Returns the user and system CPU time of the calling thread.
 Duration get_thread_cpu_time();
+
+/// Returns the absolute path of the running program. It needs no /proc.
+std::filesystem::path get_program_path();
 
 }  // namespace rankcast

@@ -10,9 +10,11 @@ class TemporaryDirectory {
  public:
   /// Throws std::system_error if the directory cannot be created.
   explicit TemporaryDirectory(const std::string& name_prefix = "rankcast") {
-    std::string path = std::filesystem::temp_directory_path() / (name_prefix + "-XXXXXX");
+    std::error_code error;
+    std::string path = std::filesystem::temp_directory_path(error) / (name_prefix + "-XXXXXX");
+    if (error) throw std::system_error(error, "cannot use the temporary directory (TMPDIR)");
     if (::mkdtemp(path.data()) == nullptr)
-      throw std::system_error(errno, std::generic_category(), "cannot create " + path);
+      throw std::system_error(errno, std::generic_category(), "cannot create " + path + " (TMPDIR)");
     path_ = path;
   }
 

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "io/exception_text.hpp"
 #include "library/exception.hpp"
 #include "library/fetch_session.hpp"
 #include "library/path_syntax.hpp"
@@ -70,7 +71,7 @@ class Fetch::Implementation {
     } catch (const std::system_error& error) {
       outcome = {Status::kOtherError, describe_system_error(error)};
     } catch (const std::exception& error) {
-      outcome = {Status::kOtherError, error.what()};
+      outcome = {Status::kOtherError, describe_exception(error)};
     }
     // Whoever sees the outcome may start another fetch with the same output.
     session_.reset();
