@@ -1,6 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(rankcast-testbed ${sources})
-target_compile_definitions(rankcast-testbed PRIVATE RANKCAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(
   rankcast-testbed
   PRIVATE CLI11::CLI11

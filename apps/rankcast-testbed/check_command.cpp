@@ -47,7 +47,7 @@ void add_seed_result(uint64_t seed, const SeedResult& result, CheckTotals& total
   }
   if (!result.violations.empty()) ++totals.failed_seed_count;
   if (++totals.seed_count % kSeedsPerProgressLine == 0) {
-    fmt::print(stderr, "{} seeds checked, {} failed\n", totals.seed_count, totals.failed_seed_count);
+    std::cerr << fmt::format("{} seeds checked, {} failed\n", totals.seed_count, totals.failed_seed_count);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "apps/rankcast-testbed/commands.hpp"
 
+#include "cli/command_error.hpp"
+
 namespace rankcast::testbed {
 
 void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments) {
@@ -15,10 +17,6 @@ void add_report_options(CLI::App& command, ReportOptions& reports) {
   command.add_option("--html", reports.html_path, "Write a self-contained HTML report")->type_name("FILE");
 }
 
-int convert_to_exit_code(const Result<int>& result) {
-  if (result) return *result;
-  fmt::print(stderr, "error: {}\n", result.error().message);
-  return static_cast<int>(result.error().code);
-}
+int convert_to_exit_code(const Result<int>& result) { return get_or_throw(result); }
 
 }  // namespace rankcast::testbed

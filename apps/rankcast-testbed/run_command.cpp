@@ -3,6 +3,7 @@
 #include "cli/output.hpp"
 #include "io/address_resolution.hpp"
 #include "io/posix_file_system.hpp"
+#include "io/system.hpp"
 #include "testbed/harness/harness.hpp"
 #include "testbed/harness/run_context.hpp"
 #include "testbed/harness/shard_files.hpp"
@@ -43,7 +44,7 @@ Result<ShardOptions> make_shard_options(const RunArguments& arguments) {
 
 Result<RunOptions> make_run_options(const RunArguments& arguments, const Scenario& scenario) {
   RunOptions options = arguments.options;
-  options.testbed_path = std::filesystem::read_symlink("/proc/self/exe");
+  options.testbed_path = get_program_path();
   if (options.rankcast_path.empty()) options.rankcast_path = options.testbed_path.parent_path() / "rankcast";
   options.thread_count =
       arguments.thread_count.value_or(choose_emulator_thread_count(scenario, count_available_cores()));
@@ -88,7 +89,7 @@ Result<int> run_on_processes(const RunArguments& arguments) {
                                std::move(record)},
                               arguments.scenario.reports.json_path);
   } catch (const InterruptedError& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    std::cerr << "error: " << error.what() << '\n';
     return kSignalExitCodeBase + error.get_signal_number();
   }
 }

@@ -1,7 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(rankcast_program ${sources})
 set_target_properties(rankcast_program PROPERTIES OUTPUT_NAME rankcast)
-target_compile_definitions(rankcast_program PRIVATE RANKCAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(
   rankcast_program
   PRIVATE CLI11::CLI11

@@ -118,20 +118,20 @@ void run_verify(const CatalogArguments& arguments) {
   const uint64_t file_size_bytes = get_or_throw(file->get_status()).size_bytes;
   const Digest file_hash = hash_file(*file, file_size_bytes);
   const bool matches = file_hash == manifest.content_hash;
-  if (arguments.prints_json) {
-    nlohmann::json result = describe_manifest(manifest);
-    result.update(
-        {{"matches", matches}, {"file_sha256", format_hex(file_hash)}, {"file_size_bytes", file_size_bytes}});
-    print_json(result);
-  } else if (matches) {
-    print_line(fmt::format("{} matches {}", arguments.file_path, manifest.name));
+  const auto result = std::make_shared<nlohmann::json>(describe_manifest(manifest));
+  result->update(
+      {{"matches", matches}, {"file_sha256", format_hex(file_hash)}, {"file_size_bytes", file_size_bytes}});
+  if (matches) {
+    print_line(arguments.prints_json ? format_json(*result)
+                                     : fmt::format("{} matches {}", arguments.file_path, manifest.name));
+    return;
   }
-  if (matches) return;
   throw CommandError(
       {ErrorCode::kConflict,
        fmt::format("{} differs from {}\n  file:      {} bytes, SHA-256 {}\n  published: {} bytes, SHA-256 {}",
                    arguments.file_path, manifest.name, file_size_bytes, format_hex(file_hash),
-                   manifest.size_bytes, format_hex(manifest.content_hash))});
+                   manifest.size_bytes, format_hex(manifest.content_hash))},
+      result);
 }
 
 void add_query_options(CLI::App& command, CatalogArguments& arguments) {

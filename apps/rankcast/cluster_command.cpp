@@ -10,6 +10,7 @@
 #include "io/child_process.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/signal_receiver.hpp"
+#include "io/system.hpp"
 #include "io/temporary_directory.hpp"
 
 namespace rankcast {
@@ -152,7 +153,7 @@ class Cluster {
 
   Path directory_;
   Path sample_path_ = directory_ / "sample.bin";
-  std::string program_path_ = std::filesystem::read_symlink("/proc/self/exe");
+  std::string program_path_ = get_program_path();
   std::vector<ClusterNode> nodes_;
 };
 

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
-#include <stdexcept>
 
 #include "base/address.hpp"
 #include "base/result.hpp"
 #include "base/time.hpp"
+#include "cli/command_error.hpp"
 
 namespace rankcast {
 
@@ -24,22 +24,6 @@ void add_router_command(CLI::App& app);
 void add_prefetch_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
-
-/// main() prints "error: MESSAGE" to stderr and exits with the error's code.
-class CommandError : public std::runtime_error {
- public:
-  explicit CommandError(const Error& error) : std::runtime_error(error.message), code_(error.code) {}
-  [[nodiscard]] ErrorCode get_code() const { return code_; }
-
- private:
-  ErrorCode code_;
-};
-
-template <class Value>
-Value get_or_throw(Result<Value> result) {
-  if (!result) throw CommandError(result.error());
-  if constexpr (!std::is_void_v<Value>) return std::move(*result);
-}
 
 /// Adds an option that is repeated for each value, so that it never consumes a positional argument.
 CLI::Option* add_repeated_option(CLI::App& command, const std::string& name, std::vector<std::string>& values,

@@ -149,7 +149,6 @@ void print_summary(const std::string& name, const std::filesystem::path& output_
 }
 
 void run_fetch(const FetchArguments& arguments) {
-  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit becomes a write error, like a full disk.
   const std::string name = get_or_throw(parse_content_reference(arguments.name)).name;
   try {
     const client::Options options = make_options(arguments, name);

@@ -44,7 +44,7 @@ void run_unpublish(const UnpublishArguments& arguments) {
   }
 }
 
-void print_purge_json(const PurgeArguments& arguments, const OriginSessions& sessions) {
+nlohmann::json describe_purge(const PurgeArguments& arguments, const OriginSessions& sessions) {
   nlohmann::json origins = describe_origins(sessions.get_statuses());
   for (size_t index = 0; index < origins.size(); ++index) {
     const PurgeReport& report = sessions.get_sessions()[index].replies.purge_report;
@@ -57,7 +57,7 @@ void print_purge_json(const PurgeArguments& arguments, const OriginSessions& ses
     origins[index].update(
         {{"upload_count", report.upload_count}, {"size_bytes", report.size_bytes}, {"uploads", uploads}});
   }
-  print_json({{"dry_run", arguments.is_dry_run}, {"origins", origins}});
+  return {{"dry_run", arguments.is_dry_run}, {"origins", origins}};
 }
 
 void print_purge_text(const PurgeArguments& arguments, const OriginSessions& sessions) {
@@ -77,8 +77,10 @@ void print_purge_text(const PurgeArguments& arguments, const OriginSessions& ses
 void run_purge(const PurgeArguments& arguments) {
   const auto node = run_removal(
       arguments, PurgeRequest{get_or_throw(parse_name_prefix(arguments.name_prefix)), arguments.is_dry_run});
-  (arguments.prints_json ? print_purge_json : print_purge_text)(arguments, node->get_origins());
-  get_or_throw(*node->get_result());
+  const auto report = std::make_shared<nlohmann::json>(describe_purge(arguments, node->get_origins()));
+  if (!arguments.prints_json) print_purge_text(arguments, node->get_origins());
+  if (const Result<>& result = *node->get_result(); !result) throw CommandError(result.error(), report);
+  if (arguments.prints_json) print_json(*report);
 }
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.hpp"
@@ -29,9 +28,7 @@ Result<nlohmann::json> request_first_status(const std::vector<SocketAddress>& ad
 
 void run_status(const StatusArguments& arguments) {
   const std::vector<SocketAddress> addresses = get_or_throw(resolve_addresses(arguments.admin_address));
-  const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
   const nlohmann::json status = get_or_throw(request_first_status(addresses, arguments.timeout));
-  std::signal(SIGPIPE, previous_handler);
   print_line(arguments.prints_json ? format_json(status) : format_status(status));
 }
 

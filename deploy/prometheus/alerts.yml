@@ -14,6 +14,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The daemon does not answer scrapes."}
+      - alert: RankcastCannotServe
+        expr: rankcast_service_error == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The node cannot serve ({{ $labels.reason }}); /healthz has the details."}
       - alert: RankcastNoRoute
         expr: rankcast_routing_reachable_origins == 0
         for: 1m

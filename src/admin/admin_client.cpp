@@ -13,7 +13,7 @@ constexpr ssize_t kMaxResponseBytes = ssize_t{64} << 20;
 constexpr int kMaxNestingDepth = 16;
 
 struct Exchange {
-  LibeventHandle<event_base> base = adopt_libevent_object(event_base_new(), event_base_free);
+  LibeventHandle<event_base> base = create_event_base();
   int status_code = 0;  ///< 0 without a response.
   std::string body;
 };

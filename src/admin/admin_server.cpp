@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/connection_limiter.hpp"
 #include "admin/libevent_handles.hpp"
 #include "admin/prometheus_format.hpp"
 #include "cli/output.hpp"
@@ -39,10 +40,11 @@ Response route_request(AdminSource& source, evhttp_cmd_type method, std::string_
                          "text/plain; version=0.0.4; charset=utf-8");
   }
   if (path == "/status") return make_response(source.get_status().map(format_json), "application/json");
-  if (path == "/healthz") {
-    return make_response(source.check_health().map([] { return std::string("ok\n"); }), kPlainTextType);
+  if (path == "/healthz" || path == "/livez") {
+    const Result<> result = path == "/livez" ? source.check_liveness() : source.check_health();
+    return make_response(result.map([] { return std::string("ok\n"); }), kPlainTextType);
   }
-  return {.status_code = HTTP_NOTFOUND, .body = "expected /metrics, /status or /healthz\n"};
+  return {.status_code = HTTP_NOTFOUND, .body = "expected /metrics, /status, /healthz or /livez\n"};
 }
 
 void handle_request(evhttp_request* request, void* source) {
@@ -65,11 +67,12 @@ void handle_stop_event(evutil_socket_t /*descriptor*/, short /*events*/, void* b
 }  // namespace
 
 struct AdminServer::State {
-  LibeventHandle<event_base> base = adopt_libevent_object(event_base_new(), event_base_free);
+  LibeventHandle<event_base> base = create_event_base();
   LibeventHandle<evhttp> http = adopt_libevent_object(evhttp_new(base.get()), evhttp_free);
   FileDescriptor stop_descriptor = adopt_descriptor(::eventfd(0, EFD_CLOEXEC), "eventfd");
   LibeventHandle<event> stop_event = adopt_libevent_object(
       event_new(base.get(), stop_descriptor.get(), EV_READ, handle_stop_event, base.get()), event_free);
+  std::unique_ptr<ConnectionLimiter> limiter;
   std::jthread thread;
 };
 
@@ -79,14 +82,14 @@ Result<std::unique_ptr<AdminServer>> AdminServer::start_server(const SocketAddre
   NativeAddress native = to_native_address(address);
   evconnlistener* listener = evconnlistener_new_bind(
       state->base.get(), nullptr, nullptr, LEV_OPT_CLOSE_ON_FREE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_REUSEABLE,
-      -1, native.get(), static_cast<int>(native.size_bytes));
+      SOMAXCONN, native.get(), static_cast<int>(native.size_bytes));
   if (listener == nullptr) {
-    const ErrorCode code = errno == EADDRNOTAVAIL ? ErrorCode::kInvalidArgument : ErrorCode::kIo;
-    return make_error(code, "cannot bind the admin endpoint to {}: {}", address.to_string(),
+    return make_error(ErrorCode::kIo, "cannot bind the admin endpoint to {}: {}", address.to_string(),
                       describe_errno());
   }
   evhttp* http = state->http.get();
   evhttp_bind_listener(http, listener);
+  state->limiter = std::make_unique<ConnectionLimiter>(*http, *listener);
   evhttp_set_timeout(http, kIdleTimeoutSeconds);
   evhttp_set_max_headers_size(http, kMaxRequestPartBytes);
   evhttp_set_max_body_size(http, kMaxRequestPartBytes);
@@ -98,7 +101,10 @@ Result<std::unique_ptr<AdminServer>> AdminServer::start_server(const SocketAddre
 
 AdminServer::AdminServer(std::unique_ptr<State> state, const SocketAddress& address)
     : state_(std::move(state)), address_(address) {
-  state_->thread = std::jthread(event_base_dispatch, state_->base.get());
+  state_->thread = std::jthread([base = state_->base.get(), limiter = state_->limiter.get()] {
+    while (event_base_loop(base, EVLOOP_ONCE) == 0 && event_base_got_break(base) == 0)
+      limiter->enforce_limit();
+  });
 }
 
 AdminServer::~AdminServer() { ::eventfd_write(state_->stop_descriptor.get(), 1); }

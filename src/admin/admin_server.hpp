@@ -1,5 +1,5 @@
-// The HTTP endpoint of a daemon: /metrics, /status and /healthz. It has its own thread. No request changes
-// state, so none is authenticated.
+// The HTTP endpoint of a daemon: /metrics, /status, /healthz and /livez. It has its own thread. No request
+// changes state, so none is authenticated.
 #pragma once
 
 #include <memory>
@@ -18,6 +18,11 @@ class AdminSource {
 
   virtual Result<MetricList> collect_metrics() = 0;
   virtual Result<nlohmann::json> get_status() = 0;
+
+  /// Fails if the process is stuck, so that a restart can help.
+  virtual Result<> check_liveness() = 0;
+
+  /// Also fails if the process runs but cannot serve.
   virtual Result<> check_health() = 0;
 };
 

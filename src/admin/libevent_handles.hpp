@@ -4,9 +4,12 @@
 #include <event2/buffer.h>
 #include <event2/event.h>
 #include <event2/http.h>
+#include <sys/eventfd.h>
 
+#include <array>
 #include <memory>
-#include <stdexcept>
+
+#include "io/file_descriptor.hpp"
 
 namespace rankcast {
 
@@ -16,8 +19,17 @@ using LibeventHandle = std::unique_ptr<Object, void (*)(Object*)>;
 /// Throws if `object` is null, which means that memory or file descriptors are exhausted.
 template <class Object>
 LibeventHandle<Object> adopt_libevent_object(Object* object, void (*free_object)(Object*)) {
-  if (object == nullptr) throw std::runtime_error("cannot allocate a libevent object");
+  if (object == nullptr)
+    throw std::system_error(errno, std::generic_category(), "cannot create an HTTP endpoint");
   return {object, free_object};
+}
+
+/// Throws unless descriptors are free for the base and one socket, because libevent would exit the process.
+inline LibeventHandle<event_base> create_event_base() {
+  for (std::array<FileDescriptor, 4> descriptors; FileDescriptor & descriptor : descriptors) {
+    descriptor = adopt_descriptor(::eventfd(0, EFD_CLOEXEC), "eventfd");
+  }
+  return adopt_libevent_object(event_base_new(), event_base_free);
 }
 
 }  // namespace rankcast

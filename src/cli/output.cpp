@@ -6,13 +6,17 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cli/command_error.hpp"
+#include "io/file_descriptor.hpp"
+
 namespace rankcast {
 
-void print_line(std::string_view text) {
-  fmt::print("{}\n", text);
-  if (std::fflush(stdout) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
+Result<> write_stdout(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) return {};
+  return make_error(ErrorCode::kIo, "cannot write to stdout: {}", describe_errno());
 }
+
+void print_line(std::string_view text) { get_or_throw(write_stdout(fmt::format("{}\n", text))); }
 
 std::string format_json(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

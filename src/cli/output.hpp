@@ -5,9 +5,14 @@
 #include <string>
 #include <vector>
 
+#include "base/result.hpp"
+
 namespace rankcast {
 
-/// Prints `text` and a newline to stdout, and flushes it. Throws std::system_error if the write fails.
+/// Writes `text` to stdout, and flushes it.
+Result<> write_stdout(std::string_view text);
+
+/// Writes `text` and a newline. Throws CommandError if the write fails.
 void print_line(std::string_view text);
 
 /// Returns `value` as one line. Invalid UTF-8 is replaced.

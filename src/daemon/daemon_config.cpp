@@ -44,7 +44,9 @@ class SettingsReader {
     for (const SettingValue& value : settings_->at(key)) {
       if (!result_) return;
       if (const Result<> result = visitor(value); !result) {
-        result_ = make_error(ErrorCode::kInvalidArgument, "{}: {}", value.location, result.error().message);
+        const bool is_temporary = result.error().code == ErrorCode::kUnavailable;
+        result_ = make_error(is_temporary ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{}: {}",
+                             value.location, result.error().message);
       }
     }
   }

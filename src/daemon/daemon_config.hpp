@@ -27,8 +27,8 @@ struct DaemonConfig {
   OriginOptions origin;
 };
 
-/// Reads the configuration file and the key files. Errors are kInvalidArgument, and name the option, or the
-/// file, line and key.
+/// Reads the configuration file and the key files. Errors name the option, or the file, line and key.
+/// A failed DNS lookup is kUnavailable, and all others are kInvalidArgument.
 Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& arguments);
 
 /// Returns the keys whose values differ and take effect only after a restart.

@@ -1,5 +1,6 @@
 #include "daemon/daemon_runner.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -8,6 +9,7 @@
 #include "admin/process_metrics.hpp"
 #include "cli/key_files.hpp"
 #include "cli/output.hpp"
+#include "coding/coding_buffer.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "daemon/worker_group.hpp"
 #include "io/posix_file_system.hpp"
@@ -48,6 +50,7 @@ class Daemon final : private AdminSource {
          .faces = make_face_options(role_, initial_config_.network_key),
          .file_system = file_system_,
          .executor = executor_,
+         .loop = workers_.get_loop(0),
          .wake_worker = [this](size_t worker_index) { workers_.get_loop(worker_index).wake_node(); }});
     RANKCAST_RETURN_IF_ERROR(service);
     service_ = std::move(*service);
@@ -63,7 +66,8 @@ class Daemon final : private AdminSource {
     workers_.start_threads([this](size_t worker_index) -> Node& { return service_->get_node(worker_index); });
     spdlog::info("rankcast {} {} started on {}", RANKCAST_VERSION, to_string(role_),
                  listen_address_.to_string());
-    print_line(announcement);
+    if (const Result<> result = write_stdout(announcement + "\n"); !result)
+      spdlog::warn(result.error().message);
     return {};
   }
 
@@ -106,6 +110,13 @@ class Daemon final : private AdminSource {
     total.add_gauge("rankcast_config_last_reload_successful",
                     "0 if the last SIGHUP found an invalid configuration.",
                     is_last_reload_successful_ ? 1 : 0);
+    const auto errors = list_service_errors();
+    RANKCAST_RETURN_IF_ERROR(errors);
+    total.add_gauge("rankcast_can_serve", "0 while the node has a service error.", errors->empty() ? 1 : 0);
+    for (const ServiceError& error : *errors) {
+      total.add_gauge("rankcast_service_error", "1 for each reason why the node cannot serve.", 1,
+                      {{"reason", error.reason}});
+    }
     collect_process_metrics(total);
     return total;
   }
@@ -124,14 +135,34 @@ class Daemon final : private AdminSource {
   Result<nlohmann::json> get_status() override {
     Result<nlohmann::json> status = workers_.query_worker(0, [this] { return service_->get_status(); });
     RANKCAST_RETURN_IF_ERROR(status);
+    const auto errors = list_service_errors();
+    RANKCAST_RETURN_IF_ERROR(errors);
+    nlohmann::json error_rows = nlohmann::json::array();
+    for (const ServiceError& error : *errors)
+      error_rows.push_back({{"reason", error.reason}, {"message", error.message}});
     status->update({{"role", to_string(role_)},
+                    {"can_serve", errors->empty()},
+                    {"service_errors", error_rows},
                     {"version", RANKCAST_VERSION},
                     {"listen", listen_address_.to_string()},
                     {"uptime_s", to_seconds(get_current_time() - start_time_)}});
     return status;
   }
 
+  Result<std::vector<ServiceError>> list_service_errors() {
+    return workers_.query_worker(0, [this] { return service_->list_service_errors(); });
+  }
+
   Result<> check_health() override {
+    const auto errors = check_liveness().and_then([this] { return list_service_errors(); });
+    RANKCAST_RETURN_IF_ERROR(errors);
+    if (errors->empty()) return {};
+    std::vector<std::string> lines;
+    for (const ServiceError& error : *errors) lines.push_back(error.reason + ": " + error.message);
+    return make_error(ErrorCode::kUnavailable, "{}", fmt::join(lines, "\n"));
+  }
+
+  Result<> check_liveness() override {
     for (size_t index = 0; index < workers_.get_worker_count(); ++index) {
       RANKCAST_RETURN_IF_ERROR(workers_.query_worker(index, [] { return true; }));
     }
@@ -156,7 +187,7 @@ class Daemon final : private AdminSource {
 
 Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFactory& create_service) {
   const SignalReceiver signals{SIGTERM, SIGINT, SIGHUP};
-  ignore_write_signals();
+  enable_heap_trimming();
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
   const Result<DaemonConfig> config = load_daemon_config(role, arguments);
   RANKCAST_RETURN_IF_ERROR(config);
@@ -165,7 +196,8 @@ Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFa
   const size_t worker_count = role == Role::kRouter ? config->router.worker_count : 1;
   Result<std::vector<UdpSocket>> sockets =
       UdpSocket::open_group(config->socket, worker_count, kSteeringByteOffset);
-  RANKCAST_RETURN_IF_ERROR(sockets);
+  // An address can be assigned later, and systemd does not restart a daemon after kInvalidArgument.
+  if (!sockets) return make_error(ErrorCode::kIo, "{}", sockets.error().message);
   if (const auto warning = sockets->front().check_buffer_size(config->socket.buffer_bytes))
     spdlog::warn(*warning);
 

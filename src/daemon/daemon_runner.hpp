@@ -6,6 +6,8 @@
 #include "base/metric.hpp"
 #include "base/node.hpp"
 #include "daemon/daemon_config.hpp"
+#include "io/event_loop.hpp"
+#include "routing/service_error.hpp"
 
 namespace rankcast {
 
@@ -23,6 +25,7 @@ class DaemonService {
   virtual void set_peers(const std::vector<SocketAddress>& peers) = 0;
   virtual void set_trust_store(const TrustStore& trust_store) = 0;
   virtual nlohmann::json get_status() = 0;
+  virtual std::vector<ServiceError> list_service_errors() = 0;
 };
 
 /// The resources of a service. The references are valid for its lifetime.
@@ -32,6 +35,7 @@ struct DaemonContext {
   FaceTableOptions faces;
   FileSystem& file_system;
   Executor& executor;  ///< Runs its completions on worker 0.
+  EventLoop& loop;     ///< That of worker 0.
   std::function<void(size_t worker_index)> wake_worker;
 };
 

@@ -20,6 +20,7 @@ class OriginService final : public DaemonService {
   void set_peers(const std::vector<SocketAddress>& peers) override { origin_->set_peers(peers); }
   void set_trust_store(const TrustStore& trust_store) override { origin_->set_trust_store(trust_store); }
   nlohmann::json get_status() override { return origin_->get_status(); }
+  std::vector<ServiceError> list_service_errors() override { return origin_->list_service_errors(); }
 
   void collect_metrics(size_t /*worker_index*/, MetricList& metrics) override {
     origin_->collect_metrics(metrics);

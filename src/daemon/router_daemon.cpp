@@ -1,16 +1,19 @@
 #include "daemon/router_daemon.hpp"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "cli/units.hpp"
 #include "daemon/daemon_runner.hpp"
+#include "daemon/memory_limits.hpp"
 #include "forwarder/router.hpp"
 
 namespace rankcast {
 namespace {
+
+constexpr Duration kMemoryLimitCheckInterval = 1s;
 
 class RouterService final : public DaemonService {
  public:
@@ -21,6 +24,7 @@ class RouterService final : public DaemonService {
   void set_peers(const std::vector<SocketAddress>& peers) override { router_->set_peers(peers); }
   void set_trust_store(const TrustStore& trust_store) override { router_->set_trust_store(trust_store); }
   nlohmann::json get_status() override { return router_->get_status(); }
+  std::vector<ServiceError> list_service_errors() override { return router_->list_service_errors(); }
 
   void collect_metrics(size_t worker_index, MetricList& metrics) override {
     router_->get_worker(worker_index).collect_metrics(metrics);
@@ -34,12 +38,35 @@ class RouterService final : public DaemonService {
   std::unique_ptr<Router> router_;
 };
 
-void check_cache_size(uint64_t cache_size_bytes) {
-  const auto memory_bytes = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  if (cache_size_bytes < memory_bytes) return;
-  spdlog::warn(
-      "--cache-size ({}) exceeds this machine's memory ({}); the router can be killed as its cache fills",
-      format_size(cache_size_bytes), format_size(memory_bytes));
+/// Returns the cache size that the current memory limits allow, and logs a change from `previous_bytes`.
+uint64_t update_cache_size(const RouterOptions& options, uint64_t previous_bytes) {
+  const MemoryLimits limits = read_memory_limits();
+  // Every further arena would reserve 64 MiB of address space.
+  if (limits.virtual_bytes != UINT64_MAX) ::mallopt(M_ARENA_MAX, 1);
+  const uint64_t size_bytes = fit_cache_size(options, limits);
+  if (size_bytes != previous_bytes) {
+    spdlog::warn(
+        "using {} of --cache-size ({}), because the machine, a cgroup or ulimit limits the memory to {}",
+        format_size(size_bytes), format_size(options.cache_size_bytes),
+        format_size(std::min(limits.resident_bytes, limits.virtual_bytes)));
+  }
+  return size_bytes;
+}
+
+/// The limits can change while the router runs, as with `systemctl set-property`.
+Result<std::unique_ptr<Router>> create_router_within_limits(const RouterOptions& options,
+                                                            const DaemonContext& context) {
+  RouterOptions fitted_options = options;
+  fitted_options.cache_size_bytes = update_cache_size(options, options.cache_size_bytes);
+  Result<std::unique_ptr<Router>> result = Router::create(fitted_options, context.config.trust_store);
+  RANKCAST_RETURN_IF_ERROR(result);
+  context.loop.add_periodic_task(
+      kMemoryLimitCheckInterval,
+      [options, router = result->get(), size_bytes = fitted_options.cache_size_bytes](TimePoint) mutable {
+        size_bytes = update_cache_size(options, size_bytes);
+        router->set_cache_size(size_bytes);
+      });
+  return result;
 }
 
 RouterOptions make_router_options(const DaemonContext& context) {
@@ -60,8 +87,7 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
   const auto create_service = [&](const DaemonContext& context) -> Result<std::unique_ptr<DaemonService>> {
     RouterOptions options = make_router_options(context);
     if (modify_options) modify_options(options);
-    check_cache_size(options.cache_size_bytes);
-    Result<std::unique_ptr<Router>> router = Router::create(options, context.config.trust_store);
+    Result<std::unique_ptr<Router>> router = create_router_within_limits(options, context);
     RANKCAST_RETURN_IF_ERROR(router);
     return std::make_unique<RouterService>(std::move(*router));
   };

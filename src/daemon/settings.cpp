@@ -90,7 +90,7 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
        "Public key of a trusted publisher, optionally limited to a name prefix (required)", kRepeated},
       {"network-key", "FILE", "Secret that routers, origins and publishers share (required)"},
       {"peer", "ADDRESS", "A neighboring router or origin; one side naming the other is enough", kRepeated},
-      {"admin", "ADDRESS", "TCP address that serves /metrics, /status and /healthz (default: off)"},
+      {"admin", "ADDRESS", "TCP address that serves /metrics, /status, /healthz and /livez (default: off)"},
       {"socket-buffer", "SIZE", "Kernel buffer of each UDP socket, per direction (default: 8MiB)"},
       {"log-level", "LEVEL", "debug, info, warning or error (default: info)"},
   };

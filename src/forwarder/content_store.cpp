@@ -28,6 +28,11 @@ MemoryBudget::Charge ContentStore::reserve_memory(uint64_t size_bytes) {
   return budget_.charge_bytes(size_bytes);
 }
 
+void ContentStore::set_capacity(uint64_t capacity_bytes) {
+  budget_.set_capacity(capacity_bytes);
+  reserve_memory(0);
+}
+
 GenerationPointer ContentStore::insert_generation(const GenerationKey& key, GenerationPointer generation) {
   MemoryBudget::Charge charge = budget_.charge_bytes(get_generation_footprint(generation->get_size()));
   GenerationPointer charged_generation = attach_charge(std::move(generation), std::move(charge));

@@ -27,6 +27,9 @@ class ContentStore {
   /// Evicts until `size_bytes` fit. Returns nullptr if the remaining memory is pinned or reserved.
   MemoryBudget::Charge reserve_memory(uint64_t size_bytes);
 
+  /// Evicts the generations that exceed the new capacity, unless they are pinned.
+  void set_capacity(uint64_t capacity_bytes);
+
   /// Returns the pointer to hand to faces. The caller has just released a reservation for the generation.
   GenerationPointer insert_generation(const GenerationKey& key, GenerationPointer generation);
   void remove_generation(const GenerationKey& key);

@@ -42,6 +42,9 @@ class DiskCache {
   /// Returns how many more writes may be queued. A slow disk loses writes instead of delaying consoles.
   [[nodiscard]] size_t get_free_write_count() const { return max_pending_writes_ - pending_writes_.size(); }
   [[nodiscard]] size_t get_slot_count() const { return slot_count_; }
+
+  /// Returns the least capacity of the memory tier, a quarter of which then holds the index.
+  [[nodiscard]] uint64_t get_min_cache_size() const { return 4 * index_charge_.get_deleter().size_bytes; }
   [[nodiscard]] nlohmann::json get_status() const;
   void collect_metrics(MetricList& metrics) const;
 

@@ -53,7 +53,7 @@ void Forwarder::collect_metrics(MetricList& metrics) const {
                       "Stalled entries that yielded memory to another content.", counters_.preemptions);
 
   const MemoryBudget& budget = store_->get_budget();
-  metrics.add_gauge("rankcast_cache_capacity_bytes", "The value of --cache-size.",
+  metrics.add_gauge("rankcast_cache_capacity_bytes", "--cache-size, or less under a memory limit.",
                     budget.get_capacity_bytes());
   metrics.add_gauge("rankcast_cache_used_bytes", "Memory of cached, pinned and pending generations.",
                     budget.get_used_bytes());

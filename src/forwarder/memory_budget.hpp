@@ -29,6 +29,7 @@ class MemoryBudget {
   }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] uint64_t get_capacity_bytes() const { return capacity_bytes_; }
+  void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
 
  private:
   uint64_t capacity_bytes_;

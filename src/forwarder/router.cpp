@@ -89,6 +89,15 @@ void Router::set_trust_store(const TrustStore& trust_store) {
   state_->forwarder->get_routing_agent().set_trust_store(trust_store);
 }
 
+void Router::set_cache_size(uint64_t size_bytes) {
+  const uint64_t min_size_bytes = state_->disk_cache ? state_->disk_cache->get_min_cache_size() : 0;
+  state_->store.set_capacity(std::max(size_bytes, min_size_bytes));
+}
+
+std::vector<ServiceError> Router::list_service_errors() const {
+  return state_->forwarder->get_routing_agent().list_service_errors();
+}
+
 nlohmann::json Router::get_status() const { return state_->forwarder->get_status(); }
 
 }  // namespace rankcast

@@ -8,6 +8,7 @@
 #include "base/metric.hpp"
 #include "base/node.hpp"
 #include "forwarder/router_options.hpp"
+#include "routing/service_error.hpp"
 
 namespace rankcast {
 
@@ -41,8 +42,12 @@ class Router {
   void set_peers(const std::vector<SocketAddress>& peers);
   void set_trust_store(const TrustStore& trust_store);
 
+  /// Changes the capacity of the memory cache, and evicts what no longer fits.
+  void set_cache_size(uint64_t size_bytes);
+
   /// Describes the faces, routes, PIT and cache of the whole router.
   [[nodiscard]] nlohmann::json get_status() const;
+  [[nodiscard]] std::vector<ServiceError> list_service_errors() const;
 
  private:
   struct State;

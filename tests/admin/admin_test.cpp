@@ -20,6 +20,7 @@ class ConstantSource final : public AdminSource {
 
   Result<MetricList> collect_metrics() override { return MetricList(); }
   Result<json> get_status() override { return status_; }
+  Result<> check_liveness() override { return {}; }
   Result<> check_health() override { return {}; }
 
  private:

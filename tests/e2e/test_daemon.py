@@ -61,6 +61,15 @@ def test_second_router_cannot_take_the_ports_of_the_first(network):
         assert result.stdout == ""
 
 
+@pytest.mark.parametrize("key", ["listen", "admin"])
+@pytest.mark.parametrize("address, expected_code", [("192.0.2.1:6363", 6), ("router.invalid:6363", 3)])
+def test_address_that_can_appear_later_is_not_a_configuration_error(network, key, address, expected_code):
+    config_path = write_router_config(network, **{"listen": "127.0.0.1:0", key: address})
+    result = run_command(*network.create_namespace().command_prefix, RANKCAST, "router", "--config",
+                         config_path, expected_code=expected_code)
+    assert address.partition(":")[0] in result.stderr
+
+
 def test_origin_can_list_itself_as_a_peer(network):
     origin, _ = network.start_origins()
     origin.terminate()

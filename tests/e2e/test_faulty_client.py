@@ -1,11 +1,10 @@
 """A greedy or broken client neither exhausts a router's memory nor starves other clients."""
 import contextlib
-import re
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from harness import Network, wait_until
+from harness.processes import has_sanitizer
 from second_client import Client, Session
 from second_client.faulty import BEHAVIORS, FaultyClient
 
@@ -31,16 +30,6 @@ def contents(origin_network):
     return origin_network.publish_content(REQUESTED_CONTENT_BYTES), origin_network.publish_content(10_000_000)
 
 
-def read_peak_memory_bytes(daemon):
-    status = Path(f"/proc/{daemon.popen.pid}/status").read_text()
-    return 1024 * int(re.search(r"VmHWM:\s+(\d+) kB", status)[1])
-
-
-def has_sanitizer(daemon):
-    """A sanitizer's shadow memory and quarantine make the resident size meaningless."""
-    return re.search(r"lib[at]san", Path(f"/proc/{daemon.popen.pid}/maps").read_text())
-
-
 @pytest.mark.parametrize("session_count, source_host, thread_count",
                          [(1, "127.0.0.1", 1), (64, "127.0.0.2", 2)],
                          ids=["one_session_on_the_same_address", "many_sessions_on_another_address"])
@@ -53,7 +42,7 @@ def test_faulty_client_is_isolated(network, origin_network, contents, behavior, 
     with contextlib.closing(Session(router.address)) as session:
         session.perform_handshake()
         manifest = Client(session).resolve_name(requested_content.name, network.keys.public_key.read_bytes())
-    initial_bytes = read_peak_memory_bytes(router)
+    initial_bytes = router.read_peak_memory_bytes()
 
     # A round sends up to 40 Interests per session, and a session can have 1,024 open.
     warm_up_round_count = 256 if session_count == 1 else 64
@@ -65,9 +54,9 @@ def test_faulty_client_is_isolated(network, origin_network, contents, behavior, 
         report = network.fetch_content(other_content, [router], "--timeout", 20, "--deadline", 40)
     future.result()
 
-    growth_bytes = read_peak_memory_bytes(router) - initial_bytes
+    growth_bytes = router.read_peak_memory_bytes() - initial_bytes
     print(f"{behavior.__name__}, {session_count} sessions: fetch {report['elapsed_s']:.2f} s, "
           f"memory growth {growth_bytes / MIB:.1f} MiB, {faulty_client.handshake_count} handshakes, "
           f"{router.get_metric('rankcast_slices_sent_total'):.0f} slices")
-    if not has_sanitizer(router):
+    if not has_sanitizer():
         assert growth_bytes < CACHE_BYTES + FIXED_OVERHEAD_BYTES + session_count * SESSION_OVERHEAD_BYTES

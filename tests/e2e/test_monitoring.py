@@ -1,11 +1,14 @@
 """The admin endpoint, `status`, and Prometheus."""
 import json
 import re
+import resource
 import socket
+import time
 import urllib.error
+from pathlib import Path
 
 import pytest
-from harness import SOURCE_DIRECTORY, run_command, run_rankcast, wait_until
+from harness import SOURCE_DIRECTORY, Keys, run_command, run_rankcast, wait_until
 
 RULES_PATH = SOURCE_DIRECTORY / "deploy" / "prometheus" / "alerts.yml"
 
@@ -48,13 +51,65 @@ def test_incomplete_request_delays_neither_other_requests_nor_shutdown(network):
     daemon = network.start_router()
     with socket.create_connection(daemon.admin_address.split(":")) as connection:
         connection.sendall(b"GET /metr")
-        assert daemon.request_admin("/healthz") == "ok\n"
+        assert daemon.request_admin("/livez") == "ok\n"
         daemon.terminate()
+
+
+def test_idle_connections_leave_descriptors_for_the_store_and_for_health_checks(network):
+    origin, _ = network.start_origins()
+    resource.prlimit(origin.popen.pid, resource.RLIMIT_NOFILE, (128, 128))
+    for _ in range(200):
+        network.enter_context(socket.create_connection(origin.admin_address.split(":")))
+    assert origin.request_admin("/livez") == "ok\n"
+    assert len(list(Path(f"/proc/{origin.popen.pid}/fd").iterdir())) < 40
+    network.publish_content(1000)
+    assert "cannot accept" not in origin.read_stderr()
+
+
+def test_admin_endpoint_waits_for_a_free_descriptor(network):
+    router = network.start_router()
+    limits = resource.prlimit(router.popen.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(router.popen.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    start_time = time.monotonic()
+    with socket.create_connection(router.admin_address.split(":")):
+        wait_until(lambda: "(failure 4 of this run)" in router.read_stderr(), "four attempts to accept")
+    assert time.monotonic() - start_time > 0.7
+    resource.prlimit(router.popen.pid, resource.RLIMIT_NOFILE, limits)
+    assert router.request_admin("/livez") == "ok\n"
+
+
+def expect_service_errors(daemon, expected_reasons):
+    wait_until(lambda: [row["reason"] for row in daemon.get_status()["service_errors"]] == expected_reasons,
+               f"the service errors {expected_reasons}")
+    assert daemon.request_admin("/livez") == "ok\n"
+    assert daemon.get_metric("rankcast_can_serve") == (not expected_reasons)
+    if not expected_reasons:
+        assert daemon.request_admin("/healthz") == "ok\n"
+    for reason in expected_reasons:
+        with pytest.raises(urllib.error.HTTPError, match="503") as error:
+            daemon.request_admin("/healthz")
+        assert f"{reason}: " in error.value.read().decode()
+        assert daemon.get_metric("rankcast_service_error", reason=reason) == 1
+        assert reason in run_rankcast("status", daemon.admin_address).stdout
+
+
+def test_router_that_cannot_serve_says_why(network, router):
+    expect_service_errors(router, [])
+    other_keys = Keys(network.make_path("keys"))
+    expect_service_errors(network.start_router(keys=other_keys), ["wrong_network_key", "no_route"])
+    other_keys.network_key = network.keys.network_key
+    expect_service_errors(network.start_router(keys=other_keys), ["untrusted_catalog"])
+    for origin in network.origins:
+        origin.terminate()
+    expect_service_errors(router, ["no_route"])
+    for origin in network.origins:
+        origin.restart()
+    expect_service_errors(router, [])
 
 
 def test_metrics_pass_promtool_and_cover_the_rules_and_the_manual(network, router):
     exposed_names = set()
-    for daemon in [router, network.origins[0]]:
+    for daemon in [router, network.origins[0], network.start_router(peers=[])]:
         text = daemon.request_admin("/metrics")
         run_command("promtool", "check", "metrics", input=text)
         exposed_names.update(re.findall(r"# TYPE (\w+)", text))

@@ -37,6 +37,11 @@ def run_rankcast(*arguments, expected_code=0, **options):
     return run_command(RANKCAST, *arguments, expected_code=expected_code, **options)
 
 
+def has_sanitizer():
+    """A sanitizer's shadow memory and quarantine make memory sizes and limits meaningless."""
+    return bool(re.search(r"lib[at]san", run_command("ldd", RANKCAST).stdout))
+
+
 def is_process_running(process_id):
     """Returns whether the process exists and is not a zombie."""
     try:
@@ -64,6 +69,10 @@ class Process:
 
     def read_stderr(self):
         return self._stderr_path.read_text(errors="replace")
+
+    def read_peak_memory_bytes(self):
+        status = Path(f"/proc/{self.popen.pid}/status").read_text()
+        return 1024 * int(re.search(r"VmHWM:\s+(\d+) kB", status)[1])
 
     def is_running(self):
         return self.popen.poll() is None

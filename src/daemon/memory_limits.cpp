@@ -1,0 +1,83 @@
+#include "daemon/memory_limits.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace rankcast {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+
+/// The code and the free buffers of the pool.
+constexpr uint64_t kResidentBaseBytes = 64 * kMebibyte;
+
+/// Packet batches and socket buffers, which a cgroup also counts.
+constexpr uint64_t kResidentBytesPerWorker = 16 * kMebibyte;
+
+/// One part in this many is left for faces, the catalog and freed heap memory.
+constexpr uint64_t kResidentReserveDivisor = 8;
+
+/// The libraries, one unused slab of the pool, and the threads of the admin endpoint and the DNS resolver.
+constexpr uint64_t kVirtualBaseBytes = 352 * kMebibyte;
+
+/// A stack and a malloc arena.
+constexpr uint64_t kVirtualBytesPerWorker = 72 * kMebibyte;
+constexpr uint64_t kDiskThreadStackBytes = 128 * kMebibyte;
+
+/// The reserves are upper bounds, so a router under a lower limit still tries with this cache.
+constexpr uint64_t kMinFittedCacheBytes = 16 * kMebibyte;
+
+/// Returns the lowest value of `file_name` in `group` and its ancestors.
+uint64_t read_cgroup_limit(const std::filesystem::path& mount_point, std::filesystem::path group,
+                           const char* file_name) {
+  uint64_t limit_bytes = UINT64_MAX;
+  for (group = group.relative_path();; group = group.parent_path()) {
+    if (uint64_t value = 0; std::ifstream(mount_point / group / file_name) >> value)
+      limit_bytes = std::min(limit_bytes, value);
+    if (group.empty()) return limit_bytes;
+  }
+}
+
+uint64_t subtract_or_zero(uint64_t total, uint64_t part) { return total - std::min(total, part); }
+
+}  // namespace
+
+MemoryLimits read_memory_limits(const std::filesystem::path& root_directory) {
+  MemoryLimits limits{.resident_bytes =
+                          static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE))};
+  const std::filesystem::path mount_point = root_directory / "sys/fs/cgroup";
+  std::ifstream groups(root_directory / "proc/self/cgroup");
+  for (std::string id, controllers, group; std::getline(groups, id, ':') &&
+                                           std::getline(groups, controllers, ':') &&
+                                           std::getline(groups, group);) {
+    uint64_t& limit_bytes = limits.resident_bytes;
+    if (controllers.empty()) {
+      limit_bytes = std::min({limit_bytes, read_cgroup_limit(mount_point, group, "memory.max"),
+                              read_cgroup_limit(mount_point, group, "memory.high")});
+    } else if (controllers == "memory") {
+      limit_bytes =
+          std::min(limit_bytes, read_cgroup_limit(mount_point / controllers, group, "memory.limit_in_bytes"));
+    }
+  }
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    if (rlimit limit{}; ::getrlimit(resource, &limit) == 0)
+      limits.virtual_bytes = std::min(limits.virtual_bytes, limit.rlim_cur);
+  }
+  return limits;
+}
+
+uint64_t fit_cache_size(const RouterOptions& options, const MemoryLimits& limits) {
+  const uint64_t resident_reserve_bytes = kResidentBaseBytes +
+                                          (options.worker_count * kResidentBytesPerWorker) +
+                                          (limits.resident_bytes / kResidentReserveDivisor);
+  const uint64_t virtual_reserve_bytes = kVirtualBaseBytes + (options.worker_count * kVirtualBytesPerWorker) +
+                                         (options.disk_cache ? kDiskThreadStackBytes : 0);
+  // The pool of whole generations and the heap of short ones each keep the address space of their peak.
+  const uint64_t fitted_bytes = std::min(subtract_or_zero(limits.resident_bytes, resident_reserve_bytes),
+                                         subtract_or_zero(limits.virtual_bytes, virtual_reserve_bytes) / 2);
+  return std::min(options.cache_size_bytes, std::max(fitted_bytes, kMinFittedCacheBytes));
+}
+
+}  // namespace rankcast
