@@ -19,13 +19,6 @@ struct Quantity {
   std::string_view unit;  ///< Without the prefix.
 };
 
-std::string to_lowercase(std::string_view text) {
-  std::string result(text);
-  std::ranges::transform(result, result.begin(),
-                         [](unsigned char character) { return std::tolower(character); });
-  return result;
-}
-
 std::optional<Quantity> parse_quantity(std::string_view text) {
   text = trim_text(text);
   Quantity quantity;
@@ -52,6 +45,13 @@ std::string format_quantity(double value, std::string_view unit) {
 }
 
 }  // namespace
+
+std::string to_lowercase(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(result, result.begin(),
+                         [](unsigned char character) { return std::tolower(character); });
+  return result;
+}
 
 Result<uint64_t> parse_size(std::string_view text) {
   const std::optional<Quantity> quantity = parse_quantity(text);

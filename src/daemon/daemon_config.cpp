@@ -107,7 +107,7 @@ Result<double> parse_egress_limit(std::string_view text) {
 }
 
 Result<spdlog::level::level_enum> parse_log_level(std::string_view text) {
-  const spdlog::level::level_enum level = spdlog::level::from_str(std::string(trim_text(text)));
+  const spdlog::level::level_enum level = spdlog::level::from_str(to_lowercase(trim_text(text)));
   if (level <= spdlog::level::err) return level;
   return make_error(ErrorCode::kInvalidArgument, "expected debug, info, warning or error, found \"{}\"",
                     text);

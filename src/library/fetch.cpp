@@ -31,12 +31,6 @@ void block_file_size_signal() {
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
-std::string describe_system_error(const std::system_error& error) {
-  // std::thread reports only the error code.
-  if (error.code() != std::errc::resource_unavailable_try_again) return error.what();
-  return fmt::format("cannot start a thread: {}; check the limits of processes and memory", error.what());
-}
-
 }  // namespace
 
 class Fetch::Implementation {
@@ -66,10 +60,6 @@ class Fetch::Implementation {
     try {
       outcome = session_->run_fetch();
       publish_progress();
-    } catch (const std::bad_alloc&) {
-      outcome = {Status::kOtherError, "out of memory"};
-    } catch (const std::system_error& error) {
-      outcome = {Status::kOtherError, describe_system_error(error)};
     } catch (const std::exception& error) {
       outcome = {Status::kOtherError, describe_exception(error)};
     }
@@ -103,7 +93,7 @@ class Fetch::Implementation {
 
 Fetch::Fetch(Options options) try : implementation_(std::make_unique<Implementation>(std::move(options))) {
 } catch (const std::system_error& error) {
-  throw Exception(Status::kOtherError, describe_system_error(error));
+  throw Exception(Status::kOtherError, describe_exception(error));
 }
 
 Fetch::~Fetch() {

@@ -54,6 +54,10 @@ TEST_F(DaemonConfigTest, ReadsRouterSettingsWithPathsRelativeToTheFile) {
   EXPECT_EQ(config.router.disk_cache->capacity_bytes, 5'000'000'000U);
 }
 
+TEST_F(DaemonConfigTest, ReadsALogLevelInAnyCase) {
+  EXPECT_EQ(load_config("log-level = 'WARNING'").value().log_level, spdlog::level::warn);
+}
+
 TEST_F(DaemonConfigTest, ReadsOriginSettings) {
   const OriginOptions options = load_config(
                                     "store = '/srv/store'\norigin-count = 4\nprefix = ['/a/', '/b']\n"

@@ -1,4 +1,5 @@
 """rankcast fetch: output, resume, errors and progress."""
+import json
 import os
 import pty
 import re
@@ -101,7 +102,8 @@ def test_timeout_keeps_existing_output_until_a_fetch_succeeds(network, router, c
     fetch.wait_for_exit(3)
     assert f"via {relay.address}: no response" in fetch.read_stderr()
     assert "run the same command to resume" in fetch.read_stderr()
-    assert (fetch.read_stdout(), output_path.read_text()) == ("", "previous release")
+    assert json.loads(fetch.read_stdout()).keys() == {"error", "exit_code"}
+    assert output_path.read_text() == "previous release"
     assert network.fetch_content(content, [router], output_path=output_path)["resumed_bytes"] > 0
 
 
