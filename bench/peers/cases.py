@@ -40,7 +40,9 @@ class Case(abc.ABC):
 def wait_for_exit(process: Process, timeout_s: float) -> int | None:
     """Popen.wait() with a timeout polls, which would add up to 50 ms to the measured time."""
     with open(os.pidfd_open(process.pid), "rb") as descriptor:
-        select.select([descriptor], [], [], timeout_s)
+        poller = select.poll()
+        poller.register(descriptor, select.POLLIN)
+        poller.poll(1000 * timeout_s)
     return process.poll()
 
 
@@ -90,18 +92,21 @@ class SharingCase(Case):
     """The peer's share of the IP bytes of a link on which another flow has started first."""
 
     competitor_name: str
+    client_count: int = 1  # Of the peer.
 
     def describe_value(self) -> str:
-        return "50%"
+        return f"{self.client_count / (self.client_count + 1):.0%}"
 
     def measure_run(self, peer_name: str, topology: Topology, content: Content, directory: Path) -> Record:
-        peer = create_peer(peer_name, topology, content, directory / "peer")
+        peers = [create_peer(peer_name, topology, content, directory / f"peer{index}")
+                 for index in range(self.client_count)]
         competitor = create_peer(self.competitor_name, topology, content, directory / "competitor")
-        peer.start_server()
+        peers[0].start_server()
         if self.competitor_name != peer_name:
             competitor.start_server()
-        for flow, address in ((competitor, COMPETITOR_ADDRESS), (peer, get_client_address(1))):
-            topology.client.start_process(flow.get_client_command([address], expects_faults=False))
+        for flows, address in (([competitor], COMPETITOR_ADDRESS), (peers, get_client_address(1))):
+            for flow in flows:
+                topology.client.start_process(flow.get_client_command([address], expects_faults=False))
             time.sleep(SHARE_WARM_UP_S)
         topology.reset_byte_counts()
         time.sleep(SHARE_DURATION_S)

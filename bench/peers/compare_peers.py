@@ -38,8 +38,8 @@ def parse_arguments() -> argparse.Namespace:
 def run_case(case: Case, peer_name: str, seed: int, content: Content, log_path: Path) -> Record:
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         topology = Topology(cleanup, log_path)
-        for link in case.links:
-            topology.add_link(link, seed)
+        for number, link in enumerate(case.links, start=1):
+            topology.add_link(number, link, seed)
         record = case.measure_run(peer_name, topology, content, Path(directory))
     print(f"{case.name} {peer_name} seed {seed}: {record['value']:.1f}", file=sys.stderr)
     return {"case": case.name, "peer": peer_name, "seed": seed, **record}
@@ -58,12 +58,17 @@ def run_cases(cases: list[Case], arguments: argparse.Namespace) -> list[Record]:
             return list(executor.map(run_case, *zip(*runs)))
 
 
-def format_cell(records: list[Record]) -> str:
+def has_late_packets(record: Record) -> bool:
+    late_count, total_count = (sum(int(link["downlink"][key]) for link in record["links"])
+                               for key in ("late_packets", "packets"))
+    return late_count > total_count / 100
+
+
+def format_cell(records: list[Record], key: str = "value") -> str:
     if not records:
         return ""
-    values = [record["value"] for record in records]
-    is_late = any(link["downlink"]["late_packets"] > link["downlink"]["packets"] / 100
-                  for record in records for link in record["links"])
+    values = [record[key] for record in records]
+    is_late = any(map(has_late_packets, records))
     return f"{statistics.median(values):.1f} ({min(values):.1f}-{max(values):.1f}){'!' if is_late else ''}"
 
 

@@ -22,8 +22,10 @@ ORIGIN_ADDRESSES = ["127.0.0.1:7001", "127.0.0.1:7002"]
 class Content:
     """Random bytes, as a file for nginx and as a published store for an origin."""
 
-    def __init__(self, directory: Path, size_bytes: int, log_path: Path) -> None:
+    def __init__(self, directory: Path, size_bytes: int, log_path: Path,
+                 binary_path: Path = RANKCAST) -> None:
         """Creates `directory`, or reuses it if an earlier run has published `size_bytes` there."""
+        self.binary_path = binary_path
         self.directory = directory
         self.path = directory / "patch.bin"
         self.trust_option = f"--trust={directory}/publisher.pub"
@@ -34,19 +36,19 @@ class Content:
         directory.mkdir()
         subprocess.run(["dd", "if=/dev/urandom", f"of={self.path}", "bs=1M", f"count={size_bytes}B",
                         "status=none"], check=True)
-        subprocess.run([RANKCAST, "keygen", directory], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([binary_path, "keygen", directory], check=True, stdout=subprocess.DEVNULL)
         with contextlib.ExitStack() as cleanup:
             namespace = Namespace(cleanup, log_path)
             for index, address in enumerate(ORIGIN_ADDRESSES):
                 self.start_origin(namespace, address, directory / f"store{index}")
             read_line(namespace.start_process(
-                [RANKCAST, "publish", self.path, CONTENT_NAME, f"--key={directory}/publisher.key", "--json",
-                 self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
+                [binary_path, "publish", self.path, CONTENT_NAME, f"--key={directory}/publisher.key",
+                 "--json", self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
         marker_path.touch()
 
     def start_origin(self, namespace: Namespace, address: str, store_directory: Path) -> None:
         read_line(namespace.start_process(
-            [RANKCAST, "origin", "--listen", address, "--store", store_directory, self.trust_option,
+            [self.binary_path, "origin", "--listen", address, "--store", store_directory, self.trust_option,
              self.network_key_option]))
 
 
@@ -87,14 +89,14 @@ class Rankcast(Peer):
                             copy_function=link_or_copy_file)
             self.content.start_origin(self.topology.server, ORIGIN_ADDRESSES[0], store_directory)
         router = self.topology.server.start_process(
-            [RANKCAST, "router", "--listen", ROUTER_ADDRESS, "--peer", ORIGIN_ADDRESSES[0], "--threads=1",
-             "--cache-size=256MiB", self.content.trust_option, self.content.network_key_option])
+            [self.content.binary_path, "router", "--listen", ROUTER_ADDRESS, "--peer", ORIGIN_ADDRESSES[0],
+             "--threads=1", "--cache-size=256MiB", self.content.trust_option, self.content.network_key_option])
         read_line(router)
         return router
 
     def get_client_command(self, source_addresses: list[str], expects_faults: bool) -> Command:
-        return [RANKCAST, "fetch", CONTENT_NAME, "--quiet", "--output", self.get_output_path(),
-                self.content.trust_option,
+        return [self.content.binary_path, "fetch", CONTENT_NAME, "--quiet", self.content.trust_option,
+                "--output", self.get_output_path(),
                 *(f"--via={ROUTER_ADDRESS},source={address}" for address in source_addresses)]
 
 

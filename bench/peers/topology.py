@@ -27,6 +27,7 @@ class Link:
     buffer_ms: float
     loss_rate: float = 0
     mean_burst_packets: float = 1
+    queue: str = "fifo"
 
 
 def get_client_address(link_number: int) -> str:
@@ -78,17 +79,17 @@ class Topology:
     def __init__(self, cleanup: contextlib.ExitStack, log_path: Path) -> None:
         self.server = Namespace(cleanup, log_path)
         self.client = Namespace(cleanup, log_path)
-        self._links: list[Process] = []
+        self._link_namespace = self.server  # Has the upstream end of each link.
+        self._links: dict[int, Process] = {}
 
-    def add_link(self, link: Link, seed: int) -> None:
-        number = len(self._links) + 1
+    def add_link(self, number: int, link: Link, seed: int) -> None:
         device = f"link{number}"
         options = [f"--{key.replace('_', '-')}={value}" for key, value in dataclasses.asdict(link).items()]
-        self._links.append(self.server.start_process(
-            [BUILD_DIRECTORY / "bench/bin/tun_link_benchmark", self.server.name, self.client.name, device,
-             *options, f"--seed={seed * 10 + number}"]))
-        read_line(self._links[-1])
-        for host, namespace in enumerate((self.server, self.client), start=1):
+        self._links[number] = self._link_namespace.start_process(
+            [BUILD_DIRECTORY / "bench/bin/tun_link_benchmark", self._link_namespace.name, self.client.name,
+             device, *options, f"--seed={seed * 10 + number}"])
+        read_line(self._links[number])
+        for host, namespace in enumerate((self._link_namespace, self.client), start=1):
             namespace.run_ip_commands(f"address add 198.18.{number}.{host}/24 dev {device}",
                                       f"link set {device} mtu 1500 txqueuelen 4096 up")
         self.client.run_ip_commands(f"rule add from 198.18.{number}.0/24 table {number}",
@@ -98,19 +99,19 @@ class Topology:
 
     def set_tcp_congestion_control(self, algorithm: str) -> None:
         """Uses routes, because the host limits a namespace's sysctl. The lock extends to MPTCP subflows."""
-        for number in range(1, len(self._links) + 1):
+        for number in self._links:
             self.server.run_ip_commands(
                 f"route replace 198.18.{number}.0/24 dev link{number} congctl lock {algorithm}")
 
     def block_link(self, number: int) -> None:
-        self._links[number - 1].send_signal(signal.SIGUSR1)
+        self._links[number].send_signal(signal.SIGUSR1)
 
     def reset_byte_counts(self) -> None:
-        for link in self._links:
+        for link in self._links.values():
             link.send_signal(signal.SIGUSR2)
 
     def stop_links(self) -> list[dict[str, Any]]:
         """Returns the counters of each link."""
-        for link in self._links:
+        for link in self._links.values():
             link.terminate()
-        return [json.loads(read_line(link)) for link in self._links]
+        return [json.loads(read_line(link)) for link in self._links.values()]

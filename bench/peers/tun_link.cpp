@@ -14,7 +14,7 @@
 #include "base/address.hpp"
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"
-#include "testbed/link/link.hpp"
+#include "testbed/link/queued_link.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -35,6 +35,7 @@ struct LinkArguments {
   double buffer_ms = 0;
   double loss_rate = 0;
   double mean_burst_packets = 1;
+  std::string queue_name = "fifo";
   uint64_t seed = 1;
 };
 
@@ -53,34 +54,39 @@ FileDescriptor open_tun_device(const std::string& namespace_name, const std::str
 /// One direction of the link.
 class PacketForwarder {
  public:
-  PacketForwarder(int input, int output, LinkModel model)
-      : input_(input), output_(output), model_(std::move(model)) {}
+  PacketForwarder(int input, int output, const DirectionParameters& parameters, uint64_t seed)
+      : input_(input), output_(output), link_(parameters, seed) {
+    link_.set_time_zero(get_current_time());
+  }
 
   void read_packets() {
     std::array<uint8_t, kMtuBytes> buffer{};
     for (int count = 0; count < kMaxReadsPerPoll; ++count) {
       const ssize_t size_bytes = read(input_, buffer.data(), buffer.size());
       if (size_bytes < 0) return;
-      const Transmission transmission = model_.transmit_packet(get_current_time(), size_bytes);
-      if (transmission.drop != LinkDrop::kNone) continue;
-      in_flight_.push_back({transmission.arrival_time, Bytes(buffer.begin(), buffer.begin() + size_bytes)});
+      if (is_blocked_) continue;
+      link_.add_packet({.time = get_current_time(),
+                        .datagram = Bytes(buffer.begin(), buffer.begin() + size_bytes),
+                        .ip_size_bytes = static_cast<uint32_t>(size_bytes)});
     }
   }
 
   /// Returns the next deadline.
   TimePoint deliver_packets(TimePoint now) {
-    for (; !in_flight_.empty() && in_flight_.front().arrival_time <= now; in_flight_.pop_front()) {
-      const auto& [arrival_time, packet] = in_flight_.front();
-      if (write(output_, packet.data(), packet.size()) < 0) continue;
+    link_.run_until(now, [this](LinkPacket packet) { in_flight_.push_back(std::move(packet)); });
+    for (; !in_flight_.empty() && in_flight_.front().time <= now; in_flight_.pop_front()) {
+      const LinkPacket& packet = in_flight_.front();
+      if (write(output_, packet.datagram.data(), packet.datagram.size()) < 0) continue;
       ++packet_count_;
-      if (now - arrival_time > kMaxLag) ++late_packet_count_;
-      bytes_by_destination_[load_big_endian(&packet[kIpv4DestinationOffset], sizeof(uint32_t))] +=
-          packet.size();
+      if (now - packet.time > kMaxLag) ++late_packet_count_;
+      bytes_by_destination_[load_big_endian(&packet.datagram[kIpv4DestinationOffset], sizeof(uint32_t))] +=
+          packet.ip_size_bytes;
     }
-    return in_flight_.empty() ? kNoDeadline : in_flight_.front().arrival_time;
+    // The link keeps the order of packets, so its events can wait for the next delivery.
+    return in_flight_.empty() ? link_.get_next_event_time() : in_flight_.front().time;
   }
 
-  void block_packets() { model_.add_block(); }
+  void block_packets() { is_blocked_ = true; }
   void reset_byte_counts() { bytes_by_destination_.clear(); }
 
   [[nodiscard]] nlohmann::json get_counters() const {
@@ -89,23 +95,19 @@ class PacketForwarder {
       bytes[IpAddress::from_ipv4(address).to_string()] = count;
     return {{"packets", packet_count_},
             {"late_packets", late_packet_count_},
-            {"queue_drops", model_.get_counters().get_drop_count(LinkDrop::kQueue)},
+            {"queue_drops", link_.get_load().packets_dropped},
             {"bytes", bytes}};
   }
 
  private:
-  struct Packet {
-    TimePoint arrival_time;
-    Bytes bytes;
-  };
-
   int input_;
   int output_;
-  LinkModel model_;
-  std::deque<Packet> in_flight_;
+  QueuedLink link_;
+  std::deque<LinkPacket> in_flight_;
   std::map<uint32_t, uint64_t> bytes_by_destination_;
   uint64_t packet_count_ = 0;
   uint64_t late_packet_count_ = 0;
+  bool is_blocked_ = false;
 };
 
 /// Returns the next signal.
@@ -133,8 +135,10 @@ void run_link(const LinkArguments& arguments) {
                           arguments.mean_burst_packets)
           .downlink;
   parameters.buffer = from_seconds(arguments.buffer_ms / 1000);
-  std::array forwarders{PacketForwarder(server.get(), client.get(), {parameters, 2 * arguments.seed}),
-                        PacketForwarder(client.get(), server.get(), {parameters, (2 * arguments.seed) + 1})};
+  parameters.queue =
+      static_cast<QueueKind>(std::ranges::find(kQueueNames, arguments.queue_name) - kQueueNames.begin());
+  std::array forwarders{PacketForwarder(server.get(), client.get(), parameters, 2 * arguments.seed),
+                        PacketForwarder(client.get(), server.get(), parameters, (2 * arguments.seed) + 1)};
   std::array<pollfd, 3> events{
       {{server.get(), POLLIN}, {client.get(), POLLIN}, {signals.get_descriptor(), POLLIN}}};
   std::cout << "ready\n" << std::flush;
@@ -164,6 +168,7 @@ int main(int argc, char** argv) {
   app.add_option("--buffer-ms", arguments.buffer_ms)->required()->check(CLI::PositiveNumber);
   app.add_option("--loss-rate", arguments.loss_rate)->check(CLI::Range(0.0, 1.0));
   app.add_option("--mean-burst-packets", arguments.mean_burst_packets)->check(CLI::PositiveNumber);
+  app.add_option("--queue", arguments.queue_name)->check(CLI::IsMember({"fifo", "codel", "pie"}));
   app.add_option("--seed", arguments.seed);
   CLI11_PARSE(app, argc, argv);
   try {
