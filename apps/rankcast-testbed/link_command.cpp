@@ -5,6 +5,7 @@
 #include "cli/output.hpp"
 #include "io/address_resolution.hpp"
 #include "testbed/emulator/link_relay.hpp"
+#include "testbed/emulator/packet_queue.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -19,6 +20,8 @@ struct LinkArguments {
   double loss_rate = 0;
   double mean_burst_packets = 1;
   double buffer_ms = 50;
+  std::string queue_name = "fifo";
+  bool has_ecn = false;
   size_t mtu_bytes = 1500;
   uint64_t seed = 1;
 };
@@ -31,10 +34,15 @@ DirectionParameters make_direction(const LinkArguments& arguments, double rate_m
           .loss_rate = arguments.loss_rate,
           .mean_burst_packets = arguments.mean_burst_packets,
           .buffer = from_seconds(arguments.buffer_ms / 1000),
+          .queue = static_cast<QueueKind>(std::ranges::find(kQueueNames, arguments.queue_name) -
+                                          kQueueNames.begin()),
+          .has_ecn = arguments.has_ecn,
           .mtu_bytes = arguments.mtu_bytes};
 }
 
 Result<int> run_link(const LinkArguments& arguments) {
+  if (arguments.has_ecn && arguments.queue_name == "fifo")
+    return make_error(ErrorCode::kInvalidArgument, "--ecn requires --queue codel, pie or fq_codel");
   const Result<SocketAddress> listen_address = resolve_address(arguments.listen_address);
   RANKCAST_RETURN_IF_ERROR(listen_address);
   const Result<SocketAddress> server_address = resolve_address(arguments.server_address);
@@ -73,7 +81,11 @@ void add_link_command(CLI::App& app, int& exit_code) {
   add_number("--loss-rate", arguments->loss_rate, 0, 1, "Mean loss in each direction, from 0 to 1");
   add_number("--mean-burst-packets", arguments->mean_burst_packets, 1, 1e6,
              "Above 1, losses come in bursts of this mean length");
-  add_number("--buffer-ms", arguments->buffer_ms, 0, 60'000, "Size of the tail-drop queue");
+  add_number("--buffer-ms", arguments->buffer_ms, 0, 60'000, "Hard limit of the queue");
+  command.add_option("--queue", arguments->queue_name, "The queue discipline")
+      ->check(CLI::IsMember(std::vector<std::string>(kQueueNames.begin(), kQueueNames.end())));
+  command.add_flag("--ecn", arguments->has_ecn,
+                   "Mark ECN-capable packets where the discipline would drop them");
   command.add_option("--mtu-bytes", arguments->mtu_bytes, "Larger IP packets are dropped")
       ->check(CLI::Range(size_t{1}, kMaxQueuedDatagramBytes));
   command.add_option("--seed", arguments->seed, "For loss and jitter");

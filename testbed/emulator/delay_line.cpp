@@ -5,19 +5,16 @@ namespace rankcast::testbed {
 DelayLine::DelayLine(const DirectionParameters& parameters, uint64_t seed, ChunkPool& pool)
     : model_(parameters, seed), pool_(&pool) {}
 
-Transmission DelayLine::send_datagram(TimePoint now, ByteSpan datagram, uint32_t tag) {
-  if (datagram.size() > kMaxQueuedDatagramBytes) return {.drop = LinkDrop::kMtu};
-  last_send_time_ = std::max(last_send_time_, now);
-  const Transmission transmission =
-      model_.transmit_packet(last_send_time_, datagram.size() + kIpOverheadBytes);
+Transmission DelayLine::send_datagram(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
+  const Transmission transmission = model_.transmit_packet(now, datagram.size() + kIpOverheadBytes);
   if (transmission.drop != LinkDrop::kNone) return transmission;
   Bytes damaged_datagram;
   if (transmission.is_corrupted || transmission.is_truncated) {
     damaged_datagram.assign(datagram.begin(), datagram.end());
     datagram = ByteSpan(damaged_datagram).first(model_.damage_datagram(transmission, damaged_datagram));
   }
-  insert_packet({transmission.arrival_time, datagram, tag});
-  if (transmission.is_duplicated) insert_packet({transmission.arrival_time, datagram, tag});
+  insert_packet({transmission.arrival_time, datagram, ecn});
+  if (transmission.is_duplicated) insert_packet({transmission.arrival_time, datagram, ecn});
   return transmission;
 }
 

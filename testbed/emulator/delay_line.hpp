@@ -10,7 +10,11 @@ class DelayLine {
  public:
   DelayLine(const DirectionParameters& parameters, uint64_t seed, ChunkPool& pool);
 
-  Transmission send_datagram(TimePoint now, ByteSpan datagram, uint32_t tag = 0);
+  /// `now` must not decrease, and `datagram` has at most kMaxQueuedDatagramBytes.
+  Transmission send_datagram(TimePoint now, ByteSpan datagram, EcnCodepoint ecn);
+
+  /// Adds a packet whose arrival time is already known.
+  void insert_packet(const QueuedPacket& packet);
 
   [[nodiscard]] TimePoint get_next_arrival_time() const { return next_arrival_time_; }
 
@@ -29,8 +33,6 @@ class DelayLine {
   [[nodiscard]] LinkModel& get_model() { return model_; }
 
  private:
-  void insert_packet(const QueuedPacket& packet);
-
   PacketQueue& find_next_queue() {
     return *std::ranges::min_element(queues_, {},
                                      [](const PacketQueue& queue) { return queue.get_front().arrival_time; });
@@ -38,8 +40,6 @@ class DelayLine {
 
   LinkModel model_;
   ChunkPool* pool_;
-  TimePoint
-      last_send_time_;  ///< Kernel timestamps can decrease slightly, and the model needs monotonic time.
   TimePoint next_arrival_time_ = kNoDeadline;
   std::vector<PacketQueue> queues_;  ///< Each is sorted by arrival time. Only reordering needs more than one.
 };

@@ -1,5 +1,7 @@
 #include "testbed/emulator/emulated_link.hpp"
 
+#include "testbed/link/hop_plan.hpp"
+
 namespace rankcast::testbed {
 namespace {
 
@@ -28,8 +30,9 @@ EmulatedLink::EmulatedLink(WorkerContext& context, const ScenarioLink& link, Por
 
 void EmulatedLink::open_link() {
   if (upstream_port_) return;
-  upstream_port_ =
-      make_upstream_port_([this](TimePoint now, ByteSpan datagram) { send_downlink(now, datagram); });
+  upstream_port_ = make_upstream_port_([this](TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
+    send_datagram(Direction::kDownlink, now, datagram, ecn);
+  });
 }
 
 void EmulatedLink::set_meter(ClientMeter& meter, size_t interface_index) {
@@ -37,29 +40,59 @@ void EmulatedLink::set_meter(ClientMeter& meter, size_t interface_index) {
   interface_index_ = interface_index;
 }
 
-void EmulatedLink::send_uplink(TimePoint now, ByteSpan datagram) {
-  ++context_->reactor.get_counters().packet_count;
+void EmulatedLink::send_uplink(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
   nat_expiry_time_ = now + kNatTimeout;
   if (meter_ != nullptr)
     meter_->count_sent_packet(context_->get_time_s(now), interface_index_,
                               datagram.size() + kIpOverheadBytes);
-  const Transmission transmission = uplink_.send_datagram(now, datagram);
-  if (transmission.drop == LinkDrop::kNone)
-    context_->reactor.schedule_timer(*timer_, transmission.arrival_time);
+  send_datagram(Direction::kUplink, now, datagram, ecn);
 }
 
-void EmulatedLink::send_downlink(TimePoint now, ByteSpan datagram) {
+void EmulatedLink::send_datagram(Direction direction, TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
   ++context_->reactor.get_counters().packet_count;
-  const Transmission transmission = downlink_.send_datagram(now, datagram);
-  if (transmission.drop != LinkDrop::kNone) return;
-  if (meter_ != nullptr) meter_->add_queue_delay(transmission.queue_delay);
-  context_->reactor.schedule_timer(*timer_, transmission.arrival_time);
+  if (datagram.size() > kMaxQueuedDatagramBytes) return;
+  TimePoint& send_time = last_send_times_[static_cast<size_t>(direction)];
+  send_time = std::max(send_time, now);
+  if (!forward_packet_) {
+    const Transmission transmission = get_line(direction).send_datagram(send_time, datagram, ecn);
+    if (transmission.drop == LinkDrop::kNone)
+      schedule_arrival(direction, transmission.arrival_time, transmission.queue_delay);
+    return;
+  }
+  const auto ip_size_bytes = static_cast<uint32_t>(datagram.size() + kIpOverheadBytes);
+  if (get_model(direction).admit_packet(ip_size_bytes) != LinkDrop::kNone) return;
+  forward_packet_({.time = send_time,
+                   .datagram = Bytes(datagram.begin(), datagram.end()),
+                   .ip_size_bytes = ip_size_bytes,
+                   .flow_id = get_directed_index(link_index_, direction),
+                   .ecn = ecn});
+}
+
+void EmulatedLink::set_route(size_t link_index, QueuedLink::PacketReceiver forward_packet) {
+  link_index_ = link_index;
+  forward_packet_ = std::move(forward_packet);
+}
+
+void EmulatedLink::receive_routed_packet(const LinkPacket& packet) {
+  const Direction direction = get_direction(packet.flow_id);
+  get_model(direction).count_delivery(packet.ip_size_bytes, packet.queue_delay);
+  get_line(direction).insert_packet({packet.time, packet.datagram, packet.ecn});
+  schedule_arrival(direction, packet.time, packet.queue_delay);
+}
+
+void EmulatedLink::schedule_arrival(Direction direction, TimePoint arrival_time, Duration queue_delay) {
+  if (meter_ != nullptr && direction == Direction::kDownlink) meter_->add_queue_delay(queue_delay);
+  context_->reactor.schedule_timer(*timer_, arrival_time);
+}
+
+void EmulatedLink::set_rate_factor(double rate_factor) {
+  for (const Direction direction : kDirections) get_model(direction).set_rate_factor(rate_factor);
 }
 
 void EmulatedLink::deliver_uplink(TimePoint now) {
   uplink_.deliver_packets(now, [&](const QueuedPacket& packet) {
     context_->reactor.get_counters().lags.add_duration(now - packet.arrival_time);
-    if (upstream_port_) upstream_port_->send_datagram(packet.datagram);
+    if (upstream_port_) upstream_port_->send_datagram(packet.datagram, packet.ecn);
   });
 }
 
@@ -71,7 +104,7 @@ void EmulatedLink::deliver_downlink(TimePoint now, TimePoint end_time) {
       meter_->count_received_packet(context_->get_time_s(packet.arrival_time), interface_index_,
                                     packet.datagram.size() + kIpOverheadBytes);
     }
-    downstream_receiver_(packet.arrival_time, packet.datagram);
+    downstream_receiver_(packet.arrival_time, packet.datagram, packet.ecn);
   });
 }
 
@@ -115,9 +148,12 @@ LinkTraffic EmulatedLink::take_traffic() {
 
 ProcessLink::ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port)
     : link_(context, link, std::move(make_upstream_port), timer_,
-            [this](TimePoint /*arrival_time*/, ByteSpan datagram) { port_.send_datagram(datagram); }),
-      port_(context.reactor, std::nullopt,
-            [this](TimePoint now, ByteSpan datagram) { link_.send_uplink(now, datagram); }) {
+            [this](TimePoint /*arrival_time*/, ByteSpan datagram, EcnCodepoint ecn) {
+              port_.send_datagram(datagram, ecn);
+            }),
+      port_(context.reactor, std::nullopt, [this](TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
+        link_.send_uplink(now, datagram, ecn);
+      }) {
   timer_.callback = [this](TimePoint now) {
     link_.deliver_downlink(now, now);
     link_.deliver_uplink(now);

@@ -37,11 +37,19 @@ class EmulatedLink {
   void open_link();
   void close_link() { upstream_port_.reset(); }
 
+  /// Sends the packets of link `link_index` to `forward_packet` instead of its own queues. They must return
+  /// to receive_routed_packet().
+  void set_route(size_t link_index, QueuedLink::PacketReceiver forward_packet);
+  void receive_routed_packet(const LinkPacket& packet);
+
+  /// Applies to a link without a route.
+  void set_rate_factor(double rate_factor);
+
   /// Reports the packets of the downstream host to `meter`.
   void set_meter(ClientMeter& meter, size_t interface_index);
   void clear_meter() { meter_ = nullptr; }
 
-  void send_uplink(TimePoint now, ByteSpan datagram);
+  void send_uplink(TimePoint now, ByteSpan datagram, EcnCodepoint ecn);
   void deliver_uplink(TimePoint now);
 
   /// Delivers the packets that arrive by `end_time`, each with its modelled arrival time.
@@ -60,10 +68,10 @@ class EmulatedLink {
   LinkTraffic take_traffic();
 
  private:
-  void send_downlink(TimePoint now, ByteSpan datagram);
-  LinkModel& get_model(Direction direction) {
-    return (direction == Direction::kDownlink ? downlink_ : uplink_).get_model();
-  }
+  void send_datagram(Direction direction, TimePoint now, ByteSpan datagram, EcnCodepoint ecn);
+  void schedule_arrival(Direction direction, TimePoint arrival_time, Duration queue_delay);
+  DelayLine& get_line(Direction direction) { return direction == Direction::kDownlink ? downlink_ : uplink_; }
+  LinkModel& get_model(Direction direction) { return get_line(direction).get_model(); }
 
   WorkerContext* context_;
   const LinkParameters* parameters_;
@@ -73,8 +81,11 @@ class EmulatedLink {
   DelayLine downlink_;
   DelayLine uplink_;
   std::unique_ptr<Port> upstream_port_;
+  QueuedLink::PacketReceiver forward_packet_;
+  size_t link_index_ = 0;
   ClientMeter* meter_ = nullptr;
   size_t interface_index_ = 0;
+  std::array<TimePoint, 2> last_send_times_{};  ///< By Direction. Kernel timestamps can decrease slightly.
   bool has_nat_;
   TimePoint nat_expiry_time_;
   LinkTraffic reported_traffic_;

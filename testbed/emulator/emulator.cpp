@@ -12,7 +12,8 @@ Emulator::Emulator(EmulatorOptions options)
       publisher_addresses_(options_.scenario->objects.size()) {
   const Scenario& scenario = *options_.scenario;
   retain_heap_memory();
-  for (size_t index = 0; index < options_.thread_count; ++index) workers_.emplace_back(options_, index);
+  for (size_t index = 0; index < options_.thread_count; ++index)
+    workers_.emplace_back(options_, index, workers_);
   for (size_t index = 0; index < scenario.hosts.size(); ++index) add_host(index);
   for (size_t index = 0; index < scenario.objects.size(); ++index) {
     const ContentGroup& content = scenario.contents[scenario.objects[index].content_index];
@@ -44,16 +45,26 @@ void Emulator::reserve_memory() {
   latch->wait();
 }
 
+void Emulator::set_backbone_rate_factor(double rate_factor) {
+  post_to_workers([=](Worker& worker, TimePoint now) { worker.set_backbone_rate_factor(now, rate_factor); });
+}
+
 void Emulator::start_measurement(TimePoint time_zero) {
   post_to_workers([time_zero](Worker& worker, TimePoint /*now*/) { worker.start_measurement(time_zero); });
 }
 
 void Emulator::stop_measurement() { post_to_workers(&Worker::stop_measurement); }
 
-void Emulator::apply_event(const FaultEvent& event, std::vector<size_t> restored_link_indices) {
-  post_to_workers([event, link_indices = std::move(restored_link_indices)](Worker& worker, TimePoint now) {
-    worker.apply_event(now, event, link_indices);
-  });
+void Emulator::apply_event(const FaultEvent& event, const FaultState& faults,
+                           std::vector<size_t> restored_link_indices) {
+  const auto rate_factors =
+      faults.list_hop_rate_factors(options_.scenario->faults[event.fault_index], options_.hop_plan);
+  post_to_workers(
+      [event, rate_factors, link_indices = std::move(restored_link_indices)](Worker& worker, TimePoint now) {
+        for (const auto& [hop_index, factor] : rate_factors)
+          worker.set_hop_rate_factor(now, hop_index, factor);
+        worker.apply_event(now, event, link_indices);
+      });
 }
 
 void Emulator::finish_process_fetch(size_t host_index, TimePoint end_time, Outcome outcome,
@@ -102,7 +113,7 @@ void Emulator::add_host(size_t host_index) {
   if (!is_local_host(host_index)) return;
   const ScenarioHost& host = options_.scenario->hosts[host_index];
   const bool is_process = host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile;
-  for (const size_t link_index : host.link_indices) {
+  for (const size_t link_index : options_.scenario->list_host_links(host_index)) {
     const size_t downstream_index = options_.scenario->links[link_index].downstream_host_index;
     if (!is_local_host(downstream_index)) get_link_worker(link_index).add_remote_link(link_index);
     if (downstream_index == host_index && is_process)

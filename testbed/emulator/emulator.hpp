@@ -19,7 +19,8 @@ class Emulator {
 
   [[nodiscard]] bool is_local_host(size_t host_index) const { return options_.is_local_host(host_index); }
 
-  /// Returns the address to which a local process sends on each link where it is downstream.
+  /// Returns the address to which a local process sends on each link where it is downstream, in the
+  /// order of Scenario::list_host_links().
   [[nodiscard]] const std::vector<SocketAddress>& get_link_addresses(size_t host_index) const {
     return link_addresses_[host_index];
   }
@@ -29,9 +30,15 @@ class Emulator {
     return publisher_addresses_[object_index];
   }
 
+  /// Multiplies the rates of the links between nodes, in place of any earlier factor.
+  void set_backbone_rate_factor(double rate_factor);
+
   void start_measurement(TimePoint time_zero);
   void stop_measurement();
-  void apply_event(const FaultEvent& event, std::vector<size_t> restored_link_indices);
+
+  /// `faults` must include `event`.
+  void apply_event(const FaultEvent& event, const FaultState& faults,
+                   std::vector<size_t> restored_link_indices);
   void finish_process_fetch(size_t host_index, TimePoint end_time, Outcome outcome,
                             const std::string& error_message, const FetchCounters& counters);
 
@@ -49,7 +56,7 @@ class Emulator {
   void reserve_memory();
   void add_host(size_t host_index);
   Worker& get_link_worker(size_t link_index) {
-    return workers_[options_.placement.link_thread_indices[link_index]];
+    return workers_[options_.placement.link_locations[link_index].thread_index];
   }
   void post_to_workers(const std::function<void(Worker&, TimePoint)>& task);
 

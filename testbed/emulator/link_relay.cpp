@@ -13,12 +13,13 @@ LinkRelay::LinkRelay(Reactor& reactor, const LinkRelayOptions& options)
       server_address_(options.server_address),
       listen_socket_index_(reactor.open_socket(options.listen_address,
                                                std::bind_front(&LinkRelay::receive_from_client, this))),
-      downlink_(options.parameters.downlink, 2 * options.seed, chunk_pool_),
-      uplink_(options.parameters.uplink, (2 * options.seed) + 1, chunk_pool_) {
+      downlink_{.link = {options.parameters.downlink, 2 * options.seed}},
+      uplink_{.link = {options.parameters.uplink, (2 * options.seed) + 1}} {
   reactor.limit_tick(kMinTick);
 }
 
-void LinkRelay::receive_from_client(TimePoint now, const SocketAddress& source, ByteSpan datagram) {
+void LinkRelay::receive_from_client(TimePoint now, const SocketAddress& source, ByteSpan datagram,
+                                    EcnCodepoint ecn) {
   reactor_->schedule_timer(expiry_timer_, now);
   if (!session_tags_.contains(source)) {
     if (sessions_.size() == kMaxSessionCount) {
@@ -29,35 +30,53 @@ void LinkRelay::receive_from_client(TimePoint now, const SocketAddress& source, 
   }
   const uint32_t tag = session_tags_.at(source);
   sessions_.at(tag).expiry_time = now + kNatTimeout;
-  uplink_.send_datagram(now, datagram, tag);
-  reactor_->schedule_timer(delivery_timer_, uplink_.get_next_arrival_time());
+  send_datagram(uplink_, now, tag, datagram, ecn);
+}
+
+void LinkRelay::send_datagram(RelayDirection& direction, TimePoint now, uint32_t tag, ByteSpan datagram,
+                              EcnCodepoint ecn) {
+  // Kernel timestamps can decrease slightly, which would reorder the session's packets.
+  TimePoint& send_time = sessions_.at(tag).last_send_times[&direction == &uplink_ ? 1 : 0];
+  send_time = std::max(send_time, now);
+  direction.link.add_packet({.time = send_time,
+                             .datagram = Bytes(datagram.begin(), datagram.end()),
+                             .ip_size_bytes = static_cast<uint32_t>(datagram.size() + kIpOverheadBytes),
+                             .flow_id = tag,
+                             .ecn = ecn});
+  reactor_->schedule_timer(delivery_timer_, direction.get_next_event_time());
 }
 
 void LinkRelay::open_session(const SocketAddress& client_address) {
   const uint32_t tag = next_tag_++;
-  const uint16_t socket_index =
-      reactor_->open_socket({}, [this, tag](TimePoint now, const SocketAddress& source, ByteSpan datagram) {
+  const uint16_t socket_index = reactor_->open_socket(
+      {}, [this, tag](TimePoint now, const SocketAddress& source, ByteSpan datagram, EcnCodepoint ecn) {
         if (source != server_address_) return;
-        downlink_.send_datagram(now, datagram, tag);
-        reactor_->schedule_timer(delivery_timer_, downlink_.get_next_arrival_time());
+        send_datagram(downlink_, now, tag, datagram, ecn);
       });
   sessions_[tag] = {.client_address = client_address, .socket_index = socket_index};
   session_tags_[client_address] = tag;
 }
 
 void LinkRelay::deliver_packets(TimePoint now) {
-  uplink_.deliver_packets(now, [&](const QueuedPacket& packet) {
-    if (const auto session = sessions_.find(packet.tag); session != sessions_.end()) {
-      reactor_->send_datagram(session->second.socket_index, server_address_, packet.datagram);
+  for (RelayDirection* direction : {&uplink_, &downlink_}) {
+    auto& packets = direction->packets_in_flight;
+    direction->link.run_until(now, [&](LinkPacket packet) {
+      const TimePoint arrival_time = packet.time;
+      packets.emplace_hint(packets.end(), arrival_time, std::move(packet));
+    });
+    for (; !packets.empty() && packets.begin()->first <= now; packets.erase(packets.begin())) {
+      const LinkPacket& packet = packets.begin()->second;
+      const auto session = sessions_.find(packet.flow_id);
+      if (session == sessions_.end()) continue;
+      if (direction == &uplink_) {
+        reactor_->send_datagram(session->second.socket_index, server_address_, packet.datagram, packet.ecn);
+      } else {
+        reactor_->send_datagram(listen_socket_index_, session->second.client_address, packet.datagram,
+                                packet.ecn);
+      }
     }
-  });
-  downlink_.deliver_packets(now, [&](const QueuedPacket& packet) {
-    if (const auto session = sessions_.find(packet.tag); session != sessions_.end()) {
-      reactor_->send_datagram(listen_socket_index_, session->second.client_address, packet.datagram);
-    }
-  });
-  reactor_->schedule_timer(delivery_timer_,
-                           std::min(uplink_.get_next_arrival_time(), downlink_.get_next_arrival_time()));
+    reactor_->schedule_timer(delivery_timer_, direction->get_next_event_time());
+  }
 }
 
 void LinkRelay::close_expired_sessions(TimePoint now) {

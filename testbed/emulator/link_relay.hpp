@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "testbed/emulator/delay_line.hpp"
 #include "testbed/emulator/reactor.hpp"
+#include "testbed/link/queued_link.hpp"
 
 namespace rankcast::testbed {
 
@@ -32,9 +32,22 @@ class LinkRelay {
     SocketAddress client_address;
     uint16_t socket_index = 0;
     TimePoint expiry_time;
+    std::array<TimePoint, 2> last_send_times{};  ///< By Direction.
   };
 
-  void receive_from_client(TimePoint now, const SocketAddress& source, ByteSpan datagram);
+  struct RelayDirection {
+    QueuedLink link;
+    std::multimap<TimePoint, LinkPacket> packets_in_flight;
+
+    [[nodiscard]] TimePoint get_next_event_time() const {
+      return std::min(link.get_next_event_time(),
+                      packets_in_flight.empty() ? kNoDeadline : packets_in_flight.begin()->first);
+    }
+  };
+
+  void send_datagram(RelayDirection& direction, TimePoint now, uint32_t tag, ByteSpan datagram,
+                     EcnCodepoint ecn);
+  void receive_from_client(TimePoint now, const SocketAddress& source, ByteSpan datagram, EcnCodepoint ecn);
   void open_session(const SocketAddress& client_address);
   void deliver_packets(TimePoint now);
   void close_expired_sessions(TimePoint now);
@@ -42,10 +55,9 @@ class LinkRelay {
   Reactor* reactor_;
   SocketAddress server_address_;
   uint16_t listen_socket_index_;
-  ChunkPool chunk_pool_;
-  DelayLine downlink_;
-  DelayLine uplink_;
-  std::map<uint32_t, Session> sessions_;  ///< By the tag of their packets.
+  RelayDirection downlink_;
+  RelayDirection uplink_;
+  std::map<uint32_t, Session> sessions_;  ///< By their tag, which is their packets' flow ID.
   std::map<SocketAddress, uint32_t> session_tags_;
   uint32_t next_tag_ = 0;
   Timer delivery_timer_{.callback = [this](TimePoint now) { deliver_packets(now); }};

@@ -30,8 +30,7 @@ MemoryEstimate estimate_client_memory(const EmulatorOptions& options) {
     if (host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile ||
         !options.is_local_host(index))
       continue;
-    const double window_bytes =
-        kFetchBaseBytes + (sum_downlink_rates_bps(scenario, host) / 8 * kFetchWindowS);
+    const double window_bytes = kFetchBaseBytes + (pool_load.estimate_rate_bps(host) / 8 * kFetchWindowS);
     const uint64_t object_bytes = scenario.objects[host.fetch.object_index].size_bytes;
     // A small object can be in its decoders and in flight at once.
     pool_load.add_fetch(host, std::min(static_cast<double>(2 * object_bytes), window_bytes) +

@@ -19,7 +19,7 @@ void PacketQueue::push_packet(const QueuedPacket& packet) {
   if (chunks_.empty() || chunks_.back().used_bytes + sizeof(Header) + size_bytes > kPacketChunkBytes)
     chunks_.push_back({.bytes = pool_->allocate_chunk()});
   Chunk& chunk = chunks_.back();
-  const Header header{packet.arrival_time, static_cast<uint32_t>(size_bytes), packet.tag};
+  const Header header{packet.arrival_time, static_cast<uint32_t>(size_bytes), packet.ecn};
   uint8_t* destination = chunk.bytes + chunk.used_bytes;
   chunk.used_bytes += sizeof header + size_bytes;
   back_arrival_time_ = packet.arrival_time;
@@ -58,7 +58,7 @@ void PacketQueue::load_front() {
   const uint8_t* source = chunks_.front().bytes + front_offset_;
   Header header;
   std::memcpy(&header, source, sizeof header);
-  front_ = {header.arrival_time, {source + sizeof header, header.size_bytes}, header.tag};
+  front_ = {header.arrival_time, {source + sizeof header, header.size_bytes}, header.ecn};
 }
 
 }  // namespace rankcast::testbed

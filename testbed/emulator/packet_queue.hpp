@@ -5,6 +5,7 @@
 #include <cstring>
 #include <deque>
 
+#include "base/address.hpp"
 #include "base/time.hpp"
 #include "coding/coding_buffer.hpp"
 
@@ -30,7 +31,7 @@ class ChunkPool {
 struct QueuedPacket {
   TimePoint arrival_time;
   ByteSpan datagram;
-  uint32_t tag = 0;
+  EcnCodepoint ecn = EcnCodepoint::kNotEct;
 };
 
 class PacketQueue {
@@ -51,7 +52,7 @@ class PacketQueue {
   struct Header {
     TimePoint arrival_time;
     uint32_t size_bytes = 0;
-    uint32_t tag = 0;
+    EcnCodepoint ecn = EcnCodepoint::kNotEct;
   };
 
   struct Chunk {

@@ -77,8 +77,10 @@ std::vector<size_t> assign_shards(const Scenario& scenario, size_t shard_count) 
 
 }  // namespace
 
-Placement place_hosts(const Scenario& scenario, size_t shard_count, size_t thread_count) {
-  Placement placement{assign_shards(scenario, shard_count), std::vector<size_t>(scenario.links.size())};
+Placement place_hosts(const Scenario& scenario, const HopPlan& hop_plan, size_t shard_count,
+                      size_t thread_count) {
+  Placement placement{assign_shards(scenario, shard_count), std::vector<Location>(scenario.links.size()),
+                      std::vector<Location>(hop_plan.hops.size())};
   // Round robin in the order of arrival gives each thread the same number of active clients.
   std::vector<size_t> host_indices = make_indices(scenario.hosts.size());
   std::ranges::stable_sort(host_indices, {},
@@ -86,12 +88,20 @@ Placement place_hosts(const Scenario& scenario, size_t shard_count, size_t threa
   std::vector<size_t> assignment_counts = make_indices(shard_count);
   for (const size_t host_index : host_indices) {
     const ScenarioHost& host = scenario.hosts[host_index];
-    size_t& count = assignment_counts[placement.host_shard_indices[host_index]];
-    for (const size_t link_index : host.link_indices) {
+    const size_t shard_index = placement.host_shard_indices[host_index];
+    size_t& count = assignment_counts[shard_index];
+    for (const size_t link_index : scenario.list_host_links(host_index)) {
       if (scenario.links[link_index].downstream_host_index != host_index) break;
       if (host.role != HostRole::kClient || link_index == host.link_indices.front()) ++count;
-      placement.link_thread_indices[link_index] = count % thread_count;
+      const Location location{shard_index, count % thread_count};
+      placement.link_locations[link_index] = location;
+      if (hop_plan.has_route(link_index))
+        placement.hop_locations[hop_plan.routes[link_index].back()] = location;
     }
+  }
+  for (size_t index = 0; index < scenario.shared_links.size(); ++index) {
+    const size_t shard_index = placement.host_shard_indices[scenario.shared_links[index].router_index];
+    placement.hop_locations[index] = {shard_index, ++assignment_counts[shard_index] % thread_count};
   }
   return placement;
 }

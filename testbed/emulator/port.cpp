@@ -13,23 +13,29 @@ IpAddress allocate_loopback_address() {
 
 }  // namespace
 
-SocketPort::SocketPort(Reactor& reactor, std::optional<SocketAddress> remote_address, PortReceiver receiver)
+IpAddress get_public_address(size_t shared_link_index) {
+  return IpAddress::from_ipv4(0x7F800001U + static_cast<uint32_t>(shared_link_index));  // From 127.128.0.1.
+}
+
+SocketPort::SocketPort(Reactor& reactor, std::optional<SocketAddress> remote_address, PortReceiver receiver,
+                       std::optional<IpAddress> shared_ip)
     : reactor_(&reactor),
       remote_address_(remote_address),
       is_remote_address_fixed_(remote_address.has_value()),
       receiver_(std::move(receiver)),
+      shared_ip_(shared_ip),
       socket_index_(open_socket()) {}
 
-void SocketPort::send_datagram(ByteSpan datagram) {
-  if (remote_address_) reactor_->send_datagram(socket_index_, *remote_address_, datagram);
+void SocketPort::send_datagram(ByteSpan datagram, EcnCodepoint ecn) {
+  if (remote_address_) reactor_->send_datagram(socket_index_, *remote_address_, datagram, ecn);
 }
 
 uint16_t SocketPort::open_socket() {
   return reactor_->open_socket(
-      {.ip = allocate_loopback_address()},
-      [this](TimePoint receive_time, const SocketAddress& source, ByteSpan datagram) {
+      {.ip = shared_ip_ ? *shared_ip_ : allocate_loopback_address()},
+      [this](TimePoint receive_time, const SocketAddress& source, ByteSpan datagram, EcnCodepoint ecn) {
         if (!is_remote_address_fixed_) remote_address_ = source;
-        if (source == remote_address_) receiver_(receive_time, datagram);
+        if (source == remote_address_) receiver_(receive_time, datagram, ecn);
       });
 }
 

@@ -5,7 +5,7 @@
 
 namespace rankcast::testbed {
 
-using PortReceiver = std::function<void(TimePoint receive_time, ByteSpan datagram)>;
+using PortReceiver = std::function<void(TimePoint receive_time, ByteSpan datagram, EcnCodepoint ecn)>;
 
 class Port {
  public:
@@ -14,20 +14,25 @@ class Port {
   Port& operator=(const Port&) = delete;
   virtual ~Port() = default;
 
-  virtual void send_datagram(ByteSpan datagram) = 0;
+  virtual void send_datagram(ByteSpan datagram, EcnCodepoint ecn) = 0;
 
   /// Gives the port a new address, and drops what arrives at the old one.
   virtual void rebind_address() {}
 };
 
+/// Returns the loopback address of the NAT of a shared link.
+IpAddress get_public_address(size_t shared_link_index);
+
 /// A socket with a loopback address of its own, so that per-address limits see each link as one host.
 class SocketPort final : public Port {
  public:
-  /// Without `remote_address`, the port sends to the source of the last datagram.
-  SocketPort(Reactor& reactor, std::optional<SocketAddress> remote_address, PortReceiver receiver);
+  /// Without `remote_address`, the port sends to the source of the last datagram. With `shared_ip`, it has
+  /// only a port number of its own.
+  SocketPort(Reactor& reactor, std::optional<SocketAddress> remote_address, PortReceiver receiver,
+             std::optional<IpAddress> shared_ip = std::nullopt);
   ~SocketPort() override { reactor_->close_socket(socket_index_); }
 
-  void send_datagram(ByteSpan datagram) override;
+  void send_datagram(ByteSpan datagram, EcnCodepoint ecn) override;
   void rebind_address() override { reactor_->close_socket(std::exchange(socket_index_, open_socket())); }
   [[nodiscard]] const SocketAddress& get_local_address() const {
     return reactor_->get_local_address(socket_index_);
@@ -40,6 +45,7 @@ class SocketPort final : public Port {
   std::optional<SocketAddress> remote_address_;
   bool is_remote_address_fixed_;
   PortReceiver receiver_;
+  std::optional<IpAddress> shared_ip_;
   uint16_t socket_index_;
 };
 

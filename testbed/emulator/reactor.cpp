@@ -64,9 +64,10 @@ const SocketAddress& Reactor::get_local_address(uint16_t socket_index) const {
   return sockets_[socket_index]->socket.get_local_address();
 }
 
-void Reactor::send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram) {
+void Reactor::send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram,
+                            EcnCodepoint ecn) {
   if (datagram.empty()) return;
-  const NetworkPath path{.remote = destination, .socket_index = socket_index};
+  const NetworkPath path{.remote = destination, .socket_index = socket_index, .ecn = ecn};
   std::memcpy(send_batch_.allocate_datagrams(path, datagram.size(), 1).data(), datagram.data(),
               datagram.size());
 }
@@ -83,6 +84,7 @@ void Reactor::run_loop(const std::stop_token& stop_token) {
     const TimePoint start_time = get_current_time();
     receive_datagrams();
     run_timers();
+    if (tick_handler_) tick_handler_();
     send_batch_.flush();
     std::this_thread::sleep_until(start_time + tick_);
   }
@@ -125,8 +127,9 @@ void Reactor::drain_socket(uint16_t socket_index, Duration clock_offset) {
          receive_batch_.receive_messages(socket.socket.get_descriptor(), socket_index)) {
       ++message_count_;
       const TimePoint receive_time(message.kernel_time.time_since_epoch() + clock_offset);
-      message.visit_datagrams(
-          [&](ByteSpan datagram) { socket.receiver(receive_time, message.path.remote, datagram); });
+      message.visit_datagrams([&](ByteSpan datagram) {
+        socket.receiver(receive_time, message.path.remote, datagram, message.path.ecn);
+      });
     }
   }
 }

@@ -14,8 +14,8 @@
 namespace rankcast::testbed {
 
 /// `receive_time` is when the kernel queued the datagram, so a late read does not change the link model.
-using DatagramReceiver =
-    std::function<void(TimePoint receive_time, const SocketAddress& source, ByteSpan datagram)>;
+using DatagramReceiver = std::function<void(TimePoint receive_time, const SocketAddress& source,
+                                            ByteSpan datagram, EcnCodepoint ecn)>;
 
 /// It must outlive Reactor::run_loop() once it has been scheduled.
 struct Timer {
@@ -40,7 +40,8 @@ class Reactor {
   /// A receiver must not close its own socket.
   void close_socket(uint16_t socket_index);
   [[nodiscard]] const SocketAddress& get_local_address(uint16_t socket_index) const;
-  void send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram);
+  void send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram,
+                     EcnCodepoint ecn);
 
   /// Does nothing if the timer already has an earlier deadline.
   void schedule_timer(Timer& timer, TimePoint deadline) {
@@ -52,6 +53,9 @@ class Reactor {
 
   /// Shortens the tick to `max_tick`, but not below kMinTick.
   void limit_tick(Duration max_tick) { tick_ = std::clamp(max_tick, kMinTick, tick_); }
+
+  /// `handler` runs after the timers of each tick.
+  void set_tick_handler(std::function<void()> handler) { tick_handler_ = std::move(handler); }
 
   void post_task(std::function<void(TimePoint)> task);
 
@@ -78,6 +82,7 @@ class Reactor {
   void count_overflows(Socket& socket);
 
   Duration tick_ = kMaxTick;
+  std::function<void()> tick_handler_;
   FileDescriptor epoll_descriptor_;
   FileDescriptor task_event_;
   std::vector<std::unique_ptr<Socket>> sockets_;

@@ -2,6 +2,7 @@
 
 #include "cli/key_files.hpp"
 #include "coding/generation.hpp"
+#include "testbed/workload/client_paths.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -12,11 +13,15 @@ constexpr int kMaxPollsPerTick = 4;
 /// What a socket buffer of 8 MiB holds.
 constexpr size_t kMaxPausedDatagrams = 4096;
 
-/// The client never uses the router's address: the socket index selects the link.
-NetworkPath make_router_path(size_t interface_index) {
-  return {.remote = {.ip = IpAddress::from_ipv4(INADDR_LOOPBACK),
-                     .port = static_cast<uint16_t>(1 + interface_index)},
-          .socket_index = static_cast<uint16_t>(interface_index)};
+/// The client sends nothing to this address. Its host number selects the link.
+constexpr uint32_t kFirstRouterAddress = INADDR_LOOPBACK;
+
+SocketAddress make_router_address(size_t router_index) {
+  return {.ip = IpAddress::from_ipv4(kFirstRouterAddress + static_cast<uint32_t>(router_index)), .port = 1};
+}
+
+size_t get_router_index(const SocketAddress& address) {
+  return load_big_endian(&address.ip.bytes[12], 4) - kFirstRouterAddress;
 }
 
 }  // namespace
@@ -33,13 +38,17 @@ SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
       options_(std::move(options)),
       host_(&options_.scenario->hosts[options_.record->client_index]),
       timer_{.callback = std::bind_front(&SinkClient::handle_timer, this)} {
-  for (const size_t link_index : host_->link_indices) {
+  const Scenario& scenario = *options_.scenario;
+  paths_ = make_client_paths(scenario, *host_, [&](size_t link_index) {
+    const NetworkPath path{.remote = make_router_address(links_.size()),
+                           .socket_index = static_cast<uint16_t>(get_interface_index(scenario, link_index))};
     links_.push_back(std::make_unique<EmulatedLink>(
-        context, options_.scenario->links[link_index], options_.get_port_factory(link_index), timer_,
-        [this, interface_index = links_.size()](TimePoint arrival_time, ByteSpan datagram) {
-          receive_datagram(interface_index, arrival_time, datagram);
+        context, scenario.links[link_index], options_.get_port_factory(link_index), timer_,
+        [this, path](TimePoint arrival_time, ByteSpan datagram, EcnCodepoint ecn) {
+          receive_datagram(arrival_time, path.copy_with_ecn(ecn), datagram);
         }));
-  }
+    return path;
+  });
 }
 
 void SinkClient::schedule_arrival() {
@@ -69,7 +78,7 @@ void SinkClient::report_counters(TimePoint now) {
 
 MutableByteSpan SinkClient::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
   send_outgoing_burst();
-  outgoing_.interface_index = path.socket_index;
+  outgoing_.path = path;
   outgoing_.datagram_bytes = size_bytes;
   outgoing_.bytes.resize(size_bytes * count);
   return outgoing_.bytes;
@@ -77,8 +86,9 @@ MutableByteSpan SinkClient::allocate_datagrams(const NetworkPath& path, size_t s
 
 void SinkClient::send_outgoing_burst() {
   for (size_t offset = 0; offset < outgoing_.bytes.size(); offset += outgoing_.datagram_bytes) {
-    links_[outgoing_.interface_index]->send_uplink(
-        node_time_, ByteSpan(outgoing_.bytes).subspan(offset, outgoing_.datagram_bytes));
+    links_.at(get_router_index(outgoing_.path.remote))
+        ->send_uplink(node_time_, ByteSpan(outgoing_.bytes).subspan(offset, outgoing_.datagram_bytes),
+                      outgoing_.path.ecn);
   }
   outgoing_.bytes.clear();
 }
@@ -103,13 +113,13 @@ void SinkClient::deliver_downlinks(TimePoint now) {
   }
 }
 
-void SinkClient::receive_datagram(size_t interface_index, TimePoint arrival_time, ByteSpan datagram) {
+void SinkClient::receive_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram) {
   if (!process_) return;
   if (!state_.is_paused && process_->paused_datagrams.empty()) {
     node_time_ = std::max(node_time_, arrival_time);
-    process_->node.handle_datagram(node_time_, make_router_path(interface_index), datagram);
+    process_->node.handle_datagram(node_time_, path, datagram);
   } else if (process_->paused_datagrams.size() < kMaxPausedDatagrams) {
-    process_->paused_datagrams.emplace_back(interface_index, Bytes(datagram.begin(), datagram.end()));
+    process_->paused_datagrams.emplace_back(path, Bytes(datagram.begin(), datagram.end()));
   }
 }
 
@@ -120,11 +130,7 @@ void SinkClient::start_process() {
                        .name = object.name,
                        .trust_store = options_.trust_store,
                        .timeout = options_.scenario->run.unavailable_timeout};
-  for (const size_t link_index : host_->link_indices) {
-    options.paths.push_back({.routers = {make_router_path(options.paths.size())},
-                             .label = options_.scenario->get_host_name(
-                                 options_.scenario->links[link_index].upstream_host_index)});
-  }
+  options.paths = paths_;
   process_ = std::make_unique<Process>(object, *options_.record, std::move(options));
 }
 
@@ -138,8 +144,8 @@ TimePoint SinkClient::poll_node(TimePoint now) {
 void SinkClient::poll_process(TimePoint now) {
   FetchNode& node = process_->node;
   node_time_ = now;
-  for (const auto& [interface_index, datagram] : std::exchange(process_->paused_datagrams, {})) {
-    node.handle_datagram(now, make_router_path(interface_index), datagram);
+  for (const auto& [path, datagram] : std::exchange(process_->paused_datagrams, {})) {
+    node.handle_datagram(now, path, datagram);
   }
   if (state_.is_cancelled) node.cancel_fetch();
   context_->reactor.schedule_timer(timer_, poll_node(now));

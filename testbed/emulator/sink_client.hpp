@@ -23,7 +23,8 @@ class SinkClient final : private DatagramSink {
  public:
   SinkClient(WorkerContext& context, SinkClientOptions options);
 
-  [[nodiscard]] EmulatedLink& get_link(size_t interface_index) { return *links_[interface_index]; }
+  /// `router_index` is an index into the result of Scenario::list_host_links().
+  [[nodiscard]] EmulatedLink& get_link(size_t router_index) { return *links_[router_index]; }
 
   /// Call it once time 0 is known.
   void schedule_arrival();
@@ -43,11 +44,11 @@ class SinkClient final : private DatagramSink {
     OutputChecker checker;
     CallbackOutput output;
     FetchNode node;
-    std::vector<std::pair<size_t, Bytes>> paused_datagrams;  ///< With their interface indexes.
+    std::vector<std::pair<NetworkPath, Bytes>> paused_datagrams;
   };
 
   struct OutgoingBurst {
-    size_t interface_index = 0;
+    NetworkPath path;
     size_t datagram_bytes = 0;
     Bytes bytes;
   };
@@ -56,7 +57,7 @@ class SinkClient final : private DatagramSink {
   void send_outgoing_burst();
   void handle_timer(TimePoint now);
   void deliver_downlinks(TimePoint now);
-  void receive_datagram(size_t interface_index, TimePoint arrival_time, ByteSpan datagram);
+  void receive_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram);
   void start_process();
   TimePoint poll_node(TimePoint now);
   void poll_process(TimePoint now);
@@ -67,6 +68,7 @@ class SinkClient final : private DatagramSink {
   const ScenarioHost* host_;
   Timer timer_;
   std::vector<std::unique_ptr<EmulatedLink>> links_;
+  std::vector<PathOptions> paths_;
   std::unique_ptr<Process> process_;
   HostState state_;
   bool is_finished_ = false;

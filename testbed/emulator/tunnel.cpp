@@ -5,9 +5,9 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr uint8_t kTunnelVersion = 1;
+constexpr uint8_t kTunnelVersion = 2;
 
-/// IPv6 and UDP headers, and the two varints of an entry.
+/// IPv6 and UDP headers, and the header of an entry.
 constexpr size_t kMaxOverheadBytes = 48 + 8;
 
 class TunnelPort final : public Port {
@@ -15,8 +15,8 @@ class TunnelPort final : public Port {
   TunnelPort(Tunnel& tunnel, size_t shard_index, size_t link_index)
       : tunnel_(&tunnel), shard_index_(shard_index), link_index_(link_index) {}
 
-  void send_datagram(ByteSpan datagram) override {
-    tunnel_->send_datagram(shard_index_, link_index_, datagram);
+  void send_datagram(ByteSpan datagram, EcnCodepoint ecn) override {
+    tunnel_->send_datagram(shard_index_, link_index_, datagram, ecn);
   }
 
  private:
@@ -33,8 +33,11 @@ std::optional<TunnelFrame> parse_tunnel_frame(ByteSpan bytes) {
   TunnelFrame frame{.run_id = reader.read_integer<uint64_t>(),
                     .shard_index = reader.read_integer<uint16_t>(),
                     .first_sequence_number = reader.read_integer<uint64_t>()};
-  while (reader.get_remaining_size() > 0)
-    frame.entries.push_back({reader.read_varint(), reader.read_sized_bytes()});
+  while (reader.get_remaining_size() > 0) {
+    frame.entries.push_back({reader.read_varint(),
+                             static_cast<EcnCodepoint>(reader.read_integer<uint8_t>() & 3U),
+                             reader.read_sized_bytes()});
+  }
   if (!reader.is_complete()) return std::nullopt;
   return frame;
 }
@@ -42,9 +45,10 @@ std::optional<TunnelFrame> parse_tunnel_frame(ByteSpan bytes) {
 Tunnel::Tunnel(Reactor& reactor, TunnelOptions options)
     : reactor_(&reactor),
       options_(std::move(options)),
-      socket_index_(reactor.open_socket(options_.shard_addresses[options_.shard_index],
-                                        [this](TimePoint receive_time, const SocketAddress& /*source*/,
-                                               ByteSpan bytes) { receive_frame(receive_time, bytes); })),
+      socket_index_(
+          reactor.open_socket(options_.shard_addresses[options_.shard_index],
+                              [this](TimePoint receive_time, const SocketAddress& /*source*/, ByteSpan bytes,
+                                     EcnCodepoint /*ecn*/) { receive_frame(receive_time, bytes); })),
       shards_(options_.shard_addresses.size()) {
   flush_timer_.callback = [this](TimePoint /*now*/) {
     for (const size_t shard_index : pending_shard_indices_) send_frame(shard_index);
@@ -53,11 +57,12 @@ Tunnel::Tunnel(Reactor& reactor, TunnelOptions options)
 }
 
 std::unique_ptr<Port> Tunnel::open_port(size_t remote_shard_index, size_t link_index, PortReceiver receiver) {
-  receivers_[link_index] = std::move(receiver);
+  set_receiver(link_index, std::move(receiver));
   return std::make_unique<TunnelPort>(*this, remote_shard_index, link_index);
 }
 
-void Tunnel::send_datagram(size_t remote_shard_index, size_t link_index, ByteSpan datagram) {
+void Tunnel::send_datagram(size_t remote_shard_index, size_t link_index, ByteSpan datagram,
+                           EcnCodepoint ecn) {
   RemoteShard& shard = shards_[remote_shard_index];
   if (shard.frame.empty()) {
     pending_shard_indices_.push_back(remote_shard_index);
@@ -73,6 +78,7 @@ void Tunnel::send_datagram(size_t remote_shard_index, size_t link_index, ByteSpa
     writer.write_integer(shard.sent_count);
   }
   writer.write_varint(link_index);
+  writer.write_integer(static_cast<uint8_t>(ecn));
   writer.write_sized_bytes(datagram);
   ++shard.sent_count;
 }
@@ -92,13 +98,14 @@ void Tunnel::receive_frame(TimePoint receive_time, ByteSpan bytes) {
       end_sequence_number - std::exchange(next_sequence_number, end_sequence_number) - frame->entries.size());
   for (const TunnelFrame::Entry& entry : frame->entries) {
     if (const auto receiver = receivers_.find(entry.link_index); receiver != receivers_.end())
-      receiver->second(receive_time, entry.datagram);
+      receiver->second(receive_time, entry.datagram, entry.ecn);
   }
 }
 
 void Tunnel::send_frame(size_t remote_shard_index) {
   Bytes& frame = shards_[remote_shard_index].frame;
-  reactor_->send_datagram(socket_index_, options_.shard_addresses[remote_shard_index], frame);
+  reactor_->send_datagram(socket_index_, options_.shard_addresses[remote_shard_index], frame,
+                          EcnCodepoint::kNotEct);
   frame.clear();
 }
 

@@ -1,7 +1,8 @@
 // Carries the datagrams of the links between shards, many per UDP datagram. It carries nothing else.
 //
 // Format: version (1 byte), run ID (8), sender's shard index (2), number of datagrams that the sender has
-// sent to this shard before (8). Then, per datagram: link index (varint), size (varint), bytes.
+// sent to this shard before (8). Then, per datagram: link index (varint), ECN codepoint (1), size (varint),
+// bytes. The index after the last link carries the packets between hops.
 #pragma once
 
 #include <unordered_map>
@@ -20,6 +21,7 @@ struct TunnelOptions {
 struct TunnelFrame {
   struct Entry {
     size_t link_index = 0;
+    EcnCodepoint ecn = EcnCodepoint::kNotEct;
     ByteSpan datagram;
   };
 
@@ -41,7 +43,10 @@ class Tunnel {
   /// Returns this shard's end of a link. `receiver` is called until the link's port is opened again.
   std::unique_ptr<Port> open_port(size_t remote_shard_index, size_t link_index, PortReceiver receiver);
 
-  void send_datagram(size_t remote_shard_index, size_t link_index, ByteSpan datagram);
+  void set_receiver(size_t link_index, PortReceiver receiver) {
+    receivers_[link_index] = std::move(receiver);
+  }
+  void send_datagram(size_t remote_shard_index, size_t link_index, ByteSpan datagram, EcnCodepoint ecn);
 
   /// Returns the number of datagrams that were lost between the shards since the last call.
   uint64_t take_lost_count();

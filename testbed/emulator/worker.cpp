@@ -11,38 +11,69 @@ constexpr Duration kSampleInterval = from_seconds(kSeriesIntervalS);
 /// Counters are sampled shortly before each interval ends, so that their increase is attributed to it.
 constexpr Duration kSampleLeadTime = 20ms;
 
+std::unique_ptr<Tunnel> open_tunnel(Reactor& reactor, TunnelOptions options, size_t thread_index) {
+  if (options.shard_addresses.empty()) return nullptr;
+  for (SocketAddress& address : options.shard_addresses) address.port += thread_index;
+  return std::make_unique<Tunnel>(reactor, std::move(options));
+}
+
 }  // namespace
 
-Worker::Worker(const EmulatorOptions& options, size_t thread_index)
-    : options_(&options), scenario_(options.scenario) {
-  if (options.tunnel.shard_addresses.empty()) return;
-  TunnelOptions tunnel_options = options.tunnel;
-  for (SocketAddress& address : tunnel_options.shard_addresses) address.port += thread_index;
-  tunnel_ = std::make_unique<Tunnel>(context_.reactor, std::move(tunnel_options));
+Worker::Worker(const EmulatorOptions& options, size_t thread_index, std::deque<Worker>& workers)
+    : options_(&options),
+      scenario_(options.scenario),
+      tunnel_(open_tunnel(context_.reactor, options.tunnel, thread_index)),
+      hops_(context_.reactor, {.plan = &options.hop_plan,
+                               .placement = &options.placement,
+                               .location = {options.tunnel.shard_index, thread_index},
+                               .tunnel = tunnel_.get(),
+                               .post_packets =
+                                   [&workers](size_t index, std::vector<LinkPacket> packets) {
+                                     workers[index].post_packets(std::move(packets));
+                                   },
+                               .deliver_packet =
+                                   [this](const LinkPacket& packet) {
+                                     links_.at(packet.flow_id / 2)->receive_routed_packet(packet);
+                                   }}) {}
+
+void Worker::post_packets(std::vector<LinkPacket> packets) {
+  context_.reactor.post_task([this, packets = std::move(packets)](TimePoint /*now*/) mutable {
+    for (LinkPacket& packet : packets) hops_.forward_packet(std::move(packet));
+  });
+}
+
+void Worker::register_link(size_t link_index, EmulatedLink& link) {
+  links_[link_index] = &link;
+  if (options_->hop_plan.has_route(link_index))
+    link.set_route(link_index, std::bind_front(&HopForwarder::forward_packet, &hops_));
 }
 
 SocketAddress Worker::add_process_link(size_t link_index) {
   ProcessLink& link =
       process_links_.emplace_back(context_, scenario_->links[link_index], get_port_factory(link_index));
   link.get_link().open_link();
-  links_[link_index] = &link.get_link();
+  register_link(link_index, link.get_link());
   return link.get_address();
 }
 
 void Worker::add_remote_link(size_t link_index) {
   const ScenarioLink& scenario_link = scenario_->links[link_index];
   RemoteLink& link = remote_links_[link_index];
-  link.node_port = get_node_port_factory(scenario_link.upstream_host_index)(
-      [&link](TimePoint /*now*/, ByteSpan datagram) { link.tunnel_port->send_datagram(datagram); });
-  link.tunnel_port = tunnel_->open_port(
-      options_->placement.host_shard_indices[scenario_link.downstream_host_index], link_index,
-      [&link](TimePoint /*now*/, ByteSpan datagram) { link.node_port->send_datagram(datagram); });
+  link.node_port =
+      get_node_port_factory(scenario_link)([&link](TimePoint /*now*/, ByteSpan datagram, EcnCodepoint ecn) {
+        link.tunnel_port->send_datagram(datagram, ecn);
+      });
+  link.tunnel_port =
+      tunnel_->open_port(options_->placement.host_shard_indices[scenario_link.downstream_host_index],
+                         link_index, [&link](TimePoint /*now*/, ByteSpan datagram, EcnCodepoint ecn) {
+                           link.node_port->send_datagram(datagram, ecn);
+                         });
 }
 
 SocketAddress Worker::add_publisher_link(size_t origin_index) {
   static const ScenarioLink kUnimpairedLink;
-  ProcessLink& link =
-      process_links_.emplace_back(context_, kUnimpairedLink, get_node_port_factory(origin_index));
+  ProcessLink& link = process_links_.emplace_back(
+      context_, kUnimpairedLink, get_node_port_factory({.upstream_host_index = origin_index}));
   link.get_link().open_link();
   publisher_links_.emplace_back(origin_index, &link.get_link());
   return link.get_address();
@@ -66,13 +97,25 @@ void Worker::add_client(size_t host_index) {
     // Unlike a hash_sink client, a process sees the lag in its packets' arrival times.
     context_.reactor.limit_tick(kMinTick);
   }
-  for (size_t index = 0; index < host.link_indices.size(); ++index) {
-    if (client.sink) links_[host.link_indices[index]] = &client.sink->get_link(index);
-    links_.at(host.link_indices[index])->set_meter(client.meter, index);
+  const std::vector<size_t> link_indices = scenario_->list_host_links(host_index);
+  for (size_t index = 0; index < link_indices.size(); ++index) {
+    if (client.sink) register_link(link_indices[index], client.sink->get_link(index));
+    links_.at(link_indices[index])
+        ->set_meter(client.meter, get_interface_index(*scenario_, link_indices[index]));
   }
-  client.close_timer.callback = [this, &host](TimePoint /*now*/) {
-    for (const size_t link_index : host.link_indices) links_.at(link_index)->close_link();
+  client.close_timer.callback = [this, link_indices](TimePoint /*now*/) {
+    for (const size_t link_index : link_indices) links_.at(link_index)->close_link();
   };
+}
+
+void Worker::set_backbone_rate_factor(TimePoint now, double rate_factor) {
+  for (const auto& [link_index, link] : links_) {
+    if (scenario_->hosts[scenario_->links[link_index].downstream_host_index].role == HostRole::kClient)
+      continue;
+    link->set_rate_factor(rate_factor);
+    if (options_->hop_plan.has_route(link_index))
+      hops_.set_rate_factor(now, options_->hop_plan.routes[link_index].back(), rate_factor);
+  }
 }
 
 void Worker::start_measurement(TimePoint time_zero) {
@@ -80,6 +123,7 @@ void Worker::start_measurement(TimePoint time_zero) {
   context_.reactor.take_counters();
   if (tunnel_) tunnel_->take_lost_count();
   for (const auto& [link_index, link] : links_) link->start_measurement();
+  hops_.start_measurement(time_zero);
   for (const auto& [host_index, client] : clients_) {
     if (client.sink) client.sink->schedule_arrival();
   }
@@ -99,6 +143,7 @@ void Worker::stop_measurement(TimePoint now) {
       finish_fetch(host_index, now, Outcome::kUnfinished, {});
   }
   is_stopped_ = true;
+  shared_links_ = hops_.list_records(scenario_->shared_links.size());
   fidelity_ = context_.reactor.take_counters();
   if (tunnel_) fidelity_.tunnel_drop_count = tunnel_->take_lost_count();
   fidelity_.unintended_drop_count += fidelity_.tunnel_drop_count;
@@ -138,7 +183,9 @@ void Worker::finish_process_fetch(size_t host_index, TimePoint end_time, Outcome
 }
 
 RunRecord Worker::take_record() {
-  RunRecord record{.series = std::move(context_.series), .emulators = {fidelity_}};
+  RunRecord record{.shared_links = std::move(shared_links_),
+                   .series = std::move(context_.series),
+                   .emulators = {fidelity_}};
   for (auto& [host_index, client] : clients_) record.clients.push_back(std::move(client.record));
   for (const auto& [host_index, node] : nodes_) record.nodes.emplace_back(node).node_index = host_index;
   return record;
@@ -146,15 +193,17 @@ RunRecord Worker::take_record() {
 
 PortFactory Worker::get_port_factory(size_t link_index) {
   const size_t upstream_index = scenario_->links[link_index].upstream_host_index;
-  if (options_->is_local_host(upstream_index)) return get_node_port_factory(upstream_index);
+  if (options_->is_local_host(upstream_index)) return get_node_port_factory(scenario_->links[link_index]);
   return std::bind_front(&Tunnel::open_port, tunnel_.get(),
                          options_->placement.host_shard_indices[upstream_index], link_index);
 }
 
-PortFactory Worker::get_node_port_factory(size_t host_index) {
-  return [this, host_index](PortReceiver receiver) {
+PortFactory Worker::get_node_port_factory(const ScenarioLink& link) {
+  std::optional<IpAddress> shared_ip;
+  if (scenario_->has_shared_address(link)) shared_ip = get_public_address(*link.shared_link_index);
+  return [this, host_index = link.upstream_host_index, shared_ip](PortReceiver receiver) {
     return std::make_unique<SocketPort>(context_.reactor, options_->get_node_address(host_index),
-                                        std::move(receiver));
+                                        std::move(receiver), shared_ip);
   };
 }
 
@@ -162,8 +211,7 @@ void Worker::finish_fetch(size_t host_index, TimePoint end_time, Outcome outcome
   if (is_stopped_) return;
   Client& client = clients_.at(host_index);
   client.meter.finish_fetch(context_.get_time_s(end_time), outcome, std::move(error_message));
-  for (const size_t link_index : scenario_->hosts[host_index].link_indices)
-    links_.at(link_index)->clear_meter();
+  for (const size_t link_index : scenario_->list_host_links(host_index)) links_.at(link_index)->clear_meter();
   context_.reactor.schedule_timer(client.close_timer, end_time + kCloseDelay);
   if (client.sink) client.sink->stop_client();
   ++progress_.finished_count;
@@ -194,30 +242,28 @@ void Worker::sample_counters(TimePoint now) {
   }
   progress_.received_bytes = received_bytes;
   for (const auto& [link_index, link] : links_) {
-    const ScenarioLink& ends = scenario_->links[link_index];
     const LinkTraffic traffic = link->take_traffic();
-    count_node_traffic(time_s, ends.upstream_host_index, ends.downstream_host_index, traffic,
-                       Direction::kDownlink);
-    count_node_traffic(time_s, ends.downstream_host_index, ends.upstream_host_index, traffic,
-                       Direction::kUplink);
+    for (const Direction direction : kDirections)
+      count_link_traffic(time_s, {link_index, direction}, traffic);
   }
   for (const auto& [origin_index, link] : publisher_links_) {
-    count_node_traffic(time_s, origin_index, origin_index, {.bytes_sent = link->take_traffic().bytes_sent},
-                       Direction::kDownlink);
+    const uint64_t bytes_sent = link->take_traffic().bytes_sent[static_cast<size_t>(Direction::kDownlink)];
+    nodes_[origin_index].bytes_sent += bytes_sent;
+    context_.series.add_value(Series::kOriginBytesSent, time_s, static_cast<double>(bytes_sent));
   }
 }
 
-void Worker::count_node_traffic(double time_s, size_t sender_index, size_t receiver_index,
-                                const LinkTraffic& traffic, Direction direction) {
-  const HostRole sender_role = scenario_->hosts[sender_index].role;
-  const auto index = static_cast<size_t>(direction);
-  if (traffic.bytes_sent[index] == 0 || sender_role == HostRole::kClient) return;
-  nodes_[sender_index].bytes_sent += traffic.bytes_sent[index];
-  if (sender_role == HostRole::kOrigin)
+void Worker::count_link_traffic(double time_s, LinkDirection link_direction, const LinkTraffic& traffic) {
+  const auto index = static_cast<size_t>(link_direction.direction);
+  add_node_traffic(*scenario_, link_direction, traffic.bytes_sent[index], traffic.bytes_delivered[index],
+                   nodes_);
+  if (traffic.bytes_sent[index] == 0) return;
+  const auto [sender_index, receiver_index] = scenario_->get_link_ends(link_direction);
+  if (scenario_->hosts[sender_index].role == HostRole::kOrigin)
     context_.series.add_value(Series::kOriginBytesSent, time_s,
                               static_cast<double>(traffic.bytes_sent[index]));
-  if (scenario_->hosts[receiver_index].role != HostRole::kClient)
-    nodes_[receiver_index].bytes_received_from_nodes += traffic.bytes_delivered[index];
+  if (scenario_->hosts[receiver_index].role == HostRole::kClient)
+    clients_.at(receiver_index).record.bytes_offered += traffic.bytes_sent[index];
 }
 
 }  // namespace rankcast::testbed

@@ -4,15 +4,15 @@
 
 #include <atomic>
 
-#include "testbed/emulator/placement.hpp"
+#include "testbed/emulator/hop_forwarder.hpp"
 #include "testbed/emulator/sink_client.hpp"
-#include "testbed/emulator/tunnel.hpp"
 
 namespace rankcast::testbed {
 
 struct EmulatorOptions {
   const Scenario* scenario = nullptr;
   size_t thread_count = 1;
+  HopPlan hop_plan;
   Placement placement;
 
   /// Without shard addresses, the run has one shard. Thread i uses each address's port plus i.
@@ -33,7 +33,8 @@ struct WorkerProgress {
 
 class Worker {
  public:
-  Worker(const EmulatorOptions& options, size_t thread_index);
+  /// `workers` must have all threads of the shard before any of them starts.
+  Worker(const EmulatorOptions& options, size_t thread_index, std::deque<Worker>& workers);
 
   [[nodiscard]] Reactor& get_reactor() { return context_.reactor; }
   [[nodiscard]] const WorkerProgress& get_progress() const { return progress_; }
@@ -49,6 +50,11 @@ class Worker {
 
   /// The links of a client with a file output must exist already.
   void add_client(size_t host_index);
+
+  void set_hop_rate_factor(TimePoint now, size_t hop_index, double rate_factor) {
+    hops_.set_rate_factor(now, hop_index, rate_factor);
+  }
+  void set_backbone_rate_factor(TimePoint now, double rate_factor);
 
   void start_measurement(TimePoint time_zero);
   void stop_measurement(TimePoint now);
@@ -76,24 +82,27 @@ class Worker {
     std::unique_ptr<Port> node_port;
   };
 
+  void post_packets(std::vector<LinkPacket> packets);
+  void register_link(size_t link_index, EmulatedLink& link);
   PortFactory get_port_factory(size_t link_index);
-  PortFactory get_node_port_factory(size_t host_index);
+  PortFactory get_node_port_factory(const ScenarioLink& link);
   void finish_fetch(size_t host_index, TimePoint end_time, Outcome outcome, std::string error_message);
   void apply_link_faults(const Fault& fault, bool is_revert);
   void sample_counters(TimePoint now);
-  void count_node_traffic(double time_s, size_t sender_index, size_t receiver_index,
-                          const LinkTraffic& traffic, Direction direction);
+  void count_link_traffic(double time_s, LinkDirection link_direction, const LinkTraffic& traffic);
 
   const EmulatorOptions* options_;
   const Scenario* scenario_;
   WorkerContext context_;
   std::unique_ptr<Tunnel> tunnel_;
+  HopForwarder hops_;
   std::deque<ProcessLink> process_links_;
   std::unordered_map<size_t, Client> clients_;
   std::unordered_map<size_t, EmulatedLink*> links_;
   std::unordered_map<size_t, RemoteLink> remote_links_;
   std::vector<std::pair<size_t, EmulatedLink*>> publisher_links_;  ///< With their origins.
-  std::unordered_map<size_t, NodeRecord> nodes_;
+  std::map<size_t, NodeRecord> nodes_;
+  std::vector<SharedLinkRecord> shared_links_;
   Timer sample_timer_;
   EmulatorRecord fidelity_;
   WorkerProgress progress_;

@@ -21,7 +21,8 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario);
 std::vector<FaultEvent> list_fault_events(const Scenario& scenario, size_t content_index,
                                           Duration publish_time);
 
-/// Returns the index of the link in the ScenarioHost::link_indices of its downstream host.
+/// Returns the index of the link, or of its primary link, in the ScenarioHost::link_indices of its downstream
+/// host.
 size_t get_interface_index(const Scenario& scenario, size_t link_index);
 
 /// Overlapping faults combine: a host recovers when the last one is reverted, or at a `start`.

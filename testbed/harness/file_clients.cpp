@@ -7,6 +7,7 @@
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 #include "testbed/harness/node_processes.hpp"
+#include "testbed/workload/client_paths.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -25,6 +26,15 @@ FetchCounters parse_fetch_counters(const nlohmann::json& report) {
   return {.verified_bytes = report.at("size_bytes"),
           .slices_received = report.at("slices_received"),
           .slices_non_innovative = report.at("slices_non_innovative")};
+}
+
+std::string format_via_option(const PathOptions& path) {
+  std::string text;
+  for (const NetworkPath& router : path.routers)
+    text += fmt::format("{}{}", text.empty() ? "" : ",", router.remote.to_string());
+  if (path.is_backup) text += ",backup";
+  if (path.budget_bytes) text += fmt::format(",budget={}", *path.budget_bytes);
+  return text;
 }
 
 }  // namespace
@@ -121,8 +131,10 @@ void FileClients::add_client(size_t host_index) {
   command.add_option("--output", output_path);
   command.add_option("--trust", context_->get_path("trusted.pub"));
   command.add_option("--timeout", std::to_string(to_seconds(scenario.run.unavailable_timeout)));
-  for (const SocketAddress& address : emulator_->get_link_addresses(host_index))
-    command.add_option("--via", address.to_string());
+  auto address = emulator_->get_link_addresses(host_index).begin();
+  const auto get_router_path = [&](size_t /*link_index*/) { return NetworkPath{.remote = *address++}; };
+  for (const PathOptions& path : make_client_paths(scenario, scenario.hosts[host_index], get_router_path))
+    command.add_option("--via", format_via_option(path));
   Client& client = clients_.try_emplace(host_index, std::move(command)).first->second;
   client.object = &object;
   client.output_path = output_path;

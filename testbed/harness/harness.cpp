@@ -9,6 +9,7 @@
 
 #include "content/trust_store.hpp"
 #include "io/system.hpp"
+#include "testbed/harness/cache_warming.hpp"
 #include "testbed/harness/disk_faults.hpp"
 #include "testbed/harness/file_clients.hpp"
 #include "testbed/harness/node_processes.hpp"
@@ -16,6 +17,7 @@
 #include "testbed/harness/readiness.hpp"
 #include "testbed/report/evaluation.hpp"
 #include "testbed/report/progress_printer.hpp"
+#include "testbed/scenario/hop_planning.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -67,10 +69,13 @@ EmulatorOptions make_emulator_options(const RunContext& context) {
               .run_id = load_big_endian(digest.data(), sizeof(uint64_t)),
               .mtu_bytes = shard->mtu_bytes};
   }
+  HopPlan hop_plan = plan_hops(context.get_scenario());
+  Placement placement = place_hosts(context.get_scenario(), hop_plan,
+                                    std::max<size_t>(tunnel.shard_addresses.size(), 1), options.thread_count);
   return {.scenario = &context.get_scenario(),
           .thread_count = options.thread_count,
-          .placement = place_hosts(context.get_scenario(), std::max<size_t>(tunnel.shard_addresses.size(), 1),
-                                   options.thread_count),
+          .hop_plan = std::move(hop_plan),
+          .placement = std::move(placement),
           .tunnel = tunnel,
           .get_node_address = std::bind_front(&RunContext::get_node_address, &context),
           .trust_store = trust_store};
@@ -126,7 +131,10 @@ class Harness {
                                            result.error().message));
     }
     // The routers start last, so that no replication between origins can fill their caches.
+    const std::set<size_t> warm_indices = scenario_->list_warm_routers();
+    if (!warm_indices.empty()) warm_caches(warm_indices, deadline - (shard ? kRouterLeadTime : 0s));
     if (shard) wait_until(deadline - kRouterLeadTime);
+    if (!warm_indices.empty()) finish_warming(warm_indices);
     std::cerr << "setup: starting the routers\n";
     set_up_routers(conditions, deadline);
     nodes_.prepare_measurement();
@@ -150,6 +158,22 @@ class Harness {
       wait_for_events(kPollInterval);
     }
     return wait_for_nodes(HostRole::kOrigin, conditions, deadline);
+  }
+
+  void warm_caches(std::set<size_t> host_indices, TimePoint deadline) {
+    std::cerr << "setup: warming the caches\n";
+    emulator_.set_backbone_rate_factor(kUnlimitedRate);
+    for (const size_t host_index : nodes_.list_nodes(HostRole::kRouter)) nodes_.start_node(host_index);
+    std::erase_if(host_indices, [&](size_t index) { return !emulator_.is_local_host(index); });
+    load_warm_contents(context_, host_indices, deadline, [this] { wait_for_events(0s); });
+  }
+
+  /// Ends the other routers, so that they lose what they have cached in transit.
+  void finish_warming(const std::set<size_t>& warm_indices) {
+    emulator_.set_backbone_rate_factor(1);
+    for (const size_t host_index : nodes_.list_nodes(HostRole::kRouter)) {
+      if (!warm_indices.contains(host_index)) nodes_.get_process(host_index).kill_process();
+    }
   }
 
   void set_up_routers(const std::vector<GaugeMinimums>& conditions, TimePoint deadline) {
@@ -227,7 +251,8 @@ class Harness {
       const Fault& fault = scenario_->faults[event.fault_index];
       faults_.apply_event(event);
       emulator_.apply_event(
-          event, events_.contains(event.time) ? std::vector<size_t>() : faults_.take_restored_links());
+          event, faults_,
+          events_.contains(event.time) ? std::vector<size_t>() : faults_.take_restored_links());
       std::vector<size_t> targets = fault.host_indices;
       std::erase_if(targets, [&](size_t host_index) { return find_process(host_index) == nullptr; });
       for (const size_t host_index : targets) {

@@ -9,7 +9,7 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr int kShardReportVersion = 1;
+constexpr int kShardReportVersion = 2;
 constexpr double kResidualDelayS = 10;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
 
@@ -32,9 +32,13 @@ Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports) {
   return {};
 }
 
-/// Returns whether the record has each host of the scenario once, in order.
+/// Returns whether the record has each host and shared link of the scenario once, in order.
 bool matches_scenario(const RunRecord& record, const Scenario& scenario) {
   if (record.nodes.size() + record.clients.size() != scenario.hosts.size()) return false;
+  if (!std::ranges::equal(record.shared_links, std::views::iota(size_t{0}, scenario.shared_links.size()), {},
+                          &SharedLinkRecord::link_index)) {
+    return false;
+  }
   for (const PublishRecord& publish : record.publishes) {
     if (publish.object_index >= scenario.objects.size() || publish.end_s < 0 || publish.end_s > record.end_s)
       return false;

@@ -13,8 +13,8 @@ struct ThreadCapacity {
   double rate_bps = 0;
   double link_count = 0;
 
-  [[nodiscard]] double get_thread_share(const ScenarioLink& link) const {
-    return std::max(link.parameters.downlink.rate_bps / rate_bps, 1 / link_count);
+  [[nodiscard]] double get_thread_share(double link_rate_bps) const {
+    return std::max(link_rate_bps / rate_bps, 1 / link_count);
   }
 };
 
@@ -28,7 +28,8 @@ size_t choose_emulator_thread_count(const Scenario& scenario, size_t available_c
   PeakLoad load(scenario);
   for (const ScenarioLink& link : scenario.links) {
     const ScenarioHost& host = scenario.hosts[link.downstream_host_index];
-    if (host.role == HostRole::kClient) load.add_fetch(host, kEmulatorThread.get_thread_share(link));
+    if (host.role == HostRole::kClient && !link.primary_link_index)
+      load.add_fetch(host, kEmulatorThread.get_thread_share(load.estimate_rate_bps(link)));
   }
   const size_t thread_count =
       std::max(scenario.run.cores, static_cast<size_t>(std::lround(load.compute_peak())));
@@ -41,8 +42,8 @@ size_t choose_router_thread_count(const Scenario& scenario, const ScenarioHost& 
   for (const size_t link_index : router.link_indices) {
     const ScenarioLink& link = scenario.links[link_index];
     const ScenarioHost& client = scenario.hosts[link.downstream_host_index];
-    if (client.role != HostRole::kClient) continue;
-    load.add_fetch(client, kRouterThread.get_thread_share(link));
+    if (client.role != HostRole::kClient || link.primary_link_index) continue;
+    load.add_fetch(client, kRouterThread.get_thread_share(load.estimate_rate_bps(link)));
     client_count += 1 / static_cast<double>(client.link_indices.size());
   }
   if (client_count == 0) return 1;

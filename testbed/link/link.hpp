@@ -59,7 +59,8 @@ class LinkModel {
   void set_time_zero(TimePoint time_zero) { time_zero_ = time_zero; }
   void set_mtu(size_t mtu_bytes) { parameters_.mtu_bytes = mtu_bytes; }
 
-  /// Multiplies the rate for later packets. No packet may be sent while it is zero.
+  /// Multiplies the rate for later packets. No packet may be sent while it is zero. kUnlimitedRate also
+  /// suspends the policer.
   void set_rate_factor(double rate_factor);
   [[nodiscard]] double get_rate_factor() const { return rate_factor_; }
 

@@ -7,6 +7,8 @@
 
 namespace rankcast::testbed {
 
+inline constexpr uint32_t kCrossTrafficFlowId = UINT32_MAX;
+
 struct LinkPacket {
   TimePoint time;  ///< When it reaches the link that holds it or, after the last link, its destination.
   Bytes datagram;

@@ -32,7 +32,10 @@ bool QueueOptions::mark_or_drop(LinkPacket& packet) const {
 }
 
 void PacketFifo::push_or_drop(LinkPacket packet, const QueueOptions& options) {
-  if (size_bytes_ + packet.ip_size_bytes > options.limit_bytes) {
+  // Cross traffic keeps its rate in a full queue, as it does in a LinkModel and in the ideal time.
+  const size_t reserve_bytes =
+      packet.flow_id == kCrossTrafficFlowId ? std::min(size_bytes_, 3 * kEthernetMtuBytes) : 0;
+  if (size_bytes_ - reserve_bytes + packet.ip_size_bytes > options.limit_bytes) {
     options.handle_drop(packet);
   } else {
     push_packet(std::move(packet));

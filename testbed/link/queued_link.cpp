@@ -3,8 +3,6 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr uint32_t kCrossTrafficFlowId = UINT32_MAX;
-
 /// Bounds the work after an idle period. Earlier cross traffic has no effect on the queue.
 constexpr Duration kMaxCrossTrafficHistory = 2s;
 

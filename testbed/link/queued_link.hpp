@@ -34,6 +34,7 @@ class QueuedLink {
   /// time at which it reaches the other end.
   void run_until(TimePoint end_time, const PacketReceiver& receiver);
   [[nodiscard]] TimePoint get_next_event_time() const;
+  [[nodiscard]] TimePoint get_last_event_time() const { return now_; }
 
   /// Multiplies the rate from `now`, in place of the previous `rate_factor`. Zero stops the transmitter.
   void set_rate_factor(TimePoint now, double rate_factor);

@@ -98,10 +98,7 @@ uint64_t NodeMeter::update_metrics(double time_s, const MetricList& metrics) {
 void add_node_traffic(const Scenario& scenario, LinkDirection link_direction, uint64_t bytes_sent,
                       uint64_t bytes_delivered, std::map<size_t, NodeRecord>& nodes) {
   if (bytes_sent == 0 && bytes_delivered == 0) return;
-  const ScenarioLink& link = scenario.links[link_direction.link_index];
-  size_t sender_index = link.upstream_host_index;
-  size_t receiver_index = link.downstream_host_index;
-  if (link_direction.direction == Direction::kUplink) std::swap(sender_index, receiver_index);
+  const auto [sender_index, receiver_index] = scenario.get_link_ends(link_direction);
   const ScenarioHost& sender = scenario.hosts[sender_index];
   const ScenarioHost& receiver = scenario.hosts[receiver_index];
   if (sender.role == HostRole::kClient) return;

@@ -61,6 +61,7 @@ void merge_record(RunRecord& total, const RunRecord& shard) {
   append_elements(total.clients, shard.clients);
   merge_nodes(total.nodes, shard.nodes);
   append_elements(total.shared_links, shard.shared_links);
+  std::ranges::sort(total.shared_links, {}, &SharedLinkRecord::link_index);
   append_elements(total.publishes, shard.publishes);
   append_elements(total.unscheduled_exits, shard.unscheduled_exits);
   append_elements(total.emulators, shard.emulators);

@@ -133,9 +133,8 @@ std::map<size_t, std::vector<FluidClient>> group_clients(CapacityModel& capaciti
   const Scenario& scenario = capacities.get_scenario();
   DisjointSets sets(scenario.hosts.size() + scenario.shared_links.size());
   for (const ScenarioLink& link : scenario.links) {
-    for (const std::optional<size_t>& index : {link.egress_link_index, link.shared_link_index}) {
-      if (index) sets.merge_sets(link.downstream_host_index, scenario.hosts.size() + *index);
-    }
+    for (const size_t index : link.list_shared_links())
+      sets.merge_sets(link.downstream_host_index, scenario.hosts.size() + index);
   }
   std::map<size_t, std::vector<FluidClient>> groups;
   for (size_t index = 0; index < record.clients.size(); ++index) {

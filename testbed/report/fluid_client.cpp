@@ -45,7 +45,7 @@ Duration FluidClient::find_next_event_time(const FairRates& rates, Duration star
   start_time = std::max(start_time, arrival_time_);
   end_time = std::min(end_time, max_flow_.end_time);
   const auto limit_end_time = [&](double bits, double rate_bps) {
-    if (bits < rate_bps * to_seconds(end_time - start_time))
+    if (rate_bps > 0 && bits < rate_bps * to_seconds(end_time - start_time))
       end_time = std::min(end_time, start_time + from_seconds(bits / rate_bps) + 1ns);
   };
   limit_end_time(remaining_bits_, sum_rates_bps(rates));

@@ -45,9 +45,7 @@ std::vector<const SharedLinkRecord*> select_shared_links(const MetricInput& inpu
   for (const ScenarioLink& link : input.scenario->links) {
     if (!is_selected(input, link.upstream_host_index) || !is_selected(input, link.downstream_host_index))
       continue;
-    for (const std::optional<size_t>& index : {link.egress_link_index, link.shared_link_index}) {
-      if (index) is_link_selected[*index] = true;
-    }
+    for (const size_t index : link.list_shared_links()) is_link_selected[index] = true;
   }
   std::vector<const SharedLinkRecord*> links;
   for (const SharedLinkRecord& link : input.record->shared_links) {

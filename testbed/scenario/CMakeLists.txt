@@ -1,2 +1,2 @@
 rankcast_add_library(scenario rankcast_link rankcast_io)
-target_link_libraries(rankcast_scenario PRIVATE tomlplusplus::tomlplusplus)
+target_link_libraries(rankcast_scenario PRIVATE rankcast_forwarder tomlplusplus::tomlplusplus)

@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kMaxInterfaceCount = 64;
 
+/// The limit of `--via`.
+constexpr size_t kMaxRoutersPerInterface = 16;
+
 /// Each link behind a NAT takes one of Linux's 28,232 ephemeral ports.
 constexpr size_t kMaxLinksPerPublicAddress = 25'000;
 
@@ -76,6 +79,11 @@ std::vector<InterfacePlan> read_interfaces(TableReader& group_table, const Expan
             !plans.empty() && read_same_region(table, state, group_index, plans[0].router_group_index),
         .router_count = std::min(group.count, table.get_integer("router_count", {1, kMaxHostCount}, 1)),
         .is_backup = table.get_flag("backup")};
+    if (plan.router_count > kMaxRoutersPerInterface) {
+      table.add_warning("router_count",
+                        fmt::format("is reduced to {}, the limit of a path", kMaxRoutersPerInterface));
+      plan.router_count = kMaxRoutersPerInterface;
+    }
     if (table.has_key("budget_bytes")) plan.budget_bytes = table.get_integer("budget_bytes", {0, 1e15});
     read_shared_link_keys(table, state, plan);
     table.warn_about_unread_keys();

@@ -1,4 +1,6 @@
 // [[content]].
+#include "content/layout.hpp"
+#include "forwarder/content_store.hpp"
 #include "testbed/scenario/sections.hpp"
 
 namespace rankcast::testbed {
@@ -33,12 +35,44 @@ std::vector<uint64_t> read_sizes(TableReader& table, Random& random) {
   return sizes;
 }
 
+uint64_t sum_cache_footprints(const std::vector<uint64_t>& sizes) {
+  uint64_t total_bytes = 0;
+  for (const uint64_t size_bytes : sizes) {
+    const ContentLayout layout(size_bytes);
+    const auto full_count = static_cast<GenerationIndex>(size_bytes / kGenerationBytes);
+    total_bytes += full_count * get_generation_footprint(kGenerationBytes);
+    for (GenerationIndex index = full_count; index < layout.get_generation_count(); ++index)
+      total_bytes += get_generation_footprint(layout.get_generation_size(index));
+  }
+  return total_bytes;
+}
+
+void read_warm_groups(TableReader& table, ExpansionState& state, const std::vector<uint64_t>& sizes,
+                      ContentGroup& content) {
+  const Scenario& scenario = state.scenario;
+  const std::vector<size_t> group_indices = table.get_choices("warm_groups", list_names(scenario.groups));
+  for (const size_t group_index : std::set(group_indices.begin(), group_indices.end())) {
+    const HostGroup& group = scenario.groups[group_index];
+    if (group.role != HostRole::kRouter) table.throw_error("warm_groups", "must name groups of routers");
+    if (content.timed_publish) table.throw_error("warm_groups", "cannot be combined with publish_at_s");
+    const uint64_t warm_bytes = state.warm_bytes[group_index] += sum_cache_footprints(sizes);
+    const uint64_t cache_bytes = scenario.hosts[group.first_host_index].cache_bytes;
+    if (warm_bytes > cache_bytes) {
+      table.throw_error("warm_groups",
+                        fmt::format("needs {} bytes on each router of \"{}\", but its cache_mib holds {}",
+                                    warm_bytes, group.name, cache_bytes));
+    }
+    for (size_t index = 0; index < group.count; ++index)
+      content.warm_host_indices.push_back(group.first_host_index + index);
+  }
+}
+
 }  // namespace
 
 void expand_content(TableReader& table, ExpansionState& state) {
   table.reject_unknown_keys({"name", "count", "seed", "size_bytes", "sizes_bytes", "zipf_exponent",
                              "origin_indices", "signing_key", "publish_at_s", "publish_timeout_s",
-                             "expected_publish_result"});
+                             "expected_publish_result", "warm_groups"});
   Scenario& scenario = state.scenario;
   const std::string name = read_unique_name(table, list_names(scenario.contents));
   const std::vector<uint64_t> sizes = read_sizes(table, state.random);
@@ -56,6 +90,7 @@ void expand_content(TableReader& table, ExpansionState& state) {
     content.timed_publish = {table.get_seconds("publish_at_s"), table.get_seconds("publish_timeout_s", 60s),
                              table.get_choice<bool>("expected_publish_result", {"error", "success"}, true)};
   }
+  read_warm_groups(table, state, sizes, content);
   Random object_seeds(table.get_seed("seed", scenario.contents.size()));
   for (size_t index = 0; index < sizes.size(); ++index) {
     scenario.objects.push_back({.name = fmt::format("{}/{}", content.name_prefix, index),

@@ -13,9 +13,7 @@ HopPlan plan_hops(const Scenario& scenario) {
   for (size_t index = 0; index < scenario.links.size(); ++index) {
     const ScenarioLink& link = scenario.links[index];
     std::vector<uint32_t>& route = plan.routes[index];
-    for (const std::optional<size_t>& hop_index : {link.egress_link_index, link.shared_link_index}) {
-      if (hop_index) route.push_back(static_cast<uint32_t>(*hop_index));
-    }
+    for (const size_t hop_index : link.list_shared_links()) route.push_back(static_cast<uint32_t>(hop_index));
     if (link.primary_link_index) {
       route.push_back(plan.routes[*link.primary_link_index].back());
     } else if (!route.empty() || link.alternate_count > 0 || has_rate_fault[index] ||

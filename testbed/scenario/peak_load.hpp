@@ -7,13 +7,13 @@
 
 namespace rankcast::testbed {
 
-/// Returns the sum of the client's nominal downlink rates.
-double sum_downlink_rates_bps(const Scenario& scenario, const ScenarioHost& client);
-
-/// Assumes that each fetch runs at the rate of its links.
+/// Assumes that each fetch runs at the rate of its links, or at an equal share of a slower shared link.
 class PeakLoad {
  public:
-  explicit PeakLoad(const Scenario& scenario) : scenario_(&scenario) {}
+  explicit PeakLoad(const Scenario& scenario);
+
+  [[nodiscard]] double estimate_rate_bps(const ScenarioLink& link) const;
+  [[nodiscard]] double estimate_rate_bps(const ScenarioHost& client) const;
 
   /// Adds `load` for the duration of the client's fetch.
   void add_fetch(const ScenarioHost& client, double load);
@@ -21,6 +21,7 @@ class PeakLoad {
 
  private:
   const Scenario* scenario_;
+  std::vector<double> client_counts_;      ///< By shared link.
   std::map<double, double> load_changes_;  ///< By time in seconds.
 };
 

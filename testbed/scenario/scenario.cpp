@@ -81,6 +81,13 @@ std::string escape_name(std::string_view name) {
   return escaped;
 }
 
+std::vector<size_t> ScenarioLink::list_shared_links() const {
+  std::vector<size_t> indices;
+  if (egress_link_index) indices.push_back(*egress_link_index);
+  if (shared_link_index) indices.push_back(*shared_link_index);
+  return indices;
+}
+
 std::string Scenario::get_host_name(size_t host_index) const {
   const HostGroup& group = groups[hosts[host_index].group_index];
   return fmt::format("{}-{}", escape_name(group.name), host_index - group.first_host_index);
@@ -90,6 +97,20 @@ size_t Scenario::count_hosts(HostRole role) const {
   size_t count = 0;
   for (const HostGroup& group : groups) count += group.role == role ? group.count : 0;
   return count;
+}
+
+std::set<size_t> Scenario::list_warm_routers() const {
+  std::set<size_t> host_indices;
+  for (const ContentGroup& content : contents)
+    host_indices.insert(content.warm_host_indices.begin(), content.warm_host_indices.end());
+  return host_indices;
+}
+
+std::pair<size_t, size_t> Scenario::get_link_ends(LinkDirection link_direction) const {
+  const ScenarioLink& link = links[link_direction.link_index];
+  if (link_direction.direction == Direction::kUplink)
+    return {link.downstream_host_index, link.upstream_host_index};
+  return {link.upstream_host_index, link.downstream_host_index};
 }
 
 std::vector<size_t> Scenario::list_host_links(size_t host_index) const {

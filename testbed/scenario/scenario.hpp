@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <string>
 
 #include "base/bytes.hpp"
@@ -96,6 +97,9 @@ struct ScenarioLink {
   std::optional<size_t> primary_link_index;  ///< Set in each of those links.
   bool is_backup = false;
   std::optional<uint64_t> budget_bytes;
+
+  /// Returns those of `egress_link_index` and `shared_link_index` that are set, in that order.
+  [[nodiscard]] std::vector<size_t> list_shared_links() const;
 };
 
 /// A publish that happens after time 0.
@@ -219,6 +223,9 @@ struct Scenario {
   [[nodiscard]] std::string get_host_name(size_t host_index) const;
   [[nodiscard]] size_t count_hosts(HostRole role) const;
 
+  /// Returns the host indices of all `warm_groups`.
+  [[nodiscard]] std::set<size_t> list_warm_routers() const;
+
   /// Returns the link of an interface, followed by the links to its alternate routers.
   [[nodiscard]] std::ranges::iota_view<size_t, size_t> list_interface_links(size_t link_index) const {
     return std::views::iota(link_index, link_index + links[link_index].alternate_count + 1);
@@ -228,6 +235,9 @@ struct Scenario {
   [[nodiscard]] bool has_shared_address(const ScenarioLink& link) const {
     return link.shared_link_index && shared_links[*link.shared_link_index].parameters.has_nat;
   }
+
+  /// Returns the host indices of the sender and the receiver.
+  [[nodiscard]] std::pair<size_t, size_t> get_link_ends(LinkDirection link_direction) const;
 
   /// Returns all links of the host, including those to alternate routers.
   [[nodiscard]] std::vector<size_t> list_host_links(size_t host_index) const;

@@ -2,6 +2,8 @@
 // it.
 #pragma once
 
+#include <map>
+
 #include "testbed/scenario/link_class.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -14,7 +16,8 @@ inline constexpr Interval kZipfExponentLimits{0, 100};
 struct ExpansionState {
   Scenario scenario;
   std::vector<LinkClass> link_classes;
-  std::vector<size_t> region_counts;  ///< Per node group; 0 without regions.
+  std::vector<size_t> region_counts;      ///< Per node group; 0 without regions.
+  std::map<size_t, uint64_t> warm_bytes;  ///< Per router, by group.
 
   /// Reseeded for each table, so that changing one table does not resample the others.
   Random random{0};

@@ -44,6 +44,7 @@ Result<> Simulation::run_setup() {
   if (!record_.unscheduled_exits.empty())
     return make_error(ErrorCode::kInvalidArgument, "{}", record_.unscheduled_exits[0]);
   wait_for_routing();
+  RANKCAST_RETURN_IF_ERROR(warm_caches());
 
   for (SimulatedDaemon& daemon : daemons_) daemon.record_metrics();
   update_link_totals();
@@ -89,7 +90,7 @@ void Simulation::wait_for_routing() {
     if (link.downstream_host_index < daemons_.size())
       step = std::max(step, 20 * link.parameters.downlink.delay);
   }
-  const Duration timeout = context_.scenario->run.setup_timeout;
+  const Duration timeout = get_network().get_elapsed_time() + context_.scenario->run.setup_timeout;
   for (double previous_size = -1; get_network().get_elapsed_time() < timeout;) {
     get_network().run_for(std::min(step, timeout - get_network().get_elapsed_time()));
     double table_size = 0;

@@ -17,7 +17,8 @@ class Simulation {
   Simulation(const Simulation&) = delete;
   Simulation& operator=(const Simulation&) = delete;
 
-  /// Stores the initial content, starts the daemons, and runs until routing is stable, which is time 0.
+  /// Stores the initial content, starts the daemons, warms caches, and runs until routing is stable, which is
+  /// time 0.
   Result<> run_setup();
 
   /// Runs until 10 s after the last fetch or publish has ended, or after timeout_s. Before that, a test may
@@ -35,6 +36,8 @@ class Simulation {
 
  private:
   void wait_for_routing();
+  Result<> warm_caches();
+  void set_backbone_rate_factor(double rate_factor);
   void schedule_workload();
   void schedule_faults(const std::vector<FaultEvent>& events);
   void apply_fault(const FaultEvent& event);

@@ -55,8 +55,7 @@ void build_network(const Scenario& scenario, Network& network) {
   for (size_t index = 0; index < scenario.links.size(); ++index) {
     const ScenarioLink& link = scenario.links[index];
     const bool is_client = scenario.hosts[link.downstream_host_index].role == HostRole::kClient;
-    const size_t socket_index =
-        is_client ? get_interface_index(scenario, link.primary_link_index.value_or(index)) : 0;
+    const size_t socket_index = is_client ? get_interface_index(scenario, index) : 0;
     network.add_link(to_host_id(link.downstream_host_index), to_host_id(link.upstream_host_index),
                      link.parameters, static_cast<uint16_t>(socket_index));
     if (scenario.has_shared_address(link)) nat_links[*link.shared_link_index].push_back(to_link_id(index));

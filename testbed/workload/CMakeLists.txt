@@ -1,1 +1,1 @@
-rankcast_add_library(testbed_workload rankcast_scenario)
+rankcast_add_library(testbed_workload rankcast_scenario rankcast_forwarder)

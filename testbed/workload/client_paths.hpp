@@ -6,7 +6,8 @@
 
 namespace rankcast::testbed {
 
-/// Returns one path per interface. `get_router_path` maps a link index to the NetworkPath of its router.
+/// Returns one path per interface. `get_router_path` maps a link index to the NetworkPath of its router, and
+/// is called in the order of Scenario::list_host_links().
 std::vector<PathOptions> make_client_paths(const Scenario& scenario, const ScenarioHost& client,
                                            const std::invocable<size_t> auto& get_router_path) {
   std::vector<PathOptions> paths;

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -33,6 +34,8 @@ criteria = [{metric = "corrupt_output_count", max = 0}, {metric = "partial_outpu
 [link_classes]
 backbone = {downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 4}
 access = {downlink_mbps = 4, uplink_mbps = 4, rtt_ms = 10, loss_rate = 0.03, nat = true}
+egress = {downlink_mbps = 4, uplink_mbps = 4, rtt_ms = 0}
+home = {downlink_mbps = 4, uplink_mbps = 4, rtt_ms = 4, queue = "codel", ecn = true, nat = true}
 [run]
 cores = 2
 """
@@ -59,6 +62,13 @@ interfaces = [{{link_class = "access", router_group = "edge"}},
 def make_fault(action, group, **keys):
     keys.update(action=action, group=group)
     return "[[faults]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+
+
+def add_shared_links(scenario):
+    """All clients together get 4 Mbit/s from each router."""
+    scenario = scenario.replace("cache_mib = 64", 'cache_mib = 64, egress_link_class = "egress"')
+    return scenario.replace('router_group = "spare"',
+                            'router_group = "spare", shared_link_class = "home", clients_per_shared_link = 2')
 
 
 class Run(Process):
@@ -138,6 +148,32 @@ def test_link_faults_affect_one_interface(start_run):
         assert client["interfaces"][1]["bytes_received"] > 4 * client["interfaces"][0]["bytes_received"]
 
 
+def test_shared_links_limit_the_clients_of_warm_routers(start_run):
+    report = start_run(add_shared_links(make_scenario(
+        make_clients("hash_sink", count=2),
+        *(make_fault("set_rate", group, at_s=0, duration_s=2, egress=True, rate_multiplier=0.5)
+          for group in ("edge", "spare")),
+        content='warm_groups = ["edge", "spare"]'))).read_report()
+    assert [client["fair_time_s"] for client in report["clients"]] == pytest.approx([1 + 4 / 0.97] * 2)
+    metrics = report["metrics"]
+    assert metrics["fair_stretch"]["max"] > 1
+    assert metrics["send_amplification"]["max"] > 1.06
+    assert metrics["congestion_drop_ratio"]["sample_count"] == 3
+    assert metrics["origin_amplification"]["max"] < 0.2
+    assert [link["kind"] for link in report["shared_links"]] == ["egress", "egress", "shared"]
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_alternate_router_and_budget_reach_the_client(start_run, output):
+    scenario = make_scenario(make_clients(output), make_fault("crash", "edge", at_s=0, indices=[0]))
+    scenario = scenario.replace('"edge", role = "router", count = 1', '"edge", role = "router", count = 2')
+    scenario = scenario.replace('group = "edge"}', 'group = "edge", zipf_exponent = 100, router_count = 2}')
+    scenario = scenario.replace('group = "spare"}', 'group = "spare", backup = true, budget_bytes = 300_000}')
+    report = start_run(scenario).read_report()
+    assert report["clients"][0]["interfaces"][1]["bytes_received"] <= 300_000
+    assert report["nodes"][3]["bytes_sent"] > 1_700_000
+
+
 def test_corrupting_router_is_detected(start_run):
     fault = make_fault("corrupt_payload", "edge", at_s=0, probability=1.0)
     report = start_run(make_scenario(make_clients("file"), fault)).read_report()
@@ -214,8 +250,9 @@ def test_invalid_scenario_names_the_key(start_run):
     assert "timeout" in run.read_stderr()
 
 
-@pytest.mark.parametrize("has_timed_publish", [False, True])
-def test_shards_merge_into_one_report(start_run, tmp_path, has_timed_publish):
+@pytest.mark.parametrize("variant", ["plain", "timed_publish", "shared_links"])
+def test_shards_merge_into_one_report(start_run, tmp_path, variant):
+    has_timed_publish = variant == "timed_publish"
     run_rankcast("keygen", tmp_path / "keys")
     # Loopback addresses that contain the process ID make fixed ports safe in concurrent test runs.
     prefix = f"127.{2 + os.getpid() // 256 % 60}.{os.getpid() % 256}"
@@ -224,6 +261,8 @@ def test_shards_merge_into_one_report(start_run, tmp_path, has_timed_publish):
                              make_fault("crash", "edge", at_s=0.5), run="timeout_s = 15")
     if has_timed_publish:
         scenario += '[[content]]\nname = "update"\nsize_bytes = 100_000\npublish_at_s = 1\n'
+    if variant == "shared_links":
+        scenario = add_shared_links(scenario).replace("timeout_s = 15", "timeout_s = 25")
     options = ["--hosts", tmp_path / "hosts", "--keys", tmp_path / "keys", "--threads", 2,
                "--start-time", int(time.time()) + 10]
     shards = [start_run(scenario, *options, "--shard-index", index) for index in range(3)]
@@ -242,25 +281,47 @@ def test_shards_merge_into_one_report(start_run, tmp_path, has_timed_publish):
     assert [publish["outcome"] for publish in report["publishes"]] == ["success"] * has_timed_publish
     spare_router = report["nodes"][3]
     assert spare_router["bytes_sent"] > 2_000_000 and spare_router["cpu_s"] > 0
+    if variant == "shared_links":
+        # The clients run with the crashed router, so their packets cross shards to the other egress link.
+        assert sum(report["shared_links"][1]["transmitted_bytes"]) > 3_700_000
+        assert report["metrics"]["completion_time_s"]["max"] > 7.5
 
 
-def test_link_delays_datagrams_and_applies_its_mtu(tmp_path):
+@contextmanager
+def connect_through_link(directory, *options):
     with socket.socket(type=socket.SOCK_DGRAM) as server, socket.socket(type=socket.SOCK_DGRAM) as client:
         server.bind(("127.0.0.1", 0))
         server.settimeout(TIMEOUT_S)
         client.settimeout(TIMEOUT_S)
-        link = Daemon([TESTBED, "link", "--to", f"127.0.0.1:{server.getsockname()[1]}", "--rtt-ms", 200,
-                       "--mtu-bytes", 128], tmp_path / "link")
+        link = Daemon([TESTBED, "link", "--to", f"127.0.0.1:{server.getsockname()[1]}", *options],
+                      directory / "link")
         try:
             link.wait_until_ready()
             client.connect(("127.0.0.1", link.port))
-            start_time = time.monotonic()
-            client.send(bytes(101))
-            client.send(bytes(100))
-            request, address = server.recvfrom(1000)
-            server.sendto(b"reply", address)
-            assert (len(request), client.recv(1000)) == (100, b"reply")
-            assert time.monotonic() - start_time >= 0.199
+            yield client, server
             link.terminate()
         finally:
             link.kill()
+
+
+def test_link_delays_datagrams_and_applies_its_mtu(tmp_path):
+    with connect_through_link(tmp_path, "--rtt-ms", 200, "--mtu-bytes", 128) as (client, server):
+        start_time = time.monotonic()
+        client.send(bytes(101))
+        client.send(bytes(100))
+        request, address = server.recvfrom(1000)
+        server.sendto(b"reply", address)
+        assert (len(request), client.recv(1000)) == (100, b"reply")
+        assert time.monotonic() - start_time >= 0.199
+
+
+def test_link_marks_ecn_capable_datagrams(tmp_path):
+    ect0, congestion_experienced = 2, 3
+    options = ["--uplink-mbps", 0.1, "--buffer-ms", 5000, "--queue", "codel", "--ecn"]
+    with connect_through_link(tmp_path, *options) as (client, server):
+        client.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, ect0)
+        server.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
+        for _ in range(15):
+            client.send(bytes(1000))
+        codepoints = [server.recvmsg(1000, 64)[1][0][2][0] for _ in range(15)]
+        assert codepoints[0] == ect0 and congestion_experienced in codepoints

@@ -8,7 +8,7 @@ namespace {
 class RecordingPort final : public Port {
  public:
   explicit RecordingPort(std::vector<Bytes>& datagrams) : datagrams_(&datagrams) {}
-  void send_datagram(ByteSpan datagram) override {
+  void send_datagram(ByteSpan datagram, EcnCodepoint /*ecn*/) override {
     datagrams_->emplace_back(datagram.begin(), datagram.end());
   }
 
@@ -39,7 +39,7 @@ struct LinkFixture {
                       return std::make_unique<RecordingPort>(upstream_datagrams);
                     },
                     timer,
-                    [this](TimePoint /*arrival_time*/, ByteSpan datagram) {
+                    [this](TimePoint /*arrival_time*/, ByteSpan datagram, EcnCodepoint /*ecn*/) {
                       downstream_datagrams.emplace_back(datagram.begin(), datagram.end());
                     }};
 };
@@ -48,7 +48,7 @@ constexpr TimePoint kStartTime{100s};
 
 TEST(EmulatedLink, DeliversAfterTheDelayAndMeasuresItsLag) {
   LinkFixture fixture({.uplink = {.delay = 10ms}});
-  fixture.link.send_uplink(kStartTime, Bytes{1, 2});
+  fixture.link.send_uplink(kStartTime, Bytes{1, 2}, EcnCodepoint::kNotEct);
   EXPECT_EQ(fixture.timer.deadline, kStartTime + 10ms);
   fixture.deliver_packets(kStartTime + 9ms);
   EXPECT_TRUE(fixture.upstream_datagrams.empty());
@@ -59,11 +59,11 @@ TEST(EmulatedLink, DeliversAfterTheDelayAndMeasuresItsLag) {
 
 TEST(EmulatedLink, NatPassesPacketsOnlyAfterARecentOutboundPacket) {
   LinkFixture fixture({.has_nat = true});
-  fixture.send_downlink(kStartTime, Bytes{1});
+  fixture.send_downlink(kStartTime, Bytes{1}, EcnCodepoint::kNotEct);
   fixture.deliver_packets(kStartTime + 1s);
-  fixture.link.send_uplink(kStartTime + 1s, Bytes{0});
-  fixture.send_downlink(kStartTime + 30s, Bytes{2});
-  fixture.send_downlink(kStartTime + 32s, Bytes{3});
+  fixture.link.send_uplink(kStartTime + 1s, Bytes{0}, EcnCodepoint::kNotEct);
+  fixture.send_downlink(kStartTime + 30s, Bytes{2}, EcnCodepoint::kNotEct);
+  fixture.send_downlink(kStartTime + 32s, Bytes{3}, EcnCodepoint::kNotEct);
   fixture.deliver_packets(kStartTime + 33s);
   EXPECT_THAT(fixture.downstream_datagrams, testing::ElementsAre(Bytes{2}));
 }
@@ -74,8 +74,8 @@ TEST(EmulatedLink, FaultsApplyToOneDirectionAndRevert) {
     LinkFixture fixture({});
     for (const bool is_revert : {false, true}) {
       fixture.link.apply_fault(fault, Direction::kUplink, is_revert);
-      fixture.link.send_uplink(kStartTime, Bytes(1200));
-      fixture.send_downlink(kStartTime, Bytes(1200));
+      fixture.link.send_uplink(kStartTime, Bytes(1200), EcnCodepoint::kNotEct);
+      fixture.send_downlink(kStartTime, Bytes(1200), EcnCodepoint::kNotEct);
     }
     fixture.deliver_packets(kStartTime + 1s);
     EXPECT_EQ(fixture.upstream_datagrams.size(), 1);
@@ -88,7 +88,7 @@ TEST(EmulatedLink, ReordersAndDuplicatesWithoutLoss) {
   LinkFixture fixture({.uplink = {.reorder_rate = 0.2, .reorder_delay = 5ms, .duplicate_rate = 1}});
   std::vector<Bytes> expected;
   for (uint8_t index = 0; index < 100; ++index) {
-    fixture.link.send_uplink(kStartTime + index * 1ms, Bytes{index});
+    fixture.link.send_uplink(kStartTime + index * 1ms, Bytes{index}, EcnCodepoint::kNotEct);
     expected.insert(expected.end(), 2, Bytes{index});
   }
   fixture.deliver_packets(kStartTime + 1s);

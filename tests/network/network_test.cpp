@@ -103,6 +103,34 @@ TEST_F(NetworkTest, TasksOfOneQueueCompleteInOrder) {
   EXPECT_TRUE(std::ranges::is_sorted(order));
 }
 
+TEST_F(NetworkTest, TheLinksOfAHopShareItsQueueAndKeepTheirCodepoints) {
+  EchoNode other_node;
+  const HostId other = network.add_host();
+  const LinkId other_link = network.add_link(other, server);
+  network.start_node(other, other_node);
+  // A packet has 128 IP bytes, so the first hop sends one in 4 ms.
+  network.set_hop_plan({.hops = {{make_symmetric_link(0.256, 0ms)}, {{{.delay = 7ms}, {.delay = 7ms}}}},
+                        .routes = {{0, 1}, {0, 1}}});
+  other_node.pending_sends.emplace_back(
+      network.get_uplink_path(other_link).copy_with_ecn(EcnCodepoint::kEct0), 1);
+  send_request();
+  EXPECT_THAT(server_node.arrival_times, testing::ElementsAre(11ms, 15ms));
+  EXPECT_THAT(other_node.arrival_times, testing::ElementsAre(26ms));
+  EXPECT_EQ(other_node.last_path.ecn, EcnCodepoint::kEct0);
+  EXPECT_EQ(client_node.last_path.ecn, EcnCodepoint::kNotEct);
+}
+
+TEST_F(NetworkTest, ASharedPublicAddressOutlastsARebinding) {
+  network.share_public_address({{link}});
+  send_request();
+  const SocketAddress first_address = server_node.last_path.remote;
+  network.rebind_nat(link);
+  send_request();
+  EXPECT_EQ(server_node.last_path.remote.ip, first_address.ip);
+  EXPECT_NE(server_node.last_path.remote.port, first_address.port);
+  EXPECT_EQ(client_node.arrival_times.size(), 2);
+}
+
 uint64_t compute_ring_trace_hash(const NetworkOptions& options) {
   constexpr uint32_t kHostCount = 100;
   Network network(options);
@@ -112,10 +140,17 @@ uint64_t compute_ring_trace_hash(const NetworkOptions& options) {
   parameters.downlink.reorder_rate = 0.2;
   parameters.downlink.reorder_delay = 3ms;
   parameters.uplink.jitter = 2ms;
+  HopPlan plan{.hops = {{make_symmetric_link(20, 0ms)}}};
+  plan.routes.resize(kHostCount);
   for (uint32_t index = 0; index < kHostCount; ++index) {
+    if (index % 4 > 0) {
+      plan.routes[index] = {0, static_cast<uint32_t>(plan.hops.size())};
+      plan.hops.push_back({parameters, index});
+    }
     const LinkId link = network.add_link(HostId{index}, HostId{(index + 1) % kHostCount}, parameters);
     nodes[index].pending_sends.assign(5, {network.get_uplink_path(link), 50});
   }
+  network.set_hop_plan(plan);
   network.run_for(1s);
   return network.get_trace_hash();
 }

@@ -1,0 +1,279 @@
+#include "testbed/report/fair_time.hpp"
+
+#include <gmock/gmock.h>
+
+#include "testbed/report/ideal_time.hpp"
+#include "tests/report/test_scenario.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// Each object has 100 Mbit. A class's name ends in its rate in Mbit/s, and a `lossy` one loses half.
+struct FluidScenario {
+  std::string edge_keys = "count = 1, egress_link_class = 'rate100'";
+  std::string backbone_class = "rate1000";
+  std::string tables;
+
+  /// Each element of `interfaces` has the keys of one, except `router_group`.
+  FluidScenario& add_clients(size_t count, const std::vector<std::string>& interfaces,
+                             std::string_view keys = "") {
+    tables += fmt::format("[[client_groups]]\nname = 'group{}'\ncount = {}\ncontent = 'patch'\n{}\n",
+                          tables.size(), count, keys);
+    for (const std::string& interface : interfaces)
+      tables += fmt::format("[[client_groups.interfaces]]\nrouter_group = 'edge'\n{}\n", interface);
+    return *this;
+  }
+
+  [[nodiscard]] Scenario expand_text(uint64_t seed = 1) const {
+    const Result<Scenario> scenario = parse_scenario(fmt::format(R"(
+schema_version = 1
+node_groups = [{{name = 'origin', role = 'origin', count = 1}}, {{name = 'edge', role = 'router', {}}}]
+links = [{{downstream = 'edge', upstream = 'origin', link_class = '{}'}}]
+content = [{{name = 'patch', size_bytes = 12_500_000}}]
+[link_classes]
+rate10 = {{downlink_mbps = 10, uplink_mbps = 1, rtt_ms = 1}}
+rate100 = {{downlink_mbps = 100, uplink_mbps = 1, rtt_ms = 1}}
+rate1000 = {{downlink_mbps = 1000, uplink_mbps = 1, rtt_ms = 1}}
+lossy1000 = {{downlink_mbps = 1000, uplink_mbps = 1, rtt_ms = 1, loss_rate = 0.5}}
+random = {{downlink_mbps = [5, 100], uplink_mbps = 1, rtt_ms = 1, loss_rate = [0.01, 0.3]}}
+{})",
+                                                                 edge_keys, backbone_class, tables),
+                                                     "scenario", seed);
+    if (!scenario) throw std::invalid_argument(scenario.error().message);
+    return *scenario;
+  }
+
+  [[nodiscard]] std::vector<double> compute_fair_times() const {
+    const Scenario scenario = expand_text();
+    return compute_fair_schedule(scenario, make_test_record(scenario)).fair_times_s;
+  }
+};
+
+constexpr const char* kFastInterface = "link_class = 'rate1000'";
+constexpr const char* kSlowInterface = "link_class = 'rate10'";
+constexpr const char* kFirstRouter = "link_class = 'rate1000'\nzipf_exponent = 100";
+constexpr const char* kFirstTwoRouters = "link_class = 'rate1000'\nzipf_exponent = 100\nrouter_count = 2";
+
+auto match_times(const std::vector<double>& expected_times_s) {
+  return testing::Pointwise(testing::DoubleNear(1e-5), expected_times_s);
+}
+
+TEST(FairTime, DividesAnEgressLinkEqually) {
+  EXPECT_THAT(FluidScenario().add_clients(3, {kFastInterface}).compute_fair_times(), match_times({3, 3, 3}));
+}
+
+TEST(FairTime, GivesTheRemainderOfASlowClientToTheOthers) {
+  EXPECT_THAT(
+      FluidScenario().add_clients(1, {kSlowInterface}).add_clients(2, {kFastInterface}).compute_fair_times(),
+      match_times({10, 100.0 / 45, 100.0 / 45}));
+}
+
+TEST(FairTime, FollowsArrivalsAndCompletions) {
+  // Each is alone for 0.5 s, and they share for 1 s.
+  EXPECT_THAT(FluidScenario()
+                  .add_clients(1, {kFastInterface})
+                  .add_clients(1, {kFastInterface}, "arrival.start_s = 0.5")
+                  .compute_fair_times(),
+              match_times({1.5, 1.5}));
+}
+
+TEST(FairTime, IsFairAmongInterfaces) {
+  EXPECT_THAT(FluidScenario()
+                  .add_clients(1, {kFastInterface, kFastInterface})
+                  .add_clients(1, {kFastInterface})
+                  .compute_fair_times(),
+              match_times({1.5, 2}));
+}
+
+TEST(FairTime, ChargesLinksForLossFurtherDownstream) {
+  // The egress link sends 4 bits per bit of the first client, and 1 per bit of the second.
+  const std::string interface =
+      "link_class = 'lossy1000'\nshared_link_class = 'lossy1000'\nclients_per_shared_link = 1";
+  EXPECT_THAT(
+      FluidScenario().add_clients(1, {interface}).add_clients(1, {kFastInterface}).compute_fair_times(),
+      match_times({5, 5}));
+}
+
+TEST(FairTime, AppliesSharedAndEgressLinksTogether) {
+  const std::string interface =
+      "link_class = 'rate100'\nshared_link_class = 'rate10'\nclients_per_shared_link = 2";
+  EXPECT_THAT(
+      FluidScenario().add_clients(3, {interface}).add_clients(1, {kFastInterface}).compute_fair_times(),
+      match_times({20, 20, 10, 1.25}));
+}
+
+TEST(FairTime, PoolsOnlyTheEgressLinksOfListedRunningRouters) {
+  FluidScenario text{.edge_keys = "count = 3, egress_link_class = 'rate100'"};
+  text.add_clients(1, {kFirstTwoRouters});
+  EXPECT_THAT(text.compute_fair_times(), match_times({0.5}));
+  EXPECT_DOUBLE_EQ(
+      compute_ideal_fetches(text.expand_text(), make_test_record(text.expand_text()))[0].ideal_time_s, 0.5);
+  EXPECT_THAT(text.add_clients(2, {kFirstRouter}).compute_fair_times(), match_times({1, 2, 2}));
+  text.tables += make_fault("crash", "edge", 0, "indices = [1]");
+  EXPECT_THAT(text.compute_fair_times(), match_times({3, 3, 3}));
+}
+
+TEST(FairTime, LimitsEachClientByItsMaximumFlowAndAssumesMerging) {
+  EXPECT_THAT(FluidScenario{.backbone_class = "rate10"}
+                  .add_clients(2, {kFastInterface, kFastInterface})
+                  .compute_fair_times(),
+              match_times({10, 10}));
+}
+
+TEST(FairTime, MultipliesOverlappingRateFaults) {
+  FluidScenario text;
+  text.add_clients(2, {kFastInterface});
+  for (const double at_s : {0, 1})
+    text.tables +=
+        make_fault("set_rate", "edge", at_s, "egress = true\nrate_multiplier = 0.5\nduration_s = 2");
+  // The first three seconds carry 50, 25 and 50 Mbit.
+  EXPECT_THAT(text.compute_fair_times(), match_times({3.75, 3.75}));
+}
+
+TEST(FairTime, UsesABackupOnlyDuringAnOutageAndWithinItsBudget) {
+  FluidScenario text{.edge_keys = "count = 1"};
+  text.add_clients(1, {kSlowInterface, "link_class = 'rate100'\nbackup = true\nbudget_bytes = 6_250_000"});
+  EXPECT_THAT(text.compute_fair_times(), match_times({10}));
+  text.tables += make_fault("link_down", "group0", 1, "interface_index = 0\nduration_s = 2");
+  EXPECT_THAT(text.compute_fair_times(), match_times({7}));
+}
+
+TEST(FairTime, ReleasesTheShareOfACancelledFetch) {
+  FluidScenario text;
+  text.add_clients(2, {kFastInterface}).tables += make_fault("cancel", "group0", 1, "indices = [0]");
+  EXPECT_THAT(text.compute_fair_times(), match_times({kInfinity, 1.5}));
+}
+
+TEST(FairTime, EqualsTheIdealTimeOnPrivateLinks) {
+  Scenario scenario = make_test_scenario(make_fault("pause", "core", 2, "duration_s = 3"), 8);
+  scenario.links.back().parameters.downlink.rate_cycle = {.multipliers = {0.2, 1}};
+  const RunRecord record = make_test_record(scenario);
+  EXPECT_THAT(compute_fair_schedule(scenario, record).fair_times_s,
+              match_times({compute_ideal_fetches(scenario, record)[0].ideal_time_s}));
+}
+
+/// A slow reference for clients with one interface that all arrive at 0. It lists every set of egress links.
+class ReferenceModel {
+ public:
+  ReferenceModel(const Scenario& scenario, size_t router_count) {
+    const auto get_downlink = [&](size_t index) { return scenario.shared_links[index].parameters.downlink; };
+    const size_t set_count = size_t{1} << router_count;
+    limits_.resize(set_count + scenario.shared_links.size());
+    for (size_t set = 1; set < set_count; ++set) {
+      limits_[set].capacity_bps =
+          limits_[set & (set - 1)].capacity_bps + get_downlink(std::countr_zero(set)).get_capacity_bps({});
+    }
+    for (const ScenarioHost& host : std::span(scenario.hosts).subspan(1 + router_count)) {
+      const ScenarioLink& link = scenario.links[host.link_indices[0]];
+      const size_t client = remaining_bits_.size();
+      remaining_bits_.push_back(1e8);
+      limits_.push_back({link.parameters.downlink.get_capacity_bps({}), {{client, 1}}});
+      const DirectionParameters shared = get_downlink(link.list_shared_links()[1]);
+      Limit& shared_limit = limits_[set_count + link.list_shared_links()[1]];
+      shared_limit.capacity_bps = shared.get_capacity_bps({});
+      shared_limit.weights[client] = 1 / (1 - link.parameters.downlink.loss_rate);
+      size_t routers = 0;
+      for (const size_t index : scenario.list_interface_links(host.link_indices[0]))
+        routers |= size_t{1} << scenario.links[index].list_shared_links()[0];
+      for (size_t set = routers; set < set_count; set = (set + 1) | routers)
+        limits_[set].weights[client] = shared_limit.weights[client] / (1 - shared.loss_rate);
+    }
+  }
+
+  std::vector<double> compute_times() {
+    std::vector<double> times_s(remaining_bits_.size());
+    while (std::ranges::max(remaining_bits_) > kMinBits) {
+      const std::map<size_t, double> rates = compute_rates();
+      double step_s = kInfinity;
+      for (const auto& [client, rate] : rates) step_s = std::min(step_s, remaining_bits_[client] / rate);
+      for (const auto& [client, rate] : rates) {
+        remaining_bits_[client] -= step_s * rate;
+        times_s[client] += step_s;
+      }
+    }
+    return times_s;
+  }
+
+ private:
+  static constexpr double kMinBits = 1e-3;
+
+  struct Limit {
+    double capacity_bps = 0;
+    std::map<size_t, double> weights;
+
+    [[nodiscard]] double compute_share() const {
+      double total_weight = 0;
+      for (const auto& [client, weight] : weights) total_weight += weight;
+      return weights.empty() ? kInfinity : capacity_bps / total_weight;
+    }
+  };
+
+  [[nodiscard]] std::map<size_t, double> compute_rates() const {
+    std::vector<Limit> limits = limits_;
+    for (Limit& limit : limits)
+      std::erase_if(limit.weights,
+                    [&](const auto& entry) { return remaining_bits_[entry.first] <= kMinBits; });
+    std::map<size_t, double> rates;
+    while (true) {
+      const Limit tightest = std::ranges::min(limits, {}, &Limit::compute_share);
+      if (tightest.weights.empty()) return rates;
+      for (const auto& [client, weight] : tightest.weights) {
+        rates[client] = tightest.compute_share();
+        for (Limit& limit : limits) {
+          limit.capacity_bps -= limit.weights[client] * rates[client];
+          limit.weights.erase(client);
+        }
+      }
+    }
+  }
+
+  std::vector<Limit> limits_;
+  std::vector<double> remaining_bits_;
+};
+
+FluidScenario make_random_clients(size_t count, std::string_view keys = "") {
+  FluidScenario text{.edge_keys = "count = 5, egress_link_class = 'random'"};
+  for (const int router_count : {1, 2, 3}) {
+    text.add_clients(count,
+                     {fmt::format("link_class = 'random'\nshared_link_class = 'random'\nzipf_exponent = 1\n"
+                                  "clients_per_shared_link = 3\nrouter_count = {}",
+                                  router_count)},
+                     keys);
+  }
+  return text;
+}
+
+TEST(FairTime, MatchesAnExhaustiveModelOnRandomTopologies) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    const Scenario scenario = make_random_clients(6).expand_text(seed);
+    EXPECT_THAT(compute_fair_schedule(scenario, make_test_record(scenario)).fair_times_s,
+                match_times(ReferenceModel(scenario, 5).compute_times()))
+        << "seed " << seed;
+  }
+}
+
+TEST(FairTime, BatchingEventsChangesNoTimeByOnePercent) {
+  const Scenario scenario = make_random_clients(150, "arrival.end_s = 100").expand_text();
+  const RunRecord record = make_test_record(scenario);
+  const std::vector<double> exact_times_s = compute_fair_schedule(scenario, record, 0).fair_times_s;
+  const std::vector<double> times_s = compute_fair_schedule(scenario, record).fair_times_s;
+  EXPECT_NE(times_s, exact_times_s);
+  for (size_t index = 0; index < times_s.size(); ++index)
+    EXPECT_NEAR(times_s[index] / exact_times_s[index], 1, 0.01);
+}
+
+TEST(LinkUtilization, CountsOnlyIntervalsInWhichTheFluidModelFillsTheLink) {
+  const Scenario scenario = FluidScenario()
+                                .add_clients(1, {kSlowInterface})
+                                .add_clients(1, {kFastInterface}, "arrival.start_s = 0.9")
+                                .expand_text();
+  const FairSchedule schedule = compute_fair_schedule(scenario, make_test_record(scenario));
+  // The link is full from 0.9 s to 2.01 s, and carries 6.25 MB per interval.
+  const LinkLoad load{.first_interval_index = 1, .transmitted_bytes = {1, 6'250'000, 3'125'000, 1}};
+  EXPECT_THAT(compute_utilization(load, schedule.saturated_periods[0]),
+              testing::Optional(testing::DoubleNear(0.75, 1e-9)));
+  EXPECT_EQ(compute_utilization(load, {}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
