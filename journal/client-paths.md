@@ -18,6 +18,37 @@ stall of all paths for 3 s.
 | Failover to an alternate router | 0.65 s |
 | Failover to a backup path with 60 ms RTT | 0.83 s |
 
+## What counts as progress
+
+The first version took any datagram with the Data bit for progress. A link that damaged every packet then kept the backup
+closed until the timeout. The cases of `tests/client/stall_test.cpp` fetch 10 MB over 20 Mbit/s links:
+
+| Progress is | Damaged, truncated or replayed packets | A router that repeats one combination, with a backup path |
+|---|---|---|
+| Any Data datagram | Timeout (damage and truncation, on real processes) | Not run |
+| An innovative slice | Below 6 s | 8.0 s |
+| **An innovative slice, in a 50 ms interval with at most two dependent ones per innovative one** | Below 6 s | Below 6 s |
+
+The second row was expected to suffice. But the first slice of each stripe is innovative whatever it holds, so every new
+generation made the defective router look healthy again.
+
+## Recovering without a restart
+
+A new process has new DNS answers, a new source port and new sessions. Replacing all three at once was rejected without a
+trial: most stalls are upstream outages, in which every console would repeatedly drop its requests and its congestion state. The
+three are renewed separately, the cheaper ones sooner. The new socket takes the index of the old one, so the node sees only a
+NAT rebinding and the session migrates. A quarantined face is never replaced, because that would end its quarantine.
+
+Measured on real processes, a 10 MB fetch at 20 Mbit/s whose router moves to another address after 2 s took 4.7 s; before, it
+timed out. Replacing sessions also shortened the restart storm without stateless resets, from a p99 of 10.7 s to 6.8 s.
+
+## Names with several addresses
+
+Commands other than `fetch` use one address per daemon, and took the first IPv4 one. The order of `getaddrinfo` would fix
+IPv6-only hosts, but moves `--listen localhost:PORT` to `::1`, and does nothing for an address that has a route and no listener.
+So addresses without a route go last, and a Hello, which creates no state, selects among the rest. A name with one address is
+not probed. A command selects once; `--peer` repeats the probe.
+
 ## Budget
 
 Bytes on the link divided by the budget; 200 Mbit/s, 5% loss:

@@ -12,9 +12,11 @@ The 100 MB target counts from process start to exit, so each 70 ms after the las
 | **Nothing: compare the data with the signed hash pages** | 8 KiB of pages per 64 MiB on resume | Refetches exactly the generations that differ |
 
 Only the third was built. A resumed fetch has to read all staged data anyway for the whole-file hash, so the first
-two would save one hashing thread and no time. The state file holds only the pinned content ID, and losing it
-loses no data. The data file is not preallocated: its size then says where the scan can stop, and a resume needs
-space only for the rest.
+two would save one hashing thread and no time. The size of the data file says where the scan can stop.
+
+A second file used to pin the content ID. After a name was withdrawn and published again, every rerun then failed until the
+user removed that file. The scan makes any staged bytes safe, so the file is gone. For the same reason a switch to other content does
+not empty the data file: a stale router that answers first would otherwise cost a resumed fetch all of its data.
 
 Measured: with 4.17 of 6 GB staged, the second run received 1.862 GB of UDP payload for the missing 1.827 GB, and
 took 5.6 s on loopback. Five 100 MB fetches with 83 random `kill -9` between them all ended correctly.
@@ -33,6 +35,25 @@ output of the right size is now hashed first. A different file of the same size 
 At first only the commit synced, on the assumption that writeback is enough. No file system promises that, and in the
 simulator a power loss discarded everything: stretch 1.31 and 1.36 bytes received per byte, against 1.11 and 1.15 with one
 sync per second. On one core of a busy machine, a fetch to ext4 ran at 1.55-1.85 Gbit/s without the syncs and 1.65-1.75 with them.
+
+## Without locks
+
+| Option | Defect |
+|---|---|
+| Share the file without a lock | The other fetch can write after the hash has passed, or after the rename |
+| A lock file created with `O_EXCL` | It survives `kill -9`, and a process ID says nothing on another host |
+| Take the file over by renaming it | A running owner keeps writing through its descriptor |
+| **A private file, which starts as a copy of the largest other one** | A resume copies the staged data once |
+
+Only the last was built. Removing all other files at the start would let two simultaneous fetches end each other, so a fetch
+removes the file that it has copied, and the rest after its commit.
+
+## Reserving space
+
+`fallocate` with `FALLOC_FL_KEEP_SIZE` detects quotas and keeps the size meaningful. Measured at a load average of about 60 on
+32 cores, allocating 6 GiB on ext4 took 0.07 s, but 1 GiB on tmpfs took 1.8 s, so tmpfs gets only the free space check. Four alternating
+1 GB fetches to ext4 took 3.2-6.2 s with the reservation and 3.4-6.9 s without, which shows no difference. A kill, a resume and
+a second output that does not fit behaved correctly on XFS, Btrfs, ext2 and exFAT through FUSE.
 
 ## Work after the last packet
 
