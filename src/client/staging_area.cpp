@@ -195,7 +195,11 @@ Result<> StagingArea::sync_data_file() const {
 
 Result<> StagingArea::commit_output(uint64_t size_bytes) {
   existing_output_.reset();  // An SMB server refuses to replace an open file.
-  RANKCAST_RETURN_IF_ERROR(data_file_->set_size(size_bytes));
+  // At the right size, this only releases the space that was reserved for a larger content.
+  if (auto result = data_file_->set_size(size_bytes); !result) {
+    const auto status = data_file_->get_status();
+    if (!status || status->size_bytes != size_bytes) return result;
+  }
   RANKCAST_RETURN_IF_ERROR(sync_data_file());
   RANKCAST_RETURN_IF_ERROR(data_file_->copy_attributes(output_path_, AttributeCopyMode::kExact));
   RANKCAST_RETURN_IF_ERROR(check_data_file_identity(data_path_));

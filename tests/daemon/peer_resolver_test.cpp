@@ -42,5 +42,32 @@ TEST(PeerResolverTest, ChangesTheAddressOnlyWhenDnsNoLongerListsIt) {
   EXPECT_THAT(reports, testing::ElementsAre(Addresses{first}, Addresses{second}, Addresses{}));
 }
 
+TEST(PeerResolverTest, ChangesToAnAddressThatRespondsAndKeepsIt) {
+  const SocketAddress first = resolve_address("127.0.0.1:1").value();
+  const SocketAddress second = resolve_address("[::1]:1").value();
+  const std::vector<Addresses> responding_addresses{{}, {second}, {first, second}, {}, {second}, {first}};
+  size_t probe_count = 0;
+  std::vector<std::pair<size_t, Addresses>> reports;
+  std::counting_semaphore<> report_signal(0);
+  PeerResolver resolver({
+      .handle_addresses =
+          [&](const Addresses& addresses) {
+            reports.emplace_back(probe_count, addresses);
+            report_signal.release();
+          },
+      .resolve_peer = [&](std::string_view /*text*/) { return Addresses{first, second}; },
+      .probe_addresses =
+          [&](const Addresses& addresses, const ProbeOptions& /*options*/) {
+            const size_t index = std::min(probe_count++, responding_addresses.size() - 1);
+            const auto address = std::ranges::find_first_of(addresses, responding_addresses[index]);
+            return address == addresses.end() ? std::nullopt : std::optional(*address);
+          },
+      .retry_interval = 1ms,
+  });
+  resolver.set_peers({"peer.test:1"});
+  for (int count = 0; count < 3; ++count) report_signal.acquire();
+  EXPECT_EQ(reports, (decltype(reports){{0, {first}}, {2, {second}}, {6, {first}}}));
+}
+
 }  // namespace
 }  // namespace rankcast

@@ -10,7 +10,7 @@ UNUSABLE_ADDRESSES = {"no route": ["192.0.2.1"], "no listener": ["127.0.0.2", "1
 @pytest.mark.parametrize("fault", UNUSABLE_ADDRESSES)
 def test_commands_skip_an_unusable_first_address(network, fault):
     namespace, hosts_path = network.create_namespace(), network.make_path("hosts")
-    hosts_path.write_text("".join(f"{address} dual.test\n" for address in [*UNUSABLE_ADDRESSES[fault], "::1"]))
+    hosts_path.write_text("".join(f"{ip} dual.test\n" for ip in [*UNUSABLE_ADDRESSES[fault], "::1"]))
     namespace.mount_hosts_file(hosts_path)
     origins = [f"dual.test:{origin.port}"
                for origin in network.start_origins(listen="[::1]:0", namespace=namespace)]

@@ -15,7 +15,7 @@ STAGING_NAME = "output.rankcast-part"
 OTHER_ID = 1234
 ACL_ATTRIBUTE = "system.posix_acl_access"
 OPTIONAL_CALLS = ("flock,fallocate,fadvise64,sync_file_range,fsync,fdatasync,fchown,fchmod,fstatfs,"
-                  "listxattr,getxattr,fgetxattr,fsetxattr,fremovexattr")
+                  "ftruncate,listxattr,getxattr,fgetxattr,fsetxattr,fremovexattr")
 NO_LOCK_PREFIX = make_failure_prefix("flock", errno.ENOLCK)
 UNPRIVILEGED_PREFIX = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
 
@@ -138,6 +138,15 @@ def test_lack_of_capacity_is_reported_before_any_data(console, command_prefix, e
     fetch.wait_for_exit(6)
     assert f"reserve {SIZE_BYTES} bytes for {console.staging_path}: {expected_message}" in fetch.read_stderr()
     assert (console.list_files(), console.output_path.read_text()) == (["output"], "previous release")
+
+
+def test_missing_free_space_is_named(network, console):
+    command_prefix = [*network.create_namespace().command_prefix, "--mount"]
+    command_prefix.remove("--net")
+    run_command(*command_prefix, "mount", "-t", "tmpfs", "-o", "size=3m", "tmpfs", console.output_path.parent)
+    fetch = console.start_fetch(command_prefix)
+    fetch.wait_for_exit(6)
+    assert f"No space left on device ({1 << 20} more bytes must be free)" in fetch.read_stderr()
 
 
 def test_write_error_exits_6_and_resumes(console):
