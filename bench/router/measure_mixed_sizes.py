@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from harness import Network  # noqa: E402
+from harness import Network  # type: ignore[import]  # noqa: E402
 
 CACHE_BYTES = 256 << 20
 
@@ -28,10 +28,13 @@ def read_memory_ratio(process_id: int, field_name: str) -> float:
 def measure_phases(network: Network, object_sizes: list[int], idle_time_s: float) -> None:
     network.start_origins()
     router = network.start_router("--cache-size", CACHE_BYTES)
+
+    def publish_and_fetch(size_bytes: int) -> None:
+        network.fetch_content(network.publish_content(size_bytes), [router])
+
     for size_bytes in object_sizes:
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(lambda size: network.fetch_content(network.publish_content(size), [router]),
-                          [size_bytes] * round(1.2 * CACHE_BYTES / size_bytes)))
+            list(pool.map(publish_and_fetch, [size_bytes] * round(1.2 * CACHE_BYTES / size_bytes)))
         if size_bytes == object_sizes[-1]:
             time.sleep(idle_time_s)
         print(f"after objects of {size_bytes:,} bytes: RSS / cache size "

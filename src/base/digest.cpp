@@ -4,7 +4,7 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 
-#include "base/result.hpp"
+#include "base/openssl_check.hpp"
 
 namespace rankcast {
 namespace {
@@ -18,17 +18,17 @@ const EVP_MD* get_sha256_algorithm() {
 }  // namespace
 
 Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
-  RANKCAST_ASSERT(context_ && EVP_DigestInit_ex2(context_.get(), get_sha256_algorithm(), nullptr) == 1);
+  check_openssl_call(context_ && EVP_DigestInit_ex2(context_.get(), get_sha256_algorithm(), nullptr) == 1);
 }
 
 void Sha256::add_bytes(ByteSpan bytes) {
-  RANKCAST_ASSERT(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
+  check_openssl_call(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
 }
 
 Digest Sha256::finish_digest() {
   Digest digest{};
-  RANKCAST_ASSERT(EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr) == 1);
-  RANKCAST_ASSERT(EVP_DigestInit_ex2(context_.get(), nullptr, nullptr) == 1);
+  check_openssl_call(EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr) == 1);
+  check_openssl_call(EVP_DigestInit_ex2(context_.get(), nullptr, nullptr) == 1);
   return digest;
 }
 
@@ -40,8 +40,8 @@ Digest compute_sha256(ByteSpan bytes) {
 
 Digest compute_hmac(ByteSpan key, ByteSpan message) {
   Digest digest{};
-  RANKCAST_ASSERT(HMAC(get_sha256_algorithm(), key.data(), static_cast<int>(key.size()), message.data(),
-                       message.size(), digest.data(), nullptr) != nullptr);
+  check_openssl_call(HMAC(get_sha256_algorithm(), key.data(), static_cast<int>(key.size()), message.data(),
+                          message.size(), digest.data(), nullptr) != nullptr);
   return digest;
 }
 

@@ -111,9 +111,8 @@ void trim_heap_after_release(size_t size_bytes) {
   constexpr size_t kLiveBytesPerTrimByte = 32;
   static std::atomic<size_t> released_bytes = 0;
   if (!is_heap_trimming_enabled) return;
-  if ((released_bytes += size_bytes) <
-      std::max(kMinTrimBytes, get_live_buffer_bytes() / kLiveBytesPerTrimByte))
-    return;
+  released_bytes += size_bytes;
+  if (released_bytes < std::max(kMinTrimBytes, get_live_buffer_bytes() / kLiveBytesPerTrimByte)) return;
   released_bytes = 0;
   malloc_trim(0);
 }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/openssl_check.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
@@ -18,8 +19,10 @@ using BufferHandle = std::unique_ptr<BIO, decltype(&BIO_free)>;
 constexpr size_t kMaxPemBytes = size_t{64} * 1024;
 
 KeyHandle import_key(const PrivateKey& key) {
-  return {EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, key.bytes.data(), kKeyBytes),
-          EVP_PKEY_free};
+  KeyHandle handle(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, key.bytes.data(), kKeyBytes),
+                   EVP_PKEY_free);
+  check_openssl_call(handle != nullptr);
+  return handle;
 }
 
 KeyHandle import_key(const PublicKey& key) {
@@ -52,7 +55,7 @@ KeyHandle read_pem(std::string_view text, decltype(&PEM_read_bio_PUBKEY) read_ke
 
 std::string write_pem(const std::function<int(BIO*)>& write_key) {
   const BufferHandle buffer(BIO_new(BIO_s_mem()), BIO_free);
-  RANKCAST_ASSERT(write_key(buffer.get()) == 1);
+  check_openssl_call(write_key(buffer.get()) == 1);
   std::string text(BIO_ctrl_pending(buffer.get()), '\0');
   BIO_read(buffer.get(), text.data(), static_cast<int>(text.size()));
   return text;
@@ -69,8 +72,8 @@ Signature sign_message(const PrivateKey& private_key, ByteSpan message) {
   const ContextHandle context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   Signature signature{};
   size_t size_bytes = signature.size();
-  RANKCAST_ASSERT(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
-  RANKCAST_ASSERT(
+  check_openssl_call(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
+  check_openssl_call(
       EVP_DigestSign(context.get(), signature.data(), &size_bytes, message.data(), message.size()) == 1);
   return signature;
 }

@@ -4,7 +4,7 @@
 #include <openssl/evp.h>
 #include <openssl/modes.h>
 
-#include "base/result.hpp"
+#include "base/openssl_check.hpp"
 
 namespace rankcast {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 void encrypt_block(const uint8_t* input, uint8_t* output, const void* cipher) {
   int output_size = 0;
   auto* context = static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(cipher));
-  RANKCAST_ASSERT(EVP_EncryptUpdate(context, output, &output_size, input, kGmacBytes) == 1);
+  check_openssl_call(EVP_EncryptUpdate(context, output, &output_size, input, kGmacBytes) == 1);
 }
 
 }  // namespace
@@ -28,11 +28,11 @@ PacketProtection::PacketProtection(ProtectionMode mode, const Digest& key)
       gmac_(nullptr, CRYPTO_gcm128_release) {
   if (mode == ProtectionMode::kChecksum) return;
   cipher_.reset(EVP_CIPHER_CTX_new());
-  RANKCAST_ASSERT(cipher_ &&
-                  EVP_EncryptInit_ex2(cipher_.get(), EVP_aes_128_ecb(), key.data(), nullptr, nullptr) == 1);
+  check_openssl_call(
+      cipher_ && EVP_EncryptInit_ex2(cipher_.get(), EVP_aes_128_ecb(), key.data(), nullptr, nullptr) == 1);
   // The EVP interface to GCM looks up parameters by name for every packet (journal/router-speed.md).
   gmac_.reset(CRYPTO_gcm128_new(cipher_.get(), encrypt_block));
-  RANKCAST_ASSERT(gmac_);
+  check_openssl_call(gmac_ != nullptr);
 }
 
 void PacketProtection::seal_packet(MutableByteSpan packet, uint64_t number) {
@@ -58,7 +58,7 @@ void PacketProtection::compute_tag(ByteSpan body, uint64_t number, uint8_t* tag)
   nonce[0] = is_data_packet(body) ? 1 : 0;
   store_big_endian(&nonce[4], number, sizeof number);
   CRYPTO_gcm128_setiv(gmac_.get(), nonce.data(), nonce.size());
-  RANKCAST_ASSERT(CRYPTO_gcm128_aad(gmac_.get(), body.data(), body.size()) == 0);
+  check_openssl_call(CRYPTO_gcm128_aad(gmac_.get(), body.data(), body.size()) == 0);
   CRYPTO_gcm128_tag(gmac_.get(), tag, kGmacBytes);
 }
 

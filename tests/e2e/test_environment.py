@@ -100,6 +100,16 @@ def test_testbed_ends_if_only_some_threads_start(command):
     assert "cannot start a thread" in result.stderr
 
 
+def test_openssl_without_algorithms_is_an_error(network):
+    config_path = network.make_path("openssl")
+    config_path.write_text("openssl_conf = a\n[a]\nproviders = b\n[b]\nnull = c\n[c]\nactivate = 1\n")
+    origin, _ = network.start_origins()
+    for arguments in [["keygen", network.make_path("keys")],
+                      ["purge", "--origin", origin.address, "--network-key", network.keys.network_key]]:
+        result = run_rankcast(*arguments, env={**os.environ, "OPENSSL_CONF": config_path}, expected_code=1)
+        assert "OPENSSL_CONF" in result.stderr
+
+
 def test_cluster_names_an_unusable_temporary_directory(tmp_path):
     result = run_rankcast("cluster", "--json", env={**os.environ, "TMPDIR": str(tmp_path / "missing")},
                           expected_code=1)
