@@ -15,3 +15,6 @@ Three more places held bytes that no index record named: the tail of a slot that
 whose record a crash had lost, and all slots after a change of the index version. A short write now erases its slot
 first, and every unlisted slot is erased after a start. That also makes fsync unnecessary: after a power loss, a slot is
 either listed and compared with the catalog, or unlisted and erased.
+
+After `unpublish`, the 3,831 slots of a 1 GB content were erased in 2.3 s, and the data file had no blocks left (real
+processes, one run, load average 27).
