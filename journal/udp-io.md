@@ -41,7 +41,12 @@ time includes the loopback's receive softirq, but no wakeup and no transfer betw
 **Decisions that are not about speed.**
 
 - EINVAL means either "segmentation failed" or "invalid destination", and a peer can cause the second with source port
-  0. GSO is disabled only if the same datagrams then succeed unsegmented.
+  0. It counts as a fallback only if the same datagrams then succeed unsegmented.
+- The first version then disabled GSO for the socket, so one client behind MTU 1,200 took the other clients' mean message
+  from 44,314 to 1,212 bytes. A table of destinations would need a bound and an expiry. The batch now remembers nothing: a
+  refused message costs one failed system call, and its datagrams follow in one sendmmsg. The mean stays at 43,016 of 43,455.
+- `SK_MEMINFO_DROPS` counts a coalesced message as one drop, up to 53 times too few. The kernel does not report the size,
+  so the count is scaled by the mean of the last 1,024 or so messages. That is exact for equal messages, and an estimate otherwise.
 - IPv4 datagrams have no DF bit and ignore the path MTU cache, so a link below MTU 1,280 fragments them instead of
   dropping them, and ICMP cannot disable GSO.
 - With SO_REUSEPORT on all sockets, a second router on the same port would start and receive nothing. The first socket

@@ -43,7 +43,8 @@ class Content:
                 self.start_origin(namespace, address, directory / f"store{index}")
             read_line(namespace.start_process(
                 [binary_path, "publish", self.path, CONTENT_NAME, f"--key={directory}/publisher.key",
-                 "--json", self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
+                 "--json", self.network_key_option,
+                 *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
         marker_path.touch()
 
     def start_origin(self, namespace: Namespace, address: str, store_directory: Path) -> None:
@@ -90,7 +91,8 @@ class Rankcast(Peer):
             self.content.start_origin(self.topology.server, ORIGIN_ADDRESSES[0], store_directory)
         router = self.topology.server.start_process(
             [self.content.binary_path, "router", "--listen", ROUTER_ADDRESS, "--peer", ORIGIN_ADDRESSES[0],
-             "--threads=1", "--cache-size=256MiB", self.content.trust_option, self.content.network_key_option])
+             "--threads=1", "--cache-size=256MiB", self.content.trust_option,
+             self.content.network_key_option])
         read_line(router)
         return router
 

@@ -126,7 +126,7 @@ class EventLoop::Implementation {
     add_traffic_metrics(metrics, "sent", sent);
     add_traffic_metrics(metrics, "received", received);
     metrics.add_counter("rankcast_udp_segmentation_fallbacks_total",
-                        "Sockets on which segmentation offload failed and was disabled.",
+                        "Batches sent as single datagrams because segmentation offload failed.",
                         sent.segmentation_fallbacks);
     uint64_t overflow_count = closed_socket_overflow_count_;
     for (std::optional<OpenSocket>& socket : sockets_) {

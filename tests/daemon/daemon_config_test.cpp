@@ -40,15 +40,17 @@ class DaemonConfigTest : public testing::Test {
 };
 
 TEST_F(DaemonConfigTest, ReadsRouterSettingsWithPathsRelativeToTheFile) {
-  const DaemonConfig config = load_config(
-                                  "peer = ['a.test:1', '127.0.0.1:2']\nthreads = 4\ncache-size = '2 gib'\n"
-                                  "disk-cache = 'cache'\ndisk-cache-size = 5_000_000_000")
-                                  .value();
+  const DaemonConfig config =
+      load_config(
+          "peer = ['a.test:1', '127.0.0.1:2']\nthreads = 4\ncache-size = '2 gib'\n"
+          "egress-limit = '2.5 Gbit/s'\ndisk-cache = 'cache'\ndisk-cache-size = 5_000_000_000")
+          .value();
   EXPECT_THAT(config.peers, ElementsAre("a.test:1", "127.0.0.1:2"));
   EXPECT_EQ(config.network_key, NetworkKey{{7}});
   EXPECT_TRUE(config.trust_store.is_key_trusted(public_key, "/games/a"));
   EXPECT_FALSE(config.trust_store.is_key_trusted(public_key, "/tools/a"));
   EXPECT_EQ(config.router.worker_count, 4U);
+  EXPECT_EQ(config.router.egress_limit_bps, 2.5e9);
   EXPECT_EQ(config.router.cache_size_bytes, uint64_t{2} << 30);
   EXPECT_EQ(config.router.disk_cache->directory, directory.get_path() / "cache");
   EXPECT_EQ(config.router.disk_cache->capacity_bytes, 5'000'000'000U);
@@ -84,6 +86,8 @@ TEST_F(DaemonConfigTest, ErrorsNameTheLineAndTheKey) {
            {"store = 'a'", "node.toml:4: store: unknown key"},
            {"[router]", "node.toml:4: router: unknown key"},
            {"threads = 0", "node.toml:4: threads: expected an integer from 1 to 64, found \"0\""},
+           {"egress-limit = 100", "node.toml:4: egress-limit: invalid rate \"100\""},
+           {"egress-limit = '0Mbit/s'", "node.toml:4: egress-limit: expected at least 100.0 kbit/s"},
            {"threads = true", "node.toml:4: threads: expected one string or number"},
            {"threads = [1, 2]", "node.toml:4: threads: expected one string or number"},
            {"cache-size = '8G'", "node.toml:4: cache-size: the size \"8G\" is ambiguous"},
