@@ -110,6 +110,8 @@ On `8edccfe`, which includes the refetch fix `38a78e9`, seeds 5001 to 5012 each 
 
 On `084c6f8`, seeds 6001 to 6010 each ran once, with 4,643 commands and 1,127 faults: nine passed (longest stall 1.30 s), and seed 6001 failed `progress` twice (30.01 s, exit code 3), because the only live origin had intact data but a flipped bit in its `.hashes` file, which it tried to repair only from other origins; the checker counts an origin as recovered from its `.data` files alone.
 
+Once origins rebuilt hash pages ([local-repair.md](local-repair.md)), the unchanged seed 6001 passed: 412 commands, 116 faults, longest stall 1.01 s.
+
 ## Second client
 
 `tests/e2e/second_client` was written from `docs/protocol.md` and `docs/content-format.md` before reading `src/`, and
