@@ -22,13 +22,13 @@ std::vector<ByteSpan> find_valid_messages(ByteSpan input) {
 }
 
 void deliver_messages(const std::vector<ByteSpan>& messages) {
-  static const Publication kPublication = RoutingNetwork::make_publication("/a", "");
+  static const RecordPointer kPublication = RoutingNetwork::make_publication("/a", "");
   RoutingNetwork network;
   const HostId origin = network.add_origin();
   const HostId sender = network.add_router();
   network.connect_nodes(sender, origin);
   network.connect_nodes(network.add_router(), sender);
-  network.get_agent(origin).add_local_publication(kPublication);
+  network.announce_record(origin, kPublication);
   network.run_for(100ms);
   FaceTable& faces = network.get_node(sender).faces;
   for (const ByteSpan message : messages) {

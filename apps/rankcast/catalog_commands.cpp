@@ -1,5 +1,6 @@
 // rankcast list, rankcast info and rankcast verify
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/key_files.hpp"
@@ -31,6 +32,8 @@ std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const 
   run_node_with_progress(
       node, [&] { return node.get_result().has_value(); },
       [&] { return fmt::to_string(fmt::join(node.describe_paths(), "; ")); });
+  if (*node.get_result() && !node.is_confirmed_by_origins())
+    spdlog::warn("too few origins have confirmed the answer, so it may be outdated");
   return get_or_throw(*node.get_result());
 }
 

@@ -37,8 +37,10 @@ ProgressSample make_progress_sample(const PublishProgress& progress) {
       static_cast<size_t>(std::ranges::count(progress.origins, true, &OriginStatus::is_stalled));
   if (progress.origins.size() - stalled_count < kRequiredStoreCount && stalled_count > 0) {
     sample.note = describe_stalled_origin(progress.origins);
-  } else if (progress.phase == PublishPhase::kCertified) {
-    sample.label = "certified; finishing the remaining origins";
+  } else if (progress.phase == PublishPhase::kVoting) {
+    sample.label = "waiting for a majority of the origins";
+  } else if (progress.phase == PublishPhase::kCommitted) {
+    sample.label = "committed; finishing the remaining origins";
   }
   return sample;
 }

@@ -64,7 +64,7 @@ void print_purge_text(const PurgeArguments& arguments, const OriginSessions& ses
   for (const OriginSession& session : sessions.get_sessions()) {
     if (!session.replies.is_confirmed) continue;
     const PurgeReport& report = session.replies.purge_report;
-    print_line(fmt::format("origin {}: {} {} uncertified upload{} ({})", session.label,
+    print_line(fmt::format("origin {}: {} {} unpublished upload{} ({})", session.label,
                            arguments.is_dry_run ? "would remove" : "removed", report.upload_count,
                            report.upload_count == 1 ? "" : "s", format_size(report.size_bytes)));
     for (const PurgedUpload& upload : report.uploads) {
@@ -89,7 +89,7 @@ void add_unpublish_command(CLI::App& app) {
   const auto arguments = std::make_shared<UnpublishArguments>();
   CLI::App& command =
       *app.add_subcommand("unpublish", "Withdraw a name and delete its content from all origins");
-  command.add_option("NAME", arguments->reference, "NAME, or NAME@CONTENT_ID for one side of a conflict")
+  command.add_option("NAME", arguments->reference, "NAME, or NAME@CONTENT_ID to withdraw only that content")
       ->required();
   add_private_key_option(command, arguments->private_key_path);
   add_origin_command_options(command, *arguments);

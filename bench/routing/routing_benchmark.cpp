@@ -61,8 +61,7 @@ class RoutingBenchmark {
     measure_event("stop one origin");
     network_.restart_node(origin);
     stopped_host_.reset();
-    for (const Publication& publication : publications_)
-      network_.get_agent(origin).add_local_publication(publication);
+    for (const RecordPointer& publication : publications_) network_.announce_record(origin, publication);
     measure_event("start that origin");
     fmt::print("heap per node, its faces and simulated links included: {} kB\n",
                mallinfo2().uordblks / (parents_.size() + kOriginCount) / 1000);
@@ -85,8 +84,7 @@ class RoutingBenchmark {
   void publish_name() {
     const std::string name = fmt::format("/cilverne/starfall/patch-{}", publications_.size());
     publications_.push_back(RoutingNetwork::make_publication(name, name));
-    for (const HostId origin : origins_)
-      network_.get_agent(origin).add_local_publication(publications_.back());
+    for (const HostId origin : origins_) network_.announce_record(origin, publications_.back());
   }
 
   /// Returns whether the next hops for the newest name are the current runs of all running parents.
@@ -97,7 +95,8 @@ class RoutingBenchmark {
     }
     RoutingNode& node = network_.get_node(router);
     std::multiset<NodeId> actual;
-    for (const FaceId face_id : node.agent.get_route(publications_.back().manifest->content_id).next_hops) {
+    for (const FaceId face_id :
+         node.agent.get_route(publications_.back()->get_manifest()->content_id).next_hops) {
       actual.insert(node.faces.find_face(face_id)->remote_node_id);
     }
     return actual == expected;
@@ -135,7 +134,7 @@ class RoutingBenchmark {
   std::vector<HostId> origins_;
   std::map<HostId, std::vector<HostId>> parents_;  ///< One entry per router.
   std::optional<HostId> stopped_host_;
-  std::vector<Publication> publications_;
+  std::vector<RecordPointer> publications_;
   std::map<HostId, uint64_t>
       sent_bytes_;  ///< IP bytes, with handshakes, acknowledgements and liveness probes.
 };

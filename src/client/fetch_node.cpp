@@ -13,6 +13,9 @@ namespace {
 /// A poll this late means that the process was stopped, which says nothing about the network.
 constexpr Duration kSuspensionThreshold = 1s;
 
+/// A complete fetch must outlast the timeouts after which its paths fall back on the last known record.
+constexpr Duration kMinConfirmationTimeout = 10s;
+
 /// The largest number of decoders that keeps the process below 64 MiB. It limits long, fast, lossy paths.
 constexpr size_t kMaxActiveGenerations = 160;
 
@@ -61,7 +64,9 @@ class CountingSink final : public DatagramSink {
 
 }  // namespace
 
-class FetchNode::Implementation final : public ConsumerDelegate, public FetchOutputListener {
+class FetchNode::Implementation final : public ConsumerDelegate,
+                                        public FetchOutputListener,
+                                        public FaceListener {
  public:
   Implementation(FetchOptions options, FetchOutput& output)
       : name_(std::move(options.name)),
@@ -75,6 +80,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
         paths_(faces_, consumer_, timeout_) {
     for (PathOptions& path : options.paths) paths_.add_path(std::move(path));
     paths_.set_rate_limit(options.rate_limit_bps);
+    faces_.add_listener(*this);
     resolve_name();
   }
 
@@ -103,7 +109,16 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
                                    : paths_.describe_path_error(index);
   }
 
-  Route get_route(const ContentId& /*content_id*/) override { return {.next_hops = paths_.list_faces()}; }
+  Route get_route(const ContentId& /*content_id*/) override {
+    Route route{.next_hops = paths_.list_faces()};
+    std::erase_if(route.next_hops, [this](FaceId face_id) { return resolver_.has_refused_name(face_id); });
+    return route;
+  }
+
+  void handle_message(TimePoint /*now*/, FaceId /*face_id*/, MessageChannel channel,
+                      ByteSpan /*message*/) override {
+    if (channel == MessageChannel::kDirectory) consumer_.invalidate_routes();
+  }
 
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override {
@@ -192,7 +207,14 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_.handle_idle_fetch(now);
     apply_back_pressure();
     const TimePoint deadline = std::min({paths_.poll(now), resolver_.poll(now), consumer_.poll(now)});
-    if (!result_ && phase_ == Phase::kConfirming && resolver_.is_record_confirmed()) finish_content(now);
+    if (!result_ && phase_ == Phase::kConfirming && resolver_.is_record_confirmed()) {
+      // An alternate router or a backup path may reach the origins, and know a newer record.
+      if (!resolver_.is_confirmed_by_origins() && !std::exchange(has_probed_routers_, true)) {
+        paths_.probe_all_routers(now);
+        return now;
+      }
+      finish_content(now);
+    }
     if (result_ || phase_ == Phase::kCommitting) return deadline;
     return std::min({deadline, check_deadline(now), check_timeout(now)});
   }
@@ -224,7 +246,9 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
     // Slices count as progress, because a generation can take longer than the timeout on a slow path.
     last_progress_time_ = std::max(last_progress_time_, consumer_.get_last_progress_time());
     if (result_ || paths_.is_paused() || output_->has_pending_work()) return kNoDeadline;
-    if (now < last_progress_time_ + timeout_) return last_progress_time_ + timeout_;
+    const Duration timeout =
+        phase_ == Phase::kConfirming ? std::max(timeout_, kMinConfirmationTimeout) : timeout_;
+    if (now < last_progress_time_ + timeout) return last_progress_time_ + timeout;
     fail_as_unavailable(fmt::format("no progress for {:g} s (--timeout)", to_seconds(timeout_)));
     return kNoDeadline;
   }
@@ -282,6 +306,7 @@ class FetchNode::Implementation final : public ConsumerDelegate, public FetchOut
   TimePoint last_progress_time_;
   TimePoint next_poll_time_ = kNoDeadline;
   bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
+  bool has_probed_routers_ = false;
   bool is_cancelled_ = false;
   bool are_faces_closed_ = false;
 };

@@ -19,8 +19,8 @@ constexpr Duration kStallTimeout = 400ms;
 /// Prevents a flapping path from restarting the backup path's congestion controller repeatedly.
 constexpr Duration kBackupHoldTime = 500ms;
 
-/// How long all routers stay open after a verification failure, so that the consumer can identify the source.
-constexpr Duration kCorruptionProbeDuration = 3s;
+/// How long all routers stay open for the source of a corrupt slice, or a newer record, to be found.
+constexpr Duration kProbeDuration = 3s;
 
 /// The stall after which a path replaces its sessions, which cures any defective state in them. The delay
 /// doubles each time, because a new session also loses its position in the queue of a busy router.
@@ -126,12 +126,15 @@ void PathSet::count_sent_datagrams(const NetworkPath& network_path, size_t size_
   }
 }
 
+void PathSet::probe_all_routers(TimePoint now) {
+  probe_end_time_ = now + kProbeDuration;
+  update_time_ = TimePoint::min();
+}
+
 TimePoint PathSet::poll(TimePoint now) {
   if (now < update_time_) return update_time_;
   const uint64_t failure_count = consumer_->get_counters().verification_failures;
-  if (std::exchange(verification_failure_count_, failure_count) != failure_count) {
-    corruption_probe_end_time_ = now + kCorruptionProbeDuration;
-  }
+  if (std::exchange(verification_failure_count_, failure_count) != failure_count) probe_all_routers(now);
 
   bool needs_backup = !is_paused_;
   for (Path& path : paths_) {
@@ -150,7 +153,7 @@ TimePoint PathSet::poll(TimePoint now) {
 }
 
 bool PathSet::needs_failover(TimePoint now, const Path& path) const {
-  if (now < corruption_probe_end_time_ || !path.routers.has_faces()) return true;
+  if (now < probe_end_time_ || !path.routers.has_faces()) return true;
   // A new face needs round trips for its handshake and for the name before it can request Data.
   return path.stall && now >= path.routers.get_open_time() + (4 * path.routers.get_max_rtt()) + kStallTimeout;
 }

@@ -28,6 +28,9 @@ class PathSet {
   /// Reports that the fetch expects no Data at `now`, so that its absence is not a failure of a path.
   void handle_idle_fetch(TimePoint now) { last_idle_time_ = now; }
 
+  /// Opens the alternate routers and the backup paths for a few seconds.
+  void probe_all_routers(TimePoint now);
+
   /// Call it before Consumer::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
@@ -82,7 +85,7 @@ class PathSet {
   TimePoint update_time_ = TimePoint::min();
   TimePoint last_idle_time_ = TimePoint::min();
   TimePoint backup_end_time_ = TimePoint::min();
-  TimePoint corruption_probe_end_time_ = TimePoint::min();
+  TimePoint probe_end_time_ = TimePoint::min();
   uint64_t verification_failure_count_ = 0;
   bool is_paused_ = false;
 };

@@ -36,6 +36,10 @@ bool has_valid_signature(const Manifest& manifest);
 /// Returns whether `manifest` has the name of `reference` and, if that is pinned, its content ID.
 bool matches_reference(const Manifest& manifest, const ContentReference& reference);
 
+inline ContentReference get_reference(const Manifest& manifest) {
+  return {manifest.name, manifest.content_id};
+}
+
 /// The encoding is self-delimiting and at most 691 bytes.
 void write_manifest(ByteWriter& writer, const Manifest& manifest);
 Bytes encode_manifest(const Manifest& manifest);

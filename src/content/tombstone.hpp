@@ -5,8 +5,7 @@
 
 namespace rankcast {
 
-/// Revokes the manifests that match `reference` and whose timestamp is at most `timestamp`. A manifest with a
-/// later timestamp publishes the name again. Origins never delete a tombstone.
+/// Its NameRecord orders it among the changes of the name.
 struct Tombstone {
   ContentReference reference;
   uint64_t timestamp = 0;  ///< Microseconds since the Unix epoch.
@@ -18,8 +17,10 @@ struct Tombstone {
 
 Tombstone make_tombstone(ContentReference reference, uint64_t timestamp, const PrivateKey& private_key);
 
-/// Checks the signature against the embedded key only. TrustStore::verify_tombstone() also checks the key.
+/// Checks the signature against the embedded key only.
 bool has_valid_signature(const Tombstone& tombstone);
+
+/// Compares timestamps, which order only the records with sequence number 0.
 bool is_revoked_by(const Manifest& manifest, const Tombstone& tombstone);
 
 void write_tombstone(ByteWriter& writer, const Tombstone& tombstone);

@@ -21,11 +21,10 @@ Result<> TrustStore::verify_manifest(const Manifest& manifest) const {
   return make_error(ErrorCode::kUntrusted, "the manifest of {} has an invalid signature", manifest.name);
 }
 
-Result<> TrustStore::verify_tombstone(const Tombstone& tombstone) const {
-  RANKCAST_RETURN_IF_ERROR(verify_key(tombstone.publisher_key, tombstone.reference.name));
-  if (has_valid_signature(tombstone)) return {};
-  return make_error(ErrorCode::kUntrusted, "the tombstone of {} has an invalid signature",
-                    tombstone.reference.name);
+Result<> TrustStore::verify_record(const NameRecord& record, RecordStage stage) const {
+  RANKCAST_RETURN_IF_ERROR(verify_key(record.get_ordering_key(), record.get_name()));
+  if (has_valid_signatures(record, stage)) return {};
+  return make_error(ErrorCode::kUntrusted, "the record of {} has an invalid signature", record.get_name());
 }
 
 Result<> TrustStore::verify_key(const PublicKey& public_key, std::string_view name) const {

@@ -1,7 +1,7 @@
 // The publisher keys that a node accepts, each for one name prefix.
 #pragma once
 
-#include "content/tombstone.hpp"
+#include "content/name_record.hpp"
 
 namespace rankcast {
 
@@ -15,15 +15,14 @@ class TrustStore {
 
   /// Checks the key, its prefix and the signature. The error is kUntrusted and says which check failed.
   [[nodiscard]] Result<> verify_manifest(const Manifest& manifest) const;
-  [[nodiscard]] Result<> verify_tombstone(const Tombstone& tombstone) const;
+  [[nodiscard]] Result<> verify_record(const NameRecord& record, RecordStage stage) const;
+  [[nodiscard]] Result<> verify_key(const PublicKey& public_key, std::string_view name) const;
 
  private:
   struct Entry {
     PublicKey public_key;
     std::string name_prefix;
   };
-
-  [[nodiscard]] Result<> verify_key(const PublicKey& public_key, std::string_view name) const;
 
   std::vector<Entry> entries_;
 };

@@ -89,9 +89,11 @@ void Forwarder::handle_worker_message(TimePoint now, const DemandCancellation& c
 }
 
 void Forwarder::handle_worker_message(TimePoint now, const DirectoryMessage& request) {
-  routing_.answer_directory_request(now, request.bytes, [this, face = request.face](Bytes reply) {
-    channels_->send_to_worker(face.worker_index, DirectoryMessage{face, std::move(reply)});
-  });
+  routing_.answer_directory_request(now, {request.face.worker_index, request.face.face_id}, request.bytes,
+                                    [this, face = request.face](Bytes reply) {
+                                      channels_->send_to_worker(face.worker_index,
+                                                                DirectoryMessage{face, std::move(reply)});
+                                    });
 }
 
 void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notice) {

@@ -75,16 +75,15 @@ TimePoint PrefetchService::poll(TimePoint now) {
 }
 
 void PrefetchService::resolve_name(Job& job) const {
-  for (const Publication& publication : routing_->find_publications(job.reference.name)) {
-    if (!matches_reference(*publication.manifest, job.reference)) continue;
-    job.manifest = publication.manifest;
-    const bool can_fit =
-        ContentLayout(job.manifest->size_bytes).get_generation_count() <= capacity_generations_;
-    job.progress = {.state = can_fit ? PrefetchState::kFetching : PrefetchState::kTooLarge,
-                    .size_bytes = job.manifest->size_bytes,
-                    .capacity_bytes = capacity_generations_ * kGenerationBytes};
-    return;
-  }
+  const Catalog& catalog = routing_->get_catalog();
+  const auto manifest = catalog.get_records(job.reference.name).find_manifest(job.reference);
+  if (!manifest || !catalog.is_trusted(*manifest)) return;
+  job.manifest = manifest;
+  const bool can_fit =
+      ContentLayout(job.manifest->size_bytes).get_generation_count() <= capacity_generations_;
+  job.progress = {.state = can_fit ? PrefetchState::kFetching : PrefetchState::kTooLarge,
+                  .size_bytes = job.manifest->size_bytes,
+                  .capacity_bytes = capacity_generations_ * kGenerationBytes};
 }
 
 void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job) {

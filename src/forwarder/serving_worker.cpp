@@ -12,7 +12,12 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
   faces_.add_listener(*this);
   if (worker_index_ == 0) return;
   directory_service_.emplace(faces_, [this](TimePoint, FaceId face_id, Bytes request) {
-    forward_request(DirectoryMessage{{worker_index_, face_id}, std::move(request)});
+    // An empty request ends a subscription, so a backlog must not drop it.
+    if (request.empty()) {
+      channels_->send_to_forwarder(worker_index_, DirectoryMessage{{worker_index_, face_id}});
+    } else {
+      forward_request(DirectoryMessage{{worker_index_, face_id}, std::move(request)});
+    }
   });
 }
 
@@ -39,10 +44,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);
 }
 
-void ServingWorker::set_network_key(const NetworkKey& network_key) {
-  faces_.set_network_key(network_key);
-  if (forwarder_ != nullptr) forwarder_->get_routing_agent().set_network_key(network_key);
-}
+void ServingWorker::set_network_key(const NetworkKey& network_key) { faces_.set_network_key(network_key); }
 
 void ServingWorker::shut_down() { faces_.close_all_faces(); }
 

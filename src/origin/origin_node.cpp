@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "origin/acceptor.hpp"
 #include "origin/generation_server.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/scrubber.hpp"
@@ -21,23 +22,33 @@ ScrubOptions get_scrub_options(const OriginOptions& options) {
 }  // namespace
 
 /// Owns the modules of an origin and connects their callbacks.
-class OriginNode::Implementation final : public RoutingDelegate, public GenerationServerDelegate {
+class OriginNode::Implementation final : public RoutingDelegate,
+                                         public GenerationServerDelegate,
+                                         public AcceptorDelegate,
+                                         public InventoryDelegate {
  public:
-  Implementation(OriginOptions options, Store store, const StoreRecords& records, Executor& executor)
+  Implementation(OriginOptions options, Store store, const StoreRecords& records,
+                 std::set<ContentId> content_ids, Executor& executor)
       : options_(std::move(options)),
         store_(std::move(store)),
         faces_(options_.faces),
         routing_(faces_, *this, options_.trust_store),
-        inventory_(store_, executor, routing_, options_.trust_store),
+        writer_(store_, records, executor),
+        membership_(options_.origin_count, store_, records, routing_, writer_,
+                    [this] { acceptor_.adopt_pending_votes(); }),
+        acceptor_(options_.faces.node_id, routing_, writer_, membership_, *this),
+        inventory_(store_, executor, routing_, writer_, *this),
         transfers_(faces_, routing_, inventory_, store_, executor),
         replicator_(options_, routing_, inventory_, transfers_),
         scrubber_(get_scrub_options(options_),
                   SecureRandom(derive_seed(options_, "scrub order")).generate_integer(), store_, executor,
                   inventory_, replicator_),
-        publish_service_(options_, store_.get_id(), faces_, routing_, inventory_, transfers_),
+        uploads_(options_, store_.get_id(), faces_, routing_.get_catalog(), inventory_, transfers_),
+        publish_service_(store_, executor, faces_, membership_, inventory_, uploads_),
         server_(faces_, executor, *this, options_.cache_size_bytes) {
     routing_.start_origin({store_.get_id(), options_.origin_count, options_.label});
-    inventory_.load_records(records);
+    acceptor_.load_votes(records);
+    inventory_.load_records(records, std::move(content_ids));
     routing_.set_peers(options_.peers);
   }
 
@@ -46,12 +57,27 @@ class OriginNode::Implementation final : public RoutingDelegate, public Generati
     replicator_.handle_routes_changed();
   }
 
-  void handle_publication(TimePoint /*now*/, const Publication& publication) override {
-    replicator_.handle_publication(publication);
+  void handle_record(TimePoint /*now*/, const RecordPointer& record) override { store_record(record); }
+
+  void handle_vote_request(const std::string& name, const VoteRequest& request,
+                           const VoteResultSender& send_result) override {
+    acceptor_.handle_request(name, request, send_result);
   }
 
-  void handle_tombstone(TimePoint /*now*/, const Tombstone& tombstone) override {
-    inventory_.add_tombstone(tombstone, log_store_error);
+  void store_record(const RecordPointer& record) override {
+    inventory_.add_record(record);
+    if (const auto manifest = share_manifest(record)) replicator_.handle_publication(manifest);
+  }
+
+  [[nodiscard]] bool has_complete_content(const Manifest& manifest) const override {
+    const auto entry = inventory_.find_entry(get_reference(manifest));
+    return entry && entry->is_complete;
+  }
+
+  void handle_durable_record(const NameRecord& record) override { acceptor_.handle_durable_record(record); }
+
+  [[nodiscard]] bool is_content_reserved(const Manifest& manifest) const override {
+    return uploads_.is_content_in_use(manifest.content_id) || acceptor_.is_content_proposed(manifest);
   }
 
   std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) override {
@@ -82,10 +108,14 @@ class OriginNode::Implementation final : public RoutingDelegate, public Generati
   Store store_;
   FaceTable faces_;
   RoutingAgent routing_;
+  RecordWriter writer_;
+  Membership membership_;
+  Acceptor acceptor_;
   Inventory inventory_;
   TransferManager transfers_;
   Replicator replicator_;
   Scrubber scrubber_;
+  UploadService uploads_;
   PublishService publish_service_;
   GenerationServer server_;
 };
@@ -96,10 +126,12 @@ Result<std::unique_ptr<OriginNode>> OriginNode::open(OriginOptions options, File
   Result<Store> store =
       Store::open(file_system, options.store_directory, make_store_id(derive_seed(options, "store ID")));
   RANKCAST_RETURN_IF_ERROR(store);
-  const Result<StoreRecords> records = store->load_records();
+  const Result<StoreRecords> records = store->get_record_files().load_records();
   RANKCAST_RETURN_IF_ERROR(records);
-  return std::unique_ptr<OriginNode>(new OriginNode(
-      std::make_unique<Implementation>(std::move(options), std::move(*store), *records, executor)));
+  Result<std::set<ContentId>> content_ids = store->list_contents();
+  RANKCAST_RETURN_IF_ERROR(content_ids);
+  return std::unique_ptr<OriginNode>(new OriginNode(std::make_unique<Implementation>(
+      std::move(options), std::move(*store), *records, std::move(*content_ids), executor)));
 }
 
 OriginNode::OriginNode(std::unique_ptr<Implementation> implementation)
@@ -114,9 +146,11 @@ void OriginNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpa
 TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   Implementation& node = *implementation_;
   node.transfers_.collect_results();
-  return std::min({node.routing_.poll(now), node.publish_service_.poll(now), node.scrubber_.poll(now),
-                   node.replicator_.poll(now), node.transfers_.poll(now), node.server_.poll(now),
-                   node.faces_.poll(now, sink)});
+  const TimePoint deadline =
+      std::min({node.routing_.poll(now), node.writer_.poll(now), node.membership_.poll(now)});
+  node.publish_service_.start_pending_purges();
+  return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
+                   node.transfers_.poll(now), node.server_.poll(now), node.faces_.poll(now, sink)});
 }
 
 void OriginNode::set_peers(const std::vector<SocketAddress>& peers) {
@@ -133,7 +167,6 @@ void OriginNode::set_trust_store(TrustStore trust_store) {
 void OriginNode::set_network_key(const NetworkKey& network_key) {
   implementation_->options_.faces.network_key = network_key;
   implementation_->faces_.set_network_key(network_key);
-  implementation_->routing_.set_network_key(network_key);
 }
 
 void OriginNode::shut_down() { implementation_->faces_.close_all_faces(); }
@@ -163,9 +196,14 @@ nlohmann::json OriginNode::get_status() const {
                      {"content_bytes", summary.content_bytes},
                      {"uncertified_upload_count", summary.upload_count},
                      {"tombstone_count", summary.tombstone_count},
-                     {"unreadable_record_count", summary.unreadable_record_count},
+                     {"unreadable_record_count", node.writer_.get_lost_file_count()},
                      {"replication_backlog", node.replicator_.get_job_count()},
                      {"damaged_contents", damaged_contents}};
+  const VoterStatus voter = node.membership_.get_status();
+  const Result<> current = node.membership_.check_current();
+  status["voting"] = {{"state", to_string(voter.state)},
+                      {"origin_count", voter.origin_count},
+                      {"description", current ? "has caught up" : current.error().message}};
   status["transfers"] = node.transfers_.get_status();
   status["cache"] = {{"size_bytes", node.server_.get_memory_bytes()},
                      {"capacity_bytes", node.options_.cache_size_bytes},
@@ -177,17 +215,23 @@ nlohmann::json OriginNode::get_status() const {
 void OriginNode::collect_metrics(MetricList& metrics) const {
   const Implementation& node = *implementation_;
   const InventorySummary summary = node.inventory_.get_summary();
-  metrics.add_gauge("rankcast_store_publications", "Certified publications in the store.",
+  metrics.add_gauge("rankcast_store_publications", "Committed publications whose content the store holds.",
                     summary.publication_count);
   metrics.add_gauge("rankcast_store_content_bytes", "Size of the contents that the store serves.",
                     summary.content_bytes);
-  metrics.add_gauge("rankcast_store_uncertified_uploads", "Uploads without a certificate.",
+  metrics.add_gauge("rankcast_store_uncertified_uploads", "Uploads that no committed record names.",
                     summary.upload_count);
   metrics.add_gauge("rankcast_store_tombstones", "Tombstones in the store.", summary.tombstone_count);
   metrics.add_gauge("rankcast_store_unreadable_records",
-                    "Records that were corrupt or unreadable at start-up.", summary.unreadable_record_count);
+                    "Records without a readable copy that the other origins have not supplied yet.",
+                    node.writer_.get_lost_file_count());
   metrics.add_gauge("rankcast_store_damaged_contents", "Contents with damage that is not repaired yet.",
                     node.inventory_.get_damaged_contents().size());
+  const VoterStatus voter = node.membership_.get_status();
+  metrics.add_gauge("rankcast_origin_voting", "1 if the origin has caught up and votes, otherwise 0.",
+                    voter.state == VoterState::kCurrent ? 1 : 0);
+  metrics.add_gauge("rankcast_origin_majority", "Origins that must be reachable to change a name.",
+                    get_majority(voter.origin_count));
   node.faces_.collect_metrics(metrics);
   node.routing_.collect_metrics(metrics);
   node.transfers_.collect_metrics(metrics);

@@ -35,7 +35,7 @@ class OriginNode final : public Node {
 
   [[nodiscard]] const FaceTable& get_faces() const;
 
-  /// Returns whether the content is certified, durable and served.
+  /// Returns whether the content is published, durable and served.
   [[nodiscard]] bool holds_content(const ContentId& content_id) const;
 
   /// Returns the keys of RoutingAgent::get_status(), and "role", "store", "transfers" and "cache".

@@ -1,17 +1,12 @@
 #include "origin/publish_messages.hpp"
 
+#include "base/message_fields.hpp"
 #include "face/face_table.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr uint8_t kPublishProtocolVersion = 1;
-
-std::string read_printable_text(ByteReader& reader) {
-  std::string text = reader.read_string();
-  std::ranges::replace_if(text, [](unsigned char byte) { return byte < 0x20 || byte == 0x7F; }, '?');
-  return text;
-}
+constexpr uint8_t kPublishProtocolVersion = 2;
 
 void write_body(ByteWriter& writer, const PublishOffer& offer) { write_manifest(writer, offer.manifest); }
 void read_body(ByteReader& reader, PublishOffer& offer) { offer.manifest = read_manifest(reader); }
@@ -30,13 +25,8 @@ void read_body(ByteReader& reader, UploadProgress& progress) {
   progress = {{reader.read_array<kStoreIdBytes>()}, reader.read_varint(), reader.read_varint()};
 }
 
-void write_body(ByteWriter& writer, const Receipt& receipt) { write_receipt(writer, receipt); }
-void read_body(ByteReader& reader, Receipt& receipt) { receipt = read_receipt(reader); }
-
-void write_body(ByteWriter& writer, const Certificate& certificate) {
-  write_certificate(writer, certificate);
-}
-void read_body(ByteReader& reader, Certificate& certificate) { certificate = read_certificate(reader); }
+void write_body(ByteWriter& /*writer*/, const UploadReceipt& /*receipt*/) {}
+void read_body(ByteReader& /*reader*/, UploadReceipt& /*receipt*/) {}
 
 void write_body(ByteWriter& writer, const StoreConfirmation& confirmation) {
   writer.write_bytes(confirmation.store_id.bytes);
@@ -48,17 +38,12 @@ void read_body(ByteReader& reader, StoreConfirmation& confirmation) {
 void write_body(ByteWriter& writer, const PublishRejection& rejection) {
   writer.write_integer(static_cast<uint8_t>(rejection.code));
   writer.write_string(rejection.reason);
-  writer.write_varint(rejection.min_timestamp);
 }
 void read_body(ByteReader& reader, PublishRejection& rejection) {
   rejection.code = static_cast<ErrorCode>(reader.read_integer<uint8_t>());
   if (rejection.code < ErrorCode::kOther || rejection.code > ErrorCode::kConflict) reader.set_invalid();
   rejection.reason = read_printable_text(reader);
-  rejection.min_timestamp = reader.read_varint();
 }
-
-void write_body(ByteWriter& writer, const Tombstone& tombstone) { write_tombstone(writer, tombstone); }
-void read_body(ByteReader& reader, Tombstone& tombstone) { tombstone = read_tombstone(reader); }
 
 void write_body(ByteWriter& writer, const PurgeRequest& request) {
   writer.write_string(request.name_prefix);

@@ -3,8 +3,8 @@
 
 #include <variant>
 
-#include "content/certificate.hpp"
-#include "content/tombstone.hpp"
+#include "content/manifest.hpp"
+#include "content/store_id.hpp"
 
 namespace rankcast {
 
@@ -19,13 +19,13 @@ struct PublishOffer {
   bool operator==(const PublishOffer&) const = default;
 };
 
-/// Origin to publisher: the offer is neither accepted nor rejected yet.
+/// Origin to publisher: the request is neither accepted nor rejected yet.
 struct PublishDeferral {
   std::string reason;
   bool operator==(const PublishDeferral&) const = default;
 };
 
-/// Origin to publisher. The first one accepts the offer and reserves the name.
+/// Origin to publisher. The first one accepts the offer.
 struct UploadProgress {
   StoreId store_id;
   uint64_t stored_bytes = 0;
@@ -33,7 +33,12 @@ struct UploadProgress {
   bool operator==(const UploadProgress&) const = default;
 };
 
-/// Origin to publisher: the certificate or the tombstone is durable.
+/// Origin to publisher: the content is complete, verified and durable.
+struct UploadReceipt {
+  bool operator==(const UploadReceipt&) const = default;
+};
+
+/// Origin to publisher: the store has the content and its committed record durably, or the purge has ended.
 struct StoreConfirmation {
   StoreId store_id;
   bool operator==(const StoreConfirmation&) const = default;
@@ -43,7 +48,6 @@ struct StoreConfirmation {
 struct PublishRejection {
   ErrorCode code = ErrorCode::kOther;
   std::string reason;
-  uint64_t min_timestamp = 0;  ///< If not 0, the request can succeed when it is signed with this timestamp.
   bool operator==(const PublishRejection&) const = default;
 };
 
@@ -68,9 +72,8 @@ struct PurgeReport {
 };
 
 /// The index of an alternative is its type byte on the wire.
-using PublishMessage =
-    std::variant<PublishOffer, PublishDeferral, UploadProgress, Receipt, Certificate, StoreConfirmation,
-                 PublishRejection, Tombstone, PurgeRequest, PurgeReport>;
+using PublishMessage = std::variant<PublishOffer, PublishDeferral, UploadProgress, UploadReceipt,
+                                    StoreConfirmation, PublishRejection, PurgeRequest, PurgeReport>;
 
 Bytes encode_publish_message(const PublishMessage& message);
 

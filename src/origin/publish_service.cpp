@@ -1,106 +1,89 @@
 #include "origin/publish_service.hpp"
 
+#include "origin/executor_queues.hpp"
+
 namespace rankcast {
 namespace {
 
-/// An origin with an old or empty disk must learn the other origins' names before it accepts one. It waits
-/// no longer than this, because those origins can be down.
-constexpr Duration kCatchUpTimeout = 2s;
+PurgeReport measure_removals(const Store& store, const std::vector<Inventory::Removal>& removals) {
+  PurgeReport report{.upload_count = removals.size()};
+  for (const auto& [manifest, includes_content] : removals) {
+    const uint64_t size_bytes = includes_content ? store.get_payload_size(manifest->content_id) : 0;
+    report.size_bytes += size_bytes;
+    if (report.uploads.size() < kMaxPurgeReportEntries)
+      report.uploads.push_back({manifest->name, manifest->content_id, size_bytes});
+  }
+  return report;
+}
 
 }  // namespace
 
-PublishService::PublishService(const OriginOptions& options, const StoreId& store_id, FaceTable& faces,
-                               RoutingAgent& routing, Inventory& inventory, TransferManager& transfers)
-    : options_(&options),
-      store_id_(store_id),
+PublishService::PublishService(const Store& store, Executor& executor, FaceTable& faces,
+                               const Membership& membership, Inventory& inventory, UploadService& uploads)
+    : store_(&store),
+      tasks_(executor),
       faces_(&faces),
-      routing_(&routing),
+      membership_(&membership),
       inventory_(&inventory),
-      uploads_(options, store_id, faces, inventory, transfers) {
+      uploads_(&uploads) {
   faces.add_listener(*this);
 }
 
-bool PublishService::has_loaded_catalog() const {
-  const size_t expected_count = std::max<size_t>(options_->origin_count, 2) - 1;
-  return routing_->get_remote_origin_count() >= expected_count && routing_->is_catalog_synchronized();
-}
-
-TimePoint PublishService::poll(TimePoint now) {
-  catch_up_deadline_ = std::min(catch_up_deadline_, now + kCatchUpTimeout);
-  if (is_catching_up_ && (now >= catch_up_deadline_ || has_loaded_catalog())) {
-    is_catching_up_ = false;
-    uploads_.start_admission();
-    for (const auto& [face_id, message] : std::exchange(deferred_messages_, {}))
-      dispatch_message(now, face_id, message);
-  }
-  return std::min(uploads_.poll(now), is_catching_up_ ? catch_up_deadline_ : kNoDeadline);
-}
-
 void PublishService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
-  deferred_messages_.erase(face_id);
-  uploads_.handle_face_down(face_id);
+  pending_purges_.erase(face_id);
+  uploads_->handle_face_down(face_id);
 }
 
 void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
   if (channel != MessageChannel::kPublish) return;
-  if (faces_->find_face(face_id)->remote_role != Role::kPublisher) {
-    ++invalid_message_count_;
-  } else if (const std::optional<PublishMessage> parsed = parse_publish_message(message)) {
-    dispatch_message(now, face_id, *parsed);
-  } else {
-    ++invalid_message_count_;
-    send_store_result(
-        *faces_, face_id, store_id_,
-        make_error(ErrorCode::kOther, "the message is malformed or has an unsupported version"));
-  }
-}
-
-void PublishService::dispatch_message(TimePoint now, FaceId face_id, const PublishMessage& message) {
+  const std::optional<PublishMessage> parsed = parse_publish_message(message);
+  const bool is_from_publisher = faces_->find_face(face_id)->remote_role == Role::kPublisher;
+  const PublishMessage* request = parsed && is_from_publisher ? &*parsed : nullptr;
   Result<> result;
-  if (const auto* offer = std::get_if<PublishOffer>(&message)) {
-    result = uploads_.handle_offer(now, face_id, offer->manifest);
-  } else if (const auto* certificate = std::get_if<Certificate>(&message)) {
-    result = uploads_.handle_certificate(face_id, *certificate);
-  } else if (is_catching_up_) {
-    deferred_messages_.insert_or_assign(face_id, message);
-  } else if (const auto* tombstone = std::get_if<Tombstone>(&message)) {
-    result = start_unpublish(face_id, *tombstone);
-  } else if (const auto* request = std::get_if<PurgeRequest>(&message)) {
-    start_purge(face_id, *request);
+  if (const auto* offer = std::get_if<PublishOffer>(request)) {
+    result = uploads_->handle_offer(now, face_id, offer->manifest);
+  } else if (const auto* purge = std::get_if<PurgeRequest>(request)) {
+    pending_purges_[face_id] = *purge;
+    if (const Result<> current = membership_->check_current(); !current)
+      send_publish_message(*faces_, face_id, PublishDeferral{current.error().message});
   } else {
     ++invalid_message_count_;
+    result = make_error(ErrorCode::kOther, "the message is malformed or has an unsupported version");
   }
-  if (!result) send_store_result(*faces_, face_id, store_id_, result);
+  if (!result && is_from_publisher) send_store_result(*faces_, face_id, store_->get_id(), result);
 }
 
-Result<> PublishService::start_unpublish(FaceId face_id, const Tombstone& tombstone) {
-  RANKCAST_RETURN_IF_ERROR(options_->trust_store.verify_tombstone(tombstone));
-  bool is_known = inventory_->has_tombstone(tombstone.reference);
-  for (const auto& manifest : inventory_->list_certified(tombstone.reference.name)) {
-    if (!matches_reference(*manifest, tombstone.reference)) continue;
-    if (!is_revoked_by(*manifest, tombstone)) {
-      send_publish_message(*faces_, face_id,
-                           PublishRejection{ErrorCode::kUnavailable,
-                                            "the manifest is newer than the tombstone", manifest->timestamp});
-      return {};
-    }
-    is_known = true;
+void PublishService::start_pending_purges() {
+  // A store that may lack records cannot tell an upload from a published content.
+  if (pending_purges_.empty() || membership_->get_status().state == VoterState::kIncomplete) return;
+  for (const auto& purge : std::exchange(pending_purges_, {})) {
+    tasks_.submit_task(
+        kMetadataQueue, [store = store_] { return store->list_contents(); },
+        [this, purge](TimePoint /*now*/, const Result<std::set<ContentId>>& content_ids) {
+          content_ids ? purge_uploads(purge.first, purge.second, *content_ids)
+                      : send_store_result(*faces_, purge.first, store_->get_id(),
+                                          tl::unexpected(content_ids.error()));
+        });
   }
-  if (!is_known)
-    return make_error(ErrorCode::kNotFound, "{} is not published", to_string(tombstone.reference));
-  inventory_->add_tombstone(tombstone, [this, face_id](const Result<>& result) {
-    send_store_result(*faces_, face_id, store_id_, result);
-  });
-  return {};
 }
 
-void PublishService::start_purge(FaceId face_id, const PurgeRequest& request) {
-  const auto is_in_use = [this](const ContentId& content_id) {
-    return uploads_.is_content_in_use(content_id) || routing_->find_manifest(content_id) != nullptr;
-  };
-  inventory_->purge_uploads(request, is_in_use, [this, face_id](const Result<PurgeReport>& report) {
-    if (report) send_publish_message(*faces_, face_id, *report);
-    send_store_result(*faces_, face_id, store_id_, report.map([](const PurgeReport& /*report*/) {}));
+void PublishService::purge_uploads(FaceId face_id, const PurgeRequest& request,
+                                   const std::set<ContentId>& content_ids) {
+  std::vector<Inventory::Removal> removals = inventory_->plan_upload_removals(request.name_prefix);
+  const bool includes_orphans =
+      request.name_prefix == "/" && membership_->get_status().state >= VoterState::kIntact;
+  for (const ContentId& content_id : content_ids) {
+    if (includes_orphans && !inventory_->has_entry(content_id))
+      removals.push_back({std::make_shared<const Manifest>(Manifest{.content_id = content_id}), true});
+  }
+  const auto report = std::make_shared<PurgeReport>();
+  tasks_.submit_task(
+      kMetadataQueue, [store = store_, removals] { return measure_removals(*store, removals); },
+      [report](TimePoint /*now*/, const PurgeReport& measured) { *report = measured; });
+  if (request.is_dry_run) removals.clear();
+  inventory_->apply_removals(removals, [this, face_id, report](const Result<>& result) {
+    if (result) send_publish_message(*faces_, face_id, *report);
+    send_store_result(*faces_, face_id, store_->get_id(), result);
   });
 }
 

@@ -20,9 +20,11 @@ constexpr Duration kMaxRetryDelay = 5min;
 
 }  // namespace
 
-void Replicator::handle_publication(const Publication& publication) {
-  if (accepts_name(*options_, publication.manifest->name))
-    add_job({publication.manifest, publication.certificate});
+void Replicator::handle_publication(const std::shared_ptr<const Manifest>& manifest) {
+  const Job job{.manifest = manifest};
+  if (accepts_name(*options_, manifest->name) && is_job_needed(job) &&
+      !running_jobs_.contains(get_reference(*manifest)))
+    add_job(job);
 }
 
 void Replicator::handle_damage(const GenerationKey& key, const Error& error) {
@@ -32,26 +34,21 @@ void Replicator::handle_damage(const GenerationKey& key, const Error& error) {
   if (const auto transfer = transfers_->find_transfer(key.content_id)) transfer->handle_damage(key.index);
   if (!inventory_->mark_damaged(key.content_id)) return;
   spdlog::error("{} is damaged and will be repaired: {}", manifest->name, error.message);
-  add_job({.manifest = manifest});
+  add_job({.manifest = manifest, .is_repair = true});
 }
 
 void Replicator::add_job(const Job& job) {
-  const ContentReference key{job.certificate ? job.manifest->name : "", job.manifest->content_id};
-  Job& waiting = waiting_jobs_[key];
-  if (!waiting.manifest || job.manifest->timestamp >= waiting.manifest->timestamp) waiting = job;
+  const ContentReference key{job.is_repair ? "" : job.manifest->name, job.manifest->content_id};
+  waiting_jobs_[key] = job;
   next_start_time_ = std::min(next_start_time_, job.retry_time);
 }
 
 bool Replicator::is_job_needed(const Job& job) const {
   const Manifest& manifest = *job.manifest;
-  if (!job.certificate) return inventory_->get_damaged_contents().contains(manifest.content_id);
-  const auto is_trusted = [this](const Manifest& other) {
-    return options_->trust_store.is_key_trusted(other.publisher_key, other.name);
-  };
-  if (!is_trusted(manifest) || inventory_->is_revoked(manifest)) return false;
+  if (job.is_repair) return inventory_->get_damaged_contents().contains(manifest.content_id);
   const auto entry = inventory_->find_entry(get_reference(manifest));
-  return !entry || entry->is_upload() || entry->manifest->timestamp < manifest.timestamp ||
-         !is_trusted(*entry->manifest);
+  return entry && entry->record && !entry->is_complete &&
+         routing_->get_catalog().is_trusted(*entry->manifest);
 }
 
 TimePoint Replicator::poll(TimePoint now) {
@@ -72,18 +69,16 @@ void Replicator::start_jobs(TimePoint now) {
   // Repairs sort first.
   for (auto waiting = waiting_jobs_.begin(); waiting != waiting_jobs_.end();) {
     auto& [key, job] = *waiting;
-    if (running_jobs_.size() >= kMaxRunningJobs + (job.certificate ? 0 : kReservedRepairJobs)) return;
+    if (running_jobs_.size() >= kMaxRunningJobs + (job.is_repair ? kReservedRepairJobs : 0)) return;
     if (!is_job_needed(job)) {
       waiting = waiting_jobs_.erase(waiting);
       continue;
     }
-    // A repair uses whichever name of the content is still served. It can succeed without a source,
-    // because hash pages are rebuilt from the data and a disk error can be transient.
+    // A repair uses whichever name of the content is still served. A job with local files can succeed without
+    // a source, because hash pages are rebuilt from the data and a disk error can be transient.
     const ContentId& content_id = job.manifest->content_id;
-    const auto manifest = job.certificate ? job.manifest : inventory_->find_served_manifest(content_id);
-    const bool needs_source = job.certificate
-                                  ? job.retry_delay > Duration::zero() || !inventory_->find_entry(key)
-                                  : now < job.local_retry_time;
+    const auto manifest = job.is_repair ? inventory_->find_served_manifest(content_id) : job.manifest;
+    const bool needs_source = now < job.local_retry_time || !inventory_->has_files(content_id);
     if (!manifest || now < job.retry_time || running_jobs_.contains(key) ||
         (needs_source && routing_->get_route(content_id).next_hops.empty())) {
       ++waiting;
@@ -104,7 +99,7 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
     return true;
   }
   if (const std::optional<Result<>>& result = transfer.get_result()) {
-    *result ? finish_job(now, running.job) : retry_job(now, running.job, result->error().message);
+    *result ? finish_job(running.job) : retry_job(now, running.job, result->error().message);
     return true;
   }
   if (std::exchange(running.step_count, transfer.get_step_count()) != transfer.get_step_count() ||
@@ -118,20 +113,9 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
   return true;
 }
 
-void Replicator::finish_job(TimePoint now, const Job& job) {
-  if (!job.certificate) {
-    ++repair_count_;
-    spdlog::info("repaired {}", job.manifest->name);
-    return;
-  }
-  inventory_->commit_publication({job.manifest, *job.certificate}, [this, now, job](const Result<>& result) {
-    if (!result) {
-      retry_job(now, job, result.error().message);
-      return;
-    }
-    ++replication_count_;
-    spdlog::info("replicated {}", job.manifest->name);
-  });
+void Replicator::finish_job(const Job& job) {
+  ++(job.is_repair ? repair_count_ : replication_count_);
+  spdlog::info("{} {}", job.is_repair ? "repaired" : "replicated", job.manifest->name);
 }
 
 void Replicator::retry_job(TimePoint now, Job job, const std::string& reason) {
@@ -139,7 +123,7 @@ void Replicator::retry_job(TimePoint now, Job job, const std::string& reason) {
   ++failure_count_;
   job.retry_delay = std::clamp(2 * job.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   job.retry_time = now + job.retry_delay;
-  spdlog::warn("the {} of {} failed and will be retried: {}", job.certificate ? "replication" : "repair",
+  spdlog::warn("the {} of {} failed and will be retried: {}", job.is_repair ? "repair" : "replication",
                job.manifest->name, reason);
   add_job(job);
 }

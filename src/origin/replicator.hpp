@@ -12,8 +12,8 @@ class Replicator {
              TransferManager& transfers)
       : options_(&options), routing_(&routing), inventory_(&inventory), transfers_(&transfers) {}
 
-  /// Takes a trusted and certified publication that another origin announces.
-  void handle_publication(const Publication& publication);
+  /// Takes the manifest of a record that the inventory has.
+  void handle_publication(const std::shared_ptr<const Manifest>& manifest);
 
   /// Takes a failed read of stored content.
   void handle_damage(const GenerationKey& key, const Error& error);
@@ -28,7 +28,7 @@ class Replicator {
  private:
   struct Job {
     std::shared_ptr<const Manifest> manifest;
-    std::optional<Certificate> certificate;  ///< Empty for a repair.
+    bool is_repair = false;
     Duration retry_delay{};
     TimePoint retry_time;
     TimePoint local_retry_time;  ///< Until then, a stalled repair starts only if it has a source.
@@ -49,7 +49,7 @@ class Replicator {
 
   /// Returns true if the job has ended.
   bool poll_job(TimePoint now, RunningJob& running);
-  void finish_job(TimePoint now, const Job& job);
+  void finish_job(const Job& job);
   void retry_job(TimePoint now, Job job, const std::string& reason);
 
   const OriginOptions* options_;

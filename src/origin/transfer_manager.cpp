@@ -66,10 +66,9 @@ void TransferManager::collect_results() {
     if (!result) return false;
     if (*result) {
       update_damage_marker(content_id, remove_damage_marker);
-      inventory_->mark_repaired(content_id);
+      inventory_->mark_complete(content_id);
     } else if (result->error().code == ErrorCode::kIo) {
-      // Removing the upload frees a full disk.
-      inventory_->remove_uploads([&](const Manifest& manifest) { return manifest.content_id == content_id; });
+      inventory_->discard_incomplete_content(content_id);
     }
     return true;
   });

@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "publisher/origin_endpoint.hpp"
-#include "routing/resolver.hpp"
+#include "routing/directory_client.hpp"
 
 namespace rankcast {
 
@@ -33,13 +33,15 @@ class ListingNode final : public Node {
     return result_;
   }
 
+  [[nodiscard]] bool is_confirmed_by_origins() const { return client_->is_confirmed_by_origins(); }
+
   /// Returns, for each endpoint, why it has not produced a result.
   [[nodiscard]] std::vector<std::string> describe_paths() const;
 
  private:
   ListingOptions options_;
   FaceTable faces_;
-  Resolver resolver_;
+  std::unique_ptr<DirectoryClient> client_;
   std::vector<FaceId> face_ids_;
   TimePoint deadline_ = kNoDeadline;
   std::optional<Result<std::vector<PublicationInfo>>> result_;

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "base/address.hpp"
-#include "content/certificate.hpp"
+#include "content/manifest.hpp"
+#include "content/store_id.hpp"
 
 namespace rankcast {
 

@@ -38,8 +38,8 @@ bool apply_reply(const std::optional<PublishMessage>& parsed, OriginReplies& rep
     replies.step_count = progress->step_count;
     return has_advanced;
   }
-  if (const auto* receipt = std::get_if<Receipt>(message)) {
-    replies.receipt = *receipt;
+  if (std::get_if<UploadReceipt>(message) != nullptr) {
+    replies.has_receipt = true;
   } else if (const auto* report = std::get_if<PurgeReport>(message)) {
     replies.purge_report = *report;
   } else if (const auto* confirmation = std::get_if<StoreConfirmation>(message)) {
@@ -68,17 +68,15 @@ OriginSessions::OriginSessions(FaceTable& faces, const std::vector<OriginEndpoin
 void OriginSessions::send_request(TimePoint now, const PublishMessage& request) {
   for (OriginSession& session : sessions_) {
     session.progress_time = now;
-    if (request_) {
-      faces_->close_face(session.face_id);
-      session = {.label = session.label,
-                 .face_id = faces_->open_face(session.face.path),
-                 .response_time = now,
-                 .progress_time = now};
-    } else if (!session.has_ended()) {
-      send_publish_message(*faces_, session.face_id, request);
-    }
+    if (!session.has_ended()) send_publish_message(*faces_, session.face_id, request);
   }
   request_ = request;
+}
+
+void OriginSessions::mark_confirmed(NodeId origin_id, const StoreId& store_id) {
+  for (OriginSession& session : sessions_) {
+    if (session.face.remote_node_id == origin_id) apply_reply(StoreConfirmation{store_id}, session.replies);
+  }
 }
 
 OriginSession& OriginSessions::get_session(FaceId face_id) {
@@ -136,20 +134,11 @@ size_t OriginSessions::count_possible_stores() const {
   return stores.size();
 }
 
-uint64_t OriginSessions::get_min_timestamp() const {
-  uint64_t timestamp = 0;
-  for (const OriginSession& session : sessions_) {
-    if (session.replies.rejection) timestamp = std::max(timestamp, session.replies.rejection->min_timestamp);
-  }
-  return timestamp;
-}
-
-const PublishRejection* OriginSessions::find_rejection(ErrorCode code) const {
-  for (const OriginSession& session : sessions_) {
-    if (const auto& rejection = session.replies.rejection; rejection && rejection->code == code)
-      return &*rejection;
-  }
-  return nullptr;
+ErrorCode OriginSessions::get_failure_code() const {
+  const auto is_untrusted = [](const OriginSession& session) {
+    return session.replies.rejection && session.replies.rejection->code == ErrorCode::kUntrusted;
+  };
+  return std::ranges::any_of(sessions_, is_untrusted) ? ErrorCode::kUntrusted : ErrorCode::kUnavailable;
 }
 
 std::string OriginSessions::describe_session(const OriginSession& session) const {
@@ -163,8 +152,7 @@ std::string OriginSessions::describe_session(const OriginSession& session) const
   }
   if (replies.is_confirmed) return "confirmed";
   if (session.face.state != FaceState::kUp) return "no response";
-  if (replies.receipt)
-    return replies.has_certificate ? "storing the certificate" : "stored, but not certified";
+  if (replies.has_receipt) return "stored, but not committed";
   if (replies.store_id) return fmt::format("receiving ({} bytes stored)", replies.stored_bytes);
   return replies.deferral_reason.empty() ? "connected" : replies.deferral_reason;
 }

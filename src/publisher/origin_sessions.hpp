@@ -8,7 +8,7 @@
 
 namespace rankcast {
 
-/// The number of distinct stores that make an operation durable.
+/// The number of distinct stores that must hold a content before it is published.
 inline constexpr size_t kRequiredStoreCount = 2;
 
 /// What an origin has said since its face last came up.
@@ -17,8 +17,7 @@ struct OriginReplies {
   std::optional<StoreId> store_id;  ///< Set once the origin has accepted the request.
   uint64_t stored_bytes = 0;
   uint64_t step_count = 0;
-  std::optional<Receipt> receipt;
-  bool has_certificate = false;  ///< The publisher has sent it.
+  bool has_receipt = false;
   PurgeReport purge_report;
   bool is_confirmed = false;
   std::optional<PublishRejection> rejection;
@@ -40,8 +39,11 @@ class OriginSessions final : public FaceListener {
   /// Registers itself with `faces`, and opens a face to each origin.
   OriginSessions(FaceTable& faces, const std::vector<OriginEndpoint>& endpoints);
 
-  /// A second request replaces the first, in new sessions.
+  /// Call it at most once.
   void send_request(TimePoint now, const PublishMessage& request);
+
+  /// Records that an origin has committed an operation that has no request.
+  void mark_confirmed(NodeId origin_id, const StoreId& store_id);
 
   /// Call it before reading the sessions. Returns the next deadline.
   TimePoint poll(TimePoint now);
@@ -59,11 +61,8 @@ class OriginSessions final : public FaceListener {
   /// Returns the number of distinct stores that have confirmed or still can.
   [[nodiscard]] size_t count_possible_stores() const;
 
-  /// Returns the highest PublishRejection::min_timestamp.
-  [[nodiscard]] uint64_t get_min_timestamp() const;
-
-  /// Returns the first rejection with `code`, or nullptr.
-  [[nodiscard]] const PublishRejection* find_rejection(ErrorCode code) const;
+  /// Returns kUntrusted if an origin has rejected the request as such, and kUnavailable otherwise.
+  [[nodiscard]] ErrorCode get_failure_code() const;
   [[nodiscard]] std::vector<OriginStatus> get_statuses() const;
 
   /// Returns one indented line per origin, each after a newline.

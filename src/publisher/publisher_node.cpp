@@ -2,6 +2,7 @@
 
 #include "origin/generation_server.hpp"
 #include "publisher/origin_sessions.hpp"
+#include "publisher/proposer.hpp"
 #include "publisher/source_file.hpp"
 #include "store/store_import.hpp"
 
@@ -22,6 +23,12 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       : options_(std::move(options)),
         faces_(options_.faces),
         origins_(faces_, options_.origins),
+        proposer_(faces_,
+                  {.name = options_.name,
+                   .private_key = options_.private_key,
+                   .choose_change = [this](const RecordSet& records) { return choose_change(records); },
+                   .required_holder_count = kRequiredStoreCount,
+                   .named_origin_count = options_.origins.size()}),
         server_(faces_, executor, *this, kCacheBytesPerOrigin * options_.origins.size()) {
     if (options_.faces.payload_mode == PayloadMode::kIncluded) {
       hasher_ = std::make_unique<SourceHasher>(options_.source_path, file_system, executor);
@@ -47,13 +54,10 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   friend class PublisherNode;
 
   TimePoint advance_publish(TimePoint now) {
-    const TimePoint deadline = origins_.poll(now);
-    // A tombstone can be ahead of this machine's clock. Once the name is certified, a tombstone is final.
-    const bool is_outdated = !certificate_ && origins_.get_min_timestamp() > options_.timestamp;
-    if (is_outdated) options_.timestamp = origins_.get_min_timestamp();
-    if (!manifest_ || is_outdated) offer_content(now);
-    if (manifest_ && !certificate_ && !find_failure(now)) certificate_ = build_certificate(now);
-    if (manifest_) process_receipts();
+    const TimePoint session_deadline = origins_.poll(now);
+    if (!manifest_) offer_content(now);
+    process_receipts();
+    const TimePoint deadline = std::min(session_deadline, proposer_.poll(now));
     result_ = decide_result(now);
     if (result_) faces_.close_all_faces();
     return std::min(deadline, server_.poll(now));
@@ -80,30 +84,33 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
     origins_.send_request(now, PublishOffer{manifest});
   }
 
-  /// Waits until every responsive origin has reserved the name or refused, so that of two racing publishers
-  /// that share a responsive origin, at most one obtains a certificate.
-  [[nodiscard]] std::optional<Certificate> build_certificate(TimePoint now) const {
-    std::map<StoreId, Receipt> receipts;
-    for (const OriginSession& session : origins_.get_sessions()) {
-      if (session.has_ended() || !origins_.is_responsive(now, session)) continue;
-      if (!session.replies.store_id) return std::nullopt;
-      if (const auto& receipt = session.replies.receipt; receipt && session.face.state == FaceState::kUp) {
-        receipts[receipt->store_id] = *receipt;
-      }
+  /// The vote starts when two copies exist, or earlier to decide a conflict that an origin has reported.
+  void process_receipts() {
+    std::map<StoreId, NodeId> holders;
+    bool has_deferral = false;
+    for (OriginSession& session : origins_.get_sessions()) {
+      OriginReplies& replies = session.replies;
+      if (replies.has_receipt && manifest_) replies.stored_bytes = manifest_->size_bytes;
+      if (replies.rejection || session.face.state != FaceState::kUp) continue;
+      if (replies.has_receipt && replies.store_id) holders[*replies.store_id] = session.face.remote_node_id;
+      has_deferral |= !replies.store_id && !replies.deferral_reason.empty();
     }
-    if (receipts.size() < kRequiredStoreCount) return std::nullopt;
-    return Certificate{{receipts.begin()->second, receipts.rbegin()->second}};
+    const auto holder_ids = std::views::values(holders);
+    proposer_.set_holders({holder_ids.begin(), holder_ids.end()});
+    proposer_.set_enabled(manifest_ && !local_error_ &&
+                          (has_deferral || holders.size() >= kRequiredStoreCount));
   }
 
-  void process_receipts() {
-    for (OriginSession& session : origins_.get_sessions()) {
-      if (!session.replies.receipt) continue;
-      session.replies.stored_bytes = manifest_->size_bytes;
-      if (certificate_ && !session.has_ended() && !std::exchange(session.replies.has_certificate, true)) {
-        send_publish_message(faces_, session.face_id, *certificate_);
-      }
-    }
+  [[nodiscard]] Result<NameChange> choose_change(const RecordSet& records) const {
+    const auto published = records.find_manifest({.name = options_.name});
+    if (!published || records.find_manifest(get_reference(*manifest_))) return *manifest_;
+    return make_error(ErrorCode::kConflict,
+                      "it is already published with different content ({} bytes, SHA-256 {})\n  a name is "
+                      "immutable; choose another name, or unpublish this one first",
+                      published->size_bytes, format_hex(published->content_hash));
   }
+
+  [[nodiscard]] bool is_committed() const { return proposer_.get_result() && *proposer_.get_result(); }
 
   /// Returns the reason why the publish cannot go on.
   [[nodiscard]] std::optional<Error> find_failure(TimePoint now) const {
@@ -112,23 +119,22 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       return Error{ErrorCode::kUnavailable, "2 origins must store it; repeat --origin for each origin"};
     }
     const bool is_impossible = origins_.count_possible_stores() < kRequiredStoreCount;
-    if (origins_.find_rejection(ErrorCode::kConflict) != nullptr && (is_impossible || !certificate_)) {
-      return Error{ErrorCode::kConflict,
-                   "a name is immutable; choose another name, or unpublish this one first"};
-    }
-    if (is_impossible && origins_.find_rejection(ErrorCode::kUntrusted) != nullptr) {
+    if (const auto& vote = proposer_.get_result(); vote && !*vote) return vote->error();
+    if (is_impossible && origins_.get_failure_code() == ErrorCode::kUntrusted) {
       return Error{ErrorCode::kUntrusted, "not authorized"};
     }
     if (is_impossible) return Error{ErrorCode::kUnavailable, "fewer than 2 distinct stores can confirm it"};
-    if (!manifest_ || now < origins_.get_progress_time() + options_.timeout) return std::nullopt;
+    const TimePoint progress_time = std::max(origins_.get_progress_time(), proposer_.get_progress_time());
+    if (!manifest_ || now < progress_time + options_.timeout) return std::nullopt;
+    const bool is_voting = proposer_.has_started() && !is_committed();
     return Error{ErrorCode::kUnavailable,
-                 fmt::format("fewer than 2 origins confirmed, and no progress for {:g} s (--timeout)",
-                             to_seconds(options_.timeout))};
+                 fmt::format("no progress for {:g} s (--timeout): {}", to_seconds(options_.timeout),
+                             is_voting ? proposer_.describe_wait() : "fewer than 2 origins confirmed")};
   }
 
   [[nodiscard]] std::optional<Result<Manifest>> decide_result(TimePoint now) const {
     const std::optional<Error> failure = find_failure(now);
-    if (!certificate_ || origins_.count_confirmed_stores() < kRequiredStoreCount) {
+    if (!is_committed() || origins_.count_confirmed_stores() < kRequiredStoreCount) {
       return failure ? std::optional<Result<Manifest>>(describe_failure(*failure)) : std::nullopt;
     }
     const auto is_advancing = [&](const OriginSession& session) {
@@ -140,12 +146,11 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   }
 
   [[nodiscard]] tl::unexpected<Error> describe_failure(const Error& failure) const {
-    if (certificate_) {
-      return make_error(
-          failure.code,
-          "{} is not confirmed: {}{}\n  the certificate was issued, so the publish may still take "
-          "effect; it is safe to run the same command again",
-          options_.name, failure.message, origins_.format_statuses());
+    if (proposer_.has_proposed()) {
+      return make_error(failure.code,
+                        "{} is not confirmed: {}{}\n  the publish may still take "
+                        "effect; it is safe to run the same command again",
+                        options_.name, failure.message, origins_.format_statuses());
     }
     const bool is_local = local_error_ || options_.origins.size() < kRequiredStoreCount;
     const bool is_resumable =
@@ -160,11 +165,11 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   PublisherOptions options_;
   FaceTable faces_;
   OriginSessions origins_;
+  Proposer proposer_;
   GenerationServer server_;
   std::unique_ptr<SourceHasher> hasher_;  ///< Null with PayloadMode::kOmitted.
   std::shared_ptr<const HashedSource> source_;
   std::shared_ptr<const Manifest> manifest_;
-  std::optional<Certificate> certificate_;
   std::optional<Error> local_error_;
   std::optional<Result<Manifest>> result_;
 };
@@ -194,7 +199,8 @@ PublishProgress PublisherNode::get_progress() const {
   PublishProgress progress{.size_bytes = node.options_.omitted_size_bytes,
                            .origins = node.origins_.get_statuses()};
   if (node.manifest_)
-    progress.phase = node.certificate_ ? PublishPhase::kCertified : PublishPhase::kUploading;
+    progress.phase = node.proposer_.has_started() ? PublishPhase::kVoting : PublishPhase::kUploading;
+  if (node.is_committed()) progress.phase = PublishPhase::kCommitted;
   if (node.hasher_) {
     progress.size_bytes = node.hasher_->get_size_bytes();
     progress.hashed_bytes = node.hasher_->get_hashed_bytes();

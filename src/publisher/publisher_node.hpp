@@ -1,4 +1,4 @@
-// The publisher role: hashes and signs a file, lets origins pull it, and has them store its certificate.
+// The publisher role: hashes and signs a file, lets origins pull it, and has a majority commit its record.
 #pragma once
 
 #include "base/executor.hpp"
@@ -24,7 +24,7 @@ struct PublisherOptions {
   uint64_t omitted_size_bytes = 0;
 };
 
-enum class PublishPhase : uint8_t { kHashing, kUploading, kCertified };
+enum class PublishPhase : uint8_t { kHashing, kUploading, kVoting, kCommitted };
 
 struct PublishProgress {
   PublishPhase phase = PublishPhase::kHashing;
@@ -42,11 +42,13 @@ class PublisherNode final : public Node {
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
-  /// Ends the publish at the next poll(). It still succeeds if two stores have confirmed.
+  /// Ends the publish at the next poll(). It still succeeds if the record is committed and two stores have
+  /// confirmed.
   void cancel_publish();
 
-  /// Empty until the publish has ended. Success means that two distinct stores have synced the content and
-  /// its certificate. The node also waits for further origins while they respond and make progress.
+  /// Empty until the publish has ended. Success means that a majority of origins has committed the record,
+  /// and that two distinct stores have synced it and the content. The node also waits for further origins
+  /// while they respond and make progress.
   [[nodiscard]] const std::optional<Result<Manifest>>& get_result() const;
   [[nodiscard]] PublishProgress get_progress() const;
   void collect_metrics(MetricList& metrics) const;

@@ -1,64 +1,84 @@
 #include "publisher/removal_node.hpp"
 
-#include <utility>
-
 namespace rankcast {
+namespace {
 
-void RemovalNode::send_request(TimePoint now) {
-  if (auto* unpublish = std::get_if<UnpublishRequest>(&options_.request)) {
-    unpublish->timestamp = std::max(unpublish->timestamp, origins_.get_min_timestamp());
-    origins_.send_request(now,
-                          make_tombstone(unpublish->reference, unpublish->timestamp, unpublish->private_key));
-  } else {
-    origins_.send_request(now, std::get<PurgeRequest>(options_.request));
+Result<NameChange> choose_withdrawal(const UnpublishRequest& request, const RecordSet& records) {
+  const ContentReference& reference = request.reference;
+  auto remaining = records.list_manifests();
+  const size_t withdrawn_count =
+      std::erase_if(remaining, [&](const auto& manifest) { return matches_reference(*manifest, reference); });
+  const bool is_repeated = std::ranges::any_of(records.get_records(), [&](const RecordPointer& record) {
+    return !reference.content_id || record->get_reference() == reference;
+  });
+  if (withdrawn_count == 0 && (!is_repeated || !remaining.empty()))
+    return make_error(ErrorCode::kNotFound, "{} is not published", to_string(reference));
+  if (remaining.empty()) return make_tombstone(reference, request.timestamp, request.private_key);
+  // Only store format 1 can have several contents under one name, and a record names at most one.
+  if (remaining.size() == 1) return *remaining.front();
+  return make_error(ErrorCode::kConflict,
+                    "{} has {} other contents; publish the one to keep, or unpublish the name",
+                    reference.name, remaining.size());
+}
+
+}  // namespace
+
+RemovalNode::RemovalNode(RemovalOptions options)
+    : options_(std::move(options)), faces_(options_.faces), origins_(faces_, options_.origins) {
+  if (const auto* request = std::get_if<UnpublishRequest>(&options_.request)) {
+    proposer_.emplace(faces_, ProposerOptions{.name = request->reference.name,
+                                              .private_key = request->private_key,
+                                              .choose_change = std::bind_front(choose_withdrawal, *request),
+                                              .named_origin_count = options_.origins.size()});
   }
 }
 
 TimePoint RemovalNode::poll(TimePoint now, DatagramSink& sink) {
   if (result_) return faces_.poll(now, sink);
-  if (!std::exchange(has_started_, true) || origins_.get_min_timestamp() > 0) send_request(now);
-  const TimePoint deadline = origins_.poll(now);
-  result_ = decide_result(now);
+  if (!start_time_) {
+    start_time_ = now;
+    if (!proposer_) origins_.send_request(now, std::get<PurgeRequest>(options_.request));
+  }
+  const TimePoint deadline = std::min(origins_.poll(now), proposer_ ? proposer_->poll(now) : kNoDeadline);
+  result_ = proposer_ ? decide_unpublish(now) : decide_purge(now);
+  if (result_ && *result_ && proposer_) {
+    for (const auto& [report, result] : proposer_->list_answers()) {
+      if (result.outcome == VoteOutcome::kGranted)
+        origins_.mark_confirmed(report.origin_id, report.description.store_id);
+    }
+  }
   if (result_) faces_.close_all_faces();
   return std::min(deadline, faces_.poll(now, sink));
 }
 
-std::optional<Result<>> RemovalNode::decide_result(TimePoint now) const {
-  const auto sessions = origins_.get_sessions();
-  const auto* unpublish = std::get_if<UnpublishRequest>(&options_.request);
-  const auto holds_nothing = [](const OriginSession& session) {
-    const auto& rejection = session.replies.rejection;
-    return session.replies.is_confirmed || (rejection && rejection->code == ErrorCode::kNotFound);
-  };
-  if (std::ranges::all_of(sessions, holds_nothing)) {
-    if (unpublish == nullptr || origins_.count_confirmed_stores() > 0) return Result<>{};
-    return make_error(ErrorCode::kNotFound, "{} is not published", to_string(unpublish->reference));
-  }
-  const bool has_timed_out = now >= origins_.get_progress_time() + options_.timeout;
-  const auto is_pending = [&](const OriginSession& session) {
-    return !session.has_ended() && origins_.is_responsive(now, session);
-  };
-  if (!has_timed_out && std::ranges::any_of(sessions, is_pending)) return std::nullopt;
-  if (unpublish != nullptr && origins_.count_confirmed_stores() >= kRequiredStoreCount) return Result<>{};
-  const bool is_refused = origins_.find_rejection(ErrorCode::kUntrusted) != nullptr &&
-                          origins_.count_possible_stores() < kRequiredStoreCount;
-  if (has_timed_out || is_refused || std::ranges::all_of(sessions, &OriginSession::has_ended)) {
-    return describe_failure();
-  }
-  return std::nullopt;
-}
-
-tl::unexpected<Error> RemovalNode::describe_failure() const {
-  const ErrorCode code = origins_.find_rejection(ErrorCode::kUntrusted) != nullptr ? ErrorCode::kUntrusted
-                                                                                   : ErrorCode::kUnavailable;
-  const auto* unpublish = std::get_if<UnpublishRequest>(&options_.request);
-  if (unpublish == nullptr)
-    return make_error(code, "not every origin confirmed the purge{}", origins_.format_statuses());
-  return make_error(code, "fewer than 2 origins confirmed the unpublish of {}{}{}",
-                    to_string(unpublish->reference), origins_.format_statuses(),
-                    origins_.count_possible_stores() > 0
+std::optional<Result<>> RemovalNode::decide_unpublish(TimePoint now) const {
+  std::optional<Result<>> result = proposer_->get_result();
+  if (result && (*result || result->error().code == ErrorCode::kNotFound)) return result;
+  const bool has_timed_out = now >= std::max(*start_time_, proposer_->get_progress_time()) + options_.timeout;
+  if (!result && !has_timed_out && origins_.count_possible_stores() > 0) return std::nullopt;
+  const Error error =
+      result ? result->error() : Error{origins_.get_failure_code(), proposer_->describe_wait()};
+  return make_error(error.code, "cannot unpublish {}: {}{}{}",
+                    to_string(std::get<UnpublishRequest>(options_.request).reference), error.message,
+                    origins_.format_statuses(),
+                    proposer_->has_proposed()
                         ? "\n  the unpublish may still take effect; it is safe to run the same command again"
                         : "");
+}
+
+std::optional<Result<>> RemovalNode::decide_purge(TimePoint now) const {
+  const auto sessions = origins_.get_sessions();
+  if (std::ranges::all_of(sessions,
+                          [](const OriginSession& session) { return session.replies.is_confirmed; }))
+    return Result<>{};
+  const bool has_timed_out = now >= origins_.get_progress_time() + options_.timeout;
+  const bool is_refused = origins_.get_failure_code() == ErrorCode::kUntrusted;
+  const auto is_pending = [&](const OriginSession& session) {
+    return !session.has_ended() && (!is_refused || origins_.is_responsive(now, session));
+  };
+  if (!has_timed_out && std::ranges::any_of(sessions, is_pending)) return std::nullopt;
+  return make_error(origins_.get_failure_code(), "not every origin confirmed the purge{}",
+                    origins_.format_statuses());
 }
 
 }  // namespace rankcast

@@ -1,13 +1,14 @@
-// Asks origins to remove content: a published name (unpublish) or uncertified uploads (purge).
+// Asks origins to remove content: a published name (unpublish) or uploads that no record names (purge).
 #pragma once
 
 #include "publisher/origin_sessions.hpp"
+#include "publisher/proposer.hpp"
 
 namespace rankcast {
 
 struct UnpublishRequest {
   ContentReference reference;
-  uint64_t timestamp = 0;  ///< It is raised if the manifest was signed by a clock that is ahead.
+  uint64_t timestamp = 0;  ///< Microseconds since the Unix epoch. It orders nothing.
   PrivateKey private_key;
 };
 
@@ -17,33 +18,32 @@ struct RemovalOptions {
   FaceTableOptions faces;  ///< Needs Role::kPublisher and a network key.
   std::vector<OriginEndpoint> origins;
   RemovalRequest request;
-  Duration timeout = 60s;  ///< The longest time without a reply.
+  Duration timeout = 60s;  ///< The longest time without progress.
 };
 
 class RemovalNode final : public Node {
  public:
-  explicit RemovalNode(RemovalOptions options)
-      : options_(std::move(options)), faces_(options_.faces), origins_(faces_, options_.origins) {}
+  explicit RemovalNode(RemovalOptions options);
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     faces_.handle_datagram(now, path, datagram);
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
-  /// Empty until the operation has ended. A purge succeeds when every origin has confirmed. An unpublish
-  /// succeeds when two distinct stores have, or when one has and no other origin knows the name.
+  /// Empty until the operation has ended. A purge succeeds when every named origin has confirmed, and an
+  /// unpublish when a majority of all origins has.
   [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
   [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
 
  private:
-  void send_request(TimePoint now);
-  [[nodiscard]] std::optional<Result<>> decide_result(TimePoint now) const;
-  [[nodiscard]] tl::unexpected<Error> describe_failure() const;
+  [[nodiscard]] std::optional<Result<>> decide_unpublish(TimePoint now) const;
+  [[nodiscard]] std::optional<Result<>> decide_purge(TimePoint now) const;
 
   RemovalOptions options_;
   FaceTable faces_;
   OriginSessions origins_;
-  bool has_started_ = false;
+  std::optional<Proposer> proposer_;  ///< For an unpublish.
+  std::optional<TimePoint> start_time_;
   std::optional<Result<>> result_;
 };
 

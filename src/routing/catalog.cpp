@@ -3,38 +3,24 @@
 namespace rankcast {
 namespace {
 
-const Manifest* get_manifest(const CatalogRecord& record) {
-  const auto* publication = std::get_if<Publication>(&record);
-  return publication == nullptr ? nullptr : publication->manifest.get();
-}
-
-const std::string& get_name(const CatalogRecord& record) {
-  const Manifest* manifest = get_manifest(record);
-  return manifest != nullptr ? manifest->name : std::get<Tombstone>(record).reference.name;
-}
-
-bool has_content(const CatalogRecord& record, const ContentId& content_id) {
-  const Manifest* manifest = get_manifest(record);
-  return manifest != nullptr && manifest->content_id == content_id;
-}
-
-/// Returns whether one log can have only one of two records with the same name.
-bool has_same_key(const CatalogRecord& left, const CatalogRecord& right) {
-  const Manifest* manifest = get_manifest(left);
-  return manifest != nullptr ? has_content(right, manifest->content_id) : left == right;
+/// Returns whether `later` makes `earlier` obsolete. Both belong to one log and one name.
+bool replaces_entry(const CatalogEntry& later, const CatalogEntry& earlier) {
+  if (later.version <= earlier.version) return false;
+  if (later.ballot) return earlier.ballot.has_value();
+  const NameRecord& later_record = *later.record;
+  const NameRecord& earlier_record = *earlier.record;
+  if (later_record.sequence_number > 0 || earlier_record.sequence_number > 0)
+    return later_record.sequence_number >= earlier_record.sequence_number;
+  return later_record.change.index() == earlier_record.change.index() &&
+         later_record.get_reference() == earlier_record.get_reference();
 }
 
 }  // namespace
 
 void Catalog::set_trust_store(TrustStore trust_store) {
-  for (const auto& [name, entries] : names_) add_revocation_candidates(name);
+  for (auto name = names_.begin(); name != names_.end(); ++name) note_change(name);
   trust_store_ = std::move(trust_store);
-  for (const NodeId origin_id : list_logs()) repeat_changes(origin_id);
-}
-
-void Catalog::set_network_key(const NetworkKey& network_key) {
-  network_key_ = network_key;
-  for (const NodeId origin_id : list_logs()) repeat_changes(origin_id);
+  ++revision_;
 }
 
 LogState& Catalog::open_log(NodeId origin_id, const OriginDescription& description) {
@@ -44,8 +30,15 @@ LogState& Catalog::open_log(NodeId origin_id, const OriginDescription& descripti
 }
 
 void Catalog::remove_log(NodeId origin_id) {
-  for (const auto& [version, name] : logs_.at(origin_id).names_by_version)
-    remove_entry(name, origin_id, version);
+  for (const auto& item : logs_.at(origin_id).names_by_version) {
+    const auto name = item.second;
+    entry_count_ -= std::erase_if(name->second.entries, [&](const StoredEntry& stored) {
+      return stored.origin_id == origin_id && stored.entry.version == item.first;
+    });
+    if (!name->second.entries.empty()) continue;
+    remove_from_content_index(name);
+    names_.erase(name);
+  }
   logs_.erase(origin_id);
   ++revision_;
 }
@@ -60,47 +53,44 @@ bool Catalog::is_log_synchronized(NodeId origin_id) const {
   return log != nullptr && log->is_synchronized;
 }
 
-std::vector<NodeId> Catalog::list_logs() const {
-  std::vector<NodeId> origin_ids;
-  origin_ids.reserve(logs_.size());
-  for (const auto& [origin_id, log] : logs_) origin_ids.push_back(origin_id);
-  return origin_ids;
+bool Catalog::has_entries_ahead(NodeId origin_id) const {
+  const Log& log = logs_.at(origin_id);
+  return log.names_by_version.upper_bound(log.state.version) != log.names_by_version.end();
 }
 
-void Catalog::add_entry(NodeId origin_id, const CatalogEntry& entry, SignatureCheck check) {
+std::vector<NodeId> Catalog::list_logs() const {
+  const auto origin_ids = std::views::keys(logs_);
+  return {origin_ids.begin(), origin_ids.end()};
+}
+
+void Catalog::add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check) {
   Log& log = logs_.at(origin_id);
-  if (log.names_by_version.contains(entry.version)) return;
-  std::optional<uint64_t> old_version;
-  for (const StoredEntry& other : get_entries(get_name(entry.record))) {
-    if (other.origin_id == origin_id && has_same_key(*other.record, entry.record))
-      old_version = other.version;
-  }
-  if (old_version > entry.version) return;
-  if (!old_version && entry_count_ >= kMaxCatalogEntries) {
+  const auto is_replaced = [&](const StoredEntry& other) {
+    return other.origin_id == origin_id && replaces_entry(entry, other.entry);
+  };
+  const auto is_replacement = [&](const StoredEntry& other) {
+    return other.origin_id == origin_id && replaces_entry(other.entry, entry);
+  };
+  const std::vector<StoredEntry>& others = get_name(entry.record->get_name()).entries;
+  if (log.names_by_version.contains(entry.version) || std::ranges::any_of(others, is_replacement)) return;
+  if (entry_count_ >= kMaxCatalogEntries && std::ranges::none_of(others, is_replaced)) {
     ++counters_.overflows;
     return;
   }
-  std::optional<StoredEntry> stored = intern_record(entry.record, check);
-  if (!stored) return;
-  stored->origin_id = origin_id;
-  stored->version = entry.version;
-  stored->state = entry.state;
-  evaluate_entry(*stored);
-  if (entry.state == HoldingState::kRemoved || !stored->is_key_trusted ||
-      get_manifest(entry.record) == nullptr)
-    add_revocation_candidates(get_name(entry.record));
+  if (!intern_record(entry, check)) return;
 
-  const auto name = names_.try_emplace(get_name(entry.record)).first;
-  log.names_by_version.emplace(entry.version, name);
-  if (old_version) {
-    log.names_by_version.erase(*old_version);
-    get_entry(name, origin_id, *old_version) = *stored;
-    return;
+  const auto name = names_.try_emplace(entry.record->get_name()).first;
+  std::vector<StoredEntry>& entries = name->second.entries;
+  for (const StoredEntry& other : entries) {
+    if (is_replaced(other)) log.names_by_version.erase(other.entry.version);
   }
-  name->second.push_back(*stored);
+  entry_count_ -= std::erase_if(entries, is_replaced);
+  log.names_by_version.emplace(entry.version, name);
+  entries.push_back({origin_id, entry});
   ++entry_count_;
-  if (const Manifest* manifest = get_manifest(entry.record))
-    names_by_content_.emplace(manifest->content_id, name->first);
+  if (entry.ballot) return;
+  add_record(name, entry.record);
+  ++revision_;
 }
 
 CatalogDelta Catalog::make_delta(NodeId origin_id, uint64_t after_version) const {
@@ -109,7 +99,8 @@ CatalogDelta Catalog::make_delta(NodeId origin_id, uint64_t after_version) const
                      .description = log.state.description,
                      .after_version = after_version,
                      .through_version = std::max(after_version, log.state.version),
-                     .is_synchronized = log.state.is_synchronized};
+                     .is_synchronized = log.state.is_synchronized,
+                     .is_origin_current = log.state.is_origin_current};
   const auto end = log.names_by_version.upper_bound(delta.through_version);
   for (auto iterator = log.names_by_version.upper_bound(after_version); iterator != end; ++iterator) {
     if (delta.entries.size() == kMaxEntriesPerMessage) {
@@ -117,42 +108,34 @@ CatalogDelta Catalog::make_delta(NodeId origin_id, uint64_t after_version) const
       delta.is_synchronized = false;
       break;
     }
-    const StoredEntry& entry = get_entry(iterator->second, origin_id, iterator->first);
-    delta.entries.push_back({.version = entry.version, .state = entry.state, .record = *entry.record});
+    for (const StoredEntry& stored : iterator->second->second.entries) {
+      if (stored.origin_id == origin_id && stored.entry.version == iterator->first)
+        delta.entries.push_back(stored.entry);
+    }
   }
   return delta;
 }
 
 std::vector<CatalogEntry> Catalog::find_entries(NodeId origin_id, const CatalogKey& key) const {
   std::vector<CatalogEntry> entries;
-  const auto collect_entry = [&](const StoredEntry& entry) {
-    if (entry.origin_id == origin_id) {
-      entries.push_back({.version = entry.version, .state = entry.state, .record = *entry.record});
+  std::vector<CatalogEntry> superseded_entries;
+  const auto collect_entries = [&](const NameState& name) {
+    for (const auto& [entry_origin_id, entry] : name.entries) {
+      if (entry_origin_id != origin_id) continue;
+      const bool is_current =
+          entry.ballot || std::ranges::count(name.records.get_records(), entry.record) > 0;
+      (is_current ? entries : superseded_entries).push_back(entry);
     }
     return true;
   };
   if (const auto* name = std::get_if<std::string>(&key)) {
-    std::ranges::for_each(get_entries(*name), collect_entry);
+    collect_entries(get_name(*name));
   } else {
-    visit_entries(std::get<ContentId>(key), collect_entry);
+    visit_manifests(std::get<ContentId>(key),
+                    [&](const auto& manifest) { return collect_entries(get_name(manifest->name)); });
   }
-  std::ranges::partition(entries, [](const CatalogEntry& entry) {
-    return get_manifest(entry.record) != nullptr && entry.state != HoldingState::kRemoved;
-  });
+  std::ranges::move(superseded_entries, std::back_inserter(entries));
   return entries;
-}
-
-void Catalog::repeat_changes(NodeId origin_id) {
-  for (const auto& [version, name] : logs_.at(origin_id).names_by_version) {
-    evaluate_entry(get_entry(name, origin_id, version));
-  }
-}
-
-void Catalog::add_revocation_candidates(std::string_view name) {
-  for (const StoredEntry& entry : get_entries(name)) {
-    if (const Publication* publication = get_valid_publication(entry))
-      revocation_candidates_.insert(publication->manifest->content_id);
-  }
 }
 
 std::set<ContentId> Catalog::take_revoked_contents() {
@@ -161,33 +144,48 @@ std::set<ContentId> Catalog::take_revoked_contents() {
   return std::exchange(revocation_candidates_, {});
 }
 
-bool Catalog::has_only_untrusted_publications() const {
-  bool has_publication = false;
-  for (const auto& [name, entries] : names_) {
-    for (const StoredEntry& entry : entries) {
-      if (get_manifest(*entry.record) == nullptr || entry.state == HoldingState::kRemoved) continue;
-      if (entry.is_key_trusted && entry.is_certified) return false;
-      has_publication = true;
+std::vector<RecordPointer> Catalog::list_records_missing_from(std::span<const NodeId> origin_ids) const {
+  std::vector<RecordPointer> records;
+  for (const auto& [name, state] : names_) {
+    for (const RecordPointer& record : state.records.get_records()) {
+      const auto has_record = [&](const StoredEntry& stored) {
+        return stored.entry.record == record && std::ranges::count(origin_ids, stored.origin_id) > 0;
+      };
+      if (std::ranges::none_of(state.entries, has_record)) records.push_back(record);
     }
   }
-  return has_publication;
+  return records;
+}
+
+std::optional<Vote> Catalog::find_pending_vote(std::string_view name, std::optional<NodeId> origin_id) const {
+  const NameState& state = get_name(name);
+  std::optional<Vote> highest;
+  for (const auto& [entry_origin_id, entry] : state.entries) {
+    if (!entry.ballot || entry_origin_id != origin_id.value_or(entry_origin_id) ||
+        entry.record->sequence_number <= state.records.get_sequence_number()) {
+      continue;
+    }
+    Vote vote{*entry.ballot, *entry.record};
+    if (!highest || vote.get_precedence() > highest->get_precedence()) highest = std::move(vote);
+  }
+  return highest;
 }
 
 std::shared_ptr<const Manifest> Catalog::find_manifest(const ContentId& content_id) const {
-  std::shared_ptr<const Manifest> manifest;
-  visit_entries(content_id, [&](const StoredEntry& entry) {
-    if (const Publication* publication = get_valid_publication(entry)) manifest = publication->manifest;
-    return manifest == nullptr;
+  std::shared_ptr<const Manifest> trusted_manifest;
+  visit_manifests(content_id, [&](const auto& manifest) {
+    if (is_trusted(*manifest)) trusted_manifest = manifest;
+    return trusted_manifest == nullptr;
   });
-  return manifest;
+  return trusted_manifest;
 }
 
 std::vector<NodeId> Catalog::find_holders(const ContentId& content_id) const {
   std::vector<NodeId> holders;
-  visit_entries(content_id, [&](const StoredEntry& entry) {
-    if (entry.state == HoldingState::kHeld && std::ranges::count(holders, entry.origin_id) == 0 &&
-        get_valid_publication(entry) != nullptr) {
-      holders.push_back(entry.origin_id);
+  visit_manifests(content_id, [&](const auto& manifest) {
+    if (!is_trusted(*manifest)) return true;
+    for (const NodeId origin_id : find_holders(*manifest)) {
+      if (std::ranges::count(holders, origin_id) == 0) holders.push_back(origin_id);
     }
     return holders.size() < logs_.size();
   });
@@ -196,44 +194,11 @@ std::vector<NodeId> Catalog::find_holders(const ContentId& content_id) const {
 
 std::vector<NodeId> Catalog::find_holders(const Manifest& manifest) const {
   std::vector<NodeId> holders;
-  for (const StoredEntry& entry : get_entries(manifest.name)) {
-    if (entry.state == HoldingState::kHeld && has_content(*entry.record, manifest.content_id) &&
-        get_valid_publication(entry) != nullptr) {
-      holders.push_back(entry.origin_id);
-    }
+  for (const auto& [origin_id, entry] : get_name(manifest.name).entries) {
+    if (entry.state == HoldingState::kHeld && !entry.ballot && entry.record->has_content(manifest.content_id))
+      holders.push_back(origin_id);
   }
   return holders;
-}
-
-std::vector<Publication> Catalog::find_publications(const ContentReference& reference) const {
-  std::map<std::pair<ContentId, PublicKey>, const Publication*> newest_publications;
-  for (const StoredEntry& entry : get_entries(reference.name)) {
-    const Publication* publication = get_valid_publication(entry);
-    if (publication == nullptr || !matches_reference(*publication->manifest, reference)) continue;
-    const Manifest& manifest = *publication->manifest;
-    const Publication*& newest = newest_publications[{manifest.content_id, manifest.publisher_key}];
-    if (newest == nullptr || newest->manifest->timestamp < manifest.timestamp) newest = publication;
-  }
-  std::vector<Publication> publications;
-  publications.reserve(newest_publications.size());
-  for (const auto& [key, publication] : newest_publications) publications.push_back(*publication);
-  return publications;
-}
-
-const Tombstone* Catalog::find_tombstone(const Manifest& manifest) const {
-  const Tombstone* newest = nullptr;
-  for (const StoredEntry& entry : get_entries(manifest.name)) {
-    const auto* tombstone = std::get_if<Tombstone>(entry.record.get());
-    if (tombstone == nullptr || !entry.is_key_trusted || !is_revoked_by(manifest, *tombstone)) continue;
-    if (newest == nullptr || newest->timestamp < tombstone->timestamp) newest = tombstone;
-  }
-  return newest;
-}
-
-bool Catalog::has_tombstone(std::string_view name) const {
-  return std::ranges::any_of(get_entries(name), [](const StoredEntry& entry) {
-    return entry.is_key_trusted && std::holds_alternative<Tombstone>(*entry.record);
-  });
 }
 
 const std::string* Catalog::find_next_name(const std::string& name_prefix,
@@ -247,92 +212,70 @@ const std::string* Catalog::find_next_name(const std::string& name_prefix,
                                                                                    : nullptr;
 }
 
-Catalog::StoredEntry& Catalog::get_entry(NameMap::iterator name, NodeId origin_id, uint64_t version) {
-  const auto iterator = std::ranges::find_if(name->second, [&](const StoredEntry& entry) {
-    return entry.origin_id == origin_id && entry.version == version;
+bool Catalog::has_only_untrusted_publications() const {
+  return !names_by_content_.empty() && std::ranges::none_of(names_by_content_, [this](const auto& item) {
+    return is_trusted(*get_records(item.second).find_manifest({std::string(item.second), item.first}));
   });
-  RANKCAST_ASSERT(iterator != name->second.end());
-  return *iterator;
 }
 
-std::span<const Catalog::StoredEntry> Catalog::get_entries(std::string_view name) const {
+const Catalog::NameState& Catalog::get_name(std::string_view name) const {
+  static const NameState kUnknownName;
   const auto iterator = names_.find(name);
-  if (iterator == names_.end()) return {};
-  return iterator->second;
+  return iterator == names_.end() ? kUnknownName : iterator->second;
 }
 
-const Publication* Catalog::get_valid_publication(const StoredEntry& entry) const {
-  const auto* publication = std::get_if<Publication>(entry.record.get());
-  const bool is_valid = publication != nullptr && entry.is_key_trusted && entry.is_certified &&
-                        entry.state != HoldingState::kRemoved &&
-                        find_tombstone(*publication->manifest) == nullptr;
-  return is_valid ? publication : nullptr;
-}
-
-void Catalog::visit_entries(const ContentId& content_id,
-                            const std::function<bool(const StoredEntry&)>& visit) const {
+void Catalog::visit_manifests(
+    const ContentId& content_id,
+    const std::function<bool(const std::shared_ptr<const Manifest>&)>& visit) const {
   for (auto iterator = names_by_content_.lower_bound({content_id, {}});
        iterator != names_by_content_.end() && iterator->first == content_id; ++iterator) {
-    for (const StoredEntry& entry : get_entries(iterator->second)) {
-      if (has_content(*entry.record, content_id) && !visit(entry)) return;
+    for (const RecordPointer& record : get_records(iterator->second).get_records()) {
+      if (record->has_content(content_id) && !visit(share_manifest(record))) return;
     }
   }
 }
 
-std::optional<Catalog::StoredEntry> Catalog::intern_record(CatalogRecord record, SignatureCheck check) {
-  auto* publication = std::get_if<Publication>(&record);
-  for (const StoredEntry& other : get_entries(get_name(record))) {
-    if (*other.record == record) return other;
-    const auto* other_publication = std::get_if<Publication>(other.record.get());
-    if (publication != nullptr && other_publication != nullptr &&
-        *publication->manifest == *other_publication->manifest) {
-      publication->manifest = other_publication->manifest;
-      check = SignatureCheck::kDone;
-    }
+bool Catalog::intern_record(CatalogEntry& entry, SignatureCheck check) {
+  const NameState& name = get_name(entry.record->get_name());
+  const auto share_if_equal = [&](const RecordPointer& other, bool is_vote) {
+    if (is_vote != entry.ballot.has_value() || *other != *entry.record) return false;
+    entry.record = other;
+    return true;
+  };
+  for (const RecordPointer& record : name.records.get_records()) {
+    if (share_if_equal(record, false)) return true;
   }
-  if (check == SignatureCheck::kRequired) {
-    ++counters_.signature_checks;
-    if (publication != nullptr ? !has_valid_signature(*publication->manifest)
-                               : !has_valid_signature(std::get<Tombstone>(record))) {
-      ++counters_.invalid_signatures;
-      return std::nullopt;
-    }
+  for (const StoredEntry& other : name.entries) {
+    if (share_if_equal(other.entry.record, other.entry.ballot.has_value())) return true;
   }
-  StoredEntry entry;
-  entry.record = std::make_shared<const CatalogRecord>(std::move(record));
-  return entry;
+  if (check == SignatureCheck::kDone) return true;
+  ++counters_.signature_checks;
+  if (has_valid_signatures(*entry.record, entry.ballot ? RecordStage::kProposed : RecordStage::kCommitted))
+    return true;
+  ++counters_.invalid_signatures;
+  return false;
 }
 
-void Catalog::evaluate_entry(StoredEntry& entry) {
-  if (const auto* publication = std::get_if<Publication>(entry.record.get())) {
-    const Manifest& manifest = *publication->manifest;
-    entry.is_key_trusted = trust_store_.is_key_trusted(manifest.publisher_key, manifest.name);
-    entry.is_certified =
-        entry.is_certified || is_certificate_valid(publication->certificate, manifest, network_key_);
-  } else {
-    const auto& tombstone = std::get<Tombstone>(*entry.record);
-    entry.is_key_trusted = trust_store_.is_key_trusted(tombstone.publisher_key, tombstone.reference.name);
-    entry.is_certified = true;
-  }
-  if (entry.is_key_trusted && entry.is_certified && entry.state == HoldingState::kHeld) {
-    changes_.push_back({.origin_id = entry.origin_id, .record = entry.record});
-  }
-  ++revision_;
+void Catalog::add_record(NameMap::iterator name, const RecordPointer& record) {
+  RecordSet& records = name->second.records;
+  if (records.covers_record(*record)) return;
+  note_change(name);
+  remove_from_content_index(name);
+  records.add_record(record);
+  for (const auto& manifest : records.list_manifests())
+    names_by_content_.emplace(manifest->content_id, name->first);
 }
 
-void Catalog::remove_entry(NameMap::iterator name, NodeId origin_id, uint64_t version) {
-  std::vector<StoredEntry>& entries = name->second;
-  std::swap(get_entry(name, origin_id, version), entries.back());
-  const std::shared_ptr<const CatalogRecord> record = entries.back().record;
-  entries.pop_back();
-  --entry_count_;
-  const Manifest* manifest = get_manifest(*record);
-  if (manifest != nullptr && std::ranges::none_of(entries, [&](const StoredEntry& other) {
-        return has_same_key(*record, *other.record);
-      })) {
+void Catalog::remove_from_content_index(NameMap::iterator name) {
+  for (const auto& manifest : name->second.records.list_manifests())
     names_by_content_.erase({manifest->content_id, name->first});
+}
+
+void Catalog::note_change(NameMap::const_iterator name) {
+  changed_names_.insert(name->first);
+  for (const auto& manifest : name->second.records.list_manifests()) {
+    if (is_trusted(*manifest)) revocation_candidates_.insert(manifest->content_id);
   }
-  if (entries.empty()) names_.erase(name);
 }
 
 }  // namespace rankcast

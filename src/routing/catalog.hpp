@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -18,80 +19,80 @@ struct LogState {
   OriginDescription description;
   uint64_t version = 0;  ///< Every current entry up to this version is present. Later ones may be.
   bool is_synchronized = false;
+  bool is_origin_current = false;  ///< The origin had reached VoterState::kCurrent.
 };
 
-struct CatalogChange {
-  NodeId origin_id{};
-  std::shared_ptr<const CatalogRecord> record;
-};
-
-/// Records with an untrusted key or certificate are stored and relayed but never used, so that nodes can
-/// change their keys in any order.
+/// A record supersedes older ones whether or not its keys are trusted, so that nodes can change their keys in
+/// any order. Only trusted manifests are served.
 class Catalog {
  public:
-  Catalog(TrustStore trust_store, const NetworkKey& network_key)
-      : trust_store_(std::move(trust_store)), network_key_(network_key) {}
+  explicit Catalog(TrustStore trust_store) : trust_store_(std::move(trust_store)) {}
 
   void set_trust_store(TrustStore trust_store);
-  void set_network_key(const NetworkKey& network_key);
   [[nodiscard]] const TrustStore& get_trust_store() const { return trust_store_; }
-  [[nodiscard]] const NetworkKey& get_network_key() const { return network_key_; }
+  [[nodiscard]] bool is_trusted(const Manifest& manifest) const {
+    return trust_store_.is_key_trusted(manifest.publisher_key, manifest.name);
+  }
 
   /// Creates the log if it does not exist.
   LogState& open_log(NodeId origin_id, const OriginDescription& description);
   void remove_log(NodeId origin_id);
   [[nodiscard]] const LogState* find_log(NodeId origin_id) const;
   [[nodiscard]] bool is_log_synchronized(NodeId origin_id) const;
+
+  /// Returns whether an answer has added an entry above LogState::version to an open log.
+  [[nodiscard]] bool has_entries_ahead(NodeId origin_id) const;
   [[nodiscard]] std::vector<NodeId> list_logs() const;
 
   enum class SignatureCheck : uint8_t { kRequired, kDone };
 
-  /// Replaces an older entry for the same publication in an open log. A signature that another entry already
-  /// has is not verified again.
-  void add_entry(NodeId origin_id, const CatalogEntry& entry,
-                 SignatureCheck check = SignatureCheck::kRequired);
+  /// Adds an entry to an open log, and removes the entries that it replaces. A record that another entry
+  /// already has is not verified again.
+  void add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check = SignatureCheck::kRequired);
 
   /// Returns at most kMaxEntriesPerMessage entries of an open log.
   [[nodiscard]] CatalogDelta make_delta(NodeId origin_id, uint64_t after_version) const;
 
-  /// Returns the entries of one origin for `key`: publications that are not removed, then the others.
+  /// Returns the entries of one origin for `key`. Those of superseded records come last.
   [[nodiscard]] std::vector<CatalogEntry> find_entries(NodeId origin_id, const CatalogKey& key) const;
 
-  /// Returns the trusted kHeld entries that were added since the last call.
-  std::vector<CatalogChange> take_changes() { return std::exchange(changes_, {}); }
+  /// Returns the names whose current records, or the trust in them, have changed since the last call.
+  std::set<std::string> take_changed_names() { return std::exchange(changed_names_, {}); }
 
-  /// Returns the contents that have lost their last valid manifest since the last call, by a withdrawal or a
-  /// change of trust. The expiry of an unreachable origin's log revokes nothing.
+  /// Returns the contents that have lost their last trusted manifest since the last call, by a withdrawal or
+  /// a change of trust. The expiry of an unreachable origin's log revokes nothing.
   std::set<ContentId> take_revoked_contents();
-
-  /// Makes take_changes() return the log's entries again.
-  void repeat_changes(NodeId origin_id);
 
   /// Increases with every modification.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
 
-  // The following return only valid publications: trusted, certified, not removed and not revoked.
+  /// Returns the current records. They outlive the logs that brought them while any log has the name.
+  [[nodiscard]] const RecordSet& get_records(std::string_view name) const { return get_name(name).records; }
 
+  /// Returns the current records that none of `origin_ids` has in its log.
+  [[nodiscard]] std::vector<RecordPointer> list_records_missing_from(
+      std::span<const NodeId> origin_ids) const;
+
+  /// Returns the vote with the highest precedence, over all logs or in that of `origin_id`, if its sequence
+  /// number is above that of the current records.
+  [[nodiscard]] std::optional<Vote> find_pending_vote(std::string_view name,
+                                                      std::optional<NodeId> origin_id = std::nullopt) const;
+
+  /// Returns a current, trusted manifest of the content, or nullptr.
   [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id) const;
 
-  /// Returns the origins that hold the content intact, under any name.
+  /// Returns the origins that hold the content intact, under any name for which it is current and trusted.
   [[nodiscard]] std::vector<NodeId> find_holders(const ContentId& content_id) const;
 
   /// Returns the origins that hold the content of `manifest` intact, under its name.
   [[nodiscard]] std::vector<NodeId> find_holders(const Manifest& manifest) const;
 
-  /// Returns the newest publication for each content ID and publisher key, in ascending order of both.
-  [[nodiscard]] std::vector<Publication> find_publications(const ContentReference& reference) const;
-
-  /// Returns the newest trusted tombstone that revokes `manifest`, or nullptr.
-  [[nodiscard]] const Tombstone* find_tombstone(const Manifest& manifest) const;
-  [[nodiscard]] bool has_tombstone(std::string_view name) const;
-
   /// Returns the first name under `name_prefix` that follows `after_name` and has any entry, or nullptr.
   [[nodiscard]] const std::string* find_next_name(const std::string& name_prefix,
                                                   const std::string& after_name) const;
+  [[nodiscard]] auto list_names() const { return std::views::keys(names_); }
 
-  /// Returns whether origins announce publications, and none of them is trusted and certified.
+  /// Returns whether names are published, and none of their manifests is trusted.
   [[nodiscard]] bool has_only_untrusted_publications() const;
 
   [[nodiscard]] size_t get_name_count() const { return names_.size(); }
@@ -107,40 +108,42 @@ class Catalog {
  private:
   struct StoredEntry {
     NodeId origin_id{};
-    uint64_t version = 0;
-    std::shared_ptr<const CatalogRecord> record;  ///< Shared by the origins that announce the same record.
-    HoldingState state = HoldingState::kHeld;
-    bool is_key_trusted = false;
-    bool is_certified = false;  ///< Stays set when the network key changes.
+    CatalogEntry entry;  ///< Origins that announce the same record share it.
   };
 
-  using NameMap = std::map<std::string, std::vector<StoredEntry>, std::less<>>;
+  struct NameState {
+    RecordSet records;
+    std::vector<StoredEntry> entries;
+  };
+
+  using NameMap = std::map<std::string, NameState, std::less<>>;
 
   struct Log {
     LogState state;
     std::map<uint64_t, NameMap::iterator> names_by_version;
   };
 
-  static StoredEntry& get_entry(NameMap::iterator name, NodeId origin_id, uint64_t version);
-  [[nodiscard]] std::span<const StoredEntry> get_entries(std::string_view name) const;
-  [[nodiscard]] const Publication* get_valid_publication(const StoredEntry& entry) const;
+  [[nodiscard]] const NameState& get_name(std::string_view name) const;
 
-  /// Calls `visit` with each entry of the content, until it returns false.
-  void visit_entries(const ContentId& content_id, const std::function<bool(const StoredEntry&)>& visit) const;
+  /// Calls `visit` with each current manifest of the content, until it returns false.
+  void visit_manifests(const ContentId& content_id,
+                       const std::function<bool(const std::shared_ptr<const Manifest>&)>& visit) const;
 
-  /// Call it before a change that can invalidate the publications of `name`.
-  void add_revocation_candidates(std::string_view name);
+  /// Replaces the record of `entry` by an equal one that is stored. Returns false if it is invalid.
+  bool intern_record(CatalogEntry& entry, SignatureCheck check);
+  void add_record(NameMap::iterator name, const RecordPointer& record);
+  void remove_from_content_index(NameMap::iterator name);
 
-  std::optional<StoredEntry> intern_record(CatalogRecord record, SignatureCheck check);
-  void evaluate_entry(StoredEntry& entry);
-  void remove_entry(NameMap::iterator name, NodeId origin_id, uint64_t version);
+  /// Call it before a change of the name's records or of the trust store.
+  void note_change(NameMap::const_iterator name);
 
   TrustStore trust_store_;
-  NetworkKey network_key_;
   NameMap names_;
-  std::set<std::pair<ContentId, std::string_view>> names_by_content_;  ///< The views are keys of `names_`.
+
+  /// Indexes the current manifests. The views are keys of `names_`.
+  std::set<std::pair<ContentId, std::string_view>> names_by_content_;
   std::map<NodeId, Log> logs_;
-  std::vector<CatalogChange> changes_;
+  std::set<std::string> changed_names_;
   std::set<ContentId> revocation_candidates_;
   size_t entry_count_ = 0;
   uint64_t revision_ = 0;

@@ -33,6 +33,7 @@ void CatalogReplicator::apply_delta(TimePoint now, FaceId face_id, const Catalog
   for (const CatalogEntry& entry : delta.entries) catalog_->add_entry(delta.origin_id, entry);
   log.version = std::max(log.version, delta.through_version);
   log.is_synchronized = delta.is_synchronized;
+  log.is_origin_current = delta.is_origin_current;
   stream.is_subscribed = false;
   if (delta.entries.size() == kMaxEntriesPerMessage)
     stream.next_subscription_time = now + kBulkTransferInterval;
@@ -64,7 +65,8 @@ TimePoint CatalogReplicator::renew_subscription(TimePoint now, NodeId origin_id)
         next_hops[(static_cast<uint64_t>(node_id_) ^ static_cast<uint64_t>(origin_id)) % next_hops.size()];
     stream.is_subscribed = false;
   }
-  if (stream.is_subscribed) return kNoDeadline;
+  // A publisher copies a log only to relay it between origins that have no other path.
+  if (stream.is_subscribed || (role_ == Role::kPublisher && stream.subscribers.empty())) return kNoDeadline;
   if (now < stream.next_subscription_time) return stream.next_subscription_time;
   const LogState* log = catalog_->find_log(origin_id);
   send_message_(*stream.upstream,
@@ -77,7 +79,8 @@ TimePoint CatalogReplicator::renew_subscription(TimePoint now, NodeId origin_id)
 
 void CatalogReplicator::serve_subscribers(NodeId origin_id, Stream& stream) {
   const LogState* log = catalog_->find_log(origin_id);
-  if (log == nullptr) return;
+  // An entry ahead may have replaced an earlier one, so a delta would have neither. The next delta brings it.
+  if (log == nullptr || (log->is_synchronized && catalog_->has_entries_ahead(origin_id))) return;
   std::erase_if(stream.subscribers, [&](const auto& item) {
     const auto& [face_id, subscription] = item;
     const bool is_outdated =

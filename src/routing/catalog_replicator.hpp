@@ -12,9 +12,13 @@ bool is_catalog_synchronized(const Catalog& catalog, const DistanceVector& route
 
 class CatalogReplicator {
  public:
-  CatalogReplicator(NodeId node_id, Catalog& catalog, const DistanceVector& routes,
+  CatalogReplicator(NodeId node_id, Role role, Catalog& catalog, const DistanceVector& routes,
                     RoutingMessageSender send_message)
-      : node_id_(node_id), catalog_(&catalog), routes_(&routes), send_message_(std::move(send_message)) {}
+      : node_id_(node_id),
+        role_(role),
+        catalog_(&catalog),
+        routes_(&routes),
+        send_message_(std::move(send_message)) {}
 
   void add_subscription(FaceId face_id, const CatalogSubscription& subscription);
   void apply_delta(TimePoint now, FaceId face_id, const CatalogDelta& delta);
@@ -37,6 +41,7 @@ class CatalogReplicator {
   [[nodiscard]] bool is_superseded(NodeId origin_id) const;
 
   NodeId node_id_;
+  Role role_;
   Catalog* catalog_;
   const DistanceVector* routes_;
   RoutingMessageSender send_message_;

@@ -1,12 +1,11 @@
 #include "routing/directory_messages.hpp"
 
-#include "content/tombstone.hpp"
-#include "routing/message_fields.hpp"
+#include "base/message_fields.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr uint8_t kDirectoryVersion = 1;
+constexpr uint8_t kDirectoryVersion = 2;
 constexpr uint8_t kReplyType = 3;  ///< The lower types are the values of DirectoryOperation.
 constexpr size_t kMaxRowsPerReply = 256;
 
@@ -22,13 +21,13 @@ HolderInfo read_holder(ByteReader& reader) {
           .is_reachable = read_flag(reader)};
 }
 
-void write_row(ByteWriter& writer, const PublicationInfo& row) {
-  write_manifest(writer, row.manifest);
+void write_row(ByteWriter& writer, const DirectoryRow& row) {
+  write_name_record(writer, row.record);
   write_list(writer, row.holders, write_holder);
 }
 
-PublicationInfo read_row(ByteReader& reader) {
-  return {.manifest = read_manifest(reader), .holders = read_list(reader, kMaxHoldersPerRow, read_holder)};
+DirectoryRow read_row(ByteReader& reader) {
+  return {.record = read_name_record(reader), .holders = read_list(reader, kMaxHoldersPerRow, read_holder)};
 }
 
 }  // namespace
@@ -66,9 +65,9 @@ Bytes encode_directory_reply(const DirectoryReply& reply) {
   ByteWriter writer(bytes);
   writer.write_varint(reply.request_id);
   write_enumerator(writer, reply.status);
-  writer.write_varint(reply.denial_count);
+  write_enumerator(writer, reply.freshness);
+  writer.write_varint(reply.confirmation_count);
   writer.write_varint(reply.origin_count);
-  write_flag(writer, reply.is_unpublished);
   write_flag(writer, reply.has_next_page);
   write_list(writer, reply.rows, write_row);
   return bytes;
@@ -79,16 +78,16 @@ std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes) {
   if (reader.read_integer<uint8_t>() != kDirectoryVersion) return std::nullopt;
   if (reader.read_integer<uint8_t>() != kReplyType) return std::nullopt;
   DirectoryReply reply{.request_id = reader.read_varint(),
-                       .status = reader.read_enum(DirectoryStatus::kOverloaded),
-                       .denial_count = reader.read_varint<uint16_t>(),
+                       .status = reader.read_enum(DirectoryStatus::kUndecided),
+                       .freshness = reader.read_enum(Freshness::kConfirmed),
+                       .confirmation_count = reader.read_varint<uint16_t>(),
                        .origin_count = reader.read_varint<uint16_t>(),
-                       .is_unpublished = read_flag(reader),
                        .has_next_page = read_flag(reader),
                        .rows = read_list(reader, kMaxRowsPerReply, read_row)};
   return reader.accept_if_complete(std::move(reply));
 }
 
-size_t get_encoded_size(const std::vector<PublicationInfo>& rows) {
+size_t get_encoded_size(const std::vector<DirectoryRow>& rows) {
   Bytes bytes;
   ByteWriter writer(bytes);
   write_list(writer, rows, write_row);

@@ -1,6 +1,7 @@
 // The messages of MessageChannel::kDirectory. docs/content-format.md gives their encoding.
 #pragma once
 
+#include "content/name_record.hpp"
 #include "routing/publication.hpp"
 
 namespace rankcast {
@@ -10,6 +11,10 @@ inline constexpr size_t kMaxRowsPerName = 8;
 inline constexpr size_t kMaxHoldersPerRow = 32;
 inline constexpr size_t kMaxReplyRowBytes = size_t{28} * 1024;
 
+/// Identifies a face among all workers of a node: the index of its worker, and its ID there.
+using RequesterId = std::pair<size_t, FaceId>;
+
+/// kResolve also subscribes to the name's later records, until the next request or the end of the session.
 enum class DirectoryOperation : uint8_t { kResolve, kDescribe, kList };
 
 struct DirectoryRequest {
@@ -23,22 +28,35 @@ struct DirectoryRequest {
 
 enum class DirectoryStatus : uint8_t {
   kOk,
-  kNotFound,     ///< Every origin has denied the name since the request arrived.
+  kNotFound,     ///< The origins have confirmed that the reference is not published.
   kUntrusted,    ///< The name exists, but the server does not trust its publisher key.
-  kNoRoute,      ///< The name is unknown, and no origin is reachable.
-  kUnconfirmed,  ///< The name is unknown, but too few origins have denied it.
-  kLoading,      ///< A listing would be incomplete.
+  kNoRoute,      ///< The server knows no such publication, and no origin is reachable.
+  kUnconfirmed,  ///< Too few origins have confirmed a denial or a listing.
+  kLoading,      ///< The server has no report from any origin yet.
   kOverloaded,
+  kUndecided,  ///< The server knows no such publication, but a vote on the name is pending.
+};
+
+enum class Freshness : uint8_t {
+  kProvisional,  ///< The server is asking the origins, and replies again.
+  kLastKnown,    ///< A newer record may exist.
+  kConfirmed,    ///< No newer record was committed when the request arrived.
+};
+
+struct DirectoryRow {
+  NameRecord record;
+  std::vector<HolderInfo> holders;
+  bool operator==(const DirectoryRow&) const = default;
 };
 
 struct DirectoryReply {
   uint64_t request_id = 0;
   DirectoryStatus status = DirectoryStatus::kOk;
-  uint16_t denial_count = 0;
-  uint16_t origin_count = 0;    ///< 0 if no denying origin has --origin-count.
-  bool is_unpublished = false;  ///< The server has a tombstone for the name.
+  Freshness freshness = Freshness::kLastKnown;
+  uint16_t confirmation_count = 0;
+  uint16_t origin_count = 0;  ///< 0 if unknown.
   bool has_next_page = false;
-  std::vector<PublicationInfo> rows;
+  std::vector<DirectoryRow> rows;
   bool operator==(const DirectoryReply&) const = default;
 };
 
@@ -47,6 +65,6 @@ std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes);
 Bytes encode_directory_reply(const DirectoryReply& reply);
 std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes);
 
-size_t get_encoded_size(const std::vector<PublicationInfo>& rows);
+size_t get_encoded_size(const std::vector<DirectoryRow>& rows);
 
 }  // namespace rankcast

@@ -51,11 +51,14 @@ void DirectoryService::handle_message(TimePoint now, FaceId face_id, MessageChan
   }
 }
 
-void DirectoryService::handle_face_down(TimePoint /*now*/, FaceId face_id) { face_limiters_.erase(face_id); }
+void DirectoryService::handle_face_down(TimePoint now, FaceId face_id) {
+  if (face_limiters_.erase(face_id) > 0) forward_request_(now, face_id, {});
+}
 
 bool DirectoryService::admit_request(TimePoint now, FaceId face_id, const DirectoryRequest& request) {
+  RateLimiter& face_limiter = face_limiters_[face_id];
   if (faces_->find_face(face_id)->remote_role != Role::kClient) return true;
-  if (!face_limiters_[face_id].take_token(now, kMaxFaceRequestsPerSecond)) return false;
+  if (!face_limiter.take_token(now, kMaxFaceRequestsPerSecond)) return false;
   return request.operation == DirectoryOperation::kList
              ? listing_limiter_.take_token(now, kMaxTableListingsPerSecond)
              : table_limiter_.take_token(now, kMaxTableRequestsPerSecond);

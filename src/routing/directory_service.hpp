@@ -16,7 +16,8 @@ class DirectoryService final : public FaceListener {
  public:
   using RequestHandler = std::function<void(TimePoint now, FaceId face_id, Bytes request)>;
 
-  /// Registers itself with `faces`. `forward_request` receives the requests that are within the rate limit.
+  /// Registers itself with `faces`. `forward_request` receives the requests that are within the rate limit,
+  /// and an empty request when the session of a face that has sent one ends.
   DirectoryService(FaceTable& faces, RequestHandler forward_request);
 
   /// Drops the reply if the face is gone or is not acknowledging earlier replies.
@@ -31,7 +32,7 @@ class DirectoryService final : public FaceListener {
 
   FaceTable* faces_;
   RequestHandler forward_request_;
-  std::unordered_map<FaceId, RateLimiter> face_limiters_;
+  std::unordered_map<FaceId, RateLimiter> face_limiters_;  ///< For every face that has sent a request.
   RateLimiter table_limiter_;
   RateLimiter listing_limiter_;
   uint64_t malformed_count_ = 0;

@@ -66,6 +66,10 @@ std::vector<NodeId> DistanceVector::list_remote_origins() const {
   return origin_ids;
 }
 
+bool DistanceVector::has_reachable_origin() const {
+  return std::ranges::any_of(destinations_, [this](const auto& item) { return is_reachable(item.first); });
+}
+
 Route DistanceVector::get_anycast_route(std::span<const NodeId> origin_ids) const {
   Route result;
   for (const NodeId origin_id : origin_ids) {
@@ -92,7 +96,7 @@ Distance DistanceVector::get_distance_via(FaceId face_id, const RouteAdvertiseme
     return kInfiniteDistance;
   const int rank_cost = std::min<int>(neighbor.quarantine_rank * kQuarantineRankCost, kQuarantineCost);
   int cost = neighbor.state == NeighborState::kQuarantined ? kQuarantineCost + rank_cost : 1;
-  if (neighbor.role == Role::kOrigin && advertisement.distance > 0) cost += kOriginTransitCost;
+  if (neighbor.role != Role::kRouter && advertisement.distance > 0) cost += kOriginTransitCost;
   return static_cast<Distance>(std::min<int>(advertisement.distance + cost, kInfiniteDistance));
 }
 

@@ -14,7 +14,7 @@ inline constexpr Distance kQuarantineCost = 128;
 /// Makes a node that has only quarantined paths try them in turn, instead of staying on the shortest.
 inline constexpr Distance kQuarantineRankCost = 16;
 
-/// The additional cost of passing through an origin. Origins relay routing messages but not
+/// The additional cost of passing through an origin or a publisher. They relay routing messages but not
 /// Interests, so a route at this distance or more carries only routing messages.
 inline constexpr Distance kOriginTransitCost = 2048;
 
@@ -45,6 +45,9 @@ class DistanceVector {
 
   /// Returns the reachable origins other than this node.
   [[nodiscard]] std::vector<NodeId> list_remote_origins() const;
+
+  /// This node counts if it is an origin.
+  [[nodiscard]] bool has_reachable_origin() const;
 
   /// Merges the routes for Interests to the nearest of `origin_ids` other than this node.
   [[nodiscard]] Route get_anycast_route(std::span<const NodeId> origin_ids) const;

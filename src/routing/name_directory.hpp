@@ -1,9 +1,10 @@
-// Answers directory requests from the catalog, and asks the origins about the names that it lacks.
+// Answers directory requests from the catalog, confirms each answer with the origins, and sends later records
+// to the clients that watch a name.
 #pragma once
 
 #include "routing/directory_messages.hpp"
-#include "routing/query_forwarder.hpp"
 #include "routing/rate_limiter.hpp"
+#include "routing/read_barrier.hpp"
 
 namespace rankcast {
 
@@ -11,62 +12,53 @@ class NameDirectory {
  public:
   using ReplySender = std::function<void(Bytes)>;
 
-  NameDirectory(NodeId node_id, const Catalog& catalog, const DistanceVector& routes, QueryForwarder& queries)
-      : node_id_(node_id), catalog_(&catalog), routes_(&routes), queries_(&queries) {}
+  NameDirectory(const Catalog& catalog, const DistanceVector& routes, const QueryForwarder& queries,
+                ReadBarrier& barrier)
+      : catalog_(&catalog), routes_(&routes), queries_(&queries), barrier_(&barrier) {}
 
-  void answer_request(TimePoint now, DirectoryRequest request, ReplySender send_reply);
-  void handle_answer(TimePoint now, const CatalogAnswer& answer);
+  /// A request replaces the requester's previous one, whether that is pending or watching.
+  void answer_request(TimePoint now, RequesterId requester_id, DirectoryRequest request,
+                      ReplySender send_reply);
+  void remove_requester(RequesterId requester_id);
+  void handle_name_changed(TimePoint now, const std::string& name);
 
-  /// Returns the next deadline.
-  TimePoint poll(TimePoint now);
-
-  [[nodiscard]] bool has_lookups() const { return !lookups_.empty(); }
+  /// Call it when the node starts.
+  void start_discovery(TimePoint now) { discovery_end_time_ = now + kOriginDiscoveryTime; }
   [[nodiscard]] uint64_t get_overload_count() const { return overload_count_; }
 
  private:
-  struct PendingRequest {
+  struct OpenRequest {
+    RequesterId requester_id;
     DirectoryRequest request;
     ReplySender send_reply;
+    Freshness freshness = Freshness::kProvisional;  ///< Of the last read.
   };
 
-  /// One query for a name to every reachable origin.
-  struct Lookup {
-    uint64_t query_id = 0;
-    TimePoint deadline;
-    int attempt_count = 0;
-    std::set<NodeId> answered_origins;
-    std::vector<PendingRequest> requests;
+  void start_read(TimePoint now, const std::shared_ptr<OpenRequest>& open, const std::string& name);
 
-    /// The requests that arrived after the query was sent. A denial could predate their publication, so they
-    /// wait for the next query.
-    std::vector<PendingRequest> later_requests;
-  };
-
-  void set_deadline(const std::string& name, Lookup& lookup, TimePoint deadline);
-  void advance_lookup(TimePoint now, const std::string& name);
-  void finish_lookup(TimePoint now, const std::string& name);
-  [[nodiscard]] std::vector<NodeId> list_unanswered_origins(const Lookup& lookup) const;
-  [[nodiscard]] bool is_resolvable(const Lookup& lookup) const;
-  [[nodiscard]] std::vector<HolderInfo> describe_holders(const Manifest& manifest) const;
-  [[nodiscard]] std::vector<PublicationInfo> find_rows(const ContentReference& reference,
-                                                       DirectoryOperation operation) const;
-  [[nodiscard]] DirectoryReply make_listing_page(const DirectoryRequest& request) const;
+  /// Returns true if the request needs no further report of this read.
+  bool handle_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,
+                      std::span<const OriginReport> reports, bool is_last);
   [[nodiscard]] DirectoryReply make_reply(const DirectoryRequest& request,
-                                          const std::set<NodeId>& answered_origins) const;
+                                          std::span<const OriginReport> reports) const;
+  [[nodiscard]] DirectoryStatus get_name_status(const ContentReference& reference, bool can_deny) const;
+  void add_listing_page(const DirectoryRequest& request, DirectoryReply& reply) const;
+  [[nodiscard]] std::vector<DirectoryRow> find_rows(const std::string& name,
+                                                    DirectoryOperation operation) const;
+  [[nodiscard]] std::vector<HolderInfo> describe_holders(const Manifest& manifest) const;
 
-  /// Returns a manifest that matches `reference`, is not revoked and that the origin has, or nullptr.
-  [[nodiscard]] std::shared_ptr<const Manifest> find_announced_manifest(
-      NodeId origin_id, const ContentReference& reference) const;
+  /// Sends what the catalog has, without asking the origins.
+  void send_known_records(const OpenRequest& open) const;
 
-  NodeId node_id_;
   const Catalog* catalog_;
   const DistanceVector* routes_;
-  QueryForwarder* queries_;
-  std::map<std::string, Lookup> lookups_;
-  std::set<std::pair<TimePoint, std::string>> deadlines_;
-  RateLimiter lookup_limiter_;
-  size_t pending_request_count_ = 0;
-  uint64_t last_query_id_ = 0;
+  const QueryForwarder* queries_;
+  ReadBarrier* barrier_;
+  std::map<RequesterId, std::shared_ptr<OpenRequest>> requests_;
+  std::set<std::pair<std::string_view, RequesterId>> watchers_;  ///< The views are names in `requests_`.
+  RateLimiter name_read_limiter_;
+  TimePoint discovery_end_time_ = kNoDeadline;
+  size_t pending_read_count_ = 0;
   uint64_t overload_count_ = 0;
 };
 

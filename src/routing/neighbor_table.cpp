@@ -32,8 +32,7 @@ void NeighborTable::set_peers(const std::vector<SocketAddress>& addresses) {
 
 bool NeighborTable::add_face(FaceId face_id) {
   const FaceInfo* face = faces_->find_face(face_id);
-  if (face == nullptr || (face->remote_role != Role::kRouter && face->remote_role != Role::kOrigin))
-    return false;
+  if (face == nullptr || face->remote_role == Role::kClient) return false;
   // Operators often give all nodes one peer list, which then names each node itself.
   if (face->remote_node_id == faces_->get_options().node_id) return false;
   neighbors_[face_id] = {

@@ -1,4 +1,4 @@
-// The configured peers, and the state of each face to a router or an origin.
+// The configured peers, and the state of each face to a router, an origin or a publisher.
 #pragma once
 
 #include <set>
@@ -32,7 +32,7 @@ class NeighborTable {
 
   void set_peers(const std::vector<SocketAddress>& addresses);
 
-  /// Returns false, and does nothing, unless the face leads to another router or origin.
+  /// Returns false, and does nothing, if the face leads to a client or to this node.
   bool add_face(FaceId face_id);
   void remove_face(FaceId face_id);
   void quarantine_face(FaceId face_id, TimePoint end_time);

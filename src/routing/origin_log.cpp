@@ -22,36 +22,22 @@ OriginLog::OriginLog(NodeId node_id, const OriginDescription& description, Catal
   log_->is_synchronized = true;
 }
 
-void OriginLog::add_publication(Publication publication) {
-  const Manifest& manifest = *publication.manifest;
-  publication.certificate =
-      reissue_certificate(publication.certificate, manifest, catalog_->get_network_key());
-  const auto damaged = damaged_contents_.find(manifest.content_id);
-  append_entry(manifest.name,
-               damaged == damaged_contents_.end() ? HoldingState::kHeld : damaged->second.state, publication);
-}
-
-void OriginLog::remove_publication(const std::string& name, const ContentId& content_id) {
-  bool has_other_name = false;
-  for (const CatalogEntry& entry : catalog_->find_entries(node_id_, content_id)) {
-    if (std::get<Publication>(entry.record).manifest->name == name) {
-      append_entry(name, HoldingState::kRemoved, entry.record);
-    } else if (entry.state != HoldingState::kRemoved) {
-      has_other_name = true;
-    }
+void OriginLog::add_record(const RecordPointer& record, HoldingState state) {
+  if (state != HoldingState::kAbsent) {
+    const auto damaged = damaged_contents_.find(record->get_manifest()->content_id);
+    state = damaged == damaged_contents_.end() ? HoldingState::kHeld : damaged->second.state;
   }
-  if (!has_other_name) damaged_contents_.erase(content_id);
+  append_entry({.state = state, .record = record});
 }
 
-bool OriginLog::add_tombstone(const Tombstone& tombstone) {
-  return append_entry(tombstone.reference.name, HoldingState::kHeld, tombstone);
+void OriginLog::add_vote(const Vote& vote) {
+  append_entry({.record = std::make_shared<const NameRecord>(vote.proposal), .ballot = vote.ballot});
 }
 
-void OriginLog::reissue_certificates() {
-  for (const std::string* name = catalog_->find_next_name("/", ""); name != nullptr;
-       name = catalog_->find_next_name("/", *name)) {
-    announce_again(*name);
-  }
+bool OriginLog::mark_current() {
+  if (std::exchange(log_->is_origin_current, true)) return false;
+  ++log_->version;
+  return true;
 }
 
 void OriginLog::end_withdrawal(const ContentId& content_id) {
@@ -84,19 +70,18 @@ TimePoint OriginLog::poll(TimePoint now) {
   return deadline;
 }
 
-bool OriginLog::append_entry(const std::string& name, HoldingState state, const CatalogRecord& record) {
-  for (const CatalogEntry& entry : catalog_->find_entries(node_id_, name)) {
-    if (entry.state == state && entry.record == record) return false;
+void OriginLog::append_entry(CatalogEntry entry) {
+  for (const CatalogEntry& other : catalog_->find_entries(node_id_, entry.record->get_name())) {
+    entry.version = other.version;
+    if (other == entry || (!other.ballot && supersedes(*other.record, *entry.record))) return;
   }
-  catalog_->add_entry(node_id_, {.version = ++log_->version, .state = state, .record = record},
-                      Catalog::SignatureCheck::kDone);
-  return true;
+  entry.version = ++log_->version;
+  catalog_->add_entry(node_id_, std::move(entry), Catalog::SignatureCheck::kDone);
 }
 
-void OriginLog::announce_again(const CatalogKey& key) {
-  for (const CatalogEntry& entry : catalog_->find_entries(node_id_, key)) {
-    const auto* publication = std::get_if<Publication>(&entry.record);
-    if (publication != nullptr && entry.state != HoldingState::kRemoved) add_publication(*publication);
+void OriginLog::announce_again(const ContentId& content_id) {
+  for (const CatalogEntry& entry : catalog_->find_entries(node_id_, content_id)) {
+    if (entry.state != HoldingState::kAbsent) add_record(entry.record, entry.state);
   }
 }
 

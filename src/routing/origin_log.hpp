@@ -1,4 +1,4 @@
-// Writes an origin's own log: its publications, its tombstones, and the withdrawal of damaged content.
+// Writes an origin's own log: its records, its votes, and the withdrawal of damaged content.
 #pragma once
 
 #include "base/random.hpp"
@@ -12,14 +12,11 @@ class OriginLog {
   OriginLog(NodeId node_id, const OriginDescription& description, Catalog& catalog,
             const DistanceVector& routes);
 
-  void add_publication(Publication publication);
-  void remove_publication(const std::string& name, const ContentId& content_id);
+  void add_record(const RecordPointer& record, HoldingState state);
+  void add_vote(const Vote& vote);
 
-  /// Returns false if the log already has the tombstone.
-  bool add_tombstone(const Tombstone& tombstone);
-
-  /// Announces every publication again, under the catalog's network key.
-  void reissue_certificates();
+  /// Tells the replicas of the log that it has every committed record. Returns false if they know.
+  bool mark_current();
 
   void mark_damaged(const ContentId& content_id) { damaged_contents_.try_emplace(content_id); }
   void end_withdrawal(const ContentId& content_id);
@@ -34,8 +31,8 @@ class OriginLog {
     TimePoint state_end_time = TimePoint::min();
   };
 
-  bool append_entry(const std::string& name, HoldingState state, const CatalogRecord& record);
-  void announce_again(const CatalogKey& key);
+  void append_entry(CatalogEntry entry);
+  void announce_again(const ContentId& content_id);
 
   NodeId node_id_;
   Catalog* catalog_;

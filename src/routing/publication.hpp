@@ -1,7 +1,8 @@
 // What the catalog knows about origins and about (name, content ID) pairs.
 #pragma once
 
-#include "content/certificate.hpp"
+#include "content/manifest.hpp"
+#include "content/store_id.hpp"
 
 namespace rankcast {
 
@@ -12,15 +13,6 @@ struct OriginDescription {
   uint16_t origin_count = 0;  ///< The value of --origin-count, or 0 if it is not given.
   std::string label;          ///< Shown in listings, such as the listen address. Truncated to 64 bytes.
   bool operator==(const OriginDescription&) const = default;
-};
-
-struct Publication {
-  std::shared_ptr<const Manifest> manifest;
-  Certificate certificate;
-
-  bool operator==(const Publication& other) const {
-    return *manifest == *other.manifest && certificate == other.certificate;
-  }
 };
 
 struct HolderInfo {

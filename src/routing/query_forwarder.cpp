@@ -31,19 +31,33 @@ void QueryForwarder::request_content_entries(const ContentId& content_id) {
 }
 
 void QueryForwarder::handle_query(FaceId face_id, CatalogQuery query) {
-  std::vector<CatalogEntry> entries = catalog_->find_entries(query.origin_id, query.key);
   // Only the origin can tell that it has no further entry for a name.
   const bool is_destination = routes_->get_route(query.origin_id).distance == 0;
-  if (!is_destination && (entries.empty() || std::holds_alternative<std::string>(query.key))) {
-    query.return_path.push_back(face_id);
-    send_query(query);
+  if (is_destination || (std::holds_alternative<ContentId>(query.key) &&
+                         !catalog_->find_entries(query.origin_id, query.key).empty())) {
+    send_message_(face_id, make_answer(std::move(query)));
     return;
   }
+  query.return_path.push_back(face_id);
+  send_query(query);
+}
+
+std::optional<CatalogAnswer> QueryForwarder::make_local_answer(CatalogQuery query) const {
+  if (routes_->get_route(node_id_).distance != 0) return std::nullopt;
+  query.origin_id = node_id_;
+  return make_answer(std::move(query));
+}
+
+CatalogAnswer QueryForwarder::make_answer(CatalogQuery query) const {
+  const LogState& log = *catalog_->find_log(query.origin_id);
+  std::vector<CatalogEntry> entries = catalog_->find_entries(query.origin_id, query.key);
   entries.resize(std::min(entries.size(), kMaxEntriesPerMessage));
-  const OriginDescription& description = catalog_->find_log(query.origin_id)->description;
-  send_message_(
-      face_id,
-      CatalogAnswer{.query = std::move(query), .description = description, .entries = std::move(entries)});
+  query.vote_request.reset();
+  return {.query = std::move(query),
+          .description = log.description,
+          .status = local_status_,
+          .log_version = log.version,
+          .entries = std::move(entries)};
 }
 
 bool QueryForwarder::handle_answer(CatalogAnswer& answer) {

@@ -1,5 +1,5 @@
-// Carries queries for single catalog entries to an origin, and the answers back. The return path travels in
-// the message, so forwarding needs no state. Every node on the path stores the entries of an answer.
+// Carries queries for catalog entries and votes to an origin, and the answers back. The return path travels
+// in the message, so forwarding needs no state. Every node on the path stores the entries of an answer.
 #pragma once
 
 #include "base/random.hpp"
@@ -13,8 +13,9 @@ inline constexpr Duration kQueryRetryInterval = 300ms;
 
 class QueryForwarder {
  public:
-  QueryForwarder(Catalog& catalog, const DistanceVector& routes, RoutingMessageSender send_message)
-      : catalog_(&catalog), routes_(&routes), send_message_(std::move(send_message)) {}
+  QueryForwarder(NodeId node_id, Catalog& catalog, const DistanceVector& routes,
+                 RoutingMessageSender send_message)
+      : node_id_(node_id), catalog_(&catalog), routes_(&routes), send_message_(std::move(send_message)) {}
 
   void send_query(const CatalogQuery& query);
 
@@ -22,6 +23,10 @@ class QueryForwarder {
   void request_content_entries(const ContentId& content_id);
 
   void handle_query(FaceId face_id, CatalogQuery query);
+
+  /// Returns the answer from this node's own log, or nullopt if it is not an origin.
+  [[nodiscard]] std::optional<CatalogAnswer> make_local_answer(CatalogQuery query) const;
+  void set_local_status(const VoterStatus& status) { local_status_ = status; }
 
   /// Returns true if this node has sent the query.
   bool handle_answer(CatalogAnswer& answer);
@@ -33,6 +38,10 @@ class QueryForwarder {
   [[nodiscard]] uint64_t get_drop_count() const { return drop_count_; }
 
  private:
+  [[nodiscard]] CatalogAnswer make_answer(CatalogQuery query) const;
+
+  NodeId node_id_;
+  VoterStatus local_status_;
   Catalog* catalog_;
   const DistanceVector* routes_;
   RoutingMessageSender send_message_;

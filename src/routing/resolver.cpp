@@ -2,280 +2,130 @@
 
 #include <utility>
 
-#include "routing/directory_messages.hpp"
-
 namespace rankcast {
 namespace {
 
-constexpr Duration kMinRetryDelay = 50ms;
-
-/// Low enough for a fetch to start within 1 s of the return of its path.
-constexpr Duration kMaxRetryDelay = 400ms;
-
-/// The face delivers each request, but an overloaded server can drop its reply.
-constexpr Duration kReplyTimeout = 6s;
-
-/// A denial is not signed, so the other paths have this long to deliver a manifest that refutes it.
-constexpr Duration kDenialConfirmationTime = 5s;
-
-/// Bounds the memory that a server can make a listing use.
-constexpr size_t kMaxListingRows = 2'000'000;
-
-Error describe_failure(const DirectoryReply& reply) {
-  const std::string_view state = reply.is_unpublished ? "the name was unpublished" : "the name is unknown";
-  switch (reply.status) {
-    case DirectoryStatus::kNotFound:
-      return {.code = ErrorCode::kNotFound,
-              .message = reply.is_unpublished
-                             ? std::string(state)
-                             : fmt::format("none of the {} origins has the name", reply.denial_count)};
-    case DirectoryStatus::kUntrusted:
-      return {.code = ErrorCode::kUntrusted, .message = "the server does not trust the publisher key"};
-    case DirectoryStatus::kUnconfirmed:
-      return {.code = ErrorCode::kUnavailable,
-              .message =
-                  reply.origin_count == 0
-                      ? fmt::format("{}, but no origin with --origin-count has confirmed its absence", state)
-                      : fmt::format("{}, but only {} of {} origins have confirmed its absence", state,
-                                    reply.denial_count, reply.origin_count)};
-    case DirectoryStatus::kLoading:
-      return {.code = ErrorCode::kUnavailable, .message = "the server is loading its catalog"};
-    case DirectoryStatus::kOverloaded:
-      return {.code = ErrorCode::kUnavailable, .message = "the server is overloaded"};
-    default:
-      return {.code = ErrorCode::kUnavailable, .message = "no route to an origin"};
-  }
-}
-
-/// A server sends one row per publisher key of a publication. The first accepted one is enough.
-void append_row(std::vector<PublicationInfo>& rows, const PublicationInfo& row) {
-  if (rows.empty() || rows.back().manifest.name != row.manifest.name ||
-      rows.back().manifest.content_id != row.manifest.content_id) {
-    rows.push_back(row);
-  }
-}
+/// An error without a trusted signature must last this long to end a running fetch, so that the fetch can try
+/// its alternate routers and backup paths first.
+constexpr Duration kUnsignedErrorDelay = 1500ms;
 
 }  // namespace
 
-class Resolver::Implementation final : public FaceListener {
- public:
-  Implementation(FaceTable& faces, TrustStore trust_store)
-      : faces_(&faces), trust_store_(std::move(trust_store)) {
-    faces.add_listener(*this);
-  }
-
-  void start_operation(DirectoryRequest request, ListingHandler handler) {
-    request.request_id = request_.request_id + 1;
-    request_ = std::move(request);
-    handler_ = std::move(handler);
-    paths_.clear();
-    rows_.clear();
-    is_complete_ = false;
-  }
-
-  void cancel_operation() { handler_ = nullptr; }
-
-  [[nodiscard]] bool is_record_confirmed() const { return is_complete_ && !handler_; }
-
-  TimePoint poll(TimePoint now) {
-    if (!handler_) return kNoDeadline;
-    update_paths();
-    if (is_complete_) {
-      std::exchange(handler_, nullptr)(now, std::exchange(rows_, {}));
-      return now;
-    }
-    if (const std::optional<Error> error = find_definite_error(now)) {
-      std::exchange(handler_, nullptr)(now, tl::unexpected(*error));
-      return now;
-    }
-    return send_requests(now);
-  }
-
-  [[nodiscard]] std::string get_path_status(FaceId face_id) const {
-    const FaceInfo* face = faces_->find_face(face_id);
-    if (face == nullptr) return "no response";
-    if (face->state == FaceState::kConnecting && face->handshake_error != HandshakeError::kNone) {
-      return std::string(describe_handshake_error(face->handshake_error));
-    }
-    const auto path = paths_.find(face_id);
-    if (path == paths_.end()) return "no response";
-    const Error& error = path->second.error;
-    return face->state == FaceState::kUp || error.code != ErrorCode::kUnavailable ? error.message
-                                                                                  : "no response";
-  }
-
-  [[nodiscard]] ErrorCode get_timeout_error_code() const {
-    const Path* path = find_most_specific_failure();
-    return path == nullptr ? ErrorCode::kUnavailable : path->error.code;
-  }
-
-  void handle_face_up(TimePoint /*now*/, FaceId face_id) override { paths_.erase(face_id); }
-
-  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override {
-    if (channel != MessageChannel::kDirectory || !handler_ || is_complete_ || !paths_.contains(face_id))
-      return;
-    Path& path = paths_.at(face_id);
-    const std::optional<DirectoryReply> reply = parse_directory_reply(message);
-    if (reply && reply->request_id != path.request_id) return;
-    path.request_time = now;
-    if (path.request_id != request_.request_id) return;  // A faster path has delivered this page.
-    const Result<> result = reply
-                                ? accept_reply(*reply)
-                                : make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
-    if (result) return;
-    path.error = result.error();
-    path.denial_deadline = path.error.code == ErrorCode::kNotFound
-                               ? std::min(path.denial_deadline, now + kDenialConfirmationTime)
-                               : kNoDeadline;
-    path.request_time = now + path.retry_delay;
-    path.retry_delay = std::min(2 * path.retry_delay, kMaxRetryDelay);
-  }
-
- private:
-  struct Path {
-    uint64_t request_id = 0;
-    TimePoint request_time = TimePoint::min();  ///< When to send the next request.
-    Duration retry_delay = kMinRetryDelay;
-    TimePoint denial_deadline = kNoDeadline;
-    Error error{.code = ErrorCode::kUnavailable, .message = "no response"};
-  };
-
-  void update_paths() {
-    std::erase_if(paths_, [this](const auto& item) { return faces_->find_face(item.first) == nullptr; });
-    for (const FaceId face_id : faces_->list_faces()) {
-      if (faces_->find_face(face_id)->is_outgoing) paths_.try_emplace(face_id);
-    }
-  }
-
-  TimePoint send_requests(TimePoint now) {
-    TimePoint deadline = kNoDeadline;
-    for (auto& [face_id, path] : paths_) {
-      if (path.denial_deadline > now) deadline = std::min(deadline, path.denial_deadline);
-      if (faces_->find_face(face_id)->state != FaceState::kUp) continue;
-      if (now >= path.request_time) {
-        faces_->send_message(face_id, MessageChannel::kDirectory, encode_directory_request(request_));
-        path.request_id = request_.request_id;
-        path.request_time = now + kReplyTimeout;
-      }
-      deadline = std::min(deadline, path.request_time);
-    }
-    return deadline;
-  }
-
-  [[nodiscard]] Result<> verify_manifest(const Manifest& manifest) const {
-    if (request_.operation != DirectoryOperation::kList && !matches_reference(manifest, request_.reference)) {
-      return make_error(ErrorCode::kUntrusted, "the server sent the manifest of {}@{}", manifest.name,
-                        to_string(manifest.content_id));
-    }
-    if (!trust_store_.is_empty() || request_.operation == DirectoryOperation::kResolve) {
-      return trust_store_.verify_manifest(manifest);
-    }
-    TrustStore embedded_key;
-    embedded_key.add_key(manifest.publisher_key);
-    return embedded_key.verify_manifest(manifest);
-  }
-
-  Result<> accept_reply(const DirectoryReply& reply) {
-    if (reply.status != DirectoryStatus::kOk) return tl::unexpected(describe_failure(reply));
-    if (request_.operation == DirectoryOperation::kList) return accept_page(reply);
-    Result<> result = make_error(ErrorCode::kUntrusted, "the reply has no manifest");
-    for (const PublicationInfo& row : reply.rows) {
-      result = verify_manifest(row.manifest);
-      if (result) append_row(rows_, row);
-    }
-    is_complete_ = !rows_.empty();
-    return is_complete_ ? Result<>{} : result;
-  }
-
-  Result<> accept_page(const DirectoryReply& reply) {
-    const auto get_name = [](const PublicationInfo& row) -> const std::string& { return row.manifest.name; };
-    const bool is_advancing =
-        reply.rows.empty() ? !reply.has_next_page : get_name(reply.rows.front()) > request_.after_name;
-    if (!is_advancing || !std::ranges::is_sorted(reply.rows, {}, get_name)) {
-      return make_error(ErrorCode::kUntrusted, "the listing is not in ascending order");
-    }
-    if (rows_.size() >= kMaxListingRows) {
-      return make_error(ErrorCode::kUnavailable, "the listing has more than {} rows", kMaxListingRows);
-    }
-    for (const PublicationInfo& row : reply.rows) {
-      if (verify_manifest(row.manifest)) append_row(rows_, row);
-      request_.after_name = row.manifest.name;
-    }
-    ++request_.request_id;
-    is_complete_ = !reply.has_next_page;
-    return {};
-  }
-
-  /// Prefers kUntrusted to kNotFound, and that to kUnavailable.
-  [[nodiscard]] const Path* find_most_specific_failure() const {
-    const auto path =
-        std::ranges::max_element(paths_, {}, [](const auto& item) { return item.second.error.code; });
-    return path == paths_.end() ? nullptr : &path->second;
-  }
-
-  /// A refused manifest is definite only when no path is left that could deliver a trusted one.
-  [[nodiscard]] std::optional<Error> find_definite_error(TimePoint now) const {
-    const Path* failed_path = find_most_specific_failure();
-    if (failed_path == nullptr) return std::nullopt;
-    const Error& error = failed_path->error;
-    const bool has_undecided_path = std::ranges::any_of(
-        paths_, [](const auto& item) { return item.second.error.code == ErrorCode::kUnavailable; });
-    if (has_undecided_path && now < failed_path->denial_deadline) return std::nullopt;
-    const std::string subject = request_.operation == DirectoryOperation::kList
-                                    ? request_.name_prefix
-                                    : to_string(request_.reference);
-    return Error{.code = error.code,
-                 .message = fmt::format("{} is {}: {}", subject,
-                                        error.code == ErrorCode::kNotFound ? "not found" : "not trusted",
-                                        error.message)};
-  }
-
-  FaceTable* faces_;
-  TrustStore trust_store_;
-  DirectoryRequest request_;
-  ListingHandler handler_;  ///< Empty while no operation is running.
-  std::map<FaceId, Path> paths_;
-  std::vector<PublicationInfo> rows_;
-  bool is_complete_ = false;
-};
-
-Resolver::Resolver(FaceTable& faces, TrustStore trust_store)
-    : implementation_(std::make_unique<Implementation>(faces, std::move(trust_store))) {}
-
-Resolver::~Resolver() = default;
-
 void Resolver::resolve_name(const ContentReference& reference, ManifestHandler handler) {
-  implementation_->start_operation(
-      {.operation = DirectoryOperation::kResolve, .reference = reference},
-      [handler = std::move(handler)](TimePoint now, const Result<std::vector<PublicationInfo>>& result) {
-        handler(now, result.map([](const std::vector<PublicationInfo>& rows) {
-          return std::make_shared<const Manifest>(rows.front().manifest);
-        }));
-      });
+  start_operation(DirectoryOperation::kResolve, reference, std::move(handler));
 }
-
-bool Resolver::is_record_confirmed() const { return implementation_->is_record_confirmed(); }
 
 void Resolver::describe_name(const ContentReference& reference, ListingHandler handler) {
-  implementation_->start_operation({.operation = DirectoryOperation::kDescribe, .reference = reference},
-                                   std::move(handler));
+  const auto list_publications = [this](const std::shared_ptr<const Manifest>& /*first_manifest*/) {
+    std::vector<PublicationInfo> publications;
+    for (const auto& manifest : records_.list_manifests()) {
+      if (matches_reference(*manifest, get_request().reference))
+        publications.push_back({*manifest, holders_[manifest->content_id]});
+    }
+    return publications;
+  };
+  start_operation(DirectoryOperation::kDescribe, reference,
+                  [list_publications, handler = std::move(handler)](TimePoint now, const auto& result) {
+                    handler(now, result.map(list_publications));
+                  });
 }
 
-void Resolver::list_names(const std::string& name_prefix, ListingHandler handler) {
-  DirectoryRequest request;
-  request.operation = DirectoryOperation::kList;
-  request.name_prefix = name_prefix;
-  implementation_->start_operation(std::move(request), std::move(handler));
+void Resolver::start_operation(DirectoryOperation operation, const ContentReference& reference,
+                               ManifestHandler handler) {
+  start_request({.operation = operation, .reference = reference});
+  handler_ = std::move(handler);
+  records_ = {};
+  holders_.clear();
+  newest_manifest_ = delivered_manifest_ = nullptr;
+  error_time_ = kNoDeadline;
+  is_record_confirmed_ = false;
 }
 
-void Resolver::cancel_operation() { implementation_->cancel_operation(); }
-
-TimePoint Resolver::poll(TimePoint now) { return implementation_->poll(now); }
-
-std::string Resolver::get_path_status(FaceId face_id) const {
-  return implementation_->get_path_status(face_id);
+Result<> Resolver::accept_rows(const DirectoryReply& reply) {
+  const ContentReference& reference = get_request().reference;
+  Result<> result =
+      make_error(ErrorCode::kUntrusted, "the reply has no manifest of {}", to_string(reference));
+  bool has_accepted_row = false;
+  for (const auto& [record, holders] : reply.rows) {
+    const Manifest* manifest = record.get_manifest();
+    if (Result<> row_result = accept_record(record); !row_result) {
+      result = std::move(row_result);
+    } else if (manifest != nullptr && matches_reference(*manifest, reference)) {
+      has_accepted_row = true;
+      if (reply.freshness == Freshness::kConfirmed || !holders_.contains(manifest->content_id))
+        holders_[manifest->content_id] = holders;
+    } else if (reply.status == DirectoryStatus::kNotFound) {
+      has_accepted_row = true;
+    }
+  }
+  newest_manifest_ = records_.find_manifest(reference);
+  return has_accepted_row ? Result<>{} : result;
 }
 
-ErrorCode Resolver::get_timeout_error_code() const { return implementation_->get_timeout_error_code(); }
+Result<> Resolver::accept_record(NameRecord record) {
+  const std::string& name = get_request().reference.name;
+  if (record.get_name() != name)
+    return make_error(ErrorCode::kUntrusted, "the server sent the manifest of {}",
+                      to_string(record.get_reference()));
+  RANKCAST_RETURN_IF_ERROR(verify_key(record.get_publisher_key(), name));
+  // Anyone can sign a sequence number for an old change, so an untrusted one counts as the lowest.
+  if (!verify_key(record.get_ordering_key(), name)) record = {.change = std::move(record.change)};
+  const auto is_equal = [&](const RecordPointer& other) { return *other == record; };
+  if (std::ranges::any_of(records_.get_records(), is_equal)) return {};
+  if (!has_valid_signatures(record, RecordStage::kCommitted))
+    return make_error(ErrorCode::kUntrusted, "the record of {} has an invalid signature", name);
+  records_.add_record(std::make_shared<const NameRecord>(std::move(record)));
+  return {};
+}
+
+TimePoint Resolver::report_result(TimePoint now) {
+  const TimePoint answer_deadline = get_answer_deadline();
+  const bool have_paths_answered = now >= answer_deadline;
+  is_record_confirmed_ = newest_manifest_ && have_paths_answered && !is_contradicted(*newest_manifest_);
+  if (const std::optional<Error> error = find_error(now, have_paths_answered)) {
+    is_record_confirmed_ = false;
+    end_request();
+    std::exchange(handler_, nullptr)(now, tl::unexpected(*error));
+  } else if (get_request().operation == DirectoryOperation::kDescribe && is_record_confirmed_) {
+    end_request();
+    std::exchange(handler_, nullptr)(now, newest_manifest_);
+  } else if (get_request().operation == DirectoryOperation::kResolve && newest_manifest_ &&
+             newest_manifest_ != delivered_manifest_ && !is_contradicted(*newest_manifest_)) {
+    delivered_manifest_ = newest_manifest_;
+    handler_(now, newest_manifest_);
+  } else {
+    return std::min(error_time_, have_paths_answered ? kNoDeadline : answer_deadline);
+  }
+  return now;
+}
+
+std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answered) {
+  const auto is_denial = [](const auto& item) { return item.second.denial_deadline != kNoDeadline; };
+  const bool is_withdrawn = !newest_manifest_ && !records_.get_records().empty();
+  if (is_withdrawn && have_paths_answered &&
+      (delivered_manifest_ || std::ranges::any_of(get_paths(), is_denial))) {
+    return Error{ErrorCode::kNotFound, fmt::format("{} is not found: {}", to_string(get_request().reference),
+                                                   records_.list_manifests().empty()
+                                                       ? "the name was unpublished"
+                                                       : "the name is published with different content")};
+  }
+  const std::optional<Error> error = find_definite_error(now);
+  error_time_ =
+      error ? std::min(error_time_, delivered_manifest_ ? now + kUnsignedErrorDelay : now) : kNoDeadline;
+  return now >= error_time_ ? error : std::nullopt;
+}
+
+bool Resolver::is_contradicted(const Manifest& manifest) const {
+  const auto has_content = [&](const DirectoryRow& row) {
+    return row.record.has_content(manifest.content_id);
+  };
+  bool has_contradiction = false;
+  for (const auto& [face_id, path] : get_paths()) {
+    if (!path.reply) continue;
+    if (path.result && std::ranges::any_of(path.reply->rows, has_content)) return false;
+    has_contradiction |= !path.reply->rows.empty() || path.denial_deadline != kNoDeadline;
+  }
+  return has_contradiction;
+}
 
 }  // namespace rankcast

@@ -20,14 +20,15 @@ class RoutingAgent::Implementation final : public FaceListener {
         node_id_(faces.get_options().node_id),
         neighbors_(faces),
         routes_(neighbors_.get_neighbors(), make_sender()),
-        catalog_(std::move(trust_store), faces.get_options().network_key.value_or(NetworkKey{})),
-        replicator_(node_id_, catalog_, routes_, make_sender()),
-        queries_(catalog_, routes_, make_sender()),
-        directory_(node_id_, catalog_, routes_, queries_),
+        catalog_(std::move(trust_store)),
+        replicator_(node_id_, faces.get_options().role, catalog_, routes_, make_sender()),
+        queries_(node_id_, catalog_, routes_, make_sender()),
+        barrier_(catalog_, routes_, queries_),
+        directory_(catalog_, routes_, queries_, barrier_),
         directory_service_(faces, [this](TimePoint now, FaceId face_id, const Bytes& request) {
-          answer_directory_request(now, request, [this, face_id](const Bytes& reply) {
-            directory_service_.send_reply(face_id, reply);
-          });
+          answer_directory_request(
+              now, {faces_->get_options().worker_index, face_id}, request,
+              [this, face_id](const Bytes& reply) { directory_service_.send_reply(face_id, reply); });
         }) {
     faces.add_listener(*this);
   }
@@ -35,7 +36,6 @@ class RoutingAgent::Implementation final : public FaceListener {
   void handle_face_up(TimePoint /*now*/, FaceId face_id) override {
     if (!neighbors_.add_face(face_id)) return;
     invalidate_neighbors();
-    recheck_neighbor_log(face_id);
   }
 
   void handle_face_down(TimePoint /*now*/, FaceId face_id) override {
@@ -92,21 +92,39 @@ class RoutingAgent::Implementation final : public FaceListener {
     } else if (const auto* delta = std::get_if<CatalogDelta>(&message)) {
       replicator_.apply_delta(now, face_id, *delta);
     } else if (auto* query = std::get_if<CatalogQuery>(&message)) {
-      queries_.handle_query(face_id, std::move(*query));
+      handle_query(face_id, std::move(*query));
     } else if (auto* answer = std::get_if<CatalogAnswer>(&message)) {
-      if (queries_.handle_answer(*answer)) directory_.handle_answer(now, *answer);
-    } else if (const auto& tombstone = std::get<Tombstone>(message);
-               catalog_.get_trust_store().verify_tombstone(tombstone)) {
-      received_tombstones_.push_back(tombstone);
+      if (!queries_.handle_answer(*answer)) return;
+      answer->vote_result ? delegate_->handle_vote_answer(*answer) : barrier_.handle_answer(*answer);
+    } else if (auto& record = std::get<NameRecord>(message);
+               has_valid_signatures(record, RecordStage::kCommitted)) {
+      received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
     } else {
       ++invalid_message_count_;
     }
   }
 
-  void answer_directory_request(TimePoint now, ByteSpan bytes, NameDirectory::ReplySender send_reply) {
-    std::optional<DirectoryRequest> request = parse_directory_request(bytes);
-    if (request) directory_.answer_request(now, std::move(*request), std::move(send_reply));
-    if (directory_.has_lookups()) schedule_poll();
+  void handle_query(FaceId face_id, CatalogQuery query) {
+    if (!origin_log_ || query.origin_id != node_id_ || !query.vote_request) {
+      queries_.handle_query(face_id, std::move(query));
+      return;
+    }
+    delegate_->handle_vote_request(std::get<std::string>(query.key), *query.vote_request,
+                                   [this, face_id, query](const VoteResult& result) {
+                                     CatalogAnswer answer = *queries_.make_local_answer(query);
+                                     answer.vote_result = result;
+                                     send_message(face_id, answer);
+                                   });
+  }
+
+  void answer_directory_request(TimePoint now, RequesterId requester_id, ByteSpan bytes,
+                                NameDirectory::ReplySender send_reply) {
+    if (std::optional<DirectoryRequest> request = parse_directory_request(bytes)) {
+      directory_.answer_request(now, requester_id, std::move(*request), std::move(send_reply));
+      schedule_poll();
+    } else {
+      directory_.remove_requester(requester_id);
+    }
   }
 
   void request_content_entries(const ContentId& content_id) {
@@ -115,15 +133,18 @@ class RoutingAgent::Implementation final : public FaceListener {
     schedule_poll();
   }
 
-  /// An origin that reconnects may have missed a tombstone whose other holders are now unreachable.
-  void recheck_neighbor_log(FaceId face_id) {
-    const NodeId node_id = neighbors_.get_neighbors().at(face_id).node_id;
-    if (catalog_.find_log(node_id) != nullptr) catalog_.repeat_changes(node_id);
-  }
-
-  void send_tombstone(NodeId origin_id, const Tombstone& tombstone) {
-    for (const auto& [face_id, neighbor] : neighbors_.get_neighbors()) {
-      if (neighbor.node_id == origin_id) send_message(face_id, tombstone);
+  /// A router can be the only reachable node that knows a record, which a stale origin must learn.
+  void send_orphaned_records() {
+    const auto is_origin = [](const auto& item) { return item.second.role == Role::kOrigin; };
+    auto origin_faces = neighbors_.get_neighbors() | std::views::filter(is_origin) | std::views::keys;
+    if (faces_->get_options().role != Role::kRouter || routes_.list_remote_origins() == checked_origin_ids_)
+      return;
+    checked_origin_ids_.clear();
+    if (!rankcast::is_catalog_synchronized(catalog_, routes_)) return;
+    checked_origin_ids_ = routes_.list_remote_origins();
+    if (origin_faces.empty()) return;
+    for (const RecordPointer& record : catalog_.list_records_missing_from(checked_origin_ids_)) {
+      for (const FaceId face_id : origin_faces) send_message(face_id, *record);
     }
   }
 
@@ -135,18 +156,21 @@ class RoutingAgent::Implementation final : public FaceListener {
 
   TimePoint poll(TimePoint now) {
     if (now < deadline_) return deadline_;
+    if (!std::exchange(has_started_, true)) directory_.start_discovery(now);
     if (now >= neighbor_deadline_) {
       neighbor_deadline_ = neighbors_.update_states(now);
       routes_.invalidate_routes();
     }
     const bool have_routes_changed = routes_.update_routes(now);
+    send_orphaned_records();
     deadline_ = std::min({neighbor_deadline_, neighbors_.log_handshake_errors(now),
                           origin_log_ ? origin_log_->poll(now) : kNoDeadline, replicator_.poll(now),
-                          queries_.poll(now), directory_.poll(now)});
+                          queries_.poll(now)});
 
-    for (const Tombstone& tombstone : std::exchange(received_tombstones_, {}))
-      adopt_tombstone(now, tombstone);
-    for (const CatalogChange& change : catalog_.take_changes()) report_change(now, change);
+    // From here on, callbacks can call schedule_poll().
+    report_records(now);
+    const TimePoint barrier_deadline = barrier_.poll(now);
+    deadline_ = std::min(deadline_, barrier_deadline);
     for (const ContentId& content_id : catalog_.take_revoked_contents())
       delegate_->handle_content_revoked(now, content_id);
     const std::pair catalog_state(catalog_.get_revision(), queries_.has_loading_logs());
@@ -156,37 +180,18 @@ class RoutingAgent::Implementation final : public FaceListener {
     return std::max(now, deadline_);
   }
 
-  void adopt_tombstone(TimePoint now, const Tombstone& tombstone) {
-    if (!origin_log_ || modify_origin_log().add_tombstone(tombstone))
-      delegate_->handle_tombstone(now, tombstone);
-  }
-
-  void report_change(TimePoint now, const CatalogChange& change) {
-    if (const auto* tombstone = std::get_if<Tombstone>(change.record.get())) {
-      adopt_tombstone(now, *tombstone);
-      send_tombstone_to_holders(*tombstone);
-      return;
+  void report_records(TimePoint now) {
+    for (const std::string& name : catalog_.take_changed_names()) {
+      directory_.handle_name_changed(now, name);
+      std::ranges::copy(catalog_.get_records(name).get_records(), std::back_inserter(received_records_));
     }
-    const auto& publication = std::get<Publication>(*change.record);
-    if (const Tombstone* tombstone = catalog_.find_tombstone(*publication.manifest)) {
-      send_tombstone(change.origin_id, *tombstone);
-    } else if (change.origin_id != node_id_) {
-      delegate_->handle_publication(now, publication);
-    }
-  }
-
-  void send_tombstone_to_holders(const Tombstone& tombstone) {
-    for (const NodeId origin_id : catalog_.list_logs()) {
-      for (const CatalogEntry& entry : catalog_.find_entries(origin_id, tombstone.reference.name)) {
-        const auto* publication = std::get_if<Publication>(&entry.record);
-        if (publication == nullptr || !is_revoked_by(*publication->manifest, tombstone)) continue;
-        if (entry.state != HoldingState::kRemoved) send_tombstone(origin_id, tombstone);
-      }
-    }
+    for (const RecordPointer& record : std::exchange(received_records_, {}))
+      delegate_->handle_record(now, record);
   }
 
   void collect_metrics(MetricList& metrics) const {
-    metrics.add_gauge("rankcast_routing_neighbors", "Faces with a session to a router or an origin.",
+    metrics.add_gauge("rankcast_routing_neighbors",
+                      "Faces with a session to a router, an origin or a publisher.",
                       neighbors_.get_neighbors().size());
     metrics.add_gauge("rankcast_routing_reachable_origins", "Other origins to which this node has a route.",
                       routes_.list_remote_origins().size());
@@ -216,12 +221,15 @@ class RoutingAgent::Implementation final : public FaceListener {
   Catalog catalog_;
   CatalogReplicator replicator_;
   QueryForwarder queries_;
+  ReadBarrier barrier_;
   NameDirectory directory_;
   DirectoryService directory_service_;
   std::unique_ptr<OriginLog> origin_log_;
-  std::vector<Tombstone> received_tombstones_;
+  std::vector<RecordPointer> received_records_;
+  std::vector<NodeId> checked_origin_ids_;  ///< The reachable origins at the last send_orphaned_records().
+  bool has_started_ = false;
   std::pair<uint64_t, bool> reported_catalog_state_;  ///< The revision, and whether a log is loading.
-  TimePoint deadline_ = kNoDeadline;
+  TimePoint deadline_ = TimePoint::min();
   TimePoint neighbor_deadline_ = kNoDeadline;
   uint64_t sent_message_count_ = 0;
   uint64_t sent_byte_count_ = 0;
@@ -243,13 +251,6 @@ void RoutingAgent::set_trust_store(TrustStore trust_store) {
   implementation_->schedule_poll();
 }
 
-void RoutingAgent::set_network_key(const NetworkKey& network_key) {
-  if (network_key == implementation_->catalog_.get_network_key()) return;
-  implementation_->catalog_.set_network_key(network_key);
-  if (implementation_->origin_log_) implementation_->origin_log_->reissue_certificates();
-  implementation_->schedule_poll();
-}
-
 Route RoutingAgent::get_route(const ContentId& content_id) {
   implementation_->request_content_entries(content_id);
   return implementation_->routes_.get_anycast_route(implementation_->catalog_.find_holders(content_id));
@@ -261,24 +262,33 @@ std::shared_ptr<const Manifest> RoutingAgent::find_manifest(const ContentId& con
 }
 
 bool RoutingAgent::is_catalog_synchronized() const {
-  return rankcast::is_catalog_synchronized(implementation_->catalog_, implementation_->routes_);
+  const Implementation& agent = *implementation_;
+  return rankcast::is_catalog_synchronized(agent.catalog_, agent.routes_) &&
+         std::ranges::any_of(agent.catalog_.list_logs(), [&](NodeId origin_id) {
+           return agent.routes_.is_reachable(origin_id) &&
+                  agent.catalog_.find_log(origin_id)->is_origin_current;
+         });
 }
 
-size_t RoutingAgent::get_remote_origin_count() const {
-  return implementation_->routes_.list_remote_origins().size();
+std::vector<NodeId> RoutingAgent::list_remote_origins() const {
+  return implementation_->routes_.list_remote_origins();
 }
 
-std::vector<Publication> RoutingAgent::find_publications(const std::string& name) const {
-  std::vector<Publication> publications = implementation_->catalog_.find_publications({.name = name});
-  const auto get_content_id = [](const Publication& publication) { return publication.manifest->content_id; };
-  publications.erase(std::ranges::unique(publications, {}, get_content_id).begin(), publications.end());
-  return publications;
+size_t RoutingAgent::count_unconnected_peers() const {
+  return std::ranges::count_if(implementation_->neighbors_.get_peers(), [this](const auto& peer) {
+    const FaceInfo* face = implementation_->faces_->find_face(peer.second);
+    return face == nullptr || face->state == FaceState::kConnecting;
+  });
 }
 
-std::optional<Tombstone> RoutingAgent::find_tombstone(const Manifest& manifest) const {
-  const Tombstone* tombstone = implementation_->catalog_.find_tombstone(manifest);
-  return tombstone == nullptr ? std::nullopt : std::optional(*tombstone);
+const Catalog& RoutingAgent::get_catalog() const { return implementation_->catalog_; }
+
+void RoutingAgent::read_logs(TimePoint now, ReadBarrier::Handler handler) {
+  implementation_->barrier_.start_read(now, "", std::move(handler));
+  implementation_->schedule_poll();
 }
+
+void RoutingAgent::send_query(const CatalogQuery& query) { implementation_->queries_.send_query(query); }
 
 void RoutingAgent::quarantine_face(FaceId face_id, TimePoint end_time) {
   implementation_->neighbors_.quarantine_face(face_id, end_time);
@@ -291,21 +301,20 @@ void RoutingAgent::start_origin(OriginDescription description) {
   description.label = sanitize_label(description.label);
   agent.origin_log_ = std::make_unique<OriginLog>(agent.node_id_, description, agent.catalog_, agent.routes_);
   agent.routes_.originate_route(agent.node_id_);
-  for (const NodeId origin_id : agent.catalog_.list_logs()) agent.catalog_.repeat_changes(origin_id);
   agent.schedule_poll();
 }
 
-void RoutingAgent::add_local_publication(const Publication& publication) {
-  implementation_->modify_origin_log().add_publication(publication);
+void RoutingAgent::set_voter_status(const VoterStatus& status) {
+  implementation_->queries_.set_local_status(status);
+  if (status.state == VoterState::kCurrent && implementation_->origin_log_->mark_current())
+    implementation_->schedule_poll();
 }
 
-void RoutingAgent::remove_local_publication(const std::string& name, const ContentId& content_id) {
-  implementation_->modify_origin_log().remove_publication(name, content_id);
+void RoutingAgent::add_local_record(const RecordPointer& record, HoldingState state) {
+  implementation_->modify_origin_log().add_record(record, state);
 }
 
-void RoutingAgent::add_local_tombstone(const Tombstone& tombstone) {
-  implementation_->modify_origin_log().add_tombstone(tombstone);
-}
+void RoutingAgent::add_local_vote(const Vote& vote) { implementation_->modify_origin_log().add_vote(vote); }
 
 void RoutingAgent::mark_content_damaged(const ContentId& content_id) {
   implementation_->modify_origin_log().mark_damaged(content_id);
@@ -319,9 +328,9 @@ void RoutingAgent::mark_content_repaired(const ContentId& content_id) {
   implementation_->modify_origin_log().mark_repaired(content_id);
 }
 
-void RoutingAgent::answer_directory_request(TimePoint now, ByteSpan request,
+void RoutingAgent::answer_directory_request(TimePoint now, RequesterId requester_id, ByteSpan request,
                                             std::function<void(Bytes)> send_reply) {
-  implementation_->answer_directory_request(now, request, std::move(send_reply));
+  implementation_->answer_directory_request(now, requester_id, request, std::move(send_reply));
 }
 
 TimePoint RoutingAgent::poll(TimePoint now) { return implementation_->poll(now); }

@@ -1,29 +1,39 @@
-// The routing module of a router or an origin: peers, distance vector, catalog and name resolution.
-// It runs on the thread of the FaceTable that has the authenticated faces.
+// The routing module of a router, an origin or a publisher: peers, distance vector, catalog and name
+// resolution. It runs on the thread of the FaceTable that has the authenticated faces.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
 
 #include "content/trust_store.hpp"
 #include "face/face_table.hpp"
-#include "routing/publication.hpp"
+#include "routing/directory_messages.hpp"
+#include "routing/read_barrier.hpp"
 #include "routing/service_error.hpp"
 
 namespace rankcast {
 
-/// Callbacks run inside RoutingAgent::poll() and may call the agent.
+using VoteResultSender = std::function<void(const VoteResult&)>;
+
+/// Callbacks may call the agent. Those for votes run when their message arrives, and the others inside
+/// poll().
 class RoutingDelegate {
  public:
   virtual ~RoutingDelegate() = default;
 
   /// get_route() or find_manifest() may return something else for any content.
-  virtual void handle_routes_changed(TimePoint now) = 0;
+  virtual void handle_routes_changed(TimePoint /*now*/) {}
 
-  /// Another origin announces a trusted, certified publication that is not revoked. Calls may repeat.
-  virtual void handle_publication(TimePoint /*now*/, const Publication& /*publication*/) {}
+  /// A committed record with valid signatures has arrived, or the trust in it may have changed. Calls may
+  /// repeat.
+  virtual void handle_record(TimePoint /*now*/, const RecordPointer& /*record*/) {}
 
-  /// A trusted tombstone has arrived. An origin stores it and deletes what it revokes.
-  virtual void handle_tombstone(TimePoint /*now*/, const Tombstone& /*tombstone*/) {}
+  /// A publisher has sent a request to this origin. `send_result` may run later, while the agent exists. The
+  /// answer also carries the origin's entries for `name` at that time.
+  virtual void handle_vote_request(const std::string& /*name*/, const VoteRequest& /*request*/,
+                                   const VoteResultSender& /*send_result*/) {}
+
+  /// An origin has answered RoutingAgent::send_query(). The catalog already has the answer's entries.
+  virtual void handle_vote_answer(const CatalogAnswer& /*answer*/) {}
 
   /// The content has lost its last valid manifest, by a withdrawal or a change of trust. A router stops
   /// serving it and erases it from its caches.
@@ -32,7 +42,7 @@ class RoutingDelegate {
 
 class RoutingAgent {
  public:
-  /// Registers itself with `faces`, whose options supply the node ID and the network key. It also answers the
+  /// Registers itself with `faces`, whose options supply the node ID and the role. It also answers the
   /// kDirectory requests that arrive on `faces`.
   RoutingAgent(FaceTable& faces, RoutingDelegate& delegate, TrustStore trust_store);
   ~RoutingAgent();
@@ -41,46 +51,43 @@ class RoutingAgent {
   void set_peers(const std::vector<SocketAddress>& peers);
   void set_trust_store(TrustStore trust_store);
 
-  /// Applies to certificates. The caller also calls FaceTable::set_network_key().
-  void set_network_key(const NetworkKey& network_key);
-
   /// Returns the distance to the nearest holder other than this node, and every closer neighbor. No route
   /// passes through an origin, so an origin never has to forward an Interest.
   Route get_route(const ContentId& content_id);
 
-  /// Returns a trusted, certified manifest of the content that is not revoked, or nullptr. While the catalog
+  /// Returns a current, trusted manifest of the content, or nullptr. While the catalog
   /// is still loading, this and get_route() fetch the content's entries ahead of the others, and
   /// handle_routes_changed() follows in about one round trip.
   std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id);
 
-  /// Returns whether an origin is reachable and the catalogs of all reachable origins are loaded.
+  /// Returns whether the logs of all reachable origins are loaded, and one of those origins has caught up.
   /// While it is true, a router erases every cached content for which find_manifest() returns nullptr.
   [[nodiscard]] bool is_catalog_synchronized() const;
 
-  /// Returns the number of reachable origins other than this node.
-  [[nodiscard]] size_t get_remote_origin_count() const;
+  /// Returns the reachable origins other than this node.
+  [[nodiscard]] std::vector<NodeId> list_remote_origins() const;
 
-  /// Returns one publication per content ID, in ascending order. More than one is a conflict, and the bare
-  /// name resolves to the first.
-  [[nodiscard]] std::vector<Publication> find_publications(const std::string& name) const;
+  /// Returns the number of configured peers that have no session.
+  [[nodiscard]] size_t count_unconnected_peers() const;
+  [[nodiscard]] const Catalog& get_catalog() const;
 
-  /// Returns the newest trusted tombstone that revokes `manifest`.
-  [[nodiscard]] std::optional<Tombstone> find_tombstone(const Manifest& manifest) const;
+  /// Starts a ReadBarrier over all names.
+  void read_logs(TimePoint now, ReadBarrier::Handler handler);
+
+  /// Sends a query once. It is lost if its path fails.
+  void send_query(const CatalogQuery& query);
 
   /// Until `end_time`, routes avoid the face's neighbor if there is any other path.
   void quarantine_face(FaceId face_id, TimePoint end_time);
 
-  /// Makes this node an origin. Call it once, when the store is loaded, and add the stored tombstones and
-  /// publications before returning to the driver: from then on the node denies the names that it lacks.
+  /// Makes this node an origin. Call it once, when the store is loaded, and add the stored records and votes
+  /// before returning to the driver.
   void start_origin(OriginDescription description);
+  void set_voter_status(const VoterStatus& status);
 
-  /// Announces a verified, durable publication, or replaces the one with the same name and content ID. The
-  /// agent reissues the certificate under the current network key.
-  void add_local_publication(const Publication& publication);
-  void remove_local_publication(const std::string& name, const ContentId& content_id);
-
-  /// Announces a verified tombstone. Those passed to handle_tombstone() are already announced.
-  void add_local_tombstone(const Tombstone& tombstone);
+  /// These announce what is verified and durable. `state` is kHeld or kAbsent.
+  void add_local_record(const RecordPointer& record, HoldingState state);
+  void add_local_vote(const Vote& vote);
 
   /// While a content is damaged and another holder is reachable, the agent withdraws this origin as a holder,
   /// so that the routes of all nodes lead to an intact copy. The only reachable holder stays announced.
@@ -90,9 +97,10 @@ class RoutingAgent {
   /// Announces a damaged content again for a short time, because the other holders are damaged too.
   void end_withdrawal(const ContentId& content_id);
 
-  /// Answers a request that the DirectoryService of another worker has forwarded. `send_reply` runs at most
-  /// once, on this thread, inside this call or a later poll().
-  void answer_directory_request(TimePoint now, ByteSpan request, std::function<void(Bytes)> send_reply);
+  /// Takes what the DirectoryService of another worker has forwarded. `send_reply` runs on this thread,
+  /// inside this call or later polls, until the requester's next request.
+  void answer_directory_request(TimePoint now, RequesterId requester_id, ByteSpan request,
+                                std::function<void(Bytes)> send_reply);
 
   /// Call it before Consumer::poll() and FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);

@@ -1,16 +1,11 @@
 #include "routing/routing_messages.hpp"
 
-#include "routing/message_fields.hpp"
+#include "base/message_fields.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr uint8_t kRoutingVersion = 1;
-
-void write_node_id(ByteWriter& writer, NodeId node_id) {
-  writer.write_integer(static_cast<uint64_t>(node_id));
-}
-NodeId read_node_id(ByteReader& reader) { return NodeId{reader.read_integer<uint64_t>()}; }
+constexpr uint8_t kRoutingVersion = 2;
 
 void write_advertisement(ByteWriter& writer, const RouteAdvertisement& advertisement) {
   write_node_id(writer, advertisement.origin_id);
@@ -47,26 +42,16 @@ OriginDescription read_description(ByteReader& reader) {
 
 void write_entry(ByteWriter& writer, const CatalogEntry& entry) {
   writer.write_varint(entry.version);
-  writer.write_varint(entry.record.index());
-  if (const auto* publication = std::get_if<Publication>(&entry.record)) {
-    write_enumerator(writer, entry.state);
-    write_manifest(writer, *publication->manifest);
-    write_certificate(writer, publication->certificate);
-  } else {
-    write_tombstone(writer, std::get<Tombstone>(entry.record));
-  }
+  write_enumerator(writer, entry.state);
+  write_name_record(writer, *entry.record);
+  write_optional(writer, entry.ballot, write_ballot);
 }
 
 CatalogEntry read_entry(ByteReader& reader) {
-  CatalogEntry entry{.version = reader.read_varint()};
-  if (read_flag(reader)) {
-    entry.record = read_tombstone(reader);
-  } else {
-    entry.state = reader.read_enum(HoldingState::kRemoved);
-    auto manifest = std::make_shared<const Manifest>(read_manifest(reader));
-    entry.record = Publication{.manifest = std::move(manifest), .certificate = read_certificate(reader)};
-  }
-  return entry;
+  return {.version = reader.read_varint(),
+          .state = reader.read_enum(HoldingState::kAbsent),
+          .record = std::make_shared<const NameRecord>(read_name_record(reader)),
+          .ballot = read_optional(reader, read_ballot)};
 }
 
 void write_body(ByteWriter& writer, const RouteUpdate& update) {
@@ -97,6 +82,7 @@ void write_body(ByteWriter& writer, const CatalogDelta& delta) {
   writer.write_varint(delta.after_version);
   writer.write_varint(delta.through_version);
   write_flag(writer, delta.is_synchronized);
+  write_flag(writer, delta.is_origin_current);
   write_list(writer, delta.entries, write_entry);
 }
 
@@ -106,6 +92,7 @@ CatalogDelta read_delta(ByteReader& reader) {
           .after_version = reader.read_varint(),
           .through_version = reader.read_varint(),
           .is_synchronized = read_flag(reader),
+          .is_origin_current = read_flag(reader),
           .entries = read_list(reader, kMaxEntriesPerMessage, read_entry)};
 }
 
@@ -119,6 +106,7 @@ void write_body(ByteWriter& writer, const CatalogQuery& query) {
   } else {
     writer.write_bytes(std::get<ContentId>(query.key).bytes);
   }
+  write_optional(writer, query.vote_request, write_vote_request);
 }
 
 CatalogQuery read_query(ByteReader& reader) {
@@ -127,25 +115,34 @@ CatalogQuery read_query(ByteReader& reader) {
       read_list(reader, kMaxQueryHops, [](ByteReader& input) { return FaceId{input.read_varint()}; });
   if (read_flag(reader)) {
     query.key = ContentId{reader.read_array<kDigestBytes>()};
-  } else if (!validate_name(query.key.emplace<std::string>(reader.read_string()))) {
+  } else if (const std::string& name = query.key.emplace<std::string>(reader.read_string());
+             !name.empty() && !validate_name(name)) {
     reader.set_invalid();
   }
+  query.vote_request = read_optional(reader, read_vote_request);
+  if (query.vote_request && !std::holds_alternative<std::string>(query.key)) reader.set_invalid();
   return query;
 }
 
 void write_body(ByteWriter& writer, const CatalogAnswer& answer) {
   write_body(writer, answer.query);
   write_description(writer, answer.description);
+  write_voter_status(writer, answer.status);
+  writer.write_varint(answer.log_version);
   write_list(writer, answer.entries, write_entry);
+  write_optional(writer, answer.vote_result, write_vote_result);
 }
 
 CatalogAnswer read_answer(ByteReader& reader) {
   return {.query = read_query(reader),
           .description = read_description(reader),
-          .entries = read_list(reader, kMaxEntriesPerMessage, read_entry)};
+          .status = read_voter_status(reader),
+          .log_version = reader.read_varint(),
+          .entries = read_list(reader, kMaxEntriesPerMessage, read_entry),
+          .vote_result = read_optional(reader, read_vote_result)};
 }
 
-void write_body(ByteWriter& writer, const Tombstone& tombstone) { write_tombstone(writer, tombstone); }
+void write_body(ByteWriter& writer, const NameRecord& record) { write_name_record(writer, record); }
 
 std::optional<RoutingMessage> read_message(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
@@ -160,7 +157,7 @@ std::optional<RoutingMessage> read_message(ByteReader& reader) {
     case 4:
       return read_answer(reader);
     case 5:
-      return read_tombstone(reader);
+      return read_name_record(reader);
     default:
       return std::nullopt;
   }

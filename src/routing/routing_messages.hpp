@@ -3,13 +3,11 @@
 
 #include <variant>
 
-#include "content/tombstone.hpp"
 #include "routing/publication.hpp"
+#include "routing/vote_messages.hpp"
 
 namespace rankcast {
 
-/// Bounds the routing table. Each run of an origin is a separate destination, identified by its NodeId.
-inline constexpr size_t kMaxOriginCount = 256;
 inline constexpr size_t kMaxQueryHops = 255;
 
 /// Keeps a message below kMaxMessageBytes, and its signature checks to a few milliseconds.
@@ -34,20 +32,23 @@ struct RouteUpdate {
   bool operator==(const RouteUpdate&) const = default;
 };
 
-using CatalogRecord = std::variant<Publication, Tombstone>;
-
 enum class HoldingState : uint8_t {
   kHeld,
-  kDamaged,  ///< The name exists, but routes must lead to another holder.
-  kRemoved,
+  kDamaged,  ///< Routes must lead to another holder until the copy is repaired.
+  kAbsent,
 };
 
-/// One change in the log of an origin. A tombstone is always kHeld.
+/// One change in the log of an origin: a record or a vote that its store has durably.
 struct CatalogEntry {
   uint64_t version = 0;
-  HoldingState state = HoldingState::kHeld;
-  CatalogRecord record;
-  bool operator==(const CatalogEntry&) const = default;
+  HoldingState state = HoldingState::kAbsent;  ///< Of the content that a committed manifest names.
+  RecordPointer record;
+  std::optional<Ballot> ballot;  ///< Set for a vote, whose record is a proposal.
+
+  bool operator==(const CatalogEntry& other) const {
+    return std::tie(version, state, *record, ballot) ==
+           std::tie(other.version, other.state, *other.record, other.ballot);
+  }
 };
 
 /// Asks for one CatalogDelta, which the neighbor sends as soon as it has something to report.
@@ -65,11 +66,12 @@ struct CatalogDelta {
   uint64_t after_version = 0;
   uint64_t through_version = 0;
   bool is_synchronized = false;  ///< The sender knows of no later entry.
+  bool is_origin_current = false;
   std::vector<CatalogEntry> entries;
   bool operator==(const CatalogDelta&) const = default;
 };
 
-/// A name or a content ID.
+/// A name or a content ID. The empty name has no entries, and asks only for the state of the log.
 using CatalogKey = std::variant<std::string, ContentId>;
 
 /// Travels along the route to one origin. Each node on the path appends the face on which it arrived.
@@ -78,20 +80,24 @@ struct CatalogQuery {
   uint64_t query_id = 0;
   std::vector<FaceId> return_path;
   CatalogKey key;
+  std::optional<VoteRequest> vote_request;  ///< Concerns the name in `key`.
   bool operator==(const CatalogQuery&) const = default;
 };
 
 struct CatalogAnswer {
   CatalogQuery query;  ///< Each node on the path removes the last face of the return path.
   OriginDescription description;
+  VoterStatus status;  ///< Valid in the answer for a name, which only the origin itself gives.
+  uint64_t log_version = 0;
   std::vector<CatalogEntry> entries;
+  std::optional<VoteResult> vote_result;  ///< Replaces the query's `vote_request`.
   bool operator==(const CatalogAnswer&) const = default;
 };
 
-/// A Tombstone by itself goes to a neighboring origin that announces a revoked publication.
+/// A NameRecord by itself goes from a router to its neighboring origins if no reachable origin has it.
 /// The index of an alternative is its type on the wire.
 using RoutingMessage =
-    std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery, CatalogAnswer, Tombstone>;
+    std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery, CatalogAnswer, NameRecord>;
 using RoutingMessageSender = std::function<void(FaceId, const RoutingMessage&)>;
 
 Bytes encode_routing_message(const RoutingMessage& message);

@@ -86,14 +86,13 @@ std::vector<ServiceError> list_service_errors(const FaceTable& faces, const Neig
         {"wrong_network_key", fmt::format("no neighbor is connected, and --network-key is refused by {}",
                                           fmt::join(addresses, ", "))});
   }
-  if (routes.list_remote_origins().empty() && !routes.is_reachable(faces.get_options().node_id)) {
+  if (!routes.has_reachable_origin()) {
     errors.push_back(
         {"no_route", fmt::format("no route to an origin ({} peers configured, {} neighbors connected)",
                                  neighbors.get_peers().size(), neighbors.get_neighbors().size())});
   }
   if (catalog.has_only_untrusted_publications()) {
-    errors.push_back(
-        {"untrusted_catalog", "no published name in the catalog is valid under --trust and --network-key"});
+    errors.push_back({"untrusted_catalog", "no published name in the catalog is valid under --trust"});
   }
   return errors;
 }
@@ -102,16 +101,13 @@ json make_routing_status(const FaceTable& faces, const NeighborTable& neighbors,
                          const Catalog& catalog) {
   json conflicts = json::array();
   size_t published_name_count = 0;
-  for (const std::string* name = catalog.find_next_name("/", ""); name != nullptr;
-       name = catalog.find_next_name("/", *name)) {
-    const std::vector<Publication> publications = catalog.find_publications({.name = *name});
-    if (publications.empty()) continue;
-    ++published_name_count;
-    if (publications.front().manifest->content_id == publications.back().manifest->content_id) continue;
-    std::set<std::string> content_ids;
-    for (const Publication& publication : publications)
-      content_ids.insert(to_string(publication.manifest->content_id));
-    conflicts.push_back({{"name", *name}, {"content_ids", content_ids}});
+  for (const std::string& name : catalog.list_names()) {
+    std::vector<std::string> content_ids;
+    for (const auto& manifest : catalog.get_records(name).list_manifests()) {
+      if (catalog.is_trusted(*manifest)) content_ids.push_back(to_string(manifest->content_id));
+    }
+    if (!content_ids.empty()) ++published_name_count;
+    if (content_ids.size() > 1) conflicts.push_back({{"name", name}, {"content_ids", content_ids}});
   }
   return {{"neighbors", describe_neighbors(faces, neighbors)},
           {"routes", describe_routes(faces, routes, catalog)},

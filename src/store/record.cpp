@@ -1,34 +1,73 @@
 #include "store/record.hpp"
 
+#include "base/message_fields.hpp"
+
 namespace rankcast {
 namespace {
 
 constexpr std::array<uint8_t, 4> kRecordMagic = {'R', 'K', 'S', 'T'};
 
-enum class RecordType : uint8_t { kIdentity, kPublication, kTombstone };
+/// In format 1, these bytes follow the manifest of a content that is published and complete.
+constexpr size_t kCertificateBytes = 96;
+
+void write_digest(ByteWriter& writer, const Digest& digest) { writer.write_bytes(digest); }
+Digest read_digest(ByteReader& reader) { return reader.read_array<kDigestBytes>(); }
 
 void write_body(ByteWriter& writer, const StoreId& store_id) { writer.write_bytes(store_id.bytes); }
-void write_body(ByteWriter& writer, const Tombstone& tombstone) { write_tombstone(writer, tombstone); }
+void write_body(ByteWriter& writer, const UploadRecord& upload) { write_manifest(writer, upload.manifest); }
+void write_body(ByteWriter& writer, const Vote& vote) { write_vote(writer, vote); }
 
-void write_body(ByteWriter& writer, const PublicationRecord& record) {
-  write_manifest(writer, record.manifest);
-  if (record.certificate) write_certificate(writer, *record.certificate);
+void write_body(ByteWriter& writer, const CommittedRecord& committed) {
+  write_name_record(writer, committed.record);
+  write_flag(writer, committed.is_content_complete);
+}
+
+void write_body(ByteWriter& writer, const MembershipRecord& membership) {
+  writer.write_integer(membership.origin_count);
+  writer.write_integer(membership.configured_count);
+  writer.write_varint(membership.max_round);
+  write_optional(writer, membership.fingerprint, write_digest);
 }
 
 Record read_body(ByteReader& reader) {
-  switch (static_cast<RecordType>(reader.read_integer<uint8_t>())) {
-    case RecordType::kIdentity:
+  switch (reader.read_integer<uint8_t>()) {
+    case 0:
       return StoreId{reader.read_array<kStoreIdBytes>()};
-    case RecordType::kPublication: {
-      PublicationRecord record{.manifest = read_manifest(reader)};
-      if (reader.get_remaining_size() > kDigestBytes) record.certificate = read_certificate(reader);
-      return record;
-    }
-    case RecordType::kTombstone:
-      return read_tombstone(reader);
+    case 1:
+      return UploadRecord{read_manifest(reader)};
+    case 2:
+      return CommittedRecord{read_name_record(reader), read_flag(reader)};
+    case 3:
+      return read_vote(reader);
+    case 4:
+      return MembershipRecord{reader.read_integer<uint16_t>(), reader.read_integer<uint16_t>(),
+                              reader.read_varint(), read_optional(reader, read_digest)};
+    default:
+      reader.set_invalid();
+      return {};
   }
-  reader.set_invalid();
-  return {};
+}
+
+Record read_version_1_body(ByteReader& reader) {
+  switch (reader.read_integer<uint8_t>()) {
+    case 0:
+      return StoreId{reader.read_array<kStoreIdBytes>()};
+    case 1: {
+      Manifest manifest = read_manifest(reader);
+      if (reader.get_remaining_size() <= kDigestBytes) return UploadRecord{std::move(manifest)};
+      reader.read_bytes(kCertificateBytes);
+      return CommittedRecord{.record = {.change = std::move(manifest)}, .is_content_complete = true};
+    }
+    case 2:
+      return CommittedRecord{.record = {.change = read_tombstone(reader)}};
+    default:
+      reader.set_invalid();
+      return {};
+  }
+}
+
+std::string make_file_name(const ContentReference& reference, std::string_view extension) {
+  return format_hex(compute_sha256(as_byte_span(to_string(reference)))).append(extension);
 }
 
 }  // namespace
@@ -49,17 +88,30 @@ Result<Record> parse_record(ByteSpan bytes) {
   if (reader.read_array<kRecordMagic.size()>() != kRecordMagic || bytes.size() < kDigestBytes) {
     return make_error(ErrorCode::kIo, "not a store record");
   }
-  if (const auto version = reader.read_integer<uint8_t>(); version != kStoreFormatVersion) {
+  const auto version = reader.read_integer<uint8_t>();
+  if (version == 0 || version > kStoreFormatVersion) {
     return make_error(ErrorCode::kIo,
-                      "store format version {} is not supported; this release reads version {}", version,
-                      kStoreFormatVersion);
+                      "store format version {} is not supported; this release reads versions 1 to {}",
+                      version, kStoreFormatVersion);
   }
-  Record record = read_body(reader);
-  const Digest checksum = reader.read_array<kDigestBytes>();
+  Record record = version == 1 ? read_version_1_body(reader) : read_body(reader);
+  const Digest checksum = read_digest(reader);
   if (!reader.is_complete() || checksum != compute_sha256(bytes.first(bytes.size() - kDigestBytes))) {
     return make_error(ErrorCode::kIo, "the record is corrupt");
   }
   return record;
+}
+
+std::string get_record_file_name(const Record& record) {
+  if (const auto* upload = std::get_if<UploadRecord>(&record))
+    return make_file_name(get_reference(upload->manifest), ".publication");
+  if (const auto* committed = std::get_if<CommittedRecord>(&record)) {
+    return make_file_name(committed->record.get_reference(),
+                          committed->record.get_manifest() != nullptr ? ".publication" : ".tombstone");
+  }
+  if (const auto* vote = std::get_if<Vote>(&record))
+    return make_file_name({vote->proposal.get_name()}, ".vote");
+  return std::holds_alternative<StoreId>(record) ? "identity" : "origins.membership";
 }
 
 }  // namespace rankcast

@@ -1,35 +1,47 @@
-// The small files of a store: its identity, its publications and its tombstones. See docs/store-format.md.
+// The small files of a store. See docs/store-format.md.
 #pragma once
 
-#include <variant>
-
-#include "content/certificate.hpp"
-#include "content/tombstone.hpp"
+#include "content/store_id.hpp"
+#include "content/vote.hpp"
 
 namespace rankcast {
 
-inline constexpr uint8_t kStoreFormatVersion = 1;
+inline constexpr uint8_t kStoreFormatVersion = 2;
 inline constexpr size_t kMaxRecordBytes = 4096;
 
-struct PublicationRecord {
+/// Content that a publisher has offered, and that no committed record names.
+struct UploadRecord {
   Manifest manifest;
+  bool operator==(const UploadRecord&) const = default;
+};
 
-  /// Present only if the content files were complete and synced first. Without it, the record is an upload.
-  std::optional<Certificate> certificate;
+struct CommittedRecord {
+  NameRecord record;
+  bool is_content_complete = false;  ///< The content files were complete and synced before this was written.
+  bool operator==(const CommittedRecord&) const = default;
+};
 
-  bool operator==(const PublicationRecord&) const = default;
+/// What an origin must remember about the set of voters.
+struct MembershipRecord {
+  uint16_t origin_count = 0;      ///< 0 if unknown.
+  uint16_t configured_count = 0;  ///< The last value of --origin-count, or 0.
+  uint64_t max_round = 0;         ///< At least the round of every ballot that the origin has promised.
+
+  /// Store::get_fingerprint(), if the store has every record and vote that the origin has acknowledged.
+  std::optional<Digest> fingerprint;
+  bool operator==(const MembershipRecord&) const = default;
 };
 
 /// The index of an alternative is its type byte on disk.
-using Record = std::variant<StoreId, PublicationRecord, Tombstone>;
+using Record = std::variant<StoreId, UploadRecord, CommittedRecord, Vote, MembershipRecord>;
 
 Bytes encode_record(const Record& record);
 
-/// Checks the version and the checksum, but no signature. Errors are kIo; the caller adds the path.
+/// Reads every format version. Checks the checksum, but no signature. Errors are kIo; the caller adds the
+/// path.
 Result<Record> parse_record(ByteSpan bytes);
 
-inline ContentReference get_reference(const Manifest& manifest) {
-  return {manifest.name, manifest.content_id};
-}
+/// A record replaces the one that has the same file name.
+std::string get_record_file_name(const Record& record);
 
 }  // namespace rankcast

@@ -4,15 +4,9 @@
 #include <set>
 
 #include "store/content_files.hpp"
-#include "store/record.hpp"
+#include "store/record_files.hpp"
 
 namespace rankcast {
-
-struct StoreRecords {
-  std::vector<PublicationRecord> publications;
-  std::vector<Tombstone> tombstones;
-  std::vector<Error> errors;  ///< One per record that cannot be read.
-};
 
 /// It has no mutable state. Calls that change the store must not run concurrently with each other.
 class Store {
@@ -24,16 +18,11 @@ class Store {
   [[nodiscard]] const StoreId& get_id() const { return id_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
-  [[nodiscard]] Result<StoreRecords> load_records() const;
+  [[nodiscard]] const RecordFiles& get_record_files() const { return record_files_; }
 
-  /// Atomically and durably creates the record, or replaces the one of the same type and reference.
-  [[nodiscard]] Result<> write_record(const Record& record) const;
+  /// Changes when the store is copied, or restored from a copy of its files.
+  [[nodiscard]] const Digest& get_fingerprint() const { return fingerprint_; }
 
-  /// Like write_record(), but it also works on a full disk.
-  [[nodiscard]] Result<> write_tombstone_record(const Tombstone& tombstone) const;
-
-  /// Removals are not synced: a file that a power loss restores is removed again, or purged.
-  [[nodiscard]] Result<> remove_publication_record(const Manifest& manifest) const;
   [[nodiscard]] Result<> remove_content(const ContentId& content_id) const;
 
   [[nodiscard]] Result<ContentFiles> open_content(const Manifest& manifest, OpenMode mode) const;
@@ -46,20 +35,19 @@ class Store {
 
  private:
   Store(FileSystem& file_system, std::filesystem::path directory)
-      : file_system_(&file_system), directory_(std::move(directory)) {}
+      : file_system_(&file_system),
+        directory_(std::move(directory)),
+        record_files_(file_system, directory_) {}
 
   [[nodiscard]] Result<> create_directory() const;
   Result<> acquire_lock();
-  Result<> load_identity(const StoreId& new_store_id);
-  void restore_reserve() const;
-  [[nodiscard]] Result<Record> read_record(const std::filesystem::path& path) const;
-  [[nodiscard]] Result<> write_synced_file(const std::filesystem::path& path, ByteSpan bytes) const;
-  [[nodiscard]] std::filesystem::path get_record_path(const Record& record) const;
 
   FileSystem* file_system_;
   std::filesystem::path directory_;
+  RecordFiles record_files_;
   std::shared_ptr<File> lock_file_;
   StoreId id_;
+  Digest fingerprint_{};
 };
 
 }  // namespace rankcast

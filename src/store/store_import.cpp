@@ -72,8 +72,7 @@ Manifest make_omitted_payload_manifest(const std::string& name, uint64_t timesta
 
 Result<std::vector<Manifest>> import_contents(std::span<const ImportRequest> requests,
                                               std::span<const ImportTarget> targets,
-                                              const PrivateKey& private_key, const NetworkKey& network_key,
-                                              PayloadMode payload_mode) {
+                                              const PrivateKey& private_key, PayloadMode payload_mode) {
   std::vector<Store> stores;
   for (const ImportTarget& target : targets) {
     Result<Store> store = Store::open(*target.file_system, target.store_directory,
@@ -88,13 +87,9 @@ Result<std::vector<Manifest>> import_contents(std::span<const ImportRequest> req
             ? import_payload(request, stores, private_key)
             : make_omitted_payload_manifest(request.name, request.timestamp, request.size_bytes, private_key);
     RANKCAST_RETURN_IF_ERROR(manifest);
-    Certificate certificate;
-    for (size_t index = 0; index < certificate.receipts.size(); ++index) {
-      const StoreId store_id = index < stores.size() ? stores[index].get_id() : StoreId{};
-      certificate.receipts[index] = make_receipt(*manifest, store_id, network_key);
-    }
-    const Record record = PublicationRecord{*manifest, certificate};
-    for (const Store& store : stores) RANKCAST_RETURN_IF_ERROR(store.write_record(record));
+    const CommittedRecord record{sign_name_record(1, *manifest, RecordStage::kCommitted, private_key), true};
+    for (const Store& store : stores)
+      RANKCAST_RETURN_IF_ERROR(store.get_record_files().write_record(record, SpareUse::kForbidden));
     manifests.push_back(*manifest);
   }
   return manifests;

@@ -25,11 +25,11 @@ struct ImportRequest {
   ContentReader read_content;  ///< Called twice per generation. Unused with PayloadMode::kOmitted.
 };
 
-/// Hashes and signs each content, and stores it durably with a certificate in every target. With a single
-/// target, the second receipt is that of a store that no longer exists. Returns one manifest per request.
+/// Hashes and signs each content, and stores it durably in every target, as the first record of its
+/// name. Returns one manifest per request.
 Result<std::vector<Manifest>> import_contents(std::span<const ImportRequest> requests,
                                               std::span<const ImportTarget> targets,
-                                              const PrivateKey& private_key, const NetworkKey& network_key,
+                                              const PrivateKey& private_key,
                                               PayloadMode payload_mode = PayloadMode::kIncluded);
 
 /// Returns the manifest that import_contents() and PublisherNode use with PayloadMode::kOmitted. Its hashes

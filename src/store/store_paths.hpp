@@ -15,6 +15,11 @@ inline std::filesystem::path get_record_directory(const std::filesystem::path& s
   return store_directory / "records";
 }
 
+/// Has a second copy of each file of the record directory.
+inline std::filesystem::path get_mirror_directory(const std::filesystem::path& store_directory) {
+  return store_directory / "mirror";
+}
+
 /// The file is a plain copy: byte i of the content is at offset i.
 inline std::filesystem::path get_payload_path(const std::filesystem::path& store_directory,
                                               const ContentId& content_id) {

@@ -1,6 +1,7 @@
 #include "testbed/disk/simulated_disk.hpp"
 
 #include <algorithm>
+#include <atomic>
 
 namespace rankcast::testbed {
 namespace {
@@ -45,6 +46,11 @@ SimulatedInode::Block& SimulatedInode::get_mutable_block(uint64_t block_index) {
   std::shared_ptr<Block>& block = current.blocks[block_index];
   if (block.use_count() != 1) block = block ? std::make_shared<Block>(*block) : std::make_shared<Block>();
   return *block;
+}
+
+uint64_t SimulatedInode::allocate_number() {
+  static std::atomic<uint64_t> inode_count = 0;
+  return ++inode_count;
 }
 
 void SimulatedInode::set_size(uint64_t size_bytes) {

@@ -33,6 +33,10 @@ struct SimulatedInode {
   /// Marks the written blocks as clean without making them durable.
   void fail_writeback();
 
+  /// Returns a number that no other inode has had. Only the equality of such numbers is deterministic.
+  static uint64_t allocate_number();
+
+  uint64_t number = allocate_number();
   bool is_directory = false;
   bool is_locked = false;
   size_t open_count = 0;

@@ -51,9 +51,8 @@ class SimulatedFile final : public File {
   }
 
   Result<FileStatus> get_status() override {
-    return FileStatus{.size_bytes = inode_->current.size_bytes,
-                      .is_regular_file = true,
-                      .file_id = {0, reinterpret_cast<uintptr_t>(inode_.get())}};
+    return FileStatus{
+        .size_bytes = inode_->current.size_bytes, .is_regular_file = true, .file_id = {0, inode_->number}};
   }
 
   Result<> sync_data() override {
@@ -134,7 +133,7 @@ Result<std::optional<FileStatus>> SimulatedFileSystem::get_status(const Path& pa
   return FileStatus{.size_bytes = inode->current.size_bytes,
                     .is_regular_file = !inode->is_directory,
                     .is_directory = inode->is_directory,
-                    .file_id = {0, reinterpret_cast<uintptr_t>(inode.get())}};
+                    .file_id = {0, inode->number}};
 }
 
 Result<std::vector<std::string>> SimulatedFileSystem::list_directory(const Path& path) {
@@ -200,10 +199,11 @@ void SimulatedFileSystem::set_fault_injector(DiskFaultInjector injector) {
   disk_->fault_injector = std::move(injector);
 }
 
-void SimulatedFileSystem::copy_from(const SimulatedFileSystem& source) {
+void SimulatedFileSystem::copy_from(const SimulatedFileSystem& source, CopyKind kind) {
   SimulatedDisk::Entries copies;
   for (const auto& [path, inode] : source.disk_->entries) {
     const auto& copy = copies[path] = std::make_shared<SimulatedInode>(*inode);
+    if (kind == CopyKind::kFiles) copy->number = SimulatedInode::allocate_number();
     copy->durable = copy->current;
   }
   disk_->durable_entries = std::move(copies);

@@ -33,6 +33,9 @@ enum class DiskLayer : uint8_t { kPageCache, kDevice };
 /// Runs before each operation. It may call the file system, for example cut_power().
 using DiskFaultInjector = std::function<DiskFault(DiskOperation, const std::filesystem::path&)>;
 
+/// A snapshot of the device also preserves inode numbers.
+enum class CopyKind : uint8_t { kFiles, kSnapshot };
+
 struct SimulatedDisk;
 
 /// Only the root directory exists at first, and relative paths start there. Files are sparse.
@@ -59,7 +62,7 @@ class SimulatedFileSystem final : public FileSystem {
   void set_fault_injector(DiskFaultInjector injector);
 
   /// Replaces all files with durable copies of the current files of `source`. The copies share memory.
-  void copy_from(const SimulatedFileSystem& source);
+  void copy_from(const SimulatedFileSystem& source, CopyKind kind = CopyKind::kFiles);
 
   /// Creates or replaces a durable file, and its parent directories.
   Result<> write_file(const std::filesystem::path& path, ByteSpan contents);

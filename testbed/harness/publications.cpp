@@ -108,8 +108,8 @@ void Publications::import_content(const ContentGroup& content) {
     requests.push_back({.name = object.name, .size_bytes = object.size_bytes, .read_content = read_content});
   }
   const RunKeys& keys = context_->get_keys();
-  const std::vector<Manifest> manifests = require_success(import_contents(
-      requests, targets, content.is_trusted ? keys.trusted_key : keys.untrusted_key, keys.network_key));
+  const std::vector<Manifest> manifests = require_success(
+      import_contents(requests, targets, content.is_trusted ? keys.trusted_key : keys.untrusted_key));
   for (size_t index = 0; index < manifests.size(); ++index)
     content_ids_[content.first_object_index + index] = manifests[index].content_id;
 }

@@ -16,13 +16,22 @@ TrustStore RoutingNetwork::make_trust_store() {
   return trust_store;
 }
 
-Publication RoutingNetwork::make_publication(const std::string& name, std::string_view content,
-                                             uint64_t timestamp, const PrivateKey& private_key) {
-  const auto manifest =
-      std::make_shared<const Manifest>(make_manifest(name, timestamp, as_byte_span(content), private_key));
-  return {.manifest = manifest,
-          .certificate = {{make_receipt(*manifest, StoreId{{1}}, kNetworkKey),
-                           make_receipt(*manifest, StoreId{{2}}, kNetworkKey)}}};
+RecordPointer RoutingNetwork::make_publication(const std::string& name, std::string_view content,
+                                               uint64_t sequence_number, const PrivateKey& private_key) {
+  return std::make_shared<const NameRecord>(
+      sign_name_record(sequence_number, make_manifest(name, 1, as_byte_span(content), private_key),
+                       RecordStage::kCommitted, private_key));
+}
+
+RecordPointer RoutingNetwork::make_withdrawal(const std::string& name, uint64_t sequence_number,
+                                              const PrivateKey& private_key) {
+  return std::make_shared<const NameRecord>(sign_name_record(
+      sequence_number, make_tombstone({name}, 1, private_key), RecordStage::kCommitted, private_key));
+}
+
+void RoutingNetwork::announce_record(HostId origin, const RecordPointer& record) {
+  get_agent(origin).add_local_record(
+      record, record->get_manifest() != nullptr ? HoldingState::kHeld : HoldingState::kAbsent);
 }
 
 FaceTableOptions RoutingNetwork::make_face_options(Role role) {
@@ -54,7 +63,10 @@ void RoutingNetwork::restart_node(HostId host) {
   state.node = std::make_unique<RoutingNode>(make_face_options(state.origin ? Role::kOrigin : Role::kRouter),
                                              make_trust_store());
   state.node->agent.set_peers(state.peers);
-  if (state.origin) state.node->agent.start_origin(*state.origin);
+  if (state.origin) {
+    state.node->agent.start_origin(*state.origin);
+    state.node->agent.set_voter_status({VoterState::kCurrent, false, state.origin->origin_count});
+  }
   start_node(host, *state.node);
 }
 

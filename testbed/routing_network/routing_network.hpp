@@ -20,12 +20,7 @@ class RoutingNode final : public Node, public RoutingDelegate {
   }
 
   void handle_routes_changed(TimePoint /*now*/) override { ++route_change_count; }
-  void handle_publication(TimePoint /*now*/, const Publication& /*publication*/) override {
-    ++publication_count;
-  }
-  void handle_tombstone(TimePoint /*now*/, const Tombstone& tombstone) override {
-    tombstones.push_back(tombstone);
-  }
+  void handle_record(TimePoint /*now*/, const RecordPointer& record) override { last_record = record; }
   void handle_content_revoked(TimePoint /*now*/, const ContentId& content_id) override {
     revoked_contents.push_back(content_id);
   }
@@ -36,8 +31,7 @@ class RoutingNode final : public Node, public RoutingDelegate {
   FaceTable faces;
   RoutingAgent agent;
   size_t route_change_count = 0;
-  size_t publication_count = 0;
-  std::vector<Tombstone> tombstones;
+  RecordPointer last_record;
   std::vector<ContentId> revoked_contents;
 };
 
@@ -50,12 +44,20 @@ class RoutingNetwork : public Network {
 
   /// Trusts kPublisherKey.
   static TrustStore make_trust_store();
-  static Publication make_publication(const std::string& name, std::string_view content,
-                                      uint64_t timestamp = 1, const PrivateKey& private_key = kPublisherKey);
+  static RecordPointer make_publication(const std::string& name, std::string_view content,
+                                        uint64_t sequence_number = 1,
+                                        const PrivateKey& private_key = kPublisherKey);
+  static RecordPointer make_withdrawal(const std::string& name, uint64_t sequence_number = 2,
+                                       const PrivateKey& private_key = kPublisherKey);
+
+  /// Adds `record` to the log of `origin`, which holds the content of a manifest.
+  void announce_record(HostId origin, const RecordPointer& record);
 
   FaceTableOptions make_face_options(Role role);
 
   HostId add_router();
+
+  /// The origin claims to have caught up.
   HostId add_origin(uint16_t origin_count = 0);
 
   /// Adds a link, and makes `upstream` a configured peer of `downstream`.

@@ -38,7 +38,7 @@ Result<> import_initial_contents(const SimulationContext& context, std::deque<Si
                          context.derive_seed(fmt::format("store {}", index))});
     }
     RANKCAST_RETURN_IF_ERROR(import_contents(requests, targets, context.get_signing_key(content.is_trusted),
-                                             context.network_key, context.network_options.payload_mode));
+                                             context.network_options.payload_mode));
   }
   return {};
 }

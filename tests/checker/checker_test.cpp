@@ -1,7 +1,7 @@
 // A fixed subset of the checker's seeds, and one planted bug per property.
 #include "testbed/checker/checker.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
 #include "testbed/checker/random_scenarios.hpp"
@@ -52,12 +52,13 @@ bool is_violation_found(Property property, const SimulationOptions& options) {
   return false;
 }
 
-/// Makes `operation` report success without effect on the paths that contain `path_part`.
-SimulationOptions skip_disk_operation(DiskOperation operation, const std::string& path_part) {
+/// Makes `operation` report success without effect on the paths that contain the regular expression
+/// `pattern`.
+SimulationOptions skip_disk_operation(DiskOperation operation, const std::string& pattern) {
   return {.configure_disk = [=](size_t, SimulatedFileSystem& disk) {
     disk.set_fault_injector([=](DiskOperation current_operation, const std::filesystem::path& path) {
       const bool is_skipped =
-          current_operation == operation && path.native().find(path_part) != std::string::npos;
+          current_operation == operation && testing::Value(path.native(), testing::ContainsRegex(pattern));
       return is_skipped ? DiskFault::kSkip : DiskFault::kNone;
     });
   }};
@@ -104,7 +105,7 @@ TEST(PlantedBugTest, DurabilityFailsIfOriginsDoNotSyncContent) {
 
 TEST(PlantedBugTest, DurabilityFailsIfOriginsDoNotSyncTheRecordDirectory) {
   EXPECT_TRUE(is_violation_found(Property::kDurability,
-                                 skip_disk_operation(DiskOperation::kSyncDirectory, "records")));
+                                 skip_disk_operation(DiskOperation::kSyncDirectory, "records|mirror")));
 }
 
 TEST(PlantedBugTest, FaultToleranceFailsIfTheClientTimesOutEarly) {

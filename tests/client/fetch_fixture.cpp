@@ -35,15 +35,15 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
                                 testbed::generate_object_bytes({}, offset, destination);
                               }};
   const ImportTarget target{&server.disk, "/store", {number}};
-  EXPECT_TRUE(
-      import_contents({&request, 1}, {&target, 1}, kPrivateKey, kNetworkKey, options.faces.payload_mode));
+  EXPECT_TRUE(import_contents({&request, 1}, {&target, 1}, kPrivateKey, options.faces.payload_mode));
 
   OriginOptions origin_options{.faces = {.role = Role::kOrigin,
                                          .node_id = NodeId{number},
                                          .network_key = kNetworkKey,
                                          .random_seed = {number},
                                          .payload_mode = options.faces.payload_mode},
-                               .store_directory = "/store"};
+                               .store_directory = "/store",
+                               .origin_count = 1};
   origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
   if (options.faces.payload_mode == PayloadMode::kIncluded) {
     origin_options.faces.wrap_source = [&server](std::shared_ptr<const SliceSource> source) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "content/certificate.hpp"
 #include "content/layout.hpp"
 #include "content/trust_store.hpp"
 
@@ -9,7 +8,6 @@ namespace {
 
 constexpr PrivateKey kPrivateKey{{1}};
 constexpr PrivateKey kOtherPrivateKey{{2}};
-constexpr NetworkKey kNetworkKey{{3}};
 
 Manifest make_test_manifest(const std::string& name, uint64_t timestamp = 10,
                             std::string_view content = "abc") {
@@ -66,22 +64,47 @@ TEST(TrustStore, EnforcesKeyAndPrefix) {
               testing::HasSubstr("only for /a"));
   EXPECT_EQ(trust_store.verify_manifest(make_manifest("/a/b", 1, {}, kOtherPrivateKey)).error().code,
             ErrorCode::kUntrusted);
-  EXPECT_TRUE(trust_store.verify_tombstone(make_tombstone({.name = "/a/b"}, 1, kPrivateKey)));
-  EXPECT_FALSE(trust_store.verify_tombstone(make_tombstone({.name = "/b"}, 1, kPrivateKey)));
+  for (const std::string name : {"/a/b", "/b"}) {
+    const NameRecord record =
+        sign_name_record(1, make_tombstone({name}, 1, kPrivateKey), RecordStage::kCommitted, kPrivateKey);
+    EXPECT_EQ(trust_store.verify_record(record, RecordStage::kCommitted).has_value(), name == "/a/b");
+  }
 }
 
-TEST(Certificate, RequiresTwoDistinctStoresAndTheSamePublication) {
-  const Manifest manifest = make_test_manifest("/a");
-  const Receipt first = make_receipt(manifest, StoreId{{1}}, kNetworkKey);
-  const Certificate certificate{{first, make_receipt(manifest, StoreId{{2}}, kNetworkKey)}};
-  EXPECT_TRUE(is_certificate_valid(certificate, manifest, kNetworkKey));
-  EXPECT_TRUE(is_certificate_valid(certificate, make_test_manifest("/a", 11), kNetworkKey));
-  EXPECT_FALSE(is_certificate_valid({{first, first}}, manifest, kNetworkKey));
-  EXPECT_FALSE(is_certificate_valid(certificate, make_test_manifest("/b"), kNetworkKey));
-  EXPECT_FALSE(is_certificate_valid(certificate, make_test_manifest("/a", 10, "abd"), kNetworkKey));
-  EXPECT_FALSE(is_certificate_valid(certificate, manifest, NetworkKey{}));
-  EXPECT_TRUE(
-      is_certificate_valid(reissue_certificate(certificate, manifest, NetworkKey{}), manifest, NetworkKey{}));
+TEST(NameRecord, EveryAlteredEncodingAndTheOtherStageAreRefused) {
+  const NameRecord record =
+      sign_name_record(5, make_test_manifest("/a"), RecordStage::kCommitted, kOtherPrivateKey);
+  EXPECT_TRUE(has_valid_signatures(record, RecordStage::kCommitted));
+  EXPECT_FALSE(has_valid_signatures(record, RecordStage::kProposed));
+  Bytes encoding;
+  ByteWriter writer(encoding);
+  write_name_record(writer, record);
+  for (size_t index = 0; index < encoding.size(); ++index) {
+    Bytes altered = encoding;
+    altered[index] ^= 2;
+    ByteReader reader(altered);
+    EXPECT_FALSE(has_valid_signatures(read_name_record(reader), RecordStage::kCommitted) &&
+                 reader.is_complete())
+        << index;
+  }
+}
+
+TEST(RecordSet, ResultDoesNotDependOnTheOrderOfAdditions) {
+  const Manifest pinned = make_test_manifest("/a", 12, "pinned");
+  const Manifest survivor = make_test_manifest("/a", 11, "survivor");
+  const std::array<NameChange, 5> changes = {make_test_manifest("/a", 5),
+                                             make_tombstone({"/a"}, 10, kPrivateKey), survivor, pinned,
+                                             make_tombstone(get_reference(pinned), 13, kPrivateKey)};
+  std::array<size_t, changes.size()> order = {0, 1, 2, 3, 4};
+  do {
+    RecordSet records;
+    for (const size_t index : order)
+      records.add_record(std::make_shared<NameRecord>(NameRecord{0, changes[index]}));
+    EXPECT_THAT(records.list_manifests(), testing::ElementsAre(testing::Pointee(survivor)));
+    records.add_record(std::make_shared<NameRecord>(NameRecord{1, changes[0]}));
+    EXPECT_THAT(records.get_records(), testing::SizeIs(1));
+    EXPECT_EQ(records.find_manifest({"/a"})->timestamp, 5);
+  } while (std::ranges::next_permutation(order).found);
 }
 
 TEST(Tombstone, RevokesOnlyMatchingManifestsUpToItsTimestamp) {

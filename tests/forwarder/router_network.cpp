@@ -67,10 +67,12 @@ testbed::HostId RouterNetworkTest::add_origin(size_t generation_count, const std
                                 testbed::generate_object_bytes({}, offset, destination);
                               }};
   const ImportTarget target{&disk, "/store", random_.generate_digest()};
-  manifest = import_contents({&request, 1}, {&target, 1}, private_key_, network_key_).value().front();
+  manifest = import_contents({&request, 1}, {&target, 1}, private_key_).value().front();
   const testbed::HostId host = network.add_host();
-  const OriginOptions options{
-      .faces = make_face_options(Role::kOrigin), .trust_store = *trust_store_, .store_directory = "/store"};
+  const OriginOptions options{.faces = make_face_options(Role::kOrigin),
+                              .trust_store = *trust_store_,
+                              .store_directory = "/store",
+                              .origin_count = 1};
   network.start_node(
       host, *origins_.emplace_back(OriginNode::open(options, disk, network.get_executor(host)).value()));
   return host;

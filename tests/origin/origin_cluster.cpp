@@ -7,7 +7,6 @@
 
 #include "client/fetch_node.hpp"
 #include "coding/generation.hpp"
-#include "forwarder/router.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -15,6 +14,11 @@ namespace {
 constexpr Duration kOperationTimeout = 10s;
 
 }  // namespace
+
+uint64_t get_environment_integer(const char* variable_name, uint64_t default_value) {
+  const char* text = std::getenv(variable_name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
 
 Bytes make_content(size_t size_bytes, uint64_t seed) {
   Bytes content(size_bytes);
@@ -80,6 +84,12 @@ void OriginCluster::restart_origin(size_t index) {
   origin.options.faces = make_face_options(Role::kOrigin);
   origin.node = OriginNode::open(origin.options, origin.disk, network_.get_executor(origin.host)).value();
   network_.start_node(origin.host, *origin.node);
+}
+
+void OriginCluster::wipe_origin(size_t index) {
+  stop_origin(index);
+  get_origin(index).disk = {};
+  restart_origin(index);
 }
 
 void OriginCluster::isolate_origins() {
@@ -161,14 +171,20 @@ Result<PurgeReport> OriginCluster::purge_uploads(size_t index, const PurgeReques
   return run_removal(request, {index});
 }
 
-Result<Bytes> OriginCluster::fetch_content(const OriginIndexes& indexes, const std::string& name) {
-  const TrustStore trust_store = get_origin(indexes.front()).options.trust_store;
-  const HostId router_host = add_host(indexes);
-  const auto router = Router::create({.faces = make_face_options(Role::kRouter)}, trust_store).value();
+std::unique_ptr<Router> OriginCluster::start_router(HostId host, const OriginIndexes& indexes,
+                                                    const TrustStore& trust_store) {
+  auto router = Router::create({.faces = make_face_options(Role::kRouter)}, trust_store).value();
   std::vector<SocketAddress> peers;
   std::ranges::transform(get_endpoints(indexes), std::back_inserter(peers), &OriginEndpoint::address);
   router->set_peers(peers);
-  network_.start_node(router_host, router->get_worker(0));
+  network_.start_node(host, router->get_worker(0));
+  return router;
+}
+
+Result<Bytes> OriginCluster::fetch_content(const OriginIndexes& indexes, const std::string& name) {
+  const TrustStore trust_store = get_origin(indexes.front()).options.trust_store;
+  const HostId router_host = add_host(indexes);
+  const auto router = start_router(router_host, indexes, trust_store);
 
   Bytes content;
   CallbackOutput output([&](GenerationIndex index, const Generation& generation) {

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/random.hpp"
+#include "forwarder/router.hpp"
 #include "origin/origin_node.hpp"
 #include "publisher/publisher_node.hpp"
 #include "publisher/removal_node.hpp"
@@ -20,6 +21,7 @@ inline constexpr const char* kStoreDirectory = "/var/store";
 inline constexpr PrivateKey kTestPrivateKey{{1}};
 inline constexpr NetworkKey kTestNetworkKey{{2}};
 
+uint64_t get_environment_integer(const char* variable_name, uint64_t default_value);
 Bytes make_content(size_t size_bytes, uint64_t seed = 1);
 TrustStore make_trust_store(const PrivateKey& private_key = kTestPrivateKey);
 
@@ -59,6 +61,9 @@ class OriginCluster {
   void restart_origin(size_t index);
   void stop_origin(size_t index);
 
+  /// Restarts the origin with an empty disk.
+  void wipe_origin(size_t index);
+
   /// Restarts all origins without peers.
   void isolate_origins();
   TestOrigin& get_origin(size_t index) { return origins_.at(index); }
@@ -78,6 +83,11 @@ class OriginCluster {
   Result<> unpublish_name(const ContentReference& reference, const OriginIndexes& indexes,
                           const PrivateKey& private_key = kTestPrivateKey);
   Result<PurgeReport> purge_uploads(size_t index, const PurgeRequest& request = {});
+
+  /// Starts a router whose peers are the given origins. The caller stops `host` before it destroys the
+  /// result.
+  std::unique_ptr<Router> start_router(HostId host, const OriginIndexes& indexes,
+                                       const TrustStore& trust_store);
 
   /// Fetches through a new router whose only neighbors are the given origins.
   Result<Bytes> fetch_content(const OriginIndexes& indexes, const std::string& name = kTestName);

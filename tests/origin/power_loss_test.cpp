@@ -144,7 +144,7 @@ TEST(PowerLossTest, AtTheAcknowledgement) {
   EXPECT_TRUE(check_durability(cluster, content));
 }
 
-/// The parameter is the end of the path whose fsync one origin omits.
+/// The parameter is a regular expression for the end of the paths whose fsync one origin omits.
 class OmittedSyncTest : public testing::TestWithParam<std::string> {};
 
 TEST_P(OmittedSyncTest, FailsTheDurabilityCheck) {
@@ -153,7 +153,9 @@ TEST_P(OmittedSyncTest, FailsTheDurabilityCheck) {
   SimulatedFileSystem& disk = cluster.get_origin(1).disk = {};
   disk.set_fault_injector([](DiskOperation operation, const Path& path) {
     const bool is_sync = operation == DiskOperation::kSyncData || operation == DiskOperation::kSyncDirectory;
-    return is_sync && path.string().ends_with(GetParam()) ? DiskFault::kSkip : DiskFault::kNone;
+    return is_sync && testing::Value(path.string(), testing::ContainsRegex(GetParam() + "$"))
+               ? DiskFault::kSkip
+               : DiskFault::kNone;
   });
   cluster.restart_origin(1);
   const Bytes content = make_content(kContentBytes);
@@ -162,8 +164,8 @@ TEST_P(OmittedSyncTest, FailsTheDurabilityCheck) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EverySync, OmittedSyncTest,
-                         testing::Values(".data", ".hashes", "/content", "/records/record.tmp", "/records",
-                                         "/var/store", "/var"));
+                         testing::Values(".data", ".hashes", "/content", "/(records|mirror)/record.tmp",
+                                         "/(records|mirror)", "/var/store", "/var"));
 
 }  // namespace
 }  // namespace rankcast::testbed

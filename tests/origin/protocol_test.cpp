@@ -32,6 +32,15 @@ class ScriptedNeighbor final : public FaceListener, public InterestHandler, publ
     return std::nullopt;
   }
 
+  /// Returns the outcome of `request` on the origin.
+  VoteOutcome request_vote(const VoteRequest& request) {
+    const CatalogQuery query{
+        .origin_id = faces.find_face(face_id)->remote_node_id, .key = kTestName, .vote_request = request};
+    faces.send_message(face_id, MessageChannel::kRouting, encode_routing_message(query));
+    cluster_->get_network().run_for(1s);
+    return std::exchange(vote_result_, {}).value().outcome;
+  }
+
   void request_generations(const ContentId& content_id, GenerationIndex begin, GenerationIndex end) {
     for (GenerationIndex index = begin; index < end; ++index) {
       faces.send_interest(face_id, {.key = {content_id, index}, .counts = get_full_ranks(kGenerationBytes)},
@@ -42,6 +51,10 @@ class ScriptedNeighbor final : public FaceListener, public InterestHandler, publ
   void handle_message(TimePoint /*now*/, FaceId /*face_id*/, MessageChannel channel,
                       ByteSpan message) override {
     if (channel == MessageChannel::kPublish) replies_.push_back(parse_publish_message(message).value());
+    if (channel != MessageChannel::kRouting) return;
+    const RoutingMessage parsed = parse_routing_message(message).value();
+    if (const auto* catalog_answer = std::get_if<CatalogAnswer>(&parsed))
+      vote_result_ = catalog_answer->vote_result;
   }
   void handle_interest(TimePoint /*now*/, FaceId /*face_id*/, RequestId request_id,
                        const Interest& /*interest*/) override {
@@ -69,20 +82,18 @@ class ScriptedNeighbor final : public FaceListener, public InterestHandler, publ
  private:
   OriginCluster* cluster_;
   std::vector<PublishMessage> replies_;
+  std::optional<VoteResult> vote_result_;
 };
 
 TEST(PublishProtocolTest, EveryMessageRoundTripsAndEveryTruncationIsRefused) {
   const Manifest manifest = make_manifest(kTestName, 5, Bytes(9), kTestPrivateKey);
-  const Receipt receipt = make_receipt(manifest, {{1}}, kTestNetworkKey);
   const std::array<PublishMessage, std::variant_size_v<PublishMessage>> messages = {
       PublishOffer{manifest},
       PublishDeferral{"reason"},
       UploadProgress{{{1}}, 1 << 30, 7},
-      receipt,
-      Certificate{{receipt, receipt}},
+      UploadReceipt{},
       StoreConfirmation{{{2}}},
       PublishRejection{ErrorCode::kIo, "reason"},
-      make_tombstone({kTestName, manifest.content_id}, 6, kTestPrivateKey),
       PurgeRequest{"/a", true},
       PurgeReport{3, 400, {{"/a/b", manifest.content_id, 200}}}};
   for (const PublishMessage& message : messages) {
@@ -108,24 +119,42 @@ TEST(PublishProtocolTest, ManifestWhoseHashContradictsItsTreeGetsNoReceipt) {
   EXPECT_EQ(cluster.get_metric(0, "rankcast_store_uncertified_uploads"), 0);
 }
 
-TEST(PublishProtocolTest, ReceiptedContentIsNotServedWithoutAValidCertificate) {
+TEST(PublishProtocolTest, ReceiptedContentIsNotServedWithoutACommittedRecord) {
   OriginCluster cluster(2);
   ScriptedNeighbor publisher(cluster, Role::kPublisher);
   const Manifest manifest = make_manifest(kTestName, 1, publisher.answer, kTestPrivateKey);
-  const Certificate foreign_certificate{
-      {make_receipt(manifest, {{1}}, kTestNetworkKey), make_receipt(manifest, {{2}}, kTestNetworkKey)}};
-  EXPECT_TRUE(publisher.exchange_messages<PublishRejection>(foreign_certificate));
-
-  const Receipt receipt = publisher.exchange_messages<Receipt>(PublishOffer{manifest}).value();
-  for (const Receipt& second : {receipt, make_receipt(manifest, {{1}}, NetworkKey{{9}})}) {
-    ASSERT_TRUE(publisher.exchange_messages<Receipt>(PublishOffer{manifest}));
-    EXPECT_EQ(publisher.exchange_messages<PublishRejection>(Certificate{{receipt, second}}).value().code,
-              ErrorCode::kUntrusted);
+  ASSERT_TRUE(publisher.exchange_messages<UploadReceipt>(PublishOffer{manifest}));
+  const NameRecord proposal = sign_name_record(1, manifest, RecordStage::kProposed, kTestPrivateKey);
+  EXPECT_EQ(publisher.request_vote(AcceptRequest{{{.round = 2}, proposal}}), VoteOutcome::kGranted);
+  for (const NameRecord& record : {proposal, NameRecord{.change = manifest},
+                                   sign_name_record(1, manifest, RecordStage::kCommitted, PrivateKey{{9}})}) {
+    EXPECT_EQ(publisher.request_vote(CommitRequest{record}), VoteOutcome::kUntrusted);
   }
   ScriptedNeighbor client(cluster, Role::kClient);
   client.request_generations(manifest.content_id, 0, 1);
   cluster.get_network().run_for(1s);
   EXPECT_THAT(client.nack_reasons, testing::ElementsAre(NackReason::kNoRoute));
+}
+
+TEST(PublishProtocolTest, PromiseSurvivesPowerLossAndAWipe) {
+  OriginCluster cluster(2);
+  const auto request_promise = [&](uint64_t round) {
+    cluster.get_network().run_for(1s);
+    ScriptedNeighbor publisher(cluster, Role::kPublisher);
+    const VoteOutcome outcome =
+        publisher.request_vote(PrepareRequest{{round}, derive_public_key(kTestPrivateKey)});
+    cluster.get_network().stop_node(publisher.host);
+    return outcome;
+  };
+  ASSERT_EQ(request_promise(5000), VoteOutcome::kGranted);
+  EXPECT_EQ(request_promise(4999), VoteOutcome::kOutdated);
+  for (const size_t index : {0, 1}) {
+    cluster.get_origin(index).disk.cut_power();
+    cluster.restart_origin(index);
+  }
+  EXPECT_EQ(request_promise(4999), VoteOutcome::kOutdated);
+  cluster.wipe_origin(0);
+  EXPECT_EQ(request_promise(4999), VoteOutcome::kOutdated);
 }
 
 class ServingTest : public testing::Test {

@@ -84,6 +84,7 @@ TEST(PublishTest, CopiedStoreCountsOnceUntilItsIdentityIsDeleted) {
 
 TEST(PublishTest, UntrustedKeysStoreNothing) {
   OriginCluster cluster(2);
+  cluster.get_network().run_for(1s);
   const uint64_t used_bytes = cluster.get_origin(0).disk.get_used_bytes();
   TestPublisher& wrong_signer = cluster.add_publisher(kContent, {0, 1});
   wrong_signer.options.private_key = {{9}};
@@ -133,17 +134,25 @@ TEST(PublishTest, PausedPublisherContinuesUnlessItsNameWasTaken) {
   }
 }
 
-TEST(PublishTest, FailureAfterTheCertificateSaysSoAndTakesEffect) {
+TEST(PublishTest, FailureDuringTheCommitSaysSoAndTakesEffect) {
   OriginCluster cluster(2);
+  const Manifest manifest = make_manifest(kTestName, 1, kContent, kTestPrivateKey);
   TestPublisher& publisher = cluster.start_publisher(cluster.add_publisher(kContent, {0, 1}));
   ASSERT_TRUE(
-      cluster.wait_until([&] { return publisher.node->get_progress().phase == PublishPhase::kCertified; }));
-  cluster.stop_origin(1);
-  cluster.get_origin(1).disk.cut_power();
+      cluster.wait_until([&] { return publisher.node->get_progress().phase == PublishPhase::kVoting; }));
+  SimulatedFileSystem& disk = cluster.get_origin(1).disk;
+  disk.set_fault_injector([](DiskOperation operation, const std::filesystem::path& path) {
+    return operation == DiskOperation::kRename && path.extension() == ".publication" ? DiskFault::kIoError
+                                                                                     : DiskFault::kNone;
+  });
   EXPECT_THAT(cluster.finish_publish(publisher), has_error(ErrorCode::kUnavailable, "may still take effect"));
+  disk.set_fault_injector({});
+  disk.cut_power();
+  cluster.stop_origin(0);
   cluster.restart_origin(1);
   EXPECT_EQ(cluster.purge_uploads(1).value().upload_count, 0);
-  EXPECT_TRUE(cluster.wait_until_held(1, make_manifest(kTestName, 1, kContent, kTestPrivateKey)));
+  cluster.restart_origin(0);
+  EXPECT_TRUE(cluster.wait_until_held(1, manifest));
   EXPECT_TRUE(cluster.serves_content({1}, kContent));
 }
 
@@ -176,6 +185,7 @@ TEST(PublishTest, SourceThatGrowsDuringHashingFails) {
 TEST(PublishTest, FullDiskFailsFreesItsSpaceAndPermitsARerun) {
   OriginCluster cluster(2);
   SimulatedFileSystem& disk = cluster.get_origin(1).disk;
+  cluster.get_network().run_for(1s);
   const uint64_t used_bytes = disk.get_used_bytes();
   disk.set_capacity(used_bytes + (kContent.size() / 2));
   EXPECT_THAT(cluster.publish_content(kContent, {0, 1}), has_error(ErrorCode::kUnavailable, "No space left"));
@@ -248,18 +258,14 @@ TEST(ConflictTest, RacingPublishersOfTheSameBytesAllSucceed) {
   EXPECT_TRUE(cluster.serves_content({0}, kContent, "/other"));
 }
 
-TEST(ConflictTest, PartitionedPublishesStayFetchableByContentIdUntilOneIsUnpublished) {
+TEST(ConflictTest, HalfOfTheOriginsCannotPublish) {
   OriginCluster cluster(4);
   cluster.isolate_origins();
-  const Manifest first = cluster.publish_content(kContent, {0, 1}).value();
-  const Manifest second = cluster.publish_content(kOtherContent, {2, 3}).value();
-  cluster.get_origin(2).node->set_peers({cluster.get_endpoints({0}).front().address});
-  ASSERT_TRUE(cluster.wait_until_held(0, second));
-  EXPECT_TRUE(
-      cluster.serves_content({0}, kContent, to_string(ContentReference{kTestName, first.content_id})));
-  EXPECT_TRUE(
-      cluster.serves_content({0}, kOtherContent, to_string(ContentReference{kTestName, second.content_id})));
-  ASSERT_THAT(cluster.unpublish_name({kTestName, first.content_id}, {0, 1}), is_success());
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 1}),
+              has_error(ErrorCode::kUnavailable, "majority of 3 of the 4"));
+  ASSERT_THAT(cluster.publish_content(kOtherContent, {1, 2, 3}), is_success());
+  EXPECT_THAT(cluster.publish_content(kContent, {0, 1, 2}),
+              has_error(ErrorCode::kConflict, "different content"));
   EXPECT_TRUE(cluster.serves_content({0, 1, 2, 3}, kOtherContent));
 }
 

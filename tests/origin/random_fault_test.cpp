@@ -119,8 +119,7 @@ class RandomHistory {
 };
 
 TEST(RandomFaultTest, EveryOriginConvergesToTheConfirmedOperations) {
-  const char* seed_count_text = std::getenv("RANKCAST_SEED_COUNT");
-  const uint64_t seed_count = seed_count_text == nullptr ? 60 : std::stoull(seed_count_text);
+  const uint64_t seed_count = get_environment_integer("RANKCAST_SEED_COUNT", 60);
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomHistory(seed).run_and_check();

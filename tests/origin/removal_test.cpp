@@ -1,4 +1,5 @@
 // Unpublish and purge.
+#include "store/record.hpp"
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
@@ -84,10 +85,43 @@ TEST_F(RemovalTest, ManifestFromAClockThatIsAheadCanBeUnpublishedAndReplaced) {
   EXPECT_TRUE(cluster.serves_content({0}, Bytes(5), "/future"));
 }
 
-TEST_F(RemovalTest, UnpublishWithOneReachableOriginIsNotConfirmed) {
-  cluster.stop_origin(1);
-  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}),
-              has_error(ErrorCode::kUnavailable, "may still take effect"));
+TEST_F(RemovalTest, UnpublishWithoutAMajorityChangesNothing) {
+  for (const size_t index : {1, 2}) cluster.stop_origin(index);
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}),
+              has_error(ErrorCode::kUnavailable, "majority of 2 of the 3"));
+  EXPECT_TRUE(cluster.serves_content({0}, content));
+}
+
+TEST_F(RemovalTest, UnpublishStaysInEffectWhenItsKeyLeavesTheTrustStore) {
+  constexpr PrivateKey kOtherKey{{7}};
+  cluster.stop_origin(2);
+  TrustStore trust_store = make_trust_store();
+  trust_store.add_key(derive_public_key(kOtherKey));
+  for (const size_t index : {0, 1}) cluster.get_origin(index).node->set_trust_store(trust_store);
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0}, kOtherKey), is_success());
+  for (const size_t index : {0, 1, 2}) cluster.restart_origin(index);
+  EXPECT_THAT(cluster.fetch_content({2}), has_error(ErrorCode::kNotFound, "unpublished"));
+  EXPECT_EQ(cluster.purge_uploads(2).value().size_bytes, content.size());
+  EXPECT_THAT(cluster.publish_content(Bytes(5), {1, 2}), is_success());
+}
+
+TEST_F(RemovalTest, AnyNumberOfUnpublishesThatFreeNothingWorkOnADiskThatStaysFull) {
+  constexpr int kNameCount = 80;
+  for (int index = 0; index < kNameCount; ++index)
+    ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1, 2}, fmt::format("/alias/{}", index)), is_success());
+  for (const size_t index : {0, 1, 2}) {
+    SimulatedFileSystem& disk = cluster.get_origin(index).disk;
+    disk.set_capacity(disk.get_used_bytes());
+    cluster.restart_origin(index);
+  }
+  for (int index = 0; index < kNameCount; ++index) {
+    for (const size_t origin_index : {0, 1, 2})
+      cluster.get_origin(origin_index)
+          .disk.set_capacity(cluster.get_origin(origin_index).disk.get_used_bytes());
+    ASSERT_THAT(cluster.unpublish_name({fmt::format("/alias/{}", index)}, {0}), is_success());
+    // A name for stored content needs only records, which must not use up the space for unpublishes.
+    if (index < 20) std::ignore = cluster.publish_content(content, {0, 1}, fmt::format("/new/{}", index));
+  }
 }
 
 TEST_F(RemovalTest, PurgeRemovesOnlyAbandonedUploadsUnderItsPrefix) {
@@ -114,10 +148,10 @@ TEST_F(RemovalTest, PurgeRemovesFilesWithoutARecordUnlessARecordIsUnreadable) {
   ASSERT_TRUE(cluster.get_origin(0).disk.write_file(get_payload_path(kStoreDirectory, {}), Bytes(9)));
   EXPECT_EQ(cluster.purge_uploads(0).value().size_bytes, 9);
 
-  const auto directory = get_record_directory(kStoreDirectory);
-  cluster.corrupt_file(0, directory / cluster.get_origin(0).disk.list_directory(directory)->front(), 50);
+  for (const auto& directory : {get_record_directory(kStoreDirectory), get_mirror_directory(kStoreDirectory)})
+    cluster.corrupt_file(0, directory / get_record_file_name(UploadRecord{manifest}), 50);
   cluster.isolate_origins();
-  EXPECT_EQ(cluster.purge_uploads(0).value().upload_count, 0);
+  EXPECT_THAT(cluster.purge_uploads(0), has_error(ErrorCode::kUnavailable, "has not caught up"));
   EXPECT_TRUE(has_payload(0));
 }
 

@@ -1,4 +1,5 @@
 // Replication, and the detection and repair of damage.
+#include "store/record.hpp"
 #include "store/store_import.hpp"
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
@@ -18,6 +19,10 @@ class ReplicationTest : public testing::Test {
   Bytes content = make_content(6 * kGenerationBytes);
   Manifest manifest = cluster.publish_content(content, {0, 1}).value();
   std::filesystem::path payload_path = get_payload_path(kStoreDirectory, manifest.content_id);
+  std::string record_file_name = get_record_file_name(UploadRecord{manifest});
+  std::array<std::filesystem::path, 2> record_paths = {
+      get_record_directory(kStoreDirectory) / record_file_name,
+      get_mirror_directory(kStoreDirectory) / record_file_name};
 };
 
 TEST_F(ReplicationTest, EmptyDiskCatchesUpDurably) {
@@ -54,7 +59,7 @@ TEST_F(ReplicationTest, CopiesALargeCatalog) {
   }
   cluster.stop_origin(0);
   const ImportTarget target{&cluster.get_origin(0).disk, kStoreDirectory};
-  const auto manifests = import_contents(requests, {&target, 1}, kTestPrivateKey, kTestNetworkKey).value();
+  const auto manifests = import_contents(requests, {&target, 1}, kTestPrivateKey).value();
   cluster.restart_origin(0);
   for (const Manifest& imported : manifests) {
     if (cluster.get_origin(1).node->holds_content(imported.content_id)) continue;
@@ -132,20 +137,36 @@ TEST_F(ReplicationTest, DeletedPayloadFileIsRestored) {
   EXPECT_TRUE(wait_until_repaired(0));
 }
 
-TEST_F(ReplicationTest, DamagedRecordIsRestoredWithoutFetchingData) {
-  const auto directory = get_record_directory(kStoreDirectory);
-  cluster.corrupt_file(0, directory / cluster.get_origin(0).disk.list_directory(directory)->front(), 50);
+TEST_F(ReplicationTest, RecordWithTwoDamagedCopiesIsRestoredWithoutFetchingData) {
+  for (const auto& path : record_paths) cluster.corrupt_file(0, path, 50);
   cluster.restart_origin(0);
   EXPECT_EQ(cluster.get_metric(0, "rankcast_store_unreadable_records"), 1);
   EXPECT_TRUE(cluster.wait_until_held(0, manifest));
   EXPECT_EQ(cluster.get_metric(1, "rankcast_origin_requests_total", "disk_read"), 0);
+  EXPECT_EQ(cluster.get_metric(0, "rankcast_store_unreadable_records"), 0);
 }
 
-TEST_F(ReplicationTest, ScrubRewritesADamagedRecordWithoutAPeer) {
+TEST_F(ReplicationTest, RecordWithTwoDamagedCopiesIsRestoredFromARouter) {
+  const HostId router_host = cluster.add_host({0});
+  const auto router = cluster.start_router(router_host, {0}, make_trust_store());
+  cluster.get_network().run_for(1s);
   cluster.stop_origin(1);
-  const auto directory = get_record_directory(kStoreDirectory);
-  cluster.corrupt_file(0, directory / cluster.get_origin(0).disk.list_directory(directory)->front(), 50);
+  for (const auto& path : record_paths) cluster.corrupt_file(0, path, 50);
+  cluster.restart_origin(0);
+  EXPECT_TRUE(cluster.serves_content({0}, content));
+  cluster.get_network().stop_node(router_host);
+}
+
+TEST_F(ReplicationTest, RestartAndScrubRewriteADamagedCopyOfARecordWithoutAPeer) {
+  cluster.stop_origin(1);
+  for (const auto& path : record_paths) {
+    cluster.corrupt_file(0, path, 50);
+    cluster.restart_origin(0);
+    EXPECT_TRUE(cluster.serves_content({0}, content));
+  }
+  for (const auto& path : record_paths) cluster.get_origin(0).disk.flip_bit(path, 50, DiskLayer::kDevice);
   cluster.get_network().run_for(11min);
+  cluster.get_origin(0).disk.cut_power();
   cluster.restart_origin(0);
   EXPECT_TRUE(cluster.serves_content({0}, content));
 }

@@ -4,6 +4,7 @@
 
 #include "routing/directory_messages.hpp"
 #include "routing/directory_service.hpp"
+#include "routing/name_lister.hpp"
 #include "testbed/routing_network/routing_network.hpp"
 
 namespace rankcast::testbed {
@@ -12,24 +13,26 @@ namespace {
 using testing::HasSubstr;
 
 struct ResolverNode final : Node {
-  ResolverNode(FaceTableOptions options, TrustStore trust_store)
-      : faces(std::move(options)), resolver(faces, std::move(trust_store)) {}
+  ResolverNode(FaceTableOptions options, const TrustStore& trust_store)
+      : faces(std::move(options)), resolver(faces, trust_store), lister(faces, trust_store) {}
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     faces.handle_datagram(now, path, datagram);
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override {
-    return std::min({resolver.poll(now), faces.poll(now, sink)});
+    return std::min({resolver.poll(now), lister.poll(now), faces.poll(now, sink)});
   }
 
   FaceTable faces;
   Resolver resolver;
+  NameLister lister;
 };
 
 /// Answers every request with `reply`.
 struct MockServer {
   explicit MockServer(FaceTableOptions options)
       : faces(std::move(options)), service(faces, [this](TimePoint, FaceId face_id, const Bytes& request) {
+          if (request.empty()) return;
           reply.request_id = parse_directory_request(request)->request_id;
           service.send_reply(face_id, encode_directory_reply(reply));
           ++request_count;
@@ -52,8 +55,8 @@ struct ResolverTest : testing::Test, RoutingNetwork {
     run_for(1s);
   }
 
-  void publish_content(const Publication& new_publication) {
-    for (const HostId origin : origins) get_agent(origin).add_local_publication(new_publication);
+  void publish_content(const RecordPointer& new_publication) {
+    for (const HostId origin : origins) announce_record(origin, new_publication);
   }
 
   FaceId open_path(HostId server, Duration rtt = 20ms) {
@@ -62,37 +65,41 @@ struct ResolverTest : testing::Test, RoutingNetwork {
   }
 
   Result<std::shared_ptr<const Manifest>> resolve_name(const std::string& text) {
-    std::optional<Result<std::shared_ptr<const Manifest>>> result;
+    last_result.reset();
     client.resolver.resolve_name(parse_content_reference(text).value(),
-                                 [&](TimePoint, auto value) { result = std::move(value); });
-    if (run_until([&] { return result.has_value(); }, 30s)) return *result;
-    client.resolver.cancel_operation();
+                                 [this](TimePoint, auto value) { last_result = std::move(value); });
+    if (run_until([&] { return last_result.has_value(); }, 30s)) return *last_result;
     return make_error(client.resolver.get_timeout_error_code(), "timeout");
   }
 
   std::vector<PublicationInfo> list_names(const std::string& name_prefix) {
     std::optional<std::vector<PublicationInfo>> rows;
-    client.resolver.list_names(name_prefix, [&](TimePoint, const auto& result) { rows = result.value(); });
+    client.lister.list_names(name_prefix, [&](TimePoint, const auto& result) { rows = result.value(); });
     run_until([&] { return rows.has_value(); }, 30s);
     return rows.value();
   }
 
   /// Returns replies that have an untrusted key, an altered manifest, and the manifest of another name.
   [[nodiscard]] std::vector<DirectoryReply> make_refused_replies() const {
-    Manifest altered = *publication.manifest;
-    altered.tree_root[0] ^= 1;
-    return {{.rows = {{.manifest = *make_publication("/game/patch", "other", 1, PrivateKey{{9}}).manifest}}},
-            {.rows = {{.manifest = altered}}},
-            {.rows = {{.manifest = *make_publication("/game/old", "old").manifest}}}};
+    NameRecord altered = *publication;
+    std::get<Manifest>(altered.change).tree_root[0] ^= 1;
+    return {{.rows = {{*make_publication("/game/patch", "other", 9, PrivateKey{{9}})}}},
+            {.rows = {{altered}}},
+            {.rows = {{*make_publication("/game/old", "old", 9)}}}};
   }
 
-  Publication publication = make_publication("/game/patch", "content");
+  bool wait_until_confirmed() {
+    return run_until([&] { return client.resolver.is_record_confirmed(); }, 10s);
+  }
+
+  RecordPointer publication = make_publication("/game/patch", "content");
   std::array<HostId, 2> origins{add_origin(2), add_origin(2)};
   HostId core = add_router();
   HostId edge = add_router();
   HostId client_host = add_host();
   HostId mock_host = add_host();
   ResolverNode client{make_face_options(Role::kClient), make_trust_store()};
+  std::optional<Result<std::shared_ptr<const Manifest>>> last_result;
   MockServer mock{make_face_options(Role::kRouter)};
 };
 
@@ -100,7 +107,7 @@ TEST_F(ResolverTest, KnownNameResolvesInOneRoundTrip) {
   open_path(edge);
   run_for(1s);
   const TimePoint start_time = get_time();
-  EXPECT_EQ(*resolve_name("/game/patch").value(), *publication.manifest);
+  EXPECT_EQ(*resolve_name("/game/patch").value(), *publication->get_manifest());
   EXPECT_LT(get_time() - start_time, 22ms);
 }
 
@@ -108,7 +115,7 @@ TEST_F(ResolverTest, NameIsNotFoundWhenAllOriginsDenyIt) {
   open_path(edge);
   open_path(origins[0]);
   EXPECT_EQ(resolve_name("/game/typo").error().message,
-            "/game/typo is not found: none of the 2 origins has the name");
+            "/game/typo is not found: the origins have no record of the name");
   EXPECT_EQ(resolve_name("/game/patch@" + to_string(ContentId{})).error().code, ErrorCode::kNotFound);
   EXPECT_LT(get_elapsed_time(), 2s);
 }
@@ -132,38 +139,91 @@ TEST_F(ResolverTest, UnknownNameIsUnavailableWithoutOriginCount) {
 }
 
 TEST_F(ResolverTest, DenialInFlightDoesNotAnswerALaterRequest) {
-  std::vector<DirectoryStatus> statuses;
-  const auto send_request = [&] {
+  std::array<std::vector<DirectoryStatus>, 2> statuses;
+  const auto send_request = [&](size_t index) {
     get_agent(edge).answer_directory_request(
-        get_time(), encode_directory_request({.reference = {.name = "/game/new"}}),
-        [&](const Bytes& reply) { statuses.push_back(parse_directory_reply(reply)->status); });
+        get_time(), {index, {}}, encode_directory_request({.reference = {.name = "/game/new"}}),
+        [&, index](const Bytes& reply) { statuses[index].push_back(parse_directory_reply(reply)->status); });
   };
-  send_request();
-  // These entries delay the delta with the new name until after the denials have arrived.
-  for (int index = 0; index < 200; ++index) publish_content(make_publication(fmt::format("/{}", index), ""));
+  send_request(0);
   run_for(25ms);
   publish_content(make_publication("/game/new", "new"));
-  send_request();
+  send_request(1);
   run_for(1s);
-  EXPECT_THAT(statuses, testing::ElementsAre(DirectoryStatus::kNotFound, DirectoryStatus::kOk));
+  using enum DirectoryStatus;
+  EXPECT_THAT(statuses[0], testing::ElementsAre(kLoading, kNotFound, kOk));
+  EXPECT_THAT(statuses[1], testing::ElementsAre(kLoading, kOk, kOk));
 }
 
 TEST_F(ResolverTest, UnpublishedNameIsNotFound) {
   open_path(edge);
-  get_agent(origins[0]).add_local_tombstone(make_tombstone({.name = "/game/patch"}, 1, kPublisherKey));
+  announce_record(origins[0], make_withdrawal("/game/patch"));
   run_for(100ms);
   EXPECT_EQ(resolve_name("/game/patch").error().message,
             "/game/patch is not found: the name was unpublished");
 }
 
-TEST_F(ResolverTest, ConflictResolvesToTheLowestContentIdAndBothStayResolvable) {
+TEST_F(ResolverTest, ConflictFromStoreFormat1ResolvesToTheLowestContentIdAndBothStayResolvable) {
   open_path(edge);
-  const Publication other = make_publication("/game/patch", "other");
-  get_agent(origins[1]).add_local_publication(other);
+  const RecordPointer other = make_publication("/game/old", "other", 0);
+  announce_record(origins[0], make_publication("/game/old", "content", 0));
+  announce_record(origins[1], other);
   restart_node(edge);
-  const auto [lower, higher] = std::minmax(publication.manifest->content_id, other.manifest->content_id);
-  EXPECT_EQ(resolve_name("/game/patch").value()->content_id, lower);
-  EXPECT_EQ(resolve_name("/game/patch@" + to_string(higher)).value()->content_id, higher);
+  const auto [lower, higher] =
+      std::minmax(publication->get_manifest()->content_id, other->get_manifest()->content_id);
+  ASSERT_TRUE(resolve_name("/game/old") && wait_until_confirmed());
+  EXPECT_EQ(last_result->value()->content_id, lower);
+  EXPECT_EQ(resolve_name("/game/old@" + to_string(higher)).value()->content_id, higher);
+}
+
+TEST_F(ResolverTest, RecordThatHasNotReachedTheRouterYetPrecedesTheConfirmation) {
+  open_path(edge, 1ms);
+  run_for(1s);
+  const RecordPointer replacement = make_publication("/game/patch", "replacement", 3);
+  publish_content(replacement);
+  EXPECT_EQ(*resolve_name("/game/patch").value(), *publication->get_manifest());
+  ASSERT_TRUE(wait_until_confirmed());
+  EXPECT_EQ(*last_result->value(), *replacement->get_manifest());
+}
+
+TEST_F(ResolverTest, NewestRecordOfAnyRespondingPathWinsOverAFalseConfirmation) {
+  mock.reply = {.freshness = Freshness::kConfirmed, .rows = {{*publication}}};
+  open_path(mock_host, 2ms);
+  open_path(edge, 300ms);
+  publish_content(make_withdrawal("/game/patch"));
+  run_for(1s);
+  EXPECT_TRUE(resolve_name("/game/patch"));
+  EXPECT_FALSE(wait_until_confirmed());
+  EXPECT_EQ(last_result->error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(ResolverTest, SequenceNumberOfAnUntrustedSignerCannotRestoreAnOldChange) {
+  publish_content(make_publication("/game/patch", "replacement", 3));
+  open_path(mock_host, 2ms);
+  open_path(edge);
+  for (const NameChange& change : {publication->change, make_withdrawal("/game/patch")->change}) {
+    mock.reply = {.rows = {{sign_name_record(9, change, RecordStage::kCommitted, PrivateKey{{9}})}}};
+    ASSERT_TRUE(resolve_name("/game/patch") && wait_until_confirmed());
+    EXPECT_EQ(last_result->value()->size_bytes, std::string_view("replacement").size());
+  }
+}
+
+TEST_F(ResolverTest, WithdrawalReachesAWatchingClientWithoutARequest) {
+  open_path(edge);
+  ASSERT_TRUE(resolve_name("/game/patch") && wait_until_confirmed());
+  run_for(60s);
+  publish_content(make_withdrawal("/game/patch"));
+  ASSERT_TRUE(run_until([&] { return !*last_result; }, 35ms));
+  EXPECT_EQ(last_result->error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(ResolverTest, WithdrawalByAKeyThatTheClientDoesNotTrustEndsTheOperation) {
+  open_path(edge);
+  ASSERT_TRUE(resolve_name("/game/patch") && wait_until_confirmed());
+  publish_content(make_withdrawal("/game/patch", 2, PrivateKey{{9}}));
+  run_for(35ms);
+  EXPECT_FALSE(wait_until_confirmed());
+  EXPECT_EQ(last_result->error().code, ErrorCode::kNotFound);
 }
 
 TEST_F(ResolverTest, DeadFirstPathDoesNotBlockTheSecond) {
@@ -181,7 +241,7 @@ TEST_F(ResolverTest, WrongKeyAlteredManifestAndOtherNameAreRefused) {
     mock.reply = reply;
     EXPECT_EQ(resolve_name("/game/patch").error().code, ErrorCode::kUntrusted);
   }
-  mock.reply = {.rows = {{.manifest = *publication.manifest}}};
+  mock.reply = {.rows = {{.record = *publication}}};
   EXPECT_EQ(resolve_name("/game/patch@" + to_string(ContentId{})).error().code, ErrorCode::kUntrusted);
   EXPECT_LT(get_elapsed_time(), 2s);
 }
@@ -199,7 +259,7 @@ TEST_F(ResolverTest, RefusedManifestDoesNotDefeatACleanPathThatIsPaused) {
     mock.reply = reply;
     pause_node(edge);
     schedule_action(get_time() + 20s, [&] { resume_node(edge); });
-    EXPECT_EQ(*resolve_name("/game/patch").value(), *publication.manifest);
+    EXPECT_EQ(*resolve_name("/game/patch").value(), *publication->get_manifest());
   }
 }
 
@@ -231,7 +291,7 @@ TEST_F(ResolverTest, ListingSpansPagesAndMatchesWholeComponents) {
   const std::vector<PublicationInfo> rows = list_names("/game");
   ASSERT_EQ(rows.size(), 802U);
   EXPECT_EQ(rows.front().manifest.name, "/game");
-  EXPECT_EQ(rows.back().manifest, *publication.manifest);
+  EXPECT_EQ(rows.back().manifest, *publication->get_manifest());
   EXPECT_EQ(list_names("/").size(), 804U);
   EXPECT_EQ(list_names("/gam").size(), 0U);
 }
@@ -248,7 +308,7 @@ TEST_F(ResolverTest, RequestsOfOneFaceAreRateLimited) {
 }
 
 TEST_F(ResolverTest, LargeRepliesStayBelowTheBacklogLimitOfAClientFace) {
-  mock.reply.rows.assign(140, {.manifest = *publication.manifest});
+  mock.reply.rows.assign(93, {.record = *publication});
   const FaceId face_id = open_path(mock_host);
   run_for(1s);
   const std::vector<FaceId> server_faces = mock.faces.list_faces();

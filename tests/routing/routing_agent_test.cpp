@@ -13,7 +13,7 @@ using testing::IsEmpty;
 
 /// Starts with one origin that holds one publication, and one router that names it.
 struct RoutingAgentTest : testing::Test, RoutingNetwork {
-  RoutingAgentTest() { get_agent(origin).add_local_publication(publication); }
+  RoutingAgentTest() { announce_record(origin, publication); }
 
   HostId add_router_below(std::initializer_list<HostId> parents) {
     const HostId host = add_router();
@@ -23,16 +23,20 @@ struct RoutingAgentTest : testing::Test, RoutingNetwork {
 
   HostId add_holder_above(HostId child) {
     const HostId host = add_origin();
-    get_agent(host).add_local_publication(publication);
+    announce_record(host, publication);
     connect_nodes(child, host);
     return host;
   }
 
   std::vector<HostId> get_next_hops(HostId host) { return list_next_hops(host, content_id); }
 
-  Publication publication = make_publication("/game/patch", "content");
-  ContentId content_id = publication.manifest->content_id;
-  Tombstone tombstone = make_tombstone({.name = "/game/patch"}, 1, kPublisherKey);
+  bool is_published(HostId host) {
+    return !get_agent(host).get_catalog().get_records("/game/patch").list_manifests().empty();
+  }
+
+  RecordPointer publication = make_publication("/game/patch", "content");
+  ContentId content_id = publication->get_manifest()->content_id;
+  RecordPointer tombstone = make_withdrawal("/game/patch");
   HostId origin = add_origin();
   HostId router = add_router();
   LinkId origin_link = connect_nodes(router, origin);
@@ -120,11 +124,11 @@ TEST_F(RoutingAgentTest, OriginRelaysTheCatalogButIsNoNextHopForContentThatItLac
   connect_nodes(empty_origin, origin);
   const HostId edge = add_router_below({empty_origin});
   run_for(1s);
-  EXPECT_EQ(get_node(empty_origin).publication_count, 1U);
+  EXPECT_THAT(get_node(empty_origin).last_record, testing::Pointee(*publication));
   EXPECT_THAT(get_next_hops(empty_origin), ElementsAre(origin));
   EXPECT_NE(get_agent(edge).find_manifest(content_id), nullptr);
   EXPECT_THAT(get_next_hops(edge), IsEmpty());
-  get_agent(empty_origin).add_local_publication(publication);
+  announce_record(empty_origin, publication);
   run_for(100ms);
   EXPECT_THAT(get_next_hops(edge), ElementsAre(empty_origin));
 }
@@ -133,7 +137,7 @@ TEST_F(RoutingAgentTest, OriginInACrashLoopLeavesNoState) {
   const HostId edge = add_router_below({router});
   for (int restart_index = 0; restart_index < 300; ++restart_index) {
     restart_node(origin);
-    get_agent(origin).add_local_publication(publication);
+    announce_record(origin, publication);
     run_for(1s);
     ASSERT_THAT(get_next_hops(edge), ElementsAre(router));
     ASSERT_EQ(get_agent(edge).get_status()["catalog"]["entry_count"], 1);
@@ -153,9 +157,9 @@ TEST_F(RoutingAgentTest, RestartedRoutersRouteBeforeALargeCatalogHasLoaded) {
   const HostId second_holder = add_holder_above(router);
   for (int index = 1; index < kNameCount; ++index) {
     publication = make_publication(fmt::format("/game/{}", index), std::to_string(index));
-    for (const HostId host : {origin, second_holder}) get_agent(host).add_local_publication(publication);
+    for (const HostId host : {origin, second_holder}) announce_record(host, publication);
   }
-  content_id = publication.manifest->content_id;
+  content_id = publication->get_manifest()->content_id;
   const HostId edge = add_router_below({router});
   while (get_next_hops(edge).empty() && get_elapsed_time() < 1s) run_for(10ms);
   EXPECT_LE(get_elapsed_time(), 200ms);
@@ -199,14 +203,13 @@ TEST_F(RoutingAgentTest, DamagedHolderServesWhenNoOtherIsReachable) {
 }
 
 TEST_F(RoutingAgentTest, ContentIsRevokedWithItsLastName) {
-  get_agent(origin).add_local_publication(make_publication("/game/alias", "content"));
-  get_agent(origin).add_local_tombstone(tombstone);
-  get_agent(origin).remove_local_publication("/game/patch", content_id);
+  announce_record(origin, make_publication("/game/alias", "content"));
+  announce_record(origin, tombstone);
   run_for(1s);
-  EXPECT_THAT(get_agent(router).find_publications("/game/patch"), IsEmpty());
+  EXPECT_FALSE(is_published(router));
   EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
   EXPECT_THAT(get_node(router).revoked_contents, IsEmpty());
-  get_agent(origin).add_local_tombstone(make_tombstone({.name = "/game/alias"}, 1, kPublisherKey));
+  announce_record(origin, make_withdrawal("/game/alias"));
   run_for(1s);
   EXPECT_EQ(get_agent(router).find_manifest(content_id), nullptr);
   EXPECT_THAT(get_node(router).revoked_contents, Contains(content_id));
@@ -239,45 +242,52 @@ TEST_F(RoutingAgentTest, ReturningOriginsLearnATombstoneWhoseHolderIsDown) {
   partition_host(partitioned);
   stop_node(crashed);
   run_for(120s);
-  get_agent(origin).add_local_tombstone(tombstone);
+  announce_record(origin, tombstone);
   run_for(1s);
   stop_node(origin);
   run_for(2s);
 
   restart_node(crashed);
-  get_agent(crashed).add_local_publication(publication);
-  EXPECT_FALSE(run_until([&] { return !get_agent(router).find_publications("/game/patch").empty(); }, 2s));
-  EXPECT_THAT(get_node(crashed).tombstones, ElementsAre(tombstone));
+  announce_record(crashed, publication);
+  EXPECT_FALSE(run_until([&] { return is_published(router); }, 2s));
+  EXPECT_THAT(get_node(crashed).last_record, testing::Pointee(*tombstone));
   stop_node(crashed);
   run_for(2s);
   reconnect_host(partitioned);
   run_for(2s);
-  EXPECT_THAT(get_node(partitioned).tombstones, ElementsAre(tombstone));
+  EXPECT_THAT(get_node(partitioned).last_record, testing::Pointee(*tombstone));
 }
 
 TEST_F(RoutingAgentTest, LaterManifestPublishesAnUnpublishedNameAgain) {
-  get_agent(origin).add_local_tombstone(tombstone);
+  announce_record(origin, tombstone);
   run_for(1s);
-  EXPECT_EQ(get_agent(router).find_tombstone(*publication.manifest), tombstone);
-  get_agent(origin).add_local_publication(make_publication("/game/patch", "content", 2));
+  EXPECT_FALSE(is_published(router));
+  announce_record(origin, make_publication("/game/patch", "content", 3));
   run_for(1s);
   EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
 }
 
-TEST_F(RoutingAgentTest, UntrustedAndAlteredRecordsHaveNoEffect) {
-  get_agent(origin).add_local_tombstone(make_tombstone({.name = "/game/patch"}, 9, PrivateKey{{9}}));
-  tombstone.timestamp = 9;
-  get_agent(origin).add_local_tombstone(tombstone);
-  Manifest altered = *publication.manifest;
-  altered.name = "/game/altered";
-  get_agent(origin).add_local_publication(
-      {.manifest = std::make_shared<Manifest>(altered), .certificate = publication.certificate});
-  Publication uncertified = make_publication("/game/uncertified", "other");
-  uncertified.certificate.receipts[1] = uncertified.certificate.receipts[0];
-  get_agent(origin).add_local_publication(uncertified);
+TEST_F(RoutingAgentTest, AlteredAndUncommittedRecordsHaveNoEffect) {
+  NameRecord renumbered = *make_withdrawal("/game/patch", 1);
+  renumbered.sequence_number = 9;
+  NameRecord renamed = *publication;
+  std::get<Manifest>(renamed.change).name = "/game/altered";
+  const NameRecord proposal = sign_name_record(1, make_publication("/game/proposed", "other")->change,
+                                               RecordStage::kProposed, kPublisherKey);
+  const HostId faulty_origin = add_origin();
+  connect_nodes(router, faulty_origin);
+  for (const NameRecord& record : {renumbered, renamed, proposal})
+    announce_record(faulty_origin, std::make_shared<const NameRecord>(record));
+  get_agent(origin).add_local_vote({.proposal = proposal});
   run_for(1s);
-  EXPECT_THAT(get_agent(router).find_publications("/game/patch"), ElementsAre(publication));
+  EXPECT_TRUE(is_published(router));
   EXPECT_EQ(get_agent(router).get_status()["catalog"]["name_count"], 1);
+}
+
+TEST_F(RoutingAgentTest, RecordKeepsItsPositionWhenItsKeyIsNotTrusted) {
+  announce_record(add_holder_above(router), make_withdrawal("/game/patch", 2, PrivateKey{{9}}));
+  run_for(1s);
+  EXPECT_EQ(get_agent(router).find_manifest(content_id), nullptr);
 }
 
 TEST_F(RoutingAgentTest, TrustStoreReloadAppliesToKnownEntries) {
@@ -293,25 +303,25 @@ TEST_F(RoutingAgentTest, TrustStoreReloadAppliesToKnownEntries) {
   EXPECT_GT(get_node(router).route_change_count, change_count);
 }
 
-TEST_F(RoutingAgentTest, CertificatesSurviveNetworkKeyRotation) {
+TEST_F(RoutingAgentTest, NetworkKeyOfEitherNodeCanChangeFirst) {
   run_for(1s);
-  restart_node(router);
   for (const HostId host : {origin, router}) {
     get_node(host).faces.set_network_key(NetworkKey{{7}});
-    get_agent(host).set_network_key(NetworkKey{{7}});
+    run_for(1s);
+    EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
   }
-  run_for(1s);
-  EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
 }
 
-TEST_F(RoutingAgentTest, StatusReportsAConflict) {
-  const Publication other = make_publication("/game/patch", "other content");
-  get_agent(add_holder_above(router)).add_local_publication(other);
+TEST_F(RoutingAgentTest, StatusReportsAConflictFromStoreFormat1) {
+  const RecordPointer other = make_publication("/game/old", "other content", 0);
+  announce_record(origin, make_publication("/game/old", "content", 0));
+  announce_record(add_holder_above(router), other);
   run_for(1s);
   const nlohmann::json conflicts = get_agent(router).get_status()["conflicts"];
   ASSERT_EQ(conflicts.size(), 1U);
-  EXPECT_EQ(conflicts[0]["name"], "/game/patch");
-  EXPECT_EQ(conflicts[0]["content_ids"][0], to_string(std::min(content_id, other.manifest->content_id)));
+  EXPECT_EQ(conflicts[0]["name"], "/game/old");
+  EXPECT_EQ(conflicts[0]["content_ids"][0],
+            to_string(std::min(content_id, other->get_manifest()->content_id)));
 }
 
 TEST(CatalogReplication, ConvergesOnRandomLossyGraphsWithRestarts) {
@@ -331,20 +341,22 @@ TEST(CatalogReplication, ConvergesOnRandomLossyGraphsWithRestarts) {
     std::map<std::string, bool> is_published;
     for (int step = 0; step < 100; ++step) {
       const std::string name = fmt::format("/{}", random.sample_below(50));
-      const Publication publication = RoutingNetwork::make_publication(name, name);
+      const uint64_t sequence_number = step + 1;
+      const RecordPointer publication = RoutingNetwork::make_publication(name, name, sequence_number);
       is_published[name] = !is_published[name];
-      network.get_agent(hosts[0]).add_local_publication(publication);
-      if (!is_published[name])
-        network.get_agent(hosts[0]).remove_local_publication(name, publication.manifest->content_id);
+      network.announce_record(hosts[0], is_published[name]
+                                            ? publication
+                                            : RoutingNetwork::make_withdrawal(name, sequence_number));
       const HostId router = hosts[1 + random.sample_below(hosts.size() - 1)];
-      network.get_agent(router).get_route(publication.manifest->content_id);
+      network.get_agent(router).get_route(publication->get_manifest()->content_id);
       if (step % 4 == 0) network.restart_node(router);
       network.run_for(1ms * random.sample_below(200));
     }
     network.run_for(5s);
     for (const HostId host : hosts) {
       for (const auto& [name, expected] : is_published) {
-        ASSERT_EQ(!network.get_agent(host).find_publications(name).empty(), expected) << "seed " << seed;
+        ASSERT_EQ(!network.get_agent(host).get_catalog().get_records(name).list_manifests().empty(), expected)
+            << "seed " << seed;
       }
     }
   }

@@ -24,7 +24,7 @@ class StoreTest : public testing::Test {
                                                     static_cast<uint8_t>(offset / kGenerationBytes));
                                 }};
     const ImportTarget target{&disk, kDirectory};
-    return import_contents({&request, 1}, {&target, 1}, kPrivateKey, {}).value().front();
+    return import_contents({&request, 1}, {&target, 1}, kPrivateKey).value().front();
   }
 
   void flip_bit(const std::filesystem::path& path, size_t offset) {
@@ -52,7 +52,10 @@ TEST_F(StoreTest, SecondOpenFailsUntilTheFirstIsClosed) {
 
 TEST_F(StoreTest, RefusesALaterFormatVersion) {
   ASSERT_TRUE(open_store());
-  flip_bit(std::filesystem::path(kDirectory) / "identity", 4);
+  const auto path = std::filesystem::path(kDirectory) / "identity";
+  Bytes identity = disk.read_file(path).value();
+  identity.at(4) = 3;
+  ASSERT_TRUE(disk.write_file(path, identity));
   EXPECT_THAT(open_store().error().message, HasSubstr("store format version 3 is not supported"));
 }
 
@@ -65,19 +68,31 @@ TEST_F(StoreTest, FileNamesDoNotContainContentNames) {
   }
 }
 
-TEST_F(StoreTest, DetectsACorruptByteAnywhereInARecord) {
+TEST_F(StoreTest, RecordSurvivesACorruptByteAnywhereInOneCopy) {
   const Manifest manifest = import_content("/a", 10);
-  const auto path =
-      get_record_directory(kDirectory) / disk.list_directory(get_record_directory(kDirectory))->front();
+  const std::string file_name = disk.list_directory(get_record_directory(kDirectory))->front();
+  const std::array paths = {get_record_directory(kDirectory) / file_name,
+                            get_mirror_directory(kDirectory) / file_name};
   const Store store = open_store().value();
-  for (size_t offset = 0; offset < disk.read_file(path)->size(); ++offset) {
-    flip_bit(path, offset);
-    const StoreRecords records = store.load_records().value();
-    EXPECT_EQ(records.errors.size(), 1) << offset;
-    EXPECT_TRUE(records.publications.empty());
-    flip_bit(path, offset);
+  for (size_t offset = 0; offset < disk.read_file(paths[0])->size(); ++offset) {
+    // The four flips leave the first copy, both, the second and none corrupt.
+    for (size_t flip_index = 0; flip_index < 4; ++flip_index) {
+      flip_bit(paths[flip_index % 2], offset);
+      const StoreRecords loaded = store.get_record_files().load_records().value();
+      ASSERT_EQ(loaded.lost_files.size(), flip_index == 1 ? 1 : 0) << offset;
+      if (flip_index == 1) continue;
+      EXPECT_EQ(*std::get<CommittedRecord>(loaded.records.at(0).record).record.get_manifest(), manifest);
+      EXPECT_EQ(loaded.records[0].has_both_copies, flip_index == 3);
+    }
   }
-  EXPECT_EQ(store.load_records()->publications.at(0).manifest, manifest);
+}
+
+TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestore) {
+  const Digest fingerprint = open_store()->get_fingerprint();
+  disk.cut_power();
+  EXPECT_EQ(open_store()->get_fingerprint(), fingerprint);
+  disk.copy_from(disk);
+  EXPECT_NE(open_store()->get_fingerprint(), fingerprint);
 }
 
 TEST_F(StoreTest, ReadVerifiesThroughEveryLevelOfHashPages) {

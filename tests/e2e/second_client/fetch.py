@@ -12,7 +12,8 @@ from .encoding import Reader, encode_integer, encode_string, encode_varint
 GENERATION_BYTES = MAX_RANK * SEGMENT_BYTES
 HASH_BYTES = 32
 DIRECTORY_CHANNEL = 1
-VERSION = 1
+MANIFEST_VERSION, DIRECTORY_VERSION = 1, 2
+SUCCESS, PROVISIONAL = 0, 0
 RESOLVE, DESCRIBE, LIST, REPLY = range(4)
 CONTENT, INTEREST, CANCEL, NACK = 0, 1, 2, 6
 URGENT, PER_STRIPE_COUNTS, FIRST_SEGMENT = 0x02, 0x04, 0x08
@@ -26,7 +27,7 @@ def hash_bytes(data):
 
 
 def encode_directory_request(message_type, request_id, fields):
-    return bytes([DIRECTORY_CHANNEL, VERSION, message_type]) + encode_varint(request_id) + fields
+    return bytes([DIRECTORY_CHANNEL, DIRECTORY_VERSION, message_type]) + encode_varint(request_id) + fields
 
 
 def encode_interest(request_id, generation_index, counts, flags=0):
@@ -38,7 +39,7 @@ def encode_interest(request_id, generation_index, counts, flags=0):
 def read_manifest(reader, expected_name, public_key_pem):
     """Raises cryptography.exceptions.InvalidSignature unless `public_key_pem` has signed the manifest."""
     start_offset = reader.offset
-    assert (reader.read_integer(1), reader.read_string().decode()) == (VERSION, expected_name)
+    assert (reader.read_integer(1), reader.read_string().decode()) == (MANIFEST_VERSION, expected_name)
     _timestamp, size, content_hash, tree_root, _key = map(reader.read_bytes, [8, 8, 32, 32, 32])
     signed_bytes = encode_string(b"rankcast manifest") + reader.data[start_offset:reader.offset]
     load_pem_public_key(public_key_pem).verify(reader.read_bytes(64), signed_bytes)
@@ -65,12 +66,13 @@ class Client:
 
     def resolve_name(self, name, public_key_pem):
         while True:
-            reader = self._query_directory(RESOLVE, encode_string(name.encode()) + b"\0")
-            if reader.read_integer(1) == 0:
+            status, reader = self._query_directory(RESOLVE, encode_string(name.encode()) + b"\0")
+            if status == SUCCESS:
                 break
             time.sleep(RESOLVE_RETRY_DELAY_S)
-        *_counts_and_flags, row_count = (reader.read_varint() for _ in range(5))
-        assert row_count > 0
+        # With one path there is no other record to compare, so the sequence number is not needed.
+        *_counts_and_flag, row_count, _number, is_tombstone = (reader.read_varint() for _ in range(6))
+        assert row_count > 0 and not is_tombstone
         return read_manifest(reader, name, public_key_pem)
 
     def fetch_content(self, manifest):
@@ -91,7 +93,7 @@ class Client:
         self._session.exchange_packets()
 
     def _query_directory(self, message_type, fields):
-        """Returns a Reader at the status field of the reply."""
+        """Returns the status of the final reply, and a Reader after its freshness field."""
         request_id = next(self._request_ids)
         reply_header = encode_directory_request(REPLY, request_id, b"")
         self._session.message_stream.write_record(encode_directory_request(message_type, request_id, fields))
@@ -99,7 +101,10 @@ class Client:
             self._exchange_packets()
             for record in self._session.message_stream.read_records():
                 if record.startswith(reply_header):
-                    return Reader(record.removeprefix(reply_header))
+                    reader = Reader(record.removeprefix(reply_header))
+                    status, freshness = reader.read_bytes(2)
+                    if freshness != PROVISIONAL:
+                        return status, reader
 
     def _fetch_generation(self, content_id, index, size_bytes):
         """Requests uncoded segments of odd generations and random combinations of even ones, to use both."""

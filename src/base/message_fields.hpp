@@ -1,4 +1,4 @@
-// Field encodings that the routing and directory messages share.
+// Composite field encodings that messages and stored records share.
 #pragma once
 
 #include "base/serialization.hpp"
@@ -26,6 +26,25 @@ auto read_list(ByteReader& reader, size_t max_count, ReadItem read_item) {
   const size_t count = reader.read_varint(max_count);
   while (items.size() < count && reader.is_valid()) items.push_back(read_item(reader));
   return items;
+}
+
+/// Writes a flag, then the item if there is one.
+template <class Item, class WriteItem>
+void write_optional(ByteWriter& writer, const std::optional<Item>& item, WriteItem write_item) {
+  write_flag(writer, item.has_value());
+  if (item) write_item(writer, *item);
+}
+
+template <class ReadItem>
+auto read_optional(ByteReader& reader, ReadItem read_item) {
+  return read_flag(reader) ? std::optional(read_item(reader)) : std::nullopt;
+}
+
+/// Reads a string and replaces its control characters with '?', so that it is safe to print.
+inline std::string read_printable_text(ByteReader& reader) {
+  std::string text = reader.read_string();
+  std::ranges::replace_if(text, [](unsigned char byte) { return byte < 0x20 || byte == 0x7F; }, '?');
+  return text;
 }
 
 }  // namespace rankcast

@@ -1,0 +1,136 @@
+#include "content/name_record.hpp"
+
+#include "base/message_fields.hpp"
+
+namespace rankcast {
+namespace {
+
+void write_numbered_change(ByteWriter& writer, const NameRecord& record) {
+  writer.write_varint(record.sequence_number);
+  writer.write_varint(record.change.index());
+  if (const Manifest* manifest = record.get_manifest()) {
+    write_manifest(writer, *manifest);
+  } else {
+    write_tombstone(writer, std::get<Tombstone>(record.change));
+  }
+}
+
+Bytes encode_signed_message(const NameRecord& record, RecordStage stage) {
+  Bytes message;
+  ByteWriter writer(message);
+  writer.write_string(stage == RecordStage::kProposed ? "rankcast proposal" : "rankcast record");
+  write_numbered_change(writer, record);
+  return message;
+}
+
+auto get_precedence(const NameRecord& record) {
+  return std::visit(
+      [&](const auto& change) {
+        return std::tie(record.sequence_number, change.timestamp, change.signature, record.signature);
+      },
+      record.change);
+}
+
+}  // namespace
+
+const std::string& NameRecord::get_name() const {
+  const Manifest* manifest = get_manifest();
+  return manifest != nullptr ? manifest->name : std::get<Tombstone>(change).reference.name;
+}
+
+ContentReference NameRecord::get_reference() const {
+  const Manifest* manifest = get_manifest();
+  return manifest != nullptr ? rankcast::get_reference(*manifest) : std::get<Tombstone>(change).reference;
+}
+
+const PublicKey& NameRecord::get_publisher_key() const {
+  return std::visit([](const auto& signed_change) -> const PublicKey& { return signed_change.publisher_key; },
+                    change);
+}
+
+bool NameRecord::has_content(const ContentId& content_id) const {
+  const Manifest* manifest = get_manifest();
+  return manifest != nullptr && manifest->content_id == content_id;
+}
+
+NameRecord sign_name_record(uint64_t sequence_number, NameChange change, RecordStage stage,
+                            const PrivateKey& private_key) {
+  NameRecord record{sequence_number, std::move(change), derive_public_key(private_key)};
+  record.signature = sign_message(private_key, encode_signed_message(record, stage));
+  return record;
+}
+
+bool has_valid_signatures(const NameRecord& record, RecordStage stage) {
+  const auto is_change_valid = [&] {
+    return std::visit([](const auto& change) { return has_valid_signature(change); }, record.change);
+  };
+  if (record.sequence_number == 0) return stage == RecordStage::kCommitted && is_change_valid();
+  // The record's signature covers the change, and the origins have checked both in the proposal.
+  const bool is_change_covered =
+      stage == RecordStage::kCommitted && record.signer_key == record.get_publisher_key();
+  return is_signature_valid(record.signer_key, encode_signed_message(record, stage), record.signature) &&
+         (is_change_covered || is_change_valid());
+}
+
+bool supersedes(const NameRecord& newer, const NameRecord& older) {
+  if (newer.sequence_number == 0 && older.sequence_number == 0) {
+    if (newer.get_manifest() == nullptr && older.get_manifest() != nullptr)
+      return is_revoked_by(*older.get_manifest(), std::get<Tombstone>(newer.change));
+    if (newer.change.index() != older.change.index() || newer.get_reference() != older.get_reference())
+      return false;
+  }
+  return get_precedence(newer) > get_precedence(older);
+}
+
+std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record) {
+  if (record->get_manifest() == nullptr) return nullptr;
+  return {record, record->get_manifest()};
+}
+
+bool RecordSet::add_record(const RecordPointer& record) {
+  if (covers_record(*record)) return false;
+  std::erase_if(records_, [&](const RecordPointer& other) { return supersedes(*record, *other); });
+  records_.push_back(record);
+  std::ranges::sort(records_, {}, [](const RecordPointer& other) {
+    return std::pair(other->change.index(), other->get_reference().content_id);
+  });
+  return true;
+}
+
+bool RecordSet::covers_record(const NameRecord& record) const {
+  return std::ranges::any_of(
+      records_, [&](const RecordPointer& other) { return *other == record || supersedes(*other, record); });
+}
+
+std::shared_ptr<const Manifest> RecordSet::find_manifest(const ContentReference& reference) const {
+  for (const auto& manifest : list_manifests()) {
+    if (matches_reference(*manifest, reference)) return manifest;
+  }
+  return nullptr;
+}
+
+std::vector<std::shared_ptr<const Manifest>> RecordSet::list_manifests() const {
+  std::vector<std::shared_ptr<const Manifest>> manifests;
+  for (const RecordPointer& record : records_) {
+    if (auto manifest = share_manifest(record)) manifests.push_back(std::move(manifest));
+  }
+  return manifests;
+}
+
+void write_name_record(ByteWriter& writer, const NameRecord& record) {
+  write_numbered_change(writer, record);
+  if (record.sequence_number == 0) return;
+  writer.write_bytes(record.signer_key.bytes);
+  writer.write_bytes(record.signature);
+}
+
+NameRecord read_name_record(ByteReader& reader) {
+  NameRecord record{.sequence_number = reader.read_varint()};
+  record.change = read_flag(reader) ? NameChange(read_tombstone(reader)) : read_manifest(reader);
+  if (record.sequence_number == 0) return record;
+  record.signer_key.bytes = reader.read_array<kKeyBytes>();
+  record.signature = reader.read_array<kSignatureBytes>();
+  return record;
+}
+
+}  // namespace rankcast

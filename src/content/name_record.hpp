@@ -1,0 +1,87 @@
+// One change in the ordered history of a name. See docs/name-history.md.
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "content/tombstone.hpp"
+
+namespace rankcast {
+
+/// The index of an alternative is its type byte.
+using NameChange = std::variant<Manifest, Tombstone>;
+
+/// Sequence number 0 has no signer. It marks the changes of store format 1, which no majority has ordered.
+struct NameRecord {
+  uint64_t sequence_number = 0;
+  NameChange change;
+  PublicKey signer_key;  ///< Of the publisher that ran the vote, which need not have signed `change`.
+  Signature signature{};
+
+  /// Returns nullptr for a tombstone.
+  [[nodiscard]] const Manifest* get_manifest() const { return std::get_if<Manifest>(&change); }
+  [[nodiscard]] const std::string& get_name() const;
+
+  /// Returns the name and content ID of a manifest, or the reference of a tombstone.
+  [[nodiscard]] ContentReference get_reference() const;
+
+  /// Returns the key that has signed `change`.
+  [[nodiscard]] const PublicKey& get_publisher_key() const;
+
+  /// Returns the key whose signature determines the position of the record in the history.
+  [[nodiscard]] const PublicKey& get_ordering_key() const {
+    return sequence_number > 0 ? signer_key : get_publisher_key();
+  }
+  [[nodiscard]] bool has_content(const ContentId& content_id) const;
+  bool operator==(const NameRecord&) const = default;
+};
+
+using RecordPointer = std::shared_ptr<const NameRecord>;
+
+/// A publisher signs a record as kCommitted only after a majority of origins has accepted it as kProposed.
+enum class RecordStage : uint8_t { kProposed, kCommitted };
+
+NameRecord sign_name_record(uint64_t sequence_number, NameChange change, RecordStage stage,
+                            const PrivateKey& private_key);
+
+/// Checks the record and its change against their embedded keys only.
+bool has_valid_signatures(const NameRecord& record, RecordStage stage);
+
+/// Returns whether `newer` replaces `older`, a record of the same name. The higher sequence number wins.
+/// Timestamps order the records with sequence number 0, several of which can be current at once.
+bool supersedes(const NameRecord& newer, const NameRecord& older);
+
+/// Returns a pointer that shares the ownership of `record`, or nullptr for a tombstone.
+std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record);
+
+/// The records of one name that no other known record supersedes. The order of additions does not matter.
+class RecordSet {
+ public:
+  /// Returns false, and changes nothing, if the set has `record` or a record that supersedes it.
+  bool add_record(const RecordPointer& record);
+
+  /// Returns whether the set has `record` or a record that supersedes it.
+  [[nodiscard]] bool covers_record(const NameRecord& record) const;
+
+  /// Manifests come first, by ascending content ID.
+  [[nodiscard]] std::span<const RecordPointer> get_records() const { return records_; }
+
+  /// Returns the first manifest that matches `reference`, or nullptr.
+  [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentReference& reference) const;
+  [[nodiscard]] std::vector<std::shared_ptr<const Manifest>> list_manifests() const;
+
+  /// Returns 0 for an empty set.
+  [[nodiscard]] uint64_t get_sequence_number() const {
+    return records_.empty() ? 0 : records_.front()->sequence_number;
+  }
+
+ private:
+  std::vector<RecordPointer> records_;
+};
+
+void write_name_record(ByteWriter& writer, const NameRecord& record);
+
+/// Checks no signature. A failure invalidates `reader`.
+NameRecord read_name_record(ByteReader& reader);
+
+}  // namespace rankcast

@@ -1,0 +1,51 @@
+// The values of the Paxos vote by which a majority of origins chooses each record of a name.
+#pragma once
+
+#include "content/name_record.hpp"
+
+namespace rankcast {
+
+/// Identifies and orders the attempts of publishers.
+struct Ballot {
+  uint64_t round = 0;
+  NodeId proposer_id{};
+  auto operator<=>(const Ballot&) const = default;
+};
+
+/// A proposal that an origin has accepted.
+struct Vote {
+  Ballot ballot;
+  NameRecord proposal;  ///< Signed as RecordStage::kProposed.
+
+  /// Of two votes on one name, only the one with the higher precedence can still matter.
+  [[nodiscard]] std::pair<uint64_t, Ballot> get_precedence() const {
+    return {proposal.sequence_number, ballot};
+  }
+  bool operator==(const Vote&) const = default;
+};
+
+/// Returns the number of origins that commit a record.
+constexpr size_t get_majority(size_t origin_count) { return (origin_count / 2) + 1; }
+
+/// Returns the smallest number of origins that includes a member of every majority.
+constexpr size_t get_read_quorum(size_t origin_count) { return (origin_count + 1) / 2; }
+
+inline void write_ballot(ByteWriter& writer, const Ballot& ballot) {
+  writer.write_varint(ballot.round);
+  writer.write_integer(static_cast<uint64_t>(ballot.proposer_id));
+}
+
+inline Ballot read_ballot(ByteReader& reader) {
+  return {.round = reader.read_varint(INT64_MAX), .proposer_id = NodeId{reader.read_integer<uint64_t>()}};
+}
+
+inline void write_vote(ByteWriter& writer, const Vote& vote) {
+  write_ballot(writer, vote.ballot);
+  write_name_record(writer, vote.proposal);
+}
+
+inline Vote read_vote(ByteReader& reader) {
+  return {.ballot = read_ballot(reader), .proposal = read_name_record(reader)};
+}
+
+}  // namespace rankcast

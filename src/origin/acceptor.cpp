@@ -1,0 +1,148 @@
+#include "origin/acceptor.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Bounds the memory that requests for arbitrary names can occupy.
+constexpr size_t kMaxPromiseCount = 65'536;
+
+tl::unexpected<VoteResult> make_refusal(const Error& error) {
+  return tl::unexpected(
+      VoteResult{error.code == ErrorCode::kUntrusted ? VoteOutcome::kUntrusted : VoteOutcome::kUnavailable,
+                 error.message});
+}
+
+tl::unexpected<VoteResult> make_outdated_refusal(uint64_t promised_round) {
+  return tl::unexpected(
+      VoteResult{VoteOutcome::kOutdated, "another publisher is changing the name", promised_round});
+}
+
+}  // namespace
+
+void Acceptor::load_votes(const StoreRecords& loaded) {
+  for (const LoadedRecord& loaded_record : loaded.records) {
+    if (const auto* vote = std::get_if<Vote>(&loaded_record.record)) {
+      votes_[vote->proposal.get_name()] = *vote;
+      routing_->add_local_vote(*vote);
+    }
+  }
+}
+
+void Acceptor::adopt_pending_votes() {
+  const Catalog& catalog = routing_->get_catalog();
+  for (const std::string& name : catalog.list_names()) {
+    if (const std::optional<Vote> vote = catalog.find_pending_vote(name)) store_vote(*vote);
+  }
+}
+
+void Acceptor::handle_request(const std::string& name, const VoteRequest& request,
+                              const VoteResultSender& send_result) {
+  const Decision decision = std::visit([&](const auto& body) { return apply_request(name, body); }, request);
+  if (!decision) {
+    send_result(decision.error());
+    return;
+  }
+  // The wait also makes the answer to a prepare show every vote that was accepted before it.
+  writer_->run_after_writes([this, is_durable = *decision, send_result] {
+    if (!is_durable()) {
+      send_result({VoteOutcome::kUnavailable,
+                   fmt::format("cannot store the vote: {}", writer_->get_last_error_message())});
+      return;
+    }
+    // A durable record has started the removal of the content that it withdraws.
+    writer_->run_after_writes([send_result] { send_result({}); });
+  });
+}
+
+Acceptor::Decision Acceptor::apply_request(const std::string& name, const PrepareRequest& request) {
+  if (const Result<> trust =
+          routing_->get_catalog().get_trust_store().verify_key(request.publisher_key, name);
+      !trust)
+    return make_refusal(trust.error());
+  if (std::ranges::count(request.founder_ids, node_id_) > 0)
+    membership_->found_network(request.founder_ids.size());
+  return promise_ballot(name, request.ballot).map([&](const DurabilityCheck& is_promise_durable) {
+    // The answer shows only durable votes, yet a vote whose write is being repeated can still be granted.
+    return DurabilityCheck([this, name, is_promise_durable] {
+      return is_promise_durable() && (!votes_.contains(name) || writer_->is_durable(votes_.at(name)));
+    });
+  });
+}
+
+Acceptor::Decision Acceptor::apply_request(const std::string& name, const AcceptRequest& request) {
+  const Vote& vote = request.vote;
+  if (const Result<> trust = verify_record(name, vote.proposal, RecordStage::kProposed); !trust)
+    return make_refusal(trust.error());
+  const Manifest* manifest = vote.proposal.get_manifest();
+  if (request.requires_content && (manifest == nullptr || !delegate_->has_complete_content(*manifest)))
+    return make_refusal({ErrorCode::kUnavailable, "does not hold the content"});
+  const Decision promise = promise_ballot(name, vote.ballot);
+  RANKCAST_RETURN_IF_ERROR(promise);
+  if (routing_->get_catalog().get_records(name).get_sequence_number() >= vote.proposal.sequence_number ||
+      (votes_.contains(name) && votes_.at(name).get_precedence() > vote.get_precedence())) {
+    return make_outdated_refusal(vote.ballot.round);
+  }
+  store_vote(vote);
+  return [this, name, ballot = vote.ballot, is_promise_durable = *promise] {
+    return is_promise_durable() &&
+           has_announced(name, [&](const CatalogEntry& entry) { return entry.ballot == ballot; });
+  };
+}
+
+Acceptor::Decision Acceptor::apply_request(const std::string& name, const CommitRequest& request) {
+  if (const Result<> trust = verify_record(name, request.record, RecordStage::kCommitted); !trust)
+    return make_refusal(trust.error());
+  delegate_->store_record(std::make_shared<const NameRecord>(request.record));
+  return [this, name, sequence_number = request.record.sequence_number] {
+    return has_announced(name, [&](const CatalogEntry& entry) {
+      return !entry.ballot && entry.record->sequence_number >= sequence_number;
+    });
+  };
+}
+
+Acceptor::Decision Acceptor::promise_ballot(const std::string& name, const Ballot& ballot) {
+  if (const Result<> result = membership_->check_current(); !result) return make_refusal(result.error());
+  if (promised_ballots_.size() >= kMaxPromiseCount) {
+    promised_ballots_.clear();
+    evicted_round_ = membership_->get_status().max_round;
+  }
+  const Ballot lowest_ballot{.round = std::max(membership_->get_initial_round(), evicted_round_) + 1};
+  Ballot& promised_ballot = promised_ballots_.try_emplace(name, lowest_ballot).first->second;
+  if (ballot < promised_ballot) return make_outdated_refusal(promised_ballot.round);
+  promised_ballot = ballot;
+  membership_->reserve_round(ballot.round);
+  return [this, round = ballot.round] { return membership_->is_round_durable(round); };
+}
+
+void Acceptor::store_vote(const Vote& vote) {
+  votes_[vote.proposal.get_name()] = vote;
+  writer_->write_record(vote, [this, vote] { routing_->add_local_vote(vote); });
+}
+
+void Acceptor::handle_durable_record(const NameRecord& record) {
+  const auto vote = votes_.find(record.get_name());
+  if (vote == votes_.end() || vote->second.proposal.sequence_number > record.sequence_number) return;
+  writer_->remove_record(vote->second);
+  votes_.erase(vote);
+}
+
+bool Acceptor::is_content_proposed(const Manifest& manifest) const {
+  const std::optional<Vote> pending = routing_->get_catalog().find_pending_vote(manifest.name);
+  return (pending && pending->proposal.has_content(manifest.content_id)) ||
+         (votes_.contains(manifest.name) &&
+          votes_.at(manifest.name).proposal.has_content(manifest.content_id));
+}
+
+Result<> Acceptor::verify_record(const std::string& name, const NameRecord& record, RecordStage stage) const {
+  if (record.get_name() != name || record.sequence_number == 0)
+    return make_error(ErrorCode::kUntrusted, "the record has another name than {}, or no sequence number",
+                      name);
+  return routing_->get_catalog().get_trust_store().verify_record(record, stage);
+}
+
+bool Acceptor::has_announced(const std::string& name,
+                             const std::function<bool(const CatalogEntry&)>& predicate) const {
+  return std::ranges::any_of(routing_->get_catalog().find_entries(node_id_, name), predicate);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,141 @@
+#include "origin/membership.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace rankcast {
+namespace {
+
+constexpr Duration kCatchUpRetryInterval = 250ms;
+
+/// Rounds are reserved in blocks, so that most promises need no disk write.
+constexpr uint64_t kRoundBlockSize = 1024;
+
+}  // namespace
+
+Membership::Membership(uint16_t configured_count, const Store& store, const StoreRecords& loaded,
+                       RoutingAgent& routing, RecordWriter& writer, std::function<void()> adopt_votes)
+    : fingerprint_(store.get_fingerprint()),
+      routing_(&routing),
+      writer_(&writer),
+      adopt_votes_(std::move(adopt_votes)),
+      is_new_store_(loaded.lost_files.empty()) {
+  for (const LoadedRecord& loaded_record : loaded.records) {
+    if (const auto* record = std::get_if<MembershipRecord>(&loaded_record.record)) record_ = *record;
+  }
+  durable_round_ = record_.max_round;
+  is_new_store_ &= record_.max_round == 0;
+  if (record_.fingerprint && (record_.fingerprint != fingerprint_ || !loaded.lost_files.empty())) {
+    spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
+    record_.fingerprint.reset();
+  }
+  if (configured_count > 0 && configured_count != record_.configured_count)
+    record_.origin_count = record_.configured_count = configured_count;
+  write_record();
+}
+
+TimePoint Membership::poll(TimePoint now) {
+  discovery_end_time_ = std::min(discovery_end_time_, now + kOriginDiscoveryTime);
+  is_discovering_ = now < discovery_end_time_;
+  TimePoint deadline = is_discovering_ ? discovery_end_time_ : kNoDeadline;
+  std::vector<NodeId> origin_ids = routing_->list_remote_origins();
+  if (origin_ids != read_origin_ids_ || (phase_ == Phase::kReadingLogs && now >= next_read_time_)) {
+    read_origin_ids_ = std::move(origin_ids);
+    next_read_time_ = now + kCatchUpRetryInterval;
+    routing_->read_logs(now, [this](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
+      // Waiting for every reachable origin also covers a rollback that the fingerprint cannot detect.
+      if (is_last) handle_reports(reports);
+      return is_last;
+    });
+    deadline = now;
+  }
+  if (phase_ == Phase::kStoringLogs && !writer_->has_pending_writes()) {
+    phase_ = Phase::kStoringMembership;
+    writer_->remove_lost_files();
+    record_.fingerprint = fingerprint_;
+    record_.max_round = std::max<uint64_t>(record_.max_round, 1);  // A copy of this store is not a new one.
+    write_record();
+  }
+  if (phase_ == Phase::kStoringMembership && writer_->is_durable(record_)) {
+    phase_ = Phase::kCurrent;
+    initial_round_ = record_.max_round;
+    spdlog::info("caught up; voting as one of {} origins", record_.origin_count);
+    deadline = now;
+  }
+  routing_->set_voter_status(get_status());
+  return phase_ == Phase::kReadingLogs ? std::min(deadline, next_read_time_) : deadline;
+}
+
+void Membership::handle_reports(std::span<const OriginReport> reports) {
+  size_t origin_count = get_origin_count(reports);
+  if (std::ranges::any_of(reports,
+                          [](const OriginReport& report) { return report.status.origin_count > 0; })) {
+    // A configured origin does not keep the counts of others, or the count could never be lowered.
+    raise_origin_count(record_.configured_count > 0 ? reports.size() : origin_count);
+  } else {
+    origin_count = std::max<size_t>(2, origin_count + routing_->count_unconnected_peers());
+  }
+  if (phase_ != Phase::kReadingLogs) return;
+
+  const auto intact_count = static_cast<size_t>(std::ranges::count_if(
+      reports, [](const OriginReport& report) { return report.status.state >= VoterState::kIntact; }));
+  // Either a report comes from every majority that has committed something, or no other store is left.
+  const bool has_every_commit =
+      intact_count >= get_read_quorum(origin_count) || reports.size() == origin_count;
+  if (!has_every_commit || reports.size() < get_majority(origin_count)) {
+    wait_reason_ = fmt::format("it reaches {} of {} origins, {} of them with an intact store", reports.size(),
+                               origin_count, intact_count);
+    return;
+  }
+  for (const OriginReport& report : reports)
+    record_.max_round = std::max(record_.max_round, report.status.max_round);
+  store_logs(origin_count);
+}
+
+void Membership::found_network(size_t founder_count) {
+  if (phase_ == Phase::kReadingLogs && get_status().state == VoterState::kEmpty) store_logs(founder_count);
+}
+
+void Membership::store_logs(size_t origin_count) {
+  phase_ = Phase::kStoringLogs;
+  if (record_.origin_count == 0) raise_origin_count(origin_count);
+  adopt_votes_();  // The origin stores each record when it arrives.
+}
+
+void Membership::raise_origin_count(size_t origin_count) {
+  if (origin_count <= record_.origin_count) return;
+  if (record_.configured_count > 0) {
+    spdlog::warn("{} origins are running, so a majority of them is required although --origin-count is {}",
+                 origin_count, record_.configured_count);
+  }
+  record_.origin_count = static_cast<uint16_t>(origin_count);
+  write_record();
+}
+
+void Membership::reserve_round(uint64_t round) {
+  if (round <= record_.max_round) return;
+  record_.max_round = round + kRoundBlockSize;
+  write_record();
+}
+
+void Membership::write_record() {
+  writer_->write_record(record_, [this, round = record_.max_round] { durable_round_ = round; });
+}
+
+VoterStatus Membership::get_status() const {
+  VoterState state = record_.fingerprint ? VoterState::kIntact : VoterState::kIncomplete;
+  if (!record_.fingerprint && is_new_store_ && routing_->get_catalog().get_name_count() == 0)
+    state = VoterState::kEmpty;
+  if (phase_ == Phase::kCurrent) state = VoterState::kCurrent;
+  return {state, is_discovering_, record_.origin_count, record_.max_round};
+}
+
+Result<> Membership::check_current() const {
+  if (phase_ == Phase::kCurrent) return {};
+  if (phase_ == Phase::kReadingLogs)
+    return make_error(ErrorCode::kUnavailable, "has not caught up: {}", wait_reason_);
+  const std::string& error_message = writer_->get_last_error_message();
+  return make_error(ErrorCode::kUnavailable, "has not caught up: {}",
+                    error_message.empty() ? "it is storing the records of the other origins" : error_message);
+}
+
+}  // namespace rankcast

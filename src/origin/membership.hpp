@@ -1,0 +1,63 @@
+// Decides when an origin has caught up and may vote, and keeps the number of origins durably.
+// See docs/name-history.md.
+#pragma once
+
+#include "origin/record_writer.hpp"
+#include "routing/routing_agent.hpp"
+
+namespace rankcast {
+
+class Membership {
+ public:
+  /// `adopt_votes` must start to write every pending vote of the catalog.
+  Membership(uint16_t configured_count, const Store& store, const StoreRecords& loaded, RoutingAgent& routing,
+             RecordWriter& writer, std::function<void()> adopt_votes);
+
+  /// Call it after RoutingAgent::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+  /// Skips the catch-up if the state is kEmpty. A publisher has found `founder_count` such origins.
+  void found_network(size_t founder_count);
+
+  [[nodiscard]] VoterStatus get_status() const;
+
+  /// Returns why the origin cannot vote, unless it is VoterState::kCurrent.
+  [[nodiscard]] Result<> check_current() const;
+
+  /// Earlier runs of this origin may have promised any ballot up to this round.
+  [[nodiscard]] uint64_t get_initial_round() const { return initial_round_; }
+
+  /// Starts to write a VoterStatus::max_round of at least `round`.
+  void reserve_round(uint64_t round);
+  [[nodiscard]] bool is_round_durable(uint64_t round) const { return round <= durable_round_; }
+
+ private:
+  enum class Phase : uint8_t {
+    kReadingLogs,
+    kStoringLogs,        ///< The records and votes of the other origins are being written.
+    kStoringMembership,  ///< The fingerprint is being written.
+    kCurrent,
+  };
+
+  void handle_reports(std::span<const OriginReport> reports);
+  void store_logs(size_t origin_count);
+  void raise_origin_count(size_t origin_count);
+  void write_record();
+
+  Digest fingerprint_;
+  RoutingAgent* routing_;
+  RecordWriter* writer_;
+  std::function<void()> adopt_votes_;
+  MembershipRecord record_;
+  Phase phase_ = Phase::kReadingLogs;
+  bool is_new_store_;
+  bool is_discovering_ = true;
+  uint64_t initial_round_ = 0;
+  uint64_t durable_round_ = 0;
+  std::string wait_reason_ = "it is asking the other origins";
+  std::vector<NodeId> read_origin_ids_;  ///< The reachable origins when the last read started.
+  TimePoint next_read_time_ = TimePoint::min();
+  TimePoint discovery_end_time_ = kNoDeadline;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,120 @@
+#include "origin/record_writer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "origin/executor_queues.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr Duration kWriteRetryDelay = 1s;
+
+}  // namespace
+
+void log_store_error(const Result<>& result) {
+  if (!result) spdlog::error("store update failed: {}", result.error().message);
+}
+
+RecordWriter::RecordWriter(const Store& store, const StoreRecords& loaded, Executor& executor)
+    : files_(&store.get_record_files()), tasks_(executor) {
+  for (const auto& [file_name, error] : loaded.lost_files) {
+    spdlog::error("both copies of a record are unreadable, so the other origins must supply it: {}",
+                  error.message);
+    lost_file_names_.insert(file_name);
+  }
+  for (const auto& [record, has_both_copies] : loaded.records) {
+    records_[get_record_file_name(record)] = record;
+    if (!has_both_copies) rewrite_record(record);
+  }
+}
+
+void RecordWriter::write_record(const Record& record, Callback handle_durable) {
+  const std::string file_name = get_record_file_name(record);
+  const auto [stored, is_new] = records_.try_emplace(file_name, record);
+  if (!is_new && std::exchange(stored->second, record) == record) return;
+  lost_file_names_.erase(file_name);
+  pending_writes_[file_name] = {++write_count_, std::move(handle_durable)};
+  start_write(file_name);
+}
+
+void RecordWriter::start_write(const std::string& file_name) {
+  tasks_.submit_task(
+      kMetadataQueue,
+      [files = files_, record = records_.at(file_name)] {
+        return files->write_record(record, SpareUse::kAllowed);
+      },
+      [this, file_name, write = pending_writes_.at(file_name)](TimePoint now, const Result<>& result) {
+        const auto pending = pending_writes_.find(file_name);
+        const bool is_latest =
+            pending != pending_writes_.end() && pending->second.serial_number == write.serial_number;
+        if (result) {
+          if (is_latest) pending_writes_.erase(pending);
+          write.handle_durable();
+        } else if (is_latest) {
+          pending->second.has_failed = true;
+          retry_time_ = std::min(retry_time_, now + kWriteRetryDelay);
+          if (std::exchange(last_error_message_, result.error().message) != result.error().message)
+            log_store_error(result);
+        }
+      });
+}
+
+void RecordWriter::rewrite_record(const Record& record) {
+  tasks_.submit_task(
+      kMetadataQueue, [files = files_, record] { return files->write_record(record, SpareUse::kForbidden); },
+      [](TimePoint /*now*/, const Result<>& result) { log_store_error(result); });
+}
+
+void RecordWriter::remove_record(const Record& record) { remove_file(get_record_file_name(record)); }
+
+void RecordWriter::remove_lost_files() {
+  for (const std::string& file_name : std::exchange(lost_file_names_, {})) remove_file(file_name);
+}
+
+void RecordWriter::remove_file(const std::string& file_name) {
+  records_.erase(file_name);
+  pending_writes_.erase(file_name);
+  tasks_.submit_task(
+      kMetadataQueue, [files = files_, file_name] { return files->remove_record(file_name); },
+      [](TimePoint /*now*/, const Result<>& result) { log_store_error(result); });
+}
+
+void RecordWriter::run_after_writes(Callback callback) {
+  tasks_.submit_task(
+      kMetadataQueue, [] { return true; },
+      [callback = std::move(callback)](TimePoint /*now*/, bool /*result*/) { callback(); });
+}
+
+bool RecordWriter::is_durable(const Record& record) const {
+  const std::string file_name = get_record_file_name(record);
+  return records_.contains(file_name) && !pending_writes_.contains(file_name);
+}
+
+void RecordWriter::repair_records() {
+  tasks_.submit_task(
+      kScrubQueue, [files = files_] { return files->load_records(); },
+      [this](TimePoint /*now*/, const Result<StoreRecords>& loaded) {
+        log_store_error(loaded.map([this](const StoreRecords& on_disk) {
+          auto damaged_records = records_;
+          for (const auto& [record, has_both_copies] : on_disk.records) {
+            const auto expected = damaged_records.find(get_record_file_name(record));
+            if (has_both_copies && expected != damaged_records.end() && expected->second == record)
+              damaged_records.erase(expected);
+          }
+          for (const auto& [file_name, record] : damaged_records) rewrite_record(record);
+        }));
+      });
+}
+
+TimePoint RecordWriter::poll(TimePoint now) {
+  if (now < retry_time_) return retry_time_;
+  retry_time_ = kNoDeadline;
+  for (auto& [file_name, pending] : pending_writes_) {
+    if (std::exchange(pending.has_failed, false)) start_write(file_name);
+  }
+  return retry_time_;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,211 @@
+#include "routing/directory_client.hpp"
+
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+constexpr Duration kMinRetryDelay = 50ms;
+
+/// Low enough for a fetch to start within 1 s of the return of its path.
+constexpr Duration kMaxRetryDelay = 400ms;
+
+/// The face delivers each request, but an overloaded server can drop its reply.
+constexpr Duration kReplyTimeout = 6s;
+
+/// While no path has reached the origins, a path without a session has this long to connect.
+constexpr Duration kConnectionTimeout = 2s;
+
+/// A denial is not signed, so the other paths have this long to deliver a manifest that refutes it.
+constexpr Duration kDenialConfirmationTime = 5s;
+
+Result<> check_status(const DirectoryRequest& request, const DirectoryReply& reply) {
+  const bool is_unknown = reply.rows.empty();
+  const std::string_view state = is_unknown ? "the name is unknown" : "the name was unpublished";
+  switch (reply.status) {
+    case DirectoryStatus::kOk:
+      return {};
+    case DirectoryStatus::kNotFound:
+      return make_error(ErrorCode::kNotFound, "{}",
+                        is_unknown ? "the origins have no record of the name" : state);
+    case DirectoryStatus::kUntrusted:
+      return make_error(ErrorCode::kUntrusted, "the server does not trust the publisher key");
+    case DirectoryStatus::kUnconfirmed:
+      break;
+    case DirectoryStatus::kLoading:
+      return make_error(ErrorCode::kUnavailable, "the server is waiting for the catalogs of the origins");
+    case DirectoryStatus::kOverloaded:
+      return make_error(ErrorCode::kUnavailable, "the server is overloaded");
+    case DirectoryStatus::kUndecided:
+      return make_error(ErrorCode::kUnavailable,
+                        "a publish or unpublish of the name is running or was interrupted");
+    case DirectoryStatus::kNoRoute:
+      return make_error(ErrorCode::kUnavailable, "no route to an origin");
+  }
+  if (request.operation == DirectoryOperation::kList) {
+    return make_error(ErrorCode::kUnavailable,
+                      "only {} of {} origins have confirmed that the catalog is complete",
+                      reply.confirmation_count, reply.origin_count);
+  }
+  if (reply.origin_count == 0)
+    return make_error(ErrorCode::kUnavailable,
+                      "{}, but no origin with --origin-count has confirmed its absence", state);
+  return make_error(ErrorCode::kUnavailable, "{}, but only {} of {} origins have confirmed its absence",
+                    state, reply.confirmation_count, reply.origin_count);
+}
+
+}  // namespace
+
+DirectoryClient::DirectoryClient(FaceTable& faces, TrustStore trust_store)
+    : faces_(&faces), trust_store_(std::move(trust_store)) {
+  faces.add_listener(*this);
+}
+
+void DirectoryClient::start_request(DirectoryRequest request) {
+  request.request_id = request_.request_id + 1;
+  request_ = std::move(request);
+  paths_.clear();
+  is_running_ = true;
+  is_confirmed_by_origins_ = false;
+}
+
+void DirectoryClient::continue_listing(const std::string& after_name) {
+  request_.after_name = after_name;
+  ++request_.request_id;
+}
+
+TimePoint DirectoryClient::poll(TimePoint now) {
+  if (!is_running_) return kNoDeadline;
+  update_paths(now);
+  const TimePoint deadline = report_result(now);
+  return is_running_ ? std::min(deadline, send_requests(now)) : now;
+}
+
+void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChannel channel,
+                                     ByteSpan message) {
+  if (channel != MessageChannel::kDirectory || !is_running_ || !paths_.contains(face_id)) return;
+  Path& path = paths_.at(face_id);
+  std::optional<DirectoryReply> reply = parse_directory_reply(message);
+  if (reply && reply->request_id != path.request_id) return;
+  path.request_time = now;
+  if (path.request_id != request_.request_id) return;  // A faster path has delivered this page.
+
+  Result<> result = make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
+  if (reply) {
+    const Result<> row_result = accept_rows(*reply);
+    result = check_status(request_, *reply).and_then([&] { return row_result; });
+    is_confirmed_by_origins_ |= row_result && reply->freshness == Freshness::kConfirmed;
+  }
+  const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
+  // The provisional reply to a repeated request says less than the final reply to the previous one.
+  if (is_final || result || !path.has_final_reply) path.result = result;
+  if (!is_final && result && std::exchange(path.has_final_reply, false)) path.start_time = now;
+  path.has_final_reply |= is_final;
+  path.reply = std::move(reply).value_or(DirectoryReply{});
+  const bool is_denial = !path.result && path.result.error().code == ErrorCode::kNotFound;
+  path.denial_deadline =
+      is_denial ? std::min(path.denial_deadline, now + kDenialConfirmationTime) : kNoDeadline;
+  if (!is_final) {
+    path.request_time = now + kReplyTimeout;
+  } else if (!result && (result.error().code == ErrorCode::kUnavailable ||
+                         request_.operation != DirectoryOperation::kResolve ||
+                         path.reply->status == DirectoryStatus::kOk)) {
+    path.retry_delay = std::clamp(2 * path.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    path.request_time = now + path.retry_delay;
+  } else if (path.request_id == request_.request_id) {
+    path.request_time = kNoDeadline;  // The server sends any later record by itself.
+  }
+}
+
+void DirectoryClient::update_paths(TimePoint now) {
+  std::erase_if(paths_, [this](const auto& item) { return faces_->find_face(item.first) == nullptr; });
+  for (const FaceId face_id : faces_->list_faces()) {
+    if (faces_->find_face(face_id)->is_outgoing && !paths_.contains(face_id))
+      paths_[face_id].start_time = now;
+  }
+}
+
+TimePoint DirectoryClient::send_requests(TimePoint now) {
+  TimePoint deadline = kNoDeadline;
+  for (auto& [face_id, path] : paths_) {
+    if (path.denial_deadline > now) deadline = std::min(deadline, path.denial_deadline);
+    if (faces_->find_face(face_id)->state != FaceState::kUp) continue;
+    if (now >= path.request_time) {
+      faces_->send_message(face_id, MessageChannel::kDirectory, encode_directory_request(request_));
+      path.request_id = request_.request_id;
+      path.request_time = now + kReplyTimeout;
+    }
+    deadline = std::min(deadline, path.request_time);
+  }
+  return deadline;
+}
+
+TimePoint DirectoryClient::get_answer_deadline() const {
+  TimePoint deadline = TimePoint::min();
+  for (const auto& [face_id, path] : paths_) {
+    const bool is_up = faces_->find_face(face_id)->state == FaceState::kUp;
+    // A confirmation is not signed, so it does not replace the answers of the other responding paths.
+    if (is_confirmed_by_origins_ ? is_up && !path.reply : !path.has_final_reply)
+      deadline = std::max(deadline, path.start_time + (is_up ? kReplyTimeout : kConnectionTimeout));
+  }
+  return deadline;
+}
+
+Result<> DirectoryClient::verify_key(const PublicKey& public_key, const std::string& name) const {
+  if (trust_store_.is_empty() && request_.operation != DirectoryOperation::kResolve) return {};
+  return trust_store_.verify_key(public_key, name);
+}
+
+std::string DirectoryClient::get_path_status(FaceId face_id) const {
+  const FaceInfo* face = faces_->find_face(face_id);
+  if (face == nullptr) return "no response";
+  if (face->state == FaceState::kConnecting && face->handshake_error != HandshakeError::kNone) {
+    return std::string(describe_handshake_error(face->handshake_error));
+  }
+  const auto path = paths_.find(face_id);
+  if (path == paths_.end() || path->second.result) return "no response";
+  const Error& error = path->second.result.error();
+  return face->state == FaceState::kUp || error.code != ErrorCode::kUnavailable ? error.message
+                                                                                : "no response";
+}
+
+bool DirectoryClient::has_refused_name(FaceId face_id) const {
+  const auto path = paths_.find(face_id);
+  return path != paths_.end() && path->second.reply &&
+         path->second.reply->status == DirectoryStatus::kUntrusted;
+}
+
+ErrorCode DirectoryClient::get_timeout_error_code() const {
+  const Path* path = find_most_specific_failure();
+  return path == nullptr ? ErrorCode::kUnavailable : path->result.error().code;
+}
+
+/// Prefers kUntrusted to kNotFound, and that to kUnavailable.
+const DirectoryClient::Path* DirectoryClient::find_most_specific_failure() const {
+  const Path* failed_path = nullptr;
+  for (const auto& [face_id, path] : paths_) {
+    if (!path.result &&
+        (failed_path == nullptr || path.result.error().code > failed_path->result.error().code))
+      failed_path = &path;
+  }
+  return failed_path;
+}
+
+std::optional<Error> DirectoryClient::find_definite_error(TimePoint now) const {
+  const Path* failed_path = find_most_specific_failure();
+  if (failed_path == nullptr) return std::nullopt;
+  for (const auto& [face_id, path] : paths_) {
+    if (path.result) return std::nullopt;
+    const bool is_undecided = !path.has_final_reply || path.result.error().code == ErrorCode::kUnavailable;
+    if (is_undecided && now < failed_path->denial_deadline) return std::nullopt;
+  }
+  const Error& error = failed_path->result.error();
+  const std::string subject =
+      request_.operation == DirectoryOperation::kList ? request_.name_prefix : to_string(request_.reference);
+  return Error{.code = error.code,
+               .message = fmt::format("{} is {}: {}", subject,
+                                      error.code == ErrorCode::kNotFound ? "not found" : "not trusted",
+                                      error.message)};
+}
+
+}  // namespace rankcast

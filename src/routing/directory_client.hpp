@@ -1,0 +1,90 @@
+// Sends one kDirectory request over all outgoing faces of a table at once, and repeats it on each face until
+// that face's reply is accepted. Resolver and NameLister interpret the replies.
+#pragma once
+
+#include <map>
+
+#include "content/trust_store.hpp"
+#include "face/face_table.hpp"
+#include "routing/directory_messages.hpp"
+
+namespace rankcast {
+
+/// An operation retries until it has a definite result, so the caller owns the timeout. Its handler runs
+/// inside poll().
+class DirectoryClient : public FaceListener {
+ public:
+  using ListingHandler = std::function<void(TimePoint, Result<std::vector<PublicationInfo>>)>;
+
+  /// Registers itself with `faces`. Faces may be opened and closed at any time.
+  DirectoryClient(FaceTable& faces, TrustStore trust_store);
+
+  /// Call it before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+  /// Returns why the face has not produced a result, such as "no response" or "no route to an origin".
+  [[nodiscard]] std::string get_path_status(FaceId face_id) const;
+
+  /// Returns whether the server has said that it does not trust the name, and so serves none of its content.
+  [[nodiscard]] bool has_refused_name(FaceId face_id) const;
+
+  /// Returns the code to report at the caller's timeout: kUntrusted if a path has sent a refused manifest,
+  /// otherwise kNotFound if a path has denied the name, otherwise kUnavailable.
+  [[nodiscard]] ErrorCode get_timeout_error_code() const;
+
+  /// Returns false while the result rests only on the last records that the paths know.
+  [[nodiscard]] bool is_confirmed_by_origins() const { return is_confirmed_by_origins_; }
+
+  void handle_face_up(TimePoint /*now*/, FaceId face_id) override { paths_.erase(face_id); }
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
+
+ protected:
+  struct Path {
+    TimePoint start_time;  ///< Of the wait for a final reply.
+    uint64_t request_id = 0;
+    TimePoint request_time = TimePoint::min();  ///< When to send the next request.
+    Duration retry_delay{};
+    std::optional<DirectoryReply> reply;  ///< The latest.
+    bool has_final_reply = false;
+    Result<> result = make_error(ErrorCode::kUnavailable, "no response");
+    TimePoint denial_deadline = kNoDeadline;
+  };
+
+  /// Replaces any earlier request.
+  void start_request(DirectoryRequest request);
+
+  /// Requests the next page of a listing, on each path as soon as it has answered the previous page.
+  void continue_listing(const std::string& after_name);
+  void end_request() { is_running_ = false; }
+
+  /// Returns the error that no path can refute any more, if there is one.
+  [[nodiscard]] std::optional<Error> find_definite_error(TimePoint now) const;
+
+  /// Returns the time until which a path may still show a newer record than the others have.
+  [[nodiscard]] TimePoint get_answer_deadline() const;
+
+  /// With an empty trust store, every operation but kResolve accepts any key.
+  [[nodiscard]] Result<> verify_key(const PublicKey& public_key, const std::string& name) const;
+  [[nodiscard]] const DirectoryRequest& get_request() const { return request_; }
+  [[nodiscard]] const std::map<FaceId, Path>& get_paths() const { return paths_; }
+
+ private:
+  /// Takes the rows of a reply of any status. The result matters only for DirectoryStatus::kOk.
+  virtual Result<> accept_rows(const DirectoryReply& reply) = 0;
+
+  /// Runs the handler if there is something to report. Returns the next deadline.
+  virtual TimePoint report_result(TimePoint now) = 0;
+
+  void update_paths(TimePoint now);
+  TimePoint send_requests(TimePoint now);
+  [[nodiscard]] const Path* find_most_specific_failure() const;
+
+  FaceTable* faces_;
+  TrustStore trust_store_;
+  DirectoryRequest request_;
+  std::map<FaceId, Path> paths_;
+  bool is_running_ = false;
+  bool is_confirmed_by_origins_ = false;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,68 @@
+#include "routing/vote_messages.hpp"
+
+#include "base/message_fields.hpp"
+
+namespace rankcast {
+
+std::string_view to_string(VoterState state) {
+  constexpr std::array kNames{"empty", "incomplete", "intact", "current"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+void write_node_id(ByteWriter& writer, NodeId node_id) {
+  writer.write_integer(static_cast<uint64_t>(node_id));
+}
+NodeId read_node_id(ByteReader& reader) { return NodeId{reader.read_integer<uint64_t>()}; }
+
+void write_voter_status(ByteWriter& writer, const VoterStatus& status) {
+  write_enumerator(writer, status.state);
+  write_flag(writer, status.is_discovering);
+  writer.write_varint(status.origin_count);
+  writer.write_varint(status.max_round);
+}
+
+VoterStatus read_voter_status(ByteReader& reader) {
+  return {.state = reader.read_enum(VoterState::kCurrent),
+          .is_discovering = read_flag(reader),
+          .origin_count = reader.read_varint<uint16_t>(),
+          .max_round = reader.read_varint()};
+}
+
+void write_vote_request(ByteWriter& writer, const VoteRequest& request) {
+  writer.write_varint(request.index());
+  if (const auto* prepare = std::get_if<PrepareRequest>(&request)) {
+    write_ballot(writer, prepare->ballot);
+    writer.write_bytes(prepare->publisher_key.bytes);
+    write_list(writer, prepare->founder_ids, write_node_id);
+  } else if (const auto* accept = std::get_if<AcceptRequest>(&request)) {
+    write_vote(writer, accept->vote);
+    write_flag(writer, accept->requires_content);
+  } else {
+    write_name_record(writer, std::get<CommitRequest>(request).record);
+  }
+}
+
+VoteRequest read_vote_request(ByteReader& reader) {
+  switch (reader.read_varint(std::variant_size_v<VoteRequest> - 1)) {
+    case 0:
+      return PrepareRequest{read_ballot(reader),
+                            {reader.read_array<kKeyBytes>()},
+                            read_list(reader, kMaxOriginCount, read_node_id)};
+    case 1:
+      return AcceptRequest{read_vote(reader), read_flag(reader)};
+    default:
+      return CommitRequest{read_name_record(reader)};
+  }
+}
+
+void write_vote_result(ByteWriter& writer, const VoteResult& result) {
+  write_enumerator(writer, result.outcome);
+  writer.write_string(result.reason);
+  writer.write_varint(result.promised_round);
+}
+
+VoteResult read_vote_result(ByteReader& reader) {
+  return {reader.read_enum(VoteOutcome::kUntrusted), read_printable_text(reader), reader.read_varint()};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,77 @@
+// What a publisher asks the origins during a vote, and what they answer. Queries and answers carry both.
+#pragma once
+
+#include "base/time.hpp"
+#include "content/vote.hpp"
+
+namespace rankcast {
+
+/// Bounds the routing table. Each run of an origin is a separate destination, identified by its NodeId.
+inline constexpr size_t kMaxOriginCount = 256;
+
+/// After a start, the time that the neighbors of a node have to connect and to advertise their origins.
+inline constexpr Duration kOriginDiscoveryTime = 2s;
+
+enum class VoterState : uint8_t {
+  kEmpty,       ///< The store is new, and the origin has never heard of a record.
+  kIncomplete,  ///< The store may lack what the origin has acknowledged: it is wiped, restored or damaged.
+  kIntact,      ///< The origin has restarted with its own store, and has not caught up yet.
+  kCurrent,     ///< The origin has caught up. It votes, and its answers confirm records and denials.
+};
+
+struct VoterStatus {
+  VoterState state = VoterState::kIncomplete;
+  bool is_discovering = true;  ///< The origin started less than kOriginDiscoveryTime ago.
+  uint16_t origin_count = 0;   ///< 0 if unknown.
+  uint64_t max_round = 0;      ///< At least the round of every ballot that the origin has promised.
+  bool operator==(const VoterStatus&) const = default;
+};
+
+/// Asks for the promise to accept no lower ballot.
+struct PrepareRequest {
+  Ballot ballot;
+  PublicKey publisher_key;
+  std::vector<NodeId> founder_ids;  ///< A majority of kEmpty origins, which start a new network.
+  bool operator==(const PrepareRequest&) const = default;
+};
+
+struct AcceptRequest {
+  Vote vote;
+  bool requires_content = false;  ///< The origin accepts only if it holds the proposed content durably.
+  bool operator==(const AcceptRequest&) const = default;
+};
+
+struct CommitRequest {
+  NameRecord record;
+  bool operator==(const CommitRequest&) const = default;
+};
+
+/// Every request is idempotent. The index of an alternative is its type byte.
+using VoteRequest = std::variant<PrepareRequest, AcceptRequest, CommitRequest>;
+
+enum class VoteOutcome : uint8_t {
+  kGranted,      ///< The effect of the request is durable.
+  kOutdated,     ///< The publisher must prepare again.
+  kUnavailable,  ///< The same request can succeed later.
+  kUntrusted,
+};
+
+struct VoteResult {
+  VoteOutcome outcome = VoteOutcome::kGranted;
+  std::string reason;
+  uint64_t promised_round = 0;  ///< With kOutdated, the round that the next ballot must exceed.
+  bool operator==(const VoteResult&) const = default;
+};
+
+std::string_view to_string(VoterState state);
+
+void write_node_id(ByteWriter& writer, NodeId node_id);
+NodeId read_node_id(ByteReader& reader);
+void write_voter_status(ByteWriter& writer, const VoterStatus& status);
+VoterStatus read_voter_status(ByteReader& reader);
+void write_vote_request(ByteWriter& writer, const VoteRequest& request);
+VoteRequest read_vote_request(ByteReader& reader);
+void write_vote_result(ByteWriter& writer, const VoteResult& result);
+VoteResult read_vote_result(ByteReader& reader);
+
+}  // namespace rankcast

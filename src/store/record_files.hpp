@@ -1,0 +1,64 @@
+// Blocking access to the records of a store. Each has two copies, and spare files keep room for new ones.
+#pragma once
+
+#include "base/file_system.hpp"
+#include "store/record.hpp"
+
+namespace rankcast {
+
+struct LoadedRecord {
+  Record record;
+  bool has_both_copies = false;
+};
+
+struct StoreRecords {
+  std::vector<LoadedRecord> records;
+  std::vector<std::pair<std::string, Error>> lost_files;  ///< The file names that have no readable copy.
+};
+
+/// Whether a write that fails may delete spare files and try again.
+enum class SpareUse : uint8_t { kForbidden, kAllowed };
+
+/// It has no mutable state. Calls that change files must not run concurrently with each other.
+class RecordFiles {
+ public:
+  RecordFiles(FileSystem& file_system, std::filesystem::path store_directory)
+      : file_system_(&file_system), store_directory_(std::move(store_directory)) {}
+
+  /// Creates the directories, and the identity with `new_store_id`, unless they exist. Returns the store's
+  /// ID.
+  [[nodiscard]] Result<StoreId> initialize_files(const StoreId& new_store_id) const;
+
+  /// Returns a digest of the inode number and change time of the identity, which no copy of a store
+  /// preserves.
+  [[nodiscard]] Result<Digest> compute_fingerprint() const;
+
+  /// Reads every record but the identity from the device.
+  [[nodiscard]] Result<StoreRecords> load_records() const;
+
+  /// Durably creates or replaces both copies, each atomically.
+  [[nodiscard]] Result<> write_record(const Record& record, SpareUse spare_use) const;
+
+  /// The removal is not synced: a record that a power loss restores is removed again, or purged.
+  [[nodiscard]] Result<> remove_record(const std::string& file_name) const;
+
+  /// Creates the missing spare files, as far as the disk has room.
+  void restore_spare_files() const;
+
+ private:
+  using Path = std::filesystem::path;
+
+  [[nodiscard]] std::array<Path, 2> list_copy_directories() const;
+  [[nodiscard]] Path get_identity_path() const;
+  [[nodiscard]] Path get_spare_path(size_t index) const;
+  [[nodiscard]] bool is_missing(const Path& path) const;
+  [[nodiscard]] Result<Bytes> read_file(const Path& path) const;
+  [[nodiscard]] Result<Record> read_record(const Path& path) const;
+  [[nodiscard]] Result<> replace_file(const Path& path, ByteSpan bytes, size_t usable_spare_count) const;
+  [[nodiscard]] Result<std::shared_ptr<File>> create_file(const Path& path, ByteSpan bytes) const;
+
+  FileSystem* file_system_;
+  Path store_directory_;
+};
+
+}  // namespace rankcast

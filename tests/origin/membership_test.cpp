@@ -1,0 +1,138 @@
+// Catching up, starting a network, and the documented procedures that change the set of origins.
+#include "tests/origin/origin_cluster.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+class MembershipTest : public testing::Test {
+ protected:
+  void stop_origins(const OriginIndexes& indexes) {
+    for (const size_t index : indexes) cluster.stop_origin(index);
+  }
+
+  void restart_with_count(const OriginIndexes& indexes, uint16_t origin_count) {
+    for (const size_t index : indexes) {
+      cluster.get_origin(index).options.origin_count = origin_count;
+      cluster.restart_origin(index);
+      cluster.get_network().run_for(5s);
+    }
+  }
+
+  bool is_voting(size_t index) { return cluster.get_metric(index, "rankcast_origin_voting") > 0; }
+
+  void expect_name_is_immutable_and_others_can_be_published(const OriginIndexes& indexes) {
+    EXPECT_THAT(cluster.publish_content(Bytes(7), indexes), has_error(ErrorCode::kConflict, ""));
+    EXPECT_THAT(cluster.publish_content(Bytes(7), indexes, "/other"), is_success());
+    EXPECT_TRUE(cluster.serves_content(indexes, content));
+  }
+
+  void expect_no_decision(const OriginIndexes& indexes) {
+    EXPECT_THAT(cluster.publish_content(Bytes(7), indexes), has_error(ErrorCode::kUnavailable, "majority"));
+    EXPECT_THAT(cluster.unpublish_name({kTestName}, indexes), has_error(ErrorCode::kUnavailable, "majority"));
+    EXPECT_THAT(cluster.fetch_content(indexes, "/unknown"), has_error(ErrorCode::kUnavailable, ""));
+  }
+
+  OriginCluster cluster{4};
+  Bytes content = make_content(1000);
+};
+
+TEST_F(MembershipTest, MajorityOfEmptyOriginsStartsANetworkThatTheLastOneJoins) {
+  cluster.stop_origin(3);
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}),
+              has_error(ErrorCode::kUnavailable, "has not caught up"));
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+  restart_with_count({3}, 4);
+  cluster.stop_origin(0);
+  expect_name_is_immutable_and_others_can_be_published({2, 3});
+}
+
+TEST_F(MembershipTest, WipedMajorityStartsNoNetworkWhileARouterKnowsARecord) {
+  ASSERT_THAT(cluster.publish_content(content, {0, 3}), is_success());
+  const HostId router_host = cluster.add_host({0});
+  const auto router = cluster.start_router(router_host, {0}, make_trust_store());
+  cluster.get_network().run_for(1s);
+  cluster.stop_origin(3);
+  for (const size_t index : {0, 1, 2}) cluster.wipe_origin(index);
+  expect_no_decision({0, 1, 2});
+  cluster.restart_origin(3);
+  expect_name_is_immutable_and_others_can_be_published({0, 1});
+  cluster.get_network().stop_node(router_host);
+}
+
+TEST_F(MembershipTest, RestoredMajorityWaitsForTheOnlyIntactStore) {
+  cluster.get_network().run_for(1s);
+  std::array<SimulatedFileSystem, 3> backups;
+  for (const size_t index : {0, 1, 2}) backups[index].copy_from(cluster.get_origin(index).disk);
+  ASSERT_THAT(cluster.publish_content(content, {0, 3}), is_success());
+  stop_origins({0, 1, 2, 3});
+  for (const size_t index : {0, 1, 2}) cluster.get_origin(index).disk.copy_from(backups[index]);
+  restart_with_count({0, 1, 2}, 4);
+  expect_no_decision({0, 1, 2});
+  cluster.restart_origin(3);
+  expect_name_is_immutable_and_others_can_be_published({0, 1});
+}
+
+TEST_F(MembershipTest, MajorityVotesAfterAllOriginsLosePower) {
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+  stop_origins({0, 1, 2, 3});
+  for (const size_t index : {1, 2, 3}) cluster.get_origin(index).disk.cut_power();
+  restart_with_count({1, 2, 3}, 4);
+  expect_name_is_immutable_and_others_can_be_published({2, 3});
+}
+
+TEST_F(MembershipTest, CountThatIsMissingOrTooLowIsLearnedDurably) {
+  for (const uint16_t configured_count : {0, 2}) {
+    for (const size_t index : {0, 1, 2, 3}) {
+      cluster.get_origin(index).options.origin_count = configured_count;
+      cluster.wipe_origin(index);
+    }
+    ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+    cluster.get_network().run_for(1s);
+    stop_origins({0, 1, 2, 3});
+    restart_with_count({0, 1}, configured_count);
+    expect_no_decision({0, 1});
+  }
+}
+
+TEST_F(MembershipTest, AddedOriginVotesAndRaisesTheMajority) {
+  stop_origins({0, 1, 2, 3});
+  restart_with_count({0, 1, 2}, 3);
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+  restart_with_count({3, 0, 1, 2}, 4);
+  cluster.stop_origin(0);
+  expect_name_is_immutable_and_others_can_be_published({2, 3});
+  cluster.stop_origin(3);
+  expect_no_decision({1, 2});
+}
+
+TEST_F(MembershipTest, RetiredOriginLowersTheMajority) {
+  ASSERT_THAT(cluster.publish_content(content, {2, 3}), is_success());
+  cluster.stop_origin(3);
+  restart_with_count({0, 1, 2}, 3);
+  cluster.stop_origin(2);
+  expect_name_is_immutable_and_others_can_be_published({0, 1});
+}
+
+TEST_F(MembershipTest, EveryOriginCanBeReplacedInTurn) {
+  const Manifest manifest = cluster.publish_content(content, {0, 1}).value();
+  for (const size_t index : {0, 1, 2, 3}) {
+    cluster.wipe_origin(index);
+    ASSERT_TRUE(cluster.wait_until([&] { return is_voting(index); }) &&
+                cluster.wait_until_held(index, manifest));
+  }
+  cluster.stop_origin(0);
+  expect_name_is_immutable_and_others_can_be_published({2, 3});
+}
+
+TEST_F(MembershipTest, SurvivorsOfALostMajorityContinueWithALowerCount) {
+  ASSERT_THAT(cluster.publish_content(content, {0, 1, 2, 3}), is_success());
+  stop_origins({2, 3});
+  cluster.wipe_origin(1);
+  expect_no_decision({0, 1});
+  EXPECT_FALSE(is_voting(1));
+  restart_with_count({0, 1}, 2);
+  expect_name_is_immutable_and_others_can_be_published({0, 1});
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
