@@ -74,5 +74,9 @@ workloads shared one virtual disk, at load averages of 12 to 44, so only runs of
 The median ratio of paired runs was 1.58 for the first direct version, and is 1.16 (0.82 to 1.42) for the second. By itself,
 a huge page raised 4 MiB direct reads from 1.0-1.2 to 2.2-4.6 GB/s. The pipeline was not measured alone.
 
+That version allocated a buffer per batch. Reusing them cut the page faults of a 1 GB publish from 121,000 to 26,000; the
+cached read-back has 21,000. The effect on time is unknown: the load average was then near 100, where even the cached
+read-back took 17 s for 1 GB. Before the reuse, at a load average of up to 116, 6 GB took 55 and 76 s.
+
 Reading freshly written data back from the page cache would remove the cost, and a successful fsync on the writing descriptor
 covers that data. The device read stays, because it also finds a lost or misdirected write before the receipt is sent.

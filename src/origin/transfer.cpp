@@ -208,25 +208,28 @@ void Transfer::hash_stored_prefix() {
     const GenerationIndex end = std::min(begin + kHashBatchGenerationCount, attempt_.readable_count);
     attempt_.hashed_count = end;
     ++attempt_.pending_hash_count;
+    auto& free_buffers = attempt_.free_hash_buffers;
+    if (free_buffers.empty()) free_buffers.push_back(std::make_shared<Bytes>());
+    const std::shared_ptr<Bytes> bytes = free_buffers.back();
+    free_buffers.pop_back();
     submit_step(
         first_queue_index_ + kScanQueueOffset,
-        [files = attempt_.files, begin, end] {
-          return files->read_range(begin, end).map([](Bytes bytes) {
-            return std::make_shared<const Bytes>(std::move(bytes));
-          });
-        },
-        [this](const std::shared_ptr<const Bytes>& bytes) { hash_batch(bytes); });
+        [files = attempt_.files, begin, end, bytes] { return files->read_range(begin, end, *bytes); },
+        [this, bytes] { hash_batch(bytes); });
   }
 }
 
-void Transfer::hash_batch(const std::shared_ptr<const Bytes>& bytes) {
+void Transfer::hash_batch(const std::shared_ptr<Bytes>& bytes) {
   submit_step(
       first_queue_index_ + kHashQueueOffset,
       [content_hash = attempt_.content_hash, bytes] {
         content_hash->add_bytes(*bytes);
         return Result<>{};
       },
-      [this] { --attempt_.pending_hash_count; });
+      [this, bytes] {
+        --attempt_.pending_hash_count;
+        attempt_.free_hash_buffers.push_back(bytes);
+      });
 }
 
 void Transfer::sync_content() {
@@ -266,6 +269,8 @@ void Transfer::finish_transfer(const Result<>& result) {
   result_ = result;
   tasks_.discard_completions();
   attempt_.files.reset();
+  attempt_.rebuilder.reset();
+  attempt_.free_hash_buffers.clear();
   context_.consumer->cancel_content(manifest_->content_id);
 }
 

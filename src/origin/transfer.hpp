@@ -65,7 +65,7 @@ class Transfer {
   void mark_stored(GenerationIndex index);
   void write_back_stored_prefix();
   void hash_stored_prefix();
-  void hash_batch(const std::shared_ptr<const Bytes>& bytes);
+  void hash_batch(const std::shared_ptr<Bytes>& bytes);
   void sync_content();
   void finish_transfer(const Result<>& result);
 
@@ -83,6 +83,7 @@ class Transfer {
     GenerationIndex readable_count = 0;   ///< The prefix whose writeback has started.
     GenerationIndex hashed_count = 0;
     std::shared_ptr<Sha256> content_hash = std::make_shared<Sha256>();
+    std::vector<std::shared_ptr<Bytes>> free_hash_buffers;  ///< A new buffer costs 512 page faults.
     bool are_pages_scanned = false;
     bool is_scanning = true;
     bool is_rebuilding = false;

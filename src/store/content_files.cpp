@@ -76,10 +76,9 @@ Result<> ContentFiles::read_bytes(GenerationIndex index, MutableByteSpan destina
                     index + (*size_bytes / kGenerationBytes));
 }
 
-Result<Bytes> ContentFiles::read_range(GenerationIndex begin, GenerationIndex end) const {
-  Bytes bytes(((end - 1 - begin) * kGenerationBytes) + layout_.get_generation_size(end - 1));
-  RANKCAST_RETURN_IF_ERROR(read_bytes(begin, bytes));
-  return bytes;
+Result<> ContentFiles::read_range(GenerationIndex begin, GenerationIndex end, Bytes& destination) const {
+  destination.resize(((end - 1 - begin) * kGenerationBytes) + layout_.get_generation_size(end - 1));
+  return read_bytes(begin, destination);
 }
 
 Result<> ContentFiles::write_generation(GenerationIndex index, ByteSpan bytes) const {

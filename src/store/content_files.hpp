@@ -30,8 +30,8 @@ class ContentFiles {
   /// reads the bytes that exist and returns an error.
   [[nodiscard]] Result<ByteSpan> read_unverified(GenerationIndex index, MutableByteSpan destination) const;
 
-  /// Reads the data generations [begin, end), at least one, without verification.
-  [[nodiscard]] Result<Bytes> read_range(GenerationIndex begin, GenerationIndex end) const;
+  /// Reads the data generations [begin, end), at least one, without verification. Resizes `destination`.
+  [[nodiscard]] Result<> read_range(GenerationIndex begin, GenerationIndex end, Bytes& destination) const;
   [[nodiscard]] Result<> write_generation(GenerationIndex index, ByteSpan bytes) const;
 
   /// Starts writing the data generations [begin, end) to disk.
