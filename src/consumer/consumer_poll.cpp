@@ -55,6 +55,7 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
     if (is_check_due) {
       next_check_time_ = now + kCheckInterval;
       hops_.update_waits(now, requests_.get_requests());
+      overcommit_.reserve_decoders(hops_.estimate_repairing_generations());
       for (const GenerationKey& key : std::exchange(blocked_keys_, {})) {
         if (GenerationFetch* fetch = fetches_.find_fetch(key)) fetches_.queue_update(*fetch);
       }
@@ -181,7 +182,7 @@ bool Consumer::Implementation::lacks_decoder(const GenerationFetch& fetch) const
     return false;
   const auto has_decoder = [](const auto& entry) { return entry.second.attempt != nullptr; };
   return std::cmp_greater_equal(std::ranges::count_if(content.generations, has_decoder),
-                                options_.max_active_generations);
+                                overcommit_.get_decoder_count());
 }
 
 void Consumer::Implementation::start_generations(TimePoint now) {
@@ -204,7 +205,8 @@ bool Consumer::Implementation::start_generation(TimePoint now, ContentFetch& con
   std::vector<NextHop*> hops = hops_.list_usable_hops(now, content);
   if (content.pending.empty() && content.ranges.size() == 1)
     remove_late_hops(hops, content.count_unstarted_slices());
-  hops = select_hops_for_new_generation(std::move(hops), options_.max_active_generations);
+  hops = select_hops_for_new_generation(
+      std::move(hops), std::max(options_.max_active_generations, overcommit_.get_decoder_count()));
   if (hops.empty()) return false;
   // Rejected demand occupies no window. Without this check each retry during an outage would start another
   // generation, and all of them would be requested at once when the route returns.

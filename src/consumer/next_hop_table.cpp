@@ -1,5 +1,7 @@
 #include "consumer/next_hop_table.hpp"
 
+#include <cmath>
+
 #include "consumer/path_scheduler.hpp"
 
 namespace rankcast {
@@ -50,6 +52,18 @@ Duration NextHopTable::get_min_rtt() const {
     if (hop.is_up) rtt = std::min(rtt.value_or(hop.min_rtt), hop.min_rtt);
   }
   return rtt.value_or(Duration{});
+}
+
+size_t NextHopTable::estimate_repairing_generations() const {
+  constexpr double kSliceCount = kGenerationSize * kStripeCount;
+  double generation_count = 0;
+  for (const auto& [face_id, hop] : hops_) {
+    if (!hop.is_up || !hop.is_lossy()) continue;
+    // Each round of repairs multiplies the number of missing slices by the loss rate.
+    const double round_count = std::log(kSliceCount) / -std::log(std::min(hop.link.loss_rate, 0.5));
+    generation_count += round_count * hop.get_rate_pps() * to_seconds(hop.min_rtt) / kSliceCount;
+  }
+  return static_cast<size_t>(generation_count);
 }
 
 void NextHopTable::update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests) {

@@ -17,6 +17,9 @@ class NextHopTable {
   /// Returns 0 if no hop is up.
   [[nodiscard]] Duration get_min_rtt() const;
 
+  /// Returns how many generations wait for repairs while all hops deliver at their full rates.
+  [[nodiscard]] size_t estimate_repairing_generations() const;
+
   /// Copies the state of every hop's face, and removes the hops whose faces are gone.
   void refresh_hops();
 
