@@ -14,7 +14,11 @@ class RoundController : public CongestionController {
  public:
   explicit RoundController(Duration rtt) : min_rtt_(rtt), latest_rtt_(rtt) {}
 
-  bool handle_data(TimePoint now, const DataArrival& /*arrival*/) final {
+  bool handle_data(TimePoint now, const DataArrival& arrival) final {
+    if (arrival.sequence_number >= next_sequence_number_) {
+      lost_count_ += static_cast<double>(arrival.sequence_number - next_sequence_number_);
+      next_sequence_number_ = arrival.sequence_number + 1;
+    }
     const Duration duration = now - round_start_time_.value_or(now);
     round_start_time_ = now - duration;
     if (++received_count_ < 16 || duration < latest_rtt_) {
@@ -28,9 +32,6 @@ class RoundController : public CongestionController {
     return true;
   }
 
-  void handle_loss(TimePoint /*now*/, uint64_t packet_count) final {
-    lost_count_ += static_cast<double>(packet_count);
-  }
   void handle_rtt_sample(TimePoint /*now*/, Duration rtt) final {
     latest_rtt_ = rtt;
     min_rtt_ = std::min(min_rtt_, rtt);
@@ -56,6 +57,7 @@ class RoundController : public CongestionController {
   Duration min_rtt_;
   Duration latest_rtt_;
   std::optional<TimePoint> round_start_time_;
+  uint64_t next_sequence_number_ = 0;
   double received_count_ = 0;
   double lost_count_ = 0;
   double delivery_rate_pps_ = 500;

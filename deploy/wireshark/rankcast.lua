@@ -54,6 +54,13 @@ define_field(ProtoField.uint64, "next_sequence_number", "Next sequence number")
 define_field(ProtoField.uint64, "sequence_limit", "Sequence limit")
 define_field(ProtoField.uint64, "pacing_rate", "Pacing rate (packets/s)")
 define_field(ProtoField.uint8, "burst", "Burst (packets)")
+define_field(ProtoField.uint8, "drain_pause", "Drain pause (256 us)")
+define_field(ProtoField.uint8, "drain_depth", "Drain depth (1/512)")
+define_field(ProtoField.uint8, "drain_refill", "Drain refill (256 us)")
+define_field(ProtoField.uint8, "excess_loss", "Excess loss (1/256, plus 128)")
+define_field(ProtoField.uint64, "shared_rate", "Shared rate (packets/s)")
+define_field(ProtoField.uint8, "mean_excess_loss", "Mean excess loss (1/512)")
+define_field(ProtoField.uint64, "mean_shared_rate", "Mean shared rate (packets/s)")
 define_field(ProtoField.bytes, "path_challenge", "Path challenge")
 define_field(ProtoField.bytes, "path_response", "Path response")
 define_field(ProtoField.uint64, "ack_number", "First missing chunk")
@@ -277,6 +284,16 @@ local function add_control(reader, context)
     reader:add_varint("sequence_limit")
     reader:add_varint("pacing_rate")
     reader:add_field("burst", 1)
+    if has_flag(flags, 0x1000) then
+      for _, name in ipairs({ "drain_pause", "drain_depth", "drain_refill", "excess_loss" }) do
+        reader:add_field(name, 1)
+      end
+      reader:add_varint("shared_rate")
+    end
+  end
+  if has_flag(flags, 0x2000) then
+    reader:add_field("mean_excess_loss", 1)
+    reader:add_varint("mean_shared_rate")
   end
   if has_flag(flags, 0x200) then reader:add_field("path_challenge", 8) end
   if has_flag(flags, 0x400) then reader:add_field("path_response", 8) end

@@ -61,7 +61,9 @@ FaceTableOptions make_face_options(Role role, const std::optional<NetworkKey>& n
   return {.role = role,
           .node_id = generate_node_id(),
           .network_key = network_key,
-          .random_seed = generate_random_seed()};
+          .random_seed = generate_random_seed(),
+          .wall_clock_offset = std::chrono::system_clock::now().time_since_epoch() -
+                               std::chrono::steady_clock::now().time_since_epoch()};
 }
 
 }  // namespace rankcast

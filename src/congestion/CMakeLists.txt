@@ -1,1 +1,1 @@
-rankcast_add_library(congestion rankcast_base)
+rankcast_add_library(congestion rankcast_wire)

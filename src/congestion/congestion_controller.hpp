@@ -3,13 +3,17 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
-#include "base/time.hpp"
+#include "wire/congestion_report.hpp"
 
 namespace rankcast {
 
 /// Below this loss rate, neither the controller nor the consumer adds a margin for loss.
 inline constexpr double kNegligibleLossRate = 0.005;
+
+/// While Data arrives, the longest time between two feedback packets.
+inline constexpr Duration kMaxFeedbackInterval = 250ms;
 
 inline constexpr double kClientInitialWindowPackets = 32;
 
@@ -23,6 +27,7 @@ struct DataArrival {
   Duration send_time{};          ///< On the sender's clock, which has an arbitrary offset. Resolution 4 us.
   bool is_application_limited =
       false;  ///< The sender had nothing to send at some time since the previous packet.
+  bool is_congestion_marked = false;  ///< By ECN.
 };
 
 /// What the receiver tells the sender. All Data packets count as equal, about 1,220 IP bytes.
@@ -31,6 +36,7 @@ struct SendAllowance {
   uint32_t window_packets = 0;   ///< Credit beyond the highest sequence number known to have been sent.
   uint32_t burst_packets = 1;    ///< The sender waits until it can send this many back to back.
   Duration feedback_interval{};  ///< While Data arrives, the time between two feedback packets.
+  CongestionReport report;
 };
 
 class CongestionController {
@@ -40,8 +46,8 @@ class CongestionController {
   /// Returns true to send feedback immediately.
   virtual bool handle_data(TimePoint now, const DataArrival& arrival) = 0;
 
-  /// Reports packets that are still missing after the reordering window, tail losses included.
-  virtual void handle_loss(TimePoint now, uint64_t packet_count) = 0;
+  /// Reports the latest summary of the sender's ReportPool.
+  virtual void handle_summary(const CongestionSummary& /*summary*/) {}
 
   virtual void handle_rtt_sample(TimePoint now, Duration rtt) = 0;
 

@@ -1,45 +1,61 @@
 // What the congestion controller knows about its path, and the quantities that follow from it.
 #pragma once
 
+#include "congestion/congestion_controller.hpp"
+
 namespace rankcast {
 
-/// Rates count the packets that are lost at random too.
+/// The random loss that must not slow a fetch.
+inline constexpr double kSupportedLoss = 0.1;
+
+/// Any loss above this is treated as congestion.
+inline constexpr double kMaxRandomLoss = 0.35;
+
+/// A sample ends at the first burst after this time, however few packets it has.
+inline constexpr double kMaxSampleSeconds = 0.038;
+
+/// Rates count lost packets too.
 struct PathModel {
   double base_rtt_s = 0;
-  double capacity_pps = 0;   ///< The send rate that keeps the queue constant.
-  double link_rate_pps = 0;  ///< Of the whole bottleneck, from the dispersion of bursts; 0 if unknown.
-  double min_share = 0;      ///< The fraction of the link rate that the flow keeps against a competitor.
-  double random_loss_rate = 0;
-
-  double queue_delay_s = 0;
-  double peak_queue_delay_s = 0;  ///< Since the last overflow. A lower bound on the size of the buffer.
-  double jitter_s = 0;
   double sample_duration_s = 0;  ///< 0 before the first sample.
 
-  bool is_in_startup = true;
-  bool has_shallow_buffer = false;  ///< A recent overflow had little delay. A policer has this effect too.
-  bool are_arrivals_batched = false;
+  double rate_pps = 0;       ///< The arrival rate, which is the send rate that keeps the queue constant.
+  double link_rate_pps = 0;  ///< See LinkRateEstimator.
+  double max_link_rate_pps = 0;
 
-  /// Returns the queueing delay that the controller maintains.
+  double queue_delay_s = 0;
+  double mean_queue_delay_s = 0;  ///< Over about one loop delay.
+  double jitter_s = 0;
+
+  double congestion_loss = 0;  ///< The loss that drains remove, plus ECN marks.
+  double recent_loss = 0;
+  bool is_loss_limited = false;  ///< Congestion loss has occurred recently.
+
+  CongestionSummary summary;  ///< From the sender.
+
+  /// The equilibrium: the rate is constant when the queueing delay or the congestion loss is at its target.
+  /// Both targets fall with the rate, so the flows of one bottleneck converge to the same rate.
   [[nodiscard]] double get_target_delay_s() const;
+  [[nodiscard]] double get_target_loss() const;
+
+  /// Returns the mean rate of the sender's faces on shared links divided by this flow's rate. Without
+  /// that mean, the fair rate on a shared link is known only to be at most half of the link rate.
+  [[nodiscard]] double get_fair_rate_ratio() const;
+
+  [[nodiscard]] double get_unexpected_loss() const { return std::max(0.0, recent_loss - kSupportedLoss); }
 
   /// Returns the time from a change of the pacing rate to the sample that shows its effect.
   [[nodiscard]] double get_loop_delay_s() const;
+
+  /// Returns the time over which loss is averaged.
+  [[nodiscard]] double get_loss_window_s() const;
   [[nodiscard]] double get_min_sample_interval_s() const;
   [[nodiscard]] double get_feedback_interval_s() const;
 
-  /// Returns `capacity_pps` / `link_rate_pps`, at most 1.
-  [[nodiscard]] double get_capacity_ratio() const;
-
-  /// Returns the fraction of the bottleneck that this flow uses, or 1 if that cannot be measured.
-  [[nodiscard]] double get_link_share() const { return are_arrivals_batched ? 1 : get_capacity_ratio(); }
-
-  /// Returns `gain` times the capacity, or the minimum share if that is more.
-  [[nodiscard]] double get_send_rate_pps(double gain = 1) const;
-
+  /// Returns the fraction of the slowest link that this flow uses.
+  [[nodiscard]] double get_link_share() const;
+  [[nodiscard]] bool is_link_shared() const { return get_link_share() < 0.95; }
   [[nodiscard]] bool is_queue_empty() const { return queue_delay_s < get_target_delay_s() / 4; }
-  [[nodiscard]] bool is_competing() const { return min_share > 0; }
-  [[nodiscard]] bool is_lossy() const;
 };
 
 }  // namespace rankcast

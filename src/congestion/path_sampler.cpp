@@ -1,144 +1,117 @@
 #include "congestion/path_sampler.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
+
+#include "congestion/path_model.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr uint32_t kMinIntervalPackets = 8;
-constexpr uint32_t kMinIntervalBursts = 2;
+constexpr double kMinSamplePackets = 5.4;
 
-/// On a slow link, an interval of this length is complete without kMinIntervalPackets.
-constexpr Duration kSlowLinkInterval = 60ms;
-
-/// A longer run of missing packets is an outage, which says nothing about congestion or random loss.
+/// Limits the effect of a short outage on the loss counts.
 constexpr uint64_t kMaxGapPackets = 64;
 
-constexpr double kMinDispersionPairs = 1;
-constexpr double kDispersionHistorySeconds = 0.1;
-
-double compute_rate(uint64_t packet_count, Duration duration) {
-  return static_cast<double>(packet_count) / to_seconds(std::max<Duration>(duration, 1us));
-}
+constexpr double kJitterHistoryBursts = 67;
 
 }  // namespace
 
+void PacketCounts::add_counts(const PacketCounts& counts, double weight) {
+  sent += weight * counts.sent;
+  received += weight * counts.received;
+  gaps += weight * counts.gaps;
+  marked += weight * counts.marked;
+}
+
+double PathSample::get_sustained_rate_pps() const {
+  return std::min(counts.sent, counts.received / (1 - kMaxRandomLoss)) /
+         std::max({duration_s, send_duration_s, to_seconds(kTimestampUnit)});
+}
+
 std::optional<PathSample> PathSampler::add_arrival(TimePoint now, const DataArrival& arrival,
-                                                   const SendAllowance& allowance, Duration min_interval) {
-  if (!highest_sequence_number_) {
-    highest_sequence_number_ = arrival.sequence_number;
-    position_ = {.arrival_time = now, .send_time = arrival.send_time};
-    anchors_.fill(position_);
-    burst_delay_ = position_.get_delay();
-    start_interval();
+                                                   const SendAllowance& allowance, double min_interval_s) {
+  if (newest_arrival_ && arrival.sequence_number <= newest_arrival_->sequence_number) {
+    count_packets(arrival.send_time, {.received = 1, .gaps = -1});
     return std::nullopt;
   }
-  ++interval_.received_count;
-  if (arrival.sequence_number <= *highest_sequence_number_) {
-    return std::nullopt;
+  Duration send_spacing{};
+  if (newest_arrival_) {
+    send_spacing = arrival.send_time - newest_arrival_->send_time;
+    add_packet(now, arrival, allowance);
   }
-  const bool is_burst_start = arrival.send_time != position_.send_time;
-  advance_position(now, arrival, allowance);
-  interval_.max_delay = std::max(interval_.max_delay, position_.get_delay());
-  if (!is_burst_start) {
-    return std::nullopt;
+  newest_arrival_time_ = now;
+  if (std::exchange(newest_arrival_, arrival) && send_spacing == 0ns) return std::nullopt;
+
+  const DrainPhase phase = get_drain_phase(arrival.send_time);
+  std::optional<PathSample> sample;
+  if (phase != sample_.phase && sample_.burst_count > 0) {
+    sample_.includes_pause = phase < sample_.phase;
+    sample = finish_interval();
   }
-  record_burst_start();
-  return is_interval_complete(min_interval) ? std::optional(finish_interval()) : std::nullopt;
+  sample_.phase = phase;
+  add_burst(to_seconds(now.time_since_epoch() - arrival.send_time), to_seconds(send_spacing));
+  if (!sample && is_interval_complete(min_interval_s)) sample = finish_interval();
+  return sample;
 }
 
-double PathSampler::get_dispersion_rate_pps() const {
-  const bool is_known = dispersion_pair_count_ >= kMinDispersionPairs && dispersion_time_s_ > 0;
-  return is_known ? dispersion_pair_count_ / dispersion_time_s_ : 0;
+void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const SendAllowance& allowance) {
+  const DataArrival previous = newest_arrival_.value_or(arrival);
+  const double arrival_spacing_s = to_seconds(now - newest_arrival_time_);
+  const double send_spacing_s = to_seconds(arrival.send_time - previous.send_time);
+  uint64_t gap = arrival.sequence_number - previous.sequence_number - 1;
+  if (gap == 0 && send_spacing_s == 0) link_rate_.add_pair(arrival_spacing_s);
+  gap = std::exchange(is_next_gap_ignored_, false) ? 0 : std::min(gap, kMaxGapPackets);
+  if (gap > 0)
+    count_packets((previous.send_time + arrival.send_time) / 2,
+                  {.sent = static_cast<double>(gap), .gaps = 1});
+  count_packets(arrival.send_time,
+                {.sent = 1, .received = 1, .marked = arrival.is_congestion_marked ? 1.0 : 0.0});
+
+  const double paced_spacing_s =
+      static_cast<double>(gap + allowance.burst_packets) / allowance.pacing_rate_pps;
+  const bool was_sender_idle = arrival.is_application_limited || send_spacing_s > 3 * paced_spacing_s;
+  sample_.active_duration_s +=
+      was_sender_idle ? std::min(arrival_spacing_s, paced_spacing_s) : arrival_spacing_s;
+  sample_.duration_s += arrival_spacing_s;
+  sample_.send_duration_s += send_spacing_s;
 }
 
-void PathSampler::advance_position(TimePoint now, const DataArrival& arrival,
-                                   const SendAllowance& allowance) {
-  uint64_t gap =
-      arrival.sequence_number - *std::exchange(highest_sequence_number_, arrival.sequence_number) - 1;
-  const Duration send_spacing = arrival.send_time - position_.send_time;
-  const Duration arrival_spacing = now - position_.arrival_time;
-  if (gap == 0 && send_spacing == 0ns) {
-    ++dispersion_pair_count_;
-    batched_pair_count_ += arrival_spacing == 0ns ? 1 : 0;
-    dispersion_time_s_ += to_seconds(arrival_spacing);
-  }
-  if (std::exchange(is_next_gap_ignored_, false) || gap > kMaxGapPackets) {
-    gap = 0;
-  }
-  interval_.squared_gap_sum += gap * gap;
-
-  const Duration paced_spacing =
-      from_seconds(static_cast<double>(gap + allowance.burst_packets) / allowance.pacing_rate_pps);
-  const bool was_sender_idle = arrival.is_application_limited || send_spacing > 3 * paced_spacing;
-  position_.active_time += was_sender_idle ? std::min(arrival_spacing, paced_spacing) : arrival_spacing;
-  position_.arrival_time = now;
-  position_.send_time = arrival.send_time;
-  position_.sent_count += gap + 1;
+void PathSampler::count_packets(Duration send_time, const PacketCounts& counts) {
+  sample_.counts.add_counts(counts);
+  if (get_drain_phase(send_time) <= DrainPhase::kMeasure) sample_.drain_counts.add_counts(counts);
 }
 
-void PathSampler::record_burst_start() {
-  const Duration delay = position_.get_delay();
-  if (delay <= interval_.min_delay_position.get_delay()) {
-    interval_.min_delay_position = position_;
-  }
-  const Duration change = delay - std::exchange(burst_delay_, delay);
-  const Duration previous_change = std::exchange(burst_delay_change_, change);
-  if ((change < 0ns) != (previous_change < 0ns)) {
-    interval_.reversal_sum += std::min(std::chrono::abs(change), std::chrono::abs(previous_change));
-  }
-  ++interval_.burst_count;
+void PathSampler::add_burst(double delay_s, double send_spacing_s) {
+  link_rate_.start_burst();
+  const double step_s = total_burst_count_ == 0 ? 0 : delay_s - burst_delay_s_;
+  burst_delay_s_ = delay_s;
+
+  // A queue changes in one direction for many bursts. Jitter reverses its steps, or, if it preserves the
+  // order, holds many bursts and then delivers them together.
+  const double previous_step_s = std::exchange(burst_delay_step_s_, step_s);
+  const double reversal_s =
+      step_s * previous_step_s < 0 ? std::min(std::abs(step_s), std::abs(previous_step_s)) : 0;
+  const bool is_batched = send_spacing_s > 0 && -step_s > 0.9 * send_spacing_s;
+  batch_duration_s_ = is_batched ? batch_duration_s_ + send_spacing_s : 0;
+  jitter_s_ = std::lerp(jitter_s_, (2 * reversal_s) + (batch_duration_s_ / 2),
+                        1 / std::min(++total_burst_count_, kJitterHistoryBursts));
+
+  if (sample_.burst_count == 0) sample_.first_delay_s = delay_s;
+  sample_.last_delay_s = delay_s;
+  sample_.mean_delay_s += (delay_s - sample_.mean_delay_s) / ++sample_.burst_count;
+  sample_.max_delay_step_s = std::max(sample_.max_delay_step_s, step_s);
 }
 
-void PathSampler::start_interval() {
-  interval_ = {.start = position_, .min_delay_position = position_, .max_delay = position_.get_delay()};
-}
-
-bool PathSampler::is_interval_complete(Duration min_interval) const {
-  const Duration duration = position_.arrival_time - interval_.start.arrival_time;
-  return duration >= min_interval &&
-         ((interval_.burst_count >= kMinIntervalBursts && interval_.received_count >= kMinIntervalPackets) ||
-          duration >= kSlowLinkInterval);
+bool PathSampler::is_interval_complete(double min_interval_s) const {
+  return sample_.duration_s >=
+         (sample_.counts.received < kMinSamplePackets ? kMaxSampleSeconds : min_interval_s);
 }
 
 PathSample PathSampler::finish_interval() {
-  const Position& start = interval_.start;
-  const Duration duration = position_.arrival_time - start.arrival_time;
-  const uint64_t sent_count = position_.sent_count - start.sent_count;
-  const double min_delay_s = to_seconds(interval_.min_delay_position.get_delay());
-
-  const Position& first = anchors_.front();
-  const bool are_anchors_distant = interval_.min_delay_position.sent_count - first.sent_count >= sent_count;
-  const Position& last = are_anchors_distant ? interval_.min_delay_position : position_;
-  const uint64_t anchored_count = last.sent_count - first.sent_count;
-
-  const PathSample sample{
-      .duration_s = to_seconds(duration),
-      .active_duration_s = to_seconds(position_.active_time - start.active_time),
-      .sent_count = static_cast<double>(sent_count),
-      .received_count = static_cast<double>(interval_.received_count),
-      .squared_gap_sum = static_cast<double>(interval_.squared_gap_sum),
-      .min_delay_s = min_delay_s,
-      .last_delay_s = to_seconds(position_.get_delay()),
-      .max_delay_s = to_seconds(interval_.max_delay),
-      .jitter_s = 2 * to_seconds(interval_.reversal_sum) / interval_.burst_count,
-      .batched_fraction = batched_pair_count_ / std::max(dispersion_pair_count_, 1.0),
-      .sustained_rate_pps =
-          compute_rate(sent_count, std::max(duration, position_.send_time - start.send_time)),
-      .arrival_rate_pps = compute_rate(anchored_count, last.arrival_time - first.arrival_time),
-      .active_arrival_rate_pps = compute_rate(anchored_count, last.active_time - first.active_time)};
-
-  std::shift_left(anchors_.begin(), anchors_.end(), 1);
-  anchors_.back() = interval_.min_delay_position;
-  if (dispersion_pair_count_ > 2 * kMinDispersionPairs) {
-    const double weight = std::max(0.5, 1 - (sample.duration_s / kDispersionHistorySeconds));
-    dispersion_pair_count_ *= weight;
-    dispersion_time_s_ *= weight;
-    batched_pair_count_ *= weight;
-  }
-  start_interval();
-  return sample;
+  link_rate_.advance_time(sample_.duration_s);
+  return std::exchange(sample_, {.phase = sample_.phase});
 }
 
 }  // namespace rankcast

@@ -1,80 +1,86 @@
 #include "congestion/queue_estimator.hpp"
 
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
 namespace rankcast {
 namespace {
 
-constexpr double kJitterSmoothing = 0.1;
-constexpr double kMinPlateauToleranceSeconds = 0.0005;
-constexpr double kMaxPlateauExcessLossRate = 0.04;
-constexpr double kMinPlateauLoopDelays = 1.5;
+// The multiples of the jitter by which the mean of one sample, and the delay of one burst, can deviate.
+constexpr double kSampleJitterMargin = 2;
+constexpr double kBurstJitterMargin = 4.5;
 
-/// A plateau is a new base delay when a real queue would have drained by this multiple of the tolerance.
-constexpr double kExpectedDecreaseFactor = 6;
-
-// Jitter that preserves order delays each packet until the slowest earlier one has arrived. The delay thus
-// rises with the rate as a queue's does, but only up to the maximum that jitter also reaches at a low rate.
-constexpr double kEnvelopeWindowPackets = 32;
-constexpr double kEnvelopeMarginSeconds = 0.010;  ///< The target delay covers this much jitter.
-
-// Such jitter delivers packets in batches, which a queue does not, and the measured jitter is about the
-// square root of its range divided by the rate.
-constexpr double kMinJitterBatchedFraction = 0.25;
-constexpr double kJitterRangeFactor = 16;
+/// Returns whether a change of this flow's rate has a visible effect on the queue. A full queue stays full.
+bool can_control_queue(const PathModel& model) {
+  return model.get_link_share() > 0.25 && !model.is_loss_limited;
+}
 
 }  // namespace
 
-void QueueEstimator::add_sample(const PathSample& sample) {
-  // The limit keeps one stall of the receiver from counting as jitter.
-  jitter_s_ += kJitterSmoothing * (std::min(sample.jitter_s, (3 * jitter_s_) + 0.002) - jitter_s_);
-  base_delay_s_ = std::min(base_delay_s_, sample.min_delay_s + jitter_s_);
-  update_jitter_offset(sample);
+void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model) {
+  jitter_s_ = model.jitter_s;
+  max_jitter_s_ = std::max(max_jitter_s_, jitter_s_);
+  if (std::isinf(get_base_delay_s())) min_sample_delay_s_ = sample.first_delay_s;
+  if (sample.phase != DrainPhase::kPause)
+    min_sample_delay_s_ = std::min(min_sample_delay_s_, sample.mean_delay_s);
 }
 
-void QueueEstimator::update_jitter_offset(const PathSample& sample) {
-  envelope_.window_max_delay_s = std::max(envelope_.window_max_delay_s, sample.max_delay_s);
-  envelope_.window_packet_count += sample.received_count;
-  const double delay_s = std::isinf(envelope_.delay_s) ? envelope_.window_max_delay_s : envelope_.delay_s;
-  if (envelope_.window_packet_count >= kEnvelopeWindowPackets) {
-    envelope_ = {.delay_s = std::min(envelope_.delay_s, envelope_.window_max_delay_s)};
-  }
-  if (sample.batched_fraction > kMinJitterBatchedFraction) {
-    jitter_range_s_ =
-        std::max(jitter_range_s_, kJitterRangeFactor * jitter_s_ * jitter_s_ * sample.sustained_rate_pps);
-  }
-  jitter_offset_s_ = std::clamp(delay_s - base_delay_s_ - kEnvelopeMarginSeconds, 0.0, jitter_range_s_);
+void QueueEstimator::add_drain(const DrainResult& drain, const PathModel& model) {
+  const double delay_s = std::min(
+      {drain.mean_delay_s, get_sample_bound_s(), drain.delay_after_s + (kBurstJitterMargin * max_jitter_s_)});
+  std::shift_right(drain_delays_s_.begin(), drain_delays_s_.end(), 1);
+  drain_delays_s_.front() = delay_s + jitter_s_;
+  min_sample_delay_s_ = INFINITY;
+  max_jitter_s_ = jitter_s_;
+
+  // The pause of this flow alone would have shortened a queue by twice as much, so none is left.
+  const double min_decrease_s = model.get_link_share() * drain.pause_s / 2;
+  const bool is_delay_constant =
+      std::abs(drain.delay_before_s - drain.mean_delay_s) < min_decrease_s &&
+      drain.delay_before_s - drain.delay_after_s < min_decrease_s + (kBurstJitterMargin * jitter_s_);
+  if (is_delay_constant && can_control_queue(model) && model.get_unexpected_loss() == 0)
+    drain_delays_s_.fill(drain.mean_delay_s + jitter_s_);
 }
 
-std::optional<double> QueueEstimator::detect_base_increase(const PathSample& sample, const PathModel& model) {
-  if (model.queue_delay_s <= model.get_target_delay_s()) {
-    uncongested_capacity_pps_ = model.capacity_pps;
-    plateau_.reset();
+std::optional<double> QueueEstimator::detect_route_change(const PathSample& sample, const PathModel& model) {
+  const double target_delay_s = model.get_target_delay_s();
+  const double noise_s = (kSampleJitterMargin * jitter_s_) + (target_delay_s / 4);
+  const double queue_delay_s = get_queue_delay_s(sample.last_delay_s);
+  if (step_ && (queue_delay_s < step_->size_s / 2 || queue_delay_s > step_->size_s + (4 * target_delay_s)))
+    step_.reset();
+  if (!step_) {
+    if (sample.max_delay_step_s > 3 * noise_s && can_control_queue(model))
+      step_ = {sample.max_delay_step_s, model.rate_pps, sample.last_delay_s};
     return std::nullopt;
   }
-  const double tolerance_s = kMinPlateauToleranceSeconds + (2 * jitter_s_);
-  if (!plateau_ || std::abs(sample.min_delay_s - plateau_->delay_s) > tolerance_s) {
-    plateau_ = {.delay_s = sample.min_delay_s};
-    return std::nullopt;
+  step_->duration_s += sample.duration_s;
+  if (std::abs(sample.mean_delay_s - step_->delay_s) > noise_s) {
+    step_->delay_s = sample.mean_delay_s;
+    step_->duration_s = 0;
   }
-  plateau_->duration_s += sample.duration_s;
-  plateau_->expected_decrease_s += model.get_link_share() * sample.duration_s *
-                                   (model.queue_delay_s - model.get_target_delay_s()) /
-                                   (2 * model.get_loop_delay_s());
-  // A full queue has a constant delay too, but it drops packets.
-  plateau_->excess_loss_count +=
-      (sample.sent_count * (1 - model.random_loss_rate - kMaxPlateauExcessLossRate)) - sample.received_count;
-  if (plateau_->excess_loss_count > 0 ||
-      plateau_->duration_s < kMinPlateauLoopDelays * model.get_loop_delay_s() ||
-      plateau_->expected_decrease_s < kExpectedDecreaseFactor * tolerance_s) {
-    return std::nullopt;
-  }
-  base_delay_s_ = sample.min_delay_s + jitter_s_;
-  envelope_ = {.delay_s = sample.max_delay_s};
-  jitter_offset_s_ = 0;
-  plateau_.reset();
-  return uncongested_capacity_pps_;
+  if (step_->duration_s < model.get_loop_delay_s() + sample.duration_s) return std::nullopt;
+
+  const DelayStep step = *step_;
+  step_.reset();
+  const double increase_s = std::min(step.size_s, queue_delay_s);
+  if (queue_delay_s < target_delay_s + noise_s) return std::nullopt;  // The rate was not lowered.
+  min_sample_delay_s_ += increase_s;
+  for (double& delay_s : drain_delays_s_) delay_s += increase_s;
+  return step.previous_rate_pps;
+}
+
+double QueueEstimator::get_sample_bound_s() const {
+  // The first sample of a flow can be a single burst.
+  const double margin = std::isinf(drain_delays_s_.front()) ? kBurstJitterMargin : kSampleJitterMargin;
+  return min_sample_delay_s_ + (margin * max_jitter_s_);
+}
+
+double QueueEstimator::get_base_delay_s() const {
+  return std::min(get_sample_bound_s(), std::ranges::min(drain_delays_s_) - jitter_s_);
+}
+
+double QueueEstimator::get_queue_delay_s(double delay_s) const {
+  return std::max(0.0, delay_s - get_base_delay_s());
 }
 
 }  // namespace rankcast

@@ -1,52 +1,49 @@
 // Derives the queueing delay from one-way delays.
 #pragma once
 
-#include <limits>
+#include <array>
+#include <cmath>
 
+#include "congestion/drain_meter.hpp"
 #include "congestion/path_model.hpp"
-#include "congestion/path_sampler.hpp"
 
 namespace rankcast {
 
-/// Tracks the base delay, which is the delay with an empty queue. It rises when the route changes or the
-/// clocks drift, which shows as a delay that stays constant while the send rate falls.
+/// Tracks the base delay, which is the delay with empty queues: the lowest delay of the recent drains.
 class QueueEstimator {
  public:
-  void add_sample(const PathSample& sample);
+  QueueEstimator() { drain_delays_s_.fill(INFINITY); }
 
-  /// If the base delay has risen, adopts the new one and returns the capacity from before the rise.
-  std::optional<double> detect_base_increase(const PathSample& sample, const PathModel& model);
+  void add_sample(const PathSample& sample, const PathModel& model);
+  void add_drain(const DrainResult& drain, const PathModel& model);
 
-  [[nodiscard]] double get_queue_delay_s(double delay_s) const {
-    return std::max(0.0, delay_s - base_delay_s_ - jitter_offset_s_);
-  }
-  [[nodiscard]] double get_jitter_s() const { return jitter_s_; }
+  /// A longer route shows as a step of the delay that a lower rate does not undo. In that case, adopts the
+  /// new base delay and returns the rate from before the step.
+  std::optional<double> detect_route_change(const PathSample& sample, const PathModel& model);
+
+  [[nodiscard]] double get_queue_delay_s(double delay_s) const;
 
  private:
-  /// A period of constant delay above the target.
-  struct Plateau {
+  static constexpr size_t kBaseDelayDrainCount = 8;
+
+  struct DelayStep {
+    double size_s = 0;
+    double previous_rate_pps = 0;
     double delay_s = 0;
-    double duration_s = 0;
-    double excess_loss_count = 0;
-    double expected_decrease_s = 0;  ///< How much of a real queue would have drained.
+    double duration_s = 0;  ///< For which the delay has stayed at `delay_s`.
   };
 
-  /// The lowest of the maximum delays of consecutive windows of packets.
-  struct Envelope {
-    double delay_s = std::numeric_limits<double>::infinity();
-    double window_max_delay_s = std::numeric_limits<double>::lowest();
-    double window_packet_count = 0;
-  };
+  /// Returns the upper bound on the base delay that the samples since the last drain give.
+  [[nodiscard]] double get_sample_bound_s() const;
+  [[nodiscard]] double get_base_delay_s() const;
 
-  void update_jitter_offset(const PathSample& sample);
-
-  double base_delay_s_ = std::numeric_limits<double>::infinity();
+  /// Newest first. Each includes the jitter of its time: jitter that preserves the order falls with the rate,
+  /// and the mean delay rises by about as much.
+  std::array<double, kBaseDelayDrainCount> drain_delays_s_{};
+  double min_sample_delay_s_ = INFINITY;  ///< Since the last drain.
+  double max_jitter_s_ = 0;               ///< Since the last drain.
   double jitter_s_ = 0;
-  double jitter_range_s_ = 0;   ///< An upper bound on the delay that jitter can add.
-  double jitter_offset_s_ = 0;  ///< The delay above the base that is attributed to jitter.
-  Envelope envelope_;
-  double uncongested_capacity_pps_ = 0;
-  std::optional<Plateau> plateau_;
+  std::optional<DelayStep> step_;
 };
 
 }  // namespace rankcast

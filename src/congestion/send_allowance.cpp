@@ -5,62 +5,77 @@
 namespace rankcast {
 namespace {
 
-// A burst costs the sender one system call, so it is as long as the limit on queueing delay permits.
-constexpr double kMaxQueueDelaySeconds = 0.024;
-constexpr double kMinBurstSeconds = 0.008;
-constexpr double kMaxBurstSeconds = 0.014;
+// A burst costs the sender one system call, so it is as long as the path permits. On a shared link it delays
+// the packets of other flows, and occupies the slowest link for a shorter time.
+constexpr double kMaxBurstSeconds = 0.012;
+constexpr double kSharedBurstSeconds = 0.001;
 constexpr double kMaxBurstPackets = 48;
 constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported queue.
-constexpr double kBurstBufferFraction = 0.3;
-constexpr double kCompetingBurstBufferFraction = 0.1;
-
-/// Below this rate, the second packet of a pair would exceed kMaxQueueDelaySeconds.
-constexpr double kMinPairRatePps = 80;
 
 // Pacing controls the queue. The window only stops a sender that has lost this many feedback packets in a
 // row.
 constexpr double kFeedbackLossTolerance = 16;
-constexpr double kMaxToleranceSeconds = 1;
-constexpr double kMaxLossyToleranceSeconds = 2;
-constexpr double kWindowRoundTrips = 1.25;
-constexpr double kMinWindowPackets = 8;
-constexpr double kMaxWindowPackets = 1e7;
+constexpr double kMaxWindowMarginSeconds = 2;
 
-double compute_burst_packets(const PathModel& model) {
-  const bool needs_dispersion = model.is_competing() || model.is_queue_empty();
-  const double min_packets = needs_dispersion || model.capacity_pps > kMinPairRatePps ? 2 : 1;
-  const double burst_s =
-      std::clamp(kMaxQueueDelaySeconds - model.get_target_delay_s(), kMinBurstSeconds, kMaxBurstSeconds);
-  const double burst_packets = std::clamp(burst_s * model.get_send_rate_pps(), min_packets, kMaxBurstPackets);
-  if (!model.has_shallow_buffer && !model.is_in_startup) {
-    return burst_packets;
-  }
-  const double buffer_packets = model.peak_queue_delay_s * model.get_send_rate_pps();
-  const double fraction = model.is_competing() ? kCompetingBurstBufferFraction : kBurstBufferFraction;
-  return std::min(burst_packets, std::max(kSafeBurstPackets, fraction * buffer_packets));
+/// The part of a pause that the refill does not make up for, in target delays. It is the cost of a drain.
+constexpr double kPauseMargin = 0.32;
+
+/// With congestion loss, the pause and the depth each withhold this many times the overload.
+constexpr double kDrainPerLoss = 1.6;
+
+/// While the delay is far below its target, this much of the loss may be overload that no drain has shown
+/// yet.
+constexpr double kMaxSuspectedLoss = 0.03;
+
+double compute_burst_packets(const PathModel& model, ControlState state) {
+  const double max_packets = std::min(kMaxBurstSeconds * model.rate_pps, kMaxBurstPackets);
+  // Pairs measure the link rate.
+  if (max_packets < 1 && model.is_link_shared() && !model.is_queue_empty()) return 1;
+  if (max_packets < 2 || (state == ControlState::kCompeting && model.is_loss_limited)) return 2;
+
+  const double link_packets =
+      model.is_link_shared() ? kSharedBurstSeconds * model.link_rate_pps : max_packets;
+  // The queue that the flow has seen is the only evidence that the buffer holds a burst.
+  const double buffer_packets = std::max(kSafeBurstPackets, 2 * model.mean_queue_delay_s * model.rate_pps);
+  return std::clamp(std::min(link_packets, buffer_packets), 2.0, max_packets);
 }
 
-double compute_window_packets(const PathModel& model, double pacing_rate_pps) {
-  const double tolerance_s = std::min(kFeedbackLossTolerance * model.get_feedback_interval_s(),
-                                      model.is_lossy() ? kMaxLossyToleranceSeconds : kMaxToleranceSeconds);
-  const double round_trip_s =
-      (kWindowRoundTrips * model.base_rtt_s) + (model.is_competing() ? model.queue_delay_s : 0);
-  const double window_s =
-      round_trip_s + (model.is_in_startup
-                          ? (2 * model.get_min_sample_interval_s()) +
-                                (model.sample_duration_s == 0 ? 0 : model.get_target_delay_s())
-                          : tolerance_s);
-  const double min_packets = model.sample_duration_s == 0 ? kClientInitialWindowPackets : kMinWindowPackets;
-  return std::clamp(pacing_rate_pps * window_s, min_packets, kMaxWindowPackets);
+double compute_window_packets(const PathModel& model, ControlState state, double pacing_rate_pps) {
+  const bool has_sample = model.sample_duration_s > 0;
+  const double margin_s =
+      state == ControlState::kStartup
+          ? (2 * model.get_min_sample_interval_s()) + (has_sample ? model.get_target_delay_s() : 0)
+          : model.queue_delay_s + (kFeedbackLossTolerance * model.get_feedback_interval_s());
+  const double window_s = (1.25 * model.base_rtt_s) + std::min(margin_s, kMaxWindowMarginSeconds);
+  return std::max(pacing_rate_pps * window_s,
+                  has_sample ? 2 * kSafeBurstPackets : kClientInitialWindowPackets);
 }
 
 }  // namespace
 
-SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_pps) {
+SendAllowance compute_send_allowance(const PathModel& model, ControlState state, double pacing_rate_pps) {
   return {.pacing_rate_pps = pacing_rate_pps,
-          .window_packets = static_cast<uint32_t>(compute_window_packets(model, pacing_rate_pps)),
-          .burst_packets = static_cast<uint32_t>(compute_burst_packets(model)),
+          .window_packets = static_cast<uint32_t>(compute_window_packets(model, state, pacing_rate_pps)),
+          .burst_packets = static_cast<uint32_t>(compute_burst_packets(model, state)),
           .feedback_interval = from_seconds(model.get_feedback_interval_s())};
+}
+
+DrainPlan compute_drain_plan(const PathModel& model, ControlState state, double hidden_queue_s) {
+  // Overload that persists through a drain would be learned as random loss.
+  double loss = std::max(model.congestion_loss, model.is_link_shared() ? model.get_unexpected_loss() : 0);
+  if (state != ControlState::kStartup && model.mean_queue_delay_s < model.get_target_delay_s() / 2)
+    loss = std::max(loss, std::min(model.recent_loss, kMaxSuspectedLoss));
+  const double depth = std::min(kDrainPerLoss * loss, kMaxDrainDepth);
+  if (state == ControlState::kStartup) return {.depth = depth};
+
+  const auto limit_time = [](double time_s) {
+    return from_seconds(std::min(time_s, to_seconds(kMaxDrainPause)));
+  };
+  const double margin_s = hidden_queue_s + (kPauseMargin * model.get_target_delay_s()) +
+                          (depth * to_seconds(kDrainMeasureEnd - kMaxDrainPause));
+  return {.pause = limit_time(model.mean_queue_delay_s + margin_s),
+          .depth = depth,
+          .refill = limit_time(model.mean_queue_delay_s)};
 }
 
 }  // namespace rankcast

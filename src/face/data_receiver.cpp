@@ -37,7 +37,8 @@ void DataReceiver::remove_request(RequestId request_id) {
   recent_request_ = requests_.end();
 }
 
-bool DataReceiver::accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number) {
+bool DataReceiver::accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number,
+                                 EcnCodepoint ecn) {
   if (sequence_number >= max_sequence_limit_) {
     context_->counters.count_drop(FaceDropReason::kCreditExceeded);
     return false;
@@ -54,7 +55,8 @@ bool DataReceiver::accept_packet(TimePoint now, const DataHeader& header, uint64
   clock_offset_ = sender_ticks - local_ticks;
   is_sender_active_ = is_sender_active_ || is_newest;
   const bool is_urgent = controller_->handle_data(
-      now, {sequence_number, send_time, header.is_application_limited || is_rate_limited_});
+      now, {sequence_number, send_time, header.is_application_limited || is_rate_limited_,
+            ecn == EcnCodepoint::kCe});
   feedback_time_ = std::min(
       feedback_time_, is_urgent || sequence_number >= credit_refresh_number_ ? now : periodic_feedback_time_);
   return true;
@@ -79,6 +81,7 @@ void DataReceiver::deliver_slice(TimePoint now, const DataPacket& packet) {
 
 void DataReceiver::handle_sender_status(TimePoint now, const ControlPacket& packet) {
   is_sender_active_ = packet.has_queued_data;
+  controller_->handle_summary(packet.congestion_summary);
   if (!packet.next_sequence_number) return;
   loss_detector_.mark_sent(now, std::min(*packet.next_sequence_number, max_sequence_limit_));
   const TimePoint loss_time = loss_detector_.get_loss_time();
@@ -93,7 +96,6 @@ std::optional<LossReportFrame> DataReceiver::take_loss_report(TimePoint now) {
   uint64_t lost_count = 0;
   for (size_t index = 1; index < report->run_lengths.size(); index += 2)
     lost_count += report->run_lengths[index];
-  if (lost_count > 0) controller_->handle_loss(now, lost_count);
   context_->counters.slices_lost += lost_count;
   lost_packet_count_ += lost_count;
   return report;
@@ -121,9 +123,11 @@ std::optional<Feedback> DataReceiver::take_feedback(TimePoint now) {
   const uint64_t sequence_limit = loss_detector_.get_next_number() + window_packets;
   max_sequence_limit_ = std::max(max_sequence_limit_, sequence_limit);
   credit_refresh_number_ = loss_detector_.get_next_number() + (window_packets / 2);
-  return Feedback{sequence_limit,
-                  static_cast<uint32_t>(std::lround(std::clamp(rate_pps, 1.0, kMaxPacingRatePps))),
-                  static_cast<uint8_t>(std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams))};
+  const double exact_rate_pps = std::clamp(rate_pps + rate_rounding_error_pps_, 1.0, kMaxPacingRatePps);
+  rate_rounding_error_pps_ = exact_rate_pps - std::round(exact_rate_pps);
+  return Feedback{sequence_limit, static_cast<uint32_t>(std::lround(exact_rate_pps)),
+                  static_cast<uint8_t>(std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams)),
+                  allowance.report};
 }
 
 LinkEstimate DataReceiver::get_link_estimate() const {

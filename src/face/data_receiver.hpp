@@ -27,7 +27,7 @@ class DataReceiver {
   }
 
   /// Records the arrival of an authentic packet. Returns false if it is a duplicate or exceeds the credit.
-  bool accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number);
+  bool accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number, EcnCodepoint ecn);
 
   /// Passes an accepted packet to the slice handler.
   void deliver_slice(TimePoint now, const DataPacket& packet);
@@ -75,6 +75,7 @@ class DataReceiver {
   uint64_t max_sequence_limit_ = 0;
   uint64_t credit_refresh_number_ = 0;
   std::optional<double> rate_limit_pps_;
+  double rate_rounding_error_pps_ = 0;  // Carried over, because 1 packet/s is much of a low rate.
   bool is_rate_limited_ = false;
   bool is_sender_active_ = false;
   TimePoint periodic_feedback_time_;

@@ -13,6 +13,11 @@ constexpr size_t kMaxUnsettledRuns = 16384;
 // Adding a 16-bit offset to a first seed must not wrap into the seeds of the source segments.
 constexpr uint64_t kFirstSeedRange = UINT32_MAX - UINT16_MAX - kGenerationSize;
 
+// Each round of repairs costs a round trip. From these rounds on, a link that would be idle carries spare
+// slices, which make that round the last with high probability (journal/loss-repair.md).
+constexpr uint8_t kClientSpareRound = 3;
+constexpr uint8_t kPeerSpareRound = 2;
+
 // Slices. Distances of 3 to 8 are equally fast (journal/router-speed.md).
 constexpr size_t kPrefetchDistance = 4;
 
@@ -41,12 +46,11 @@ bool DataSender::add_interest(RequestId request_id, const Interest& interest) {
   const auto first_seed =
       static_cast<CoefficientSeed>(kGenerationSize + output_->context->random.sample_below(kFirstSeedRange));
   return interests_
-      .try_emplace(request_id,
-                   OpenInterest{.request_id = request_id,
-                                .serial_number = next_serial_number_++,
-                                .interest = interest,
-                                .first_seed = first_seed,
-                                .undelivered_count = static_cast<uint16_t>(sum_counts(interest.counts))})
+      .try_emplace(request_id, OpenInterest{.request_id = request_id,
+                                            .serial_number = next_serial_number_++,
+                                            .interest = interest,
+                                            .undelivered_counts = interest.counts,
+                                            .first_seed = first_seed})
       .second;
 }
 
@@ -95,29 +99,37 @@ void DataSender::remove_interest(OpenInterest& open_interest) {
 
 void DataSender::handle_feedback(TimePoint now, const Feedback& feedback) {
   sequence_limit_ = feedback.sequence_limit;
-  pacer_.set_rate(now, feedback.pacing_rate_pps, feedback.burst_packets);
+  const CongestionReport report = feedback.congestion_report.value_or(CongestionReport{});
+  has_congestion_report_ = feedback.congestion_report.has_value();
+  output_->context->report_pool.add_report(now, reporter_, report);
+
+  // The receiver chooses its first rate before it has seen a summary.
+  const uint32_t first_rate_pps = has_loss_report_ ? 0 : get_congestion_summary().shared_rate_pps;
+  const uint32_t rate_pps =
+      first_rate_pps > 0 ? std::min(feedback.pacing_rate_pps, first_rate_pps) : feedback.pacing_rate_pps;
+  pacer_.set_rate(now, rate_pps, feedback.burst_packets, report.drain_plan);
 }
 
 bool DataSender::handle_loss_report(TimePoint now, const LossReportFrame& report) {
+  has_loss_report_ = true;
   bool is_lost = false;
   for (uint32_t remaining_count : report.run_lengths) {
     while (remaining_count > 0) {
       if (unsettled_runs_.empty()) return false;
-      const SentRun run = unsettled_runs_.front();
-      const auto count = static_cast<uint8_t>(std::min<uint32_t>(remaining_count, run.count));
-      remaining_count -= count;
-      unsettled_runs_.front().count -= count;
-      if (count == run.count) unsettled_runs_.pop_front();
+      SentRun run = unsettled_runs_.front();
+      run.count = static_cast<uint8_t>(std::min<uint32_t>(remaining_count, run.count));
+      remaining_count -= run.count;
+      unsettled_runs_.front().count -= run.count;
+      if (unsettled_runs_.front().count == 0) unsettled_runs_.pop_front();
 
       OpenInterest* open_interest = find_interest(run.request_id);
       if (open_interest == nullptr || open_interest->serial_number != run.serial_number) continue;
       if (is_lost) {
-        if (sum_counts(open_interest->repair_counts) == 0) repair_queue_.push_back(open_interest);
-        open_interest->repair_counts[run.stripe] += count;
-        queued_count_ += count;
+        settle_lost_run(*open_interest, run);
       } else {
-        open_interest->undelivered_count -= count;
-        if (open_interest->undelivered_count == 0) remove_interest(*open_interest);
+        uint8_t& undelivered_count = open_interest->undelivered_counts[run.stripe];
+        undelivered_count -= std::min(undelivered_count, run.count);
+        if (open_interest->undelivered_counts == StripeCounts{}) remove_interest(*open_interest);
       }
     }
     is_lost = !is_lost;
@@ -125,6 +137,25 @@ bool DataSender::handle_loss_report(TimePoint now, const LossReportFrame& report
   limits_.handle_loss_report(now, report);
   ecn_validator_.handle_loss_report(report, next_sequence_number_);
   return true;
+}
+
+void DataSender::settle_lost_run(OpenInterest& open_interest, const SentRun& run) {
+  uint8_t& spare_count = open_interest.spare_counts[run.stripe];
+  const uint8_t covered_count = std::min(spare_count, run.count);
+  spare_count -= covered_count;
+  if (covered_count == run.count) return;
+
+  const uint8_t first_spare_round =
+      output_->info->remote_role == Role::kClient ? kClientSpareRound : kPeerSpareRound;
+  const auto round = static_cast<uint8_t>(std::min(run.repair_round + 1, first_spare_round + 1));
+  open_interest.repair_round = std::max(open_interest.repair_round, round);
+  // A partial source has no rank for a spare slice.
+  if (round >= first_spare_round && normal_queue_.empty() && open_interest.source->is_verified())
+    spare_count = round - 1;
+  if (sum_counts(open_interest.repair_counts) == 0) repair_queue_.push_back(&open_interest);
+  const auto repair_count = static_cast<uint8_t>(run.count - covered_count + spare_count);
+  open_interest.repair_counts[run.stripe] += repair_count;
+  queued_count_ += repair_count;
 }
 
 size_t DataSender::get_sendable_count() const {
@@ -165,9 +196,12 @@ size_t DataSender::send_next_run(TimePoint now, DatagramSink& sink, size_t max_c
   };
 
   const StripeIndex stripe = find_queued_stripe();
-  const auto count = static_cast<uint8_t>(
-      std::min({max_count, get_queued_count(stripe), ecn_validator_.get_run_limit(next_sequence_number_)}));
-  send_run(now, sink, open_interest, {open_interest.serial_number, open_interest.request_id, stripe, count},
+  const auto count =
+      static_cast<uint8_t>(std::min({max_count, size_t{kGenerationSize}, get_queued_count(stripe),
+                                     ecn_validator_.get_run_limit(next_sequence_number_)}));
+  send_run(now, sink, open_interest,
+           {open_interest.serial_number, open_interest.request_id, stripe,
+            kind == SliceKind::kRepair ? open_interest.repair_round : uint8_t{0}, count},
            kind);
   FaceCounters& counters = output_->context->counters;
   counters.slices_sent += count;
@@ -185,7 +219,7 @@ void DataSender::send_run(TimePoint now, DatagramSink& sink, OpenInterest& open_
                           SliceKind kind) {
   const SliceSource& source = *open_interest.source;
   DataHeader header{.token = output_->remote_token,
-                    .timestamp = make_timestamp(now),
+                    .timestamp = make_timestamp(now + output_->context->options.wall_clock_offset),
                     .request_id = run.request_id,
                     .stripe = run.stripe,
                     .has_explicit_coefficients = !source.is_verified()};
@@ -216,9 +250,10 @@ void DataSender::send_run(TimePoint now, DatagramSink& sink, OpenInterest& open_
                                     next_sequence_number_++);
   });
 
-  // A stripe of one Interest has at most kGenerationSize unsettled packets, so the sum fits.
+  // A stripe of one Interest has at most kGenerationSize unsettled packets and a few spares, so the sum fits.
   if (!unsettled_runs_.empty() && unsettled_runs_.back().serial_number == run.serial_number &&
-      unsettled_runs_.back().stripe == run.stripe) {
+      unsettled_runs_.back().stripe == run.stripe &&
+      unsettled_runs_.back().repair_round == run.repair_round) {
     unsettled_runs_.back().count += run.count;
   } else {
     unsettled_runs_.push_back(run);

@@ -41,9 +41,11 @@ struct OpenInterest {
   StripeCounts answered_counts{};  ///< The part of the Interest that `source` covers.
   StripeCounts sent_counts{};      ///< Repairs excluded.
   StripeCounts repair_counts{};    ///< Reported as lost and not yet replaced.
+  StripeCounts spare_counts{};     ///< Queued or unsettled beyond `undelivered_counts`.
+  StripeCounts undelivered_counts{};
   std::array<uint16_t, kStripeCount> seed_offsets{};
   CoefficientSeed first_seed = 0;
-  uint16_t undelivered_count = 0;
+  uint8_t repair_round = 0;  ///< 1 after the loss of a first transmission, 2 after the loss of a repair, ...
   bool is_waiting_announced = false;
 
   [[nodiscard]] bool is_waiting() const { return answered_counts != interest.counts; }
@@ -77,6 +79,11 @@ class DataSender {
     return (interests_.size() * (sizeof(OpenInterest) + kMapNodeBytes)) +
            (unsettled_runs_.size() * sizeof(SentRun));
   }
+
+  /// Returns an empty summary if the receiver sends no reports, because it may not know the field.
+  [[nodiscard]] CongestionSummary get_congestion_summary() const {
+    return has_congestion_report_ ? output_->context->report_pool.get_summary() : CongestionSummary{};
+  }
   [[nodiscard]] bool has_queued_slices() const { return queued_count_ > 0; }
   [[nodiscard]] bool has_unsettled_packets() const { return !unsettled_runs_.empty(); }
 
@@ -87,12 +94,14 @@ class DataSender {
   struct SentRun {
     uint32_t serial_number;
     RequestId request_id;
-    StripeIndex stripe;
+    StripeIndex stripe : 3;
+    uint8_t repair_round : 5;
     uint8_t count;
   };
 
   using Queue = std::vector<OpenInterest*>;
 
+  void settle_lost_run(OpenInterest& open_interest, const SentRun& run);
   Queue& get_initial_queue(const OpenInterest& open_interest);
   [[nodiscard]] size_t get_sendable_count() const;
   size_t send_next_run(TimePoint now, DatagramSink& sink, size_t max_count);
@@ -108,7 +117,10 @@ class DataSender {
   Queue normal_queue_;
   size_t queued_count_ = 0;
   std::deque<SentRun> unsettled_runs_;
-  Pacer pacer_;
+  Pacer pacer_{output_->context->options.wall_clock_offset};
+  ReportPool::Reporter reporter_;
+  bool has_congestion_report_ = false;
+  bool has_loss_report_ = false;
   uint64_t next_sequence_number_ = 0;
   uint64_t sequence_limit_ = 0;
   uint32_t next_serial_number_ = 0;

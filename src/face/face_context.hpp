@@ -3,6 +3,7 @@
 
 #include "base/metric.hpp"
 #include "base/random.hpp"
+#include "congestion/report_pool.hpp"
 #include "face/face_options.hpp"
 #include "face/pacer.hpp"
 #include "face/probe_limiter.hpp"
@@ -68,6 +69,7 @@ struct FaceContext {
   Random random;
   FaceCounters counters;
   ProbeLimiter probe_limiter;  ///< Limits nothing unless the role is kClient.
+  ReportPool report_pool;
   std::vector<FaceListener*> listeners;
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;

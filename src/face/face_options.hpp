@@ -24,6 +24,10 @@ struct FaceTableOptions {
   PayloadMode payload_mode = PayloadMode::kIncluded;
   std::shared_ptr<EgressLimiter> egress_limiter;  ///< If set, caps the traffic to clients of all its tables.
 
+  /// The wall clock minus the monotonic clock. Data timestamps include it, so that all senders with
+  /// synchronized clocks drain at the same time.
+  Duration wall_clock_offset{};
+
   std::function<std::unique_ptr<CongestionController>(Duration, double)> make_controller =
       make_congestion_controller;
 

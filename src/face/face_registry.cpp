@@ -58,7 +58,7 @@ void FaceRegistry::start_session(TimePoint now, Face& face, const Confirm& confi
   face.new_input = FaceInput::kChallenge;
   face.info.handshake_error = HandshakeError::kNone;
   face.session = std::make_unique<Session>(now, *context_, face.id, face.info, confirm, keys);
-  face.session->add_rtt_sample(now, handshake_rtt);
+  face.session->handle_handshake_rtt(now, handshake_rtt);
   if (face.receive_rate_limit_pps) face.session->set_receive_rate_limit(face.receive_rate_limit_pps);
 
   // Clients choose their tokens, so indexing them would let one Reset cost a check of many faces.

@@ -118,7 +118,7 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
   } else if (header->type == PacketType::kData) {
     face->new_input = FaceInput::kData;
     table.data_idle_time = now + kDataIdleTimeout;
-    table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram));
+    table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram, path.ecn));
   } else {
     face->session->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
     table.registry.advance_deadline(now, *face, face->session->get_deadline());

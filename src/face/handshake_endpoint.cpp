@@ -118,7 +118,6 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   face->info.remote_node_id = challenge->node_id;
   registry_->start_session(now, *face, {face->hello, challenge->cookie}, keys,
                            get_timestamp_age(now, challenge->timestamp_echo));
-  face->session->handle_challenge(now, get_timestamp_age(now, challenge->timestamp_echo));
   return std::nullopt;
 }
 

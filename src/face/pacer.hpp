@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/node.hpp"
+#include "wire/drain_schedule.hpp"
 
 namespace rankcast {
 
@@ -16,8 +17,12 @@ class Pacer {
  public:
   static constexpr Duration kMaxTickInterval{1 << 20};  ///< About 1 ms.
 
-  void set_rate(TimePoint now, double rate_pps, size_t burst_packets) {
+  /// `clock_offset` converts a TimePoint to the clock of the drain schedule.
+  explicit Pacer(Duration clock_offset = {}) : clock_offset_(clock_offset) {}
+
+  void set_rate(TimePoint now, double rate_pps, size_t burst_packets, const DrainPlan& drain_plan = {}) {
     update_tokens(now);
+    drain_plan_ = drain_plan;
     const bool is_first_rate = rate_pps_ == 0;
     rate_pps_ = std::max(rate_pps, 1.0);
     burst_packets_ = std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams);
@@ -32,7 +37,9 @@ class Pacer {
   [[nodiscard]] TimePoint get_send_time(size_t queued_count, BurstTiming timing) const {
     const double deficit = static_cast<double>(std::min(queued_count, burst_packets_)) - tokens_;
     if (deficit <= 0) return update_time_;
-    const TimePoint send_time = update_time_ + from_seconds(deficit / rate_pps_) + 2ns;
+    const TimePoint send_time =
+        update_time_ + drain_plan_.compute_elapsed_time(to_drain_clock(update_time_), deficit / rate_pps_) +
+        2ns;
     return timing == BurstTiming::kExact ? send_time : round_up_to_tick(send_time);
   }
 
@@ -60,12 +67,20 @@ class Pacer {
     return time + Duration(-time.time_since_epoch().count() & (tick_interval_ns_ - 1));
   }
 
+  [[nodiscard]] Duration to_drain_clock(TimePoint time) const {
+    return time.time_since_epoch() + clock_offset_;
+  }
+
   void update_tokens(TimePoint now) {
     const double capacity = static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(kMaxLateness));
-    tokens_ = std::min(capacity, tokens_ + (rate_pps_ * to_seconds(now - update_time_)));
+    const double sending_time_s =
+        drain_plan_.compute_sending_time_s(to_drain_clock(update_time_), to_drain_clock(now));
+    tokens_ = std::min(capacity, tokens_ + (rate_pps_ * sending_time_s));
     update_time_ = now;
   }
 
+  Duration clock_offset_;
+  DrainPlan drain_plan_;
   double rate_pps_ = 0;
   double tokens_ = 0;
   size_t burst_packets_ = 1;

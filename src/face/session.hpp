@@ -25,14 +25,14 @@ class Session {
   Session& operator=(const Session&) = delete;
 
   /// Returns when the session must be polled because of this packet.
-  TimePoint handle_data_packet(TimePoint now, ByteSpan datagram);
+  TimePoint handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn);
   void handle_control_packet(TimePoint now, const NetworkPath& path, ByteSpan datagram);
 
   /// Returns whether this session sealed the Control packet that `reset` quotes.
   bool is_valid_reset(ByteSpan reset);
-  void add_rtt_sample(TimePoint now, Duration rtt);
+  void handle_handshake_rtt(TimePoint now, Duration rtt);
 
-  /// Handles the reply to any of the session's Hellos.
+  /// Handles the reply to another of the session's Hellos.
   void handle_challenge(TimePoint now, Duration rtt);
 
   void poll(TimePoint now, DatagramSink& sink);
@@ -85,6 +85,7 @@ class Session {
   void end_with_error(FaceDropReason reason);
   [[nodiscard]] size_t get_request_limit() const;
 
+  void add_rtt_sample(TimePoint now, Duration rtt);
   void count_packet(size_t size_bytes);
   void record_response(TimePoint now);
   void apply_latest_state(TimePoint now, const NetworkPath& path, const ControlPacket& packet);

@@ -25,7 +25,7 @@ bool Session::is_valid_reset(ByteSpan reset) {
   return open_control_packet(quoted_packet, output_.protection).has_value();
 }
 
-TimePoint Session::handle_data_packet(TimePoint now, ByteSpan datagram) {
+TimePoint Session::handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
   const auto packet =
       parse_data_packet(receive_protection_.get_body(datagram), context_->options.payload_mode);
   if (!packet || !receiver_) {
@@ -38,7 +38,7 @@ TimePoint Session::handle_data_packet(TimePoint now, ByteSpan datagram) {
     return kNoDeadline;
   }
 
-  if (!receiver_->accept_packet(now, packet->header, sequence_number)) return kNoDeadline;
+  if (!receiver_->accept_packet(now, packet->header, sequence_number, ecn)) return kNoDeadline;
   count_packet(datagram.size());
   record_response(now);
   receiver_->deliver_slice(now, *packet);
@@ -97,6 +97,14 @@ void Session::add_rtt_sample(TimePoint now, Duration rtt) {
   info_->smoothed_rtt = rtt_.get_smoothed();
   info_->min_rtt = rtt_.get_minimum();
   if (receiver_) receiver_->get_controller().handle_rtt_sample(now, rtt);
+}
+
+void Session::handle_handshake_rtt(TimePoint now, Duration rtt) {
+  if (info_->is_outgoing) {
+    handle_challenge(now, rtt);
+  } else {
+    add_rtt_sample(now, rtt);
+  }
 }
 
 void Session::handle_challenge(TimePoint now, Duration rtt) {
@@ -196,7 +204,7 @@ bool Session::handle_frame(TimePoint now, const CancelFrame& frame) {
 }
 
 bool Session::handle_frame(TimePoint now, const LossReportFrame& frame) {
-  if (frame.run_lengths.size() > 1) repeats_.record_loss(now);
+  if (frame.has_loss()) repeats_.record_loss(now);
   return sender_.handle_loss_report(now, frame);
 }
 

@@ -166,7 +166,7 @@ void Session::send_control_packet(TimePoint now, DatagramSink& sink) {
   if (receiver_) {
     const Urgency urgency = receiver_->has_tail_loss() ? Urgency::kRedundant : Urgency::kImmediate;
     while (auto report = receiver_->take_loss_report(now)) {
-      if (report->run_lengths.size() > 1) repeats_.record_loss(now);
+      if (report->has_loss()) repeats_.record_loss(now);
       send_frame(now, std::move(*report), urgency);
     }
     packet.feedback = receiver_->take_feedback(now);
@@ -207,6 +207,7 @@ void Session::transmit_packet(TimePoint now, DatagramSink& sink, const NetworkPa
   packet.number = next_send_number_++;
   packet.timestamp = make_timestamp(now);
   packet.has_queued_data = sender_.has_queued_slices();
+  packet.congestion_summary = sender_.get_congestion_summary();
   Bytes& datagram = context_->packet_buffer;
   datagram = confirm_prefix_;
   encode_control_packet(packet, datagram);

@@ -3,7 +3,6 @@
 namespace rankcast {
 namespace {
 
-// The flags of a running transfer are below 0x80, so their varint is one byte.
 constexpr uint32_t kEchoFlag = 0x01;
 constexpr uint32_t kNextSequenceFlag = 0x02;
 constexpr uint32_t kFeedbackFlag = 0x04;
@@ -14,7 +13,9 @@ constexpr std::array<uint32_t, kStreamCount> kChunksFlags = {0x10, 0x100};
 constexpr uint32_t kPathChallengeFlag = 0x200;
 constexpr uint32_t kPathResponseFlag = 0x400;
 constexpr uint32_t kCloseFlag = 0x800;
-constexpr uint32_t kAllFlags = 0xFFF;
+constexpr uint32_t kCongestionReportFlag = 0x1000;
+constexpr uint32_t kCongestionSummaryFlag = 0x2000;
+constexpr uint32_t kAllFlags = 0x3FFF;
 
 // Keeps sums of numbers from overflowing.
 constexpr uint64_t kMaxNumber = (uint64_t{1} << 56) - 1;
@@ -25,6 +26,8 @@ uint32_t get_flags(const ControlPacket& packet) {
   set_flag(kEchoFlag, packet.timestamp_echo.has_value());
   set_flag(kNextSequenceFlag, packet.next_sequence_number.has_value());
   set_flag(kFeedbackFlag, packet.feedback.has_value());
+  set_flag(kCongestionReportFlag, packet.feedback && packet.feedback->congestion_report);
+  set_flag(kCongestionSummaryFlag, packet.congestion_summary != CongestionSummary{});
   set_flag(kQueuedDataFlag, packet.has_queued_data);
   set_flag(kPingFlag, packet.is_ping);
   set_flag(kPathChallengeFlag, packet.path_challenge.has_value());
@@ -89,7 +92,10 @@ void encode_control_packet(const ControlPacket& packet, Bytes& output) {
     writer.write_varint(packet.feedback->sequence_limit);
     writer.write_varint(packet.feedback->pacing_rate_pps);
     writer.write_integer(packet.feedback->burst_packets);
+    if (const auto& report = packet.feedback->congestion_report) write_congestion_report(writer, *report);
   }
+  if (packet.congestion_summary != CongestionSummary{})
+    write_congestion_summary(writer, packet.congestion_summary);
   if (packet.path_challenge) writer.write_integer(*packet.path_challenge);
   if (packet.path_response) writer.write_integer(*packet.path_response);
   for (const StreamSection& section : packet.streams) {
@@ -115,7 +121,9 @@ std::optional<ControlPacket> parse_control_packet(ByteSpan body) {
   if (has_flag(kFeedbackFlag)) {
     packet.feedback = Feedback{reader.read_varint(kMaxNumber), reader.read_varint<uint32_t>(),
                                reader.read_integer<uint8_t>()};
+    if (has_flag(kCongestionReportFlag)) packet.feedback->congestion_report = read_congestion_report(reader);
   }
+  if (has_flag(kCongestionSummaryFlag)) packet.congestion_summary = read_congestion_summary(reader);
   if (has_flag(kPathChallengeFlag)) packet.path_challenge = reader.read_integer<uint64_t>();
   if (has_flag(kPathResponseFlag)) packet.path_response = reader.read_integer<uint64_t>();
   for (size_t stream = 0; stream < kStreamCount; ++stream) {

@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "wire/congestion_report.hpp"
 #include "wire/packet_header.hpp"
 
 namespace rankcast {
@@ -20,6 +21,7 @@ struct Feedback {
   uint64_t sequence_limit = 0;  ///< The first sequence number that must not be sent.
   uint32_t pacing_rate_pps = 0;
   uint8_t burst_packets = 0;
+  std::optional<CongestionReport> congestion_report;
   bool operator==(const Feedback&) const = default;
 };
 
@@ -54,6 +56,7 @@ struct ControlPacket {
       timestamp_echo;  ///< A timestamp received just now, plus the time since its arrival.
   std::optional<uint64_t> next_sequence_number;  ///< Of Data. It reveals the loss of the last packets.
   std::optional<Feedback> feedback;
+  CongestionSummary congestion_summary;
   std::optional<uint64_t> path_challenge;
   std::optional<uint64_t> path_response;
   std::array<StreamSection, kStreamCount> streams;

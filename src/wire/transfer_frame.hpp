@@ -28,6 +28,8 @@ struct CancelFrame {
 struct LossReportFrame {
   std::vector<uint32_t> run_lengths;  ///< Alternately received and lost packets, starting with received.
   bool operator==(const LossReportFrame&) const = default;
+
+  [[nodiscard]] bool has_loss() const { return run_lengths.size() > 1; }
 };
 
 struct WaitingFrame {

@@ -67,12 +67,11 @@ SimulationOptions skip_disk_operation(DiskOperation operation, const std::string
 /// Halves its rate at every loss.
 class LossBasedController final : public CongestionController {
  public:
-  bool handle_data(TimePoint /*now*/, const DataArrival& /*arrival*/) override {
-    rate_pps_ = std::min(rate_pps_ + 1, 500.0);
+  bool handle_data(TimePoint /*now*/, const DataArrival& arrival) override {
+    const bool has_loss = arrival.sequence_number > next_sequence_number_;
+    next_sequence_number_ = arrival.sequence_number + 1;
+    rate_pps_ = std::clamp(has_loss ? rate_pps_ / 2 : rate_pps_ + 1, 50.0, 500.0);
     return false;
-  }
-  void handle_loss(TimePoint /*now*/, uint64_t /*packet_count*/) override {
-    rate_pps_ = std::max(rate_pps_ / 2, 50.0);
   }
   void handle_rtt_sample(TimePoint /*now*/, Duration /*rtt*/) override {}
   void handle_outage_end(TimePoint /*now*/) override {}
@@ -83,6 +82,7 @@ class LossBasedController final : public CongestionController {
 
  private:
   double rate_pps_ = 500;
+  uint64_t next_sequence_number_ = 0;
 };
 
 TEST(PlantedBugTest, IntegrityFailsIfTheClientWritesAfterVerifying) {

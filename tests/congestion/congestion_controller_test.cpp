@@ -52,8 +52,10 @@ TEST(CongestionControllerTest, ArbitraryTimestampsAndSequenceNumbersGiveUsableAl
       arrival.send_time +=
           random.sample_below(2) == 0 ? 0ns : Duration(sample_magnitude(30)) - Duration(sample_magnitude(28));
       arrival.is_application_limited = random.sample_below(8) == 0;
+      arrival.is_congestion_marked = random.sample_below(16) == 0;
       controller->handle_data(now, arrival);
-      controller->handle_loss(now, sample_magnitude(12));
+      controller->handle_summary({static_cast<double>(sample_magnitude(9)) * kSummaryLossUnit,
+                                  static_cast<uint32_t>(sample_magnitude(32))});
       controller->handle_rtt_sample(now, Duration(sample_magnitude(33)));
       ASSERT_NO_FATAL_FAILURE(expect_usable_outputs(*controller, now))
           << "seed " << seed << ", step " << step;

@@ -22,7 +22,6 @@ class UnresponsiveController final : public CongestionController {
  public:
   explicit UnresponsiveController(double rate_pps) : rate_pps_(rate_pps) {}
   bool handle_data(TimePoint /*now*/, const DataArrival& /*arrival*/) override { return false; }
-  void handle_loss(TimePoint /*now*/, uint64_t /*packet_count*/) override {}
   void handle_rtt_sample(TimePoint /*now*/, Duration /*rtt*/) override {}
   void handle_outage_end(TimePoint /*now*/) override {}
   SendAllowance update_allowance(TimePoint /*now*/) override {

@@ -39,9 +39,20 @@ TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
   const Bytes bytes(200, 7);
   const StreamSection section{StreamAck{kLarge, std::bitset<kStreamWindowChunks>().set(3).set(255)},
                               {{kLarge, bytes}}};
-  const ControlPacket packet{
-      SessionToken{1},   kLarge, 5, true, true, true, 6, kLarge, Feedback{kLarge, UINT32_MAX, 9}, 10, 11,
-      {section, section}};
+  const CongestionReport report{{2560us, 0.25, 512us}, -0.0625, UINT32_MAX};
+  const ControlPacket packet{SessionToken{1},
+                             kLarge,
+                             5,
+                             true,
+                             true,
+                             true,
+                             6,
+                             kLarge,
+                             Feedback{kLarge, UINT32_MAX, 9, report},
+                             {0.125, UINT32_MAX},
+                             10,
+                             11,
+                             {section, section}};
   Bytes encoded;
   encode_control_packet(packet, encoded);
   EXPECT_EQ(parse_control_packet(encoded), packet);

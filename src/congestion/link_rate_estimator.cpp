@@ -1,0 +1,51 @@
+#include "congestion/link_rate_estimator.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+constexpr double kLinkRateHistorySeconds = 0.1;
+constexpr double kMinHistoryPairs = 4.2;
+
+/// The mean error of an arrival time. A single error is up to ten times as large.
+constexpr double kArrivalTimeErrorSeconds = 0.000011;
+
+}  // namespace
+
+void LinkRateEstimator::add_pair(double spacing_s) {
+  const double change_s = std::abs(spacing_s - std::exchange(previous_spacing_s_, spacing_s));
+  if (sums_.pair_count > 0) {
+    sums_.spacing_change_s += std::max(0.0, change_s - (10 * kArrivalTimeErrorSeconds));
+
+    // Two equal spacings that differ from the mean show that the rate has changed.
+    const double mean_spacing_s = sums_.spacing_s / sums_.pair_count;
+    const double deviation_s = std::abs(spacing_s - mean_spacing_s) - (4 * kArrivalTimeErrorSeconds);
+    if (change_s + kArrivalTimeErrorSeconds < spacing_s / 8 && deviation_s > mean_spacing_s / 4)
+      sums_ = {.burst_count = 1, .pair_count = 1, .spacing_s = spacing_s};
+  }
+  ++sums_.pair_count;
+  sums_.spacing_s += spacing_s;
+}
+
+void LinkRateEstimator::advance_time(double duration_s) {
+  if (sums_.pair_count <= kMinHistoryPairs) return;
+  const double weight = std::max(0.5, 1 - (duration_s / kLinkRateHistorySeconds));
+  sums_ = {weight * sums_.burst_count, weight * sums_.pair_count, weight * sums_.spacing_s,
+           weight * sums_.spacing_change_s};
+}
+
+double LinkRateEstimator::get_rate_pps() const {
+  if (sums_.pair_count == 0) return 0;
+  return sums_.spacing_s > 0 ? sums_.pair_count / sums_.spacing_s : INFINITY;
+}
+
+double LinkRateEstimator::get_max_rate_pps() const {
+  const double min_spacing_s =
+      sums_.spacing_s - (1.5 * sums_.spacing_change_s) - (kArrivalTimeErrorSeconds * sums_.burst_count);
+  return sums_.pair_count >= 2 && min_spacing_s > 0 ? sums_.pair_count / min_spacing_s : INFINITY;
+}
+
+}  // namespace rankcast
