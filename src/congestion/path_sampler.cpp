@@ -14,6 +14,7 @@ constexpr double kMinSamplePackets = 5.4;
 /// Limits the effect of a short outage on the loss counts.
 constexpr uint64_t kMaxGapPackets = 64;
 
+constexpr double kMinStallSeconds = 0.001;
 constexpr double kJitterHistoryBursts = 67;
 
 }  // namespace
@@ -95,18 +96,22 @@ void PathSampler::add_burst(double delay_s, double send_spacing_s) {
       step_s * previous_step_s < 0 ? std::min(std::abs(step_s), std::abs(previous_step_s)) : 0;
   const bool is_batched = send_spacing_s > 0 && -step_s > 0.9 * send_spacing_s;
   batch_duration_s_ = is_batched ? batch_duration_s_ + send_spacing_s : 0;
+  const bool is_outlier = step_s > (8 * jitter_s_) + kMinStallSeconds && step_s > 4 * previous_step_s;
+  is_stalled_ = is_outlier || (is_stalled_ && is_batched);
   jitter_s_ = std::lerp(jitter_s_, (2 * reversal_s) + (batch_duration_s_ / 2),
                         1 / std::min(++total_burst_count_, kJitterHistoryBursts));
 
+  sample_.max_delay_step_s = std::max(sample_.max_delay_step_s, step_s);
+  if (is_stalled_) return;
   if (sample_.burst_count == 0) sample_.first_delay_s = delay_s;
   sample_.last_delay_s = delay_s;
   sample_.mean_delay_s += (delay_s - sample_.mean_delay_s) / ++sample_.burst_count;
-  sample_.max_delay_step_s = std::max(sample_.max_delay_step_s, step_s);
 }
 
 bool PathSampler::is_interval_complete(double min_interval_s) const {
-  return sample_.duration_s >=
-         (sample_.counts.received < kMinSamplePackets ? kMaxSampleSeconds : min_interval_s);
+  return !is_stalled_ &&
+         sample_.duration_s >=
+             (sample_.counts.received < kMinSamplePackets ? kMaxSampleSeconds : min_interval_s);
 }
 
 PathSample PathSampler::finish_interval() {

@@ -76,6 +76,9 @@ class PathSampler {
   double burst_delay_s_ = 0;
   double burst_delay_step_s_ = 0;
   double batch_duration_s_ = 0;  ///< The range of the send times of the bursts that arrived together.
+
+  /// A host or a radio link has paused, and delivers the backlog at once. Those delays are not a queue.
+  bool is_stalled_ = false;
   double total_burst_count_ = 0;
   double jitter_s_ = 0;
 };
