@@ -72,6 +72,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The origin lacks published content; check its disk space."}
+      - alert: RankcastCannotVote
+        expr: rankcast_origin_voting == 0 or rankcast_routing_reachable_origins + 1 < rankcast_origin_majority
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The origin has not caught up or reaches no majority, so it cannot change a name."}
       - alert: RankcastReloadFailed
         expr: rankcast_config_last_reload_successful == 0
         labels: {severity: warning}

@@ -98,10 +98,12 @@ void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChann
   }
   const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
   // The provisional reply to a repeated request says less than the final reply to the previous one.
-  if (is_final || result || !path.has_final_reply) path.result = result;
+  if (is_final || result || path.result || !path.has_final_reply) {
+ path.result = result;
+ path.reply = std::move(reply).value_or(DirectoryReply{});
+}
   if (!is_final && result && std::exchange(path.has_final_reply, false)) path.start_time = now;
   path.has_final_reply |= is_final;
-  path.reply = std::move(reply).value_or(DirectoryReply{});
   const bool is_denial = !path.result && path.result.error().code == ErrorCode::kNotFound;
   path.denial_deadline =
       is_denial ? std::min(path.denial_deadline, now + kDenialConfirmationTime) : kNoDeadline;
@@ -199,7 +201,10 @@ std::optional<Error> DirectoryClient::find_definite_error(TimePoint now) const {
     const bool is_undecided = !path.has_final_reply || path.result.error().code == ErrorCode::kUnavailable;
     if (is_undecided && now < failed_path->denial_deadline) return std::nullopt;
   }
-  const Error& error = failed_path->result.error();
+  return describe_error(failed_path->result.error());
+}
+
+Error DirectoryClient::describe_error(const Error& error) const {
   const std::string subject =
       request_.operation == DirectoryOperation::kList ? request_.name_prefix : to_string(request_.reference);
   return Error{.code = error.code,

@@ -60,6 +60,9 @@ class DirectoryClient : public FaceListener {
   /// Returns the error that no path can refute any more, if there is one.
   [[nodiscard]] std::optional<Error> find_definite_error(TimePoint now) const;
 
+  /// Adds the subject of the request to the kNotFound or kUntrusted error of a path.
+  [[nodiscard]] Error describe_error(const Error& error) const;
+
   /// Returns the time until which a path may still show a newer record than the others have.
   [[nodiscard]] TimePoint get_answer_deadline() const;
 

@@ -9,6 +9,10 @@ namespace {
 /// its alternate routers and backup paths first.
 constexpr Duration kUnsignedErrorDelay = 1500ms;
 
+bool shows_content(const DirectoryReply& reply, const Manifest& manifest) {
+  return std::ranges::any_of(reply.rows, [&](const DirectoryRow& row) { return row.record.has_content(manifest.content_id); });
+}
+
 }  // namespace
 
 void Resolver::resolve_name(const ContentReference& reference, ManifestHandler handler) {
@@ -109,20 +113,33 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
                                                        ? "the name was unpublished"
                                                        : "the name is published with different content")};
   }
-  const std::optional<Error> error = find_definite_error(now);
+  std::optional<Error> error = find_definite_error(now);
+  if (const Path* path = newest_manifest_ ? find_outranking_path(*newest_manifest_) : nullptr;
+      path != nullptr && have_paths_answered && path->result.error().code != ErrorCode::kUnavailable) {
+    error = describe_error(path->result.error());
+  }
   error_time_ =
       error ? std::min(error_time_, delivered_manifest_ ? now + kUnsignedErrorDelay : now) : kNoDeadline;
   return now >= error_time_ ? error : std::nullopt;
 }
 
+const Resolver::Path* Resolver::find_outranking_path(const Manifest& manifest) const {
+  const Path* outranking_path = nullptr;
+  for (const auto& [face_id, path] : get_paths()) {
+    if (!path.reply || path.reply->freshness != Freshness::kConfirmed || path.reply->rows.empty()) continue;
+    if (shows_content(*path.reply, manifest)) return nullptr;
+    if (!path.result && path.reply->rows.front().record.sequence_number > records_.get_sequence_number())
+      outranking_path = &path;
+  }
+  return outranking_path;
+}
+
 bool Resolver::is_contradicted(const Manifest& manifest) const {
-  const auto has_content = [&](const DirectoryRow& row) {
-    return row.record.has_content(manifest.content_id);
-  };
+  if (find_outranking_path(manifest) != nullptr) return true;
   bool has_contradiction = false;
   for (const auto& [face_id, path] : get_paths()) {
     if (!path.reply) continue;
-    if (path.result && std::ranges::any_of(path.reply->rows, has_content)) return false;
+    if (path.result && shows_content(*path.reply, manifest)) return false;
     has_contradiction |= !path.reply->rows.empty() || path.denial_deadline != kNoDeadline;
   }
   return has_contradiction;

@@ -2,8 +2,7 @@
 import shutil
 
 import pytest
-from harness import SOURCE_DIRECTORY, Content, run_rankcast, wait_until
-from harness.network import repeat_option
+from harness import SOURCE_DIRECTORY, Content, wait_until
 
 FIXTURE_DIRECTORY = SOURCE_DIRECTORY / "tests" / "fixtures"
 
@@ -26,8 +25,7 @@ def test_unpublish_erases_only_that_content_from_the_data_file(network, router_s
     assert count_stored_samples(withdrawn) == 16
     if router_state == "stopped":
         router.kill()
-    run_rankcast("unpublish", withdrawn.name, *repeat_option("--origin", network.origins),
-                 "--key", network.keys.private_key, "--network-key", network.keys.network_key)
+    network.run_unpublish(withdrawn)
     if router_state == "stopped":
         router.restart()
     wait_until(lambda: count_stored_samples(withdrawn) == 0, "the erasure")

@@ -208,6 +208,16 @@ TEST_F(ResolverTest, SequenceNumberOfAnUntrustedSignerCannotRestoreAnOldChange) 
   }
 }
 
+TEST_F(ResolverTest, LastKnownRecordDoesNotOverrideAConfirmedOneOfAnUntrustedKey) {
+  mock.reply = {.rows = {{*publication}}};
+  open_path(mock_host, 2ms);
+  open_path(edge);
+  publish_content(make_withdrawal("/game/patch", 2, PrivateKey{{9}}));
+  EXPECT_TRUE(resolve_name("/game/patch"));
+  EXPECT_FALSE(wait_until_confirmed());
+  EXPECT_EQ(last_result->error().code, ErrorCode::kNotFound);
+}
+
 TEST_F(ResolverTest, WithdrawalReachesAWatchingClientWithoutARequest) {
   open_path(edge);
   ASSERT_TRUE(resolve_name("/game/patch") && wait_until_confirmed());

@@ -134,6 +134,11 @@ class Network(contextlib.ExitStack):
         self.start_publish(content, **options).wait_for_exit()
         return content
 
+    def run_unpublish(self, content, *arguments, **options):
+        return run_rankcast(
+            "unpublish", content.name, *repeat_option("--origin", self.origins), *arguments,
+            "--key", self.keys.private_key, "--network-key", self.keys.network_key, **options)
+
     def start_fetch(self, content, paths, *arguments, output_path=None, keys=None, namespace=None,
                     command_prefix=()):
         """Fetches over `paths`. By default, the output is the only file in a new directory."""
