@@ -103,8 +103,7 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
   };
   const std::vector<SettingDefinition> origin_definitions{
       {"store", "DIRECTORY", "Durable store of published content (required)"},
-      {"origin-count", "N",
-       "Origins in the network, a majority of which commits each publish and unpublish"},
+      {"origin-count", "N", "Origins in the network, a majority of which commits each publish and unpublish"},
       {"prefix", "NAME_PREFIX", "Store only the names under this prefix (default: /)", kRepeated},
       {"cache-size", "SIZE", "Memory for cached content (default: 256MiB)"},
       {"scrub-interval", "SECONDS", "Period of the background verification of the store (default: 86400)"},

@@ -61,12 +61,7 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Prepar
     return make_refusal(trust.error());
   if (std::ranges::count(request.founder_ids, node_id_) > 0)
     membership_->found_network(request.founder_ids.size());
-  return promise_ballot(name, request.ballot).map([&](const DurabilityCheck& is_promise_durable) {
-    // The answer shows only durable votes, yet a vote whose write is being repeated can still be granted.
-    return DurabilityCheck([this, name, is_promise_durable] {
-      return is_promise_durable() && (!votes_.contains(name) || writer_->is_durable(votes_.at(name)));
-    });
-  });
+  return promise_ballot(name, request.ballot);
 }
 
 Acceptor::Decision Acceptor::apply_request(const std::string& name, const AcceptRequest& request) {

@@ -14,7 +14,7 @@ constexpr uint64_t kRoundBlockSize = 1024;
 
 Membership::Membership(uint16_t configured_count, const Store& store, const StoreRecords& loaded,
                        RoutingAgent& routing, RecordWriter& writer, std::function<void()> adopt_votes)
-    : fingerprint_(store.get_fingerprint()),
+    : fingerprint_(store.get_record_files().get_fingerprint()),
       routing_(&routing),
       writer_(&writer),
       adopt_votes_(std::move(adopt_votes)),
@@ -48,7 +48,8 @@ TimePoint Membership::poll(TimePoint now) {
     });
     deadline = now;
   }
-  if (phase_ == Phase::kStoringLogs && !writer_->has_pending_writes()) {
+  // An intact store has all that it has acknowledged, so a full disk must not keep it from the vote that frees it.
+  if (phase_ == Phase::kStoringLogs && !(record_.fingerprint ? writer_->has_untried_writes() : writer_->has_pending_writes())) {
     phase_ = Phase::kStoringMembership;
     writer_->remove_lost_files();
     record_.fingerprint = fingerprint_;

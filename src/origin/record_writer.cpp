@@ -46,6 +46,7 @@ void RecordWriter::start_write(const std::string& file_name) {
         return files->write_record(record, SpareUse::kAllowed);
       },
       [this, file_name, write = pending_writes_.at(file_name)](TimePoint now, const Result<>& result) {
+        tried_write_count_ = std::max(tried_write_count_, write.serial_number);
         const auto pending = pending_writes_.find(file_name);
         const bool is_latest =
             pending != pending_writes_.end() && pending->second.serial_number == write.serial_number;

@@ -27,6 +27,7 @@ class RecordWriter {
   /// Returns whether the last write_record() with this file name has succeeded.
   [[nodiscard]] bool is_durable(const Record& record) const;
   [[nodiscard]] bool has_pending_writes() const { return !pending_writes_.empty(); }
+  [[nodiscard]] bool has_untried_writes() const { return tried_write_count_ < write_count_; }
   [[nodiscard]] const std::string& get_last_error_message() const { return last_error_message_; }
 
   /// Reads all records from the device, and writes the damaged ones again.
@@ -60,6 +61,7 @@ class RecordWriter {
   std::string last_error_message_;
   TimePoint retry_time_ = kNoDeadline;
   uint64_t write_count_ = 0;
+  uint64_t tried_write_count_ = 0;
 };
 
 /// Logs the error of a change that nobody waits for.

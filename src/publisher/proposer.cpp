@@ -10,6 +10,16 @@ constexpr Duration kMaxBallotBackoff = 2s;
 /// After a majority has the record, the other reachable origins have this long to apply it too.
 constexpr Duration kRemainingCommitTimeout = 1s;
 
+/// Two such sets share two origins, so one wiped disk cannot start a second network with the origins that have
+/// never joined the first.
+size_t get_founder_quorum(size_t origin_count) { return (origin_count + 3) / 2; }
+
+bool is_in_effect(const NameChange& change, const RecordSet& records) {
+  const auto* manifest = std::get_if<Manifest>(&change);
+  return manifest != nullptr ? records.find_manifest(get_reference(*manifest)) != nullptr
+                             : records.list_manifests().empty();
+}
+
 }  // namespace
 
 Proposer::Proposer(FaceTable& faces, ProposerOptions options)
@@ -77,17 +87,14 @@ void Proposer::handle_refusals(TimePoint now) {
 void Proposer::found_network_if_new() {
   std::vector<NodeId> origin_ids;
   std::set<StoreId> store_ids;
-  size_t origin_count = call_->get_origin_count();
   for (const auto& [report, result] : call_->list_answers()) {
-    if (report.status.state != VoterState::kEmpty || report.status.is_discovering) return;
-    if (report.status.origin_count == 0)
-      origin_count = std::max({origin_count, options_.named_origin_count, size_t{2}});
+    if (report.status.state != VoterState::kEmpty || report.status.is_discovering || report.status.origin_count == 0) return;
     if (store_ids.insert(report.description.store_id).second) origin_ids.push_back(report.origin_id);
   }
   // Only a publish starts a network: an unpublish would report a name that the missing origins have as not
   // found.
   if (options_.required_holder_count == 0 || !call_->have_all_answered() ||
-      origin_ids.size() < get_majority(origin_count) || origin_ids == founder_ids_) {
+      origin_ids.size() < get_founder_quorum(call_->get_origin_count()) || origin_ids == founder_ids_) {
     return;
   }
   founder_ids_ = std::move(origin_ids);
@@ -116,12 +123,8 @@ void Proposer::finish_call(TimePoint now) {
 void Proposer::choose_proposal(TimePoint now) {
   const RecordSet& records = routing_.get_catalog().get_records(options_.name);
   const uint64_t sequence_number = records.get_sequence_number();
-  if (own_proposal_ && sequence_number > own_proposal_->sequence_number) {
-    // Proposing again could apply the change twice, and undo the change that has followed it.
-    result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");
-    return;
-  }
-  if (own_proposal_ && sequence_number == own_proposal_->sequence_number) {
+  if (own_proposal_ && sequence_number >= own_proposal_->sequence_number) {
+    may_be_superseded_ |= sequence_number > own_proposal_->sequence_number;
     if (is_own_proposal(*records.get_records().front())) {
       proposal_ = *own_proposal_;
       start_commit();
@@ -136,7 +139,10 @@ void Proposer::choose_proposal(TimePoint now) {
     return;
   }
   const Result<NameChange> change = options_.choose_change(records);
-  if (!change) {
+  if (may_be_superseded_ && !(change && is_in_effect(*change, records))) {
+    // Proposing again could apply the change twice, and undo the change that has followed it.
+    result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");
+  } else if (!change) {
     result_ = tl::unexpected(change.error());
   } else if (!have_holders_accepted_ && holder_ids_.size() < options_.required_holder_count) {
     abandon_ballot(now);
@@ -187,6 +193,8 @@ std::string Proposer::describe_wait() const {
       refusals += fmt::format("\n  voter {}: {}", report.description.label, result.reason);
     }
   }
+  if (phase_ == Phase::kAcceptingOnHolders)
+ return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(), grant_count, refusals);
   const size_t origin_count = std::max(prepared_origin_count_, call_->get_origin_count());
   return fmt::format("a majority of {} of the {} origins must vote, but {} voted and {} did not answer{}",
                      get_majority(origin_count), origin_count, grant_count,

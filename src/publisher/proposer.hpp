@@ -17,7 +17,7 @@ struct ProposerOptions {
   /// The distinct stores among set_holders() that must accept the change before any other origin sees it.
   size_t required_holder_count = 0;
 
-  /// The size of a new network whose origins have no --origin-count.
+  /// A lower bound of the number of origins, until they report it.
   size_t named_origin_count = 0;
 };
 
@@ -36,7 +36,7 @@ class Proposer final : private RoutingDelegate {
   [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
 
   /// Returns whether an origin may have accepted the change, so that it can take effect despite a failure.
-  [[nodiscard]] bool has_proposed() const { return own_proposal_.has_value(); }
+  [[nodiscard]] bool has_proposed() const { return own_proposal_ || may_be_superseded_; }
   [[nodiscard]] bool has_started() const { return call_.has_value(); }
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
@@ -76,6 +76,7 @@ class Proposer final : private RoutingDelegate {
   std::vector<NodeId> holder_ids_;
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;
+  bool may_be_superseded_ = false;  ///< An earlier proposal may have been committed, and replaced since.
   bool have_holders_accepted_ = false;
   bool is_enabled_ = true;
   Duration max_backoff_{};

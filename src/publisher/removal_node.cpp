@@ -3,8 +3,17 @@
 namespace rankcast {
 namespace {
 
+/// The content ID of a tombstone that withdraws nothing. It takes the sequence number that a failed publish
+/// could otherwise still get, after the command has reported the name as not published.
+constexpr ContentId kNoContentId{};
+
+bool was_never_published(const RecordSet& records) {
+  return std::ranges::all_of(records.get_records(), [](const RecordPointer& record) { return record->get_reference().content_id == kNoContentId; });
+}
+
 Result<NameChange> choose_withdrawal(const UnpublishRequest& request, const RecordSet& records) {
   const ContentReference& reference = request.reference;
+  if (was_never_published(records)) return make_tombstone({reference.name, kNoContentId}, request.timestamp, request.private_key);
   auto remaining = records.list_manifests();
   const size_t withdrawn_count =
       std::erase_if(remaining, [&](const auto& manifest) { return matches_reference(*manifest, reference); });
@@ -26,9 +35,13 @@ Result<NameChange> choose_withdrawal(const UnpublishRequest& request, const Reco
 RemovalNode::RemovalNode(RemovalOptions options)
     : options_(std::move(options)), faces_(options_.faces), origins_(faces_, options_.origins) {
   if (const auto* request = std::get_if<UnpublishRequest>(&options_.request)) {
+    const auto choose_change = [this, request](const RecordSet& records) {
+      was_never_published_ = was_never_published(records);
+      return choose_withdrawal(*request, records);
+    };
     proposer_.emplace(faces_, ProposerOptions{.name = request->reference.name,
                                               .private_key = request->private_key,
-                                              .choose_change = std::bind_front(choose_withdrawal, *request),
+                                              .choose_change = choose_change,
                                               .named_origin_count = options_.origins.size()});
   }
 }
@@ -52,14 +65,15 @@ TimePoint RemovalNode::poll(TimePoint now, DatagramSink& sink) {
 }
 
 std::optional<Result<>> RemovalNode::decide_unpublish(TimePoint now) const {
+  const std::string reference = to_string(std::get<UnpublishRequest>(options_.request).reference);
   std::optional<Result<>> result = proposer_->get_result();
+  if (result && *result && was_never_published_) return make_error(ErrorCode::kNotFound, "{} is not published", reference);
   if (result && (*result || result->error().code == ErrorCode::kNotFound)) return result;
   const bool has_timed_out = now >= std::max(*start_time_, proposer_->get_progress_time()) + options_.timeout;
   if (!result && !has_timed_out && origins_.count_possible_stores() > 0) return std::nullopt;
   const Error error =
       result ? result->error() : Error{origins_.get_failure_code(), proposer_->describe_wait()};
-  return make_error(error.code, "cannot unpublish {}: {}{}{}",
-                    to_string(std::get<UnpublishRequest>(options_.request).reference), error.message,
+  return make_error(error.code, "cannot unpublish {}: {}{}{}", reference, error.message,
                     origins_.format_statuses(),
                     proposer_->has_proposed()
                         ? "\n  the unpublish may still take effect; it is safe to run the same command again"

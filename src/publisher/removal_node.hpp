@@ -43,6 +43,7 @@ class RemovalNode final : public Node {
   FaceTable faces_;
   OriginSessions origins_;
   std::optional<Proposer> proposer_;  ///< For an unpublish.
+  bool was_never_published_ = false;  ///< When the proposer chose its change.
   std::optional<TimePoint> start_time_;
   std::optional<Result<>> result_;
 };

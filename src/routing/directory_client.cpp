@@ -90,18 +90,29 @@ void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChann
   path.request_time = now;
   if (path.request_id != request_.request_id) return;  // A faster path has delivered this page.
 
+  if (reply && reply->status == DirectoryStatus::kOverloaded) {
+    // The path has said nothing about the name, so it still counts as not having answered.
+    if (!path.reply) path.result = check_status(request_, *reply);
+    schedule_retry(now, path);
+  } else {
+    handle_reply(now, path, std::move(reply));
+  }
+}
+
+void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply) {
   Result<> result = make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
   if (reply) {
     const Result<> row_result = accept_rows(*reply);
-    result = check_status(request_, *reply).and_then([&] { return row_result; });
+    result = check_status(request_, *reply);
+    if (result) result = row_result;
     is_confirmed_by_origins_ |= row_result && reply->freshness == Freshness::kConfirmed;
   }
   const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
   // The provisional reply to a repeated request says less than the final reply to the previous one.
   if (is_final || result || path.result || !path.has_final_reply) {
- path.result = result;
- path.reply = std::move(reply).value_or(DirectoryReply{});
-}
+    path.result = result;
+    path.reply = std::move(reply).value_or(DirectoryReply{});
+  }
   if (!is_final && result && std::exchange(path.has_final_reply, false)) path.start_time = now;
   path.has_final_reply |= is_final;
   const bool is_denial = !path.result && path.result.error().code == ErrorCode::kNotFound;
@@ -112,11 +123,15 @@ void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChann
   } else if (!result && (result.error().code == ErrorCode::kUnavailable ||
                          request_.operation != DirectoryOperation::kResolve ||
                          path.reply->status == DirectoryStatus::kOk)) {
-    path.retry_delay = std::clamp(2 * path.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-    path.request_time = now + path.retry_delay;
+    schedule_retry(now, path);
   } else if (path.request_id == request_.request_id) {
     path.request_time = kNoDeadline;  // The server sends any later record by itself.
   }
+}
+
+void DirectoryClient::schedule_retry(TimePoint now, Path& path) {
+  path.retry_delay = std::clamp(2 * path.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  path.request_time = now + path.retry_delay;
 }
 
 void DirectoryClient::update_paths(TimePoint now) {

@@ -78,6 +78,9 @@ class DirectoryClient : public FaceListener {
   /// Runs the handler if there is something to report. Returns the next deadline.
   virtual TimePoint report_result(TimePoint now) = 0;
 
+  /// `reply` is empty if it was malformed.
+  void handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply);
+  static void schedule_retry(TimePoint now, Path& path);
   void update_paths(TimePoint now);
   TimePoint send_requests(TimePoint now);
   [[nodiscard]] const Path* find_most_specific_failure() const;

@@ -84,29 +84,37 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   return true;
 }
 
+DirectoryReply NameDirectory::count_confirmations(const DirectoryRequest& request,
+                                                  std::span<const OriginReport> reports) const {
+  DirectoryReply reply{.request_id = request.request_id};
+  for (const auto& [origin_id, description, status] : reports) {
+    // The record of a pending vote may be committed on origins that have not reported.
+    if (status.state == VoterState::kCurrent &&
+        !catalog_->find_pending_vote(request.reference.name, origin_id))
+      ++reply.confirmation_count;
+    if (status.origin_count > 0) reply.origin_count = static_cast<uint16_t>(get_origin_count(reports));
+  }
+  if (reply.origin_count > 0 && reply.confirmation_count >= get_read_quorum(reply.origin_count))
+    reply.freshness = Freshness::kConfirmed;
+  return reply;
+}
+
 DirectoryReply NameDirectory::make_reply(const DirectoryRequest& request,
                                          std::span<const OriginReport> reports) const {
   const std::string& name = request.reference.name;
-  DirectoryReply reply{.request_id = request.request_id};
-  bool is_count_configured = false;
-  for (const auto& [origin_id, description, status] : reports) {
-    // The record of a pending vote may be committed on origins that have not reported.
-    if (status.state == VoterState::kCurrent && !catalog_->find_pending_vote(name, origin_id))
-      ++reply.confirmation_count;
-    if (status.origin_count > 0) reply.origin_count = static_cast<uint16_t>(get_origin_count(reports));
-    is_count_configured |= description.origin_count > 0;
-  }
-  const bool is_confirmed =
-      reply.origin_count > 0 && reply.confirmation_count >= get_read_quorum(reply.origin_count);
-  reply.freshness = is_confirmed ? Freshness::kConfirmed : Freshness::kLastKnown;
+  DirectoryReply reply = count_confirmations(request, reports);
+  const bool is_confirmed = reply.freshness == Freshness::kConfirmed;
   if (request.operation == DirectoryOperation::kList) {
-    const bool can_list = is_confirmed || (!reports.empty() && reply.origin_count == 0);
+    const bool can_list = reply.confirmation_count > 0 || (!reports.empty() && reply.origin_count == 0);
     reply.status = can_list ? DirectoryStatus::kOk : DirectoryStatus::kUnconfirmed;
     if (can_list) add_listing_page(request, reply);
   } else {
     reply.rows = find_rows(name, request.operation);
     // No signature supports the denial of a name without a record, so that needs more evidence.
-    if (reply.rows.empty() && !is_count_configured) reply.origin_count = 0;
+    const auto has_configured_count = [](const OriginReport& report) {
+      return report.description.origin_count > 0;
+    };
+    if (reply.rows.empty() && std::ranges::none_of(reports, has_configured_count)) reply.origin_count = 0;
     const bool has_majority =
         reply.origin_count > 0 && reply.confirmation_count >= get_majority(reply.origin_count);
     reply.status = get_name_status(request.reference, reply.rows.empty() ? has_majority : is_confirmed);

@@ -41,6 +41,10 @@ class NameDirectory {
                       std::span<const OriginReport> reports, bool is_last);
   [[nodiscard]] DirectoryReply make_reply(const DirectoryRequest& request,
                                           std::span<const OriginReport> reports) const;
+
+  /// Returns a reply that has only its ID, its counts and its freshness.
+  [[nodiscard]] DirectoryReply count_confirmations(const DirectoryRequest& request,
+                                                   std::span<const OriginReport> reports) const;
   [[nodiscard]] DirectoryStatus get_name_status(const ContentReference& reference, bool can_deny) const;
   void add_listing_page(const DirectoryRequest& request, DirectoryReply& reply) const;
   [[nodiscard]] std::vector<DirectoryRow> find_rows(const std::string& name,

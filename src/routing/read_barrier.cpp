@@ -6,6 +6,9 @@ namespace {
 /// Bounds the load that one router puts on each origin to 50 queries per second, whatever its clients do.
 constexpr Duration kSharedRoundInterval = 20ms;
 
+/// After a pause, this many intervals may be used at once.
+constexpr Duration kMaxBurstCredit = 8 * kSharedRoundInterval;
+
 /// An origin whose route is still up, but that does not answer, delays a read by at most this long.
 constexpr Duration kRoundTimeout = 3s;
 
@@ -27,7 +30,7 @@ void ReadBarrier::start_read(TimePoint now, const std::string& name, Handler han
   const auto [unsent, is_new] = unsent_query_ids_.try_emplace(name, last_query_id_ + 1);
   if (is_new) {
     const TimePoint send_time = name.empty() ? std::max(now, next_shared_round_time_) : now;
-    if (name.empty()) next_shared_round_time_ = send_time + kSharedRoundInterval;
+    if (name.empty()) next_shared_round_time_ = std::max(next_shared_round_time_, now - kMaxBurstCredit) + kSharedRoundInterval;
     rounds_[++last_query_id_] = {.name = name, .send_time = send_time};
   }
   rounds_.at(unsent->second).handlers.push_back(std::move(handler));

@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kUnsignedErrorDelay = 1500ms;
 
 bool shows_content(const DirectoryReply& reply, const Manifest& manifest) {
-  return std::ranges::any_of(reply.rows, [&](const DirectoryRow& row) { return row.record.has_content(manifest.content_id); });
+  return std::ranges::any_of(
+      reply.rows, [&](const DirectoryRow& row) { return row.record.has_content(manifest.content_id); });
 }
 
 }  // namespace
@@ -113,9 +114,10 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
                                                        ? "the name was unpublished"
                                                        : "the name is published with different content")};
   }
+  const auto is_provisional = [](const auto& item) { return item.second.reply && !item.second.has_final_reply; };
   std::optional<Error> error = find_definite_error(now);
   if (const Path* path = newest_manifest_ ? find_outranking_path(*newest_manifest_) : nullptr;
-      path != nullptr && have_paths_answered && path->result.error().code != ErrorCode::kUnavailable) {
+      path != nullptr && have_paths_answered && std::ranges::none_of(get_paths(), is_provisional) && path->result.error().code != ErrorCode::kUnavailable) {
     error = describe_error(path->result.error());
   }
   error_time_ =
@@ -126,9 +128,10 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
 const Resolver::Path* Resolver::find_outranking_path(const Manifest& manifest) const {
   const Path* outranking_path = nullptr;
   for (const auto& [face_id, path] : get_paths()) {
-    if (!path.reply || path.reply->freshness != Freshness::kConfirmed || path.reply->rows.empty()) continue;
-    if (shows_content(*path.reply, manifest)) return nullptr;
-    if (!path.result && path.reply->rows.front().record.sequence_number > records_.get_sequence_number())
+    if (!path.reply || path.reply->rows.empty()) continue;
+    if (shows_content(*path.reply, manifest)) {
+ if (path.reply->freshness == Freshness::kConfirmed) return nullptr;
+ } else if (!path.result && path.reply->rows.front().record.sequence_number > records_.get_sequence_number())
       outranking_path = &path;
   }
   return outranking_path;

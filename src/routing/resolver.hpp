@@ -33,7 +33,7 @@ class Resolver final : public DirectoryClient {
   /// Returns whether a path has denied or replaced `manifest`, and no other path still shows its content.
   [[nodiscard]] bool is_contradicted(const Manifest& manifest) const;
 
-  /// Returns a path that confirms a newer record of an untrusted key, unless another confirms `manifest`.
+  /// Returns a path that shows a newer record of an untrusted key, unless another confirms `manifest`.
   [[nodiscard]] const Path* find_outranking_path(const Manifest& manifest) const;
 
   ManifestHandler handler_;

@@ -274,6 +274,8 @@ std::vector<NodeId> RoutingAgent::list_remote_origins() const {
   return implementation_->routes_.list_remote_origins();
 }
 
+bool RoutingAgent::has_loading_logs() const { return implementation_->queries_.has_loading_logs(); }
+
 size_t RoutingAgent::count_unconnected_peers() const {
   return std::ranges::count_if(implementation_->neighbors_.get_peers(), [this](const auto& peer) {
     const FaceInfo* face = implementation_->faces_->find_face(peer.second);

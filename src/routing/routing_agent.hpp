@@ -64,6 +64,9 @@ class RoutingAgent {
   /// While it is true, a router erases every cached content for which find_manifest() returns nullptr.
   [[nodiscard]] bool is_catalog_synchronized() const;
 
+  /// Returns whether the log of any reachable origin is incomplete.
+  [[nodiscard]] bool has_loading_logs() const;
+
   /// Returns the reachable origins other than this node.
   [[nodiscard]] std::vector<NodeId> list_remote_origins() const;
 

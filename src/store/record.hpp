@@ -27,7 +27,7 @@ struct MembershipRecord {
   uint16_t configured_count = 0;  ///< The last value of --origin-count, or 0.
   uint64_t max_round = 0;         ///< At least the round of every ballot that the origin has promised.
 
-  /// Store::get_fingerprint(), if the store has every record and vote that the origin has acknowledged.
+  /// RecordFiles::get_fingerprint(), if the store has every record and vote that the origin has acknowledged.
   std::optional<Digest> fingerprint;
   bool operator==(const MembershipRecord&) const = default;
 };

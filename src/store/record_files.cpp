@@ -27,7 +27,7 @@ bool is_record_file_name(std::string_view file_name) {
 
 }  // namespace
 
-Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) const {
+Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
   const Path identity_path = get_identity_path();
   const Result<Record> identity = is_missing(identity_path) ? new_store_id : read_record(identity_path);
   RANKCAST_RETURN_IF_ERROR(identity);
@@ -42,19 +42,10 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) const
     // A killed process can leave a renamed record whose directory entry is not durable yet.
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(directory));
   }
+  RANKCAST_RETURN_IF_ERROR(restore_detector_.load_fingerprint(compute_sha256(new_store_id.bytes)));
   RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(store_directory_));
   restore_spare_files();
   return std::get<StoreId>(*identity);
-}
-
-Result<Digest> RecordFiles::compute_fingerprint() const {
-  return file_system_->open_file(get_identity_path(), OpenMode::kRead)
-      .and_then([](const std::shared_ptr<File>& file) { return file->get_status(); })
-      .map([](const FileStatus& status) {
-        // The device number is left out, because it can change at a reboot.
-        return compute_sha256(
-            as_byte_span(fmt::format("{} {}", status.file_id.second, status.change_time_ns)));
-      });
 }
 
 Result<StoreRecords> RecordFiles::load_records() const {
@@ -87,7 +78,7 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
   const size_t spare_count = spare_use == SpareUse::kAllowed ? count_usable_spare_files(record) : 0;
   for (const Path& directory : list_copy_directories())
     RANKCAST_RETURN_IF_ERROR(replace_file(directory / file_name, bytes, spare_count));
-  return {};
+  return restore_detector_.replace_marker();
 }
 
 Result<> RecordFiles::remove_record(const std::string& file_name) const {

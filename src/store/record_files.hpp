@@ -1,8 +1,8 @@
 // Blocking access to the records of a store. Each has two copies, and spare files keep room for new ones.
 #pragma once
 
-#include "base/file_system.hpp"
 #include "store/record.hpp"
+#include "store/restore_detector.hpp"
 
 namespace rankcast {
 
@@ -23,15 +23,16 @@ enum class SpareUse : uint8_t { kForbidden, kAllowed };
 class RecordFiles {
  public:
   RecordFiles(FileSystem& file_system, std::filesystem::path store_directory)
-      : file_system_(&file_system), store_directory_(std::move(store_directory)) {}
+      : file_system_(&file_system),
+        store_directory_(std::move(store_directory)),
+        restore_detector_(file_system, store_directory_) {}
 
   /// Creates the directories, and the identity with `new_store_id`, unless they exist. Returns the store's
   /// ID.
-  [[nodiscard]] Result<StoreId> initialize_files(const StoreId& new_store_id) const;
+  [[nodiscard]] Result<StoreId> initialize_files(const StoreId& new_store_id);
 
-  /// Returns a digest of the inode number and change time of the identity, which no copy of a store
-  /// preserves.
-  [[nodiscard]] Result<Digest> compute_fingerprint() const;
+  /// Changes when the store is copied, or restored from a copy of its files.
+  [[nodiscard]] const Digest& get_fingerprint() const { return restore_detector_.get_fingerprint(); }
 
   /// Reads every record but the identity from the device.
   [[nodiscard]] Result<StoreRecords> load_records() const;
@@ -59,6 +60,7 @@ class RecordFiles {
 
   FileSystem* file_system_;
   Path store_directory_;
+  RestoreDetector restore_detector_;
 };
 
 }  // namespace rankcast

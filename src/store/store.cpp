@@ -16,10 +16,7 @@ Result<Store> Store::open(FileSystem& file_system, const Path& directory, const 
   RANKCAST_RETURN_IF_ERROR(file_system.create_directories(get_content_directory(directory)));
   const Result<StoreId> store_id = store.record_files_.initialize_files(new_store_id);
   RANKCAST_RETURN_IF_ERROR(store_id);
-  const Result<Digest> fingerprint = store.record_files_.compute_fingerprint();
-  RANKCAST_RETURN_IF_ERROR(fingerprint);
   store.id_ = *store_id;
-  store.fingerprint_ = *fingerprint;
   return store;
 }
 

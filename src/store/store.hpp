@@ -20,9 +20,6 @@ class Store {
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
   [[nodiscard]] const RecordFiles& get_record_files() const { return record_files_; }
 
-  /// Changes when the store is copied, or restored from a copy of its files.
-  [[nodiscard]] const Digest& get_fingerprint() const { return fingerprint_; }
-
   [[nodiscard]] Result<> remove_content(const ContentId& content_id) const;
 
   [[nodiscard]] Result<ContentFiles> open_content(const Manifest& manifest, OpenMode mode) const;
@@ -47,7 +44,6 @@ class Store {
   RecordFiles record_files_;
   std::shared_ptr<File> lock_file_;
   StoreId id_;
-  Digest fingerprint_{};
 };
 
 }  // namespace rankcast

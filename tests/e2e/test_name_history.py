@@ -17,7 +17,8 @@ def test_running_fetch_of_a_withdrawn_name_exits_4(network):
 
 
 @pytest.mark.parametrize("is_warm", [False, True])
-@pytest.mark.parametrize("path_syntax", ["{stale} {healthy}", "{stale},{healthy}", "{stale} {healthy},backup"])
+@pytest.mark.parametrize("path_syntax",
+                         ["{stale} {healthy}", "{stale},{healthy}", "{stale} {healthy},backup"])
 def test_router_that_missed_a_republish_does_not_override_a_healthy_one(network, path_syntax, is_warm):
     uplinks = [network.start_relay(origin) for origin in network.start_origins()]
     stale, healthy = network.start_router(peers=uplinks), network.start_router()
@@ -33,6 +34,17 @@ def test_router_that_missed_a_republish_does_not_override_a_healthy_one(network,
     assert "may be outdated" in run_rankcast("info", old.name, "--via", stale.address).stderr
 
 
+def restore_changed_files(backup_directory, directory):
+    """Leaves the files that equal the backup untouched, as `rsync --archive --delete` does."""
+    for path in list(directory.rglob("*")):
+        if not (backup_directory / path.relative_to(directory)).exists():
+            path.unlink()
+    for source in backup_directory.rglob("*"):
+        path = directory / source.relative_to(backup_directory)
+        if source.is_file() and (not path.exists() or path.read_bytes() != source.read_bytes()):
+            shutil.copy2(source, path)
+
+
 def test_restored_store_does_not_vote_until_it_reaches_the_other_holder_of_a_record(network):
     first, second, third = network.start_origins(3)
     content = network.publish_content(1000)
@@ -44,9 +56,7 @@ def test_restored_store_does_not_vote_until_it_reaches_the_other_holder_of_a_rec
     network.run_unpublish(content)
     first.kill()
     second.kill()
-    shutil.copytree(backup_directory, first.store_directory, dirs_exist_ok=True)
-    for path in first.store_directory.glob("*/*.tombstone"):
-        path.unlink()
+    restore_changed_files(backup_directory, first.store_directory)
     first.restart()
     third.restart()
 

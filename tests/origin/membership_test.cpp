@@ -36,7 +36,7 @@ class MembershipTest : public testing::Test {
   Bytes content = make_content(1000);
 };
 
-TEST_F(MembershipTest, MajorityOfEmptyOriginsStartsANetworkThatTheLastOneJoins) {
+TEST_F(MembershipTest, ThreeOfFourEmptyOriginsStartANetworkThatTheLastOneJoins) {
   cluster.stop_origin(3);
   EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}),
               has_error(ErrorCode::kUnavailable, "has not caught up"));
@@ -44,6 +44,21 @@ TEST_F(MembershipTest, MajorityOfEmptyOriginsStartsANetworkThatTheLastOneJoins) 
   restart_with_count({3}, 4);
   cluster.stop_origin(0);
   expect_name_is_immutable_and_others_can_be_published({2, 3});
+}
+
+TEST_F(MembershipTest, WipedOriginStartsNoNetworkWithOneThatHasNeverJoined) {
+  stop_origins({0, 1, 2, 3});
+  restart_with_count({1, 2}, 3);
+  expect_no_decision({1, 2});
+}
+
+TEST_F(MembershipTest, WipedOriginsWithoutACountStartNoNetworkWhileTheirPeersAreDown) {
+  stop_origins({0, 1, 2, 3});
+  for (const size_t index : {2, 3}) {
+    cluster.get_origin(index).options.origin_count = 0;
+    cluster.wipe_origin(index);
+  }
+  expect_no_decision({2, 3});
 }
 
 TEST_F(MembershipTest, WipedMajorityStartsNoNetworkWhileARouterKnowsARecord) {

@@ -86,6 +86,12 @@ void OriginCluster::restart_origin(size_t index) {
   network_.start_node(origin.host, *origin.node);
 }
 
+void OriginCluster::fail_record_writes(size_t index, const std::string& extension) {
+  get_origin(index).disk.set_fault_injector([extension](DiskOperation operation, const std::filesystem::path& path) {
+    return operation == DiskOperation::kRename && path.extension() == extension ? DiskFault::kIoError : DiskFault::kNone;
+  });
+}
+
 void OriginCluster::wipe_origin(size_t index) {
   stop_origin(index);
   get_origin(index).disk = {};

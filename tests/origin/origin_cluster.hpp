@@ -61,6 +61,9 @@ class OriginCluster {
   void restart_origin(size_t index);
   void stop_origin(size_t index);
 
+  /// Makes every write of a record with that file extension fail, until the next call.
+  void fail_record_writes(size_t index, const std::string& extension);
+
   /// Restarts the origin with an empty disk.
   void wipe_origin(size_t index);
 

@@ -141,10 +141,7 @@ TEST(PublishTest, FailureDuringTheCommitSaysSoAndTakesEffect) {
   ASSERT_TRUE(
       cluster.wait_until([&] { return publisher.node->get_progress().phase == PublishPhase::kVoting; }));
   SimulatedFileSystem& disk = cluster.get_origin(1).disk;
-  disk.set_fault_injector([](DiskOperation operation, const std::filesystem::path& path) {
-    return operation == DiskOperation::kRename && path.extension() == ".publication" ? DiskFault::kIoError
-                                                                                     : DiskFault::kNone;
-  });
+  cluster.fail_record_writes(1, ".publication");
   EXPECT_THAT(cluster.finish_publish(publisher), has_error(ErrorCode::kUnavailable, "may still take effect"));
   disk.set_fault_injector({});
   disk.cut_power();
@@ -256,6 +253,20 @@ TEST(ConflictTest, RacingPublishersOfTheSameBytesAllSucceed) {
   EXPECT_THAT(cluster.finish_publish(same_name), is_success());
   EXPECT_THAT(cluster.finish_publish(other_name), is_success());
   EXPECT_TRUE(cluster.serves_content({0}, kContent, "/other"));
+}
+
+TEST(ConflictTest, SixRacingPublishersOfTheSameBytesAllSucceedOnLossyLinks) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    OriginCluster cluster(3, seed, make_symmetric_link(200, 4ms, 0.05));
+    std::array<TestPublisher*, 6> publishers{};
+    for (size_t index = 0; index < publishers.size(); ++index) {
+      publishers[index] = &cluster.add_publisher(Bytes(100), {index % 3, (index + 1) % 3});
+      publishers[index]->options.timestamp += index;
+      cluster.start_publisher(*publishers[index]);
+    }
+    for (TestPublisher* publisher : publishers)
+      EXPECT_THAT(cluster.finish_publish(*publisher), is_success()) << seed;
+  }
 }
 
 TEST(ConflictTest, HalfOfTheOriginsCannotPublish) {

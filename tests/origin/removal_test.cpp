@@ -92,6 +92,57 @@ TEST_F(RemovalTest, UnpublishWithoutAMajorityChangesNothing) {
   EXPECT_TRUE(cluster.serves_content({0}, content));
 }
 
+TEST_F(RemovalTest, UnpublishThatFailsAfterItsVoteSaysSoAndIsCompletedByTheNextPublish) {
+  for (const size_t index : {0, 1, 2}) cluster.fail_record_writes(index, ".tombstone");
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}), has_error(ErrorCode::kUnavailable, "may still take effect"));
+  for (const size_t index : {0, 1, 2}) {
+    cluster.get_origin(index).disk.set_fault_injector({});
+    cluster.restart_origin(index);
+  }
+  ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}), is_success());
+  EXPECT_TRUE(cluster.serves_content({2}, Bytes(5)));
+}
+
+TEST_F(RemovalTest, VoteOfOneOriginProtectsTheCopyOfAnother) {
+  cluster.fail_record_writes(1, ".vote");
+  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"), has_error(ErrorCode::kUnavailable, "may still take effect"));
+  cluster.get_origin(1).disk.set_fault_injector({});
+  cluster.get_origin(1).disk.cut_power();
+  cluster.restart_origin(1);
+  cluster.get_network().run_for(1s);
+  EXPECT_EQ(cluster.purge_uploads(1).value().upload_count, 0);
+}
+
+TEST_F(RemovalTest, FailedPublishCannotTakeEffectAfterAnUnpublishHasFoundNothing) {
+  cluster.isolate_origins();
+  cluster.fail_record_writes(1, ".vote");
+  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"), has_error(ErrorCode::kUnavailable, "may still take effect"));
+  cluster.get_origin(1).disk.set_fault_injector({});
+  cluster.restart_origin(1);
+  for (int run_index = 0; run_index < 2; ++run_index)
+    EXPECT_THAT(cluster.unpublish_name({"/failed"}, {1, 2}), has_error(ErrorCode::kNotFound, "not published"));
+  EXPECT_THAT(cluster.publish_content(Bytes(6), {0, 1}, "/failed"), is_success());
+}
+
+TEST_F(RemovalTest, UnpublishWorksAfterPublishesHaveFailedOnAFullDisk) {
+  for (const size_t index : {0, 1, 2})
+    cluster.get_origin(index).disk.set_capacity(cluster.get_origin(index).disk.get_used_bytes());
+  int alias_count = 0;
+  while (cluster.publish_content(content, {0, 1}, fmt::format("/alias/{}", alias_count))) ASSERT_LT(++alias_count, 64);
+  EXPECT_THAT(cluster.publish_content(content, {0, 1}), has_error(ErrorCode::kUnavailable, "No space left"));
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}), is_success());
+}
+
+TEST_F(RemovalTest, FullOriginThatHasMissedManyRecordsVotesForTheUnpublishThatFreesIt) {
+  cluster.get_origin(2).disk.set_capacity(cluster.get_origin(2).disk.get_used_bytes());
+  for (int index = 0; index < 40; ++index)
+    ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}, fmt::format("/new/{}", index)), is_success());
+  cluster.restart_origin(2);
+  cluster.stop_origin(0);
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {1}), is_success());
+  EXPECT_FALSE(cluster.get_origin(2).node->holds_content(manifest.content_id));
+}
+
 TEST_F(RemovalTest, UnpublishStaysInEffectWhenItsKeyLeavesTheTrustStore) {
   constexpr PrivateKey kOtherKey{{7}};
   cluster.stop_origin(2);

@@ -129,6 +129,7 @@ TEST_F(ReplicationTest, DamagedHashPageIsRepairedWithoutFetchingData) {
   cluster.restart_origin(0);
   EXPECT_TRUE(cluster.serves_content({0}, content));
   EXPECT_LE(cluster.get_metric(1, "rankcast_origin_requests_total", "disk_read"), 1);
+  EXPECT_LE(cluster.get_metric(0, "rankcast_slices_received_total"), 1);
 }
 
 TEST_F(ReplicationTest, DeletedPayloadFileIsRestored) {

@@ -155,6 +155,27 @@ TEST_F(ResolverTest, DenialInFlightDoesNotAnswerALaterRequest) {
   EXPECT_THAT(statuses[1], testing::ElementsAre(kLoading, kOk, kOk));
 }
 
+TEST_F(ResolverTest, NameBehindALongDeltaIsNotDenied) {
+  open_path(edge);
+  run_for(1s);
+  // These entries delay the delta with the new name until after the origins have answered.
+  for (int index = 0; index < 200; ++index) publish_content(make_publication(fmt::format("/{}", index), ""));
+  publish_content(make_publication("/game/new", "new"));
+  EXPECT_TRUE(resolve_name("/game/new"));
+}
+
+TEST_F(ResolverTest, OverloadedPathHasNotAnswered) {
+  open_path(edge);
+  stop_node(core);
+  run_for(5s);
+  mock.reply = {.status = DirectoryStatus::kOverloaded};
+  open_path(mock_host);
+  schedule_action(get_time() + 2s, [&] { mock.reply = {.status = DirectoryStatus::kNotFound, .rows = {{*make_withdrawal("/game/patch")}}}; });
+  EXPECT_TRUE(resolve_name("/game/patch"));
+  EXPECT_FALSE(wait_until_confirmed());
+  EXPECT_EQ(last_result->error().code, ErrorCode::kNotFound);
+}
+
 TEST_F(ResolverTest, UnpublishedNameIsNotFound) {
   open_path(edge);
   announce_record(origins[0], make_withdrawal("/game/patch"));

@@ -88,11 +88,14 @@ TEST_F(StoreTest, RecordSurvivesACorruptByteAnywhereInOneCopy) {
 }
 
 TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestore) {
-  const Digest fingerprint = open_store()->get_fingerprint();
-  disk.cut_power();
-  EXPECT_EQ(open_store()->get_fingerprint(), fingerprint);
+  uint8_t run_index = 0;
+  const auto load_fingerprint = [&] { return open_store(++run_index)->get_record_files().get_fingerprint(); };
+  const Digest fingerprint = load_fingerprint();
+  import_content("/a", 10);
+  disk.cut_power(1);
+  EXPECT_EQ(load_fingerprint(), fingerprint);
   disk.copy_from(disk);
-  EXPECT_NE(open_store()->get_fingerprint(), fingerprint);
+  EXPECT_NE(load_fingerprint(), fingerprint);
 }
 
 TEST_F(StoreTest, ReadVerifiesThroughEveryLevelOfHashPages) {

@@ -1,0 +1,35 @@
+// Detects that the files of a store have been copied, or restored from a backup.
+//
+// Each write of a record replaces an empty marker file, whose inode number and change time are in the name of
+// a second file. A restore must create the backup's marker again, and no tool can preserve those two values.
+#pragma once
+
+#include "base/digest.hpp"
+#include "base/file_system.hpp"
+
+namespace rankcast {
+
+class RestoreDetector {
+ public:
+  RestoreDetector(FileSystem& file_system, const std::filesystem::path& store_directory)
+      : file_system_(&file_system), directory_(store_directory / "fingerprint") {}
+
+  /// Keeps the stored fingerprint if every marker is the original, and stores `new_fingerprint` otherwise.
+  Result<> load_fingerprint(const Digest& new_fingerprint);
+  [[nodiscard]] const Digest& get_fingerprint() const { return fingerprint_; }
+
+  /// Call it after a record is written, and before that is acknowledged.
+  [[nodiscard]] Result<> replace_marker() const;
+
+ private:
+  /// Returns the name of the file that has the status of the marker `marker_name`.
+  [[nodiscard]] Result<std::string> get_status_file_name(const std::string& marker_name) const;
+  [[nodiscard]] Result<> create_marker(const std::string& marker_name) const;
+  [[nodiscard]] Result<> remove_files(const std::vector<std::string>& file_names) const;
+
+  FileSystem* file_system_;
+  std::filesystem::path directory_;
+  Digest fingerprint_{};
+};
+
+}  // namespace rankcast
