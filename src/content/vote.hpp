@@ -1,6 +1,7 @@
 // The values of the Paxos vote by which a majority of origins chooses each record of a name.
 #pragma once
 
+#include "base/message_fields.hpp"
 #include "content/name_record.hpp"
 
 namespace rankcast {
@@ -24,11 +25,25 @@ struct Vote {
   bool operator==(const Vote&) const = default;
 };
 
+/// Bounds the routing table. Each run of an origin is a separate destination, identified by its NodeId.
+inline constexpr size_t kMaxOriginCount = 256;
+
+/// Identifies one store until it is wiped, copied or restored.
+enum class MemberId : uint64_t {};
+
 /// Returns the number of origins that commit a record.
 constexpr size_t get_majority(size_t origin_count) { return (origin_count / 2) + 1; }
 
 /// Returns the smallest number of origins that includes a member of every majority.
 constexpr size_t get_read_quorum(size_t origin_count) { return (origin_count + 1) / 2; }
+
+inline void write_member_ids(ByteWriter& writer, const std::vector<MemberId>& member_ids) {
+  write_list(writer, member_ids, write_enumerator<MemberId>);
+}
+
+inline std::vector<MemberId> read_member_ids(ByteReader& reader) {
+  return read_list(reader, kMaxOriginCount, [](ByteReader& input) { return MemberId{input.read_varint()}; });
+}
 
 inline void write_ballot(ByteWriter& writer, const Ballot& ballot) {
   writer.write_varint(ballot.round);

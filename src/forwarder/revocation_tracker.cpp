@@ -16,7 +16,8 @@ ContentSet RevocationTracker::erase_revoked_contents(TimePoint now) {
   store_->remove_contents(revoked_contents_);
   // A name that is not loaded yet may use the content. A disk read needs a manifest, so the disk tier serves
   // nothing of it until the scan of the whole catalog decides.
-  if (disk_cache_ != nullptr && !routing_->has_loading_logs()) disk_cache_->remove_contents(revoked_contents_);
+  if (disk_cache_ != nullptr && !routing_->has_loading_logs())
+    disk_cache_->remove_contents(revoked_contents_);
   return std::exchange(revoked_contents_, {});
 }
 

@@ -10,6 +10,10 @@ constexpr Duration kCatchUpRetryInterval = 250ms;
 /// Rounds are reserved in blocks, so that most promises need no disk write.
 constexpr uint64_t kRoundBlockSize = 1024;
 
+MemberId get_member_id(const OriginReport& report) {
+  return report.status.member_ids.empty() ? MemberId{} : report.status.member_ids.front();
+}
+
 }  // namespace
 
 Membership::Membership(uint16_t configured_count, const Store& store, const StoreRecords& loaded,
@@ -28,6 +32,8 @@ Membership::Membership(uint16_t configured_count, const Store& store, const Stor
     spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
     record_.fingerprint.reset();
   }
+  const MemberId member_id{load_big_endian(fingerprint_.data(), sizeof(MemberId))};
+  if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
   if (configured_count > 0 && configured_count != record_.configured_count)
     record_.origin_count = record_.configured_count = configured_count;
   write_record();
@@ -48,8 +54,10 @@ TimePoint Membership::poll(TimePoint now) {
     });
     deadline = now;
   }
-  // An intact store has all that it has acknowledged, so a full disk must not keep it from the vote that frees it.
-  if (phase_ == Phase::kStoringLogs && !(record_.fingerprint ? writer_->has_untried_writes() : writer_->has_pending_writes())) {
+  // An intact store has all that it has acknowledged, so a full disk must not keep it from the vote that
+  // frees it.
+  if (phase_ == Phase::kStoringLogs &&
+      !(record_.fingerprint ? writer_->has_untried_writes() : writer_->has_pending_writes())) {
     phase_ = Phase::kStoringMembership;
     writer_->remove_lost_files();
     record_.fingerprint = fingerprint_;
@@ -75,10 +83,19 @@ void Membership::handle_reports(std::span<const OriginReport> reports) {
   } else {
     origin_count = std::max<size_t>(2, origin_count + routing_->count_unconnected_peers());
   }
+  update_members(reports);
   if (phase_ != Phase::kReadingLogs) return;
+  if (record_.fingerprint && is_replaced(reports)) {
+    spdlog::warn("another store has replaced this one, so it catches up like an empty one");
+    record_.fingerprint.reset();
+    write_record();
+  }
 
-  const auto intact_count = static_cast<size_t>(std::ranges::count_if(
-      reports, [](const OriginReport& report) { return report.status.state >= VoterState::kIntact; }));
+  const auto intact_count =
+      static_cast<size_t>(std::ranges::count_if(reports, [this](const OriginReport& report) {
+        return report.status.state >= VoterState::kIntact &&
+               (record_.fingerprint || get_member_id(report) != record_.member_ids.front());
+      }));
   // Either a report comes from every majority that has committed something, or no other store is left.
   const bool has_every_commit =
       intact_count >= get_read_quorum(origin_count) || reports.size() == origin_count;
@@ -90,6 +107,31 @@ void Membership::handle_reports(std::span<const OriginReport> reports) {
   for (const OriginReport& report : reports)
     record_.max_round = std::max(record_.max_round, report.status.max_round);
   store_logs(origin_count);
+}
+
+void Membership::update_members(std::span<const OriginReport> reports) {
+  std::set<MemberId> running_ids;
+  for (const OriginReport& report : reports) {
+    // A replaced store must not become a member before it has learned that it is not intact.
+    if (report.status.state != VoterState::kIntact ||
+        std::ranges::count(record_.member_ids, get_member_id(report)) > 0)
+      running_ids.insert(get_member_id(report));
+  }
+  std::vector<MemberId>& member_ids = record_.member_ids;
+  running_ids.erase(member_ids.front());
+  std::erase_if(member_ids, [&](MemberId member_id) { return running_ids.contains(member_id); });
+  member_ids.insert(member_ids.begin() + 1, running_ids.begin(), running_ids.end());
+  member_ids.resize(
+      std::min(member_ids.size(), std::max<size_t>(record_.origin_count, running_ids.size() + 1)));
+  write_record();
+}
+
+bool Membership::is_replaced(std::span<const OriginReport> reports) const {
+  return std::ranges::any_of(reports, [this](const OriginReport& report) {
+    const VoterStatus& status = report.status;
+    return status.state >= VoterState::kIntact && status.member_ids.size() >= status.origin_count &&
+           std::ranges::count(status.member_ids, record_.member_ids.front()) == 0;
+  });
 }
 
 void Membership::found_network(size_t founder_count) {
@@ -127,7 +169,7 @@ VoterStatus Membership::get_status() const {
   if (!record_.fingerprint && is_new_store_ && routing_->get_catalog().get_name_count() == 0)
     state = VoterState::kEmpty;
   if (phase_ == Phase::kCurrent) state = VoterState::kCurrent;
-  return {state, is_discovering_, record_.origin_count, record_.max_round};
+  return {state, is_discovering_, record_.origin_count, record_.max_round, record_.member_ids};
 }
 
 Result<> Membership::check_current() const {

@@ -40,6 +40,10 @@ class Membership {
   };
 
   void handle_reports(std::span<const OriginReport> reports);
+  void update_members(std::span<const OriginReport> reports);
+
+  /// Returns whether another store has taken the position of this one, whose votes it may have replaced.
+  [[nodiscard]] bool is_replaced(std::span<const OriginReport> reports) const;
   void store_logs(size_t origin_count);
   void raise_origin_count(size_t origin_count);
   void write_record();

@@ -10,8 +10,8 @@ constexpr Duration kMaxBallotBackoff = 2s;
 /// After a majority has the record, the other reachable origins have this long to apply it too.
 constexpr Duration kRemainingCommitTimeout = 1s;
 
-/// Two such sets share two origins, so one wiped disk cannot start a second network with the origins that have
-/// never joined the first.
+/// Two such sets share two origins, so one wiped disk cannot start a second network with the origins that
+/// have never joined the first.
 size_t get_founder_quorum(size_t origin_count) { return (origin_count + 3) / 2; }
 
 bool is_in_effect(const NameChange& change, const RecordSet& records) {
@@ -88,7 +88,9 @@ void Proposer::found_network_if_new() {
   std::vector<NodeId> origin_ids;
   std::set<StoreId> store_ids;
   for (const auto& [report, result] : call_->list_answers()) {
-    if (report.status.state != VoterState::kEmpty || report.status.is_discovering || report.status.origin_count == 0) return;
+    if (report.status.state != VoterState::kEmpty || report.status.is_discovering ||
+        report.status.origin_count == 0)
+      return;
     if (store_ids.insert(report.description.store_id).second) origin_ids.push_back(report.origin_id);
   }
   // Only a publish starts a network: an unpublish would report a name that the missing origins have as not
@@ -194,7 +196,8 @@ std::string Proposer::describe_wait() const {
     }
   }
   if (phase_ == Phase::kAcceptingOnHolders)
- return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(), grant_count, refusals);
+    return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(),
+                       grant_count, refusals);
   const size_t origin_count = std::max(prepared_origin_count_, call_->get_origin_count());
   return fmt::format("a majority of {} of the {} origins must vote, but {} voted and {} did not answer{}",
                      get_majority(origin_count), origin_count, grant_count,

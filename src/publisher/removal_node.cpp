@@ -8,12 +8,15 @@ namespace {
 constexpr ContentId kNoContentId{};
 
 bool was_never_published(const RecordSet& records) {
-  return std::ranges::all_of(records.get_records(), [](const RecordPointer& record) { return record->get_reference().content_id == kNoContentId; });
+  return std::ranges::all_of(records.get_records(), [](const RecordPointer& record) {
+    return record->get_reference().content_id == kNoContentId;
+  });
 }
 
 Result<NameChange> choose_withdrawal(const UnpublishRequest& request, const RecordSet& records) {
   const ContentReference& reference = request.reference;
-  if (was_never_published(records)) return make_tombstone({reference.name, kNoContentId}, request.timestamp, request.private_key);
+  if (was_never_published(records))
+    return make_tombstone({reference.name, kNoContentId}, request.timestamp, request.private_key);
   auto remaining = records.list_manifests();
   const size_t withdrawn_count =
       std::erase_if(remaining, [&](const auto& manifest) { return matches_reference(*manifest, reference); });
@@ -67,7 +70,8 @@ TimePoint RemovalNode::poll(TimePoint now, DatagramSink& sink) {
 std::optional<Result<>> RemovalNode::decide_unpublish(TimePoint now) const {
   const std::string reference = to_string(std::get<UnpublishRequest>(options_.request).reference);
   std::optional<Result<>> result = proposer_->get_result();
-  if (result && *result && was_never_published_) return make_error(ErrorCode::kNotFound, "{} is not published", reference);
+  if (result && *result && was_never_published_)
+    return make_error(ErrorCode::kNotFound, "{} is not published", reference);
   if (result && (*result || result->error().code == ErrorCode::kNotFound)) return result;
   const bool has_timed_out = now >= std::max(*start_time_, proposer_->get_progress_time()) + options_.timeout;
   if (!result && !has_timed_out && origins_.count_possible_stores() > 0) return std::nullopt;

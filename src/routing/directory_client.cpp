@@ -16,9 +16,6 @@ constexpr Duration kReplyTimeout = 6s;
 /// While no path has reached the origins, a path without a session has this long to connect.
 constexpr Duration kConnectionTimeout = 2s;
 
-/// A denial is not signed, so the other paths have this long to deliver a manifest that refutes it.
-constexpr Duration kDenialConfirmationTime = 5s;
-
 Result<> check_status(const DirectoryRequest& request, const DirectoryReply& reply) {
   const bool is_unknown = reply.rows.empty();
   const std::string_view state = is_unknown ? "the name is unknown" : "the name was unpublished";
@@ -132,6 +129,13 @@ void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<Dire
 void DirectoryClient::schedule_retry(TimePoint now, Path& path) {
   path.retry_delay = std::clamp(2 * path.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   path.request_time = now + path.retry_delay;
+}
+
+void DirectoryClient::repeat_unconfirmed_requests(TimePoint now) {
+  for (auto& [face_id, path] : paths_) {
+    if (path.request_time == kNoDeadline && path.reply->freshness == Freshness::kLastKnown)
+      schedule_retry(now, path);
+  }
 }
 
 void DirectoryClient::update_paths(TimePoint now) {

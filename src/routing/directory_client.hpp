@@ -10,6 +10,9 @@
 
 namespace rankcast {
 
+/// A denial is not signed, so the other paths have this long to refute it.
+inline constexpr Duration kDenialConfirmationTime = 5s;
+
 /// An operation retries until it has a definite result, so the caller owns the timeout. Its handler runs
 /// inside poll().
 class DirectoryClient : public FaceListener {
@@ -55,6 +58,9 @@ class DirectoryClient : public FaceListener {
 
   /// Requests the next page of a listing, on each path as soon as it has answered the previous page.
   void continue_listing(const std::string& after_name);
+
+  /// Gives the paths that have answered with their last known record another chance to confirm it.
+  void repeat_unconfirmed_requests(TimePoint now);
   void end_request() { is_running_ = false; }
 
   /// Returns the error that no path can refute any more, if there is one.

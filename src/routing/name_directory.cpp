@@ -18,8 +18,8 @@ void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, Dire
         encode_directory_reply({.request_id = request.request_id, .status = DirectoryStatus::kOverloaded}));
     return;
   }
-  const auto& open = requests_[requester_id] =
-      std::make_shared<OpenRequest>(OpenRequest{requester_id, std::move(request), std::move(send_reply)});
+  const auto& open = requests_[requester_id] = std::make_shared<OpenRequest>(
+      OpenRequest{requester_id, std::move(request), std::move(send_reply), now});
   const std::string& name = open->request.reference.name;
   if (open->request.operation == DirectoryOperation::kResolve) {
     watchers_.emplace(name, requester_id);
@@ -73,7 +73,8 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
     if (!is_last) return false;
     // A node that has just started may be about to reach the origins that have a newer record.
     const auto is_discovering = [](const OriginReport& report) { return report.status.is_discovering; };
-    if (now < discovery_end_time_ || std::ranges::any_of(reports, is_discovering)) {
+    if (now < discovery_end_time_ ||
+        (now < open->arrival_time + kOriginDiscoveryTime && std::ranges::any_of(reports, is_discovering))) {
       start_read(now, open, "");
       return true;
     }

@@ -31,6 +31,7 @@ class NameDirectory {
     RequesterId requester_id;
     DirectoryRequest request;
     ReplySender send_reply;
+    TimePoint arrival_time;
     Freshness freshness = Freshness::kProvisional;  ///< Of the last read.
   };
 

@@ -30,7 +30,9 @@ void ReadBarrier::start_read(TimePoint now, const std::string& name, Handler han
   const auto [unsent, is_new] = unsent_query_ids_.try_emplace(name, last_query_id_ + 1);
   if (is_new) {
     const TimePoint send_time = name.empty() ? std::max(now, next_shared_round_time_) : now;
-    if (name.empty()) next_shared_round_time_ = std::max(next_shared_round_time_, now - kMaxBurstCredit) + kSharedRoundInterval;
+    if (name.empty())
+      next_shared_round_time_ =
+          std::max(next_shared_round_time_, now - kMaxBurstCredit) + kSharedRoundInterval;
     rounds_[++last_query_id_] = {.name = name, .send_time = send_time};
   }
   rounds_.at(unsent->second).handlers.push_back(std::move(handler));

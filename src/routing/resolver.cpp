@@ -86,7 +86,8 @@ Result<> Resolver::accept_record(NameRecord record) {
 TimePoint Resolver::report_result(TimePoint now) {
   const TimePoint answer_deadline = get_answer_deadline();
   const bool have_paths_answered = now >= answer_deadline;
-  is_record_confirmed_ = newest_manifest_ && have_paths_answered && !is_contradicted(*newest_manifest_);
+  is_record_confirmed_ = newest_manifest_ && have_paths_answered && !is_contradicted(*newest_manifest_) &&
+                         find_outranking_path(*newest_manifest_) == nullptr;
   if (const std::optional<Error> error = find_error(now, have_paths_answered)) {
     is_record_confirmed_ = false;
     end_request();
@@ -114,14 +115,14 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
                                                        ? "the name was unpublished"
                                                        : "the name is published with different content")};
   }
-  const auto is_provisional = [](const auto& item) { return item.second.reply && !item.second.has_final_reply; };
   std::optional<Error> error = find_definite_error(now);
-  if (const Path* path = newest_manifest_ ? find_outranking_path(*newest_manifest_) : nullptr;
-      path != nullptr && have_paths_answered && std::ranges::none_of(get_paths(), is_provisional) && path->result.error().code != ErrorCode::kUnavailable) {
-    error = describe_error(path->result.error());
+  Duration error_delay = delivered_manifest_ ? kUnsignedErrorDelay : 0s;
+  if (const Path* path = newest_manifest_ && !error ? find_outranking_path(*newest_manifest_) : nullptr) {
+    repeat_unconfirmed_requests(now);
+    if (path->result.error().code != ErrorCode::kUnavailable) error = describe_error(path->result.error());
+    error_delay = kDenialConfirmationTime;
   }
-  error_time_ =
-      error ? std::min(error_time_, delivered_manifest_ ? now + kUnsignedErrorDelay : now) : kNoDeadline;
+  error_time_ = error ? std::min(error_time_, now + error_delay) : kNoDeadline;
   return now >= error_time_ ? error : std::nullopt;
 }
 
@@ -130,15 +131,15 @@ const Resolver::Path* Resolver::find_outranking_path(const Manifest& manifest) c
   for (const auto& [face_id, path] : get_paths()) {
     if (!path.reply || path.reply->rows.empty()) continue;
     if (shows_content(*path.reply, manifest)) {
- if (path.reply->freshness == Freshness::kConfirmed) return nullptr;
- } else if (!path.result && path.reply->rows.front().record.sequence_number > records_.get_sequence_number())
+      if (path.reply->freshness == Freshness::kConfirmed) return nullptr;
+    } else if (!path.result &&
+               path.reply->rows.front().record.sequence_number > records_.get_sequence_number())
       outranking_path = &path;
   }
   return outranking_path;
 }
 
 bool Resolver::is_contradicted(const Manifest& manifest) const {
-  if (find_outranking_path(manifest) != nullptr) return true;
   bool has_contradiction = false;
   for (const auto& [face_id, path] : get_paths()) {
     if (!path.reply) continue;

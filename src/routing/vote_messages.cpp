@@ -19,13 +19,15 @@ void write_voter_status(ByteWriter& writer, const VoterStatus& status) {
   write_flag(writer, status.is_discovering);
   writer.write_varint(status.origin_count);
   writer.write_varint(status.max_round);
+  write_member_ids(writer, status.member_ids);
 }
 
 VoterStatus read_voter_status(ByteReader& reader) {
   return {.state = reader.read_enum(VoterState::kCurrent),
           .is_discovering = read_flag(reader),
           .origin_count = reader.read_varint<uint16_t>(),
-          .max_round = reader.read_varint()};
+          .max_round = reader.read_varint(),
+          .member_ids = read_member_ids(reader)};
 }
 
 void write_vote_request(ByteWriter& writer, const VoteRequest& request) {

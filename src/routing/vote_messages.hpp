@@ -6,9 +6,6 @@
 
 namespace rankcast {
 
-/// Bounds the routing table. Each run of an origin is a separate destination, identified by its NodeId.
-inline constexpr size_t kMaxOriginCount = 256;
-
 /// After a start, the time that the neighbors of a node have to connect and to advertise their origins.
 inline constexpr Duration kOriginDiscoveryTime = 2s;
 
@@ -24,6 +21,9 @@ struct VoterStatus {
   bool is_discovering = true;  ///< The origin started less than kOriginDiscoveryTime ago.
   uint16_t origin_count = 0;   ///< 0 if unknown.
   uint64_t max_round = 0;      ///< At least the round of every ballot that the origin has promised.
+
+  /// The origin's own store, then the others that it has seen most recently, up to `origin_count` in all.
+  std::vector<MemberId> member_ids;
   bool operator==(const VoterStatus&) const = default;
 };
 

@@ -27,6 +27,7 @@ void write_body(ByteWriter& writer, const MembershipRecord& membership) {
   writer.write_integer(membership.configured_count);
   writer.write_varint(membership.max_round);
   write_optional(writer, membership.fingerprint, write_digest);
+  write_member_ids(writer, membership.member_ids);
 }
 
 Record read_body(ByteReader& reader) {
@@ -41,7 +42,8 @@ Record read_body(ByteReader& reader) {
       return read_vote(reader);
     case 4:
       return MembershipRecord{reader.read_integer<uint16_t>(), reader.read_integer<uint16_t>(),
-                              reader.read_varint(), read_optional(reader, read_digest)};
+                              reader.read_varint(), read_optional(reader, read_digest),
+                              read_member_ids(reader)};
     default:
       reader.set_invalid();
       return {};

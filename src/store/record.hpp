@@ -29,6 +29,7 @@ struct MembershipRecord {
 
   /// RecordFiles::get_fingerprint(), if the store has every record and vote that the origin has acknowledged.
   std::optional<Digest> fingerprint;
+  std::vector<MemberId> member_ids;  ///< See VoterStatus::member_ids.
   bool operator==(const MembershipRecord&) const = default;
 };
 

@@ -87,6 +87,22 @@ TEST_F(MembershipTest, RestoredMajorityWaitsForTheOnlyIntactStore) {
   expect_name_is_immutable_and_others_can_be_published({0, 1});
 }
 
+TEST_F(MembershipTest, ReplacedStoreThatReturnsDoesNotCountAsIntact) {
+  stop_origins({0, 1, 2, 3});
+  restart_with_count({0, 1, 2}, 3);
+  const SimulatedFileSystem replaced_disk = cluster.get_origin(1).disk;
+  cluster.wipe_origin(1);
+  cluster.get_network().run_for(1s);
+  cluster.stop_origin(2);
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+  stop_origins({0, 1});
+  cluster.get_origin(1).disk = replaced_disk;
+  restart_with_count({1, 2}, 3);
+  expect_no_decision({1, 2});
+  cluster.restart_origin(0);
+  expect_name_is_immutable_and_others_can_be_published({1, 2});
+}
+
 TEST_F(MembershipTest, MajorityVotesAfterAllOriginsLosePower) {
   ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
   stop_origins({0, 1, 2, 3});

@@ -87,9 +87,11 @@ void OriginCluster::restart_origin(size_t index) {
 }
 
 void OriginCluster::fail_record_writes(size_t index, const std::string& extension) {
-  get_origin(index).disk.set_fault_injector([extension](DiskOperation operation, const std::filesystem::path& path) {
-    return operation == DiskOperation::kRename && path.extension() == extension ? DiskFault::kIoError : DiskFault::kNone;
-  });
+  get_origin(index).disk.set_fault_injector(
+      [extension](DiskOperation operation, const std::filesystem::path& path) {
+        return operation == DiskOperation::kRename && path.extension() == extension ? DiskFault::kIoError
+                                                                                    : DiskFault::kNone;
+      });
 }
 
 void OriginCluster::wipe_origin(size_t index) {

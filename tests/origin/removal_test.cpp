@@ -94,7 +94,8 @@ TEST_F(RemovalTest, UnpublishWithoutAMajorityChangesNothing) {
 
 TEST_F(RemovalTest, UnpublishThatFailsAfterItsVoteSaysSoAndIsCompletedByTheNextPublish) {
   for (const size_t index : {0, 1, 2}) cluster.fail_record_writes(index, ".tombstone");
-  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}), has_error(ErrorCode::kUnavailable, "may still take effect"));
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}),
+              has_error(ErrorCode::kUnavailable, "may still take effect"));
   for (const size_t index : {0, 1, 2}) {
     cluster.get_origin(index).disk.set_fault_injector({});
     cluster.restart_origin(index);
@@ -105,7 +106,8 @@ TEST_F(RemovalTest, UnpublishThatFailsAfterItsVoteSaysSoAndIsCompletedByTheNextP
 
 TEST_F(RemovalTest, VoteOfOneOriginProtectsTheCopyOfAnother) {
   cluster.fail_record_writes(1, ".vote");
-  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"), has_error(ErrorCode::kUnavailable, "may still take effect"));
+  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"),
+              has_error(ErrorCode::kUnavailable, "may still take effect"));
   cluster.get_origin(1).disk.set_fault_injector({});
   cluster.get_origin(1).disk.cut_power();
   cluster.restart_origin(1);
@@ -116,11 +118,13 @@ TEST_F(RemovalTest, VoteOfOneOriginProtectsTheCopyOfAnother) {
 TEST_F(RemovalTest, FailedPublishCannotTakeEffectAfterAnUnpublishHasFoundNothing) {
   cluster.isolate_origins();
   cluster.fail_record_writes(1, ".vote");
-  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"), has_error(ErrorCode::kUnavailable, "may still take effect"));
+  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"),
+              has_error(ErrorCode::kUnavailable, "may still take effect"));
   cluster.get_origin(1).disk.set_fault_injector({});
   cluster.restart_origin(1);
   for (int run_index = 0; run_index < 2; ++run_index)
-    EXPECT_THAT(cluster.unpublish_name({"/failed"}, {1, 2}), has_error(ErrorCode::kNotFound, "not published"));
+    EXPECT_THAT(cluster.unpublish_name({"/failed"}, {1, 2}),
+                has_error(ErrorCode::kNotFound, "not published"));
   EXPECT_THAT(cluster.publish_content(Bytes(6), {0, 1}, "/failed"), is_success());
 }
 
@@ -128,7 +132,8 @@ TEST_F(RemovalTest, UnpublishWorksAfterPublishesHaveFailedOnAFullDisk) {
   for (const size_t index : {0, 1, 2})
     cluster.get_origin(index).disk.set_capacity(cluster.get_origin(index).disk.get_used_bytes());
   int alias_count = 0;
-  while (cluster.publish_content(content, {0, 1}, fmt::format("/alias/{}", alias_count))) ASSERT_LT(++alias_count, 64);
+  while (cluster.publish_content(content, {0, 1}, fmt::format("/alias/{}", alias_count)))
+    ASSERT_LT(++alias_count, 64);
   EXPECT_THAT(cluster.publish_content(content, {0, 1}), has_error(ErrorCode::kUnavailable, "No space left"));
   EXPECT_THAT(cluster.unpublish_name({kTestName}, {0}), is_success());
 }

@@ -170,7 +170,9 @@ TEST_F(ResolverTest, OverloadedPathHasNotAnswered) {
   run_for(5s);
   mock.reply = {.status = DirectoryStatus::kOverloaded};
   open_path(mock_host);
-  schedule_action(get_time() + 2s, [&] { mock.reply = {.status = DirectoryStatus::kNotFound, .rows = {{*make_withdrawal("/game/patch")}}}; });
+  schedule_action(get_time() + 2s, [&] {
+    mock.reply = {.status = DirectoryStatus::kNotFound, .rows = {{*make_withdrawal("/game/patch")}}};
+  });
   EXPECT_TRUE(resolve_name("/game/patch"));
   EXPECT_FALSE(wait_until_confirmed());
   EXPECT_EQ(last_result->error().code, ErrorCode::kNotFound);

@@ -311,9 +311,9 @@ TEST_F(RoutingAgentTest, NetworkKeyOfEitherNodeCanChangeFirst) {
     EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
   }
   restart_node(router);
- get_node(router).faces.set_network_key(NetworkKey{{7}});
- run_for(1s);
- EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
+  get_node(router).faces.set_network_key(NetworkKey{{7}});
+  run_for(1s);
+  EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
 }
 
 TEST_F(RoutingAgentTest, StatusReportsAConflictFromStoreFormat1) {
