@@ -39,6 +39,16 @@ void print_crash_message(int signal_number) {
   std::raise(signal_number);
 }
 
+SeedResult check_all_scenarios(uint64_t seed) {
+  SeedResult result = check_seed(seed);
+  const SeedResult shared_result = check_fault_scenario(seed, LinkSharing::kShared);
+  for (const Violation& violation : shared_result.violations)
+    result.violations.push_back({violation.property, "with shared links, " + violation.message});
+  for (const auto& [description, count] : shared_result.event_counts)
+    result.event_counts[description] += count;
+  return result;
+}
+
 void add_seed_result(uint64_t seed, const SeedResult& result, CheckTotals& totals) {
   for (const auto& [description, count] : result.event_counts) totals.counts[description] += count;
   for (const Violation& violation : result.violations) {
@@ -64,7 +74,7 @@ int check_seeds(const CheckArguments& arguments) {
         const uint64_t seed = arguments.first_seed + index;
         const std::string message = fmt::format("seed {} crashed\n", seed);
         crash_message = message;
-        const SeedResult result = check_seed(seed);
+        const SeedResult result = check_all_scenarios(seed);
         crash_message = {};
         const std::scoped_lock lock(totals_mutex);
         add_seed_result(seed, result, totals);
@@ -80,9 +90,13 @@ int check_seeds(const CheckArguments& arguments) {
 }
 
 int print_scenario(std::string_view name, uint64_t seed) {
-  print_line(name == "faults" ? generate_fault_scenario(seed)
-                              : generate_loss_scenario(
-                                    seed, name == "loss" ? PacketLoss::kUpToTenPercent : PacketLoss::kNone));
+  if (name.starts_with("loss")) {
+    print_line(
+        generate_loss_scenario(seed, name == "loss" ? PacketLoss::kUpToTenPercent : PacketLoss::kNone));
+  } else {
+    print_line(
+        generate_fault_scenario(seed, name == "shared" ? LinkSharing::kShared : LinkSharing::kPrivate));
+  }
   return 0;
 }
 
@@ -103,7 +117,7 @@ void add_check_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 256))
       ->type_name("N");
   command.add_option("--print", arguments->printed_scenario, "Only print this scenario of the first seed")
-      ->check(CLI::IsMember({"faults", "loss", "loss-free"}))
+      ->check(CLI::IsMember({"faults", "shared", "loss", "loss-free"}))
       ->type_name("SCENARIO");
   command.callback([arguments, &exit_code] {
     exit_code = arguments->printed_scenario.empty()

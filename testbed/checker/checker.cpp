@@ -1,6 +1,5 @@
 #include "testbed/checker/checker.hpp"
 
-#include "testbed/checker/random_scenarios.hpp"
 #include "testbed/simulator/simulation.hpp"
 
 namespace rankcast::testbed {
@@ -25,10 +24,14 @@ std::map<std::string, uint64_t> count_events(const Observation& observation) {
 
 }  // namespace
 
-SeedResult check_seed(uint64_t seed, const SimulationOptions& options) {
+SeedResult check_fault_scenario(uint64_t seed, LinkSharing sharing, const SimulationOptions& options) {
   const Observation observation =
-      observe_fault_scenario(parse_scenario(generate_fault_scenario(seed)).value(), options);
-  SeedResult result{check_fault_run(observation), count_events(observation)};
+      observe_fault_scenario(parse_scenario(generate_fault_scenario(seed, sharing)).value(), options);
+  return {check_fault_run(observation), count_events(observation)};
+}
+
+SeedResult check_seed(uint64_t seed, const SimulationOptions& options) {
+  SeedResult result = check_fault_scenario(seed, LinkSharing::kPrivate, options);
   std::ranges::copy(check_loss_runs(simulate_loss_scenario(seed, PacketLoss::kNone, options),
                                     simulate_loss_scenario(seed, PacketLoss::kUpToTenPercent, options)),
                     std::back_inserter(result.violations));

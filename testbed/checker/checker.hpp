@@ -2,6 +2,7 @@
 #pragma once
 
 #include "testbed/checker/checks.hpp"
+#include "testbed/checker/random_scenarios.hpp"
 
 namespace rankcast::testbed {
 
@@ -14,5 +15,8 @@ struct SeedResult {
 
 /// Tests plant bugs through the hooks of `options`. Several threads may check seeds at once.
 SeedResult check_seed(uint64_t seed, const SimulationOptions& options = {});
+
+/// Checks only the seed's fault scenario. check_seed() includes that with private links.
+SeedResult check_fault_scenario(uint64_t seed, LinkSharing sharing, const SimulationOptions& options = {});
 
 }  // namespace rankcast::testbed

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "testbed/checker/random_scenarios.hpp"
+#include "testbed/report/fair_time.hpp"
 #include "testbed/report/ideal_time.hpp"
 #include "testbed/simulator/simulated_daemon.hpp"
 
@@ -14,8 +15,8 @@ constexpr double kMaxLossSlowdown = 2;
 /// The allowance for packets that were in flight, and for the client's last disk writes.
 constexpr double kErrorAllowanceS = 2;
 
-// A fetch after the faults may take this multiple of its ideal time, plus the allowance. It can share links
-// with earlier fetches, and routing uses only the shortest paths.
+// A fetch after the faults may take this multiple of the longer of its ideal and fair times, plus the
+// allowance. It can share backbone links with earlier fetches, and routing uses only the shortest paths.
 constexpr double kLivenessFactor = 4;
 constexpr double kLivenessAllowanceS = 5;
 
@@ -47,9 +48,10 @@ class FaultRunChecker {
 
   std::vector<Violation> run_checks() && {
     const RunRecord& record = observation_->record;
+    const std::vector<double> fair_times_s = compute_fair_schedule(*scenario_, record).fair_times_s;
     for (size_t index = 0; index < record.clients.size(); ++index) {
       check_output(record.clients[index]);
-      check_completion(record.clients[index], clean_fetches_[index].ideal_time_s);
+      check_completion(record.clients[index], clean_fetches_[index].ideal_time_s, fair_times_s[index]);
       check_failure(record.clients[index]);
     }
     for (const PublishRecord& publish : record.publishes) check_publish(publish);
@@ -103,19 +105,21 @@ class FaultRunChecker {
     }
   }
 
-  void check_completion(const ClientRecord& client, double clean_ideal_time_s) {
+  void check_completion(const ClientRecord& client, double clean_ideal_time_s, double fair_time_s) {
     if (std::isinf(clean_ideal_time_s) || !is_published_at_arrival(client)) return;
     const double arrival_s = to_seconds(get_plan(client).arrival_time);
+    const double expected_time_s =
+        std::isinf(fair_time_s) ? clean_ideal_time_s : std::max(clean_ideal_time_s, fair_time_s);
     const bool is_late = arrival_s > kFaultsEndS;
     if (client.outcome != Outcome::kSuccess) {
       const Property late_property =
           find_publish(client) != nullptr ? Property::kDurability : Property::kLiveness;
       add_outcome_violation(is_late ? late_property : Property::kFaultTolerance, client);
     } else if (is_late &&
-               client.end_s - arrival_s > (kLivenessFactor * clean_ideal_time_s) + kLivenessAllowanceS) {
+               client.end_s - arrival_s > (kLivenessFactor * expected_time_s) + kLivenessAllowanceS) {
       add_violation(Property::kLiveness, client.client_index,
-                    fmt::format("took {:.2f} s; the ideal time is {:.2f} s", client.end_s - arrival_s,
-                                clean_ideal_time_s));
+                    fmt::format("took {:.2f} s; the ideal or fair time is {:.2f} s", client.end_s - arrival_s,
+                                expected_time_s));
     }
   }
 

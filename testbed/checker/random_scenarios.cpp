@@ -15,19 +15,22 @@ void write_link_class(ScenarioWriter& writer, std::string_view name, std::string
                       std::string_view rtt_ms) {
   writer.write_line("\n[link_classes.{0}]\ndownlink_mbps = {1}\nuplink_mbps = {1}\nrtt_ms = {2}", name,
                     rate_mbps, rtt_ms);
-  writer.write_line("buffer_ms = [10, 200]\nmtu_bytes = 1280\nnat = {}", name == "access");
+  writer.write_line("buffer_ms = [10, 200]\nmtu_bytes = 1280\nnat = {}",
+                    name == "access" || name == "shared");
   if (writer.sample_event(0.5)) writer.write_line("loss_model = 'gilbert'\nmean_burst_packets = [2, 8]");
   if (writer.sample_event(0.3)) writer.write_line("jitter_ms = [0.1, 5]");
 }
 
 class FaultScenarioGenerator {
  public:
-  explicit FaultScenarioGenerator(uint64_t seed) : writer_(seed) {
+  FaultScenarioGenerator(uint64_t seed, LinkSharing sharing) : writer_(seed, sharing) {
     write_header(writer_, "faults", seed);
     write_impaired_link_class("backbone", "[20, 400]", "[2, 60]");
     write_impaired_link_class("access", "[3, 30]", "[5, 120]");
+    if (sharing == LinkSharing::kShared) write_shared_link_classes();
     topology_ = writer_.write_topology();
-    write_patch();
+    write_patch(sharing == LinkSharing::kShared ? 8 : 4);
+    if (sharing == LinkSharing::kShared && writer_.sample_event(0.5)) write_rate_change();
     for (size_t count = writer_.sample_integer(1, 6); count > 0; --count) write_node_outage();
     for (size_t count = writer_.sample_integer(0, 2); count > 0; --count) write_client_fault();
     if (writer_.sample_event(0.35)) write_payload_corruption();
@@ -53,6 +56,15 @@ class FaultScenarioGenerator {
     }
   }
 
+  void write_shared_link_classes() {
+    for (const auto& [name, rate_mbps] : {std::pair("egress", "[10, 100]"), {"shared", "[8, 50]"}}) {
+      write_link_class(writer_, name, rate_mbps, "[0.1, 20]");
+      if (writer_.sample_event(0.4)) continue;
+      writer_.write_line("queue = '{}'", writer_.sample_choice({"codel", "pie", "fq_codel"}));
+      writer_.write_line("ecn = {}", writer_.sample_event(0.5));
+    }
+  }
+
   void write_content(std::string_view name) {
     writer_.write_line("\n[[content]]\nname = '{}'\nseed = {}", name, writer_.sample_integer(0, UINT32_MAX));
     if (writer_.sample_event(0.1)) {
@@ -63,10 +75,10 @@ class FaultScenarioGenerator {
     }
   }
 
-  void write_patch() {
+  void write_patch(size_t max_early_count) {
     write_content("patch");
     early_interface_count_ =
-        writer_.write_client_group("early", writer_.sample_integer(1, 4), "patch", topology_);
+        writer_.write_client_group("early", writer_.sample_integer(1, max_early_count), "patch", topology_);
     writer_.write_line("arrival = {{ start_s = 0, end_s = 2 }}");
     writer_.write_client_group("late", 1, "patch", topology_);
     writer_.write_line("arrival = {{ start_s = {} }}", kFaultsEndS + 2);
@@ -102,6 +114,12 @@ class FaultScenarioGenerator {
                                                  "'partition'\ndirection = 'outbound'",
                                                  "'partition'\ndirection = 'inbound'",
                                                  "'link_down'\ninterface_index = 0"}));
+  }
+
+  void write_rate_change() {
+    const std::string target = sample_router();
+    write_outages(target, fmt::format("'set_rate'\nrate_multiplier = {}",
+                                      writer_.sample_choice({"0", "0.05", "0.3", "4"})));
   }
 
   void write_client_fault() {
@@ -166,7 +184,9 @@ class FaultScenarioGenerator {
 
 }  // namespace
 
-std::string generate_fault_scenario(uint64_t seed) { return FaultScenarioGenerator(seed).get_text(); }
+std::string generate_fault_scenario(uint64_t seed, LinkSharing sharing) {
+  return FaultScenarioGenerator(seed, sharing).get_text();
+}
 
 std::string generate_loss_scenario(uint64_t seed, PacketLoss loss) {
   ScenarioWriter writer(~seed);

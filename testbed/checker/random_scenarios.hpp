@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "testbed/checker/scenario_writer.hpp"
+
 namespace rankcast::testbed {
 
 /// In a fault scenario, every fault that is not permanent has been reverted by this time.
@@ -15,7 +17,7 @@ inline constexpr double kFaultsEndS = 6;
 ///   isolated  lose all links for good during their fetch (optional)
 ///   waiting   request "update" before or during its publish (optional, with the next)
 ///   updater   fetch "update" after its publish, while at least one origin is down
-std::string generate_fault_scenario(uint64_t seed);
+std::string generate_fault_scenario(uint64_t seed, LinkSharing sharing);
 
 enum class PacketLoss : uint8_t { kNone, kUpToTenPercent };
 

@@ -10,6 +10,7 @@ RandomTopology ScenarioWriter::write_topology() {
   for (size_t index = 0; index < topology.router_count; ++index) {
     write_line("\n[[node_groups]]\nname = 'router{}'\nrole = 'router'\ncount = 1\ncache_mib = {}", index,
                sample_choice({"4", "64", "64"}));
+    if (sample_sharing()) write_line("egress_link_class = 'egress'");
     for (size_t link_count = index == 0 ? 0 : sample_integer(1, 3); link_count > 0; --link_count) {
       write_link(index, fmt::format("router{}", sample_integer(0, index - 1)), 0);
     }
@@ -28,8 +29,12 @@ size_t ScenarioWriter::write_client_group(std::string_view name, size_t count, s
              name, count, content, sample_choice({"file", "hash_sink"}));
   const size_t interface_count = sample_integer(1, 3);
   for (size_t index = 0; index < interface_count; ++index) {
-    write_line("  {{ link_class = 'access', router_group = 'router{}' }},",
-               sample_integer(0, topology.router_count - 1));
+    std::string shared_keys;
+    if (sample_sharing())
+      shared_keys =
+          fmt::format(", shared_link_class = 'shared', clients_per_shared_link = {}", sample_integer(2, 8));
+    write_line("  {{ link_class = 'access', router_group = 'router{}'{} }},",
+               sample_integer(0, topology.router_count - 1), shared_keys);
   }
   write_line("]");
   return interface_count;

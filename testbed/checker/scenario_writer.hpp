@@ -8,6 +8,9 @@
 
 namespace rankcast::testbed {
 
+/// With kShared, random routers have a link of the class "egress", and random interfaces one of "shared".
+enum class LinkSharing : uint8_t { kPrivate, kShared };
+
 /// The size of a random network. Router i is the only member of the node group "routerI".
 struct RandomTopology {
   size_t origin_count = 0;
@@ -16,7 +19,8 @@ struct RandomTopology {
 
 class ScenarioWriter {
  public:
-  explicit ScenarioWriter(uint64_t seed) : random_(Random(seed)()) {}
+  explicit ScenarioWriter(uint64_t seed, LinkSharing sharing = LinkSharing::kPrivate)
+      : random_(Random(seed)()), sharing_(sharing) {}
 
   /// Argument evaluation order is unspecified, so at most one argument may sample.
   template <class... Arguments>
@@ -45,8 +49,10 @@ class ScenarioWriter {
 
  private:
   void write_link(size_t router_index, const std::string& upstream_group, size_t upstream_index);
+  bool sample_sharing() { return sharing_ == LinkSharing::kShared && sample_event(0.7); }
 
   Random random_;
+  LinkSharing sharing_;
   std::string text_;
   std::set<std::tuple<size_t, std::string, size_t>> links_;
 };

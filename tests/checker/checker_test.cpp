@@ -26,6 +26,16 @@ TEST_P(FixedSeedTest, KeepsAllPromises) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(uint64_t{0}, kFixedSeedCount, kSeedsPerTest));
 
+class SharedLinkSeedTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SharedLinkSeedTest, KeepsAllPromises) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const Violation& violation : check_fault_scenario(GetParam(), LinkSharing::kShared).violations)
+    ADD_FAILURE() << to_string(violation.property) << ": " << violation.message;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedLinkSeedTest, testing::Range<uint64_t>(0, 25));
+
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
 TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
   spdlog::set_level(spdlog::level::critical);
@@ -151,8 +161,8 @@ TEST(PlantedBugTest, LivenessFailsIfARestartedRouterCannotAuthenticate) {
   };
   for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
     started_routers.clear();
-    const Observation observation =
-        observe_fault_scenario(parse_scenario(generate_fault_scenario(seed)).value(), options);
+    const Observation observation = observe_fault_scenario(
+        parse_scenario(generate_fault_scenario(seed, LinkSharing::kPrivate)).value(), options);
     if (std::ranges::count(check_fault_run(observation), Property::kLiveness, &Violation::property) > 0)
       return;
   }
