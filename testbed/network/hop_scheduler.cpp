@@ -3,8 +3,12 @@
 namespace rankcast::testbed {
 namespace {
 
-/// With fewer due hops, waking the threads costs more than it saves.
+/// With fewer due hops or packets, waking the threads costs more than it saves.
 constexpr size_t kMinParallelHopCount = 64;
+constexpr size_t kMinParallelPacketCount = 1024;
+
+/// Consecutive hops share cache lines, so one thread distributes to all of them.
+constexpr size_t kHopsPerPartitionRange = 8;
 
 }  // namespace
 
@@ -30,12 +34,38 @@ Duration HopScheduler::create_hops() {
 }
 
 void HopScheduler::distribute_packets() {
+  size_t packet_count = 0;
+  for (const Outbox& outbox : *outboxes_) packet_count += outbox.hop_packets.size();
+  if (packet_count < kMinParallelPacketCount) {
+    distribute_partition(0, 1);
+  } else {
+    parallel_loop_->run_iterations(outboxes_->size(), [&](size_t index, size_t /*thread_index*/) {
+      distribute_partition(index, outboxes_->size());
+    });
+  }
   for (Outbox& outbox : *outboxes_) {
-    for (auto& [index, packet] : outbox.hop_packets) {
-      links_[index].add_packet(std::move(packet));
-      schedule_hop(index);
-    }
     outbox.hop_packets.clear();
+    outbox.hop_indices.clear();
+  }
+  push_wake_entries();
+}
+
+void HopScheduler::distribute_partition(size_t partition_index, size_t partition_count) {
+  for (Outbox& outbox : *outboxes_) {
+    for (size_t index = 0; index < outbox.hop_indices.size(); ++index) {
+      const uint32_t hop_index = outbox.hop_indices[index];
+      if (hop_index / kHopsPerPartitionRange % partition_count != partition_index) continue;
+      links_[hop_index].add_packet(std::move(outbox.hop_packets[index]));
+      schedule_hop(hop_index, (*outboxes_)[partition_index]);
+    }
+  }
+}
+
+void HopScheduler::push_wake_entries() {
+  for (Outbox& outbox : *outboxes_) {
+    for (const uint32_t index : outbox.rescheduled_hops)
+      wake_queues_[positions_[index].depth].push_entry(index);
+    outbox.rescheduled_hops.clear();
   }
 }
 
@@ -50,7 +80,7 @@ void HopScheduler::run_window(TimePoint end_time) {
         run_hop(due_hops_[index], end_time, (*outboxes_)[thread_index]);
       });
     }
-    for (const uint32_t index : due_hops_) schedule_hop(index);
+    push_wake_entries();
   }
 }
 
@@ -62,19 +92,21 @@ TimePoint HopScheduler::find_next_wake_time() {
 
 void HopScheduler::set_rate_factor(TimePoint now, uint32_t directed_hop_index, double rate_factor) {
   links_[directed_hop_index].set_rate_factor(now + positions_[directed_hop_index].lookahead, rate_factor);
-  schedule_hop(directed_hop_index);
+  schedule_hop(directed_hop_index, outboxes_->front());
+  push_wake_entries();
 }
 
-void HopScheduler::schedule_hop(uint32_t directed_hop_index) {
+void HopScheduler::schedule_hop(uint32_t directed_hop_index, Outbox& outbox) {
   const TimePoint time = links_[directed_hop_index].get_next_event_time();
   const auto& [depth, lookahead] = positions_[directed_hop_index];
-  wake_queues_[depth].schedule_wake(directed_hop_index, time == kNoDeadline ? time : time - lookahead);
+  if (wake_queues_[depth].update_wake_time(directed_hop_index, time == kNoDeadline ? time : time - lookahead))
+    outbox.rescheduled_hops.push_back(directed_hop_index);
 }
 
 void HopScheduler::run_hop(uint32_t directed_hop_index, TimePoint end_time, Outbox& outbox) {
   const auto forward_packet = [&](LinkPacket packet) {
     if (const std::optional<uint32_t> next_index = topology_->hop_plan.find_next_hop(packet)) {
-      outbox.hop_packets.emplace_back(*next_index, std::move(packet));
+      outbox.push_hop_packet(*next_index, std::move(packet));
       return;
     }
     Channel& channel = topology_->channels[packet.flow_id];
@@ -84,6 +116,7 @@ void HopScheduler::run_hop(uint32_t directed_hop_index, TimePoint end_time, Outb
   };
   links_[directed_hop_index].run_until(end_time + positions_[directed_hop_index].lookahead,
                                        std::cref(forward_packet));
+  schedule_hop(directed_hop_index, outbox);
 }
 
 }  // namespace rankcast::testbed

@@ -29,7 +29,11 @@ class HopScheduler {
   QueuedLink& get_link(uint32_t directed_hop_index) { return links_[directed_hop_index]; }
 
  private:
-  void schedule_hop(uint32_t directed_hop_index);
+  void distribute_partition(size_t partition_index, size_t partition_count);
+
+  /// Updates the hop's wake time. push_wake_entries() must follow.
+  void schedule_hop(uint32_t directed_hop_index, Outbox& outbox);
+  void push_wake_entries();
   void run_hop(uint32_t directed_hop_index, TimePoint end_time, Outbox& outbox);
 
   Topology* topology_;

@@ -134,7 +134,13 @@ struct alignas(64) Outbox {
     batches[index].push_packet(arrival_time, datagram);
   }
 
-  std::vector<std::pair<uint32_t, LinkPacket>> hop_packets;  ///< With the directed index of their next hop.
+  void push_hop_packet(uint32_t directed_hop_index, LinkPacket packet) {
+    hop_indices.push_back(directed_hop_index);
+    hop_packets.push_back(std::move(packet));
+  }
+
+  std::vector<LinkPacket> hop_packets;
+  std::vector<uint32_t> hop_indices;  ///< The next hop of each packet.
   std::vector<PacketBatch> batches;
   std::vector<HostId> destinations;  ///< One per batch.
 
@@ -143,8 +149,9 @@ struct alignas(64) Outbox {
   Bytes send_buffer;
   BatchStoragePool storage_pool;
 
-  /// It is written while other threads read the members above.
+  /// These are written while other threads read the members above.
   alignas(64) std::vector<HostId> rescheduled_hosts;
+  std::vector<uint32_t> rescheduled_hops;
 };
 
 }  // namespace rankcast::testbed

@@ -221,7 +221,7 @@ void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, Mut
     if (channel.model->admit_packet(ip_size_bytes) != LinkDrop::kNone) return;
     LinkPacket packet = route.make_link_packet(now, datagram, ip_size_bytes);
     const uint32_t hop_index = *topology_->hop_plan.find_next_hop(packet);
-    outbox.hop_packets.emplace_back(hop_index, std::move(packet));
+    outbox.push_hop_packet(hop_index, std::move(packet));
     return;
   }
   const Transmission transmission = channel.model->transmit_packet(now, ip_size_bytes);
