@@ -19,6 +19,7 @@ struct ThreadCapacity {
 };
 
 constexpr ThreadCapacity kEmulatorThread{.rate_bps = 1e9, .link_count = 256};
+constexpr ThreadCapacity kSharedLinkEmulatorThread{.rate_bps = 0.5e9, .link_count = 128};
 constexpr ThreadCapacity kRouterThread{.rate_bps = 3e9, .link_count = 1024};
 constexpr double kRouterCoreShare = 0.5;
 
@@ -28,8 +29,10 @@ size_t choose_emulator_thread_count(const Scenario& scenario, size_t available_c
   PeakLoad load(scenario);
   for (const ScenarioLink& link : scenario.links) {
     const ScenarioHost& host = scenario.hosts[link.downstream_host_index];
-    if (host.role == HostRole::kClient && !link.primary_link_index)
-      load.add_fetch(host, kEmulatorThread.get_thread_share(load.estimate_rate_bps(link)));
+    if (host.role != HostRole::kClient || link.primary_link_index) continue;
+    const ThreadCapacity& capacity =
+        link.list_shared_links().empty() ? kEmulatorThread : kSharedLinkEmulatorThread;
+    load.add_fetch(host, capacity.get_thread_share(load.estimate_rate_bps(link)));
   }
   const size_t thread_count =
       std::max(scenario.run.cores, static_cast<size_t>(std::lround(load.compute_peak())));
