@@ -1,6 +1,9 @@
-"""A short run of the promise check in tests/promises, and histories that its checker must reject."""
+"""Short runs of the promise check in tests/promises, and histories that its checker must reject."""
 import dataclasses
+import itertools
+import math
 import os
+import random
 import subprocess
 import sys
 
@@ -10,10 +13,12 @@ from harness import RANKCAST, SOURCE_DIRECTORY
 from tests.promises.checker import Checker
 from tests.promises.history import (DaemonExit, Fault, History, Operation, StoreSnapshot, read_history,
                                     write_history)
+from tests.promises.linearizability import Event, find_unordered_event
 
 ORIGINS = ["origin0", "origin1"]
 FAILURE = {"message": "error: reason", "sha256": None, "observed_sha256s": []}
 TIMEOUT = {**FAILURE, "exit_code": 3, "end_s": 70}
+AMBIGUOUS = {"exit_code": 3, "timeout_s": 1, "message": "error: it may still take effect"}
 KEPT_REPORT = {"sha256": "correct", "size_bytes": 100, "resumed_bytes": 100}
 
 
@@ -30,14 +35,26 @@ def make_fetch(**changes):
     return dataclasses.replace(fetch, **changes)
 
 
-def make_history(records):
+def make_unpublish(**changes):
+    return dataclasses.replace(Operation("unpublish", "/name", ORIGINS, start_s=6, end_s=7), **changes)
+
+
+def make_query(kind, **changes):
+    report = {"sha256": "correct"} if kind == "info" else {"publications": []}
+    query = Operation(kind, "/name", ["edge0"], start_s=10, end_s=11, report=report)
+    return dataclasses.replace(query, **changes)
+
+
+def make_history(records, origin_count=2):
     fields = ([record for record in records if isinstance(record, record_type)]
               for record_type in (Operation, Fault, DaemonExit, StoreSnapshot))
-    return History(1, ["client-edge0", "edge0-parent0", "parent0-origin0", "parent0-origin1"], *fields)
+    links = [f"{node}-origin{index}" for node in ("parent0", "publisher") for index in range(origin_count)]
+    return History(1, ["client-edge0", "edge0-parent0", *links], *fields)
 
 
-def find_violated_promises(records):
-    return {violation.promise for violation in Checker(make_history(records), 3).find_violations()}
+def find_violated_promises(records, origin_count=2):
+    checker = Checker(make_history(records, origin_count), 3)
+    return {violation.promise for violation in checker.find_violations()}
 
 
 VALID_HISTORIES = {
@@ -49,17 +66,25 @@ VALID_HISTORIES = {
     "not_found_during_the_publish": [make_publish(end_s=10.5), make_fetch(**FAILURE, exit_code=4)],
     "kept_output": [make_publish(), make_fetch(previous_sha256="correct", report=KEPT_REPORT)],
     "slow_progress": [make_publish(), make_fetch(end_s=16, progress_times_s=[12, 14])],
+    "republish": [make_publish(sha256="other"), make_unpublish(), make_publish(start_s=8, end_s=9),
+                  make_fetch()],
+    "last_known_record": [make_publish(), make_unpublish(), make_fetch(), Fault("kill", "parent0", 5),
+                          make_query("info", message="warning: outdated")],
+    "late_effect": [make_publish(), make_unpublish(**AMBIGUOUS), make_fetch(),
+                    make_query("list", start_s=12, end_s=13)],
 }
 
 INVALID_HISTORIES = [
-    ("integrity atomic_output", [make_publish(sha256="other"), make_fetch()]),
+    ("integrity atomic_output linearizability", [make_publish(sha256="other"), make_fetch()]),
     ("integrity atomic_output", [make_publish(), make_fetch(sha256="truncated")]),
-    ("integrity atomic_output",
+    ("integrity atomic_output linearizability",
      [make_publish(targets=["origin0"] * 2, exit_code=3, message="error: reason"), make_fetch()]),
     ("integrity", [make_publish(), make_fetch(sha256=None)]),
-    ("integrity", [make_publish(), make_fetch(report={"sha256": "other", "resumed_bytes": 0})]),
-    ("integrity", [make_publish(sha256="other"), make_publish(exit_code=-9, interruption="SIGKILL"),
-                   make_fetch(content_id="id")]),
+    ("integrity linearizability",
+     [make_publish(), make_fetch(report={"sha256": "other", "resumed_bytes": 0})]),
+    ("integrity linearizability",
+     [make_publish(sha256="other"), make_publish(exit_code=-9, interruption="SIGKILL"),
+      make_fetch(content_id="id")]),
     ("atomic_output", [make_publish(), make_fetch(observed_sha256s=["truncated", "correct"])]),
     ("atomic_output", [make_publish(), make_fetch(previous_sha256="old", observed_sha256s=[None])]),
     ("atomic_output", [make_fetch(**TIMEOUT, previous_sha256="old")]),
@@ -68,7 +93,7 @@ INVALID_HISTORIES = [
     ("explicit_error", [make_fetch(**FAILURE, exit_code=-9, interruption="hang")]),
     ("explicit_error", [make_fetch(**{**TIMEOUT, "message": ""})]),
     ("explicit_error", [make_publish(), make_fetch(is_key_trusted=False)]),
-    ("not_found", [make_publish(), make_fetch(**FAILURE, exit_code=4)]),
+    ("not_found linearizability", [make_publish(), make_fetch(**FAILURE, exit_code=4)]),
     ("progress", [make_publish(), make_fetch(end_s=20, progress_times_s=[11, 19])]),
     ("progress", [make_publish(), make_fetch(**TIMEOUT), Fault("kill", "parent0", 9, 60)]),
     ("progress", [make_publish(), make_fetch(**TIMEOUT), Fault("kill", "origin0", 9)]),
@@ -80,13 +105,26 @@ INVALID_HISTORIES = [
     ("resume", [make_publish(), make_fetch(report=KEPT_REPORT)]),
     ("resume",
      [make_publish(), make_fetch(previous_sha256="correct", report={**KEPT_REPORT, "resumed_bytes": 0})]),
-    ("unpublish", [make_publish(), Operation("unpublish", "/name", ORIGINS), make_fetch(phase="recovery")]),
+    ("unpublish linearizability", [make_publish(), make_unpublish(), make_fetch(phase="recovery")]),
     ("two_copies", [make_publish(stored_on=["origin1"])]),
     ("two_copies", [make_publish(report={"origins": [{"store_id": "same", "confirmed": True}] * 2})]),
-    ("immutability", [make_publish(), make_publish(sha256="other")]),
-    ("immutability", [make_publish(), make_publish(exit_code=7, message="error: reason")]),
+    ("immutability linearizability", [make_publish(), make_publish(sha256="other")]),
+    ("immutability linearizability", [make_publish(), make_publish(exit_code=7, message="error: reason")]),
     ("publish_progress", [make_publish(exit_code=3, message="error: reason", end_s=61)]),
     ("replication", [make_publish(), StoreSnapshot("origin0", 5, ["damaged"])]),
+    ("linearizability", [make_publish(), make_unpublish(), make_fetch()]),
+    ("linearizability", [make_publish(), make_unpublish(), make_fetch(start_s=5)]),
+    ("linearizability", [make_publish(), make_unpublish(), make_query("info"), Fault("kill", "parent0", 5)]),
+    ("linearizability", [make_publish(), make_query("list")]),
+    ("linearizability", [make_publish(), make_unpublish(exit_code=4, message="error: reason")]),
+    ("linearizability", [make_publish(**{**AMBIGUOUS, "message": "error: no effect"}), make_fetch()]),
+    ("linearizability", [make_publish(), make_unpublish(**AMBIGUOUS), make_query("list"),
+                         make_query("info", start_s=12, end_s=13)]),
+    ("query_progress", [make_publish(), make_query("info", message="warning: outdated")]),
+    ("query_progress", [make_query("list", **TIMEOUT)]),
+    ("publish_progress", [make_unpublish(**TIMEOUT)]),
+    ("explicit_error", [make_unpublish(exit_code=5, message="error: reason", has_secondary_key=True)]),
+    ("explicit_error", [make_publish(), make_fetch(expected_exit_code=4)]),
     ("daemon_exit", [DaemonExit("edge0", 20, -6, -9)]),
 ]
 
@@ -104,8 +142,52 @@ def test_checker_rejects_invalid_history(expected_promises, records):
     assert find_violated_promises(records) == set(expected_promises.split())
 
 
-def test_promises_hold_under_random_faults(tmp_path):
+@pytest.mark.parametrize("faults, has_majority", [
+    ([Fault("kill", "origin3", 0)], True),
+    ([Fault("kill", "origin3", 0), Fault("partition", "publisher-origin2", 0)], True),
+    ([Fault("kill", "origin3", 0), Fault("partition", "parent0-origin2", 0)], False),
+    ([Fault("kill", "origin3", 0), Fault("wipe", "origin2", 0, 0.5)], False),
+    ([Fault("kill", "origin3", 0), Fault("wipe", "origin2", 0, 0.5), Fault("catch_up", "origin2", 0.5, 0.6)],
+     True),
+    ([Fault("wipe", "origin3", 0, 0.5), Fault("wipe", "origin2", 0, 0.5)], True)])
+def test_checker_requires_a_publish_to_succeed_with_a_majority(faults, has_majority):
+    violated_promises = find_violated_promises([make_publish(**TIMEOUT), *faults], origin_count=4)
+    assert violated_promises == ({"publish_progress"} if has_majority else set())
+
+
+def is_valid_order(events):
+    state = None
+    for event in events:
+        if not event.accepts_state(state):
+            if math.isfinite(event.end_s):
+                return False
+        elif event.is_change():
+            state = event.sha256
+    return all(first.start_s <= second.end_s for first, second in itertools.combinations(events, 2))
+
+
+def test_linearizability_search_agrees_with_exhaustive_search():
+    generator = random.Random(1)
+    results = []
+    for _ in range(1000):
+        events = []
+        for index in range(6):
+            kind = generator.choice(["publish", "publish", "unpublish", "conflict", "read"])
+            sha256s = {"unpublish": [None], "read": [None, "a", "b"]}.get(kind, ["a", "b", "c"])
+            start_s = generator.uniform(0, 4)
+            event = Event(start_s, start_s + generator.random(), index, kind, generator.choice(sha256s))
+            is_optional = event.is_change() and generator.random() < 0.5
+            events.append(event._replace(end_s=math.inf) if is_optional else event)
+        results.append(any(map(is_valid_order, itertools.permutations(events))))
+        assert (find_unordered_event(events) is None) == results[-1], events
+    assert 100 < sum(results) < 900
+
+
+@pytest.mark.parametrize("profile", ["transfers", "names"])
+def test_promises_hold_under_random_faults(profile, tmp_path):
     # This stall limit detects only hangs, so that the result does not depend on the machine's speed.
-    arguments = ["--program", RANKCAST, "--seed", "1", "--duration", "10", "--stall-limit", "25"]
-    subprocess.run([sys.executable, "-m", "tests.promises", *arguments], cwd=SOURCE_DIRECTORY, check=True,
-                   env={**os.environ, "TMPDIR": str(tmp_path)})
+    command = [sys.executable, "-m", "tests.promises", "--program", RANKCAST, "--profile", profile,
+               "--seed", "1", "--duration", "10", "--stall-limit", "25"]
+    if profile == "names" and subprocess.run(["unshare", "--mount", "true"]).returncode == 0:
+        command = ["unshare", "--mount", *command, "--full-disks"]
+    subprocess.run(command, cwd=SOURCE_DIRECTORY, check=True, env={**os.environ, "TMPDIR": str(tmp_path)})

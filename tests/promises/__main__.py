@@ -13,6 +13,7 @@ from pathlib import Path
 from .checker import Checker
 from .deployment import Deployment
 from .history import History, read_history, write_history
+from .name_workload import NameWorkload
 from .workload import Workload
 
 
@@ -20,6 +21,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=1, help="for the topology, workload and faults")
+    parser.add_argument("--profile", choices=["transfers", "names"], default="transfers",
+                        help="transfers: many names of many sizes; names: a few contended names")
+    parser.add_argument("--full-disks", action="store_true",
+                        help="with --profile names, also fill the origins' disks; "
+                        "it mounts file systems, so run it as root under `unshare --mount`")
     parser.add_argument("--duration", type=float, default=30, help="seconds of load with faults")
     parser.add_argument("--concurrent-faults", type=int, default=4, help="most faults at one time")
     parser.add_argument("--stall-limit", type=float, default=3,
@@ -32,10 +38,15 @@ def parse_arguments() -> argparse.Namespace:
 
 def record_history(arguments: argparse.Namespace, directory: Path) -> History:
     history = History(arguments.seed)
-    with Deployment(arguments.program.resolve(), directory, history) as deployment:
+    is_contended = arguments.profile == "names"
+    with Deployment(arguments.program.resolve(), directory, history,
+                    max_origin_count=5 if is_contended else 4,
+                    has_origin_links=not is_contended or arguments.seed % 3 != 0) as deployment:
         deployment.callback(write_history, history, directory / "history.json")
+        if arguments.full_disks:
+            deployment.mount_origin_disks()
         deployment.start_processes()
-        workload = Workload(deployment)
+        workload = NameWorkload(deployment) if is_contended else Workload(deployment)
         workload.run_fault_phase(arguments.duration, arguments.concurrent_faults)
         workload.run_recovery_phase()
         for origin in deployment.origins:
@@ -51,7 +62,7 @@ def check_history(history: History, stall_limit_s: float) -> int:
     violations = checker.find_violations()
     for violation in violations:
         print(f"VIOLATION {violation.promise}: {violation.description}")
-    for kind in ("publish", "unpublish", "fetch"):
+    for kind in sorted({operation.kind for operation in history.operations}):
         counts = collections.Counter(operation.exit_code for operation in history.find_operations(kind))
         print(f"{kind} count by exit code: {dict(sorted(counts.items()))}")
     longest_stall_s = max(map(checker.measure_stall, history.find_operations("fetch")), default=0)

@@ -3,13 +3,10 @@ import signal
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from .history import History, Operation
-from .reachability import find_damaged_nodes, find_holders, measure_longest_gap, measure_stall
-
-EXIT_UNAVAILABLE = 3
-EXIT_NOT_FOUND = 4
-EXIT_UNTRUSTED = 5
-EXIT_CONFLICT = 7
+from .history import EXIT_CONFLICT, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_UNTRUSTED, History, Operation
+from .name_events import check_linearizability, is_confirmed
+from .reachability import (can_commit, count_confirming_origins, count_majority, find_damaged_nodes,
+                           find_faults, find_holders, measure_stall)
 
 
 @dataclass
@@ -34,7 +31,10 @@ class Checker:
             "fetch": [self.check_integrity, self.check_atomic_output, self.check_not_found,
                       self.check_progress, self.check_time_limits, self.check_resume, self.check_unpublish],
             "publish": [self.check_two_copies, self.check_immutability, self.check_publish_progress],
-            "unpublish": [],
+            "unpublish": [self.check_publish_progress],
+            "purge": [],
+            "info": [self.check_query_progress],
+            "list": [self.check_query_progress],
         }
         violations = [
             Violation(check.__name__.removeprefix("check_"),
@@ -44,6 +44,10 @@ class Checker:
             for check in [self.check_explicit_error, *checks_by_kind[operation.kind]]
             for description in check(operation)]
         violations += [Violation("replication", text) for text in self.check_replication()]
+        violations += [Violation("linearizability", text)
+                       for text in check_linearizability(self._history, self._stall_limit_s)]
+        violations += [Violation("erasure", f"{path} keeps withdrawn content")
+                       for path in self._history.unerased_paths]
         return violations + [Violation("daemon_exit", text) for text in self.check_daemon_exits()]
 
     def measure_stall(self, fetch: Operation) -> float:
@@ -71,11 +75,31 @@ class Checker:
         return [publish for publish in self._history.find_operations("publish", operation.name)
                 if publish.exit_code == 0 and publish.end_s < operation.start_s]
 
+    def _is_republished(self, name: str) -> bool:
+        """Whether a publish may follow an unpublish. The linearizability check covers such a name."""
+        return any(unpublish.start_s < publish.end_s
+                   for unpublish in self._history.find_operations("unpublish", name)
+                   for publish in self._history.find_operations("publish", name))
+
+    def _can_be_untrusted(self, operation: Operation) -> bool:
+        """Whether the secondary key or a rotation of the network key explains exit code 5."""
+        if operation.kind in ("fetch", "info", "list"):
+            return any(unpublish.has_secondary_key and unpublish.start_s < operation.end_s
+                       for unpublish in self._history.find_operations("unpublish", operation.name))
+        # A daemon reloads its keys shortly after the signal.
+        kinds = {fault.kind for fault in
+                 find_faults(self._history, operation.start_s - self._stall_limit_s, operation.end_s)}
+        return "rotate_key" in kinds or (operation.has_secondary_key and "distrust" in kinds)
+
     def check_explicit_error(self, operation: Operation) -> Iterator[str]:
         expected_codes = {0, EXIT_UNAVAILABLE}
         expected_codes.add(EXIT_CONFLICT if operation.kind == "publish" else EXIT_NOT_FOUND)
         if not operation.is_key_trusted:
             expected_codes = expected_codes - {0} | {EXIT_UNTRUSTED}
+        if self._can_be_untrusted(operation):
+            expected_codes.add(EXIT_UNTRUSTED)
+        if operation.expected_exit_code is not None:
+            expected_codes = {operation.expected_exit_code}
         if operation.interruption == "SIGKILL":
             expected_codes.add(-signal.SIGKILL)
         if operation.interruption == "SIGTERM":  # It can arrive before the handler is installed.
@@ -113,7 +137,7 @@ class Checker:
         if (stall_s := self.measure_stall(operation)) > self._stall_limit_s:
             yield (f"no progress for {stall_s:.1f} s on a live path via {operation.targets}; the recorder's "
                    f"longest poll interval was {operation.longest_poll_interval_s:.2f} s")
-        elif operation.phase != "faults" and operation.exit_code != 0:
+        elif operation.phase != "faults" and operation.exit_code not in (0, operation.expected_exit_code):
             if self._find_confirmed_publishes(operation):
                 yield "a fetch of a published name failed without a fault on its path"
 
@@ -141,6 +165,8 @@ class Checker:
 
     def check_unpublish(self, operation: Operation) -> Iterator[str]:
         """After recovery, a name that was unpublished or never published is not found."""
+        if self._is_republished(operation.name):
+            return
         unpublishes = self._history.find_operations("unpublish", operation.name)
         is_absent = (any(unpublish.exit_code == 0 for unpublish in unpublishes)
                      or not self._find_possible_publishes(operation))
@@ -153,7 +179,12 @@ class Checker:
         store_ids = {row["store_id"] for row in operation.report["origins"] if row["confirmed"]}
         if len(store_ids) < 2 or len(set(operation.confirmed_by)) < 2:
             yield f"success with the stores {sorted(store_ids)} of {operation.confirmed_by}"
-        # The stores are read shortly after the exit, so a fault in that interval can remove a copy.
+        # The stores are read shortly after the exit, so an unpublish or a fault can remove a copy first.
+        if self._is_republished(operation.name) and any(
+                unpublish.start_s < operation.end_s + self._stall_limit_s
+                and unpublish.end_s > operation.start_s
+                for unpublish in self._history.find_operations("unpublish", operation.name)):
+            return
         damaged_nodes = find_damaged_nodes(self._history, operation.start_s, operation.end_s + 1)
         for origin in set(operation.confirmed_by) - set(operation.stored_on) - damaged_nodes:
             yield f"{origin} has confirmed, but its store lacks the bytes"
@@ -163,25 +194,24 @@ class Checker:
                   if other.sha256 != operation.sha256]
         if operation.exit_code == EXIT_CONFLICT and not others:
             yield "a conflict without a publish of different content"
-        for other in others:
-            if operation.exit_code == 0 and other.exit_code == 0 and other.end_s <= operation.end_s:
-                damaged_nodes = find_damaged_nodes(self._history, min(other.start_s, operation.start_s),
-                                                   operation.end_s)
-                for origin in (set(operation.confirmed_by) & set(other.confirmed_by)) - damaged_nodes:
-                    yield f"{origin} has confirmed two different contents"
+        if operation.exit_code == 0 and not self._is_republished(operation.name):
+            if any(other.exit_code == 0 for other in others):
+                yield "two different contents were confirmed"
 
     def check_publish_progress(self, operation: Operation) -> Iterator[str]:
-        """A publish without a competing one succeeds if two of its origins have no fault while it runs."""
-        sha256s = {publish.sha256 for publish in self._find_possible_publishes(operation)}
-        if operation.exit_code != EXIT_UNAVAILABLE or len(sha256s) != 1:
-            return
-        live_origins = [origin for origin in set(operation.targets)
-                        if measure_longest_gap(self._history, operation, [origin, f"publisher-{origin}"])
-                        >= operation.end_s - operation.start_s]
-        if len(live_origins) >= 2 and operation.timeout_s > self._stall_limit_s:
-            yield f"unavailable although {live_origins} were reachable"
+        """A publish or unpublish is not unavailable while a majority can vote, even among competing ones."""
+        if (operation.exit_code == EXIT_UNAVAILABLE and operation.timeout_s > self._stall_limit_s
+                and can_commit(self._history, operation) and not self._can_be_untrusted(operation)):
+            yield "unavailable although a majority of the origins was reachable"
+
+    def check_query_progress(self, operation: Operation) -> Iterator[str]:
+        origin_count = count_confirming_origins(self._history, operation, self._stall_limit_s)
+        if origin_count >= count_majority(self._history) and operation.timeout_s > self._stall_limit_s:
+            if operation.exit_code == EXIT_UNAVAILABLE or not is_confirmed(operation):
+                yield f"no confirmed answer although {origin_count} origins were reachable"
 
     def check_replication(self) -> Iterator[str]:
+        yield from (f"{origin} does not catch up" for origin in self._history.lagging_origins)
         for snapshot in self._history.store_snapshots:
             for publish in self._history.find_operations("publish"):
                 if (publish.exit_code == 0 and publish.end_s < snapshot.time_s

@@ -1,4 +1,4 @@
-"""Runs publish, unpublish and fetch commands, and records what they return and write."""
+"""Runs the commands of publishers and clients, and records what they return and write."""
 import json
 import math
 import os
@@ -16,6 +16,16 @@ from .history import Operation
 GENERATION_BYTES = 262_144
 HANG_TIMEOUT_S = 120
 POLL_INTERVAL_S = 0.003
+CLOCK_OFFSET_SOURCE = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock_id, struct timespec* value) {
+  int result = syscall(SYS_clock_gettime, clock_id, value);
+  if (clock_id == CLOCK_REALTIME) value->tv_sec += atol(getenv("CLOCK_OFFSET_S"));
+  return result;
+}"""
 
 
 @dataclass
@@ -97,22 +107,53 @@ def run_command(operation: Operation, interruption: Interruption | None,
             operation.report = json.load(stdout)
 
 
-def get_key_directory(deployment: Deployment, operation: Operation) -> Path:
-    return deployment.directory / ("keys" if operation.is_key_trusted else "untrusted_keys")
+def build_clock_offset_library(deployment: Deployment) -> None:
+    """Builds the library that a command with `clock_offset_s` preloads."""
+    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", deployment.directory / "clock_offset.so"],
+                   input=CLOCK_OFFSET_SOURCE, text=True, check=True)
+
+
+def build_command_prefix(deployment: Deployment, operation: Operation) -> list[str]:
+    environment = ["env", f"LD_PRELOAD={deployment.directory}/clock_offset.so",
+                   f"CLOCK_OFFSET_S={operation.clock_offset_s}",
+                   f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
+    return [*(environment if operation.clock_offset_s else []), deployment.program, operation.kind]
+
+
+def list_key_directories(deployment: Deployment, operation: Operation) -> list[Path]:
+    """A client trusts the keys of all these directories, and a publisher signs with the last."""
+    return [deployment.directory / ("keys" if operation.is_key_trusted else "untrusted_keys"),
+            *([deployment.directory / "secondary_keys"] if operation.has_secondary_key else [])]
+
+
+def build_client_command(deployment: Deployment, operation: Operation) -> list[str]:
+    reference = f"{operation.name}@{operation.content_id}" if operation.content_id else operation.name
+    return [*build_command_prefix(deployment, operation), reference,
+            *(f"--trust={path}/publisher.pub" for path in list_key_directories(deployment, operation)),
+            *(f"--via={deployment.links[f'client-{edge}'].address}" for edge in operation.targets)]
+
+
+def run_query(deployment: Deployment, operation: Operation) -> Operation:
+    """Runs an info or a list."""
+    operation.command = build_client_command(deployment, operation)
+    run_command(operation, None)
+    deployment.history.operations.append(operation)
+    return operation
 
 
 def run_publisher(deployment: Deployment, operation: Operation, source_path: Path | None = None,
                   interruption: Interruption | None = None) -> Operation:
-    """Runs a publish of `source_path`, or an unpublish. A repeated target gets a second address."""
+    """Runs a publish of `source_path`, an unpublish or a purge. A repeated target gets two addresses."""
     origins_by_address = {}
     for index, origin in enumerate(operation.targets):
         is_repeated = origin in operation.targets[:index]
         link = deployment.links[f"publisher-{origin}"]
         origins_by_address[deployment.get_address(origin) if is_repeated else link.address] = origin
+    key_path = list_key_directories(deployment, operation)[-1] / "publisher.key"
     operation.command = [
-        deployment.program, operation.kind, *([str(source_path)] if source_path else []), operation.name,
-        *(f"--origin={address}" for address in origins_by_address),
-        f"--key={get_key_directory(deployment, operation)}/publisher.key",
+        *build_command_prefix(deployment, operation), *([str(source_path)] if source_path else []),
+        operation.name, *(f"--origin={address}" for address in origins_by_address),
+        *([] if operation.kind == "purge" else [f"--key={key_path}"]),
         f"--network-key={deployment.directory}/keys/network.key"]
     operation.sha256 = hash_file(source_path) if source_path else None
     run_command(operation, interruption)
@@ -129,10 +170,7 @@ def run_publisher(deployment: Deployment, operation: Operation, source_path: Pat
 def run_fetch(deployment: Deployment, fetch: Operation, output_path: Path, source_path: Path | None = None,
               interruption: Interruption | None = None, rate_limit: str = "") -> Operation:
     """Runs a fetch. With `source_path`, it first records how much of the staging file is correct."""
-    reference = f"{fetch.name}@{fetch.content_id}" if fetch.content_id else fetch.name
-    fetch.command = [deployment.program, "fetch", reference, f"--output={output_path}",
-                     f"--trust={get_key_directory(deployment, fetch)}/publisher.pub",
-                     *(f"--via={deployment.links[f'client-{edge}'].address}" for edge in fetch.targets)]
+    fetch.command = [*build_client_command(deployment, fetch), f"--output={output_path}"]
     if rate_limit:
         fetch.command.append(f"--rate-limit={rate_limit}")
     if math.isfinite(fetch.deadline_s):

@@ -1,13 +1,15 @@
 """Random faults of daemons, disks and links."""
+import contextlib
 import random
 import shutil
 import signal
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from .deployment import Daemon, Deployment
-from .history import Fault
+from .history import Fault, History
 
 PROCESS_FAULTS = ["kill", "kill", "terminate", "pause"]
 DISK_FAULTS = ["wipe", "rollback", "bit_rot"]
@@ -16,10 +18,14 @@ LINK_FAULTS = ["partition", "drop_upstream", "drop_downstream", "flap", "mutate"
 DURATIONS_S = [0, 0.1, 0.5, 0.5, 1, 1, 2, 2, 3, 6, 11]
 
 
-def flip_bits(directory: Path, generator: random.Random) -> None:
-    """Damages up to 8 files. An origin refuses to start with a damaged `identity`, so that is skipped."""
-    paths = sorted(path for path in directory.rglob("*")
-                   if path.is_file() and path.stat().st_size and path.name != "identity")
+def list_damageable_files(directory: Path) -> list[Path]:
+    """An origin refuses to start with a damaged `identity`, so that is skipped."""
+    return sorted(path for path in directory.rglob("*")
+                  if path.is_file() and path.stat().st_size and path.name != "identity")
+
+
+def flip_bits(paths: list[Path], generator: random.Random) -> None:
+    """Damages up to 8 of `paths`."""
     for path in generator.sample(paths, min(8, len(paths))):
         size_bytes = path.stat().st_size
         with path.open("r+b") as file:
@@ -30,18 +36,17 @@ def flip_bits(directory: Path, generator: random.Random) -> None:
                 file.write(bytes([value ^ 1]))
 
 
-def damage_directory(kind: str, directory: Path, generator: random.Random) -> None:
-    """The first rollback of a directory makes the backup that later ones restore."""
-    backup_directory = directory.with_suffix(".backup")
-    if kind == "bit_rot":
-        flip_bits(directory, generator)
-    elif kind == "wipe":
-        shutil.rmtree(directory)
-    elif backup_directory.exists():
-        shutil.rmtree(directory)
-        shutil.copytree(backup_directory, directory)
-    else:
-        shutil.copytree(directory, backup_directory)
+def back_up_store(daemon: Daemon) -> None:
+    shutil.rmtree(daemon.backup_directory, ignore_errors=True)
+    shutil.copytree(daemon.data_directory, daemon.backup_directory)
+
+
+@contextlib.contextmanager
+def record_fault(history: History, kind: str, target: str) -> Iterator[None]:
+    fault = Fault(kind, target, time.monotonic())
+    history.faults.append(fault)
+    yield
+    fault.end_s = time.monotonic()
 
 
 class FaultInjector:
@@ -57,16 +62,19 @@ class FaultInjector:
         while not self._stop_event.wait(generator.uniform(0, 0.5)):
             target, kind = self._choose_fault(generator)
             duration_s = generator.choice(DURATIONS_S)
-            if not self._locks[target].acquire(blocking=False):
-                continue
-            fault = Fault(kind, target, time.monotonic())
-            self._deployment.history.faults.append(fault)
+            self._run_fault(kind, target, duration_s, generator)
+
+    def _run_fault(self, kind: str, target: str, duration_s: float, generator: random.Random) -> bool:
+        """Returns False, without a fault, if `target` already has one."""
+        if not self._locks[target].acquire(blocking=False):
+            return False
+        with record_fault(self._deployment.history, kind, target):
             if target in self._deployment.links:
                 self._inject_link_fault(kind, target, duration_s)
             else:
                 self._inject_daemon_fault(kind, self._deployment.daemons[target], duration_s, generator)
-            fault.end_s = time.monotonic()
-            self._locks[target].release()
+        self._locks[target].release()
+        return True
 
     def _choose_fault(self, generator: random.Random) -> tuple[str, str]:
         deployment = self._deployment
@@ -96,7 +104,19 @@ class FaultInjector:
             daemon.send_signal(signal.SIGCONT)
             return
         daemon.stop_process(signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
-        if kind in DISK_FAULTS and daemon.data_directory.exists():
-            damage_directory(kind, daemon.data_directory, generator)
+        if daemon.data_directory.exists():
+            self._damage_disk(kind, daemon, generator)
         self._stop_event.wait(duration_s)
         daemon.start_process()
+
+    def _damage_disk(self, kind: str, daemon: Daemon, generator: random.Random) -> None:
+        """The first rollback of a directory makes the backup that later ones restore."""
+        if kind == "bit_rot":
+            flip_bits(list_damageable_files(daemon.data_directory), generator)
+        elif kind == "wipe":
+            shutil.rmtree(daemon.data_directory)
+        elif kind == "rollback" and daemon.backup_directory.exists():
+            shutil.rmtree(daemon.data_directory)
+            shutil.copytree(daemon.backup_directory, daemon.data_directory)
+        elif kind == "rollback":
+            back_up_store(daemon)

@@ -6,17 +6,25 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+EXIT_UNAVAILABLE = 3
+EXIT_NOT_FOUND = 4
+EXIT_UNTRUSTED = 5
+EXIT_CONFLICT = 7
+
 
 @dataclass
 class Operation:
-    """One run of `rankcast publish`, `unpublish` or `fetch`."""
+    """One run of `rankcast publish`, `unpublish`, `purge`, `fetch`, `info` or `list`."""
 
     kind: str
-    name: str
+    name: str  # The prefix for list and purge.
     targets: list[str]  # The origins or edge routers that the command names.
     phase: str = "faults"
     command: list[str] = field(default_factory=list)
     is_key_trusted: bool = True
+    has_secondary_key: bool = False  # An unpublish signs with that key, and a client also trusts it.
+    clock_offset_s: int = 0
+    expected_exit_code: int | None = None  # Set where the workload leaves only one correct outcome.
     timeout_s: float = 60
     deadline_s: float = math.inf
     start_s: float = 0
@@ -46,7 +54,7 @@ class Operation:
 @dataclass
 class Fault:
     kind: str
-    target: str  # A node, or a link as "NODE-NODE".
+    target: str  # A node, a link as "NODE-NODE", or "network".
     start_s: float
     end_s: float = math.inf
 
@@ -76,6 +84,8 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     daemon_exits: list[DaemonExit] = field(default_factory=list)
     store_snapshots: list[StoreSnapshot] = field(default_factory=list)
+    unerased_paths: list[str] = field(default_factory=list)  # Files of daemons that keep withdrawn content.
+    lagging_origins: list[str] = field(default_factory=list)  # They did not catch up without faults.
 
     def find_operations(self, kind: str, name: str | None = None) -> list[Operation]:
         return [operation for operation in self.operations
@@ -92,4 +102,5 @@ def read_history(path: Path) -> History:
                    [Operation(**row) for row in fields["operations"]],
                    [Fault(**row) for row in fields["faults"]],
                    [DaemonExit(**row) for row in fields["daemon_exits"]],
-                   [StoreSnapshot(**row) for row in fields["store_snapshots"]])
+                   [StoreSnapshot(**row) for row in fields["store_snapshots"]],
+                   fields["unerased_paths"], fields["lagging_origins"])

@@ -7,6 +7,7 @@ import signal
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,6 +21,8 @@ SIZES_BYTES = [0, 1, 1171, 8193, 100_000, GENERATION_BYTES, GENERATION_BYTES + 1
 CLIENT_COUNT = 6
 PUBLISHER_COUNT = 2
 REPLICATION_TIMEOUT_S = 60
+
+Task = Callable[[random.Random], None]
 
 
 def choose_interruption(generator: random.Random) -> Interruption | None:
@@ -47,9 +50,7 @@ class Workload:
 
     def run_fault_phase(self, duration_s: float, concurrent_fault_count: int) -> None:
         self._publish_without_faults(self._deployment.origins, "setup")
-        injector = FaultInjector(self._deployment, self._stop_event)
-        tasks = ([self._run_client] * CLIENT_COUNT + [self._run_publisher] * PUBLISHER_COUNT
-                 + [injector.inject_faults] * concurrent_fault_count)
+        tasks = self._list_tasks(concurrent_fault_count)
         with ThreadPoolExecutor(len(tasks)) as pool:
             futures = [pool.submit(task, random.Random(f"{self._history.seed} task {index}"))
                        for index, task in enumerate(tasks)]
@@ -93,6 +94,11 @@ class Workload:
             deployment.daemons[fault.target].start_process()
             fault.end_s = time.monotonic()
 
+    def _list_tasks(self, concurrent_fault_count: int) -> list[Task]:
+        injector = FaultInjector(self._deployment, self._stop_event)
+        return [*[self._run_client] * CLIENT_COUNT, *[self._run_publisher] * PUBLISHER_COUNT,
+                *[injector.inject_faults] * concurrent_fault_count]
+
     def _find_live_publishes(self) -> list[Operation]:
         return [publish for publish in self._history.find_operations("publish")
                 if publish.exit_code == 0 and not self._history.find_operations("unpublish", publish.name)]
@@ -100,9 +106,13 @@ class Workload:
     def _create_name(self) -> str:
         return f"/promises/name{next(self._numbers)}"
 
-    def _create_source(self, name: str, size_bytes: int, generator: random.Random) -> Path:
+    def _write_source(self, size_bytes: int, generator: random.Random) -> Path:
         path = self._deployment.directory / f"source{next(self._numbers)}"
         path.write_bytes(generator.randbytes(size_bytes))
+        return path
+
+    def _create_source(self, name: str, size_bytes: int, generator: random.Random) -> Path:
+        path = self._write_source(size_bytes, generator)
         self._sources.setdefault(name, []).append(path)
         return path
 
