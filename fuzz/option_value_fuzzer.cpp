@@ -1,6 +1,6 @@
 // Parses arbitrary sizes, rates and addresses.
 #include "base/bytes.hpp"
-#include "cli/units.hpp"
+#include "config/units.hpp"
 #include "io/address_resolution.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -8,7 +8,7 @@
 #include "apps/rankcast/command.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
-#include "cli/units.hpp"
+#include "config/units.hpp"
 #include "content/name.hpp"
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"

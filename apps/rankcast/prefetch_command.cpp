@@ -2,10 +2,10 @@
 
 #include "apps/rankcast/command.hpp"
 #include "cli/address_probe.hpp"
-#include "cli/key_files.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
-#include "cli/units.hpp"
+#include "config/key_files.hpp"
+#include "config/units.hpp"
 #include "content/name.hpp"
 #include "forwarder/prefetch_node.hpp"
 #include "io/event_loop.hpp"

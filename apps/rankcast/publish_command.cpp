@@ -1,9 +1,9 @@
 // rankcast publish
 #include "apps/rankcast/publisher_support.hpp"
-#include "cli/key_files.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
-#include "cli/units.hpp"
+#include "config/key_files.hpp"
+#include "config/units.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"

@@ -1,8 +1,8 @@
 // rankcast unpublish and rankcast purge
 #include "apps/rankcast/publisher_support.hpp"
-#include "cli/key_files.hpp"
 #include "cli/output.hpp"
-#include "cli/units.hpp"
+#include "config/key_files.hpp"
+#include "config/units.hpp"
 #include "publisher/removal_node.hpp"
 
 namespace rankcast {

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "cli/key_files.hpp"
 #include "coding/generation.hpp"
+#include "config/key_files.hpp"
 #include "content/layout.hpp"
 
 namespace rankcast {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/router/load_thread.hpp"
-#include "cli/key_files.hpp"
+#include "config/key_files.hpp"
 #include "io/address_resolution.hpp"
 #include "io/event_loop.hpp"
 #include "io/system.hpp"

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "cli/output.hpp"
-#include "cli/units.hpp"
+#include "config/units.hpp"
 
 namespace rankcast {
 namespace {

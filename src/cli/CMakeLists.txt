@@ -1,2 +1,2 @@
-rankcast_add_library(cli rankcast_io rankcast_content rankcast_face CLI11::CLI11 nlohmann_json::nlohmann_json)
+rankcast_add_library(cli rankcast_config CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_compile_definitions(rankcast_cli PRIVATE RANKCAST_VERSION="${PROJECT_VERSION}")

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "cli/units.hpp"
+#include "config/units.hpp"
 
 namespace rankcast {
 namespace {

@@ -3,8 +3,8 @@
 #include <charconv>
 #include <set>
 
-#include "cli/key_files.hpp"
-#include "cli/units.hpp"
+#include "config/key_files.hpp"
+#include "config/units.hpp"
 #include "content/name.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "forwarder/router.hpp"

@@ -7,9 +7,9 @@
 
 #include "admin/admin_server.hpp"
 #include "admin/process_metrics.hpp"
-#include "cli/key_files.hpp"
 #include "cli/output.hpp"
 #include "coding/coding_buffer.hpp"
+#include "config/key_files.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "daemon/worker_group.hpp"
 #include "io/posix_file_system.hpp"

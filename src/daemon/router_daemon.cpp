@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/units.hpp"
+#include "config/units.hpp"
 #include "daemon/daemon_runner.hpp"
 #include "daemon/memory_limits.hpp"
 #include "forwarder/router.hpp"

@@ -1,6 +1,6 @@
 #include "library/fetch_session.hpp"
 
-#include "cli/key_files.hpp"
+#include "config/key_files.hpp"
 #include "library/exception.hpp"
 
 namespace rankcast::client {

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "cli/units.hpp"
+#include "config/units.hpp"
 #include "content/name.hpp"
 #include "io/address_resolution.hpp"
 #include "library/exception.hpp"

@@ -1,12 +1,9 @@
 // The Executor queues of an origin. Each kind of work has its own, so that an fsync never delays a read.
 #pragma once
 
-#include <cstddef>
+#include "upload/generation_server.hpp"
 
 namespace rankcast {
-
-inline constexpr size_t kFirstReadQueue = 0;
-inline constexpr size_t kReadQueueCount = 8;
 
 /// Record writes, and the creation and removal of content files, which depend on each other's order.
 inline constexpr size_t kMetadataQueue = kFirstReadQueue + kReadQueueCount;

@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "origin/acceptor.hpp"
-#include "origin/generation_server.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/scrubber.hpp"
+#include "upload/generation_server.hpp"
 
 namespace rankcast {
 namespace {

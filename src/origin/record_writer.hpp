@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "origin/task_scope.hpp"
+#include "base/task_scope.hpp"
 #include "store/store.hpp"
 
 namespace rankcast {

@@ -8,8 +8,8 @@
 // All reads bypass the page cache, so an earlier failed sync cannot make a generation appear stored.
 #pragma once
 
+#include "base/task_scope.hpp"
 #include "consumer/consumer.hpp"
-#include "origin/task_scope.hpp"
 #include "store/hash_page_rebuilder.hpp"
 #include "store/store.hpp"
 

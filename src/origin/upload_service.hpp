@@ -2,8 +2,8 @@
 #pragma once
 
 #include "origin/origin_options.hpp"
-#include "origin/publish_messages.hpp"
 #include "origin/transfer_manager.hpp"
+#include "upload/publish_messages.hpp"
 
 namespace rankcast {
 

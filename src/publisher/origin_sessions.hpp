@@ -3,8 +3,8 @@
 #pragma once
 
 #include "face/face_table.hpp"
-#include "origin/publish_messages.hpp"
 #include "publisher/origin_endpoint.hpp"
+#include "upload/publish_messages.hpp"
 
 namespace rankcast {
 

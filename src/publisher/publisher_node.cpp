@@ -1,10 +1,10 @@
 #include "publisher/publisher_node.hpp"
 
-#include "origin/generation_server.hpp"
 #include "publisher/origin_sessions.hpp"
 #include "publisher/proposer.hpp"
 #include "publisher/source_file.hpp"
 #include "store/store_import.hpp"
+#include "upload/generation_server.hpp"
 
 namespace rankcast {
 namespace {

@@ -4,8 +4,8 @@
 #include "base/executor.hpp"
 #include "base/file_system.hpp"
 #include "face/face_table.hpp"
-#include "origin/executor_queues.hpp"
 #include "publisher/origin_endpoint.hpp"
+#include "upload/generation_server.hpp"
 
 namespace rankcast {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/file_system.hpp"
+#include "base/task_scope.hpp"
 #include "content/hash_tree.hpp"
-#include "origin/task_scope.hpp"
 
 namespace rankcast {
 

@@ -1,7 +1,7 @@
 #include "testbed/emulator/sink_client.hpp"
 
-#include "cli/key_files.hpp"
 #include "coding/generation.hpp"
+#include "config/key_files.hpp"
 #include "testbed/workload/client_paths.hpp"
 
 namespace rankcast::testbed {

@@ -2,7 +2,7 @@
 
 #include <netinet/in.h>
 
-#include "cli/key_files.hpp"
+#include "config/key_files.hpp"
 #include "io/event_loop.hpp"
 #include "io/system.hpp"
 #include "testbed/workload/cache_warmer.hpp"

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "cli/key_files.hpp"
+#include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 

@@ -3,7 +3,7 @@
 #include <iostream>
 
 #include "cli/progress_bar.hpp"
-#include "cli/units.hpp"
+#include "config/units.hpp"
 #include "io/system.hpp"
 
 namespace rankcast::testbed {

@@ -7,7 +7,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "cli/units.hpp"
+#include "config/units.hpp"
 
 namespace rankcast::testbed {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/units.hpp"
+#include "config/units.hpp"
 
 #include <gmock/gmock.h>
 

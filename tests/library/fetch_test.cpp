@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "cli/key_files.hpp"
+#include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 #include "io/temporary_directory.hpp"

@@ -6,12 +6,15 @@
 #include <map>
 
 #include "base/result.hpp"
+#include "base/task_scope.hpp"
 #include "face/face_table.hpp"
-#include "origin/executor_queues.hpp"
-#include "origin/read_cache.hpp"
-#include "origin/task_scope.hpp"
+#include "upload/read_cache.hpp"
 
 namespace rankcast {
+
+// The Executor queues on which a server reads.
+inline constexpr size_t kFirstReadQueue = 0;
+inline constexpr size_t kReadQueueCount = 8;
 
 struct Manifest;
 

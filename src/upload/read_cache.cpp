@@ -1,4 +1,4 @@
-#include "origin/read_cache.hpp"
+#include "upload/read_cache.hpp"
 
 namespace rankcast {
 

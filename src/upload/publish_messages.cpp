@@ -1,4 +1,4 @@
-#include "origin/publish_messages.hpp"
+#include "upload/publish_messages.hpp"
 
 #include "base/message_fields.hpp"
 #include "face/face_table.hpp"

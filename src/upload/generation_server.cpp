@@ -1,4 +1,4 @@
-#include "origin/generation_server.hpp"
+#include "upload/generation_server.hpp"
 
 #include "content/layout.hpp"
 #include "content/manifest.hpp"

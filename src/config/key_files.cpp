@@ -1,4 +1,4 @@
-#include "cli/key_files.hpp"
+#include "config/key_files.hpp"
 
 #include <spdlog/spdlog.h>
 

@@ -1,0 +1,1 @@
+rankcast_add_library(config rankcast_io rankcast_content rankcast_face)
