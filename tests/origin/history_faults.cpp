@@ -35,12 +35,20 @@ void HistoryFaults::start_origin(size_t index) {
 }
 
 void HistoryFaults::inject_fault() {
+  OriginIndexes stopped_indexes;
   for (size_t index = 0; index < origins_.size(); ++index) {
     if (!cluster_->get_origin(index).node) {
-      if (random_.sample_below(2) == 0) start_origin(index);
+      stopped_indexes.push_back(index);
     } else if (cluster_->get_metric(index, "rankcast_origin_voting") > 0) {
       origins_[index].loss = DiskLoss::kNone;
     }
+  }
+  if (!stopped_indexes.empty() && random_.sample_below(3) == 0) {
+    keep_only_stale_origins();
+    return;
+  }
+  for (const size_t index : stopped_indexes) {
+    if (random_.sample_below(4) > 0) start_origin(index);
   }
   if (random_.sample_below(4) == 0) side_bits_ = 0;
   const size_t index = random_.sample_below(origins_.size());
@@ -54,6 +62,7 @@ void HistoryFaults::inject_fault() {
       cut_all_power();
       break;
     case 3:
+    case 8:
       cluster_->stop_origin(index);
       break;
     case 4:
@@ -82,6 +91,18 @@ void HistoryFaults::partition_hosts() {
   side_bits_ = random_();
   if (random_.sample_below(2) == 0) side_bits_ &= (1U << origins_.size()) - 1;
   is_one_way_ = random_.sample_below(4) == 0;
+}
+
+void HistoryFaults::keep_only_stale_origins() {
+  side_bits_ = 0;
+  for (size_t index = 0; index < origins_.size(); ++index) {
+    if (cluster_->get_origin(index).node) {
+      cluster_->stop_origin(index);
+      damage_disk(index);
+    } else {
+      start_origin(index);
+    }
+  }
 }
 
 void HistoryFaults::cut_all_power() {

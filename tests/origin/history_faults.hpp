@@ -29,6 +29,9 @@ class HistoryFaults {
 
   void partition_hosts();
   void cut_all_power();
+
+  /// Leaves only origins running that have been down or have lost data, which is the worst case for a quorum.
+  void keep_only_stale_origins();
   void damage_disk(size_t index);
   [[nodiscard]] bool can_lose_disk(size_t index, DiskLoss loss);
   void corrupt_record(SimulatedFileSystem& disk);
