@@ -37,6 +37,10 @@ machine was oversubscribed, so both real runs were invalid by a p99 lag of 5.5 t
 | `shared-bottleneck.toml` | 37.8 / 37.2 | 21% / 14% | 2.16 / 1.91 | 1.40 / 1.27 |
 | `access-network.toml` | 62.3 / 59.3 | 26% / 29% | 2.35 / 2.45 | 1.32 / 1.32 |
 
+They agree less for the first controller with synchronized drains. On `shared-bottleneck.toml` its largest `fair_stretch` was 1.19
+simulated, and 1.32, 1.29 and 1.78 in real runs with a p99 lag of 3.2, 6.0 and 12.6 ms. In the last, the link was only 81% busy.
+The simulator has no scheduling noise, so confirm a delay-based controller with `run`.
+
 ## Queues
 
 | Option | Result |
