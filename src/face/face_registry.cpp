@@ -55,7 +55,7 @@ void FaceRegistry::start_session(TimePoint now, Face& face, const Confirm& confi
                                  Duration handshake_rtt) {
   face.info.state = FaceState::kUp;
   face.first_hello_time = kNoDeadline;
-  face.new_input = FaceInput::kChallenge;
+  face.new_input = context_->probe_limiter.make_initial_input(now);
   face.info.handshake_error = HandshakeError::kNone;
   face.session = std::make_unique<Session>(now, *context_, face.id, face.info, confirm, keys);
   face.session->handle_handshake_rtt(now, handshake_rtt);

@@ -10,9 +10,6 @@
 
 namespace rankcast {
 
-/// The packets that a client answers regardless of its ProbeLimiter.
-enum class FaceInput : uint8_t { kNone, kChallenge, kData };
-
 struct Face {
   FaceId id{};
   FaceInfo info;
@@ -24,7 +21,7 @@ struct Face {
   std::optional<double> receive_rate_limit_pps;
   size_t charged_bytes = 0;
   bool is_closing = false;
-  FaceInput new_input = FaceInput::kNone;  ///< Since the face last sent a packet.
+  FaceInput new_input;
 
   // The handshake of an outgoing face.
   Hello hello;

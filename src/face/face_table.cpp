@@ -39,27 +39,22 @@ class FaceTable::Implementation {
     return face->session.get();
   }
 
-  void poll_face(Face& face, DatagramSink& sink) {
-    ProbeLimiter& limiter = context.probe_limiter;
-    if (face.new_input == FaceInput::kNone && !face.is_closing && now < limiter.get_send_time()) {
-      registry.set_deadline(face, limiter.get_send_time());
+  void poll_client_face(Face& face, DatagramSink& sink) {
+    if (const TimePoint send_time = context.probe_limiter.get_send_time(now, face.new_input);
+        send_time > now) {
+      registry.set_deadline(face, send_time);
       return;
     }
     const FaceId face_id = face.id;
     const uint64_t initial_count = face.info.packets_sent;
-    run_face_timers(face, sink);
-    if (context.options.role != Role::kClient || registry.find_face(face_id) == nullptr) return;
-    const uint64_t packet_count = face.info.packets_sent - initial_count;
-    if (packet_count == 0) return;
-    if (std::exchange(face.new_input, FaceInput::kNone) == FaceInput::kData) {
-      limiter.count_feedback(now, packet_count);
-    } else {
-      limiter.count_probes(now, packet_count);
-    }
+    poll_face(face, sink);
+    if (registry.find_face(face_id) == nullptr || face.info.packets_sent == initial_count) return;
+    context.probe_limiter.count_packets(now, face.new_input,
+                                        static_cast<int64_t>(face.info.packets_sent - initial_count));
   }
 
   // Can remove the face.
-  void run_face_timers(Face& face, DatagramSink& sink) {
+  void poll_face(Face& face, DatagramSink& sink) {
     if (!face.session) {
       if (face.is_closing) {
         registry.remove_face(face);
@@ -116,7 +111,7 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
   if (face == nullptr || !face->session) {
     table.endpoint.handle_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), *header, datagram);
   } else if (header->type == PacketType::kData) {
-    face->new_input = FaceInput::kData;
+    ++face->new_input.data_packet_count;
     table.data_idle_time = now + kDataIdleTimeout;
     table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram, path.ecn));
   } else {
@@ -135,7 +130,12 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   table.endpoint.send_replies(sink);
   const uint64_t slice_limit = table.context.counters.slices_sent + kMaxSlicesPerPoll;
   for (size_t count = 0; count < kMaxFacesPerPoll && table.registry.get_next_deadline() <= now; ++count) {
-    table.poll_face(table.registry.get_next_due_face(), sink);
+    Face& face = table.registry.get_next_due_face();
+    if (get_options().role == Role::kClient && !face.is_closing) {
+      table.poll_client_face(face, sink);
+    } else {
+      table.poll_face(face, sink);
+    }
     if (table.context.counters.slices_sent >= slice_limit) break;
   }
   return table.context.has_notified_listeners ? now : table.registry.get_next_deadline();

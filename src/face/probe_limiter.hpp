@@ -10,21 +10,30 @@
 
 namespace rankcast {
 
+/// What one face has received since it last sent a packet.
+struct FaceInput {
+  uint64_t data_packet_count = 0;
+  bool has_challenge = false;
+  TimePoint restart_end_time;  ///< Until then, the face's session is starting up in place of a lost one.
+};
+
 class ProbeLimiter {
  public:
-  /// Records packets of a face that has received Data since its previous packet.
-  void count_feedback(TimePoint now, uint64_t packet_count);
+  /// Returns the input of a face whose session starts now.
+  [[nodiscard]] FaceInput make_initial_input(TimePoint now) const;
 
-  /// Records any other packets.
-  void count_probes(TimePoint now, uint64_t packet_count);
+  /// Returns when the face may send.
+  [[nodiscard]] TimePoint get_send_time(TimePoint now, const FaceInput& input) const;
 
-  /// Returns when a face that has received nothing since its previous packet may send again.
-  [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
+  /// Records at least one packet that the face has sent, and clears its input.
+  void count_packets(TimePoint now, FaceInput& input, int64_t packet_count);
 
   /// Returns whether Data has flowed for long enough to give a rate. Until then there is no limit.
   [[nodiscard]] bool has_steady_rate() const { return packet_interval_ > 0s; }
 
  private:
+  void sample_feedback(TimePoint now, int64_t packet_count);
+
   Duration packet_interval_{};
   TimePoint send_time_ = TimePoint::min();
   TimePoint feedback_time_;

@@ -1,0 +1,35 @@
+# Client packets during an outage
+
+**Problem.** Probes and Hellos had fixed intervals, chosen to outlast loss bursts, while feedback is proportional to the
+Data rate. When routers failed together, slow consoles therefore sent several times their steady packet rate. Each
+alternate router added its own dense Hellos and its own budget of repeats. Hellos never backed off: each new nonce even
+restarted their schedule.
+
+**Method.** Simulated, 60 consoles with two equal paths, 1 to 8% loss, and all routers down for 3 s; one seed. Each cell is
+`uplink_burst_ratio` / p99 `recovery_time_s`. The last two rows have the second congestion controller.
+
+| Design | 1 Mbit/s | 4 Mbit/s | 13 Mbit/s |
+|---|---|---|---|
+| Fixed intervals | 8.34 / 0.55 | 4.02 / 0.35 | 1.56 / 0.25 |
+| One budget per console, at its steady feedback rate, for every packet that follows no Data | 2.72 / 1.58 | 1.93 / 0.71 | 1.27 / 0.34 |
+| ... but any reply may be sent at once | 2.57 / 2.71 | 2.14 / 1.30 | 1.39 / 0.39 |
+| ... but only the Confirm may be sent at once | 2.93 / 1.51 | 2.14 / 0.61 | 1.27 / 0.34 |
+| The same | 2.93 / 1.58 | 2.35 / 0.70 | 1.20 / 0.27 |
+| ... and the budget also covers a new session's dense feedback (chosen) | 1.45 / 1.62 | 1.48 / 0.72 | 1.13 / 0.27 |
+
+- The guess that prompt replies would shorten recovery was wrong. The router sends series of pings to a new session, and
+  the replies left a debt that delayed the next real probe by seconds.
+- Once probes were limited, the peak moved from the outage to its end, where every session starts up at once.
+- A slow console pays with recovery time. At 1 Mbit/s it sends about 8 packets per second, and a handshake that loses two
+  of them cannot finish within a second. Over six kinds of outage, its ratio is 1.45 to 2.07, and at 4 Mbit/s 1.21 to 1.61.
+- The limit starts after 2 s of Data, so small fetches keep their dense Hellos and repeats.
+
+## Hello backoff
+
+Backing off conflicts with recovery under burst loss: a burst of mean 4 needs about 10 packets to end with 99% probability,
+and only the full rate sends those within a second. The backoff therefore starts after 10 s of a reconnection, which most
+restarts do not reach, and after 4 s of a first connection. It stops at 300 ms, which still gives three attempts per second.
+A router sent over 50 Hellos per second to a dead peer before.
+
+Backing off only while ICMP reports a closed port would avoid the conflict. It was not built: it does nothing behind a
+firewall, and `IP_RECVERR` lets one destination's error fail a send to another.
