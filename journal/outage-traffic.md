@@ -6,7 +6,7 @@ alternate router added its own dense Hellos and its own budget of repeats. Hello
 restarted their schedule.
 
 **Method.** Simulated, 60 consoles with two equal paths, 1 to 8% loss, and all routers down for 3 s; one seed. Each cell is
-`uplink_burst_ratio` / p99 `recovery_time_s`. The last two rows have the second congestion controller.
+`uplink_burst_ratio` / p99 `recovery_time_s`. The last three rows have the second congestion controller.
 
 | Design | 1 Mbit/s | 4 Mbit/s | 13 Mbit/s |
 |---|---|---|---|
@@ -15,13 +15,17 @@ restarted their schedule.
 | ... but any reply may be sent at once | 2.57 / 2.71 | 2.14 / 1.30 | 1.39 / 0.39 |
 | ... but only the Confirm may be sent at once | 2.93 / 1.51 | 2.14 / 0.61 | 1.27 / 0.34 |
 | The same | 2.93 / 1.58 | 2.35 / 0.70 | 1.20 / 0.27 |
-| ... and the budget also covers a new session's dense feedback (chosen) | 1.45 / 1.62 | 1.48 / 0.72 | 1.13 / 0.27 |
+| ... and the budget also covers a new session's dense feedback | 1.41 / 1.58 | 1.49 / 0.64 | 1.15 / 0.27 |
+| ... and the steady rate falls by at most a ninth per 2 s (chosen) | 1.63 / 1.18 | 1.39 / 0.64 | 1.14 / 0.27 |
 
 - The guess that prompt replies would shorten recovery was wrong. The router sends series of pings to a new session, and
   the replies left a debt that delayed the next real probe by seconds.
 - Once probes were limited, the peak moved from the outage to its end, where every session starts up at once.
 - A slow console pays with recovery time. At 1 Mbit/s it sends about 8 packets per second, and a handshake that loses two
-  of them cannot finish within a second. Over six kinds of outage, its ratio is 1.45 to 2.07, and at 4 Mbit/s 1.21 to 1.61.
+  of them cannot finish within a second. Over six kinds of outage, its ratio is 1.63 to 2.04, at 4 and 6 Mbit/s 1.12 to 1.61,
+  and from 8 Mbit/s at most 1.39.
+- While the rate followed every sample, a fault lowered it for the next fault: 7 of 3,000 random meshes had a gap over 1 s.
+  Four of those seeds still have it with the slow decrease, and three of them also without any limit.
 - The limit starts after 2 s of Data, so small fetches keep their dense Hellos and repeats.
 
 ## Hello backoff

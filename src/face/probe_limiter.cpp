@@ -46,8 +46,10 @@ void ProbeLimiter::count_packets(TimePoint now, FaceInput& input, int64_t packet
 void ProbeLimiter::sample_feedback(TimePoint now, int64_t packet_count) {
   sample_duration_ += std::min(now - std::exchange(feedback_time_, now), kMaxFeedbackGap);
   sample_packet_count_ += packet_count;
-  if (sample_duration_ >= kFeedbackSampleDuration)
-    packet_interval_ = std::exchange(sample_duration_, {}) / std::exchange(sample_packet_count_, 0);
+  if (sample_duration_ < kFeedbackSampleDuration) return;
+  const Duration interval = std::exchange(sample_duration_, {}) / std::exchange(sample_packet_count_, 0);
+  // The rate falls slowly, so that one fault does not delay the recovery from the next.
+  packet_interval_ = has_steady_rate() ? std::min(interval, packet_interval_ * 9 / 8) : interval;
 }
 
 }  // namespace rankcast
