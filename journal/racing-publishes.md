@@ -1,5 +1,7 @@
 # Racing publishes
 
+The majority vote of name-history.md has replaced this design.
+
 ## Problem
 
 The design accepts two contents under one name when the origins are partitioned. But if an origin checks the name only against certified

@@ -198,7 +198,9 @@ std::string Proposer::describe_wait() const {
   if (phase_ == Phase::kAcceptingOnHolders)
     return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(),
                        grant_count, refusals);
-  const size_t origin_count = std::max(prepared_origin_count_, call_->get_origin_count());
+  size_t origin_count = std::max(prepared_origin_count_, call_->get_origin_count());
+  if (answers.front().report.status.origin_count == 0)
+    origin_count = std::max(origin_count, options_.named_origin_count);
   return fmt::format("a majority of {} of the {} origins must vote, but {} voted and {} did not answer{}",
                      get_majority(origin_count), origin_count, grant_count,
                      origin_count - std::min(origin_count, answers.size()), refusals);

@@ -41,6 +41,7 @@ void Resolver::start_operation(DirectoryOperation operation, const ContentRefere
   handler_ = std::move(handler);
   records_ = {};
   holders_.clear();
+  outranking_error_.reset();
   newest_manifest_ = delivered_manifest_ = nullptr;
   error_time_ = kNoDeadline;
   is_record_confirmed_ = false;
@@ -84,10 +85,11 @@ Result<> Resolver::accept_record(NameRecord record) {
 }
 
 TimePoint Resolver::report_result(TimePoint now) {
+  update_outranking_error();
   const TimePoint answer_deadline = get_answer_deadline();
   const bool have_paths_answered = now >= answer_deadline;
-  is_record_confirmed_ = newest_manifest_ && have_paths_answered && !is_contradicted(*newest_manifest_) &&
-                         find_outranking_path(*newest_manifest_) == nullptr;
+  is_record_confirmed_ =
+      newest_manifest_ && have_paths_answered && !is_contradicted(*newest_manifest_) && !outranking_error_;
   if (const std::optional<Error> error = find_error(now, have_paths_answered)) {
     is_record_confirmed_ = false;
     end_request();
@@ -117,26 +119,31 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
   }
   std::optional<Error> error = find_definite_error(now);
   Duration error_delay = delivered_manifest_ ? kUnsignedErrorDelay : 0s;
-  if (const Path* path = newest_manifest_ && !error ? find_outranking_path(*newest_manifest_) : nullptr) {
+  if (!error && outranking_error_) {
     repeat_unconfirmed_requests(now);
-    if (path->result.error().code != ErrorCode::kUnavailable) error = describe_error(path->result.error());
+    if (outranking_error_->code != ErrorCode::kUnavailable) error = describe_error(*outranking_error_);
     error_delay = kDenialConfirmationTime;
   }
   error_time_ = error ? std::min(error_time_, now + error_delay) : kNoDeadline;
   return now >= error_time_ ? error : std::nullopt;
 }
 
-const Resolver::Path* Resolver::find_outranking_path(const Manifest& manifest) const {
-  const Path* outranking_path = nullptr;
+void Resolver::update_outranking_error() {
+  if (!newest_manifest_ || outranking_sequence_number_ <= records_.get_sequence_number())
+    outranking_error_.reset();
+  if (!newest_manifest_) return;
   for (const auto& [face_id, path] : get_paths()) {
     if (!path.reply || path.reply->rows.empty()) continue;
-    if (shows_content(*path.reply, manifest)) {
-      if (path.reply->freshness == Freshness::kConfirmed) return nullptr;
-    } else if (!path.result &&
-               path.reply->rows.front().record.sequence_number > records_.get_sequence_number())
-      outranking_path = &path;
+    const bool has_content = shows_content(*path.reply, *newest_manifest_);
+    if (has_content && path.reply->freshness == Freshness::kConfirmed) {
+      outranking_error_.reset();
+      return;
+    }
+    const uint64_t sequence_number = path.reply->rows.front().record.sequence_number;
+    if (has_content || path.result || sequence_number <= records_.get_sequence_number()) continue;
+    outranking_error_ = path.result.error();
+    outranking_sequence_number_ = sequence_number;
   }
-  return outranking_path;
 }
 
 bool Resolver::is_contradicted(const Manifest& manifest) const {

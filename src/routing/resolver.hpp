@@ -33,14 +33,18 @@ class Resolver final : public DirectoryClient {
   /// Returns whether a path has denied or replaced `manifest`, and no other path still shows its content.
   [[nodiscard]] bool is_contradicted(const Manifest& manifest) const;
 
-  /// Returns a path that shows a newer record of an untrusted key, unless another confirms `manifest`.
-  [[nodiscard]] const Path* find_outranking_path(const Manifest& manifest) const;
+  void update_outranking_error();
 
   ManifestHandler handler_;
   RecordSet records_;
   std::map<ContentId, std::vector<HolderInfo>> holders_;
   std::shared_ptr<const Manifest> newest_manifest_;  ///< The one in `records_` that matches the reference.
   std::shared_ptr<const Manifest> delivered_manifest_;
+
+  /// Of a path that has shown a newer record of an untrusted key. It holds until a path confirms the trusted
+  /// one.
+  std::optional<Error> outranking_error_;
+  uint64_t outranking_sequence_number_ = 0;
   TimePoint error_time_ = kNoDeadline;
   bool is_record_confirmed_ = false;
 };
