@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from .history import EXIT_CONFLICT, EXIT_NOT_FOUND, History, Operation
 from .linearizability import Event, find_unordered_event
-from .reachability import count_confirming_origins, count_majority
+from .reachability import can_confirm
 
 
 def is_confirmed(query: Operation) -> bool:
@@ -32,9 +32,8 @@ def find_earliest_read_time(history: History, read: Operation, delay_limit_s: fl
     """
     if read.kind != "fetch":
         return read.start_s if is_confirmed(read) else 0
-    if read.phase in ("faults", "single_origin"):
-        if count_confirming_origins(history, read, delay_limit_s) < count_majority(history):
-            return 0
+    if read.phase in ("faults", "single_origin") and not can_confirm(history, read, delay_limit_s):
+        return 0
     return read.start_s if read.resume_s else max(read.start_s, read.end_s - delay_limit_s)
 
 

@@ -115,3 +115,11 @@ def count_confirming_origins(history: History, read: Operation, settle_time_s: f
     non_voters = catching_up | find_incomplete_origins(history, start_s)
     return max((len(find_reachable_origins(live_links, {edge}) - non_voters)
                 for edge in read.targets if {"client", edge} in live_links), default=0)
+
+
+def can_confirm(history: History, read: Operation, settle_time_s: float) -> bool:
+    """A read quorum is enough where catching up is recorded. Otherwise only a majority is sure to vote."""
+    quorum = count_majority(history)
+    if read.phase == "faults" and any(fault.kind == "catch_up" for fault in history.faults):
+        quorum = len(list_origins(history)) - quorum + 1
+    return count_confirming_origins(history, read, settle_time_s) >= quorum
