@@ -24,12 +24,15 @@ then stop, and finally each origin serves alone through empty caches.
 | P4: a failure has a documented exit code and a message, and respects `--timeout` and `--deadline` | `explicit_error`, `time_limits` |
 | A published name is never "not found". An unpublished one is, after recovery | `not_found`, `unpublish` |
 | The same command reuses every correct staged generation, and keeps an output only if it is the content | `resume` |
-| One store never confirms two contents of a name. Each content stays fetchable by its ID | `immutability`, `integrity` |
-| A publish to two reachable origins succeeds | `publish_progress` |
+| Two contents of a name are never both confirmed. Each content stays fetchable by its ID | `immutability`, `integrity` |
+| A publish or unpublish succeeds while a majority of the origins is reachable | `publish_progress` |
 | An origin with an empty, old or damaged disk catches up | `replication` |
+| Publishes, unpublishes, fetches, `info` and `list` are linearizable. A failed command has no effect unless it says so. A fetch notices a withdrawal within 3 s | `linearizability` |
+| `info` and `list` give a confirmed answer while a majority is reachable | `query_progress` |
+| Origins and routers erase withdrawn content from their disks | `erasure` |
 | A daemon never exits by itself, and exits 0 on SIGTERM | `daemon_exit` |
 
-Not covered: power loss (SIGKILL keeps the page cache), full disks, forged slices between routers, and the 1 s
+Not covered: power loss (SIGKILL keeps the page cache), forged slices between routers, and the 1 s
 recovery target. The recorder sees whole generations, so its stalls include their transfer time.
 
 ## Results
@@ -111,6 +114,57 @@ On `8edccfe`, which includes the refetch fix `38a78e9`, seeds 5001 to 5012 each 
 On `084c6f8`, seeds 6001 to 6010 each ran once, with 4,643 commands and 1,127 faults: nine passed (longest stall 1.30 s), and seed 6001 failed `progress` twice (30.01 s, exit code 3), because the only live origin had intact data but a flipped bit in its `.hashes` file, which it tried to repair only from other origins; the checker counts an origin as recovered from its `.data` files alone.
 
 Once origins rebuilt hash pages ([local-repair.md](local-repair.md)), the unchanged seed 6001 passed: 412 commands, 116 faults, longest stall 1.01 s.
+
+## Check of the name history
+
+    unshare --mount /usr/bin/python3 -m tests.promises --profile names --full-disks --seed 7001 --duration 45 --concurrent-faults 2
+
+The `names` profile leaves the seeds of the first profile unchanged. It has 2 to 5 origins, which every third seed connects only
+through routers. Four publishers and five clients, with clocks up to a day off, contend for three names. Any origin can be
+wiped, restored (also as `rsync` does it), filled or lose records. One key leaves `trust`, and the network key rotates in random
+order. A last phase withdraws a name during a fetch, and resumes a killed fetch after a republish.
+
+A fetch does not say whether its record was confirmed. It must therefore be current only if a read quorum was reachable from 3 s
+before its start. At first the check required a majority, which held for 68 of 128 fetches in one run with 3 concurrent faults,
+but for 1 of 108 in one with 8. Few faults test more here: only runs with 2 found the defect in `info` below.
+
+Changes to existing checks:
+- `publish_progress` requires a majority instead of two origins, because the promise changed. It now also covers unpublishes and
+  competing publishes. Seeds 7016 and 7018 then failed on a documented case, exit code 3 beside a concurrent reverse change, which
+  the check now allows.
+- `immutability` no longer allows two contents on disjoint or damaged stores.
+- For a name that is published again after an unpublish, which the first profile never does, `linearizability` replaces
+  `immutability` and `unpublish`, and a concurrent unpublish excuses a missing copy.
+
+36 runs on builds from `d10c7d0` to `c063b47` had 29,569 commands and 3,716 recorded faults and catch-ups, and no violation of
+`linearizability`, `integrity` or `erasure`. These seeds failed:
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 6001 (one of four builds), 6003, 6004 | `progress`: transfer stalls of 3.2 to 4.1 s | Probably CPU starvation; the load average reached 85 to 119. At such a load a relay waited 3 of 4.3 s in the run queue, and release 0.1.0 stalled as long as the new build (1.9 s; at most 0.3 s at a load of 19). All three passed on `491ade1` at a load of 22 to 37 |
+| 6003 | `progress`: a complete fetch waited 3.0 s for confirmation | Two of three origins were down and a path was silent for 1 s. The manual now allows up to 6 s; the check still allows 3 s |
+| 7001, 7002 | `progress` | The new profile counted its own SIGKILL as a failure |
+| 7004, 7006 | `publish_progress` | Racing publishes exited 3; see below |
+| 7005, 7006 | `explicit_error` | Six stopped commands got SIGHUP when the shell that had started the run exited. Run it in the foreground |
+| 7016, 7019 | `query_progress` | The defect in `info`; see below |
+
+Directed experiments, with 2 to 5 origins in a mesh, in a chain, behind a router or linked only by the publisher, and with and
+without `--origin-count`, found more than the seeds did:
+
+| Defect | Outcome |
+|---|---|
+| A restore that leaves unchanged files alone, as `rsync` does, went unnoticed, and a second publish replaced an acknowledged one | Fixed |
+| A replaced origin that was started again voted, with the same result | Fixed |
+| With one stale and one healthy router, 12 of 12 fetches returned content that a key unknown to the client had withdrawn | Fixed |
+| 21 of 60 concurrent unpublishes, or publishes of the same bytes, exited 3 without a fault | Fixed |
+| `list` exited 3 on origins that only the publisher links | Fixed; it warns |
+| Without a fault, 236 of 1,316 runs of `info` gave an unconfirmed answer while the name kept changing | Open on `c063b47` |
+| If both files of one record are deleted, the store votes as intact, and a second publish can replace an acknowledged one | Open on `c063b47` |
+| After a publisher is killed during its vote and both holders are replaced in turn, the next publish commits the old content with no copy | Open on `c063b47` |
+
+Experiments that found nothing: adding, replacing, retiring and recovering origins; rolling wipes; full disks; network key
+rotation; alternate and backup paths behind a stale router; a backbone with a 1.2 s round trip; signing again during a fetch; and
+stores of release 0.1.0 with lagging origins, a conflict, a rolling upgrade or a new network key.
 
 ## Second client
 

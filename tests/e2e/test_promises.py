@@ -19,6 +19,7 @@ ORIGINS = ["origin0", "origin1"]
 FAILURE = {"message": "error: reason", "sha256": None, "observed_sha256s": []}
 TIMEOUT = {**FAILURE, "exit_code": 3, "end_s": 70}
 AMBIGUOUS = {"exit_code": 3, "timeout_s": 1, "message": "error: it may still take effect"}
+CONTENDED = {"exit_code": 3, "message": "error: other publishers have changed the name"}
 KEPT_REPORT = {"sha256": "correct", "size_bytes": 100, "resumed_bytes": 100}
 
 
@@ -70,6 +71,7 @@ VALID_HISTORIES = {
                   make_fetch()],
     "last_known_record": [make_publish(), make_unpublish(), make_fetch(), Fault("kill", "parent0", 5),
                           make_query("info", message="warning: outdated")],
+    "reversed_change": [make_publish(**CONTENDED), make_unpublish(start_s=1)],
     "late_effect": [make_publish(), make_unpublish(**AMBIGUOUS), make_fetch(),
                     make_query("list", start_s=12, end_s=13)],
 }
@@ -122,6 +124,7 @@ INVALID_HISTORIES = [
                          make_query("info", start_s=12, end_s=13)]),
     ("query_progress", [make_publish(), make_query("info", message="warning: outdated")]),
     ("query_progress", [make_query("list", **TIMEOUT)]),
+    ("publish_progress", [make_publish(**CONTENDED), make_publish(), make_unpublish()]),
     ("publish_progress", [make_unpublish(**TIMEOUT)]),
     ("explicit_error", [make_unpublish(exit_code=5, message="error: reason", has_secondary_key=True)]),
     ("explicit_error", [make_publish(), make_fetch(expected_exit_code=4)]),

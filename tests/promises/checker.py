@@ -199,7 +199,15 @@ class Checker:
                 yield "two different contents were confirmed"
 
     def check_publish_progress(self, operation: Operation) -> Iterator[str]:
-        """A publish or unpublish is not unavailable while a majority can vote, even among competing ones."""
+        """A publish or unpublish is not unavailable while a majority can vote, even among competing ones.
+
+        The documented exception is a change that a concurrent command may have completed and reversed.
+        """
+        reverse_kind = "unpublish" if operation.kind == "publish" else "publish"
+        if "other publishers have changed the name" in operation.message and any(
+                other.start_s < operation.end_s and other.end_s > operation.start_s
+                for other in self._history.find_operations(reverse_kind, operation.name)):
+            return
         if (operation.exit_code == EXIT_UNAVAILABLE and operation.timeout_s > self._stall_limit_s
                 and can_commit(self._history, operation) and not self._can_be_untrusted(operation)):
             yield "unavailable although a majority of the origins was reachable"
