@@ -31,12 +31,12 @@ Paxos assumes durable promises. Here any restart may follow a wipe or a restore.
 - **First detector: the inode number and change time of `identity`.** An independent check defeated it on real processes. `rsync -a --delete`
   leaves an unchanged file alone, and the restored origin then overwrote an acknowledged name with one lagging peer.
 - **Second detector: a marker that every record replaces.** Any restore of files must create the old marker again. It costs one more
-  directory fsync per record.
+  directory fsync per record. Deleting both copies of one record still went unnoticed, so the marker also has the record count.
 - **A replaced disk that returns** is original in every file. The same check used one to overwrite a name, so origins now remember the stores
   that they have seen last.
 - **A snapshot of the device** cannot be detected from inside. With an even count, two majorities share two origins, so one such origin is
   harmless. With an odd count, the only cure is to refuse a bare majority after every restart, which would stop publishing with 2 of 3 origins.
-  We kept the availability, and the restore procedure has one more step. Deleting both copies of one record by hand has the same effect.
+  We kept the availability, and the restore procedure has one more step.
 - **A grant that is lost during a vote.** An origin can grant, lose its disk, and catch up from peers that grant only later. Each step is
   therefore sent twice, and counts only the runs that answer both times. That costs three round trips.
 

@@ -71,10 +71,14 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   const DirectoryReply reply = make_reply(open->request, reports);
   if (reply.freshness != Freshness::kConfirmed || reply.status == DirectoryStatus::kUnconfirmed) {
     if (!is_last) return false;
-    // A node that has just started may be about to reach the origins that have a newer record.
-    const auto is_discovering = [](const OriginReport& report) { return report.status.is_discovering; };
+    // A node that has just started may be about to reach the origins that have a newer record, and a running
+    // vote is about to end.
+    const auto may_confirm_soon = [&](const OriginReport& report) {
+      return report.status.is_discovering ||
+             catalog_->find_pending_vote(open->request.reference.name, report.origin_id);
+    };
     if (now < discovery_end_time_ ||
-        (now < open->arrival_time + kOriginDiscoveryTime && std::ranges::any_of(reports, is_discovering))) {
+        (now < open->arrival_time + kOriginDiscoveryTime && std::ranges::any_of(reports, may_confirm_soon))) {
       start_read(now, open, "");
       return true;
     }

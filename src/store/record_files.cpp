@@ -42,22 +42,36 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
     // A killed process can leave a renamed record whose directory entry is not durable yet.
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(directory));
   }
-  RANKCAST_RETURN_IF_ERROR(restore_detector_.load_fingerprint(compute_sha256(new_store_id.bytes)));
+  const auto file_names = list_record_files();
+  RANKCAST_RETURN_IF_ERROR(file_names);
+  RANKCAST_RETURN_IF_ERROR(
+      restore_detector_.load_fingerprint(compute_sha256(new_store_id.bytes), file_names->size()));
   RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(store_directory_));
   restore_spare_files();
   return std::get<StoreId>(*identity);
 }
 
-Result<StoreRecords> RecordFiles::load_records() const {
-  const auto [primary_directory, mirror_directory] = list_copy_directories();
+Result<std::set<std::string>> RecordFiles::list_record_files() const {
   std::set<std::string> file_names;
-  for (const Path& directory : {primary_directory, mirror_directory}) {
+  for (const Path& directory : list_copy_directories()) {
     const auto listed_names = file_system_->list_directory(directory);
     RANKCAST_RETURN_IF_ERROR(listed_names);
     std::ranges::copy_if(*listed_names, std::inserter(file_names, file_names.end()), is_record_file_name);
   }
+  return file_names;
+}
+
+bool RecordFiles::has_record(const std::string& file_name) const {
+  return !std::ranges::all_of(list_copy_directories(),
+                              [&](const Path& directory) { return is_missing(directory / file_name); });
+}
+
+Result<StoreRecords> RecordFiles::load_records() const {
+  const auto [primary_directory, mirror_directory] = list_copy_directories();
+  const auto file_names = list_record_files();
+  RANKCAST_RETURN_IF_ERROR(file_names);
   StoreRecords loaded;
-  for (const std::string& file_name : file_names) {
+  for (const std::string& file_name : *file_names) {
     const Result<Record> primary = read_record(primary_directory / file_name);
     const Result<Record> mirror = read_record(mirror_directory / file_name);
     if (primary || mirror) {
@@ -75,14 +89,16 @@ Result<StoreRecords> RecordFiles::load_records() const {
 Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) const {
   const Bytes bytes = encode_record(record);
   const std::string file_name = get_record_file_name(record);
+  const bool is_new = !has_record(file_name);
   const size_t spare_count = spare_use == SpareUse::kAllowed ? count_usable_spare_files(record) : 0;
   for (const Path& directory : list_copy_directories())
     RANKCAST_RETURN_IF_ERROR(replace_file(directory / file_name, bytes, spare_count));
-  return restore_detector_.replace_marker();
+  return restore_detector_.replace_marker(is_new ? 1 : 0);
 }
 
 Result<> RecordFiles::remove_record(const std::string& file_name) const {
   const auto [primary_directory, mirror_directory] = list_copy_directories();
+  if (has_record(file_name)) RANKCAST_RETURN_IF_ERROR(restore_detector_.replace_marker(-1));
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(mirror_directory / file_name));
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(primary_directory / file_name));
   if (is_missing(get_spare_path(0))) restore_spare_files();

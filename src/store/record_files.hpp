@@ -1,6 +1,8 @@
 // Blocking access to the records of a store. Each has two copies, and spare files keep room for new ones.
 #pragma once
 
+#include <set>
+
 #include "store/record.hpp"
 #include "store/restore_detector.hpp"
 
@@ -50,6 +52,8 @@ class RecordFiles {
   using Path = std::filesystem::path;
 
   [[nodiscard]] std::array<Path, 2> list_copy_directories() const;
+  [[nodiscard]] Result<std::set<std::string>> list_record_files() const;
+  [[nodiscard]] bool has_record(const std::string& file_name) const;
   [[nodiscard]] Path get_identity_path() const;
   [[nodiscard]] Path get_spare_path(size_t index) const;
   [[nodiscard]] bool is_missing(const Path& path) const;

@@ -1,12 +1,34 @@
 #include "store/restore_detector.hpp"
 
 #include <algorithm>
+#include <cinttypes>
+#include <cstdio>
 
 #include "content/name.hpp"
 
 namespace rankcast {
+namespace {
 
-Result<> RestoreDetector::load_fingerprint(const Digest& new_fingerprint) {
+struct Marker {
+  int64_t serial_number = 0;
+  int64_t record_count = 0;
+  auto operator<=>(const Marker&) const = default;
+};
+
+Marker find_newest_marker(const std::vector<std::string>& file_names) {
+  Marker newest;
+  for (const std::string& file_name : file_names) {
+    Marker marker;
+    if (std::sscanf(file_name.c_str(), "%*64[0-9a-f]-%18" SCNd64 "-%18" SCNd64, &marker.serial_number,
+                    &marker.record_count) == 2)
+      newest = std::max(newest, marker);
+  }
+  return newest;
+}
+
+}  // namespace
+
+Result<> RestoreDetector::load_fingerprint(const Digest& new_fingerprint, size_t record_count) {
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory_));
   const auto file_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(file_names);
@@ -22,19 +44,20 @@ Result<> RestoreDetector::load_fingerprint(const Digest& new_fingerprint) {
     (is_original ? has_original : has_copy) = true;
     if (is_original) fingerprint_ = digest->bytes;
   }
-  if (has_original && !has_copy) return {};
-  fingerprint_ = new_fingerprint;
-  return replace_marker();
+  const int64_t record_count_change =
+      static_cast<int64_t>(record_count) - find_newest_marker(*file_names).record_count;
+  const bool is_intact = has_original && !has_copy && record_count_change >= 0;
+  if (!is_intact) fingerprint_ = new_fingerprint;
+  return is_intact && record_count_change == 0 ? Result<>{} : replace_marker(record_count_change);
 }
 
-Result<> RestoreDetector::replace_marker() const {
+Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
   const auto old_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(old_names);
-  uint64_t serial_number = 0;
-  for (const std::string& name : *old_names)
-    serial_number = std::max<uint64_t>(serial_number,
-                                       std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 10));
-  const std::string marker_name = fmt::format("{}-{}", format_hex(fingerprint_), serial_number + 1);
+  const Marker newest = find_newest_marker(*old_names);
+  const std::string marker_name =
+      fmt::format("{}-{}-{}", format_hex(fingerprint_), newest.serial_number + 1,
+                  std::max<int64_t>(0, newest.record_count + record_count_change));
   if (create_marker(marker_name)) return remove_files(*old_names);
   // The disk may have no free inode. A crash before the second attempt only makes the store look restored.
   RANKCAST_RETURN_IF_ERROR(remove_files(*old_names));

@@ -2,6 +2,7 @@
 //
 // Each write of a record replaces an empty marker file, whose inode number and change time are in the name of
 // a second file. A restore must create the backup's marker again, and no tool can preserve those two values.
+// The marker's name also has the number of records, which shows whether any have been deleted.
 #pragma once
 
 #include "base/digest.hpp"
@@ -14,12 +15,13 @@ class RestoreDetector {
   RestoreDetector(FileSystem& file_system, const std::filesystem::path& store_directory)
       : file_system_(&file_system), directory_(store_directory / "fingerprint") {}
 
-  /// Keeps the stored fingerprint if every marker is the original, and stores `new_fingerprint` otherwise.
-  Result<> load_fingerprint(const Digest& new_fingerprint);
+  /// Keeps the stored fingerprint if every marker is the original and no record is missing, and stores
+  /// `new_fingerprint` otherwise.
+  Result<> load_fingerprint(const Digest& new_fingerprint, size_t record_count);
   [[nodiscard]] const Digest& get_fingerprint() const { return fingerprint_; }
 
-  /// Call it after a record is written, and before that is acknowledged.
-  [[nodiscard]] Result<> replace_marker() const;
+  /// Call it after a record is written and before that is acknowledged, and before a record is removed.
+  [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
  private:
   /// Returns the name of the file that has the status of the marker `marker_name`.

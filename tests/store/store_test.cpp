@@ -87,7 +87,7 @@ TEST_F(StoreTest, RecordSurvivesACorruptByteAnywhereInOneCopy) {
   }
 }
 
-TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestore) {
+TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestoreOrADeletedRecord) {
   uint8_t run_index = 0;
   const auto load_fingerprint = [&] { return open_store(++run_index)->get_record_files().get_fingerprint(); };
   const Digest fingerprint = load_fingerprint();
@@ -95,7 +95,13 @@ TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestore) {
   disk.cut_power(1);
   EXPECT_EQ(load_fingerprint(), fingerprint);
   disk.copy_from(disk);
-  EXPECT_NE(load_fingerprint(), fingerprint);
+  const Digest restored_fingerprint = load_fingerprint();
+  EXPECT_NE(restored_fingerprint, fingerprint);
+  for (const auto& directory : {get_record_directory(kDirectory), get_mirror_directory(kDirectory)}) {
+    EXPECT_EQ(load_fingerprint(), restored_fingerprint);
+    ASSERT_TRUE(disk.remove_file(directory / disk.list_directory(directory)->front()));
+  }
+  EXPECT_NE(load_fingerprint(), restored_fingerprint);
 }
 
 TEST_F(StoreTest, ReadVerifiesThroughEveryLevelOfHashPages) {
