@@ -80,3 +80,9 @@ read-back took 17 s for 1 GB. Before the reuse, at a load average of up to 116, 
 
 Reading freshly written data back from the page cache would remove the cost, and a successful fsync on the writing descriptor
 covers that data. The device read stays, because it also finds a lost or misdirected write before the receipt is sent.
+
+## A withdrawal that ended at once
+
+The first version counted its 1 s of rejections from the last progress, not from the start of the withdrawal. After an outage, every new
+withdrawal therefore ended within 10 ms, before the routes had changed, and 9 of 200 simulated runs with one damaged origin never completed.
+A withdrawal now lasts at least 1.5 s.

@@ -114,7 +114,7 @@ void TransferManager::check_rejections(TimePoint now, const ContentId& content_i
   if (now >= running.progress_time + kRejectionTimeout &&
       inventory_->get_damaged_contents().contains(content_id) &&
       std::ranges::all_of(running.route.next_hops, has_rejected))
-    routing_->end_withdrawal(content_id);
+    routing_->end_withdrawal(now, content_id);
 }
 
 bool TransferManager::is_face_up(FaceId face_id) const {

@@ -10,6 +10,9 @@ constexpr Duration kMaxWithdrawalBackoff = 2s;
 /// The remaining holder may lack the same generation. Announcing again lets it repair its other generations.
 constexpr Duration kMaxWithdrawalTime = 60s;
 
+/// Until the routes have changed, the origin's own copy causes the rejections that its repair receives.
+constexpr Duration kMinWithdrawalTime = 1500ms;
+
 }  // namespace
 
 OriginLog::OriginLog(NodeId node_id, const OriginDescription& description, Catalog& catalog,
@@ -40,9 +43,10 @@ bool OriginLog::mark_current() {
   return true;
 }
 
-void OriginLog::end_withdrawal(const ContentId& content_id) {
+void OriginLog::end_withdrawal(TimePoint now, const ContentId& content_id) {
   const auto damaged = damaged_contents_.find(content_id);
-  if (damaged != damaged_contents_.end() && damaged->second.state == HoldingState::kDamaged)
+  if (damaged != damaged_contents_.end() && damaged->second.state == HoldingState::kDamaged &&
+      now >= damaged->second.state_end_time - kMaxWithdrawalTime + kMinWithdrawalTime)
     damaged->second.state_end_time = TimePoint();
 }
 

@@ -19,7 +19,7 @@ class OriginLog {
   bool mark_current();
 
   void mark_damaged(const ContentId& content_id) { damaged_contents_.try_emplace(content_id); }
-  void end_withdrawal(const ContentId& content_id);
+  void end_withdrawal(TimePoint now, const ContentId& content_id);
   void mark_repaired(const ContentId& content_id);
 
   /// Call it after any change of the catalog or the routes. Returns the next deadline.

@@ -322,8 +322,8 @@ void RoutingAgent::mark_content_damaged(const ContentId& content_id) {
   implementation_->modify_origin_log().mark_damaged(content_id);
 }
 
-void RoutingAgent::end_withdrawal(const ContentId& content_id) {
-  implementation_->modify_origin_log().end_withdrawal(content_id);
+void RoutingAgent::end_withdrawal(TimePoint now, const ContentId& content_id) {
+  implementation_->modify_origin_log().end_withdrawal(now, content_id);
 }
 
 void RoutingAgent::mark_content_repaired(const ContentId& content_id) {

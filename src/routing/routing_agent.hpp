@@ -98,7 +98,7 @@ class RoutingAgent {
   void mark_content_repaired(const ContentId& content_id);
 
   /// Announces a damaged content again for a short time, because the other holders are damaged too.
-  void end_withdrawal(const ContentId& content_id);
+  void end_withdrawal(TimePoint now, const ContentId& content_id);
 
   /// Takes what the DirectoryService of another worker has forwarded. `send_reply` runs on this thread,
   /// inside this call or later polls, until the requester's next request.

@@ -192,6 +192,17 @@ TEST_F(RoutingAgentTest, TwoDamagedHoldersRepairInTurn) {
   EXPECT_THAT(get_next_hops(second_router), ElementsAre(second_holder));
 }
 
+TEST_F(RoutingAgentTest, RejectionsFromBeforeAWithdrawalDoNotEndIt) {
+  const HostId second_holder = add_holder_above(router);
+  run_for(1s);
+  get_agent(origin).mark_content_damaged(content_id);
+  for (int step = 0; step < 10; ++step) {
+    run_for(100ms);
+    get_agent(origin).end_withdrawal(get_time(), content_id);
+    ASSERT_THAT(get_next_hops(router), ElementsAre(second_holder));
+  }
+}
+
 TEST_F(RoutingAgentTest, DamagedHolderServesWhenNoOtherIsReachable) {
   const HostId second_holder = add_holder_above(router);
   get_agent(origin).mark_content_damaged(content_id);
