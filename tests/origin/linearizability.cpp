@@ -1,6 +1,9 @@
 #include "tests/origin/linearizability.hpp"
 
+#include <algorithm>
 #include <array>
+#include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -37,28 +40,55 @@ std::optional<int> apply_operation(const NameOperation& operation, int state) {
   return next_state;
 }
 
+/// Returns the indexes of the operations that can take effect after those in `applied_bits`, or nullopt if
+/// only operations with an unknown outcome remain. Of equal ones among those, only the earliest is worth
+/// trying.
+std::optional<std::vector<size_t>> list_candidates(std::span<const NameOperation> operations,
+                                                   uint64_t applied_bits) {
+  std::vector<size_t> indexes;
+  std::set<std::pair<NameOperationKind, int>> unknown_changes;
+  Duration first_end_time = Duration::max();
+  for (size_t index = 0; index < operations.size() && operations[index].start_time < first_end_time;
+       ++index) {
+    const NameOperation& operation = operations[index];
+    if ((applied_bits >> index & 1) != 0) continue;
+    const bool is_unknown = operation.outcome == NameOutcome::kUnknown;
+    if (!is_unknown) first_end_time = std::min(first_end_time, operation.end_time);
+    if (!is_unknown || unknown_changes.emplace(operation.kind, operation.content_index).second)
+      indexes.push_back(index);
+  }
+  return first_end_time == Duration::max() ? std::nullopt : std::optional(indexes);
+}
+
 }  // namespace
 
-bool is_linearizable(std::span<const NameOperation> operations) {
+bool is_linearizable(std::vector<NameOperation> operations) {
   RANKCAST_ASSERT(operations.size() <= 64);
-  using Position = std::pair<uint64_t, int>;  // A bit per operation that has taken effect, and the state.
-  std::set<Position> visited;
-  std::vector<Position> stack = {{0, kNoRecord}};
-  while (!stack.empty()) {
-    const auto [applied_bits, state] = stack.back();
-    stack.pop_back();
-    Duration first_end_time = Duration::max();
-    for (size_t index = 0; index < operations.size(); ++index) {
-      if ((applied_bits >> index & 1) == 0 && operations[index].outcome != NameOutcome::kUnknown)
-        first_end_time = std::min(first_end_time, operations[index].end_time);
-    }
-    if (first_end_time == Duration::max()) return true;
-    for (size_t index = 0; index < operations.size(); ++index) {
-      if ((applied_bits >> index & 1) != 0 || operations[index].start_time >= first_end_time) continue;
-      const std::optional<int> next_state = apply_operation(operations[index], state);
+  std::ranges::sort(operations, {}, &NameOperation::start_time);
+  // Each mask has one bit per operation that has taken effect.
+  struct Position {
+    uint64_t definite_bits = 0;
+    uint64_t unknown_bits = 0;
+    int state = kNoRecord;
+  };
+  std::map<std::pair<uint64_t, int>, std::vector<uint64_t>> visited_unknown_bits;
+  for (std::deque<Position> queue(1); !queue.empty(); queue.pop_front()) {
+    const auto indexes =
+        list_candidates(operations, queue.front().definite_bits | queue.front().unknown_bits);
+    if (!indexes) return true;
+    for (const size_t index : *indexes) {
+      Position next = queue.front();
+      const std::optional<int> next_state = apply_operation(operations[index], next.state);
       if (!next_state) continue;
-      const Position next{applied_bits | uint64_t{1} << index, *next_state};
-      if (visited.insert(next).second) stack.push_back(next);
+      next.state = *next_state;
+      (operations[index].outcome == NameOutcome::kUnknown ? next.unknown_bits : next.definite_bits) |=
+          uint64_t{1} << index;
+      // A position that has used fewer operations of unknown outcome can do whatever this one can.
+      std::vector<uint64_t>& visited = visited_unknown_bits[{next.definite_bits, next.state}];
+      if (std::ranges::any_of(visited, [&](uint64_t bits) { return (bits & ~next.unknown_bits) == 0; }))
+        continue;
+      visited.push_back(next.unknown_bits);
+      queue.push_back(next);
     }
   }
   return false;

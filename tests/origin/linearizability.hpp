@@ -4,6 +4,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -27,7 +28,7 @@ struct NameOperation {
 };
 
 /// Takes at most 64 operations. The name has no record before the first.
-bool is_linearizable(std::span<const NameOperation> operations);
+bool is_linearizable(std::vector<NameOperation> operations);
 
 /// Returns one line per operation.
 std::string format_operations(std::span<const NameOperation> operations);
