@@ -10,7 +10,7 @@ namespace {
 constexpr double kCompetingShare = 0.47;
 
 // The limits on the change of the minimum rate at one drain.
-constexpr double kMinShareGain = 0.81;
+constexpr double kMinShareGain = 0.8;
 constexpr double kMaxShareGain = 1.5;
 
 /// Senders whose clocks differ take each other for competitors, and their shares can exceed the link. BBR
@@ -27,10 +27,10 @@ void CompetitionDetector::add_drain(const DrainResult& drain, double residual_de
   const bool has_residual = residual_delay_s > 0.7 * unstarved_model.get_target_delay_s();
   const double decrease_s = drain.delay_before_s - std::min(drain.delay_after_s, drain.mean_delay_s);
   const double gain = kCompetingShare * drain.pause_s / std::max(decrease_s, to_seconds(kTimestampUnit));
-  const bool is_queue_foreign = has_residual && gain > 1;
+  const bool may_compete = has_residual && model.get_unexpected_loss() < kMaxUnexpectedLoss;
+  const bool is_queue_foreign = may_compete && gain > 1;
 
   if (has_competitor_) {
-    const bool may_compete = has_residual && model.get_unexpected_loss() < kMaxUnexpectedLoss;
     min_rate_pps_ = get_min_rate_pps(model) *
                     (may_compete ? std::clamp(gain, kMinShareGain, kMaxShareGain) : kMinShareGain);
     has_competitor_ = has_residual || min_rate_pps_ > kCompetingShare * model.rate_pps / 2;

@@ -22,7 +22,7 @@ constexpr double kMaxInitialRatePps = 3000;
 
 // The growth of the rate per round trip in start-up, on an idle path and on a busy one.
 constexpr double kMaxStartupGain = 6;
-constexpr double kBusyStartupGain = 3.2;
+constexpr double kBusyStartupGain = 3;
 
 /// The delay of an idle path varies by less than this.
 constexpr double kIdleNoiseSeconds = 0.0002;
@@ -32,10 +32,10 @@ constexpr double kJoiningFraction = 0.5;
 
 // How far the pacing rate may exceed the link rate, with a queue and without one.
 constexpr double kLinkRateMargin = 0.01;
-constexpr double kIdleLinkRateMargin = 0.13;
+constexpr double kIdleLinkRateMargin = 0.1;
 
 /// The time constant of the arrival rate, in loop delays.
-constexpr double kRateSmoothingLoops = 0.52;
+constexpr double kRateSmoothingLoops = 0.45;
 constexpr double kRttIncreaseSmoothing = 0.03;
 
 /// A flow that starts beside others takes their queue for base delay, and pauses this much longer to find it.
@@ -81,7 +81,7 @@ class DrainController final : public CongestionController {
     CongestionReport report{.drain_plan = is_drain_running(now)
                                               ? allowance_.report.drain_plan
                                               : compute_drain_plan(model_, state_, hidden_queue_s_)};
-    if (state_ != ControlState::kStartup && model_.get_link_share() < 0.9) {
+    if (state_ != ControlState::kStartup && model_.get_link_share() * (1 - model_.congestion_loss) < 0.9) {
       report.excess_loss = loss_.get_excess_loss();
       report.shared_rate_pps = static_cast<uint32_t>(
           model_.rate_pps * (1 - std::max(model_.get_unexpected_loss(), model_.congestion_loss)));
@@ -140,8 +140,9 @@ class DrainController final : public CongestionController {
     if (state_ == ControlState::kStartup) return;
     const double decrease_s = drain.delay_before_s - drain.delay_after_s;
     if (state_ == ControlState::kJoining && may_share_bottleneck_ && model_.summary.excess_loss == 0 &&
-        model_.is_queue_empty() && !model_.is_loss_limited &&
-        std::abs(drain.delay_before_s - drain.mean_delay_s) < model_.get_target_delay_s() / 8) {
+        model_.is_queue_empty() && !model_.is_loss_limited && drain.pause_s > 0 &&
+        std::max(decrease_s - (2 * model_.jitter_s), std::abs(drain.delay_before_s - drain.mean_delay_s)) <
+            model_.get_target_delay_s() / 8) {
       // The other faces have drained no queue on this path.
       may_share_bottleneck_ = false;
       state_ = ControlState::kStartup;
@@ -185,8 +186,11 @@ class DrainController final : public CongestionController {
     const bool is_queue_controlled =
         !model_.is_link_shared() && model_.mean_queue_delay_s > 0.75 * model_.get_target_delay_s();
     model_.congestion_loss = is_in_startup() || is_queue_controlled
-                                 ? loss_.get_certain_congestion_loss()
-                                 : loss_.get_congestion_loss(model_.summary.excess_loss);
+                                 ? loss_.get_certain_congestion_loss(model_)
+                                 : loss_.get_congestion_loss(model_);
+    const bool has_overflow =
+        state_ >= ControlState::kSteady && model_.congestion_loss > model_.get_target_loss();
+    model_.time_since_overflow_s = has_overflow ? 0 : model_.time_since_overflow_s + sample.duration_s;
 
     const bool is_congested =
         model_.queue_delay_s > model_.get_target_delay_s() || model_.congestion_loss > 0;
@@ -202,8 +206,7 @@ class DrainController final : public CongestionController {
       return true;
     if (!sampler_.is_jitter_known()) return false;
     return model_.queue_delay_s > model_.get_target_delay_s() ||
-           ((is_path_busy() || model_.get_unexpected_loss() > 0) &&
-            model_.rate_pps > 0.97 * model_.max_link_rate_pps);
+           (is_path_busy() && model_.rate_pps > 0.97 * model_.max_link_rate_pps);
   }
 
   double compute_rate_pps(const PathSample& sample) {
@@ -235,7 +238,8 @@ class DrainController final : public CongestionController {
 
   /// Without a queue, the flow is below the link rate whatever its estimate is.
   [[nodiscard]] double get_link_limit_pps(const PathSample& sample) const {
-    if (model_.queue_delay_s > kIdleNoiseSeconds) return (1 + kLinkRateMargin) * model_.max_link_rate_pps;
+    if (model_.queue_delay_s > kIdleNoiseSeconds || model_.is_loss_limited)
+      return (1 + kLinkRateMargin) * model_.max_link_rate_pps;
     return (1 + kIdleLinkRateMargin) *
            std::max(model_.max_link_rate_pps, sample.counts.received / sample.duration_s);
   }

@@ -7,8 +7,8 @@
 namespace rankcast {
 namespace {
 
-constexpr double kLinkRateHistorySeconds = 0.1;
-constexpr double kMinHistoryPairs = 4.2;
+constexpr double kLinkRateHistorySeconds = 0.12;
+constexpr double kMinHistoryPairs = 4;
 
 /// The mean error of an arrival time. A single error is up to ten times as large.
 constexpr double kArrivalTimeErrorSeconds = 0.000011;
@@ -18,12 +18,15 @@ constexpr double kArrivalTimeErrorSeconds = 0.000011;
 void LinkRateEstimator::add_pair(double spacing_s) {
   const double change_s = std::abs(spacing_s - std::exchange(previous_spacing_s_, spacing_s));
   if (sums_.pair_count > 0) {
-    sums_.spacing_change_s += std::max(0.0, change_s - (10 * kArrivalTimeErrorSeconds));
+    const double excess_change_s = std::max(0.0, change_s - (10 * kArrivalTimeErrorSeconds));
+    sums_.spacing_change_s += excess_change_s;
+    irregular_fraction_ = std::lerp(irregular_fraction_, excess_change_s > spacing_s / 8 ? 1.0 : 0.0, 0.05);
 
-    // Two equal spacings that differ from the mean show that the rate has changed.
+    // Two equal spacings that differ from the mean show that the rate has changed, unless they are chance.
     const double mean_spacing_s = sums_.spacing_s / sums_.pair_count;
     const double deviation_s = std::abs(spacing_s - mean_spacing_s) - (4 * kArrivalTimeErrorSeconds);
-    if (change_s + kArrivalTimeErrorSeconds < spacing_s / 8 && deviation_s > mean_spacing_s / 4)
+    if (irregular_fraction_ < 0.2 && change_s + kArrivalTimeErrorSeconds < spacing_s / 8 &&
+        deviation_s > mean_spacing_s / 4)
       sums_ = {.burst_count = 1, .pair_count = 1, .spacing_s = spacing_s};
   }
   ++sums_.pair_count;

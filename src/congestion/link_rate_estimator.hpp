@@ -31,6 +31,7 @@ class LinkRateEstimator {
 
   Sums sums_;
   double previous_spacing_s_ = 0;
+  double irregular_fraction_ = 0;  ///< Of the recent spacings, those that differ from the previous one.
 };
 
 }  // namespace rankcast

@@ -10,19 +10,26 @@ namespace {
 /// In standard errors.
 constexpr double kLossMargin = 1.7;
 
+/// Discarding the baseline, and the first detection of congestion loss, need stronger evidence.
+constexpr double kChangeMarginFactor = 1.8;
+
 /// The weight of the earlier drains at each new one.
-constexpr double kBaselineDecay = 0.84;
+constexpr double kBaselineDecay = 0.8;
+
+/// Random loss alone does not push the mean rate of a crowd below this.
+constexpr double kMinCrowdRatePps = 50;
 
 constexpr double kLossRateHistoryPackets = 3000;
 
 double get_gap_rate(const PacketCounts& counts) {
   return std::max(counts.gaps, 0.0) / std::max(counts.received, 1.0);
 }
-double get_mark_rate(const PacketCounts& counts) { return counts.marked / std::max(counts.received, 1.0); }
 
 double get_lost_fraction(const PacketCounts& counts) {
   return std::max(0.0, counts.sent - counts.received) / std::max(counts.sent, 1.0);
 }
+
+double get_margin_factor(const PathModel& model) { return model.is_loss_limited ? 1 : kChangeMarginFactor; }
 
 /// Returns 0 up to `margin`, and approaches `value` above it.
 double remove_noise(double value, double margin) {
@@ -54,38 +61,52 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
   if (sample.phase == DrainPhase::kNormal && current_drain_.sent > 0) finish_drain();
   total_.scale_counts(std::exp(-sample.counts.sent / kLossRateHistoryPackets));
   total_.add_counts(sample.counts);
+
+  // Drains remove no loss if many senders with different clocks share the link. A crowd therefore accepts
+  // only the supported random loss, except for its slow faces.
+  const bool is_in_crowd = model.is_link_shared() && model.summary.shared_rate_pps > kMinCrowdRatePps &&
+                           model.get_fair_rate_ratio() < 1.25;
+  const double supported_gap_rate = kSupportedLoss + std::sqrt(kSupportedLoss / (baseline_.received + 1));
+  max_random_gap_rate_ = is_in_crowd ? std::min(supported_gap_rate, kMaxRandomLoss) : kMaxRandomLoss;
 }
 
 void LossEstimator::finish_drain() {
   const PacketCounts drain = std::exchange(current_drain_, {});
   // After a change of the random loss, the earlier drains together count less than this one.
-  const bool has_changed =
-      std::abs(get_gap_rate(drain) - get_gap_rate(baseline_)) > compute_gap_margin(drain, baseline_);
+  const bool has_changed = std::abs(get_gap_rate(drain) - get_gap_rate(baseline_)) >
+                           kChangeMarginFactor * compute_gap_margin(drain, baseline_);
   baseline_.scale_counts(has_changed ? drain.sent / (baseline_.sent + drain.sent) / 2 : kBaselineDecay);
   baseline_.add_counts(drain);
 }
 
-double LossEstimator::get_congestion_loss(double pooled_loss) const {
+double LossEstimator::get_congestion_loss(const PathModel& model) const {
   const double excess_loss = get_excess_loss().value_or(0);
   const double margin = compute_gap_margin(recent_, baseline_);
   // The gap rate alone misses a full queue that drops the whole tail of each burst.
-  return std::max({get_certain_congestion_loss(), remove_noise(excess_loss, margin),
-                   std::min(pooled_loss, excess_loss + margin)});
+  return std::max({get_certain_congestion_loss(model),
+                   remove_noise(excess_loss, get_margin_factor(model) * margin),
+                   std::min(model.summary.excess_loss, excess_loss + margin)});
 }
 
-double LossEstimator::get_certain_congestion_loss() const {
+double LossEstimator::get_certain_congestion_loss(const PathModel& model) const {
   const double random_loss = std::clamp(get_lost_fraction(baseline_), kSupportedLoss, kMaxRandomLoss);
   // The variance per packet is about 1 if kSupportedLoss comes in bursts.
-  const double margin = kLossMargin / std::sqrt(recent_.sent + 1);
+  const double margin = get_margin_factor(model) * kLossMargin / std::sqrt(recent_.sent + 1);
   const double loss = remove_noise(get_lost_fraction(recent_) - random_loss, margin) / (1 - random_loss);
-  // Some broken paths mark every packet, in drains too.
-  return std::max(loss, std::min(get_mark_rate(recent_) - get_mark_rate(baseline_), kSupportedLoss));
+  // What exceeds the link rate and builds no queue is dropped before the link.
+  const bool can_measure_overload =
+      model.max_link_rate_pps < 1.1 * model.link_rate_pps && model.queue_delay_s < model.get_target_delay_s();
+  const double link_overload =
+      can_measure_overload ? std::min(get_recent_loss(), 1 - (model.max_link_rate_pps / model.rate_pps)) : 0;
+  // Some broken paths mark every packet. An AQM that marks that many has a long queue, which suffices.
+  const double mark_rate = recent_.marked / std::max(recent_.received, 1.0);
+  return std::max({loss, link_overload, mark_rate < 0.9 ? std::min(mark_rate, kSupportedLoss) : 0});
 }
 
 std::optional<double> LossEstimator::get_excess_loss() const {
   if (recent_.received < 1) return std::nullopt;
   const double random_loss =
-      baseline_.received > 0 ? std::min(get_gap_rate(baseline_), kMaxRandomLoss) : kSupportedLoss;
+      baseline_.received > 0 ? std::min(get_gap_rate(baseline_), max_random_gap_rate_) : kSupportedLoss;
   return std::min(get_gap_rate(recent_), 1.0) - random_loss;
 }
 

@@ -12,12 +12,12 @@ class LossEstimator {
  public:
   void add_sample(const PathSample& sample, const PathModel& model);
 
-  /// Returns the loss rate that congestion causes. That is the sender's `pooled_loss`, unless the counts of
-  /// this face contradict it. Marks count as losses.
-  [[nodiscard]] double get_congestion_loss(double pooled_loss) const;
+  /// Returns the loss rate that congestion causes. That is the mean of the sender's faces, unless the counts
+  /// of this face contradict it. Marks count as losses.
+  [[nodiscard]] double get_congestion_loss(const PathModel& model) const;
 
   /// Returns only the marks, and the loss that no supported random loss explains. It needs no drain.
-  [[nodiscard]] double get_certain_congestion_loss() const;
+  [[nodiscard]] double get_certain_congestion_loss(const PathModel& model) const;
 
   /// Returns the unbiased estimate that the sender pools. It can be negative.
   [[nodiscard]] std::optional<double> get_excess_loss() const;
@@ -33,6 +33,7 @@ class LossEstimator {
   PacketCounts current_drain_;
   PacketCounts baseline_;
   PacketCounts total_;
+  double max_random_gap_rate_ = kMaxRandomLoss;
 };
 
 }  // namespace rankcast

@@ -9,9 +9,9 @@ namespace {
 // The targets at 1,000 packets/s, which is about 10 Mbit/s, and the powers of the rate that divide them. From
 // 5 Mbit/s the target delay is below CoDel's, so that CoDel does not drop the packets of other flows.
 constexpr double kReferenceDelaySeconds = 0.0025;
-constexpr double kDelayExponent = 0.54;
-constexpr double kReferenceLoss = 0.01;
-constexpr double kLossExponent = 0.38;
+constexpr double kDelayExponent = 0.55;
+constexpr double kReferenceLoss = 0.0065;
+constexpr double kLossExponent = 0.25;
 
 /// Covers the scheduling delays of the hosts.
 constexpr double kMinTargetDelaySeconds = 0.0012;
@@ -21,7 +21,7 @@ constexpr double kTargetDelayPerJitter = 1.8;
 constexpr double kSharedLoopMarginSeconds = 0.02;
 
 constexpr double kLossWindowPackets = 250;
-constexpr double kMaxLossWindowSeconds = 0.58;
+constexpr double kMaxLossWindowSeconds = 0.3;
 constexpr double kMinSampleSeconds = 0.004;
 
 /// One feedback packet per 24 Data packets is 0.3% of the content.
@@ -46,7 +46,7 @@ double PathModel::get_target_loss() const {
 
 double PathModel::get_fair_rate_ratio() const {
   if (summary.shared_rate_pps > 0) return summary.shared_rate_pps / rate_pps;
-  return is_link_shared() ? std::min(1.0, 0.5 / get_link_share()) : 1;
+  return is_link_shared() ? std::clamp((1 / get_link_share()) - 1, 0.5, 1.0) : 1;
 }
 
 double PathModel::get_loop_delay_s() const {

@@ -1,6 +1,9 @@
 // What the congestion controller knows about its path, and the quantities that follow from it.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+
 #include "congestion/congestion_controller.hpp"
 
 namespace rankcast {
@@ -29,7 +32,8 @@ struct PathModel {
 
   double congestion_loss = 0;  ///< The loss that drains remove, plus ECN marks.
   double recent_loss = 0;
-  bool is_loss_limited = false;  ///< Congestion loss has occurred recently.
+  bool is_loss_limited = false;             ///< Congestion loss has occurred recently.
+  double time_since_overflow_s = INFINITY;  ///< Since the congestion loss last exceeded its target.
 
   CongestionSummary summary;  ///< From the sender.
 
@@ -39,7 +43,7 @@ struct PathModel {
   [[nodiscard]] double get_target_loss() const;
 
   /// Returns the mean rate of the sender's faces on shared links divided by this flow's rate. Without
-  /// that mean, the fair rate on a shared link is known only to be at most half of the link rate.
+  /// that mean, a flow that has most of a shared link compares itself with the other traffic.
   [[nodiscard]] double get_fair_rate_ratio() const;
 
   [[nodiscard]] double get_unexpected_loss() const { return std::max(0.0, recent_loss - kSupportedLoss); }

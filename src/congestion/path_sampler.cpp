@@ -9,13 +9,16 @@
 namespace rankcast {
 namespace {
 
-constexpr double kMinSamplePackets = 5.4;
+constexpr double kMinSamplePackets = 5;
 
 /// Limits the effect of a short outage on the loss counts.
 constexpr uint64_t kMaxGapPackets = 64;
 
+// A larger step of the delay than the sum of these is a stall or a route change.
+constexpr double kStallJitterMargin = 4;
 constexpr double kMinStallSeconds = 0.001;
-constexpr double kJitterHistoryBursts = 67;
+
+constexpr double kJitterHistoryBursts = 64;
 
 }  // namespace
 
@@ -96,7 +99,8 @@ void PathSampler::add_burst(double delay_s, double send_spacing_s) {
       step_s * previous_step_s < 0 ? std::min(std::abs(step_s), std::abs(previous_step_s)) : 0;
   const bool is_batched = send_spacing_s > 0 && -step_s > 0.9 * send_spacing_s;
   batch_duration_s_ = is_batched ? batch_duration_s_ + send_spacing_s : 0;
-  const bool is_outlier = step_s > (8 * jitter_s_) + kMinStallSeconds && step_s > 4 * previous_step_s;
+  const bool is_outlier =
+      step_s > (kStallJitterMargin * jitter_s_) + kMinStallSeconds && step_s > 4 * previous_step_s;
   is_stalled_ = is_outlier || (is_stalled_ && is_batched);
   jitter_s_ = std::lerp(jitter_s_, (2 * reversal_s) + (batch_duration_s_ / 2),
                         1 / std::min(++total_burst_count_, kJitterHistoryBursts));

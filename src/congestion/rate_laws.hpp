@@ -33,6 +33,8 @@ class DelayLaw {
   [[nodiscard]] bool has_link_rate_risen(const PathModel& model) const;
 
  private:
+  [[nodiscard]] double get_previous_share_pps(const PathModel& model) const;
+
   ErrorBoost boost_;
   double congested_rate_pps_ = 0;
   double congested_link_rate_pps_ = 0;

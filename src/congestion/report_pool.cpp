@@ -18,6 +18,9 @@ constexpr double kMinSharedFraction = 0.25;
 /// A policer adds no delay, so the summary is a new face's only evidence of it, also between two losses.
 constexpr Duration kLossMemory = 3s;
 
+/// A new face takes its share for about this many intervals before it reports a rate.
+constexpr double kNewFaceIntervals = 2;
+
 }  // namespace
 
 double ReportPool::Interval::get_excess_loss() const {
@@ -29,7 +32,8 @@ uint32_t ReportPool::Interval::get_shared_rate_pps() const {
   // The highest rate counts as at most three times the mean of the others.
   const double other_sum_pps = rate_sum_pps - max_rate_pps;
   return static_cast<uint32_t>(
-      (other_sum_pps + std::min(max_rate_pps, 3 * other_sum_pps / (rate_count - 1))) / rate_count);
+      (other_sum_pps + std::min(max_rate_pps, 3 * other_sum_pps / (rate_count - 1))) /
+      (rate_count + std::min(kNewFaceIntervals * new_face_count, rate_count)));
 }
 
 void ReportPool::add_report(TimePoint now, Reporter& reporter, const CongestionReport& report) {
@@ -37,6 +41,7 @@ void ReportPool::add_report(TimePoint now, Reporter& reporter, const CongestionR
   const auto claim_interval = [&](uint32_t& number) {
     return std::exchange(number, interval_number_) != interval_number_;
   };
+  if (std::exchange(reporter.is_new, false)) ++interval_.new_face_count;
   if (report.drain_plan.pause > 0ns && claim_interval(reporter.face_interval)) ++interval_.face_count;
   if (report.excess_loss && claim_interval(reporter.loss_interval)) {
     ++interval_.loss_count;

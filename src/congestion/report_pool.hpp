@@ -12,6 +12,7 @@ class ReportPool {
  public:
   /// Each face keeps one, so that it counts once per interval.
   struct Reporter {
+    bool is_new = true;
     uint32_t face_interval = 0;
     uint32_t loss_interval = 0;
     uint32_t rate_interval = 0;
@@ -22,7 +23,8 @@ class ReportPool {
 
  private:
   struct Interval {
-    double face_count = 0;
+    double new_face_count = 0;
+    double face_count = 0;  ///< Past start-up.
     double loss_count = 0;
     double loss_sum = 0;
     double squared_loss_sum = 0;

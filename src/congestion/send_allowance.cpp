@@ -7,10 +7,11 @@ namespace {
 
 // A burst costs the sender one system call, so it is as long as the path permits. On a shared link it delays
 // the packets of other flows, and occupies the slowest link for a shorter time.
-constexpr double kMaxBurstSeconds = 0.012;
+constexpr double kMaxBurstSeconds = 0.014;
 constexpr double kSharedBurstSeconds = 0.001;
 constexpr double kMaxBurstPackets = 48;
 constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported queue.
+constexpr double kOverflowMemorySeconds = 10;
 
 // Pacing controls the queue. The window only stops a sender that has lost this many feedback packets in a
 // row.
@@ -18,10 +19,10 @@ constexpr double kFeedbackLossTolerance = 16;
 constexpr double kMaxWindowMarginSeconds = 2;
 
 /// The part of a pause that the refill does not make up for, in target delays. It is the cost of a drain.
-constexpr double kPauseMargin = 0.32;
+constexpr double kPauseMargin = 0.25;
 
 /// With congestion loss, the pause and the depth each withhold this many times the overload.
-constexpr double kDrainPerLoss = 1.6;
+constexpr double kDrainPerLoss = 1.7;
 
 /// While the delay is far below its target, this much of the loss may be overload that no drain has shown
 /// yet.
@@ -33,11 +34,14 @@ double compute_burst_packets(const PathModel& model, ControlState state) {
   if (max_packets < 1 && model.is_link_shared() && !model.is_queue_empty()) return 1;
   if (max_packets < 2 || (state == ControlState::kCompeting && model.is_loss_limited)) return 2;
 
-  const double link_packets =
-      model.is_link_shared() ? kSharedBurstSeconds * model.link_rate_pps : max_packets;
-  // The queue that the flow has seen is the only evidence that the buffer holds a burst.
-  const double buffer_packets = std::max(kSafeBurstPackets, 2 * model.mean_queue_delay_s * model.rate_pps);
-  return std::clamp(std::min(link_packets, buffer_packets), 2.0, max_packets);
+  // After an overflow, the present queue is the only evidence that the buffer holds a burst.
+  const double buffer_packets = std::max(kSafeBurstPackets, 1.5 * model.mean_queue_delay_s * model.rate_pps);
+  if (model.is_link_shared())
+    return std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);
+  const bool is_buffer_deep = state != ControlState::kStartup &&
+                              model.time_since_overflow_s > kOverflowMemorySeconds &&
+                              model.mean_queue_delay_s > model.get_target_delay_s() / 2;
+  return is_buffer_deep ? max_packets : std::min(buffer_packets, max_packets);
 }
 
 double compute_window_packets(const PathModel& model, ControlState state, double pacing_rate_pps) {

@@ -25,7 +25,11 @@ class Pacer {
     drain_plan_ = drain_plan;
     const bool is_first_rate = rate_pps_ == 0;
     rate_pps_ = std::max(rate_pps, 1.0);
+
+    // The next burst keeps its time. Waiting for the tokens of a longer one would leave the link idle.
+    tokens_ -= static_cast<double>(burst_packets_);
     burst_packets_ = std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams);
+    tokens_ += static_cast<double>(burst_packets_);
     const Duration burst_duration = from_seconds(static_cast<double>(burst_packets_) / rate_pps_);
     const Duration max_delay =
         std::clamp<Duration>(burst_duration / kMinTicksPerBurst, 1ns, kMaxTickInterval);

@@ -25,6 +25,25 @@ TEST(CongestionControllerTest, IdleSenderDoesNotLowerTheDeliveryRate) {
   EXPECT_NEAR(controller->get_delivery_rate_pps(), 10'000, 600);
 }
 
+/// Returns the pacing rate after 10 s on a path of 10,000 packets/s without queue or loss. Marks
+/// start after 1 s.
+double run_with_marks(uint64_t packets_per_mark) {
+  const auto controller = make_congestion_controller(20ms, kClientInitialWindowPackets);
+  uint64_t sequence_number = 0;
+  double rate_pps = 1000;
+  for (TimePoint now{100s}; now < TimePoint{110s}; now += from_seconds(1 / std::min(rate_pps, 10'000.0))) {
+    const Duration send_time = now.time_since_epoch();
+    controller->handle_data(now, {sequence_number++, send_time, false,
+                                  now > TimePoint{101s} && sequence_number % packets_per_mark == 0});
+    rate_pps = controller->update_allowance(now).pacing_rate_pps;
+  }
+  return rate_pps;
+}
+
+TEST(CongestionControllerTest, MarksLowerTheRate) { EXPECT_LT(run_with_marks(20), 2000); }
+
+TEST(CongestionControllerTest, PathThatMarksEveryPacketKeepsItsRate) { EXPECT_GE(run_with_marks(1), 9000); }
+
 void expect_usable_outputs(CongestionController& controller, TimePoint now) {
   const SendAllowance allowance = controller.update_allowance(now);
   ASSERT_TRUE(std::isfinite(allowance.pacing_rate_pps));

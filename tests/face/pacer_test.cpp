@@ -1,0 +1,42 @@
+#include "face/pacer.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace rankcast {
+namespace {
+
+TEST(PacerTest, FollowsTheDrainPlanOnTheWallClock) {
+  constexpr Duration kClockOffset = 123456789ms;
+  const TimePoint start_time{(200'000 * kDrainPeriod) - kClockOffset};
+  Pacer pacer(kClockOffset);
+  pacer.set_rate(start_time - 1ns, 10'000, 1, {.pause = kMaxDrainPause, .depth = 0.25, .refill = 20ms});
+  ASSERT_EQ(pacer.take_tokens(start_time - 1ns, 1, {}), 1);
+
+  std::map<DrainPhase, double> packet_counts;
+  for (TimePoint now = start_time; now < start_time + kDrainPeriod;
+       now = pacer.get_send_time(1, BurstTiming::kExact)) {
+    packet_counts[get_drain_phase(now.time_since_epoch() + kClockOffset)] +=
+        static_cast<double>(pacer.take_tokens(now, 1, {}));
+  }
+  EXPECT_EQ(packet_counts[DrainPhase::kPause], 0);
+  EXPECT_NEAR(packet_counts[DrainPhase::kMeasure], 0.75 * 819, 1);
+  EXPECT_NEAR(packet_counts[DrainPhase::kRefill], 492 + 200, 1);
+  EXPECT_NEAR(packet_counts[DrainPhase::kNormal], 8684, 1);
+}
+
+TEST(PacerTest, BurstSizeDoesNotMoveTheNextSendTime) {
+  const TimePoint now{100s};
+  Pacer pacer;
+  pacer.set_rate(now, 1000, 4);
+  ASSERT_EQ(pacer.take_tokens(now, 100, {}), 4);
+  const TimePoint send_time = pacer.get_send_time(100, BurstTiming::kExact);
+  for (const size_t burst_packets : {40, 2}) {
+    pacer.set_rate(now, 1000, burst_packets);
+    EXPECT_EQ(pacer.get_send_time(100, BurstTiming::kExact), send_time);
+  }
+}
+
+}  // namespace
+}  // namespace rankcast
