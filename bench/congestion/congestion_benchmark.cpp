@@ -17,7 +17,6 @@ struct LinkClass {
   double loss_rate = 0;
   double mean_burst_packets = 1;
   void (*configure_downlink)(DirectionParameters&) = [](DirectionParameters& /*downlink*/) {};
-  bool has_cubic_flow = false;
 };
 
 std::vector<LinkClass> list_link_classes() {
@@ -29,7 +28,6 @@ std::vector<LinkClass> list_link_classes() {
       {"8-packet buffer", 0.03, 1, [](auto& downlink) { downlink.buffer = 0ms; }},
       {"policer", 0.03, 1, [](auto& downlink) { downlink.policer_rate_bps = downlink.rate_bps / 3; }},
       {"changing rate", 0.03, 1, [](auto& downlink) { downlink.rate_cycle = {{1, 0.25, 0.7}, 3s}; }},
-      {.name = "shared with CUBIC", .has_cubic_flow = true},
   };
 }
 
@@ -44,10 +42,6 @@ FlowMeasurement run_flow(const LinkClass& link_class, const ControllerFactory& m
 
   Network network({.seed = seed, .payload_mode = PayloadMode::kOmitted});
   FaceFlow flow(network, parameters, make_controller);
-  std::optional<CubicFlow> competitor;
-  if (link_class.has_cubic_flow) {
-    network.share_bottleneck(competitor.emplace(network, parameters).get_link(), flow.get_link());
-  }
   return measure_flow(network, flow.get_link(), 40s);
 }
 

@@ -265,15 +265,6 @@ void Network::reconnect_host(HostId host) {
   for (const LinkId link : implementation_->list_links(host)) unblock_link(link);
 }
 
-void Network::share_bottleneck(LinkId link, LinkId other_link) {
-  const NetworkOptions& options = implementation_->get_topology().options;
-  RANKCAST_ASSERT(options.max_window == 1ns && options.thread_count == 1);
-  for (const Direction direction : kDirections) {
-    implementation_->get_channel(link, direction).model =
-        implementation_->get_channel(other_link, direction).model;
-  }
-}
-
 void Network::set_hop_plan(HopPlan plan) {
   RANKCAST_ASSERT(get_hop_plan().hops.empty());
   implementation_->get_topology().hop_plan = std::move(plan);

@@ -120,10 +120,6 @@ class Network {
   void partition_host(HostId host);
   void reconnect_host(HostId host);
 
-  /// Makes `link` use the queues of `other_link`, so that they share one bottleneck. Requires the default
-  /// `max_window` and `thread_count`.
-  void share_bottleneck(LinkId link, LinkId other_link);
-
   /// Routes the packets of links through hops, which can be shared and can have any queue. Call it at most
   /// once, before the first run.
   void set_hop_plan(HopPlan plan);

@@ -12,41 +12,63 @@ namespace rankcast::testbed {
 
 using ControllerFactory = decltype(FaceTableOptions::make_controller);
 
-/// Two real face tables. The receiver keeps so many Interests open that the sender is never idle.
-class FaceFlow final : FaceListener, InterestHandler, SliceHandler {
+/// A real face table that answers every Interest. The network must use PayloadMode::kOmitted.
+class FaceSender final : InterestHandler {
  public:
-  /// `network` must use PayloadMode::kOmitted.
+  explicit FaceSender(Network& network, Duration wall_clock_offset = {})
+      : host_(network.add_host()),
+        faces_({.role = Role::kRouter,
+                .network_key = NetworkKey{},
+                .random_seed = {1},
+                .payload_mode = PayloadMode::kOmitted,
+                .wall_clock_offset = wall_clock_offset}) {
+    faces_.set_interest_handler(*this);
+    network.start_node(host_, faces_);
+  }
+
+  [[nodiscard]] HostId get_host() const { return host_; }
+
+ private:
+  void handle_interest(TimePoint /*now*/, FaceId face_id, RequestId request_id,
+                       const Interest& /*interest*/) override {
+    faces_.answer_interest(face_id, request_id, generation_);
+  }
+  void handle_cancel(TimePoint /*now*/, FaceId /*face_id*/, RequestId /*request_id*/,
+                     const GenerationKey& /*key*/) override {}
+
+  HostId host_;
+  FaceTable faces_;
+  std::shared_ptr<const Generation> generation_ =
+      Generation::allocate(kGenerationBytes, PayloadMode::kOmitted);
+};
+
+/// A real face table that keeps so many Interests open that its sender is never idle.
+class FaceFlow final : FaceListener, SliceHandler {
+ public:
+  /// Without `shared_sender`, the flow has a sender of its own.
   FaceFlow(Network& network, const LinkParameters& parameters,
-           const ControllerFactory& make_controller = make_congestion_controller)
-      : sender_host_(network.add_host()),
+           const ControllerFactory& make_controller = make_congestion_controller,
+           const FaceSender* shared_sender = nullptr)
+      : sender_host_((shared_sender != nullptr ? *shared_sender : own_sender_.emplace(network)).get_host()),
         receiver_host_(network.add_host()),
         link_(network.add_link(receiver_host_, sender_host_, parameters)),
-        sender_({.role = Role::kRouter,
-                 .network_key = NetworkKey{},
-                 .random_seed = {1},
-                 .payload_mode = PayloadMode::kOmitted}),
-        receiver_(
-            {.random_seed = {2}, .payload_mode = PayloadMode::kOmitted, .make_controller = make_controller}),
+        receiver_({.random_seed = {2, static_cast<uint8_t>(link_)},
+                   .payload_mode = PayloadMode::kOmitted,
+                   .make_controller = make_controller}),
         face_id_(receiver_.open_face(network.get_uplink_path(link_))) {
-    sender_.set_interest_handler(*this);
     receiver_.add_listener(*this);
     receiver_.set_slice_handler(*this);
-    network.start_node(sender_host_, sender_);
     network.start_node(receiver_host_, receiver_);
   }
 
   [[nodiscard]] LinkId get_link() const { return link_; }
+  [[nodiscard]] HostId get_receiver_host() const { return receiver_host_; }
   [[nodiscard]] LinkEstimate get_estimate() const { return receiver_.get_link_estimate(face_id_); }
 
  private:
   void handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) override {
     outstanding_count_ = 0;
     send_interests();
-  }
-
-  void handle_interest(TimePoint /*now*/, FaceId face_id, RequestId request_id,
-                       const Interest& /*interest*/) override {
-    sender_.answer_interest(face_id, request_id, generation_);
   }
 
   void handle_slice(TimePoint /*now*/, uint64_t /*tag*/, const ReceivedSlice& /*slice*/) override {
@@ -56,28 +78,25 @@ class FaceFlow final : FaceListener, InterestHandler, SliceHandler {
 
   void send_interests() {
     const double horizon_s = 0.3 + (8 * to_seconds(receiver_.find_face(face_id_)->smoothed_rtt));
-    const Interest interest{.counts = generation_->get_ranks()};
+    Interest interest;
+    interest.counts.fill(kGenerationSize);
     while (outstanding_count_ < 500 + (horizon_s * get_estimate().delivery_rate_pps) &&
            receiver_.send_interest(face_id_, interest, 0)) {
       outstanding_count_ += static_cast<double>(sum_counts(interest.counts));
     }
   }
 
-  void handle_cancel(TimePoint /*now*/, FaceId /*face_id*/, RequestId /*request_id*/,
-                     const GenerationKey& /*key*/) override {}
   void handle_late_slice(FaceId /*face_id*/) override {}
   void handle_request_waiting(TimePoint /*now*/, uint64_t /*tag*/) override {}
   void handle_request_ready(TimePoint /*now*/, uint64_t /*tag*/) override {}
   void handle_nack(TimePoint /*now*/, uint64_t /*tag*/, const Nack& /*nack*/) override {}
 
+  std::optional<FaceSender> own_sender_;
   HostId sender_host_;
   HostId receiver_host_;
   LinkId link_;
-  FaceTable sender_;
   FaceTable receiver_;
   FaceId face_id_;
-  std::shared_ptr<const Generation> generation_ =
-      Generation::allocate(kGenerationBytes, PayloadMode::kOmitted);
   double outstanding_count_ = 0;
 };
 
@@ -86,14 +105,15 @@ class CubicFlow {
  public:
   CubicFlow(Network& network, const LinkParameters& parameters) {
     const HostId sender_host = network.add_host();
-    const HostId receiver_host = network.add_host();
-    link_ = network.add_link(receiver_host, sender_host, parameters);
+    receiver_host_ = network.add_host();
+    link_ = network.add_link(receiver_host_, sender_host, parameters);
     receiver_.sender_path = network.get_uplink_path(link_);
     network.start_node(sender_host, sender_);
-    network.start_node(receiver_host, receiver_);
+    network.start_node(receiver_host_, receiver_);
   }
 
   [[nodiscard]] LinkId get_link() const { return link_; }
+  [[nodiscard]] HostId get_receiver_host() const { return receiver_host_; }
 
  private:
   static void send_number(DatagramSink& sink, const NetworkPath& path, size_t size_bytes, uint64_t number) {
@@ -159,6 +179,7 @@ class CubicFlow {
     TimePoint timeout_time = kNoDeadline;
   };
 
+  HostId receiver_host_{};
   LinkId link_{};
   Sender sender_;
   Receiver receiver_;

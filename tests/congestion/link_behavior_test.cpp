@@ -36,8 +36,11 @@ class LinkBehaviorTest : public testing::TestWithParam<Path> {
     LinkParameters parameters = make_link();
     parameters.downlink.buffer = buffer;
     Competitor competitor(network_, parameters);
+    const HostId late_host = flow_.emplace(network_, parameters).get_receiver_host();
+    network_.set_hop_plan({.hops = {{parameters}}, .routes = {{0}, {0}}});
+    network_.pause_node(late_host);
     network_.run_for(5s);
-    network_.share_bottleneck(flow_.emplace(network_, parameters).get_link(), competitor.get_link());
+    network_.resume_node(late_host);
     const double share = measure_for(30s).utilization;
     EXPECT_GT(share, 0.3);
     EXPECT_LT(share, 0.68);
@@ -114,6 +117,24 @@ TEST_P(LinkBehaviorTest, LargeJitterIsNotAQueue) {
   parameters.downlink.jitter = parameters.uplink.jitter = 100ms;
   start_flow(parameters);
   EXPECT_GT(measure_for(10s).utilization, 0.9);
+}
+
+TEST_P(LinkBehaviorTest, StallsOfTheReceiverAreNotAQueue) {
+  start_flow(make_link(0.03));
+  const HostId host = flow_->get_receiver_host();
+  for (int index = 0; index < 100; ++index) {
+    const TimePoint stall_time = network_.get_time() + (index * 97ms);
+    network_.schedule_action(stall_time, [this, host] { network_.pause_node(host); });
+    network_.schedule_action(stall_time + 15ms, [this, host] { network_.resume_node(host); });
+  }
+  EXPECT_GT(measure_for(10s).utilization, 0.98);
+}
+
+TEST_P(LinkBehaviorTest, RiseOfRandomLossIsLearned) {
+  start_flow(make_link());
+  network_.run_for(10s);
+  network_.set_link_parameters(flow_->get_link(), make_link(0.08));
+  EXPECT_GT(measure_for(10s).utilization, 0.95);
 }
 
 TEST_P(LinkBehaviorTest, FollowsRateChanges) {
