@@ -36,10 +36,14 @@ constexpr double kIdleLinkRateMargin = 0.1;
 
 /// The time constant of the arrival rate, in loop delays.
 constexpr double kRateSmoothingLoops = 0.45;
+constexpr double kPeakRateSeconds = 5;
 constexpr double kRttIncreaseSmoothing = 0.03;
 
 /// A flow that starts beside others takes their queue for base delay, and pauses this much longer to find it.
 constexpr double kHiddenQueueSeconds = 0.008;
+
+/// A buffer that holds this much more than the target gives the delay law an early signal.
+constexpr double kDeepQueueSeconds = 0.03;
 
 /// Feedback is immediate when the relative rate change times the packets since the last one exceeds this.
 constexpr double kUrgentRateErrorPackets = 0.7;
@@ -84,7 +88,7 @@ class DrainController final : public CongestionController {
     if (state_ != ControlState::kStartup && model_.get_link_share() * (1 - model_.congestion_loss) < 0.9) {
       report.excess_loss = loss_.get_excess_loss();
       report.shared_rate_pps = static_cast<uint32_t>(
-          model_.rate_pps * (1 - std::max(model_.get_unexpected_loss(), model_.congestion_loss)));
+          model_.get_goodput_pps() * (1 - std::max(model_.get_unexpected_loss(), model_.congestion_loss)));
     }
     allowance_ = compute_send_allowance(model_, state_, pacing_rate_pps_);
     allowance_.report = report;
@@ -180,6 +184,14 @@ class DrainController final : public CongestionController {
     model_.queue_delay_s = queue_.get_queue_delay_s(sample.mean_delay_s);
     const double loop_count = sample.active_duration_s / model_.get_loop_delay_s();
     model_.mean_queue_delay_s = std::lerp(model_.mean_queue_delay_s, model_.queue_delay_s, loop_count);
+    const bool is_queue_deep = model_.queue_delay_s > model_.get_target_delay_s() + kDeepQueueSeconds;
+    model_.time_since_deep_queue_s = is_queue_deep ? 0 : model_.time_since_deep_queue_s + sample.duration_s;
+    update_loss(sample);
+    update_arrival_rate(sample, loop_count);
+  }
+
+  void update_loss(const PathSample& sample) {
+    model_.random_loss = std::min(loss_.get_loss_rate(), kSupportedLoss);
     model_.recent_loss = loss_.get_recent_loss();
     // A false detection in start-up would cost many round trips, and a flow that holds its link at the target
     // delay needs no detection.
@@ -189,9 +201,13 @@ class DrainController final : public CongestionController {
                                  ? loss_.get_certain_congestion_loss(model_)
                                  : loss_.get_congestion_loss(model_);
     const bool has_overflow =
-        state_ >= ControlState::kSteady && model_.congestion_loss > model_.get_target_loss();
+        state_ >= ControlState::kSteady &&
+        model_.congestion_loss > model_.get_target_loss() + model_.summary.excess_loss &&
+        !model_.is_buffer_deep();
     model_.time_since_overflow_s = has_overflow ? 0 : model_.time_since_overflow_s + sample.duration_s;
+  }
 
+  void update_arrival_rate(const PathSample& sample, double loop_count) {
     const bool is_congested =
         model_.queue_delay_s > model_.get_target_delay_s() || model_.congestion_loss > 0;
     const double rate_pps = !is_congested && (is_in_startup() || sample.was_sender_idle())
@@ -199,6 +215,8 @@ class DrainController final : public CongestionController {
                                 : std::lerp(model_.rate_pps, sample.get_active_rate_pps(),
                                             std::min(1.0, loop_count / kRateSmoothingLoops));
     model_.rate_pps = std::clamp(rate_pps, kMinRatePps, kMaxRatePps);
+    model_.peak_rate_pps =
+        std::max(model_.rate_pps, model_.peak_rate_pps * std::exp(-sample.duration_s / kPeakRateSeconds));
   }
 
   [[nodiscard]] bool is_startup_complete() const {

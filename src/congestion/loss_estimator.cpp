@@ -85,7 +85,7 @@ double LossEstimator::get_congestion_loss(const PathModel& model) const {
   // The gap rate alone misses a full queue that drops the whole tail of each burst.
   return std::max({get_certain_congestion_loss(model),
                    remove_noise(excess_loss, get_margin_factor(model) * margin),
-                   std::min(model.summary.excess_loss, excess_loss + margin)});
+                   std::min(model.summary.excess_loss - kSummaryLossUnit, excess_loss + margin)});
 }
 
 double LossEstimator::get_certain_congestion_loss(const PathModel& model) const {
@@ -97,7 +97,9 @@ double LossEstimator::get_certain_congestion_loss(const PathModel& model) const 
   const bool can_measure_overload =
       model.max_link_rate_pps < 1.1 * model.link_rate_pps && model.queue_delay_s < model.get_target_delay_s();
   const double link_overload =
-      can_measure_overload ? std::min(get_recent_loss(), 1 - (model.max_link_rate_pps / model.rate_pps)) : 0;
+      can_measure_overload
+          ? std::min(get_recent_loss(), 1 - (1.02 * model.max_link_rate_pps / model.rate_pps))
+          : 0;
   // Some broken paths mark every packet. An AQM that marks that many has a long queue, which suffices.
   const double mark_rate = recent_.marked / std::max(recent_.received, 1.0);
   return std::max({loss, link_overload, mark_rate < 0.9 ? std::min(mark_rate, kSupportedLoss) : 0});

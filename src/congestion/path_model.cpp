@@ -34,18 +34,18 @@ double PathModel::get_target_delay_s() const {
   const double fairness_factor =
       is_link_shared() ? std::clamp(std::pow(get_fair_rate_ratio(), kDelayExponent), 0.5, 2.0) : 1;
   const double delay_s =
-      kMinTargetDelaySeconds + (kReferenceDelaySeconds * std::pow(1000 / rate_pps, kDelayExponent));
+      kMinTargetDelaySeconds + (kReferenceDelaySeconds * std::pow(1000 / get_goodput_pps(), kDelayExponent));
   // The bursts of other flows cause some jitter, and most for the fastest flow.
   return (fairness_factor * delay_s) +
          std::max(0.0, (kTargetDelayPerJitter * jitter_s) - kMinTargetDelaySeconds);
 }
 
 double PathModel::get_target_loss() const {
-  return kReferenceLoss * std::pow(1000 / rate_pps, kLossExponent);
+  return kReferenceLoss * std::pow(1000 / get_goodput_pps(), kLossExponent);
 }
 
 double PathModel::get_fair_rate_ratio() const {
-  if (summary.shared_rate_pps > 0) return summary.shared_rate_pps / rate_pps;
+  if (summary.shared_rate_pps > 0) return summary.shared_rate_pps / get_goodput_pps();
   return is_link_shared() ? std::clamp((1 / get_link_share()) - 1, 0.5, 1.0) : 1;
 }
 

@@ -23,6 +23,7 @@ struct PathModel {
   double sample_duration_s = 0;  ///< 0 before the first sample.
 
   double rate_pps = 0;       ///< The arrival rate, which is the send rate that keeps the queue constant.
+  double peak_rate_pps = 0;  ///< Follows `rate_pps` downwards only slowly.
   double link_rate_pps = 0;  ///< See LinkRateEstimator.
   double max_link_rate_pps = 0;
 
@@ -31,14 +32,21 @@ struct PathModel {
   double jitter_s = 0;
 
   double congestion_loss = 0;  ///< The loss that drains remove, plus ECN marks.
+  double random_loss = 0;      ///< At most kSupportedLoss.
   double recent_loss = 0;
-  bool is_loss_limited = false;             ///< Congestion loss has occurred recently.
-  double time_since_overflow_s = INFINITY;  ///< Since the congestion loss last exceeded its target.
+  bool is_loss_limited = false;               ///< Congestion loss has occurred recently.
+  double time_since_overflow_s = INFINITY;    ///< Since the congestion loss last exceeded its target.
+  double time_since_deep_queue_s = INFINITY;  ///< Since the queueing delay was far above its target.
 
   CongestionSummary summary;  ///< From the sender.
 
+  [[nodiscard]] double get_goodput_pps() const { return rate_pps * (1 - random_loss); }
+
+  /// Returns whether the buffer gives the delay law a signal long before it overflows.
+  [[nodiscard]] bool is_buffer_deep() const { return time_since_deep_queue_s < 3 * get_loss_window_s(); }
+
   /// The equilibrium: the rate is constant when the queueing delay or the congestion loss is at its target.
-  /// Both targets fall with the rate, so the flows of one bottleneck converge to the same rate.
+  /// Both targets fall with the goodput, so the flows of one bottleneck converge to the same goodput.
   [[nodiscard]] double get_target_delay_s() const;
   [[nodiscard]] double get_target_loss() const;
 

@@ -28,9 +28,6 @@ constexpr double kBoostLoops = 3;
 constexpr double kLossBoostWindows = 1.5;
 constexpr double kMaxBoost = 1024;
 
-/// A buffer that holds this much more than the target gives the delay law an early signal.
-constexpr double kDeepQueueSeconds = 0.03;
-
 constexpr double kMaxLinkRateGain = 3.5;
 
 double compute_fairness_step(const PathModel& model) {
@@ -101,9 +98,7 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
 
   const double error = model.get_target_loss() - model.congestion_loss;
   boost_.update_factor(error, window_count / kLossBoostWindows);
-  if (model.queue_delay_s > model.get_target_delay_s() + kDeepQueueSeconds) has_deep_queue_overflowed_ = true;
-  if (model.congestion_loss == 0 && std::exchange(has_deep_queue_overflowed_, false))
-    boost_.maximize_factor();
+  if (model.congestion_loss == 0 && model.is_buffer_deep()) boost_.maximize_factor();
 
   const double step = boost_.amplify_step(error, error > 0 ? kMaxLossStep : kMaxBoostedStep);
   if (step >= kMaxLossStep) return INFINITY;
@@ -117,7 +112,7 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
 
 void LossLaw::finish_startup(const PathModel& model) {
   if (model.summary.excess_loss > 0) boost_ = {};
-  if (model.congestion_loss == 0) mean_rate_pps_ = model.rate_pps;
+  if (model.congestion_loss < kSupportedLoss) mean_rate_pps_ = model.rate_pps;
 }
 
 }  // namespace rankcast

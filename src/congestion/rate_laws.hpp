@@ -54,7 +54,6 @@ class LossLaw {
  private:
   ErrorBoost boost_;
   double mean_rate_pps_ = 0;  ///< Over the same window as the loss, so that a reduction is not repeated.
-  bool has_deep_queue_overflowed_ = false;
 };
 
 }  // namespace rankcast

@@ -36,12 +36,12 @@ double compute_burst_packets(const PathModel& model, ControlState state) {
 
   // After an overflow, the present queue is the only evidence that the buffer holds a burst.
   const double buffer_packets = std::max(kSafeBurstPackets, 1.5 * model.mean_queue_delay_s * model.rate_pps);
-  if (model.is_link_shared())
+  if (model.peak_rate_pps < 0.9 * model.link_rate_pps)
     return std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);
-  const bool is_buffer_deep = state != ControlState::kStartup &&
-                              model.time_since_overflow_s > kOverflowMemorySeconds &&
-                              model.mean_queue_delay_s > model.get_target_delay_s() / 2;
-  return is_buffer_deep ? max_packets : std::min(buffer_packets, max_packets);
+  const bool may_fill_buffer = state != ControlState::kStartup &&
+                               model.time_since_overflow_s > kOverflowMemorySeconds &&
+                               model.mean_queue_delay_s > model.get_target_delay_s() / 2;
+  return may_fill_buffer ? max_packets : std::min(buffer_packets, max_packets);
 }
 
 double compute_window_packets(const PathModel& model, ControlState state, double pacing_rate_pps) {
