@@ -23,6 +23,7 @@ constexpr double kMaxInitialRatePps = 3000;
 // The growth of the rate per round trip in start-up, on an idle path and on a busy one.
 constexpr double kMaxStartupGain = 6;
 constexpr double kBusyStartupGain = 3;
+constexpr double kStartupJitterMargin = 2;
 
 /// The delay of an idle path varies by less than this.
 constexpr double kIdleNoiseSeconds = 0.0002;
@@ -104,6 +105,11 @@ class DrainController final : public CongestionController {
  private:
   void handle_sample(const PathSample& sample) {
     update_baselines(sample);
+    if (state_ == ControlState::kJoining) {
+      // The packets of a very slow flow can miss every drain.
+      joining_time_s_ += sample.duration_s;
+      if (joining_time_s_ > to_seconds(3 * kDrainPeriod)) state_ = ControlState::kSteady;
+    }
     if (sample.active_duration_s <= 0 || sample.includes_pause) return;
     if (is_distorted_by_drain(sample)) {
       // The last correction of the rate must not continue for the whole drain.
@@ -128,6 +134,7 @@ class DrainController final : public CongestionController {
     model_.link_rate_pps = sampler_.get_link_rate().get_rate_pps();
     model_.max_link_rate_pps = sampler_.get_link_rate().get_max_rate_pps();
     model_.jitter_s = sampler_.get_jitter_s();
+    max_jitter_s_ = std::max(max_jitter_s_, model_.jitter_s);
     queue_.add_sample(sample, model_);
     if (const auto drain = drain_meter_.add_sample(sample, allowance_.report.drain_plan))
       handle_drain(*drain);
@@ -223,14 +230,16 @@ class DrainController final : public CongestionController {
     if (model_.congestion_loss > model_.get_target_loss() || model_.rate_pps > 0.8 * get_joining_limit_pps())
       return true;
     if (!sampler_.is_jitter_known()) return false;
-    return model_.queue_delay_s > model_.get_target_delay_s() ||
+    // Jitter that preserves the order turns into a constant delay as the rate rises.
+    return model_.queue_delay_s > model_.get_target_delay_s() + (kStartupJitterMargin * max_jitter_s_) ||
            (is_path_busy() && model_.rate_pps > 0.97 * model_.max_link_rate_pps);
   }
 
   double compute_rate_pps(const PathSample& sample) {
     const double loss_rate_limit_pps = loss_law_.update_rate(sample, model_);
     model_.is_loss_limited = std::isfinite(loss_rate_limit_pps);
-    if (state_ == ControlState::kStartup && model_.queue_delay_s <= model_.get_target_delay_s())
+    if (state_ == ControlState::kStartup &&
+        (sampler_.is_jitter_known() || model_.queue_delay_s <= model_.get_target_delay_s()))
       return std::min(get_joining_limit_pps(),
                       (is_path_busy() ? kBusyStartupGain : kMaxStartupGain) * model_.rate_pps);
 
@@ -274,6 +283,8 @@ class DrainController final : public CongestionController {
   ControlState state_ = ControlState::kStartup;
   bool may_share_bottleneck_ = true;  ///< With the faces that the summary describes.
   double hidden_queue_s_ = kHiddenQueueSeconds;
+  double joining_time_s_ = 0;
+  double max_jitter_s_ = 0;
   double pacing_rate_pps_ = 0;
   SendAllowance allowance_;  ///< Of the last feedback.
   double packets_since_feedback_ = 0;

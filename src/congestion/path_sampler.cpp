@@ -51,7 +51,7 @@ std::optional<PathSample> PathSampler::add_arrival(TimePoint now, const DataArri
   const DrainPhase phase = get_drain_phase(arrival.send_time);
   std::optional<PathSample> sample;
   if (phase != sample_.phase && sample_.burst_count > 0) {
-    sample_.includes_pause = phase < sample_.phase;
+    sample_.includes_pause = phase < sample_.phase && send_spacing < kMaxFeedbackInterval;
     sample = finish_interval();
   }
   sample_.phase = phase;

@@ -23,7 +23,7 @@ struct PacketCounts {
 /// also wait for their own burst.
 struct PathSample {
   DrainPhase phase = DrainPhase::kNormal;
-  bool includes_pause = false;  ///< The next burst belongs to a drain, so the durations give no rate.
+  bool includes_pause = false;  ///< A pause can be much of its duration, which then gives no rate.
   PacketCounts counts;
   PacketCounts drain_counts;  ///< The part of `counts` that was sent at the reduced rate of a drain.
   double burst_count = 0;

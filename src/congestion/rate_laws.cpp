@@ -82,6 +82,8 @@ void DelayLaw::record_congestion(const PathModel& model) {
 }
 
 double DelayLaw::get_previous_share_pps(const PathModel& model) const {
+  // In a crowd behind fair queueing, the spacing of a burst depends on the other flows.
+  if (model.summary.shared_rate_pps > 0 && model.get_fair_rate_ratio() < 1.5) return congested_rate_pps_;
   const double rate_pps = congested_rate_pps_ * model.link_rate_pps / congested_link_rate_pps_;
   return std::isfinite(rate_pps) ? rate_pps : 0;
 }

@@ -46,8 +46,11 @@ double compute_burst_packets(const PathModel& model, ControlState state) {
 
 double compute_window_packets(const PathModel& model, ControlState state, double pacing_rate_pps) {
   const bool has_sample = model.sample_duration_s > 0;
+  // Only a rate that may be far too high needs a small window, which one loss burst can exhaust.
+  const bool is_rate_untested =
+      state == ControlState::kStartup && (!has_sample || pacing_rate_pps > 1.5 * model.rate_pps);
   const double margin_s =
-      state == ControlState::kStartup
+      is_rate_untested
           ? (2 * model.get_min_sample_interval_s()) + (has_sample ? model.get_target_delay_s() : 0)
           : model.queue_delay_s + (kFeedbackLossTolerance * model.get_feedback_interval_s());
   const double window_s = (1.25 * model.base_rtt_s) + std::min(margin_s, kMaxWindowMarginSeconds);
