@@ -51,6 +51,7 @@ struct FaceInfo {
   FaceState state = FaceState::kConnecting;
   NetworkPath path;
   bool is_outgoing = false;
+  bool has_lost_data = false;  ///< A Data packet from the neighbor was lost in some session.
   HandshakeError handshake_error = HandshakeError::kNone;
   Role remote_role = Role::kClient;
   NodeId remote_node_id{};

@@ -64,7 +64,8 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   const HelloStep step = plan_hello_step({.elapsed_time = now - face.first_hello_time,
                                           .is_client = context_->options.role == Role::kClient,
                                           .is_reconnection = context_->is_reconnection(face.info),
-                                          .is_refused = face.info.handshake_error != HandshakeError::kNone},
+                                          .is_refused = face.info.handshake_error != HandshakeError::kNone,
+                                          .is_path_lossy = face.info.has_lost_data},
                                          context_->random);
   for (int copy = 0; copy < step.copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
   face.info.packets_sent += step.copy_count;

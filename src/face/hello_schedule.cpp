@@ -37,8 +37,11 @@ HelloStep plan_hello_step(const HandshakeProgress& progress, Random& random) {
 
   const Duration backoff_time =
       progress.is_reconnection ? kReconnectionBackoffTime : kFirstConnectionBackoffTime;
-  if (elapsed_time >= backoff_time)
-    return {1, std::min(1 + ((elapsed_time - backoff_time) / 1s), kMaxHelloBackoffFactor) * probe_interval};
+  if (elapsed_time >= backoff_time) {
+    // A lost attempt costs a whole interval.
+    return {progress.is_path_lossy ? kHelloCopyCount : 1,
+            std::min(1 + ((elapsed_time - backoff_time) / 1s), kMaxHelloBackoffFactor) * probe_interval};
+  }
   if (progress.is_client && !progress.is_reconnection && elapsed_time < kDenseHelloTime)
     return {copy_count, kDenseHelloInterval};
   return {copy_count, std::min(kMinHelloInterval + (elapsed_time / 4), probe_interval)};

@@ -11,6 +11,7 @@ struct HandshakeProgress {
   bool is_client = false;
   bool is_reconnection = false;  ///< The node has lost a neighbor, as many others may have at the same time.
   bool is_refused = false;
+  bool is_path_lossy = false;
 };
 
 struct HelloStep {

@@ -166,7 +166,10 @@ void Session::send_control_packet(TimePoint now, DatagramSink& sink) {
   if (receiver_) {
     const Urgency urgency = receiver_->has_tail_loss() ? Urgency::kRedundant : Urgency::kImmediate;
     while (auto report = receiver_->take_loss_report(now)) {
-      if (report->has_loss()) repeats_.record_loss(now);
+      if (report->has_loss()) {
+        repeats_.record_loss(now);
+        info_->has_lost_data = true;
+      }
       send_frame(now, std::move(*report), urgency);
     }
     packet.feedback = receiver_->take_feedback(now);
