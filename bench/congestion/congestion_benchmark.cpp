@@ -4,7 +4,6 @@
 
 #include "base/random.hpp"
 #include "bench/congestion/baseline_controllers.hpp"
-#include "bench/congestion/price_controller.hpp"
 #include "tests/congestion/flow_meter.hpp"
 #include "tests/congestion/flows.hpp"
 
@@ -74,7 +73,6 @@ void run_benchmark() {
       "| Link | Controller | Utilization, % | p95 queue, ms | Congestion loss, % |\n|---|---|---|---|---|\n");
   for (const LinkClass& link_class : list_link_classes()) {
     print_row(link_class, "queue target", make_congestion_controller);
-    print_row(link_class, "price", make_baseline<PriceController>);
     print_row(link_class, "gain cycle", make_baseline<GainCycleController>);
     print_row(link_class, "loss-based", make_baseline<LossBasedController>);
   }
