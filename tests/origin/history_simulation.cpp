@@ -257,9 +257,11 @@ class HistorySimulation {
       start_resolve();
       finish_operation("the resolve");
     }
-    if (const auto result = cluster_.serves_content(all_origins_, make_indexed_content(kContentCount + 1));
-        !result)
-      run_.liveness_error += result.message();
+    if (const Result<Bytes> content = cluster_.fetch_content(all_origins_); !content) {
+      run_.liveness_error += content.error().message;
+    } else if (*content != make_indexed_content(kContentCount + 1)) {
+      run_.liveness_error += "the last fetch returned different bytes";
+    }
     if (cluster_.get_network().get_busy_loop_count() > 0)
       run_.liveness_error += "a node polls in a busy loop";
   }
