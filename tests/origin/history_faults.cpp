@@ -23,11 +23,9 @@ HistoryFaults::HistoryFaults(OriginCluster& cluster, size_t origin_count, uint64
 void HistoryFaults::start_origin(size_t index) {
   TestOrigin& origin = cluster_->get_origin(index);
   origin.disk.set_fault_injector([this, index, &origin](DiskOperation operation,
-                                                        const std::filesystem::path& path) {
-    if (bug_ == HistoryBug::kUnsyncedRecords && operation == DiskOperation::kSyncDirectory &&
-        (path == get_record_directory(kStoreDirectory) || path == get_mirror_directory(kStoreDirectory))) {
+                                                        const std::filesystem::path& /*path*/) {
+    if (bug_ == HistoryBug::kUnsyncedRecords && origin.node && operation == DiskOperation::kSyncDirectory)
       return DiskFault::kSkip;
-    }
     return origin.node && origins_[index].has_io_errors && random_.sample_below(20) == 0 ? DiskFault::kIoError
                                                                                          : DiskFault::kNone;
   });

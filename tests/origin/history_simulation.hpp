@@ -10,7 +10,7 @@ namespace rankcast::testbed {
 enum class HistoryBug : uint8_t {
   kNone,
   kTwoOfFourDecide,  ///< Four origins start in two partitions, and each pair believes that it is the network.
-  kUnsyncedRecords,  ///< Record directories are never synced.
+  kUnsyncedRecords,  ///< A running origin syncs no directory.
   kUndetectedRollbacks,  ///< All disks return to a snapshot, which the origins take for intact.
 };
 
