@@ -25,7 +25,9 @@ restarted their schedule.
   of them cannot finish within a second. Over six kinds of outage, its ratio is 1.63 to 2.04, at 4 and 6 Mbit/s 1.12 to 1.61,
   and from 8 Mbit/s at most 1.39.
 - While the rate followed every sample, a fault lowered it for the next fault: 7 of 3,000 random meshes had a gap over 1 s.
-  Four of those seeds still have it with the slow decrease, and three of them also without any limit.
+  With the slow decrease 5 have one, and 3 of those also without any limit. With fixed intervals and the first controller,
+  1 of 10,000 had.
+- `scenarios/router-outage.toml`, whose paths have three routers each, went from 3.68 to 1.19 on seed 1001.
 - The limit starts after 2 s of Data, so small fetches keep their dense Hellos and repeats.
 
 ## Hello backoff
