@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Measures single fetches through cold routers over seeded access links, and prints a Markdown table."""
 
+import itertools
 import math
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from sweep_support import Row, exit_if_invalid, make_argument_parser, print_tabl
 
 REFERENCE_LOSS_PERCENTS = [(0, 0), (1, 1), (2, 6), (8, 8), (10, 10)]
 LOSS_SWEEP_SIZES = [10**exponent for exponent in range(3, 9)]
+LONG_PATH_SIZES = [10**6, 5 * 10**6, 25 * 10**6, 10**8]
 LOSS_MODELS = {"independent": make_loss(0.1), "bursts of 4": make_loss(0.1, 4),
                "bursts of 8": make_loss(0.1, 8)}
 
@@ -35,6 +37,15 @@ def make_loss_case(seed: int, size_bytes: int, hop_count: int, loss: Link) -> Fe
         return FetchCase(seed, size_bytes, make_reference_links(loss, loss)[:1], BACKBONE | loss)
     link = {"downlink_mbps": 50, "uplink_mbps": 50, "rtt_ms": 20} | loss
     return FetchCase(seed, size_bytes, [link], link, has_core_router=True)
+
+
+def make_long_path_case(seed: int, size_bytes: int, rate_mbps: int, rtt_ms: int,
+                        loss_rate: float) -> FetchCase:
+    """The backbone has 40 ms, and twice the rate of the access link but at least 400 Mbit/s."""
+    access, backbone = (
+        {"downlink_mbps": mbps, "uplink_mbps": mbps, "rtt_ms": delay_ms, "buffer_ms": delay_ms}
+        | make_loss(loss_rate) for mbps, delay_ms in ((rate_mbps, rtt_ms), (max(400, 2 * rate_mbps), 40)))
+    return FetchCase(seed, size_bytes, [access], backbone)
 
 
 @dataclass
@@ -105,6 +116,18 @@ class Sweep:
                     "mean rank waste": f"{mean_waste:.2%}",
                 }
 
+    def sweep_long_paths(self) -> Iterator[Row]:
+        """As sweep_loss, with independent loss, over a range of access links."""
+        for rate_mbps, rtt_ms in itertools.product((20, 200, 1000), (20, 150, 300)):
+            row = {"Mbit/s": str(rate_mbps), "RTT, ms": str(rtt_ms)}
+            for size_bytes in self.sizes_bytes or LONG_PATH_SIZES:
+                baseline, *results = self.run_fetches([
+                    make_long_path_case(self.seeds[0], size_bytes, rate_mbps, rtt_ms, 0),
+                    *(make_long_path_case(seed, size_bytes, rate_mbps, rtt_ms, 0.1) for seed in self.seeds)])
+                row[f"{size_bytes / 1e6:g} MB"] = format_percentiles(
+                    (result.completion_time_s / baseline.completion_time_s for result in results), 2)
+            yield row
+
     def sweep_reference(self) -> Iterator[Row]:
         """The reference console: 100 Mbit/s with 20 ms, and 30 Mbit/s with 60 ms."""
         for size_bytes in self.sizes_bytes or [10**8, 10**9]:
@@ -123,7 +146,7 @@ class Sweep:
 
 
 SWEEPS = {"classes": Sweep.sweep_classes, "paths": Sweep.sweep_paths, "loss": Sweep.sweep_loss,
-          "reference": Sweep.sweep_reference}
+          "long-paths": Sweep.sweep_long_paths, "reference": Sweep.sweep_reference}
 
 
 def main() -> None:
