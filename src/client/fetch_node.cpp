@@ -16,7 +16,7 @@ constexpr Duration kSuspensionThreshold = 1s;
 /// A complete fetch must outlast the timeouts after which its paths fall back on the last known record.
 constexpr Duration kMinConfirmationTimeout = 10s;
 
-/// The largest number of decoders that keeps the process below 64 MiB. It limits long, fast, lossy paths.
+/// The largest number of decoders that keeps the process below 64 MiB. Long, fast, lossy paths double it.
 constexpr size_t kMaxActiveGenerations = 160;
 
 /// Returns a text such as "4.1 of 6.0 GB".

@@ -12,8 +12,9 @@ namespace {
 /// In standard errors. From 1, the margin that one outlier adds cancels its effect on the mean.
 constexpr double kPoolMargin = 1.2;
 
-/// Fewer faces on shared links say little about the path of a new face.
-constexpr double kMinSharedFraction = 0.25;
+/// Fewer faces on shared links say little about the path of a new face. Timing noise makes many private links
+/// look shared.
+constexpr double kMinSharedFraction = 0.75;
 
 /// A policer adds no delay, so the summary is a new face's only evidence of it, also between two losses.
 constexpr Duration kLossMemory = 3s;

@@ -23,7 +23,7 @@ CongestionSummary summarize_reports(const std::vector<CongestionReport>& reports
 TEST(ReportPoolTest, AveragesTheFacesOnSharedLinks) {
   std::vector<CongestionReport> reports(50, {kPlan, 0.07, 100});
   reports.resize(100, {kPlan, -0.01, 300});
-  reports.resize(150, {kPlan});
+  reports.resize(125, {kPlan});
   const CongestionSummary summary = summarize_reports(reports);
   EXPECT_EQ(summary.shared_rate_pps, 200);
   EXPECT_NEAR(summary.excess_loss, 0.025, 0.005);
@@ -43,8 +43,8 @@ TEST(ReportPoolTest, OneFalseReporterHardlyMovesASummary) {
   }
 }
 
-TEST(ReportPoolTest, SmallMinorityOnSharedLinksGivesNoRate) {
-  std::vector<CongestionReport> reports(10, {kPlan, 0.0, 100});
+TEST(ReportPoolTest, HalfOfTheFacesOnSharedLinksGiveNoRate) {
+  std::vector<CongestionReport> reports(50, {kPlan, 0.0, 100});
   reports.resize(100, {kPlan});
   EXPECT_EQ(summarize_reports(reports).shared_rate_pps, 0);
 }
