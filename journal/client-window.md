@@ -26,3 +26,9 @@ included, and rank waste where it exceeds 0.02%.
 
 The window still limits such a path. Requesting redundant slices would save a round of repairs, but each of a
 generation's seven stripes needs its own margin, which I estimate at over 5% of rank waste. Not built.
+
+## More decoders under heavy loss
+
+At 10% loss, 1 GB over 1 Gbit/s and 300 ms took 2.7 times its loss-free time, which breaks P4. The decoder count now grows to
+rate x RTT x ln(224) / ln(1 / loss) generations, at most to 320. The slowdown is 1.5 to 1.6 (simulated, 3 seeds, with spare
+slices and the new controller). Only paths beyond about 1 Gbit/s, 200 ms and 5% loss exceed 160 decoders, and with them 64 MiB.

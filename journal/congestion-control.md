@@ -1,6 +1,7 @@
 # Congestion control
 
-Figures are simulated unless they say "measured".
+Figures are simulated unless they say "measured". This is the design of version 0.1.0;
+[shared-bottlenecks.md](shared-bottlenecks.md) says why it was replaced.
 
 ## Problem
 

@@ -43,3 +43,20 @@ The ceiling on goodput is the header. Truncating the sequence number and timesta
 by a 16-bit request ID and dropping the slice index gives 21 bytes with the checksum: 1.0425 IPv4 bytes per content
 byte, against 1.053 for the 33 bytes first planned. The example scenario measures 1.043 with all Control packets.
 With a target of 94% of capacity, that doubles the room left for congestion control, from 1.0 to 1.9 points.
+
+## Spare slices
+
+Each round of repairs costs a round trip, and at 10% loss a window of 1,000 slices needs three to six rounds. From the third
+round to a client, and the second between nodes, an otherwise idle sender adds one to three slices per stripe.
+
+Simulated, 1 MB over 200 or 1,000 Mbit/s and 20 ms behind a 40 ms backbone, 100 seeds each. This is the only cell of
+`sweep_links.py long-paths` that exceeds 2. Its median is 1.8, so fewer late rounds cannot give it much margin.
+
+| Variant | Worst slowdown | Rank waste of 1 MB at 100 Mbit/s |
+|---|---|---|
+| Chosen | 2.05 | 0.18% (0.08% without spares) |
+| One more spare per round | 2.01 | |
+| Clients from the second round | 2.06 | 0.41% |
+
+Measured, 25 MB over 200 Mbit/s and 150 ms: none of 60 fetches exceeded 2 (worst 1.52), against 8 to 11 of 30 with the earlier
+controller and no spares. Start-up now ends on loss only if that is far above 10%; a test against the learned loss rate gave slowdowns of up to 4.6.
