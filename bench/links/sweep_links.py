@@ -14,7 +14,7 @@ from sweep_support import Row, exit_if_invalid, make_argument_parser, print_tabl
 
 REFERENCE_LOSS_PERCENTS = [(0, 0), (1, 1), (2, 6), (8, 8), (10, 10)]
 LOSS_SWEEP_SIZES = [10**exponent for exponent in range(3, 9)]
-LONG_PATH_SIZES = [10**6, 5 * 10**6, 25 * 10**6, 10**8]
+LONG_PATH_SIZES = [1_000_000, 2_500_000, 6_000_000, 9_000_000, 13_000_000, 25_000_000, 100_000_000]
 LOSS_MODELS = {"independent": make_loss(0.1), "bursts of 4": make_loss(0.1, 4),
                "bursts of 8": make_loss(0.1, 8)}
 
@@ -40,12 +40,12 @@ def make_loss_case(seed: int, size_bytes: int, hop_count: int, loss: Link) -> Fe
 
 
 def make_long_path_case(seed: int, size_bytes: int, rate_mbps: int, rtt_ms: int,
-                        loss_rate: float) -> FetchCase:
+                        path_count: int, loss_rate: float) -> FetchCase:
     """The backbone has 40 ms, and twice the rate of the access link but at least 400 Mbit/s."""
     access, backbone = (
         {"downlink_mbps": mbps, "uplink_mbps": mbps, "rtt_ms": delay_ms, "buffer_ms": delay_ms}
         | make_loss(loss_rate) for mbps, delay_ms in ((rate_mbps, rtt_ms), (max(400, 2 * rate_mbps), 40)))
-    return FetchCase(seed, size_bytes, [access], backbone)
+    return FetchCase(seed, size_bytes, [access] * path_count, backbone)
 
 
 @dataclass
@@ -56,6 +56,7 @@ class Sweep:
     class_names: list[str]
     sizes_bytes: list[int]
     hop_count: int
+    path_count: int
     invalid_run_count: int = 0
 
     def run_fetches(self, cases: Iterable[FetchCase]) -> list[FetchResult]:
@@ -121,9 +122,9 @@ class Sweep:
         for rate_mbps, rtt_ms in itertools.product((20, 200, 1000), (20, 150, 300)):
             row = {"Mbit/s": str(rate_mbps), "RTT, ms": str(rtt_ms)}
             for size_bytes in self.sizes_bytes or LONG_PATH_SIZES:
-                baseline, *results = self.run_fetches([
-                    make_long_path_case(self.seeds[0], size_bytes, rate_mbps, rtt_ms, 0),
-                    *(make_long_path_case(seed, size_bytes, rate_mbps, rtt_ms, 0.1) for seed in self.seeds)])
+                baseline, *results = self.run_fetches(
+                    make_long_path_case(seed, size_bytes, rate_mbps, rtt_ms, self.path_count, loss_rate)
+                    for seed, loss_rate in [(self.seeds[0], 0.0), *((seed, 0.1) for seed in self.seeds)])
                 row[f"{size_bytes / 1e6:g} MB"] = format_percentiles(
                     (result.completion_time_s / baseline.completion_time_s for result in results), 2)
             yield row
@@ -155,11 +156,12 @@ def main() -> None:
     parser.add_argument("--classes", nargs="+", choices=LINK_CLASSES, default=list(LINK_CLASSES))
     parser.add_argument("--sizes", nargs="+", type=float, default=[], metavar="BYTES")
     parser.add_argument("--hops", type=int, choices=[2, 3], default=2, help="of the loss sweep")
+    parser.add_argument("--paths", type=int, choices=[1, 2, 3, 4], default=1, help="of the long-paths sweep")
     arguments = parser.parse_args()
     with ThreadPoolExecutor(arguments.jobs) as executor:
         sweep = Sweep(Testbed(arguments.testbed, arguments.back_end), executor,
                       range(arguments.first_seed, arguments.first_seed + arguments.seed_count),
-                      arguments.classes, [int(size) for size in arguments.sizes], arguments.hops)
+                      arguments.classes, [int(size) for size in arguments.sizes], arguments.hops, arguments.paths)
         print_table(SWEEPS[arguments.sweep](sweep))
     exit_if_invalid(sweep.invalid_run_count)
 
