@@ -49,8 +49,8 @@ With a target of 94% of capacity, that doubles the room left for congestion cont
 Each round of repairs costs a round trip, and at 10% loss a window of 1,000 slices needs three to six rounds. From the third
 round to a client, and the second between nodes, an otherwise idle sender adds one to three slices per stripe.
 
-Simulated, 1 MB over 200 or 1,000 Mbit/s and 20 ms behind a 40 ms backbone, 100 seeds each. This is the only cell of
-`sweep_links.py long-paths` that exceeds 2. Its median is 1.8, so fewer late rounds cannot give it much margin.
+Simulated, 1 MB over 200 or 1,000 Mbit/s and 20 ms behind a 40 ms backbone, 100 seeds each.
+The median is 1.8, so fewer late rounds cannot give it much margin.
 
 | Variant | Worst slowdown | Rank waste of 1 MB at 100 Mbit/s |
 |---|---|---|
@@ -60,3 +60,30 @@ Simulated, 1 MB over 200 or 1,000 Mbit/s and 20 ms behind a 40 ms backbone, 100 
 
 Measured, 25 MB over 200 Mbit/s and 150 ms: none of 60 fetches exceeded 2 (worst 1.52), against 8 to 11 of 30 with the earlier
 controller and no spares. Start-up now ends on loss only if that is far above 10%; a test against the learned loss rate gave slowdowns of up to 4.6.
+
+## Fast fetches through a cold router: open
+
+We believed that only 1 MB exceeded the factor of 2. That came from sweeping four sizes over one path. The slowdown is a sawtooth in the size,
+and two paths are worse than one.
+
+A trace of the senders shows the cause. A router answers only when a generation is complete, so the backbone's two or three rounds of repairs, the
+client's start-up and the access link's repairs run in series. The client's rate estimate cannot grow meanwhile, so its request window
+releases the content in batches, and each batch pays the backbone's rounds again. Of a median slowdown of 1.81 at 1 MB, loss on the backbone
+alone gives 1.63, and on the access link alone 1.21.
+
+Simulated at `012db1a` over 1,000 Mbit/s and 20 ms behind a 40 ms backbone, with 100 or 150 seeds per size. Each cell gives the size with the most runs above 2.
+
+| Variant | One path | Two paths | Cost |
+|---|---|---|---|
+| Present | 2.5 MB: 4% | 9 MB: 34% | |
+| A: in start-up, a sole hop's window covers 12 times the wait; one more spare between nodes | 2.5 MB: 11%. None of 3,000 at 1 MB | Not swept | |
+| B: as A, but a fixed window of 8, 12, 16 or 32 generations while a request waits | 1 to 5%, above the window's size | Not swept | |
+| B with 48 generations | None at six sizes from 2 to 18 MB | 6 and 9 MB: 29% | 30 consoles of 5 Mbit/s with different content behind a 64 MiB cache take 64 s instead of 51 s, and the origins send 2.26 copies instead of 1.07 |
+| C: two spares between nodes from the first round | None at eight sizes (worst 1.99) | 9 MB: 6% | Up to 2 slices per 32 on an idle backbone (calculated) |
+| C with three spares | None (worst 1.99) | 9 MB: 7% | Up to 3 per 32 (calculated) |
+
+None is kept. A looked like a complete fix until other sizes ran: it only moves the peak. B also shortens loss-free fetches by 12 to 22%, but
+the client cannot know whether the router has memory for its demand.
+
+Not built: a router that passes source segments on before their generation is complete, which would overlap the three phases
+([answer-policy.md](answer-policy.md) has the hazards of early answers), and read-ahead by the router, which knows its free memory.

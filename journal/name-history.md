@@ -106,3 +106,6 @@ it can detect, we removed one mechanism at a time from the source and ran seeds 
 
 The first version also missed a planted bug, because routers returned lost records to the origins. They now restart with most faults. The check
 passed 3,000 seeds before the review and the black-box check found the defects above: each lay outside its fault model.
+
+With those defects fixed, seeds 100001 to 110000 passed: 178,608 definite changes, 159,857 confirmed resolves and 306,447 faults, with 104,348
+disk losses. That source preceded the last tuning of congestion control.

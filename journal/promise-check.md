@@ -158,13 +158,17 @@ without `--origin-count`, found more than the seeds did:
 | With one stale and one healthy router, 12 of 12 fetches returned content that a key unknown to the client had withdrawn | Fixed |
 | 21 of 60 concurrent unpublishes, or publishes of the same bytes, exited 3 without a fault | Fixed |
 | `list` exited 3 on origins that only the publisher links | Fixed; it warns |
-| Without a fault, 236 of 1,316 runs of `info` gave an unconfirmed answer while the name kept changing | Open on `c063b47` |
-| If both files of one record are deleted, the store votes as intact, and a second publish can replace an acknowledged one | Open on `c063b47` |
-| After a publisher is killed during its vote and both holders are replaced in turn, the next publish commits the old content with no copy | Open on `c063b47` |
+| Without a fault, 236 of 1,316 runs of `info` gave an unconfirmed answer while the name kept changing | Fixed |
+| If both files of one record are deleted, the store votes as intact, and a second publish can replace an acknowledged one | Fixed |
+| After a publisher is killed during its vote and both holders are replaced in turn, the next publish commits the old content with no copy | Open on `012db1a`; an unpublish frees the name |
 
 Experiments that found nothing: adding, replacing, retiring and recovering origins; rolling wipes; full disks; network key
 rotation; alternate and backup paths behind a stale router; a backbone with a 1.2 s round trip; signing again during a fetch; and
 stores of release 0.1.0 with lagging origins, a conflict, a rolling upgrade or a new network key.
+
+On `012db1a`, 78 of 79 directed experiments passed; the other is the open defect above. Seeds 6001, 6003, 7004, 7006, 7016, 7018 and 7019
+passed, with a longest stall of 2.08 s. Seed 6004 failed `explicit_error` once, because a stopped publish died of SIGHUP. As with seeds 7005 and 7006,
+the run was in the background of a shell; the sender of the signal was not identified.
 
 ## Second client
 
