@@ -156,7 +156,7 @@ def main() -> None:
     parser.add_argument("--classes", nargs="+", choices=LINK_CLASSES, default=list(LINK_CLASSES))
     parser.add_argument("--sizes", nargs="+", type=float, default=[], metavar="BYTES")
     parser.add_argument("--hops", type=int, choices=[2, 3], default=2, help="of the loss sweep")
-    parser.add_argument("--paths", type=int, choices=[1, 2, 3, 4], default=1, help="of the long-paths sweep")
+    parser.add_argument("--paths", type=int, choices=[1, 2, 3, 4], default=1, help="of long-paths")
     arguments = parser.parse_args()
     with ThreadPoolExecutor(arguments.jobs) as executor:
         sweep = Sweep(Testbed(arguments.testbed, arguments.back_end), executor,
