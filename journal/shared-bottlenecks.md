@@ -64,6 +64,22 @@ gained much. The largest surprise: a joining face should take half of the fair r
 | Jitter in the target delay at full weight | Two flows settled at 70:30, because the faster one sees more jitter from the other's bursts |
 | Adopt the delay of any drain that had no effect as the base delay | A full queue does not shrink either. It now needs a major share and no recent congestion loss |
 
+## A false fair rate
+
+Checker seeds 300459 and 301381, 2 of 4,000, broke P4 (2.3 times the loss-free time). Loss bursts slowed two faces on private links, and their
+rates became a fair rate. Joining faces took half of it and reported that, so it fell further: 408, 150, 132 packets per second. In one seed the
+victim was a backbone face, held at 42 of its 14,000 packets per second.
+
+Simulated with `sweep_contention.py --first-seed 8001 --seed-count 20 --max-consoles 60`, so these seeds are no longer untuned:
+
+| Variant | The two seeds | Missed goals of 580 |
+|---|---|---|
+| Before | Fail | 53 |
+| A limited face reports no rate, or repeats the fair rate | Fail | |
+| A fair rate needs 5 faces instead of 2 | Pass with 4 and with 6 | 83 |
+| The joining limit applies only on a busy path | Pass | 60 |
+| The same, but only for a flow whose start-up reached 75% of the link without a fair rate (chosen) | Pass | 52 |
+
 ## Router CPU
 
 Measured with 400 paced faces of 3 to 13 Mbit/s on one worker, three alternating runs on a busy machine. Private links keep
@@ -94,4 +110,4 @@ Commits `3ec4c8e` (earlier design) and `3122f1e`, measured alternately on an idl
 - A window-limited TCP flow whose queue stood before the fetch began can leave it under 25% (measured at 300 Mbit/s).
 - The tail on private links is worse than in 0.1.0. `flash-crowd.toml` has a p99 stretch of 1.10 instead of 1.03 (simulated at `012db1a`, one seed).
   Real processes gave 1.14 and 1.65 against 1.06, but emulator lag made all three runs invalid. The cause is not isolated.
-- There are 80 named constants instead of 119, and some literal thresholds. The aim was 40.
+- There are 81 named constants instead of 119, and some literal thresholds. The aim was 40.

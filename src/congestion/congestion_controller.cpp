@@ -31,6 +31,10 @@ constexpr double kIdleNoiseSeconds = 0.0002;
 /// The part of the fair rate that a joining flow takes. The summary lags behind a growing crowd.
 constexpr double kJoiningFraction = 0.5;
 
+/// A flow whose start-up reaches this part of the link rate is alone there. Only a busy path shows that a
+/// later fair rate applies to it.
+constexpr double kSoleFlowLinkShare = 0.75;
+
 // How far the pacing rate may exceed the link rate, with a queue and without one.
 constexpr double kLinkRateMargin = 0.01;
 constexpr double kIdleLinkRateMargin = 0.1;
@@ -122,6 +126,8 @@ class DrainController final : public CongestionController {
     update_model(sample);
     if (state_ == ControlState::kStartup && is_startup_complete()) {
       state_ = ControlState::kJoining;
+      has_started_alone_ = model_.summary.shared_rate_pps == 0 && model_.link_rate_pps > 0 &&
+                           model_.rate_pps > kSoleFlowLinkShare * model_.link_rate_pps;
       model_.rate_pps = std::clamp(sample.get_active_rate_pps(), kMinRatePps, model_.rate_pps);
       delay_law_.record_congestion(model_);
       loss_law_.finish_startup(model_);
@@ -258,8 +264,8 @@ class DrainController final : public CongestionController {
   }
 
   [[nodiscard]] double get_joining_limit_pps() const {
-    const bool has_limit =
-        may_share_bottleneck_ && model_.summary.shared_rate_pps > 0 && (is_path_busy() || !is_in_startup());
+    const bool has_limit = may_share_bottleneck_ && model_.summary.shared_rate_pps > 0 &&
+                           (is_path_busy() || (!is_in_startup() && !has_started_alone_));
     return has_limit ? kJoiningFraction * model_.summary.shared_rate_pps : INFINITY;
   }
 
@@ -282,6 +288,7 @@ class DrainController final : public CongestionController {
 
   ControlState state_ = ControlState::kStartup;
   bool may_share_bottleneck_ = true;  ///< With the faces that the summary describes.
+  bool has_started_alone_ = false;
   double hidden_queue_s_ = kHiddenQueueSeconds;
   double joining_time_s_ = 0;
   double max_jitter_s_ = 0;

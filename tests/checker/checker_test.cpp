@@ -42,6 +42,14 @@ TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
   for (const Violation& violation : check_seed(16175).violations) ADD_FAILURE() << violation.message;
 }
 
+// Loss bursts slow two faces on private links, which then report their rates as shared.
+TEST(LossScenarioTest, FalseFairRateDoesNotLimitAFlowThatStartedAlone) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const uint64_t seed : {300459U, 301381U}) {
+    for (const Violation& violation : check_seed(seed).violations) ADD_FAILURE() << violation.message;
+  }
+}
+
 TEST(LossScenarioTest, BothVariantsHaveTheSameLinks) {
   for (uint64_t seed = 0; seed < kSeedsPerTest; ++seed) {
     const auto lossy =
