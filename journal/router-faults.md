@@ -65,3 +65,12 @@ is 1.34 on both back ends. The likely cause is the roughly 30 Hellos that a reco
 Two fixes for burst loss had multiplied there: Hellos 2 ms apart, and three copies of each for 300 ms. A client now copies
 only its first Hello. Simulated with 1,000 fetches of 100 KB at 10% burst loss, two seeds, p99 time went from 316-322 ms to
 334-342 ms, and bytes received per content byte from 1.158 to 1.137.
+
+## Open seeds
+
+Of `rankcast-testbed check --first-seed 400001 --seeds 5000` at `9d8473f`, two fail.
+
+| Seed | Violation | In 0.1.0 | What is known |
+|---|---|---|---|
+| 404641 | P3: four fetches time out, although a healthy path exists | Also fails | The consoles' router has a near parent that corrupts every slice. Its far parent has quarantined its own only parent, which corrupted 2% of its slices for 1.3 s. An untested guess: the far parent then routes through the consoles' router, and never tries its recovered parent again |
+| 400838 | P4: 3.68 s with loss against 1.72 s | Passes | Not traced |
