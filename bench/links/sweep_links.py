@@ -161,7 +161,8 @@ def main() -> None:
     with ThreadPoolExecutor(arguments.jobs) as executor:
         sweep = Sweep(Testbed(arguments.testbed, arguments.back_end), executor,
                       range(arguments.first_seed, arguments.first_seed + arguments.seed_count),
-                      arguments.classes, [int(size) for size in arguments.sizes], arguments.hops, arguments.paths)
+                      arguments.classes, [int(size) for size in arguments.sizes], arguments.hops,
+                      arguments.paths)
         print_table(SWEEPS[arguments.sweep](sweep))
     exit_if_invalid(sweep.invalid_run_count)
 
