@@ -1,7 +1,7 @@
 # Defines the static library rankcast_<name> from the sources of the current directory.
 # The remaining arguments are its dependencies.
 function(rankcast_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
   add_library(rankcast_${name} STATIC ${sources} CMakeLists.txt)
   set_target_properties(rankcast_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(rankcast_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "face/handshake.hpp"
+#include "face/secure/handshake.hpp"
 #include "io/address_resolution.hpp"
 #include "io/native_address.hpp"
 #include "io/system.hpp"

@@ -5,8 +5,8 @@
 #include "base/random.hpp"
 #include "congestion/report_pool.hpp"
 #include "face/face_options.hpp"
-#include "face/pacer.hpp"
-#include "face/probe_limiter.hpp"
+#include "face/udp/pacer.hpp"
+#include "face/udp/probe_limiter.hpp"
 
 namespace rankcast {
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/result.hpp"
-#include "face/handshake_endpoint.hpp"
+#include "face/secure/handshake_endpoint.hpp"
 
 namespace rankcast {
 namespace {

@@ -3,16 +3,16 @@
 // and session_send.cpp the timers and Control packets.
 #pragma once
 
-#include "face/data_receiver.hpp"
-#include "face/data_sender.hpp"
-#include "face/handshake.hpp"
-#include "face/interest_throttle.hpp"
 #include "face/liveness_monitor.hpp"
-#include "face/repeat_policy.hpp"
 #include "face/rtt_estimator.hpp"
-#include "face/stream_receiver.hpp"
-#include "face/stream_sender.hpp"
-#include "face/uplink_estimator.hpp"
+#include "face/secure/handshake.hpp"
+#include "face/transfer/interest_throttle.hpp"
+#include "face/udp/data_receiver.hpp"
+#include "face/udp/data_sender.hpp"
+#include "face/udp/repeat_policy.hpp"
+#include "face/udp/stream_receiver.hpp"
+#include "face/udp/stream_sender.hpp"
+#include "face/udp/uplink_estimator.hpp"
 
 namespace rankcast {
 

@@ -1,7 +1,7 @@
 // Tests how a table with many faces reduces its wake-ups.
 #include <set>
 
-#include "face/pacer.hpp"
+#include "face/udp/pacer.hpp"
 #include "tests/face/face_fixture.hpp"
 
 namespace rankcast {

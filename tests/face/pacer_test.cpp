@@ -1,4 +1,4 @@
-#include "face/pacer.hpp"
+#include "face/udp/pacer.hpp"
 
 #include <gtest/gtest.h>
 

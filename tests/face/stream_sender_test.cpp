@@ -1,4 +1,4 @@
-#include "face/stream_sender.hpp"
+#include "face/udp/stream_sender.hpp"
 
 #include <gtest/gtest.h>
 

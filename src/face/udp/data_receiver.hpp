@@ -4,7 +4,7 @@
 #include <map>
 
 #include "face/face_context.hpp"
-#include "face/loss_detector.hpp"
+#include "face/udp/loss_detector.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/data_packet.hpp"
 

@@ -1,6 +1,6 @@
-#include "face/handshake_endpoint.hpp"
+#include "face/secure/handshake_endpoint.hpp"
 
-#include "face/hello_schedule.hpp"
+#include "face/secure/hello_schedule.hpp"
 
 namespace rankcast {
 namespace {

@@ -6,10 +6,10 @@
 #include <map>
 
 #include "coding/slice_source.hpp"
-#include "face/ecn_validator.hpp"
 #include "face/face_context.hpp"
-#include "face/pacer.hpp"
-#include "face/send_limits.hpp"
+#include "face/udp/ecn_validator.hpp"
+#include "face/udp/pacer.hpp"
+#include "face/udp/send_limits.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/packet_protection.hpp"
 #include "wire/transfer_frame.hpp"

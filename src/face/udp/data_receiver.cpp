@@ -1,4 +1,4 @@
-#include "face/data_receiver.hpp"
+#include "face/udp/data_receiver.hpp"
 
 #include <cmath>
 

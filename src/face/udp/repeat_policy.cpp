@@ -1,4 +1,4 @@
-#include "face/repeat_policy.hpp"
+#include "face/udp/repeat_policy.hpp"
 
 #include <algorithm>
 #include <utility>

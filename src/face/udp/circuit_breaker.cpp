@@ -1,4 +1,4 @@
-#include "face/circuit_breaker.hpp"
+#include "face/udp/circuit_breaker.hpp"
 
 #include <algorithm>
 

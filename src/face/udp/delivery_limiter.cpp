@@ -1,4 +1,4 @@
-#include "face/delivery_limiter.hpp"
+#include "face/udp/delivery_limiter.hpp"
 
 #include <algorithm>
 

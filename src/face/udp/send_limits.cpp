@@ -1,4 +1,4 @@
-#include "face/send_limits.hpp"
+#include "face/udp/send_limits.hpp"
 
 namespace rankcast {
 namespace {

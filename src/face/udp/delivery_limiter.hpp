@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "face/delivery_sampler.hpp"
+#include "face/udp/delivery_sampler.hpp"
 
 namespace rankcast {
 

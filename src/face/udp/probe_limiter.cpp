@@ -1,4 +1,4 @@
-#include "face/probe_limiter.hpp"
+#include "face/udp/probe_limiter.hpp"
 
 #include <algorithm>
 #include <utility>

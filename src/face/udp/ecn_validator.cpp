@@ -1,4 +1,4 @@
-#include "face/ecn_validator.hpp"
+#include "face/udp/ecn_validator.hpp"
 
 #include <algorithm>
 #include <bit>

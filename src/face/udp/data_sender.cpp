@@ -1,4 +1,4 @@
-#include "face/data_sender.hpp"
+#include "face/udp/data_sender.hpp"
 
 #include <utility>
 

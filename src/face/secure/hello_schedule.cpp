@@ -1,4 +1,4 @@
-#include "face/hello_schedule.hpp"
+#include "face/secure/hello_schedule.hpp"
 
 #include <algorithm>
 

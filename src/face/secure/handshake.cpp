@@ -1,4 +1,4 @@
-#include "face/handshake.hpp"
+#include "face/secure/handshake.hpp"
 
 #include "base/result.hpp"
 

@@ -1,4 +1,4 @@
-#include "face/stream_receiver.hpp"
+#include "face/udp/stream_receiver.hpp"
 
 namespace rankcast {
 namespace {

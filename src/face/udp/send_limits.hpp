@@ -1,10 +1,10 @@
 // The limits that the sender of one session enforces on top of the receiver's rate and credit.
 #pragma once
 
-#include "face/circuit_breaker.hpp"
-#include "face/delivery_limiter.hpp"
 #include "face/egress_limiter.hpp"
 #include "face/face_context.hpp"
+#include "face/udp/circuit_breaker.hpp"
+#include "face/udp/delivery_limiter.hpp"
 #include "wire/transfer_frame.hpp"
 
 namespace rankcast {

@@ -1,4 +1,4 @@
-#include "face/loss_detector.hpp"
+#include "face/udp/loss_detector.hpp"
 
 namespace rankcast {
 namespace {
