@@ -36,6 +36,11 @@ struct SocketAddress {
 /// The ECN field of an IP header (RFC 3168).
 enum class EcnCodepoint : uint8_t { kNotEct = 0, kEct1 = 1, kEct0 = 2, kCe = 3 };
 
+enum class TransportProtocol : uint8_t { kUdp, kTcp };
+
+/// Identifies a TCP connection of one driver. The values count from 1 and are not reused.
+enum class ConnectionId : uint64_t {};
+
 /// Both ends of a datagram's path. A reply uses the path of its request.
 struct NetworkPath {
   SocketAddress remote;
@@ -45,15 +50,26 @@ struct NetworkPath {
   /// The codepoint with which one datagram is sent or has arrived. Comparisons ignore it.
   EcnCodepoint ecn = EcnCodepoint::kNotEct;
 
+  TransportProtocol protocol = TransportProtocol::kUdp;
+
+  /// With kTcp, the connection on which one datagram is sent or has arrived. Comparisons ignore it.
+  ConnectionId connection_id{};
+
+  [[nodiscard]] bool is_tcp() const { return protocol == TransportProtocol::kTcp; }
   [[nodiscard]] NetworkPath copy_with_ecn(EcnCodepoint codepoint) const {
-    return {remote, local, socket_index, codepoint};
+    return {remote, local, socket_index, codepoint, protocol, connection_id};
+  }
+  [[nodiscard]] NetworkPath copy_with_protocol(TransportProtocol new_protocol) const {
+    return {.remote = remote, .local = local, .socket_index = socket_index, .protocol = new_protocol};
   }
 
   std::strong_ordering operator<=>(const NetworkPath& other) const {
-    return std::tie(remote, local, socket_index) <=> std::tie(other.remote, other.local, other.socket_index);
+    return std::tie(remote, local, socket_index, protocol) <=>
+           std::tie(other.remote, other.local, other.socket_index, other.protocol);
   }
   bool operator==(const NetworkPath& other) const {
-    return remote == other.remote && local == other.local && socket_index == other.socket_index;
+    return remote == other.remote && local == other.local && socket_index == other.socket_index &&
+           protocol == other.protocol;
   }
 };
 

@@ -13,7 +13,40 @@ inline constexpr size_t kMaxDatagramBytes = 1232;
 /// The most datagrams in one allocation. They fit one 64 KiB segmentation-offload send.
 inline constexpr size_t kMaxBurstDatagrams = 52;
 
-/// Collects outgoing datagrams. Delivery is not guaranteed.
+inline constexpr size_t kMaxConnectionBacklogBytes = size_t{192} << 10;
+
+struct ConnectionEvent {
+  enum class Kind : uint8_t {
+    kWritable,  ///< get_writable_bytes() has returned 0, and is now positive.
+    kClosed,    ///< The connection has failed, or the neighbor has closed it.
+  };
+
+  ConnectionId connection_id{};
+  Kind kind = Kind::kClosed;
+};
+
+/// The TCP connections of a driver. Each delivers datagrams of at most kMaxDatagramBytes reliably and in
+/// order. They pass through DatagramSink and Node::handle_datagram(), with a NetworkPath that names the
+/// connection. A node learns of an incoming connection by its first datagram.
+class ConnectionDriver {
+ public:
+  virtual ~ConnectionDriver() = default;
+
+  /// Connects to `path.remote` over the link of `path.socket_index`. Datagrams may be sent at once.
+  virtual ConnectionId open_connection(const NetworkPath& path) = 0;
+
+  /// No datagram or event of the connection follows. Those that it has not delivered yet can be lost.
+  virtual void close_connection(ConnectionId connection_id) = 0;
+
+  /// Returns how much the connection can send without a long queue. The driver accepts more, but closes a
+  /// connection whose queue exceeds kMaxConnectionBacklogBytes.
+  virtual size_t get_writable_bytes(ConnectionId connection_id) = 0;
+
+  /// Returns the events since the last call. The driver polls the node after each event.
+  virtual std::vector<ConnectionEvent> take_events() = 0;
+};
+
+/// Collects outgoing datagrams. Delivery over UDP is not guaranteed.
 class DatagramSink {
  public:
   virtual ~DatagramSink() = default;
@@ -21,6 +54,9 @@ class DatagramSink {
   /// Returns contiguous storage for `count` datagrams of `size_bytes` each. The caller fills all of it before
   /// the next allocation and before it returns to the driver.
   virtual MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) = 0;
+
+  /// Returns nullptr if the driver has no TCP.
+  virtual ConnectionDriver* get_connections() { return nullptr; }
 };
 
 /// A protocol state machine. One thread at a time calls it, and `now` never decreases.

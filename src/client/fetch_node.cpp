@@ -57,6 +57,8 @@ class CountingSink final : public DatagramSink {
     return sink_->allocate_datagrams(path, size_bytes, count);
   }
 
+  ConnectionDriver* get_connections() override { return sink_->get_connections(); }
+
  private:
   DatagramSink* sink_;
   PathSet* paths_;
