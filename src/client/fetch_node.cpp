@@ -1,5 +1,6 @@
 #include "client/fetch_node.hpp"
 
+#include <set>
 #include <utility>
 
 #include "client/path_set.hpp"
@@ -128,13 +129,19 @@ class FetchNode::Implementation final : public ConsumerDelegate,
     last_progress_time_ = now;
     --requested_count_;
     if (key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
-    output_->handle_generation(now, key.index, std::move(generation));
+    output_->handle_generation(now, key, std::move(generation));
     apply_back_pressure();
   }
 
   void request_range(GenerationIndex begin, GenerationIndex end) override {
+    request_content_range(manifest_, begin, end);
+  }
+
+  void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
+                             GenerationIndex end) override {
     requested_count_ += end - begin;
-    if (!result_) consumer_.request_range(manifest_, begin, end);
+    requested_contents_.insert(content->content_id);
+    if (!result_) consumer_.request_range(content, begin, end);
   }
 
   void request_hash_page(GenerationIndex index) override {
@@ -160,7 +167,7 @@ class FetchNode::Implementation final : public ConsumerDelegate,
     // The content of a newer record can succeed, for example because it is smaller.
     output_error_ = std::move(result.error());
     phase_ = Phase::kConfirming;
-    consumer_.cancel_content(manifest_->content_id);
+    cancel_requests();
   }
 
  private:
@@ -190,18 +197,23 @@ class FetchNode::Implementation final : public ConsumerDelegate,
       return;
     }
     const std::shared_ptr<const Manifest> previous_manifest = std::exchange(manifest_, std::move(*manifest));
-    if (previous_manifest) {
-      if (previous_manifest->content_id == manifest_->content_id) return;
-      consumer_.cancel_content(previous_manifest->content_id);
-    }
+    if (previous_manifest && previous_manifest->content_id == manifest_->content_id) return;
+    cancel_requests();
+    requested_contents_ = {manifest_->content_id};
     phase_ = Phase::kTransferring;
     output_error_.reset();
     requested_count_ = 0;
-    progress_ = {.size_bytes = manifest_->size_bytes};
+    progress_ = {.size_bytes = manifest_->size_bytes, .content_hash = manifest_->content_hash};
     data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
     last_progress_time_ = now;
     output_->begin_content(now, manifest_, *this);
   }
+
+  void cancel_requests() {
+    for (const ContentId& content_id : requested_contents_) consumer_.cancel_content(content_id);
+  }
+
+  [[nodiscard]] FetchProgress get_progress() const { return output_->get_progress().value_or(progress_); }
 
   TimePoint poll_transfer(TimePoint now) {
     const bool is_idle = paths_.is_paused() || output_->is_backlogged();
@@ -281,9 +293,9 @@ class FetchNode::Implementation final : public ConsumerDelegate,
   }
 
   void fail_fetch(ErrorCode code, std::string message) {
-    if (progress_.verified_bytes > 0) {
+    if (const FetchProgress progress = get_progress(); progress.verified_bytes > 0) {
       message += fmt::format("\n  {} is verified; run the same command to resume",
-                             format_fraction(progress_.verified_bytes, manifest_->size_bytes));
+                             format_fraction(progress.verified_bytes, *progress.size_bytes));
     }
     result_ = tl::unexpected(Error{code, std::move(message)});
   }
@@ -300,6 +312,7 @@ class FetchNode::Implementation final : public ConsumerDelegate,
   std::shared_ptr<const Manifest> manifest_;
   GenerationIndex data_generation_count_ = 0;
   size_t requested_count_ = 0;  ///< Generations that the output has requested and not received.
+  std::set<ContentId> requested_contents_;
   FetchProgress progress_;
   Phase phase_ = Phase::kTransferring;
   std::optional<Error> output_error_;
@@ -359,7 +372,7 @@ bool FetchNode::is_cancelled() const { return implementation_->is_cancelled_; }
 
 const std::shared_ptr<const Manifest>& FetchNode::get_manifest() const { return implementation_->manifest_; }
 
-const FetchProgress& FetchNode::get_progress() const { return implementation_->progress_; }
+FetchProgress FetchNode::get_progress() const { return implementation_->get_progress(); }
 
 const ConsumerCounters& FetchNode::get_counters() const { return implementation_->consumer_.get_counters(); }
 

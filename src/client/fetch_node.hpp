@@ -21,12 +21,6 @@ struct FetchOptions {
   std::optional<double> rate_limit_bps;  ///< Limits the IP bits per second that all routers send.
 };
 
-struct FetchProgress {
-  std::optional<uint64_t> size_bytes;  ///< Unknown until the name is resolved.
-  uint64_t verified_bytes = 0;
-  uint64_t resumed_bytes = 0;  ///< The part of `verified_bytes` that was found on disk.
-};
-
 /// The fetch starts with the first poll(). The poll() after which get_result() has a value has also told the
 /// routers that the faces are closed, so the driver may then destroy the node.
 class FetchNode final : public Node {
@@ -64,7 +58,7 @@ class FetchNode final : public Node {
   /// Returns nullptr until the name is resolved. A newer record replaces the manifest and resets the
   /// progress.
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const;
-  [[nodiscard]] const FetchProgress& get_progress() const;
+  [[nodiscard]] FetchProgress get_progress() const;
   [[nodiscard]] const ConsumerCounters& get_counters() const;
   [[nodiscard]] std::vector<PathStatistics> get_path_statistics() const;
   [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;

@@ -16,9 +16,9 @@ void CallbackOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest
   }
 }
 
-void CallbackOutput::handle_generation(TimePoint now, GenerationIndex index,
+void CallbackOutput::handle_generation(TimePoint now, const GenerationKey& key,
                                        std::shared_ptr<const Generation> generation) {
-  callback_(index, *generation);
+  callback_(key.index, *generation);
   if (--missing_count_ == 0) listener_->handle_output_verified(now);
 }
 

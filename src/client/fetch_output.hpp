@@ -13,6 +13,13 @@ namespace rankcast {
 class Generation;
 struct Manifest;
 
+struct FetchProgress {
+  std::optional<uint64_t> size_bytes;  ///< Unknown until the name is resolved.
+  uint64_t verified_bytes = 0;
+  uint64_t resumed_bytes = 0;  ///< The part of `verified_bytes` that was found on disk.
+  Digest content_hash{};       ///< Valid if `size_bytes` has a value.
+};
+
 /// The fetch, as its output sees it. The output calls it on the node's thread.
 class FetchOutputListener {
  public:
@@ -21,6 +28,10 @@ class FetchOutputListener {
   /// Requests the data generations [begin, end).
   virtual void request_range(GenerationIndex begin, GenerationIndex end) = 0;
   virtual void request_hash_page(GenerationIndex index) = 0;
+
+  /// Like request_range(), for any content. `content` needs no name and no signature.
+  virtual void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
+                                     GenerationIndex end) = 0;
 
   /// Reports local work, which resets the timeout. It has found `resumed_bytes` more of the content on disk.
   virtual void handle_output_progress(TimePoint now, uint64_t resumed_bytes) = 0;
@@ -42,7 +53,7 @@ class FetchOutput {
                              FetchOutputListener& listener) = 0;
 
   /// Called once for each requested generation, in any order.
-  virtual void handle_generation(TimePoint now, GenerationIndex index,
+  virtual void handle_generation(TimePoint now, const GenerationKey& key,
                                  std::shared_ptr<const Generation> generation) = 0;
 
   /// Makes the verified content visible. Only the output can end the fetch afterwards.
@@ -56,6 +67,9 @@ class FetchOutput {
 
   /// While it returns true, the fetch waits for the output and not for the network, so it cannot time out.
   [[nodiscard]] virtual bool has_pending_work() const { return false; }
+
+  /// An output that unpacks the content returns its progress in unpacked bytes.
+  [[nodiscard]] virtual std::optional<FetchProgress> get_progress() const { return std::nullopt; }
 };
 
 /// Passes each data generation to a function and stores nothing. Indexes repeat if the content changes.
@@ -67,7 +81,7 @@ class CallbackOutput final : public FetchOutput {
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override;
-  void handle_generation(TimePoint now, GenerationIndex index,
+  void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override;
   void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
 

@@ -21,9 +21,9 @@ class StagedFileOutput final : public FileOutput {
     tasks_.cancel_tasks(now, [this](TimePoint /*now*/) { begin_comparison(); });
   }
 
-  void handle_generation(TimePoint /*now*/, GenerationIndex index,
+  void handle_generation(TimePoint /*now*/, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override {
-    if (step_ == Step::kStaging) pipeline_->handle_generation(index, std::move(generation));
+    if (step_ == Step::kStaging) pipeline_->handle_generation(key.index, std::move(generation));
   }
 
   void commit_content(TimePoint /*now*/) override {

@@ -78,7 +78,7 @@ class FakeFetch final : public Node, public FetchOutputListener {
     const ByteSpan bytes = content_->get_generation_bytes(index);
     const auto generation = Generation::allocate(bytes.size());
     std::ranges::copy(bytes, generation->get_mutable_bytes().begin());
-    output_->handle_generation(now, index, generation);
+    output_->handle_generation(now, {content_->manifest->content_id, index}, generation);
     return now + 50us;
   }
 
@@ -87,6 +87,11 @@ class FakeFetch final : public Node, public FetchOutputListener {
       requests_.push_back(index);
       requested_generations.push_back(index);
     }
+  }
+
+  void request_content_range(const std::shared_ptr<const Manifest>& /*content*/, GenerationIndex begin,
+                             GenerationIndex end) override {
+    request_range(begin, end);
   }
 
   void request_hash_page(GenerationIndex index) override { requests_.push_front(index); }
