@@ -12,4 +12,18 @@ Result<> File::erase_range(uint64_t offset, size_t size_bytes) {
   return write_at(offset, Bytes(*read_bytes));
 }
 
+Result<> FileSystem::sync_paths(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    const auto status = get_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (*status && (*status)->is_directory) {
+      RANKCAST_RETURN_IF_ERROR(sync_directory(path));
+    } else {
+      RANKCAST_RETURN_IF_ERROR(
+          open_file(path, OpenMode::kRead).and_then([](const auto& file) { return file->sync_data(); }));
+    }
+  }
+  return {};
+}
+
 }  // namespace rankcast

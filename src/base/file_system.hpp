@@ -15,6 +15,8 @@ struct FileStatus {
   int64_t change_time_ns = 0;  ///< Unlike the modification time, a writer cannot restore it.
   bool is_regular_file = false;
   bool is_directory = false;
+  bool is_symbolic_link = false;
+  bool is_executable = false;  ///< By the owner.
   std::pair<uint64_t, uint64_t>
       file_id;  ///< Device and inode. Unique among the files that exist or are open.
   bool operator==(const FileStatus&) const = default;
@@ -63,6 +65,10 @@ class File {
     return {};
   }
 
+  /// Grants execution to whoever can read the file, or denies it to all. It has no effect on a file system
+  /// without modes.
+  virtual Result<> set_executable(bool is_executable) = 0;
+
   /// Takes an exclusive advisory lock until the file is closed. Returns false if it is held elsewhere.
   virtual Result<bool> try_lock() = 0;
 };
@@ -97,6 +103,14 @@ class FileSystem {
   /// Returns nullopt if `path` does not exist.
   virtual Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) = 0;
 
+  /// Like get_status(), but does not follow a symbolic link at `path`.
+  virtual Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) = 0;
+  virtual Result<std::string> read_link(const std::filesystem::path& path) = 0;
+  virtual Result<> create_link(const std::filesystem::path& path, const std::string& target) = 0;
+
+  /// Returns the bytes that this process can still allocate in `directory`, or nullopt if that is unknown.
+  virtual std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) = 0;
+
   /// Returns the entry names in sorted order.
   virtual Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) = 0;
   virtual Result<> create_directories(const std::filesystem::path& path) = 0;
@@ -110,6 +124,9 @@ class FileSystem {
 
   /// Makes the creations, renames and removals in the directory durable.
   virtual Result<> sync_directory(const std::filesystem::path& path) = 0;
+
+  /// Syncs regular files and directories of one volume. The default implementation syncs each in turn.
+  virtual Result<> sync_paths(const std::vector<std::string>& paths);
 };
 
 }  // namespace rankcast

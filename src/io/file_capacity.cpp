@@ -4,12 +4,17 @@
 #include <linux/magic.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "io/file_error.hpp"
 
 namespace rankcast {
+
+std::optional<uint64_t> get_usable_bytes(const struct statfs& volume) {
+  // A file system of unknown capacity reports 0 blocks.
+  if (volume.f_blocks == 0) return std::nullopt;
+  return (::geteuid() == 0 ? volume.f_bfree : volume.f_bavail) * volume.f_frsize;
+}
 
 Result<> reserve_file_space(int descriptor, const std::filesystem::path& path, uint64_t size_bytes) {
   const auto make_capacity_error = [&](int error_number, const std::string& detail = {}) {
@@ -28,10 +33,8 @@ Result<> reserve_file_space(int descriptor, const std::filesystem::path& path, u
   struct stat status{};
   if (::fstat(descriptor, &status) != 0) return make_file_error("stat", path);
   const uint64_t allocated_bytes = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
-  // A file system of unknown capacity reports 0 blocks.
-  if (struct statfs volume{}; ::fstatfs(descriptor, &volume) == 0 && volume.f_blocks > 0) {
-    const uint64_t free_bytes = (::geteuid() == 0 ? volume.f_bfree : volume.f_bavail) * volume.f_frsize;
-    const uint64_t usable_bytes = free_bytes + allocated_bytes;
+  if (struct statfs volume{}; ::fstatfs(descriptor, &volume) == 0 && get_usable_bytes(volume)) {
+    const uint64_t usable_bytes = *get_usable_bytes(volume) + allocated_bytes;
     if (size_bytes > usable_bytes) {
       return make_capacity_error(ENOSPC,
                                  fmt::format("{} more bytes must be free", size_bytes - usable_bytes));

@@ -18,6 +18,10 @@ namespace {
 
 using Path = std::filesystem::path;
 
+/// Each fsync() flushes the device. One syncfs() is faster for more paths, although it also writes the dirty
+/// pages of other programs.
+constexpr size_t kMaxIndividualSyncCount = 256;
+
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
   if (result < 0) return make_file_error(operation, path);
   return {};
@@ -40,6 +44,8 @@ FileStatus to_file_status(const struct stat& status) {
           .change_time_ns = (status.st_ctim.tv_sec * 1'000'000'000) + status.st_ctim.tv_nsec,
           .is_regular_file = S_ISREG(status.st_mode),
           .is_directory = S_ISDIR(status.st_mode),
+          .is_symbolic_link = S_ISLNK(status.st_mode),
+          .is_executable = (status.st_mode & S_IXUSR) != 0,
           .file_id = {status.st_dev, status.st_ino}};
 }
 
@@ -114,6 +120,16 @@ class PosixFile final : public File {
     return copy_file_attributes(source, descriptor_.get(), path_, mode);
   }
 
+  Result<> set_executable(bool is_executable) override {
+    struct stat status{};
+    if (::fstat(descriptor_.get(), &status) != 0) return make_file_error("stat", path_);
+    mode_t mode = status.st_mode & DEFFILEMODE;
+    if (is_executable) mode |= (mode & (S_IRUSR | S_IRGRP | S_IROTH)) >> 2;
+    // FAT refuses modes with EPERM.
+    if (::fchmod(descriptor_.get(), mode) == 0 || errno == EPERM || errno == ENOTSUP) return {};
+    return make_file_error("set the mode of", path_);
+  }
+
   Result<bool> try_lock() override {
     if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
     if (errno == EWOULDBLOCK) return false;
@@ -161,6 +177,29 @@ Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) 
   return make_file_error("stat", path);
 }
 
+Result<std::optional<FileStatus>> PosixFileSystem::get_link_status(const Path& path) {
+  struct stat status{};
+  if (::lstat(path.c_str(), &status) == 0) return to_file_status(status);
+  if (errno == ENOENT) return std::nullopt;
+  return make_file_error("stat", path);
+}
+
+Result<std::string> PosixFileSystem::read_link(const Path& path) {
+  std::error_code error;
+  std::string target = std::filesystem::read_symlink(path, error);
+  if (error) return make_file_error("read the link", path, error.value());
+  return target;
+}
+
+Result<> PosixFileSystem::create_link(const Path& path, const std::string& target) {
+  return check_system_call(::symlink(target.c_str(), path.c_str()), "create the link", path);
+}
+
+std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
+  struct statfs volume{};
+  return ::statfs(directory.c_str(), &volume) == 0 ? get_usable_bytes(volume) : std::nullopt;
+}
+
 Result<std::vector<std::string>> PosixFileSystem::list_directory(const Path& path) {
   std::vector<std::string> names;
   std::error_code error;
@@ -196,6 +235,13 @@ Result<> PosixFileSystem::sync_directory(const Path& path) {
   if (!descriptor.is_valid() && errno == EACCES && sync_support_ == SyncSupport::kOptional) return {};
   if (!descriptor.is_valid()) return make_file_error("open directory", directory);
   return check_sync_call(::fsync(descriptor.get()), "sync directory", directory, sync_support_);
+}
+
+Result<> PosixFileSystem::sync_paths(const std::vector<std::string>& paths) {
+  if (paths.size() <= kMaxIndividualSyncCount) return FileSystem::sync_paths(paths);
+  const FileDescriptor descriptor(::open(paths.front().c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_valid()) return make_file_error("open", paths.front());
+  return check_sync_call(::syncfs(descriptor.get()), "sync the volume of", paths.front(), sync_support_);
 }
 
 Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {

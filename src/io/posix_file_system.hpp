@@ -17,12 +17,17 @@ class PosixFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open_replacement_file(const std::filesystem::path& path, OpenMode mode,
                                                       const std::filesystem::path& destination) override;
   Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
+  Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) override;
+  Result<std::string> read_link(const std::filesystem::path& path) override;
+  Result<> create_link(const std::filesystem::path& path, const std::string& target) override;
+  std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
   Result<> create_directories(const std::filesystem::path& path) override;
   Result<> rename_file(const std::filesystem::path& source,
                        const std::filesystem::path& destination) override;
   Result<> remove_file(const std::filesystem::path& path) override;
   Result<> sync_directory(const std::filesystem::path& path) override;
+  Result<> sync_paths(const std::vector<std::string>& paths) override;
 
  private:
   SyncSupport sync_support_;

@@ -73,7 +73,10 @@ void SimulatedInode::persist_changes(Random* random) {
       durable.blocks.erase(block_index);
     }
   }
-  if (sample_survival(random)) durable.size_bytes = current.size_bytes;
+  if (sample_survival(random)) {
+    durable.size_bytes = current.size_bytes;
+    durable.is_executable = current.is_executable;
+  }
   dirty_blocks.clear();
 }
 

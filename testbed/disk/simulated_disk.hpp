@@ -19,6 +19,7 @@ struct SimulatedInode {
   struct Version {
     std::map<uint64_t, std::shared_ptr<Block>> blocks;
     uint64_t size_bytes = 0;
+    bool is_executable = false;
   };
 
   /// A read of the device sees the dirty blocks, which it writes back without making them durable.
@@ -38,6 +39,7 @@ struct SimulatedInode {
 
   uint64_t number = allocate_number();
   bool is_directory = false;
+  std::optional<std::string> link_target;
   bool is_locked = false;
   size_t open_count = 0;
   Version current;  ///< The page cache, which evicts nothing before a power loss.

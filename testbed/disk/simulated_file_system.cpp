@@ -12,6 +12,15 @@ Path normalize_path(const Path& path) {
   return normal.has_filename() ? normal : normal.parent_path();
 }
 
+FileStatus get_inode_status(const SimulatedInode& inode) {
+  return {.size_bytes = inode.current.size_bytes,
+          .is_regular_file = !inode.is_directory && !inode.link_target,
+          .is_directory = inode.is_directory,
+          .is_symbolic_link = inode.link_target.has_value(),
+          .is_executable = inode.current.is_executable,
+          .file_id = {0, inode.number}};
+}
+
 class SimulatedFile final : public File {
  public:
   SimulatedFile(std::shared_ptr<SimulatedDisk> disk, Path path, OpenMode mode)
@@ -50,9 +59,12 @@ class SimulatedFile final : public File {
     });
   }
 
-  Result<FileStatus> get_status() override {
-    return FileStatus{
-        .size_bytes = inode_->current.size_bytes, .is_regular_file = true, .file_id = {0, inode_->number}};
+  Result<FileStatus> get_status() override { return get_inode_status(*inode_); }
+
+  Result<> set_executable(bool is_executable) override {
+    if (boot_count_ != disk_->boot_count) return make_disk_error(path_, std::errc::io_error);
+    inode_->current.is_executable = is_executable;
+    return {};
   }
 
   Result<> sync_data() override {
@@ -124,16 +136,37 @@ Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const Path& path, O
   const auto inode = disk_->find_inode(normal);
   if (!inode) return make_disk_error(path, std::errc::no_such_file_or_directory);
   if (inode->is_directory) return make_disk_error(path, std::errc::is_a_directory);
+  if (inode->link_target) return make_disk_error(path, std::errc::too_many_symbolic_link_levels);
   return std::make_shared<SimulatedFile>(disk_, normal, mode);
 }
 
 Result<std::optional<FileStatus>> SimulatedFileSystem::get_status(const Path& path) {
   const auto inode = disk_->find_inode(normalize_path(path));
   if (!inode) return std::nullopt;
-  return FileStatus{.size_bytes = inode->current.size_bytes,
-                    .is_regular_file = !inode->is_directory,
-                    .is_directory = inode->is_directory,
-                    .file_id = {0, inode->number}};
+  return get_inode_status(*inode);
+}
+
+Result<std::optional<FileStatus>> SimulatedFileSystem::get_link_status(const Path& path) {
+  return get_status(path);
+}
+
+Result<std::string> SimulatedFileSystem::read_link(const Path& path) {
+  const auto inode = disk_->find_inode(normalize_path(path));
+  if (!inode || !inode->link_target) return make_disk_error(path, std::errc::invalid_argument);
+  return *inode->link_target;
+}
+
+Result<> SimulatedFileSystem::create_link(const Path& path, const std::string& target) {
+  const Path normal = normalize_path(path);
+  if (disk_->find_inode(normal)) return make_disk_error(path, std::errc::file_exists);
+  const auto inode = std::make_shared<SimulatedInode>();
+  inode->link_target = target;
+  return disk_->change_entries(DiskOperation::kCreate, normal, {{normal, inode}});
+}
+
+std::optional<uint64_t> SimulatedFileSystem::get_free_space(const Path& /*directory*/) {
+  if (!disk_->capacity_bytes) return std::nullopt;
+  return *disk_->capacity_bytes - std::min(*disk_->capacity_bytes, get_used_bytes());
 }
 
 Result<std::vector<std::string>> SimulatedFileSystem::list_directory(const Path& path) {
@@ -163,10 +196,17 @@ Result<> SimulatedFileSystem::rename_file(const Path& source, const Path& destin
   if (!inode) return make_disk_error(source, std::errc::no_such_file_or_directory);
   const auto replaced = disk_->find_inode(normalize_path(destination));
   if (replaced == inode) return {};
-  if (inode->is_directory) return make_disk_error(source, std::errc::not_supported);
+  if (replaced && inode->is_directory) return make_disk_error(destination, std::errc::file_exists);
   if (replaced && replaced->is_directory) return make_disk_error(destination, std::errc::is_a_directory);
-  return disk_->change_entries(DiskOperation::kRename, normalize_path(destination),
-                               {{normalize_path(source), nullptr}, {normalize_path(destination), inode}});
+  // Entries are keyed by their whole paths, so those under a directory move with it.
+  SimulatedDisk::Entries changes;
+  for (auto entry = disk_->entries.find(normalize_path(source)); entry != disk_->entries.end(); ++entry) {
+    const Path relative_path = entry->first.lexically_relative(normalize_path(source));
+    if (*relative_path.begin() == "..") break;
+    changes[entry->first] = nullptr;
+    changes[normalize_path(destination / relative_path)] = entry->second;
+  }
+  return disk_->change_entries(DiskOperation::kRename, normalize_path(destination), std::move(changes));
 }
 
 Result<> SimulatedFileSystem::remove_file(const Path& path) {

@@ -39,13 +39,17 @@ enum class CopyKind : uint8_t { kFiles, kSnapshot };
 struct SimulatedDisk;
 
 /// Only the root directory exists at first, and relative paths start there. Files are sparse.
-/// One thread at a time may use it.
+/// Symbolic links are never followed. One thread at a time may use it.
 class SimulatedFileSystem final : public FileSystem {
  public:
   SimulatedFileSystem();
 
   Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) override;
   Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
+  Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) override;
+  Result<std::string> read_link(const std::filesystem::path& path) override;
+  Result<> create_link(const std::filesystem::path& path, const std::string& target) override;
+  std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
   Result<> create_directories(const std::filesystem::path& path) override;
   Result<> rename_file(const std::filesystem::path& source,
