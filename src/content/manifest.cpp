@@ -1,23 +1,42 @@
 #include "content/manifest.hpp"
 
+#include "base/message_fields.hpp"
 #include "content/hash_tree.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr uint8_t kManifestVersion = 1;
+/// Version 1 has no format and no embargo. It remains the encoding of an unencrypted file.
+uint8_t get_version(const Manifest& manifest) {
+  return manifest.format == ContentFormat::kFile && !manifest.embargo ? 1 : 2;
+}
 
 /// Keeps a signature on a manifest from being valid for any other kind of message.
 constexpr std::string_view kSignatureContext = "rankcast manifest";
 
+void write_embargo(ByteWriter& writer, const Embargo& embargo) {
+  writer.write_bytes(embargo.salt);
+  writer.write_bytes(embargo.key_digest);
+  write_optional(writer, embargo.release_time, std::mem_fn(&ByteWriter::write_integer<uint64_t>));
+}
+
+Embargo read_embargo(ByteReader& reader) {
+  return {.salt = reader.read_array<kDigestBytes>(),
+          .key_digest = reader.read_array<kDigestBytes>(),
+          .release_time = read_optional(reader, std::mem_fn(&ByteReader::read_integer<uint64_t>))};
+}
+
 void write_signed_fields(ByteWriter& writer, const Manifest& manifest) {
-  writer.write_integer(kManifestVersion);
+  writer.write_integer(get_version(manifest));
   writer.write_string(manifest.name);
   writer.write_integer(manifest.timestamp);
   writer.write_integer(manifest.size_bytes);
   writer.write_bytes(manifest.content_hash);
   writer.write_bytes(manifest.tree_root);
   writer.write_bytes(manifest.publisher_key.bytes);
+  if (get_version(manifest) == 1) return;
+  write_enumerator(writer, manifest.format);
+  write_optional(writer, manifest.embargo, write_embargo);
 }
 
 Bytes encode_signed_message(const Manifest& manifest) {
@@ -60,6 +79,13 @@ bool has_valid_signature(const Manifest& manifest) {
   return is_signature_valid(manifest.publisher_key, encode_signed_message(manifest), manifest.signature);
 }
 
+std::optional<ReleaseKey> find_release_key(const Manifest& manifest, const PrivateKey& private_key) {
+  if (!manifest.is_embargoed()) return manifest.get_release_key();
+  const ReleaseKey key = derive_release_key(private_key, manifest.name, manifest.embargo->salt);
+  if (compute_key_digest(key) != manifest.embargo->key_digest) return std::nullopt;
+  return key;
+}
+
 bool matches_reference(const Manifest& manifest, const ContentReference& reference) {
   return manifest.name == reference.name &&
          (!reference.content_id || *reference.content_id == manifest.content_id);
@@ -68,6 +94,9 @@ bool matches_reference(const Manifest& manifest, const ContentReference& referen
 void write_manifest(ByteWriter& writer, const Manifest& manifest) {
   write_signed_fields(writer, manifest);
   writer.write_bytes(manifest.signature);
+  if (!manifest.embargo) return;
+  write_flag(writer, manifest.embargo->key.has_value());
+  if (manifest.embargo->key) writer.write_bytes(manifest.embargo->key->bytes);
 }
 
 Bytes encode_manifest(const Manifest& manifest) {
@@ -78,14 +107,23 @@ Bytes encode_manifest(const Manifest& manifest) {
 }
 
 Manifest read_manifest(ByteReader& reader) {
-  if (reader.read_integer<uint8_t>() != kManifestVersion) reader.set_invalid();
+  const auto version = reader.read_integer<uint8_t>();
   Manifest manifest{.name = reader.read_string(),
                     .timestamp = reader.read_integer<uint64_t>(),
                     .size_bytes = reader.read_integer<uint64_t>(),
                     .content_hash = reader.read_array<kDigestBytes>(),
                     .tree_root = reader.read_array<kDigestBytes>(),
-                    .publisher_key = {reader.read_array<kKeyBytes>()},
-                    .signature = reader.read_array<kSignatureBytes>()};
+                    .publisher_key = {reader.read_array<kKeyBytes>()}};
+  if (version > 1) {
+    manifest.format = reader.read_enum(ContentFormat::kTree);
+    manifest.embargo = read_optional(reader, read_embargo);
+  }
+  manifest.signature = reader.read_array<kSignatureBytes>();
+  if (manifest.embargo && read_flag(reader)) {
+    manifest.embargo->key = ReleaseKey{reader.read_array<kDigestBytes>()};
+    if (compute_key_digest(*manifest.embargo->key) != manifest.embargo->key_digest) reader.set_invalid();
+  }
+  if (version != get_version(manifest)) reader.set_invalid();
   if (!validate_name(manifest.name) || manifest.size_bytes > kMaxContentBytes) reader.set_invalid();
   if (!reader.is_valid()) return {};
   manifest.content_id = compute_content_id(manifest.size_bytes, manifest.content_hash, manifest.tree_root);

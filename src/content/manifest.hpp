@@ -2,10 +2,29 @@
 #pragma once
 
 #include "base/serialization.hpp"
+#include "content/embargo.hpp"
 #include "content/keys.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
+
+/// Tells a client how to interpret the bytes. Routers and origins ignore it.
+enum class ContentFormat : uint8_t { kFile, kTree };
+
+/// The Embargo::release_time of a release that waits for no clock.
+inline constexpr uint64_t kImmediateRelease = 0;
+
+/// Describes the key of an encrypted content.
+struct Embargo {
+  Digest salt{};  ///< See derive_release_key().
+  Digest key_digest{};
+  std::optional<uint64_t> release_time;  ///< Microseconds since the Unix epoch.
+
+  /// An origin adds it at the release time. It is not signed, but must match `key_digest`.
+  std::optional<ReleaseKey> key;
+
+  bool operator==(const Embargo&) const = default;
+};
 
 /// Identical bytes have one content ID under all of their names, so a publication is identified by the pair
 /// (name, content_id).
@@ -18,7 +37,13 @@ struct Manifest {
   PublicKey publisher_key;
   Signature signature{};
   ContentId content_id;  ///< Derived from size_bytes, content_hash and tree_root; not encoded.
+  ContentFormat format = ContentFormat::kFile;
+  std::optional<Embargo> embargo;  ///< Set if the content is encrypted, also after its release.
 
+  [[nodiscard]] bool is_embargoed() const { return embargo && !embargo->key; }
+  [[nodiscard]] std::optional<ReleaseKey> get_release_key() const {
+    return embargo ? embargo->key : std::nullopt;
+  }
   bool operator==(const Manifest&) const = default;
 };
 
@@ -33,6 +58,9 @@ Manifest make_manifest(std::string name, uint64_t timestamp, ByteSpan content, c
 /// Checks the signature against the embedded key only. TrustStore::verify_manifest() also checks the key.
 bool has_valid_signature(const Manifest& manifest);
 
+/// Returns the key of an encrypted content if it is released, or if `private_key` has published it.
+std::optional<ReleaseKey> find_release_key(const Manifest& manifest, const PrivateKey& private_key);
+
 /// Returns whether `manifest` has the name of `reference` and, if that is pinned, its content ID.
 bool matches_reference(const Manifest& manifest, const ContentReference& reference);
 
@@ -40,11 +68,11 @@ inline ContentReference get_reference(const Manifest& manifest) {
   return {manifest.name, manifest.content_id};
 }
 
-/// The encoding is self-delimiting and at most 691 bytes.
+/// The encoding is self-delimiting and at most 800 bytes.
 void write_manifest(ByteWriter& writer, const Manifest& manifest);
 Bytes encode_manifest(const Manifest& manifest);
 
-/// Checks the version, name and size, but not the signature. A failure invalidates `reader`.
+/// Checks the version, name, size and release key, but not the signature. A failure invalidates `reader`.
 Manifest read_manifest(ByteReader& reader);
 std::optional<Manifest> parse_manifest(ByteSpan bytes);
 

@@ -70,18 +70,21 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
                                                options_.private_key);
     } else if (const auto& source = hasher_->get_result(); source && *source) {
       source_ = **source;
-      manifest = sign_manifest({.name = options_.name,
-                                .timestamp = options_.timestamp,
-                                .size_bytes = source_->status.size_bytes,
-                                .content_hash = source_->content_hash,
-                                .tree_root = source_->tree.root},
-                               options_.private_key);
+      manifest = {.name = options_.name,
+                  .timestamp = options_.timestamp,
+                  .size_bytes = source_->status.size_bytes,
+                  .content_hash = source_->content_hash,
+                  .tree_root = source_->tree.root};
     } else {
       if (source) local_error_ = source->error();
       return;
     }
-    manifest_ = std::make_shared<const Manifest>(manifest);
-    origins_.send_request(now, PublishOffer{manifest});
+    manifest.format = options_.format;
+    if (const std::optional<Digest>& salt = options_.embargo_salt)
+      manifest.embargo = {*salt,
+                          compute_key_digest(derive_release_key(options_.private_key, options_.name, *salt))};
+    manifest_ = std::make_shared<const Manifest>(sign_manifest(std::move(manifest), options_.private_key));
+    origins_.send_request(now, PublishOffer{*manifest_});
   }
 
   /// The vote starts when two copies exist, or earlier to decide a conflict that an origin has reported.

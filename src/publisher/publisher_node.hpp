@@ -19,6 +19,10 @@ struct PublisherOptions {
   uint64_t timestamp = 1;  ///< Microseconds since the Unix epoch.
   PrivateKey private_key;
   Duration timeout = 60s;  ///< The longest time without progress.
+  ContentFormat format = ContentFormat::kFile;
+
+  /// Set if the source is encrypted with derive_release_key(private_key, name, *embargo_salt).
+  std::optional<Digest> embargo_salt;
 
   /// With PayloadMode::kOmitted, replaces the file at source_path. See make_omitted_payload_manifest().
   uint64_t omitted_size_bytes = 0;
