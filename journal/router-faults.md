@@ -66,11 +66,20 @@ Two fixes for burst loss had multiplied there: Hellos 2 ms apart, and three copi
 only its first Hello. Simulated with 1,000 fetches of 100 KB at 10% burst loss, two seeds, p99 time went from 316-322 ms to
 334-342 ms, and bytes received per content byte from 1.158 to 1.137.
 
+## Every path is quarantined
+
+Seed 404641 of `rankcast-testbed check` violated P3, in 0.1.0 too. The consoles' router had a near parent that corrupted every
+slice. Its far parent had quarantined its own only parent, which had corrupted 2% of its slices for 1.3 s.
+
+The first guess was that the far parent routed through the consoles' router. The costs say otherwise: each path had one quarantined
+link of cost 128, so the near one stayed shorter, 129 against 130. The rule that tries quarantined neighbors in turn ranked only
+the neighbors of one router. The cost now halves every 2 s without a wrong slice, which orders the quarantined links of the whole
+network by their latest evidence.
+
 ## Open seeds
 
-Of `rankcast-testbed check --first-seed 400001 --seeds 5000` at `9d8473f`, two fail.
+Of `rankcast-testbed check --first-seed 400001 --seeds 5000` at `9d8473f`, one still fails.
 
 | Seed | Violation | In 0.1.0 | What is known |
 |---|---|---|---|
-| 404641 | P3: four fetches time out, although a healthy path exists | Also fails | The consoles' router has a near parent that corrupts every slice. Its far parent has quarantined its own only parent, which corrupted 2% of its slices for 1.3 s. An untested guess: the far parent then routes through the consoles' router, and never tries its recovered parent again |
 | 400838 | P4: 3.68 s with loss against 1.72 s | Passes | Not traced |

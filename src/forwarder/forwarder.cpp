@@ -298,8 +298,8 @@ void Forwarder::handle_partial_generation(TimePoint now, const GenerationKey& ke
   retire_entry_if_unused(now, key);
 }
 
-void Forwarder::handle_quarantine(TimePoint /*now*/, FaceId face_id, TimePoint end_time) {
-  routing_.quarantine_face(face_id, end_time);
+void Forwarder::handle_quarantine(TimePoint now, FaceId face_id, TimePoint end_time) {
+  routing_.quarantine_face(now, face_id, end_time);
 }
 
 void Forwarder::handle_generation_rejected(TimePoint now, const GenerationKey& key, const Nack& nack) {

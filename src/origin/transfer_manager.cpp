@@ -138,8 +138,8 @@ void TransferManager::handle_generation(TimePoint /*now*/, const GenerationKey& 
   if (const auto transfer = find_transfer(key.content_id)) transfer->handle_generation(key.index, generation);
 }
 
-void TransferManager::handle_quarantine(TimePoint /*now*/, FaceId face_id, TimePoint end_time) {
-  routing_->quarantine_face(face_id, end_time);
+void TransferManager::handle_quarantine(TimePoint now, FaceId face_id, TimePoint end_time) {
+  routing_->quarantine_face(now, face_id, end_time);
 }
 
 nlohmann::json TransferManager::get_status() const {

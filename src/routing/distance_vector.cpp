@@ -94,8 +94,9 @@ Distance DistanceVector::get_distance_via(FaceId face_id, const RouteAdvertiseme
   const Neighbor& neighbor = neighbors_->at(face_id);
   if (neighbor.state == NeighborState::kSilent || neighbor.state == NeighborState::kDuplicate)
     return kInfiniteDistance;
-  const int rank_cost = std::min<int>(neighbor.quarantine_rank * kQuarantineRankCost, kQuarantineCost);
-  int cost = neighbor.state == NeighborState::kQuarantined ? kQuarantineCost + rank_cost : 1;
+  const int rank_cost = std::min<int>(neighbor.quarantine_rank * kQuarantineRankCost, kQuarantineCost / 2);
+  const int quarantine_cost = (kQuarantineCost + rank_cost) >> neighbor.quarantine_age;
+  int cost = neighbor.state == NeighborState::kQuarantined ? quarantine_cost : 1;
   if (neighbor.role != Role::kRouter && advertisement.distance > 0) cost += kOriginTransitCost;
   return static_cast<Distance>(std::min<int>(advertisement.distance + cost, kInfiniteDistance));
 }

@@ -8,8 +8,9 @@
 namespace rankcast {
 
 /// A usable link costs 1. A quarantined link is used only if there is no clean path, because the neighbor may
-/// have stopped corrupting, and what it sends is verified anyway.
-inline constexpr Distance kQuarantineCost = 128;
+/// have stopped corrupting, and what it sends is verified anyway. The cost halves with each step of
+/// Neighbor::quarantine_age, so every node downstream leaves a link that keeps corrupting for an untried one.
+inline constexpr Distance kQuarantineCost = 256;
 
 /// Makes a node that has only quarantined paths try them in turn, instead of staying on the shortest.
 inline constexpr Distance kQuarantineRankCost = 16;

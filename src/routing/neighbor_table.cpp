@@ -46,17 +46,22 @@ void NeighborTable::remove_face(FaceId face_id) {
     log_neighbor_event(spdlog::level::info, node.mapped(), "disconnected");
 }
 
-void NeighborTable::quarantine_face(FaceId face_id, TimePoint end_time) {
-  std::erase_if(quarantine_end_times_, [face_id](const auto& item) { return item.first == face_id; });
-  quarantine_end_times_.emplace_back(face_id, end_time);
+void NeighborTable::quarantine_face(TimePoint now, FaceId face_id, TimePoint end_time) {
+  std::erase_if(quarantines_, [face_id](const Quarantine& other) { return other.face_id == face_id; });
+  quarantines_.push_back({face_id, now, end_time});
 }
 
 TimePoint NeighborTable::update_states(TimePoint now) {
-  std::erase_if(quarantine_end_times_, [now](const auto& item) { return item.second <= now; });
-  std::map<NodeId, int> quarantine_ranks;
-  for (const auto& [face_id, end_time] : quarantine_end_times_) {
+  std::erase_if(quarantines_, [now](const Quarantine& quarantine) { return quarantine.end_time <= now; });
+  TimePoint deadline = kNoDeadline;
+  std::map<NodeId, std::pair<int, int>> ranks_and_ages;
+  for (const auto& [face_id, report_time, end_time] : quarantines_) {
+    const auto age = std::min<int64_t>((now - report_time) / kQuarantineAgeStep, kMaxQuarantineAge);
+    if (age < kMaxQuarantineAge)
+      deadline = std::min(deadline, report_time + ((age + 1) * kQuarantineAgeStep));
+    deadline = std::min(deadline, end_time);
     if (neighbors_.contains(face_id))
-      quarantine_ranks.emplace(neighbors_.at(face_id).node_id, quarantine_ranks.size());
+      ranks_and_ages.try_emplace(neighbors_.at(face_id).node_id, ranks_and_ages.size(), age);
   }
   std::set<NodeId> nodes_with_preferred_face;
   for (const auto& [face_id, neighbor] : neighbors_) {
@@ -68,15 +73,13 @@ TimePoint NeighborTable::update_states(TimePoint now) {
       set_neighbor_state(neighbor, NeighborState::kSilent);
     } else if (!is_opened_by_lower_node(face_id) && nodes_with_preferred_face.contains(neighbor.node_id)) {
       set_neighbor_state(neighbor, NeighborState::kDuplicate);
-    } else if (quarantine_ranks.contains(neighbor.node_id)) {
-      neighbor.quarantine_rank = quarantine_ranks[neighbor.node_id];
+    } else if (ranks_and_ages.contains(neighbor.node_id)) {
+      std::tie(neighbor.quarantine_rank, neighbor.quarantine_age) = ranks_and_ages[neighbor.node_id];
       set_neighbor_state(neighbor, NeighborState::kQuarantined);
     } else {
       set_neighbor_state(neighbor, NeighborState::kUsable);
     }
   }
-  TimePoint deadline = kNoDeadline;
-  for (const auto& [face_id, end_time] : quarantine_end_times_) deadline = std::min(deadline, end_time);
   return deadline;
 }
 

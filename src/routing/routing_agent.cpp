@@ -292,8 +292,8 @@ void RoutingAgent::read_logs(TimePoint now, ReadBarrier::Handler handler) {
 
 void RoutingAgent::send_query(const CatalogQuery& query) { implementation_->queries_.send_query(query); }
 
-void RoutingAgent::quarantine_face(FaceId face_id, TimePoint end_time) {
-  implementation_->neighbors_.quarantine_face(face_id, end_time);
+void RoutingAgent::quarantine_face(TimePoint now, FaceId face_id, TimePoint end_time) {
+  implementation_->neighbors_.quarantine_face(now, face_id, end_time);
   implementation_->invalidate_neighbors();
 }
 

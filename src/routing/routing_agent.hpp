@@ -81,7 +81,7 @@ class RoutingAgent {
   void send_query(const CatalogQuery& query);
 
   /// Until `end_time`, routes avoid the face's neighbor if there is any other path.
-  void quarantine_face(FaceId face_id, TimePoint end_time);
+  void quarantine_face(TimePoint now, FaceId face_id, TimePoint end_time);
 
   /// Makes this node an origin. Call it once, when the store is loaded, and add the stored records and votes
   /// before returning to the driver.

@@ -42,8 +42,11 @@ INSTANTIATE_TEST_SUITE_P(TiersAndRates, CorruptingRouterTest,
                          testing::Combine(testing::Values("core", "edge"),
                                           testing::Values(0.0001, 0.01, 1.0)));
 
-TEST(QuarantineTest, ARouterWithOnlyQuarantinedParentsFindsTheOneThatHasRecovered) {
-  const Observation observation = observe_fault_scenario(parse_scenario(R"(schema_version = 1
+/// The parameter is the router on the longer path that corrupts for 2 s.
+class RecoveredRouterTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(RecoveredRouterTest, IsFoundWhenEveryPathIsQuarantined) {
+  const std::string text = R"(schema_version = 1
 run.unavailable_timeout_s = 10
 link_classes.link = {downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 10}
 node_groups = [{name = "origin", role = "origin", count = 2}, {name = "near", role = "router", count = 1},
@@ -58,12 +61,14 @@ content = [{name = "patch", size_bytes = 2_000_000}]
 client_groups = [{name = "console", count = 1, content = "patch", interfaces = [
   {link_class = "link", router_group = "edge"}]}]
 faults = [{at_s = 0, action = "corrupt_payload", group = "near", probability = 1},
-          {at_s = 0, action = "corrupt_payload", group = "far", probability = 1, duration_s = 2}])")
-                                                             .value(),
-                                                         {});
+          {at_s = 0, action = "corrupt_payload", probability = 1, duration_s = 2, group = ")" +
+                           GetParam() + "\"}]";
+  const Observation observation = observe_fault_scenario(parse_scenario(text).value(), {});
   EXPECT_EQ(observation.quarantines.size(), 2);
   EXPECT_EQ(observation.record.clients[0].outcome, Outcome::kSuccess);
 }
+
+INSTANTIATE_TEST_SUITE_P(Tiers, RecoveredRouterTest, testing::Values("far", "core"));
 
 }  // namespace
 }  // namespace rankcast::testbed

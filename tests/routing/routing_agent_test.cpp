@@ -84,7 +84,8 @@ TEST_F(RoutingAgentTest, RingReversesWhileALinkIsDown) {
 TEST_F(RoutingAgentTest, QuarantineSelectsALongerPathUntilItEnds) {
   const HostId detour = add_router_below({origin, router});
   run_for(1s);
-  get_agent(router).quarantine_face(get_agent(router).get_route(content_id).next_hops.at(0), get_time() + 5s);
+  get_agent(router).quarantine_face(get_time(), get_agent(router).get_route(content_id).next_hops.at(0),
+                                    get_time() + 5s);
   run_for(200ms);
   EXPECT_THAT(get_next_hops(router), ElementsAre(detour));
   run_for(5s);
@@ -93,7 +94,8 @@ TEST_F(RoutingAgentTest, QuarantineSelectsALongerPathUntilItEnds) {
 
 TEST_F(RoutingAgentTest, QuarantinedNeighborIsTheLastResort) {
   run_for(1s);
-  get_agent(router).quarantine_face(get_agent(router).get_route(content_id).next_hops.at(0), get_time() + 5s);
+  get_agent(router).quarantine_face(get_time(), get_agent(router).get_route(content_id).next_hops.at(0),
+                                    get_time() + 5s);
   run_for(200ms);
   EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
 }
