@@ -30,6 +30,10 @@ struct Interest {
   /// with random combinations. Otherwise all slices are random combinations.
   std::optional<uint8_t> first_segment;
 
+  bool is_relayed = false;    ///< The requester recodes the slices below full rank, for any other decoder.
+  uint8_t detour_budget = 0;  ///< How many routers that are not closer than `distance` it may wait at.
+  uint16_t weight = 1;        ///< The number of consoles that wait for the content behind the requester.
+
   bool operator==(const Interest&) const = default;
 };
 

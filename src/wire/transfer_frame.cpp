@@ -12,7 +12,10 @@ constexpr uint8_t kUrgentFlag = 0x02;
 constexpr uint8_t kPerStripeCountsFlag = 0x04;
 constexpr uint8_t kFirstSegmentFlag = 0x08;
 constexpr uint8_t kDistanceFlag = 0x10;
-constexpr uint8_t kAllInterestFlags = 0x1F;
+constexpr uint8_t kRelayedFlag = 0x20;
+constexpr uint8_t kDetourBudgetFlag = 0x40;
+constexpr uint8_t kWeightFlag = 0x80;
+constexpr uint8_t kAllInterestFlags = 0xFF;
 
 void write_request_id(ByteWriter& writer, RequestId request_id) {
   writer.write_integer(static_cast<uint16_t>(request_id));
@@ -29,13 +32,17 @@ void write_fields(ByteWriter& writer, const InterestFrame& frame) {
   const bool has_equal_counts = std::ranges::count(interest.counts, interest.counts[0]) == kStripeCount;
   const bool has_distance = interest.distance != kInfiniteDistance;
   write_request_id(writer, frame.request_id);
-  writer.write_varint((interest.verified_only ? kVerifiedOnlyFlag : 0) |
-                      (interest.is_urgent ? kUrgentFlag : 0) | (has_equal_counts ? 0 : kPerStripeCountsFlag) |
-                      (interest.first_segment ? kFirstSegmentFlag : 0) | (has_distance ? kDistanceFlag : 0));
+  writer.write_varint(
+      (interest.verified_only ? kVerifiedOnlyFlag : 0) | (interest.is_urgent ? kUrgentFlag : 0) |
+      (has_equal_counts ? 0 : kPerStripeCountsFlag) | (interest.first_segment ? kFirstSegmentFlag : 0) |
+      (has_distance ? kDistanceFlag : 0) | (interest.is_relayed ? kRelayedFlag : 0) |
+      (interest.detour_budget > 0 ? kDetourBudgetFlag : 0) | (interest.weight != 1 ? kWeightFlag : 0));
   writer.write_varint(interest.key.index);
   writer.write_bytes(ByteSpan(interest.counts).first(has_equal_counts ? 1 : kStripeCount));
   if (interest.first_segment) writer.write_varint(*interest.first_segment);
   if (has_distance) writer.write_varint(interest.distance);
+  if (interest.detour_budget > 0) writer.write_integer(interest.detour_budget);
+  if (interest.weight != 1) writer.write_varint(interest.weight);
 }
 
 void write_fields(ByteWriter& writer, const LossReportFrame& frame) {
@@ -64,6 +71,9 @@ Interest read_interest(ByteReader& reader) {
   if ((flags & kFirstSegmentFlag) != 0)
     interest.first_segment = reader.read_varint<uint8_t>(kGenerationSize - 1);
   if ((flags & kDistanceFlag) != 0) interest.distance = reader.read_varint<Distance>();
+  interest.is_relayed = (flags & kRelayedFlag) != 0;
+  if ((flags & kDetourBudgetFlag) != 0) interest.detour_budget = reader.read_integer<uint8_t>();
+  if ((flags & kWeightFlag) != 0) interest.weight = reader.read_varint<uint16_t>();
   return interest;
 }
 

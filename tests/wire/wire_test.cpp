@@ -83,7 +83,7 @@ TEST(TransferFrame, RoundTrips) {
   const RequestId id{513};
   for (const TransferFrame& frame : std::vector<TransferFrame>{
            ContentFrame{{{1, 2, 3}}}, InterestFrame{id, {{{}, 70'000}, {5, 5, 5, 5, 5, 5, 5}}},
-           InterestFrame{id, {{{}, 1}, {0, 32, 1}, 4, true, true, 31}}, CancelFrame{id},
+           InterestFrame{id, {{{}, 1}, {0, 32, 1}, 4, true, true, 31, true, 9, 300}}, CancelFrame{id},
            LossReportFrame{{0, 1, 300}}, WaitingFrame{id}, ReadyFrame{id},
            NackFrame{id, {NackReason::kOverloaded, 250ms}}}) {
     EXPECT_EQ(parse_transfer_frame(encode_transfer_frame(frame)), frame);
