@@ -1,0 +1,1 @@
+rankcast_add_library(tree rankcast_content PkgConfig::ZSTD)
