@@ -1,8 +1,150 @@
 #include "consumer/consumer.hpp"
 
-#include "consumer/consumer_implementation.hpp"
+#include <utility>
+
+#include "consumer/generation_starter.hpp"
+#include "consumer/generation_verifier.hpp"
+#include "consumer/slice_receiver.hpp"
 
 namespace rankcast {
+namespace {
+
+// The period at which moves are considered and blocked demand is retried. It is the consumer's only timer.
+constexpr Duration kCheckInterval = 10ms;
+
+}  // namespace
+
+/// Owns the parts, runs them in order, and reports results to the delegate.
+class Consumer::Implementation {
+ public:
+  Implementation(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerOptions& options)
+      : delegate_(&delegate),
+        tables_{&faces, options, NextHopTable(faces, delegate), RequestTable(faces),
+                FetchTable(options, [this](GenerationFetch& fetch) { release_fetch(fetch); })},
+        verifier_(faces, tables_.hops, tables_.counters),
+        sender_(tables_, delegate) {}
+
+  TimePoint poll(TimePoint now);
+
+ private:
+  friend class Consumer;
+
+  void release_fetch(GenerationFetch& fetch);
+  void refresh_routes();
+  void run_periodic_check(TimePoint now);
+  void update_fetch(TimePoint now, GenerationFetch& fetch);
+  void verify_fetch(TimePoint now, GenerationFetch& fetch);
+  void deliver_generation(TimePoint now, GenerationFetch& fetch,
+                          std::shared_ptr<const Generation> generation);
+
+  ConsumerDelegate* delegate_;
+  ConsumerTables tables_;
+  GenerationVerifier verifier_;
+  SliceReceiver receiver_{tables_};
+  InterestSender sender_;
+  GenerationStarter starter_{tables_, sender_};
+  bool has_stale_routes_ = false;
+  TimePoint last_poll_time_;
+};
+
+void Consumer::Implementation::release_fetch(GenerationFetch& fetch) {
+  tables_.requests.remove_requests(fetch);
+  verifier_.release_failed_attempt(fetch);
+  tables_.needs_scheduling = true;
+}
+
+TimePoint Consumer::Implementation::poll(TimePoint now) {
+  last_poll_time_ = now;
+  const bool is_check_due = now >= tables_.next_check_time || has_stale_routes_;
+  if (is_check_due || tables_.needs_scheduling || tables_.fetches.has_update()) {
+    tables_.hops.refresh_hops();
+    if (std::exchange(has_stale_routes_, false)) refresh_routes();
+    if (is_check_due) {
+      tables_.next_check_time = now + kCheckInterval;
+      tables_.hops.update_waits(now, tables_.requests.get_requests());
+      tables_.fetches.get_overcommit().reserve_decoders(tables_.hops.estimate_repairing_generations());
+      sender_.retry_blocked_fetches();
+    }
+    do {
+      while (GenerationFetch* fetch = tables_.fetches.take_update()) update_fetch(now, *fetch);
+      starter_.start_generations(now);
+    } while (tables_.fetches.has_update());
+    tables_.needs_scheduling = false;
+    if (is_check_due) run_periodic_check(now);
+  }
+  if (has_stale_routes_) return now;
+  return tables_.fetches.get_contents().empty() ? kNoDeadline : tables_.next_check_time;
+}
+
+void Consumer::Implementation::refresh_routes() {
+  for (auto& [content_id, content] : tables_.fetches.get_contents()) content.route.reset();
+  for (const auto& [tag, request] : tables_.requests.get_requests()) {
+    // An answered request depends on no further router, so it cannot be part of a loop.
+    if (request.state == OutstandingRequest::State::kAnswered) continue;
+    if (std::ranges::count(tables_.hops.get_route(*request.fetch->content).next_hops, request.hop->face_id) ==
+        0)
+      tables_.requests.cancel_request(tag);
+  }
+}
+
+void Consumer::Implementation::run_periodic_check(TimePoint now) {
+  const auto list_hops = [this, now](const GenerationFetch& fetch) {
+    return tables_.hops.list_usable_hops(now, fetch);
+  };
+  for (const uint64_t tag : select_requests_to_move(now, tables_.requests.get_requests(), list_hops)) {
+    ++tables_.requests.get_request(tag).fetch->move_count;
+    tables_.requests.cancel_request(tag);
+  }
+  while (const auto duplicate = select_duplicate(now, tables_.requests.get_requests(), list_hops)) {
+    if (!sender_.send_duplicate(now, *duplicate)) break;
+  }
+  tables_.fetches.remove_idle_contents();
+}
+
+void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetch) {
+  if (fetch.cached_page) {
+    deliver_generation(now, fetch, fetch.cached_page);
+  } else if (fetch.get_ranks() == fetch.full_ranks) {
+    tables_.requests.remove_requests(fetch);
+    verify_fetch(now, fetch);
+  } else if (sum_counts(fetch.get_unassigned_counts()) > 0) {
+    sender_.assign_urgent_demand(now, fetch);
+  } else if (fetch.request_tags.empty()) {
+    tables_.fetches.set_stage(fetch, GenerationFetch::Stage::kSettled);
+    const GenerationKey key = fetch.key;
+    if (fetch.attempt)
+      delegate_->handle_partial_generation(now, key, fetch.attempt->decoder.make_partial_generation());
+  }
+}
+
+void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetch) {
+  if (!fetch.expected_hash) return;
+  const Digest expected_hash = *fetch.expected_hash;
+  fetch.attempt->decoded = fetch.attempt->decoder.finish_generation();
+  const GenerationVerifier::Outcome outcome = verifier_.verify_generation(now, fetch, expected_hash);
+  if (outcome.is_correct) {
+    receiver_.record_verification(now);
+    deliver_generation(now, fetch, fetch.attempt->decoded);
+  } else {
+    receiver_.record_mismatch();
+    tables_.fetches.queue_update(fetch);
+  }
+  for (const NextHop* hop : outcome.quarantined_hops) {
+    for (const auto& [tag, request] : tables_.requests.get_requests()) {
+      if (request.hop == hop) tables_.requests.cancel_request(tag);
+    }
+    delegate_->handle_quarantine(now, hop->face_id, hop->quarantine_end_time);
+  }
+}
+
+void Consumer::Implementation::deliver_generation(TimePoint now, GenerationFetch& fetch,
+                                                  std::shared_ptr<const Generation> generation) {
+  const GenerationKey key = fetch.key;
+  const bool is_requested = fetch.is_requested || fetch.is_in_range;
+  tables_.fetches.get_overcommit().record_completion(now);
+  tables_.fetches.complete_fetch(fetch, generation);
+  if (is_requested) delegate_->handle_generation(now, key, std::move(generation));
+}
 
 Consumer::Consumer(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerOptions& options)
     : implementation_(std::make_unique<Implementation>(faces, delegate, options)) {}
@@ -11,7 +153,7 @@ Consumer::~Consumer() = default;
 
 void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifest, GenerationIndex index,
                                   std::optional<StripeCounts> required_ranks, size_t queue_position) {
-  FetchTable& fetches = implementation_->fetches_;
+  FetchTable& fetches = implementation_->tables_.fetches;
   GenerationFetch& fetch =
       fetches.find_or_add_fetch(fetches.find_or_add_content(manifest), index, queue_position);
   fetch.is_requested = true;
@@ -25,67 +167,68 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
   if (is_suspended || fetch.stage == GenerationFetch::Stage::kSettled)
     fetches.set_stage(fetch, GenerationFetch::Stage::kActive);
   fetches.queue_update(fetch);
-  implementation_->needs_scheduling_ = true;
+  implementation_->tables_.needs_scheduling = true;
 }
 
 void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                              GenerationIndex end) {
   if (begin >= end) return;
-  ContentFetch& content = implementation_->fetches_.find_or_add_content(manifest);
+  ContentFetch& content = implementation_->tables_.fetches.find_or_add_content(manifest);
   content.ranges.push_back({begin, end});
   content.range_bytes =
       std::min(manifest->size_bytes, content.range_bytes + ((end - begin) * kGenerationBytes));
-  implementation_->needs_scheduling_ = true;
+  implementation_->tables_.needs_scheduling = true;
 }
 
 void Consumer::pause_ranges(const ContentId& content_id) {
-  if (ContentFetch* content = implementation_->fetches_.find_content(content_id)) content->is_paused = true;
+  if (ContentFetch* content = implementation_->tables_.fetches.find_content(content_id))
+    content->is_paused = true;
 }
 
 void Consumer::resume_ranges(const ContentId& content_id) {
-  if (ContentFetch* content = implementation_->fetches_.find_content(content_id);
+  if (ContentFetch* content = implementation_->tables_.fetches.find_content(content_id);
       content != nullptr && content->is_paused) {
     content->is_paused = false;
-    implementation_->needs_scheduling_ = true;
+    implementation_->tables_.needs_scheduling = true;
   }
 }
 
 void Consumer::suspend_generation(const GenerationKey& key) {
-  GenerationFetch* fetch = implementation_->fetches_.find_fetch(key);
+  GenerationFetch* fetch = implementation_->tables_.fetches.find_fetch(key);
   if (fetch == nullptr || fetch->stage == GenerationFetch::Stage::kSettled) return;
   if (!fetch->attempt || fetch->content->layout.is_hash_page(key.index)) {
     cancel_generation(key);
     return;
   }
-  implementation_->requests_.remove_requests(*fetch);
-  implementation_->fetches_.set_stage(*fetch, GenerationFetch::Stage::kSuspended);
-  implementation_->needs_scheduling_ = true;
+  implementation_->tables_.requests.remove_requests(*fetch);
+  implementation_->tables_.fetches.set_stage(*fetch, GenerationFetch::Stage::kSuspended);
+  implementation_->tables_.needs_scheduling = true;
 }
 
 void Consumer::cancel_generation(const GenerationKey& key) {
-  if (GenerationFetch* fetch = implementation_->fetches_.find_fetch(key)) {
+  if (GenerationFetch* fetch = implementation_->tables_.fetches.find_fetch(key)) {
     fetch->is_requested = false;
-    implementation_->fetches_.remove_fetch_if_unused(*fetch);
+    implementation_->tables_.fetches.remove_fetch_if_unused(*fetch);
   }
 }
 
 void Consumer::cancel_content(const ContentId& content_id) {
-  if (ContentFetch* content = implementation_->fetches_.find_content(content_id))
-    implementation_->fetches_.remove_content(*content);
+  if (ContentFetch* content = implementation_->tables_.fetches.find_content(content_id))
+    implementation_->tables_.fetches.remove_content(*content);
 }
 
 void Consumer::invalidate_routes() { implementation_->has_stale_routes_ = true; }
 TimePoint Consumer::poll(TimePoint now) { return implementation_->poll(now); }
-TimePoint Consumer::get_last_progress_time() const { return implementation_->progress_time_; }
+TimePoint Consumer::get_last_progress_time() const { return implementation_->receiver_.get_progress_time(); }
 
 NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
-  const NextHop* hop = implementation_->hops_.find_hop(face_id);
+  const NextHop* hop = implementation_->tables_.hops.find_hop(face_id);
   if (hop == nullptr) return {};
   return {hop->last_nack_reason, implementation_->last_poll_time_ < hop->quarantine_end_time,
           hop->innovative_slice_count, hop->dependent_slice_count, hop->last_innovative_slice_time};
 }
 
-const ConsumerCounters& Consumer::get_counters() const { return implementation_->counters_; }
+const ConsumerCounters& Consumer::get_counters() const { return implementation_->tables_.counters; }
 
 void Consumer::collect_metrics(MetricList& metrics) const {
   const ConsumerCounters& counters = get_counters();
@@ -104,7 +247,7 @@ void Consumer::collect_metrics(MetricList& metrics) const {
   metrics.add_counter("rankcast_quarantines_total", "Quarantines of faces that sent wrong slices.",
                       counters.quarantines);
   metrics.add_gauge("rankcast_active_generations", "Generations that are being received.",
-                    implementation_->fetches_.get_active_count());
+                    implementation_->tables_.fetches.get_active_count());
 }
 
 }  // namespace rankcast

@@ -1,6 +1,8 @@
 // The contents and generations that the consumer is fetching, their order, and their hash page dependencies.
 #pragma once
 
+#include "consumer/consumer.hpp"
+#include "consumer/decoder_overcommit.hpp"
 #include "consumer/fetch_state.hpp"
 
 namespace rankcast {
@@ -8,8 +10,10 @@ namespace rankcast {
 class FetchTable {
  public:
   /// `release_fetch` is called before a fetch is destroyed.
-  FetchTable(size_t max_active_generations, std::function<void(GenerationFetch&)> release_fetch)
-      : max_active_generations_(max_active_generations), release_fetch_(std::move(release_fetch)) {}
+  FetchTable(const ConsumerOptions& options, std::function<void(GenerationFetch&)> release_fetch)
+      : max_active_generations_(options.max_active_generations),
+        overcommit_(options.overcommits_decoders ? max_active_generations_ : 0),
+        release_fetch_(std::move(release_fetch)) {}
 
   ContentFetch& find_or_add_content(const std::shared_ptr<const Manifest>& manifest);
   ContentFetch* find_content(const ContentId& content_id);
@@ -27,8 +31,15 @@ class FetchTable {
   /// Gives the hashes in a verified page to its dependents, and removes the fetch.
   void complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation);
 
-  /// `extra_count` raises the limit on active generations.
-  [[nodiscard]] bool can_start_generation(const ContentFetch& content, size_t extra_count = 0) const;
+  /// `rtt` is the time until the generation would need its decoder.
+  [[nodiscard]] bool can_start_generation(TimePoint now, const ContentFetch& content, Duration rtt) const;
+
+  /// Returns whether the fetch is overcommitted, and all decoders are in use.
+  [[nodiscard]] bool lacks_decoder(const GenerationFetch& fetch) const;
+  [[nodiscard]] size_t get_decoder_count() const {
+    return std::max(max_active_generations_, overcommit_.get_decoder_count());
+  }
+  DecoderOvercommit& get_overcommit() { return overcommit_; }
 
   /// Activates the content's next generation. Requires can_start_generation().
   GenerationFetch& start_generation(ContentFetch& content);
@@ -48,6 +59,7 @@ class FetchTable {
   void remove_fetch(GenerationFetch& fetch);
 
   size_t max_active_generations_;
+  DecoderOvercommit overcommit_;
   std::function<void(GenerationFetch&)> release_fetch_;
   std::map<ContentId, ContentFetch> contents_;
   size_t active_count_ = 0;  // Data generations only.

@@ -1,5 +1,4 @@
-// The consumer's face callbacks.
-#include "consumer/consumer_implementation.hpp"
+#include "consumer/slice_receiver.hpp"
 
 namespace rankcast {
 namespace {
@@ -30,15 +29,18 @@ bool add_slice(DecodeAttempt& attempt, const DecodeAttempt::Source& source, cons
 
 }  // namespace
 
-void Consumer::Implementation::handle_face_up(TimePoint now, FaceId face_id) {
-  if (hops_.find_hop(face_id) != nullptr) next_check_time_ = now;
+SliceReceiver::SliceReceiver(ConsumerTables& tables) : tables_(&tables) {
+  tables.faces->add_listener(*this);
+  tables.faces->set_slice_handler(*this);
 }
 
-void Consumer::Implementation::handle_face_down(TimePoint /*now*/, FaceId face_id) {
-  abandon_requests(face_id);
+void SliceReceiver::handle_face_up(TimePoint now, FaceId face_id) {
+  if (tables_->hops.find_hop(face_id) != nullptr) tables_->next_check_time = now;
 }
 
-void Consumer::Implementation::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
+void SliceReceiver::handle_face_down(TimePoint /*now*/, FaceId face_id) { abandon_requests(face_id); }
+
+void SliceReceiver::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
   if (state == FaceState::kUp) {
     handle_face_up(now, face_id);
   } else {
@@ -46,20 +48,20 @@ void Consumer::Implementation::handle_face_liveness(TimePoint now, FaceId face_i
   }
 }
 
-void Consumer::Implementation::abandon_requests(FaceId face_id) {
-  if (hops_.find_hop(face_id) == nullptr) return;
-  const RequestTable::Requests& requests = requests_.get_requests();
+void SliceReceiver::abandon_requests(FaceId face_id) {
+  if (tables_->hops.find_hop(face_id) == nullptr) return;
+  const RequestTable::Requests& requests = tables_->requests.get_requests();
   for (auto entry = requests.begin(); entry != requests.end();) {
     const auto& [tag, request] = *entry++;
     if (request.hop->face_id != face_id) continue;
-    fetches_.queue_update(*request.fetch);
-    requests_.remove_request(tag);
+    tables_->fetches.queue_update(*request.fetch);
+    tables_->requests.remove_request(tag);
   }
-  needs_scheduling_ = true;
+  tables_->needs_scheduling = true;
 }
 
-void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlice& slice) {
-  OutstandingRequest& request = requests_.get_request(tag);
+void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlice& slice) {
+  OutstandingRequest& request = tables_->requests.get_request(tag);
   GenerationFetch& fetch = *request.fetch;
   NextHop& hop = *request.hop;
   mark_answered(now, request);
@@ -67,22 +69,23 @@ void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const R
   hop.last_slice_time = now;
   // A neighbor that answers a verified_only Interest vouches for the slice, whatever form it has.
   const DecodeAttempt::Source source{hop.face_id, slice.coefficients.empty() || request.verified_only};
-  requests_.count_slice(tag, slice.stripe);
+  tables_->requests.count_slice(tag, slice.stripe);
 
   if (!fetch.attempt) {
-    if (lacks_decoder(fetch)) {
+    if (tables_->fetches.lacks_decoder(fetch)) {
       handle_late_slice(hop.face_id);
-      if (fetch.request_tags.empty()) fetches_.queue_update(fetch);
+      if (fetch.request_tags.empty()) tables_->fetches.queue_update(fetch);
       return;
     }
-    fetch.attempt = std::make_unique<DecodeAttempt>(
-        fetch.content->layout.get_generation_size(fetch.key.index), faces_->get_options().payload_mode);
+    fetch.attempt =
+        std::make_unique<DecodeAttempt>(fetch.content->layout.get_generation_size(fetch.key.index),
+                                        tables_->faces->get_options().payload_mode);
   }
-  ++counters_.slices_received;
+  ++tables_->counters.slices_received;
   const bool is_innovative = add_slice(*fetch.attempt, source, slice);
   if (!is_innovative) {
     ++hop.dependent_slice_count;
-    ++counters_.slices_non_innovative;
+    ++tables_->counters.slices_non_innovative;
     if (++fetch.non_innovative_count > kMaxChanceDependencies) fetch.moved_from = hop.face_id;
   } else {
     ++hop.innovative_slice_count;
@@ -93,26 +96,26 @@ void Consumer::Implementation::handle_slice(TimePoint now, uint64_t tag, const R
   // end.
   if (fetch.request_tags.empty() || fetch.attempt->decoder.is_complete() ||
       (!is_innovative && fetch.non_innovative_count <= kMaxChanceDependencies))
-    fetches_.queue_update(fetch);
-  needs_scheduling_ = needs_scheduling_ || hop.outstanding_slices + 1 == hop.window_slices;
+    tables_->fetches.queue_update(fetch);
+  if (hop.outstanding_slices + 1 == hop.window_slices) tables_->needs_scheduling = true;
 }
 
-void Consumer::Implementation::handle_late_slice(FaceId /*face_id*/) {
-  ++counters_.slices_received;
-  ++counters_.slices_non_innovative;
+void SliceReceiver::handle_late_slice(FaceId /*face_id*/) {
+  ++tables_->counters.slices_received;
+  ++tables_->counters.slices_non_innovative;
 }
 
-void Consumer::Implementation::handle_request_waiting(TimePoint /*now*/, uint64_t tag) {
-  OutstandingRequest& request = requests_.get_request(tag);
+void SliceReceiver::handle_request_waiting(TimePoint /*now*/, uint64_t tag) {
+  OutstandingRequest& request = tables_->requests.get_request(tag);
   if (request.state == OutstandingRequest::State::kSent) request.state = OutstandingRequest::State::kWaiting;
 }
 
-void Consumer::Implementation::handle_request_ready(TimePoint now, uint64_t tag) {
-  mark_answered(now, requests_.get_request(tag));
+void SliceReceiver::handle_request_ready(TimePoint now, uint64_t tag) {
+  mark_answered(now, tables_->requests.get_request(tag));
 }
 
-void Consumer::Implementation::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
-  const OutstandingRequest& request = requests_.get_request(tag);
+void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
+  const OutstandingRequest& request = tables_->requests.get_request(tag);
   GenerationFetch& fetch = *request.fetch;
   if (nack.reason == NackReason::kCancelled && request.is_cancelled) {
     fetch.moved_from = request.hop->face_id;
@@ -123,8 +126,8 @@ void Consumer::Implementation::handle_nack(TimePoint now, uint64_t tag, const Na
         .add_rejection(now, request.hop->face_id, nack);
     request.hop->last_nack_reason = nack.reason;
   }
-  requests_.remove_request(tag);
-  fetches_.queue_update(fetch);
+  tables_->requests.remove_request(tag);
+  tables_->fetches.queue_update(fetch);
 }
 
 }  // namespace rankcast

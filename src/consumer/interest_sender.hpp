@@ -1,0 +1,37 @@
+// Turns the unassigned demand of a generation into Interests.
+#pragma once
+
+#include "consumer/consumer_tables.hpp"
+#include "consumer/endgame.hpp"
+
+namespace rankcast {
+
+class InterestSender {
+ public:
+  enum class Priority : uint8_t { kNormal, kUrgent };
+
+  InterestSender(ConsumerTables& tables, ConsumerDelegate& delegate)
+      : tables_(&tables), delegate_(&delegate) {}
+
+  /// Divides the demand among `hops`.
+  void send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
+                      Priority priority);
+
+  /// Requests what earlier Interests have left, or blocks the fetch if no hop can take it.
+  void assign_urgent_demand(TimePoint now, GenerationFetch& fetch);
+
+  /// Returns false if the face takes no further request.
+  bool send_duplicate(TimePoint now, const Duplicate& duplicate);
+
+  /// Queues the blocked fetches for an update.
+  void retry_blocked_fetches();
+
+ private:
+  bool needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop);
+
+  ConsumerTables* tables_;
+  ConsumerDelegate* delegate_;
+  std::vector<GenerationKey> blocked_keys_;
+};
+
+}  // namespace rankcast

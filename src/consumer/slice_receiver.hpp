@@ -1,0 +1,39 @@
+// The consumer's face callbacks. They decode slices and record events, and leave decisions to
+// Consumer::poll().
+#pragma once
+
+#include "consumer/consumer_tables.hpp"
+
+namespace rankcast {
+
+class SliceReceiver final : private FaceListener, private SliceHandler {
+ public:
+  /// Registers itself with `tables.faces`.
+  explicit SliceReceiver(ConsumerTables& tables);
+
+  /// After a mismatch, slices are not progress until a generation verifies again.
+  void record_mismatch() { has_unresolved_mismatch_ = true; }
+  void record_verification(TimePoint now) {
+    has_unresolved_mismatch_ = false;
+    progress_time_ = now;
+  }
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
+
+ private:
+  void handle_face_up(TimePoint now, FaceId face_id) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
+  void handle_slice(TimePoint now, uint64_t tag, const ReceivedSlice& slice) override;
+  void handle_late_slice(FaceId face_id) override;
+  void handle_request_waiting(TimePoint now, uint64_t tag) override;
+  void handle_request_ready(TimePoint now, uint64_t tag) override;
+  void handle_nack(TimePoint now, uint64_t tag, const Nack& nack) override;
+
+  void abandon_requests(FaceId face_id);
+
+  ConsumerTables* tables_;
+  TimePoint progress_time_;
+  bool has_unresolved_mismatch_ = false;
+};
+
+}  // namespace rankcast
