@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "config/key_files.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
@@ -37,9 +38,26 @@ CLI::Option* add_trust_option(CLI::App& command, std::vector<std::string>& speci
 }
 
 CLI::Option* add_network_key_option(CLI::App& command, std::string& path) {
-  return command.add_option("--network-key", path, "Secret that routers, origins and publishers share")
+  return command.add_option("--network-key", path, "The network's root secret, from `rankcast keygen`")
+      ->type_name("FILE");
+}
+
+void add_credential_options(CLI::App& command, CredentialPaths& paths) {
+  command
+      .add_option("--identity", paths.identity_path,
+                  "A publisher's identity, from `rankcast enroll` (required, or --network-key)")
       ->type_name("FILE")
-      ->required();
+      ->excludes(add_network_key_option(command, paths.network_key_path));
+}
+
+FaceTableOptions load_publisher_face_options(const CredentialPaths& paths) {
+  if (paths.identity_path.empty() && paths.network_key_path.empty())
+    throw CLI::RequiredError("--identity or --network-key");
+  return make_face_options(
+      Role::kPublisher,
+      get_or_throw(paths.identity_path.empty()
+                       ? load_self_enrolled_identity(paths.network_key_path, Role::kPublisher)
+                       : load_identity(paths.identity_path, Role::kPublisher)));
 }
 
 }  // namespace rankcast

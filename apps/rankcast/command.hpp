@@ -8,6 +8,7 @@
 #include "base/result.hpp"
 #include "base/time.hpp"
 #include "cli/command_error.hpp"
+#include "face/face_options.hpp"
 
 namespace rankcast {
 
@@ -19,6 +20,7 @@ void add_list_command(CLI::App& app);
 void add_info_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
+void add_enroll_command(CLI::App& app);
 void add_origin_command(CLI::App& app);
 void add_router_command(CLI::App& app);
 void add_prefetch_command(CLI::App& app);
@@ -36,7 +38,15 @@ CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, Dura
 /// Adds the required --trust option. load_trust_store() takes its values.
 CLI::Option* add_trust_option(CLI::App& command, std::vector<std::string>& specifications);
 
-/// Adds the required --network-key option.
 CLI::Option* add_network_key_option(CLI::App& command, std::string& path);
+
+/// The values of --identity and --network-key, of which a publisher needs one.
+struct CredentialPaths {
+  std::string identity_path;
+  std::string network_key_path;
+};
+
+void add_credential_options(CLI::App& command, CredentialPaths& paths);
+FaceTableOptions load_publisher_face_options(const CredentialPaths& paths);
 
 }  // namespace rankcast

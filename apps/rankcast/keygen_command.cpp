@@ -57,7 +57,7 @@ void add_keygen_command(CLI::App& app) {
     print_line(format_table({
         {path / kPrivateKeyFileName, "secret, for the publisher (--key)"},
         {path / kPublicKeyFileName, "public, for every node and client (--trust)"},
-        {path / kNetworkKeyFileName, "secret, for routers, origins and the publisher (--network-key)"},
+        {path / kNetworkKeyFileName, "secret, for the operator, who enrolls nodes with it (--network-key)"},
     }));
   });
 }

@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
   add_info_command(app);
   add_verify_command(app);
   add_keygen_command(app);
+  add_enroll_command(app);
   add_origin_command(app);
   add_router_command(app);
   add_prefetch_command(app);

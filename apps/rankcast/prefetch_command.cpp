@@ -4,7 +4,6 @@
 #include "cli/address_probe.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
-#include "config/key_files.hpp"
 #include "config/units.hpp"
 #include "content/name.hpp"
 #include "forwarder/prefetch_node.hpp"
@@ -17,7 +16,7 @@ namespace {
 struct PrefetchArguments {
   std::string name;
   std::string router_address;
-  std::string network_key_path;
+  CredentialPaths credentials;
   Duration timeout = 60s;
   bool prints_json = false;
   bool is_quiet = false;
@@ -44,8 +43,7 @@ uint64_t drive_prefetch(const PrefetchOptions& options, ProgressStyle progress_s
 void run_prefetch(const PrefetchArguments& arguments) {
   const TimePoint start_time = get_current_time();
   const PrefetchOptions options{
-      .faces =
-          make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path))),
+      .faces = load_publisher_face_options(arguments.credentials),
       .router_address = get_or_throw(resolve_daemon_address(arguments.router_address)),
       .name = to_string(get_or_throw(parse_content_reference(arguments.name))),
       .timeout = arguments.timeout};
@@ -72,7 +70,7 @@ void add_prefetch_command(CLI::App& app) {
   command->add_option("--router", arguments->router_address, "The router's --listen address")
       ->type_name("ADDRESS")
       ->required();
-  add_network_key_option(*command, arguments->network_key_path);
+  add_credential_options(*command, arguments->credentials);
   add_seconds_option(*command, "--timeout", arguments->timeout, "Longest time without progress");
   command->add_flag("--json", arguments->prints_json, "Print the result as one JSON object");
   command->add_flag("--quiet", arguments->is_quiet, "Print neither progress nor a summary");

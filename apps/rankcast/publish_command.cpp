@@ -68,8 +68,7 @@ void run_publish(const PublishArguments& arguments) {
   options.timeout = arguments.timeout;
   options.name = get_or_throw(parse_name(arguments.name));
   options.private_key = get_or_throw(load_private_key(arguments.private_key_path));
-  options.faces =
-      make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path)));
+  options.faces = load_publisher_face_options(arguments.credentials);
   options.origins = resolve_endpoints(arguments.origin_addresses, kRequiredStoreCount);
 
   const SignalReceiver signals{SIGINT, SIGTERM};

@@ -15,7 +15,7 @@ void add_origin_command_options(CLI::App& command, OriginCommandArguments& argum
   add_repeated_option(command, "--origin", arguments.origin_addresses, "ADDRESS",
                       "An origin; repeat it for each one")
       ->required();
-  add_network_key_option(command, arguments.network_key_path);
+  add_credential_options(command, arguments.credentials);
   add_seconds_option(command, "--timeout", arguments.timeout, "Longest time without progress");
   command.add_flag("--json", arguments.prints_json, "Print the result as one JSON object");
 }

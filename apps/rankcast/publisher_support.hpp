@@ -12,7 +12,7 @@ namespace rankcast {
 /// The arguments of a command that changes the stores of origins.
 struct OriginCommandArguments {
   std::vector<std::string> origin_addresses;
-  std::string network_key_path;
+  CredentialPaths credentials;
   Duration timeout = 60s;
   bool prints_json = false;
 };

@@ -21,8 +21,7 @@ struct PurgeArguments : OriginCommandArguments {
 std::unique_ptr<RemovalNode> run_removal(const OriginCommandArguments& arguments,
                                          const RemovalRequest& request) {
   RemovalOptions options{.request = request, .timeout = arguments.timeout};
-  options.faces =
-      make_face_options(Role::kPublisher, get_or_throw(load_network_key(arguments.network_key_path)));
+  options.faces = load_publisher_face_options(arguments.credentials);
   options.origins = resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size());
   auto node = std::make_unique<RemovalNode>(std::move(options));
   run_node_with_progress(

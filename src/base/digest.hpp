@@ -13,7 +13,7 @@ namespace rankcast {
 inline constexpr size_t kDigestBytes = 32;
 using Digest = std::array<uint8_t, kDigestBytes>;
 
-/// The secret that routers, origins and publishers share.
+/// The secret from which the root key of a network derives. It enrolls and revokes nodes.
 struct NetworkKey {
   Digest bytes{};
   bool operator==(const NetworkKey&) const = default;

@@ -39,6 +39,21 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
   return load_secret_key(path, parse_private_key_pem);
 }
 
+Result<IdentityPointer> load_identity(const std::filesystem::path& path, Role role) {
+  Result<IdentityPointer> identity = load_secret_key(path, Identity::parse_pem);
+  RANKCAST_RETURN_IF_ERROR(identity);
+  const NodeCertificate& certificate = (*identity)->get_certificate();
+  if (certificate.role == role) return identity;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{}: the identity {} has the role {}; this command needs one from `rankcast enroll --role {}`",
+      path.native(), certificate.name, to_string(certificate.role), to_string(role));
+}
+
+Result<IdentityPointer> load_self_enrolled_identity(const std::filesystem::path& path, Role role) {
+  return load_network_key(path).map([role](const NetworkKey& key) { return enroll_self(key, role); });
+}
+
 Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification,
                          const std::filesystem::path& base_directory) {
   const size_t separator_index = specification.find("=/");
@@ -57,10 +72,10 @@ Result<TrustStore> load_trust_store(const std::vector<std::string>& specificatio
   return trust_store;
 }
 
-FaceTableOptions make_face_options(Role role, const std::optional<NetworkKey>& network_key) {
+FaceTableOptions make_face_options(Role role, const IdentityPointer& identity) {
   return {.role = role,
           .node_id = generate_node_id(),
-          .network_key = network_key,
+          .identity = identity,
           .random_seed = generate_random_seed(),
           .wall_clock_offset = std::chrono::system_clock::now().time_since_epoch() -
                                std::chrono::steady_clock::now().time_since_epoch()};

@@ -12,6 +12,12 @@ namespace rankcast {
 Result<NetworkKey> load_network_key(const std::filesystem::path& path);
 Result<PrivateKey> load_private_key(const std::filesystem::path& path);
 
+/// Loads a value of --identity. Fails if the identity has another role than `role`.
+Result<IdentityPointer> load_identity(const std::filesystem::path& path, Role role);
+
+/// Loads a value of --network-key, and enrolls this process with it.
+Result<IdentityPointer> load_self_enrolled_identity(const std::filesystem::path& path, Role role);
+
 /// Each specification is a value of --trust: FILE, or FILE=/PREFIX for a key that is limited to a name
 /// prefix.
 Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications);
@@ -21,6 +27,6 @@ Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification
                          const std::filesystem::path& base_directory);
 
 /// Returns options with a random node ID and a random seed from the kernel.
-FaceTableOptions make_face_options(Role role, const std::optional<NetworkKey>& network_key = std::nullopt);
+FaceTableOptions make_face_options(Role role, const IdentityPointer& identity = nullptr);
 
 }  // namespace rankcast

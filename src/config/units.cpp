@@ -46,13 +46,6 @@ std::string format_quantity(double value, std::string_view unit) {
 
 }  // namespace
 
-std::string to_lowercase(std::string_view text) {
-  std::string result(text);
-  std::ranges::transform(result, result.begin(),
-                         [](unsigned char character) { return std::tolower(character); });
-  return result;
-}
-
 Result<uint64_t> parse_size(std::string_view text) {
   const std::optional<Quantity> quantity = parse_quantity(text);
   if (quantity &&

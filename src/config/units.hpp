@@ -9,8 +9,6 @@
 namespace rankcast {
 
 /// Converts only ASCII letters.
-std::string to_lowercase(std::string_view text);
-
 /// Parses a byte count such as "4096", "1.5GB", "8GiB" or "8 gib". "8G" is ambiguous and is refused.
 Result<uint64_t> parse_size(std::string_view text);
 

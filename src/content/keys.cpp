@@ -7,34 +7,22 @@
 #include <algorithm>
 
 #include "base/openssl_check.hpp"
+#include "content/key_handles.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
 namespace {
 
-using KeyHandle = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
-using ContextHandle = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
-using BufferHandle = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using ContextHandle = OpensslHandle<EVP_MD_CTX, EVP_MD_CTX_free>;
 
 constexpr size_t kMaxPemBytes = size_t{64} * 1024;
 
-KeyHandle import_key(const PrivateKey& key) {
-  KeyHandle handle(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, key.bytes.data(), kKeyBytes),
-                   EVP_PKEY_free);
-  check_openssl_call(handle != nullptr);
-  return handle;
-}
-
-KeyHandle import_key(const PublicKey& key) {
-  return {EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, key.bytes.data(), kKeyBytes), EVP_PKEY_free};
-}
-
 template <class Key>
-Result<Key> export_key(const KeyHandle& handle, decltype(&EVP_PKEY_get_raw_public_key) get_raw_key) {
+Result<Key> export_key(const EVP_PKEY* handle, decltype(&EVP_PKEY_get_raw_public_key) get_raw_key) {
   Key key;
   size_t size_bytes = kKeyBytes;
-  if (EVP_PKEY_is_a(handle.get(), "ED25519") != 1 ||
-      get_raw_key(handle.get(), key.bytes.data(), &size_bytes) != 1) {
+  if (handle == nullptr || EVP_PKEY_is_a(handle, "ED25519") != 1 ||
+      get_raw_key(handle, key.bytes.data(), &size_bytes) != 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the key is not an Ed25519 key; create one with `rankcast keygen` or `openssl genpkey "
                       "-algorithm ed25519`");
@@ -44,35 +32,56 @@ Result<Key> export_key(const KeyHandle& handle, decltype(&EVP_PKEY_get_raw_publi
 
 /// Returns an empty handle if `text` has no key of the kind that `read_key` reads.
 KeyHandle read_pem(std::string_view text, decltype(&PEM_read_bio_PUBKEY) read_key) {
-  const std::string pem(trim_text(text).substr(0, kMaxPemBytes));
-  const BufferHandle buffer(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
-  // The default callback would prompt on the terminal.
-  pem_password_cb* const refuse_passphrase = [](char*, int, int, void*) { return -1; };
-  KeyHandle handle(read_key(buffer.get(), nullptr, refuse_passphrase, nullptr), EVP_PKEY_free);
+  KeyHandle handle(read_key(open_pem_text(text).get(), nullptr, refuse_passphrase, nullptr));
   ERR_clear_error();
   return handle;
 }
 
-std::string write_pem(const std::function<int(BIO*)>& write_key) {
-  const BufferHandle buffer(BIO_new(BIO_s_mem()), BIO_free);
-  check_openssl_call(write_key(buffer.get()) == 1);
+}  // namespace
+
+KeyHandle import_key(const PrivateKey& key) {
+  KeyHandle handle(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, key.bytes.data(), kKeyBytes));
+  check_openssl_call(handle != nullptr);
+  return handle;
+}
+
+KeyHandle import_key(const PublicKey& key) {
+  return KeyHandle(EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, key.bytes.data(), kKeyBytes));
+}
+
+Result<PublicKey> export_public_key(const EVP_PKEY* key) {
+  return export_key<PublicKey>(key, EVP_PKEY_get_raw_public_key);
+}
+
+BufferHandle open_pem_text(std::string_view text) {
+  const std::string_view pem = trim_text(text).substr(0, kMaxPemBytes);
+  BufferHandle buffer(BIO_new(BIO_s_mem()));
+  check_openssl_call(buffer && BIO_write(buffer.get(), pem.data(), static_cast<int>(pem.size())) >= 0);
+  return buffer;
+}
+
+std::string write_pem(const std::function<int(BIO*)>& write_object) {
+  const BufferHandle buffer(BIO_new(BIO_s_mem()));
+  check_openssl_call(write_object(buffer.get()) == 1);
   std::string text(BIO_ctrl_pending(buffer.get()), '\0');
   BIO_read(buffer.get(), text.data(), static_cast<int>(text.size()));
   return text;
 }
 
-}  // namespace
+Signer::Signer(const PrivateKey& private_key)
+    : key_(import_key(private_key)), public_key_(export_public_key(key_.get()).value()) {}
 
-PublicKey derive_public_key(const PrivateKey& private_key) {
-  return export_key<PublicKey>(import_key(private_key), EVP_PKEY_get_raw_public_key).value();
-}
+PublicKey derive_public_key(const PrivateKey& private_key) { return Signer(private_key).get_public_key(); }
 
 Signature sign_message(const PrivateKey& private_key, ByteSpan message) {
-  const KeyHandle key = import_key(private_key);
-  const ContextHandle context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  return Signer(private_key).sign_message(message);
+}
+
+Signature Signer::sign_message(ByteSpan message) const {
+  const ContextHandle context(EVP_MD_CTX_new());
   Signature signature{};
   size_t size_bytes = signature.size();
-  check_openssl_call(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
+  check_openssl_call(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key_.get()) == 1);
   check_openssl_call(
       EVP_DigestSign(context.get(), signature.data(), &size_bytes, message.data(), message.size()) == 1);
   return signature;
@@ -80,7 +89,7 @@ Signature sign_message(const PrivateKey& private_key, ByteSpan message) {
 
 bool is_signature_valid(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
   const KeyHandle key = import_key(public_key);
-  const ContextHandle context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const ContextHandle context(EVP_MD_CTX_new());
   return EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
          EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(),
                           message.size()) == 1;
@@ -95,7 +104,7 @@ std::string format_private_key_pem(const PrivateKey& private_key) {
 
 Result<PrivateKey> parse_private_key_pem(std::string_view text) {
   if (const KeyHandle key = read_pem(text, PEM_read_bio_PrivateKey)) {
-    return export_key<PrivateKey>(key, EVP_PKEY_get_raw_private_key);
+    return export_key<PrivateKey>(key.get(), EVP_PKEY_get_raw_private_key);
   }
   if (text.find("ENCRYPTED") != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -116,7 +125,7 @@ Result<PublicKey> parse_public_key_pem(std::string_view text) {
                       "found several public keys; give each key in its own file");
   }
   if (const KeyHandle key = read_pem(text, PEM_read_bio_PUBKEY)) {
-    return export_key<PublicKey>(key, EVP_PKEY_get_raw_public_key);
+    return export_public_key(key.get());
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a PEM public key (BEGIN PUBLIC KEY), such as publisher.pub");

@@ -1,10 +1,12 @@
-// Ed25519 publisher keys, the network key, and their text forms.
+// Ed25519 keys, the network key, and their text forms.
 // The parse functions accept CRLF, a byte order mark and surrounding whitespace. Their errors are
 // kInvalidArgument and never quote the input; the caller adds the path.
 #pragma once
 
 #include "base/digest.hpp"
 #include "base/result.hpp"
+
+struct evp_pkey_st;
 
 namespace rankcast {
 
@@ -20,6 +22,18 @@ struct PublicKey {
 /// Any 32 random bytes are a private key.
 struct PrivateKey {
   std::array<uint8_t, kKeyBytes> bytes{};
+};
+
+/// Imports a key once, which halves the cost of each signature.
+class Signer {
+ public:
+  explicit Signer(const PrivateKey& private_key);
+  [[nodiscard]] const PublicKey& get_public_key() const { return public_key_; }
+  [[nodiscard]] Signature sign_message(ByteSpan message) const;
+
+ private:
+  std::shared_ptr<evp_pkey_st> key_;
+  PublicKey public_key_;
 };
 
 PublicKey derive_public_key(const PrivateKey& private_key);

@@ -98,6 +98,13 @@ std::string to_string(const ContentReference& reference) {
                               : reference.name;
 }
 
+std::string to_lowercase(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(result, result.begin(),
+                         [](unsigned char character) { return std::tolower(character); });
+  return result;
+}
+
 std::string_view trim_text(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   constexpr std::string_view kWhitespace = " \t\r\n";

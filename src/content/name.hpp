@@ -38,4 +38,6 @@ std::string to_string(const ContentReference& reference);
 /// Returns `text` without a leading UTF-8 byte order mark and surrounding whitespace.
 std::string_view trim_text(std::string_view text);
 
+std::string to_lowercase(std::string_view text);
+
 }  // namespace rankcast

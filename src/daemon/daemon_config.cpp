@@ -39,6 +39,13 @@ class SettingsReader {
     }
   }
 
+  void require_one_key(const std::string& key, const std::string& alternative_key) {
+    if (!result_ || has_key(key) != has_key(alternative_key)) return;
+    result_ = make_error(ErrorCode::kInvalidArgument,
+                         "either --{} or --{} is required, or its key in the --config file; found {}", key,
+                         alternative_key, has_key(key) ? "both" : "neither");
+  }
+
   void visit_values(const std::string& key, const std::function<Result<>(const SettingValue&)>& visitor) {
     if (!has_key(key)) return;
     for (const SettingValue& value : settings_->at(key)) {
@@ -125,7 +132,7 @@ Result<> validate_peer(std::string_view text, const SocketAddress& listen_addres
 }
 
 void read_common_settings(SettingsReader& reader, DaemonConfig& config) {
-  reader.require_keys({"listen", "trust", "network-key"});
+  reader.require_keys({"listen", "trust"});
   reader.read_value("listen", config.socket.local_address, resolve_address);
   reader.read_value("admin", config.admin_address, resolve_address);
   reader.read_value("log-level", config.log_level, parse_log_level);
@@ -138,11 +145,18 @@ void read_common_settings(SettingsReader& reader, DaemonConfig& config) {
   reader.visit_values("trust", [&](const SettingValue& value) {
     return add_trusted_key(config.trust_store, value.text, value.base_directory);
   });
-  reader.visit_values("network-key", [&](const SettingValue& value) {
-    return load_network_key(value.base_directory / value.text).map([&](const NetworkKey& key) {
-      config.network_key = key;
+}
+
+void read_identity(SettingsReader& reader, Role role, IdentityPointer& identity) {
+  reader.require_one_key("identity", "network-key");
+  for (const auto& [key, load] :
+       {std::pair("identity", &load_identity), std::pair("network-key", &load_self_enrolled_identity)}) {
+    reader.visit_values(key, [&, load = load](const SettingValue& value) {
+      return load(value.base_directory / value.text, role).map([&](const auto& loaded) {
+        identity = loaded;
+      });
     });
-  });
+  }
 }
 
 void read_router_settings(SettingsReader& reader, RouterOptions& options) {
@@ -190,6 +204,7 @@ Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& argume
   DaemonConfig config{.settings = *settings};
   SettingsReader reader(*settings);
   read_common_settings(reader, config);
+  read_identity(reader, role, config.identity);
   if (role == Role::kRouter) {
     read_router_settings(reader, config.router);
   } else {
@@ -207,7 +222,8 @@ std::vector<std::string> list_keys_needing_restart(const DaemonConfig& running,
       if (list_texts(running.settings, key) != list_texts(reloaded.settings, key)) keys.insert(key);
     }
   }
-  for (const char* reloadable_key : {"peer", "trust", "network-key", "log-level"}) keys.erase(reloadable_key);
+  for (const char* reloadable_key : {"peer", "trust", "identity", "network-key", "log-level"})
+    keys.erase(reloadable_key);
   return {keys.begin(), keys.end()};
 }
 

@@ -16,7 +16,7 @@ struct DaemonConfig {
   // SIGHUP reloads these.
   std::vector<std::string> peers;  ///< Valid HOST:PORT texts. DNS names are not resolved yet.
   TrustStore trust_store;
-  NetworkKey network_key;
+  IdentityPointer identity;
   spdlog::level::level_enum log_level = spdlog::level::info;
 
   UdpSocketOptions socket;

@@ -47,7 +47,7 @@ class Daemon final : private AdminSource {
     Result<std::unique_ptr<DaemonService>> service = create_service(
         {.config = initial_config_,
          .listen_address = listen_address_,
-         .faces = make_face_options(role_, initial_config_.network_key),
+         .faces = make_face_options(role_, initial_config_.identity),
          .file_system = file_system_,
          .executor = executor_,
          .loop = workers_.get_loop(0),
@@ -81,8 +81,8 @@ class Daemon final : private AdminSource {
     }
     spdlog::set_level(config->log_level);
     workers_.post_to_all(
-        [this, key = config->network_key, trust_store = config->trust_store](size_t worker_index) {
-          service_->set_network_key(worker_index, key);
+        [this, identity = config->identity, trust_store = config->trust_store](size_t worker_index) {
+          service_->set_identity(worker_index, identity);
           if (worker_index == 0) service_->set_trust_store(trust_store);
         });
     peer_resolver_.set_peers(config->peers);

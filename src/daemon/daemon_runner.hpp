@@ -19,7 +19,7 @@ class DaemonService {
 
   virtual Node& get_node(size_t worker_index) = 0;
   virtual void collect_metrics(size_t worker_index, MetricList& metrics) = 0;
-  virtual void set_network_key(size_t worker_index, const NetworkKey& network_key) = 0;
+  virtual void set_identity(size_t worker_index, const IdentityPointer& identity) = 0;
   virtual void shut_down(size_t worker_index) = 0;
 
   virtual void set_peers(const std::vector<SocketAddress>& peers) = 0;

@@ -26,8 +26,8 @@ class OriginService final : public DaemonService {
     origin_->collect_metrics(metrics);
   }
 
-  void set_network_key(size_t /*worker_index*/, const NetworkKey& network_key) override {
-    origin_->set_network_key(network_key);
+  void set_identity(size_t /*worker_index*/, const IdentityPointer& identity) override {
+    origin_->set_identity(identity);
   }
 
  private:

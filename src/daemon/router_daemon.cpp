@@ -30,8 +30,8 @@ class RouterService final : public DaemonService {
     router_->get_worker(worker_index).collect_metrics(metrics);
   }
 
-  void set_network_key(size_t worker_index, const NetworkKey& network_key) override {
-    router_->get_worker(worker_index).set_network_key(network_key);
+  void set_identity(size_t worker_index, const IdentityPointer& identity) override {
+    router_->get_worker(worker_index).set_identity(identity);
   }
 
  private:

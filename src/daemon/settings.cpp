@@ -88,7 +88,8 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
       {"listen", "ADDRESS", "UDP address for all traffic; port 0 selects a free port (required)"},
       {"trust", "FILE[=/PREFIX]",
        "Public key of a trusted publisher, optionally limited to a name prefix (required)", kRepeated},
-      {"network-key", "FILE", "Secret that routers, origins and publishers share (required)"},
+      {"identity", "FILE", "This node's identity, from `rankcast enroll` (required, or --network-key)"},
+      {"network-key", "FILE", "The network's root secret, with which the node enrolls itself"},
       {"peer", "ADDRESS", "A neighboring router or origin; one side naming the other is enough", kRepeated},
       {"admin", "ADDRESS", "TCP address that serves /metrics, /status, /healthz and /livez (default: off)"},
       {"socket-buffer", "SIZE", "Kernel buffer of each UDP socket, per direction (default: 8MiB)"},
@@ -140,6 +141,9 @@ Result<Settings> load_settings(Role role, const DaemonArguments& arguments) {
     settings = parse_config_file(role, *text, arguments.config_path);
     RANKCAST_RETURN_IF_ERROR(settings);
   }
+  // These two keys are alternatives, so either option overrides both in the file.
+  if (arguments.values.contains("identity")) settings->erase("network-key");
+  if (arguments.values.contains("network-key")) settings->erase("identity");
   for (const auto& [key, texts] : arguments.values) {
     std::vector<SettingValue>& values = (*settings)[key];
     values.clear();

@@ -1,1 +1,1 @@
-rankcast_add_library(face rankcast_coding rankcast_congestion rankcast_wire)
+rankcast_add_library(face rankcast_coding rankcast_congestion rankcast_identity rankcast_wire)

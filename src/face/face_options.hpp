@@ -6,6 +6,7 @@
 #include "base/address.hpp"
 #include "congestion/congestion_controller.hpp"
 #include "face/face_events.hpp"
+#include "identity/identity.hpp"
 
 namespace rankcast {
 
@@ -15,8 +16,8 @@ class SliceSource;
 struct FaceTableOptions {
   Role role = Role::kClient;  ///< Only routers and origins accept incoming faces.
   NodeId node_id{};
-  std::optional<NetworkKey> network_key;  ///< Required for every role but kClient.
-  Digest random_seed{};                   ///< Secret, and different for each table and each run.
+  IdentityPointer identity;  ///< Required for every role but kClient, and certifies that role.
+  Digest random_seed{};      ///< Secret, and different for each table and each run.
   size_t worker_index = 0;
   size_t worker_count = 1;
   size_t max_client_faces = 100'000;

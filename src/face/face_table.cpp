@@ -83,7 +83,7 @@ class FaceTable::Implementation {
 
 FaceTable::FaceTable(FaceTableOptions options)
     : implementation_(std::make_unique<Implementation>(std::move(options))) {
-  RANKCAST_ASSERT(get_options().role == Role::kClient || get_options().network_key);
+  RANKCAST_ASSERT(get_options().role == Role::kClient || get_options().identity);
 }
 
 FaceTable::~FaceTable() = default;
@@ -163,8 +163,8 @@ void FaceTable::close_all_faces() {
   for (const FaceId face_id : list_faces()) close_face(face_id);
 }
 
-void FaceTable::set_network_key(const NetworkKey& network_key) {
-  implementation_->context.options.network_key = network_key;
+void FaceTable::set_identity(const IdentityPointer& identity) {
+  implementation_->context.options.identity = identity;
 }
 
 const FaceInfo* FaceTable::find_face(FaceId face_id) const {

@@ -47,7 +47,7 @@ class FaceTable final : public Node {
   void close_all_faces();
 
   /// Applies to later handshakes. Established sessions keep their keys.
-  void set_network_key(const NetworkKey& network_key);
+  void set_identity(const IdentityPointer& identity);
 
   /// Returns nullptr if the face does not exist. The pointer is valid until the face is removed.
   [[nodiscard]] const FaceInfo* find_face(FaceId face_id) const;

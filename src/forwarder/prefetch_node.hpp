@@ -7,7 +7,7 @@
 namespace rankcast {
 
 struct PrefetchOptions {
-  FaceTableOptions faces;  ///< Needs `network_key`. The node sets `role`.
+  FaceTableOptions faces;  ///< Needs `identity`. The node sets `role`.
   SocketAddress router_address;
   std::string name;        ///< NAME or NAME@CONTENT_ID.
   Duration timeout = 60s;  ///< The longest time without progress.

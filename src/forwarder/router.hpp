@@ -22,7 +22,7 @@ class RouterWorker : public Node {
  public:
   /// The sum over all workers describes the router.
   virtual void collect_metrics(MetricList& metrics) const = 0;
-  virtual void set_network_key(const NetworkKey& network_key) = 0;
+  virtual void set_identity(const IdentityPointer& identity) = 0;
 
   /// The next poll() closes the worker's faces, so that consumers move their demand at once.
   virtual void shut_down() = 0;

@@ -44,7 +44,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);
 }
 
-void ServingWorker::set_network_key(const NetworkKey& network_key) { faces_.set_network_key(network_key); }
+void ServingWorker::set_identity(const IdentityPointer& identity) { faces_.set_identity(identity); }
 
 void ServingWorker::shut_down() { faces_.close_all_faces(); }
 

@@ -26,7 +26,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
     return faces_.get_max_input_delay(now);
   }
   void collect_metrics(MetricList& metrics) const override;
-  void set_network_key(const NetworkKey& network_key) override;
+  void set_identity(const IdentityPointer& identity) override;
   void shut_down() override;
 
  private:

@@ -122,7 +122,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
 
 Result<std::unique_ptr<OriginNode>> OriginNode::open(OriginOptions options, FileSystem& file_system,
                                                      Executor& executor) {
-  RANKCAST_ASSERT(options.faces.role == Role::kOrigin && options.faces.network_key);
+  RANKCAST_ASSERT(options.faces.role == Role::kOrigin && options.faces.identity);
   Result<Store> store =
       Store::open(file_system, options.store_directory, make_store_id(derive_seed(options, "store ID")));
   RANKCAST_RETURN_IF_ERROR(store);
@@ -164,9 +164,9 @@ void OriginNode::set_trust_store(TrustStore trust_store) {
   implementation_->inventory_.update_announcements();
 }
 
-void OriginNode::set_network_key(const NetworkKey& network_key) {
-  implementation_->options_.faces.network_key = network_key;
-  implementation_->faces_.set_network_key(network_key);
+void OriginNode::set_identity(const IdentityPointer& identity) {
+  implementation_->options_.faces.identity = identity;
+  implementation_->faces_.set_identity(identity);
 }
 
 void OriginNode::shut_down() { implementation_->faces_.close_all_faces(); }

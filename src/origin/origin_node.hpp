@@ -28,7 +28,7 @@ class OriginNode final : public Node {
 
   /// Publications of a key that is no longer trusted stay on disk, but are not served.
   void set_trust_store(TrustStore trust_store);
-  void set_network_key(const NetworkKey& network_key);
+  void set_identity(const IdentityPointer& identity);
 
   /// Makes the next poll() close all faces. Nothing needs to be flushed.
   void shut_down();

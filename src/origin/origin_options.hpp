@@ -14,7 +14,7 @@ struct ScrubOptions {
 };
 
 struct OriginOptions {
-  FaceTableOptions faces;  ///< Needs Role::kOrigin and a network key. A new store's ID derives from the seed.
+  FaceTableOptions faces;  ///< Needs Role::kOrigin and an identity. A new store's ID derives from the seed.
   TrustStore trust_store;
   std::vector<SocketAddress> peers;
   std::filesystem::path store_directory;

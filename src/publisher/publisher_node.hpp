@@ -12,7 +12,7 @@ namespace rankcast {
 inline constexpr size_t kPublisherQueueCount = kReadQueueCount;
 
 struct PublisherOptions {
-  FaceTableOptions faces;  ///< Needs Role::kPublisher and a network key.
+  FaceTableOptions faces;  ///< Needs Role::kPublisher and an identity.
   std::vector<OriginEndpoint> origins;
   std::filesystem::path source_path;
   std::string name;

@@ -15,7 +15,7 @@ struct UnpublishRequest {
 using RemovalRequest = std::variant<UnpublishRequest, PurgeRequest>;
 
 struct RemovalOptions {
-  FaceTableOptions faces;  ///< Needs Role::kPublisher and a network key.
+  FaceTableOptions faces;  ///< Needs Role::kPublisher and an identity.
   std::vector<OriginEndpoint> origins;
   RemovalRequest request;
   Duration timeout = 60s;  ///< The longest time without progress.

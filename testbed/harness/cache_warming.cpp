@@ -13,8 +13,9 @@ void load_warm_contents(const RunContext& context, const std::set<size_t>& host_
                         const std::function<void()>& handle_events) {
   std::map<size_t, SocketAddress> addresses;
   for (const size_t index : host_indices) addresses[index] = context.get_node_address(index);
-  CacheWarmer warmer(context.get_scenario(), addresses,
-                     [&] { return make_face_options(Role::kPublisher, context.get_keys().network_key); });
+  CacheWarmer warmer(context.get_scenario(), addresses, [&] {
+    return make_face_options(Role::kPublisher, enroll_self(context.get_keys().network_key, Role::kPublisher));
+  });
   EventLoop loop;
   loop.add_socket(
       require_success(UdpSocket::open({.local_address = {IpAddress::from_ipv4(INADDR_LOOPBACK)}})));

@@ -35,8 +35,8 @@ void RoutingNetwork::announce_record(HostId origin, const RecordPointer& record)
 }
 
 FaceTableOptions RoutingNetwork::make_face_options(Role role) {
-  FaceTableOptions options{.role = role, .node_id = NodeId{random_()}};
-  if (role != Role::kClient) options.network_key = kNetworkKey;
+  FaceTableOptions options{
+      .role = role, .node_id = NodeId{random_()}, .identity = identities_.get_identity(role)};
   store_big_endian(options.random_seed.data(), random_(), sizeof(uint64_t));
   return options;
 }

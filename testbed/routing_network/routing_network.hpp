@@ -4,6 +4,7 @@
 #include "base/random.hpp"
 #include "routing/routing_agent.hpp"
 #include "testbed/network/network.hpp"
+#include "testbed/network/role_identities.hpp"
 
 namespace rankcast::testbed {
 
@@ -83,6 +84,7 @@ class RoutingNetwork : public Network {
   HostId add_node(std::optional<OriginDescription> origin);
 
   Random random_;
+  RoleIdentities identities_{kNetworkKey};
   std::map<HostId, Host> hosts_;
   std::map<SocketAddress, HostId> hosts_by_address_;
 };

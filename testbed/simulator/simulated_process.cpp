@@ -45,7 +45,7 @@ FaceTableOptions make_simulated_face_options(const SimulationContext& context, R
   FaceTableOptions options;
   options.role = role;
   options.node_id = NodeId{random.generate_integer()};
-  if (role != Role::kClient) options.network_key = context.network_key;
+  options.identity = context.identities.get_identity(role);
   options.random_seed = random.generate_digest();
   options.payload_mode = context.network_options.payload_mode;
   return options;

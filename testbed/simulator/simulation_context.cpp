@@ -76,7 +76,7 @@ SimulationContext::SimulationContext(const Scenario& simulated_scenario, Simulat
       options(std::move(simulation_options)),
       network_options(choose_network_options(*scenario, options)),
       network(network_options),
-      network_key{derive_seed("network key")} {
+      identities(NetworkKey{derive_seed("network key")}) {
   build_network(*scenario, network);
 
   node_trust_store.add_key(derive_public_key(get_signing_key(true)));

@@ -3,6 +3,7 @@
 
 #include "content/manifest.hpp"
 #include "testbed/network/network.hpp"
+#include "testbed/network/role_identities.hpp"
 #include "testbed/scenario/scenario.hpp"
 #include "testbed/simulator/simulation_options.hpp"
 
@@ -36,7 +37,7 @@ struct SimulationContext {
   SimulationOptions options;
   NetworkOptions network_options;
   Network network;
-  NetworkKey network_key;
+  RoleIdentities identities;
   std::shared_ptr<const TrustStore> client_trust_store;
   TrustStore node_trust_store;
   TimePoint time_zero = kNoDeadline;

@@ -165,7 +165,8 @@ TEST(PlantedBugTest, LivenessFailsIfARestartedRouterCannotAuthenticate) {
   std::set<size_t> started_routers;
   SimulationOptions options;
   options.configure_router = [&](size_t host_index, RouterOptions& router) {
-    if (!started_routers.insert(host_index).second) router.faces.network_key = {router.faces.random_seed};
+    if (!started_routers.insert(host_index).second)
+      router.faces.identity = enroll_self({router.faces.random_seed}, Role::kRouter);
   };
   for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
     started_routers.clear();

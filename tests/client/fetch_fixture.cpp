@@ -39,7 +39,7 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
 
   OriginOptions origin_options{.faces = {.role = Role::kOrigin,
                                          .node_id = NodeId{number},
-                                         .network_key = kNetworkKey,
+                                         .identity = enroll_self(kNetworkKey, Role::kOrigin),
                                          .random_seed = {number},
                                          .payload_mode = options.faces.payload_mode},
                                .store_directory = "/store",

@@ -18,7 +18,7 @@ class FaceSender final : InterestHandler {
   explicit FaceSender(Network& network, Duration wall_clock_offset = {})
       : host_(network.add_host()),
         faces_({.role = Role::kRouter,
-                .network_key = NetworkKey{},
+                .identity = enroll_self({}, Role::kRouter),
                 .random_seed = {1},
                 .payload_mode = PayloadMode::kOmitted,
                 .wall_clock_offset = wall_clock_offset}) {

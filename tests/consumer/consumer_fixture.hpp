@@ -23,8 +23,10 @@ class MemoryServer final : public InterestHandler {
   enum class Behavior : uint8_t { kAnswer, kWait, kReject };
 
   MemoryServer(const GenerationList& generations, uint8_t id)
-      : faces(
-            {.role = Role::kRouter, .node_id = NodeId{id}, .network_key = NetworkKey{}, .random_seed = {id}}),
+      : faces({.role = Role::kRouter,
+               .node_id = NodeId{id},
+               .identity = enroll_self({}, Role::kRouter),
+               .random_seed = {id}}),
         generations_(&generations) {
     faces.set_interest_handler(*this);
   }

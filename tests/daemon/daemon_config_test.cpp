@@ -46,7 +46,7 @@ TEST_F(DaemonConfigTest, ReadsRouterSettingsWithPathsRelativeToTheFile) {
           "egress-limit = '2.5 Gbit/s'\ndisk-cache = 'cache'\ndisk-cache-size = 5_000_000_000")
           .value();
   EXPECT_THAT(config.peers, ElementsAre("a.test:1", "127.0.0.1:2"));
-  EXPECT_EQ(config.network_key, NetworkKey{{7}});
+  EXPECT_EQ(config.identity->get_root_key(), derive_public_key(derive_root_key({{7}})));
   EXPECT_TRUE(config.trust_store.is_key_trusted(public_key, "/games/a"));
   EXPECT_FALSE(config.trust_store.is_key_trusted(public_key, "/tools/a"));
   EXPECT_EQ(config.router.worker_count, 4U);

@@ -79,7 +79,7 @@ class FaceTest : public testing::Test {
     link_ = network_.add_link(initiator_host_, responder_host_, parameters);
     restart_responder();
     initiator_ = std::make_unique<RecordingNode>(
-        FaceTableOptions{.role = initiator_role, .network_key = initiator_key});
+        FaceTableOptions{.role = initiator_role, .identity = enroll_self(initiator_key, initiator_role)});
     initiator_->face_id = initiator_->faces.open_face(network_.get_uplink_path(link_));
     network_.start_node(initiator_host_, initiator_->faces);
     network_.run_until([&] { return responder_->up_count > 0; }, 3s);
@@ -109,7 +109,7 @@ class FaceTest : public testing::Test {
   testbed::HostId initiator_host_ = network_.add_host();
   testbed::HostId responder_host_ = network_.add_host();
   testbed::LinkId link_{};
-  FaceTableOptions responder_options_{.role = Role::kRouter, .network_key = NetworkKey{}};
+  FaceTableOptions responder_options_{.role = Role::kRouter, .identity = enroll_self({}, Role::kRouter)};
   std::unique_ptr<RecordingNode> initiator_;
   std::unique_ptr<RecordingNode> responder_;
 };

@@ -56,14 +56,16 @@ class SendLimitsTest : public testing::Test {
 
   void start_workers(const std::shared_ptr<EgressLimiter>& limiter = nullptr) {
     for (Host& worker : workers_)
-      worker = start_host({.role = Role::kRouter, .network_key = NetworkKey{}, .egress_limiter = limiter});
+      worker = start_host(
+          {.role = Role::kRouter, .identity = enroll_self({}, Role::kRouter), .egress_limiter = limiter});
   }
 
   testbed::LinkId add_client(const testbed::LinkParameters& parameters,
                              std::optional<double> fixed_rate_mbps = {}, size_t worker_index = 0,
                              Role role = Role::kClient) {
-    FaceTableOptions options{
-        .role = role, .network_key = NetworkKey{}, .random_seed = {static_cast<uint8_t>(clients_.size())}};
+    FaceTableOptions options{.role = role,
+                             .identity = enroll_self({}, role),
+                             .random_seed = {static_cast<uint8_t>(clients_.size())}};
     if (fixed_rate_mbps) {
       options.make_controller = [rate_pps = *fixed_rate_mbps * 1e6 / kDataPacketBits](auto... /*arguments*/) {
         return std::make_unique<UnresponsiveController>(rate_pps);

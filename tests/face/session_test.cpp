@@ -50,7 +50,7 @@ TEST_F(FaceTest, RefusesAPeerWithAnotherNetworkKey) {
 
 TEST_F(FaceTest, RefusesAConfirmThatIsSealedWithAnotherNetworkKey) {
   network_.schedule_action(testbed::kNetworkStartTime + 15ms,
-                           [&] { responder_->faces.set_network_key({{1}}); });
+                           [&] { responder_->faces.set_identity(enroll_self({{1}}, Role::kRouter)); });
   start_nodes(Role::kRouter);
   EXPECT_EQ(initiator_->up_count, 1);
   EXPECT_EQ(responder_->up_count, 0);

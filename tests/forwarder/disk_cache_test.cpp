@@ -136,7 +136,7 @@ TEST_F(PrefetchTest, ReportsEachFailure) {
   EXPECT_EQ(run_prefetch("no-slash", make_face_options(Role::kPublisher)).error().code,
             ErrorCode::kInvalidArgument);
   FaceTableOptions wrong_key_options = make_face_options(Role::kPublisher);
-  wrong_key_options.network_key = NetworkKey{};
+  wrong_key_options.identity = enroll_self({}, Role::kPublisher);
   EXPECT_EQ(run_prefetch(kContentName, wrong_key_options).error().code, ErrorCode::kUntrusted);
   router.options.disk_cache.reset();
   restart_router(router);

@@ -54,7 +54,7 @@ void ProbeNode::handle_slice(TimePoint /*now*/, uint64_t tag, const ReceivedSlic
 FaceTableOptions RouterNetworkTest::make_face_options(Role role) {
   return {.role = role,
           .node_id = NodeId{random_.generate_integer()},
-          .network_key = role == Role::kClient ? std::nullopt : std::optional(network_key_),
+          .identity = enroll_self(network_key_, role),
           .random_seed = random_.generate_digest()};
 }
 

@@ -74,9 +74,10 @@ class LibraryTest : public testing::Test {
                                 }};
     const ImportTarget target{&file_system_, directory / "store"};
     EXPECT_TRUE(import_contents({&request, 1}, {&target, 1}, kPrivateKey));
-    OriginOptions origin_options{.faces = make_face_options(Role::kOrigin, kNetworkKey),
-                                 .store_directory = target.store_directory,
-                                 .origin_count = 1};
+    OriginOptions origin_options{
+        .faces = make_face_options(Role::kOrigin, enroll_self(kNetworkKey, Role::kOrigin)),
+        .store_directory = target.store_directory,
+        .origin_count = 1};
     origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
     origin_ = OriginNode::open(origin_options, file_system_, executor_).value();
     UdpSocket socket = UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();

@@ -7,6 +7,7 @@
 
 #include "client/fetch_node.hpp"
 #include "coding/generation.hpp"
+#include "testbed/network/role_identities.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -59,9 +60,10 @@ HostId OriginCluster::add_host(const OriginIndexes& indexes) {
 }
 
 FaceTableOptions OriginCluster::make_face_options(Role role) {
+  static const RoleIdentities kIdentities(kTestNetworkKey);
   return {.role = role,
           .node_id = NodeId{random_.generate_integer()},
-          .network_key = role == Role::kClient ? std::nullopt : std::optional(kTestNetworkKey),
+          .identity = kIdentities.get_identity(role),
           .random_seed = random_.generate_digest()};
 }
 

@@ -90,7 +90,7 @@ TEST(PublishTest, UntrustedKeysStoreNothing) {
   wrong_signer.options.private_key = {{9}};
   EXPECT_THAT(cluster.finish_publish(wrong_signer), has_error(ErrorCode::kUntrusted, "not authorized"));
   TestPublisher& wrong_network = cluster.add_publisher(kContent, {0, 1});
-  wrong_network.options.faces.network_key = NetworkKey{{9}};
+  wrong_network.options.faces.identity = enroll_self({{9}}, Role::kPublisher);
   EXPECT_THAT(cluster.finish_publish(wrong_network), has_error(ErrorCode::kUntrusted, "--network-key"));
   EXPECT_EQ(cluster.get_origin(0).disk.get_used_bytes(), used_bytes);
 }

@@ -6,7 +6,7 @@ namespace rankcast::testbed {
 namespace {
 
 TEST(QuorumCallTest, GrantCountsOnlyIfItsOriginAnswersAfterTheQuorumWasComplete) {
-  FaceTable faces({.role = Role::kPublisher, .network_key = kTestNetworkKey});
+  FaceTable faces({.role = Role::kPublisher, .identity = enroll_self(kTestNetworkKey, Role::kPublisher)});
   RoutingDelegate delegate;
   RoutingAgent routing(faces, delegate, {});
   QuorumCall call(routing, kTestName, PrepareRequest{}, 1);

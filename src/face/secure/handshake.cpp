@@ -44,11 +44,10 @@ HandshakeValue CookieIssuer::compute_mac(uint64_t issue_time, const Hello& hello
   return truncate_digest(compute_hmac(key_, message));
 }
 
-SessionKeys derive_session_keys(const Hello& hello, Challenge challenge,
-                                const std::optional<NetworkKey>& network_key) {
+SessionKeys derive_session_keys(const Hello& hello, Challenge challenge, const IdentityPointer& identity) {
   const bool is_anonymous = hello.role == Role::kClient;
-  RANKCAST_ASSERT(is_anonymous || network_key);
-  const NetworkKey key = is_anonymous ? NetworkKey{} : network_key.value_or(NetworkKey{});
+  RANKCAST_ASSERT(is_anonymous || identity);
+  const PublicKey key = is_anonymous ? PublicKey{} : identity->get_root_key();
   challenge.proof = {};
   Bytes transcript;
   ByteWriter writer(transcript);

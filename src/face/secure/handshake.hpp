@@ -3,6 +3,7 @@
 
 #include "base/address.hpp"
 #include "base/random.hpp"
+#include "identity/identity.hpp"
 #include "wire/handshake_packet.hpp"
 #include "wire/packet_protection.hpp"
 
@@ -38,9 +39,8 @@ struct SessionKeys {
   HandshakeValue proof{};
 };
 
-/// Ignores `challenge.proof`. `network_key` is required unless the initiator is a client.
-SessionKeys derive_session_keys(const Hello& hello, Challenge challenge,
-                                const std::optional<NetworkKey>& network_key);
+/// Ignores `challenge.proof`. `identity` is required unless the initiator is a client.
+SessionKeys derive_session_keys(const Hello& hello, Challenge challenge, const IdentityPointer& identity);
 
 /// Returns the responder's token: the initiator's steering byte, then the first three bytes of the cookie's
 /// MAC.

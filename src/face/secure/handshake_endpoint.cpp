@@ -95,7 +95,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_hello(TimePoint now, const 
   }
   if (!check_admission(path, *hello)) return FaceDropReason::kFaceLimit;
   Challenge challenge = make_challenge({*hello, cookie_issuer_.issue_cookie(now, *hello, path.remote)});
-  challenge.proof = derive_session_keys(*hello, challenge, context_->options.network_key).proof;
+  challenge.proof = derive_session_keys(*hello, challenge, context_->options.identity).proof;
   queue_reply(path, encode_challenge(challenge));
   return std::nullopt;
 }
@@ -110,7 +110,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
     return std::nullopt;
   }
   face->hello.timestamp = challenge->timestamp_echo;
-  const SessionKeys keys = derive_session_keys(face->hello, *challenge, context_->options.network_key);
+  const SessionKeys keys = derive_session_keys(face->hello, *challenge, context_->options.identity);
   if (!is_equal_constant_time(keys.proof, challenge->proof)) {
     if (keys.mode == ProtectionMode::kGmac) face->info.handshake_error = HandshakeError::kWrongNetworkKey;
     return FaceDropReason::kInvalidProof;
@@ -148,7 +148,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::accept_face(TimePoint now, const N
   }
   if (!check_admission(path, confirm.hello)) return FaceDropReason::kFaceLimit;
   const SessionKeys keys =
-      derive_session_keys(confirm.hello, make_challenge(confirm), context_->options.network_key);
+      derive_session_keys(confirm.hello, make_challenge(confirm), context_->options.identity);
   PacketProtection protection(keys.mode, keys.initiator_key);
   if (!open_control_packet(control_packet, protection)) return FaceDropReason::kInvalidTag;
 
