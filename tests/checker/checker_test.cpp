@@ -64,8 +64,10 @@ TEST(LossScenarioTest, BothVariantsHaveTheSameLinks) {
 bool is_violation_found(Property property, const SimulationOptions& options) {
   spdlog::set_level(spdlog::level::critical);
   for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
-    if (std::ranges::count(check_seed(seed, options).violations, property, &Violation::property) > 0)
-      return true;
+    const auto result = property == Property::kLossTolerance
+                            ? check_seed(seed, options)
+                            : check_fault_scenario(seed, LinkSharing::kPrivate, options);
+    if (std::ranges::count(result.violations, property, &Violation::property) > 0) return true;
   }
   return false;
 }

@@ -133,9 +133,14 @@ TEST(PowerLossTest, OriginsAndPublisherAtEveryOperation) {
 TEST(PowerLossTest, AfterAProcessKillAtEveryOperation) { inject_at_every_operation(Fault::kProcessKill); }
 TEST(PowerLossTest, AfterAnIoErrorAtEveryOperation) { inject_at_every_operation(Fault::kIoError); }
 
-TEST(PowerLossTest, TornWritesAtEveryOperation) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) inject_at_every_operation(Fault::kPartialPowerLoss, seed);
+/// The parameter is the seed that selects the writes which survive.
+class TornWritePowerLossTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(TornWritePowerLossTest, AtEveryOperation) {
+  inject_at_every_operation(Fault::kPartialPowerLoss, GetParam());
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TornWritePowerLossTest, testing::Range<uint64_t>(1, 5));
 
 TEST(PowerLossTest, AtTheAcknowledgement) {
   OriginCluster cluster(2);
