@@ -110,7 +110,10 @@ class PosixFile final : public File {
       posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(size_bytes), POSIX_FADV_DONTNEED);
   }
 
-  void bypass_page_cache() override { is_direct_ = ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0; }
+  void bypass_page_cache() override {
+    is_direct_ = ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
+    if (!is_direct_) posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
 
   Result<> reserve_space(uint64_t size_bytes) override {
     return reserve_file_space(descriptor_.get(), path_, size_bytes);
