@@ -160,7 +160,7 @@ without `--origin-count`, found more than the seeds did:
 | `list` exited 3 on origins that only the publisher links | Fixed; it warns |
 | Without a fault, 236 of 1,316 runs of `info` gave an unconfirmed answer while the name kept changing | Fixed |
 | If both files of one record are deleted, the store votes as intact, and a second publish can replace an acknowledged one | Fixed |
-| After a publisher is killed during its vote and both holders are replaced in turn, the next publish commits the old content with no copy | Open on `012db1a`; an unpublish frees the name |
+| After a publisher is killed during its vote and both holders are replaced in turn, the next publish commits the old content with no copy | Open on `012db1a`; since [fixed](abandoned-votes.md) |
 
 Experiments that found nothing: adding, replacing, retiring and recovering origins; rolling wipes; full disks; network key
 rotation; alternate and backup paths behind a stale router; a backbone with a 1.2 s round trip; signing again during a fetch; and

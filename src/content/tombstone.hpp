@@ -5,6 +5,10 @@
 
 namespace rankcast {
 
+/// The content ID of a tombstone that withdraws nothing. It takes the sequence number that a failed publish
+/// could otherwise still get.
+inline constexpr ContentId kNoContentId{};
+
 /// Its NameRecord orders it among the changes of the name.
 struct Tombstone {
   ContentReference reference;

@@ -42,15 +42,20 @@ void Acceptor::handle_request(const std::string& name, const VoteRequest& reques
     send_result(decision.error());
     return;
   }
+  VoteResult grant;
+  if (std::holds_alternative<PrepareRequest>(request)) {
+    grant.stored_content_ids = delegate_->list_stored_contents(name);
+    grant.stored_content_ids.resize(std::min(grant.stored_content_ids.size(), kMaxStoredContentIds));
+  }
   // The wait also makes the answer to a prepare show every vote that was accepted before it.
-  writer_->run_after_writes([this, is_durable = *decision, send_result] {
+  writer_->run_after_writes([this, is_durable = *decision, grant, send_result] {
     if (!is_durable()) {
       send_result({VoteOutcome::kUnavailable,
                    fmt::format("cannot store the vote: {}", writer_->get_last_error_message())});
       return;
     }
     // A durable record has started the removal of the content that it withdraws.
-    writer_->run_after_writes([send_result] { send_result({}); });
+    writer_->run_after_writes([grant, send_result] { send_result(grant); });
   });
 }
 
@@ -87,6 +92,8 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Accept
 Acceptor::Decision Acceptor::apply_request(const std::string& name, const CommitRequest& request) {
   if (const Result<> trust = verify_record(name, request.record, RecordStage::kCommitted); !trust)
     return make_refusal(trust.error());
+  if (!routing_->get_catalog().get_records(name).covers_record(request.record))
+    RANKCAST_RETURN_IF_ERROR(promise_ballot(name, request.ballot));
   delegate_->store_record(std::make_shared<const NameRecord>(request.record));
   return [this, name, sequence_number = request.record.sequence_number] {
     return has_announced(name, [&](const CatalogEntry& entry) {

@@ -14,6 +14,9 @@ class AcceptorDelegate {
 
   /// Returns whether the content files are complete and synced.
   [[nodiscard]] virtual bool has_complete_content(const Manifest& manifest) const = 0;
+
+  /// See VoteResult::stored_content_ids.
+  [[nodiscard]] virtual std::vector<ContentId> list_stored_contents(const std::string& name) const = 0;
 };
 
 class Acceptor {

@@ -11,7 +11,8 @@ void Inventory::load_records(const StoreRecords& loaded, std::set<ContentId> con
   std::vector<std::pair<RecordPointer, bool>> committed_records;
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* upload = std::get_if<UploadRecord>(&loaded_record.record)) {
-      open_entry(std::make_shared<const Manifest>(upload->manifest));
+      open_entry(std::make_shared<const Manifest>(upload->manifest)).was_complete =
+          upload->is_content_complete && has_files(upload->manifest.content_id);
     } else if (const auto* committed = std::get_if<CommittedRecord>(&loaded_record.record)) {
       const auto record = std::make_shared<const NameRecord>(committed->record);
       if (Entry* entry = insert_record(record)) entry->is_complete = committed->is_content_complete;
@@ -44,8 +45,11 @@ Inventory::Entry* Inventory::insert_record(const RecordPointer& record) {
 
 void Inventory::add_upload(const std::shared_ptr<const Manifest>& manifest) {
   contents_with_files_.insert(manifest->content_id);
-  if (const Entry& entry = open_entry(manifest); !entry.record)
-    writer_->write_record(UploadRecord{*entry.manifest});
+  if (const Entry& entry = open_entry(manifest); !entry.record) write_upload_record(entry);
+}
+
+void Inventory::write_upload_record(const Entry& entry) {
+  writer_->write_record(UploadRecord{*entry.manifest, entry.is_complete || entry.was_complete});
 }
 
 void Inventory::add_record(const RecordPointer& record) {
@@ -71,7 +75,7 @@ void Inventory::mark_complete(const ContentId& content_id) {
   mark_repaired(content_id);
   for (Entry* entry : list_entries(content_id)) {
     entry->is_complete = true;
-    if (entry->record) write_record(entry->record, true);
+    entry->record ? write_record(entry->record, true) : write_upload_record(*entry);
   }
 }
 
@@ -107,7 +111,7 @@ void Inventory::remove_superseded(const NameRecord& record) {
       removed_entries.push_back(&entry);
     } else {
       entry.record = entry.held_record = nullptr;
-      writer_->write_record(UploadRecord{*entry.manifest});
+      write_upload_record(entry);
     }
   }
   apply_removals(plan_removals(removed_entries));
@@ -233,6 +237,15 @@ std::vector<RecordPointer> Inventory::list_records(const std::string& name) cons
     records.push_back(tombstone->second);
   }
   return records;
+}
+
+std::vector<ContentId> Inventory::list_stored_contents(const std::string& name) const {
+  std::vector<ContentId> content_ids;
+  for (const Entry* entry : list_entries(name)) {
+    if (entry->record || entry->is_complete || entry->was_complete)
+      content_ids.push_back(entry->manifest->content_id);
+  }
+  return content_ids;
 }
 
 std::shared_ptr<const Manifest> Inventory::find_served_manifest(const ContentId& content_id) const {

@@ -31,6 +31,7 @@ class Inventory {
     RecordPointer record;       ///< Null for an upload.
     RecordPointer held_record;  ///< The latest record that the disk has as complete.
     bool is_complete = false;   ///< The content files are verified and synced.
+    bool was_complete = false;  ///< An earlier run of the origin has completed the upload.
   };
 
   /// Files to delete for one removed entry, or for content files that have no entry.
@@ -83,6 +84,9 @@ class Inventory {
     return contents_with_files_.contains(content_id);
   }
 
+  /// Returns the contents under `name` that have a complete copy or a committed record.
+  [[nodiscard]] std::vector<ContentId> list_stored_contents(const std::string& name) const;
+
   /// Returns a committed and trusted manifest of a held content, or nullptr.
   [[nodiscard]] std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) const;
   [[nodiscard]] std::vector<ContentId> list_served_contents() const;
@@ -93,6 +97,7 @@ class Inventory {
 
   /// Returns nullptr for a tombstone.
   Entry* insert_record(const RecordPointer& record);
+  void write_upload_record(const Entry& entry);
   void write_record(const RecordPointer& record, bool is_complete);
   void handle_durable_record(const RecordPointer& record, bool is_complete);
   void remove_superseded(const NameRecord& record);

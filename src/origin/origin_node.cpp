@@ -74,6 +74,10 @@ class OriginNode::Implementation final : public RoutingDelegate,
     return entry && entry->is_complete;
   }
 
+  [[nodiscard]] std::vector<ContentId> list_stored_contents(const std::string& name) const override {
+    return inventory_.list_stored_contents(name);
+  }
+
   void handle_durable_record(const NameRecord& record) override { acceptor_.handle_durable_record(record); }
 
   [[nodiscard]] bool is_content_reserved(const Manifest& manifest) const override {

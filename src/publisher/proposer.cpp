@@ -55,6 +55,7 @@ void Proposer::start_call(Phase phase, VoteRequest request) {
 void Proposer::start_ballot() {
   ++ballot_.round;
   prepared_origin_count_ = 0;
+  have_holders_accepted_ = false;
   start_call(Phase::kPreparing,
              PrepareRequest{ballot_, derive_public_key(options_.private_key), founder_ids_});
 }
@@ -133,11 +134,10 @@ void Proposer::choose_proposal(TimePoint now) {
       return;
     }
     own_proposal_.reset();
-    have_holders_accepted_ = false;
   }
   const std::optional<Vote> pending = routing_.get_catalog().find_pending_vote(options_.name);
   if (pending && !is_own_proposal(pending->proposal)) {
-    start_accept(pending->proposal);
+    start_accept(requires_all_origins() ? make_cancellation(*pending) : pending->proposal);
     return;
   }
   const Result<NameChange> change = options_.choose_change(records);
@@ -146,7 +146,7 @@ void Proposer::choose_proposal(TimePoint now) {
     result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");
   } else if (!change) {
     result_ = tl::unexpected(change.error());
-  } else if (!have_holders_accepted_ && holder_ids_.size() < options_.required_holder_count) {
+  } else if (holder_ids_.size() < options_.required_holder_count) {
     abandon_ballot(now);
   } else {
     own_proposal_ = {sequence_number + 1, *change};
@@ -166,10 +166,41 @@ void Proposer::start_accept(const NameRecord& record) {
 void Proposer::start_commit() {
   start_call(Phase::kCommitting,
              CommitRequest{sign_name_record(proposal_.sequence_number, proposal_.change,
-                                            RecordStage::kCommitted, options_.private_key)});
+                                            RecordStage::kCommitted, options_.private_key),
+                           ballot_});
+}
+
+bool Proposer::has_vote_without_content() const {
+  const Catalog& catalog = routing_.get_catalog();
+  const std::optional<Vote> pending = catalog.find_pending_vote(options_.name);
+  const Manifest* manifest = pending ? pending->proposal.get_manifest() : nullptr;
+  if (manifest == nullptr || is_own_proposal(pending->proposal) ||
+      catalog.get_records(options_.name).find_manifest(get_reference(*manifest))) {
+    return false;
+  }
+  return std::ranges::none_of(call_->list_answers(), [&](const QuorumCall::Answer& answer) {
+    return std::ranges::count(answer.result.stored_content_ids, manifest->content_id) > 0;
+  });
+}
+
+NameRecord Proposer::make_cancellation(const Vote& vote) const {
+  const auto records = routing_.get_catalog().get_records(options_.name).get_records();
+  return {vote.proposal.sequence_number,
+          records.empty() ? make_tombstone({options_.name, kNoContentId}, 0, options_.private_key)
+                          : records.front()->change};
+}
+
+bool Proposer::requires_all_origins() const {
+  if (phase_ != Phase::kPreparing || !has_vote_without_content()) return false;
+  const auto is_refusal = [](const QuorumCall::Answer& answer) {
+    return answer.result.outcome >= VoteOutcome::kUnavailable;
+  };
+  return !options_.is_withdrawal || (routing_.list_remote_origins().size() >= call_->get_origin_count() &&
+                                     std::ranges::none_of(call_->list_answers(), is_refusal));
 }
 
 size_t Proposer::get_quorum_size() const {
+  if (requires_all_origins()) return call_->get_origin_count();
   if (phase_ == Phase::kAcceptingOnHolders) return options_.required_holder_count;
   return get_majority(std::max(prepared_origin_count_, call_->get_origin_count()));
 }
@@ -199,6 +230,12 @@ std::string Proposer::describe_wait() const {
     return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(),
                        grant_count, refusals);
   size_t origin_count = std::max(prepared_origin_count_, call_->get_origin_count());
+  if (requires_all_origins()) {
+    return fmt::format(
+        "an interrupted publish has left a vote on content that no responding origin has; all {} origins "
+        "must vote to cancel it, but {} voted{}\n  start the other origins, or unpublish the name",
+        origin_count, grant_count, refusals);
+  }
   if (answers.front().report.status.origin_count == 0)
     origin_count = std::max(origin_count, options_.named_origin_count);
   return fmt::format("a majority of {} of the {} origins must vote, but {} voted and {} did not answer{}",

@@ -19,6 +19,10 @@ struct ProposerOptions {
 
   /// A lower bound of the number of origins, until they report it.
   size_t named_origin_count = 0;
+
+  /// The change withdraws any content, so it need not wait for an origin that may have the last copy of an
+  /// unfinished publish.
+  bool is_withdrawal = false;
 };
 
 class Proposer final : private RoutingDelegate {
@@ -61,6 +65,15 @@ class Proposer final : private RoutingDelegate {
   void choose_proposal(TimePoint now);
   void start_accept(const NameRecord& record);
   void start_commit();
+
+  /// Returns whether another publisher has left a vote on a content that no prepared origin stores.
+  [[nodiscard]] bool has_vote_without_content() const;
+
+  /// Returns a record that takes the sequence number of such a vote, and publishes nothing.
+  [[nodiscard]] NameRecord make_cancellation(const Vote& vote) const;
+
+  /// Only the promises of all origins prove that such a vote is not committed, and never will be.
+  [[nodiscard]] bool requires_all_origins() const;
   [[nodiscard]] size_t get_quorum_size() const;
   [[nodiscard]] bool is_own_proposal(const NameRecord& record) const;
 
@@ -76,8 +89,8 @@ class Proposer final : private RoutingDelegate {
   std::vector<NodeId> holder_ids_;
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;
-  bool may_be_superseded_ = false;  ///< An earlier proposal may have been committed, and replaced since.
-  bool have_holders_accepted_ = false;
+  bool may_be_superseded_ = false;      ///< An earlier proposal may have been committed, and replaced since.
+  bool have_holders_accepted_ = false;  ///< In the running ballot.
   bool is_enabled_ = true;
   Duration max_backoff_{};
   TimePoint next_ballot_time_ = TimePoint::min();

@@ -3,10 +3,6 @@
 namespace rankcast {
 namespace {
 
-/// The content ID of a tombstone that withdraws nothing. It takes the sequence number that a failed publish
-/// could otherwise still get, after the command has reported the name as not published.
-constexpr ContentId kNoContentId{};
-
 bool was_never_published(const RecordSet& records) {
   return std::ranges::all_of(records.get_records(), [](const RecordPointer& record) {
     return record->get_reference().content_id == kNoContentId;
@@ -45,7 +41,8 @@ RemovalNode::RemovalNode(RemovalOptions options)
     proposer_.emplace(faces_, ProposerOptions{.name = request->reference.name,
                                               .private_key = request->private_key,
                                               .choose_change = choose_change,
-                                              .named_origin_count = options_.origins.size()});
+                                              .named_origin_count = options_.origins.size(),
+                                              .is_withdrawal = !request->reference.content_id});
   }
 }
 

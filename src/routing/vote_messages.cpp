@@ -40,7 +40,9 @@ void write_vote_request(ByteWriter& writer, const VoteRequest& request) {
     write_vote(writer, accept->vote);
     write_flag(writer, accept->requires_content);
   } else {
-    write_name_record(writer, std::get<CommitRequest>(request).record);
+    const auto& commit = std::get<CommitRequest>(request);
+    write_name_record(writer, commit.record);
+    write_ballot(writer, commit.ballot);
   }
 }
 
@@ -53,7 +55,7 @@ VoteRequest read_vote_request(ByteReader& reader) {
     case 1:
       return AcceptRequest{read_vote(reader), read_flag(reader)};
     default:
-      return CommitRequest{read_name_record(reader)};
+      return CommitRequest{read_name_record(reader), read_ballot(reader)};
   }
 }
 
@@ -61,10 +63,14 @@ void write_vote_result(ByteWriter& writer, const VoteResult& result) {
   write_enumerator(writer, result.outcome);
   writer.write_string(result.reason);
   writer.write_varint(result.promised_round);
+  write_list(writer, result.stored_content_ids,
+             [](ByteWriter& output, const ContentId& content_id) { output.write_bytes(content_id.bytes); });
 }
 
 VoteResult read_vote_result(ByteReader& reader) {
-  return {reader.read_enum(VoteOutcome::kUntrusted), read_printable_text(reader), reader.read_varint()};
+  return {reader.read_enum(VoteOutcome::kUntrusted), read_printable_text(reader), reader.read_varint(),
+          read_list(reader, kMaxStoredContentIds,
+                    [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; })};
 }
 
 }  // namespace rankcast

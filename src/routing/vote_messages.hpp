@@ -9,6 +9,8 @@ namespace rankcast {
 /// After a start, the time that the neighbors of a node have to connect and to advertise their origins.
 inline constexpr Duration kOriginDiscoveryTime = 2s;
 
+inline constexpr size_t kMaxStoredContentIds = 256;
+
 enum class VoterState : uint8_t {
   kEmpty,       ///< The store is new, and the origin has never heard of a record.
   kIncomplete,  ///< The store may lack what the origin has acknowledged: it is wiped, restored or damaged.
@@ -41,8 +43,10 @@ struct AcceptRequest {
   bool operator==(const AcceptRequest&) const = default;
 };
 
+/// An origin refuses it after a promise of a higher ballot, which may have cancelled the proposal.
 struct CommitRequest {
   NameRecord record;
+  Ballot ballot;
   bool operator==(const CommitRequest&) const = default;
 };
 
@@ -60,6 +64,9 @@ struct VoteResult {
   VoteOutcome outcome = VoteOutcome::kGranted;
   std::string reason;
   uint64_t promised_round = 0;  ///< With kOutdated, the round that the next ballot must exceed.
+
+  /// In the grant of a prepare: the name's contents of which the origin has a complete copy or a record.
+  std::vector<ContentId> stored_content_ids;
   bool operator==(const VoteResult&) const = default;
 };
 

@@ -14,8 +14,12 @@ void write_digest(ByteWriter& writer, const Digest& digest) { writer.write_bytes
 Digest read_digest(ByteReader& reader) { return reader.read_array<kDigestBytes>(); }
 
 void write_body(ByteWriter& writer, const StoreId& store_id) { writer.write_bytes(store_id.bytes); }
-void write_body(ByteWriter& writer, const UploadRecord& upload) { write_manifest(writer, upload.manifest); }
 void write_body(ByteWriter& writer, const Vote& vote) { write_vote(writer, vote); }
+
+void write_body(ByteWriter& writer, const UploadRecord& upload) {
+  write_manifest(writer, upload.manifest);
+  if (upload.is_content_complete) write_flag(writer, true);
+}
 
 void write_body(ByteWriter& writer, const CommittedRecord& committed) {
   write_name_record(writer, committed.record);
@@ -35,7 +39,8 @@ Record read_body(ByteReader& reader) {
     case 0:
       return StoreId{reader.read_array<kStoreIdBytes>()};
     case 1:
-      return UploadRecord{read_manifest(reader)};
+      return UploadRecord{read_manifest(reader),
+                          reader.get_remaining_size() > kDigestBytes && read_flag(reader)};
     case 2:
       return CommittedRecord{read_name_record(reader), read_flag(reader)};
     case 3:

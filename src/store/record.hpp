@@ -12,6 +12,7 @@ inline constexpr size_t kMaxRecordBytes = 4096;
 /// Content that a publisher has offered, and that no committed record names.
 struct UploadRecord {
   Manifest manifest;
+  bool is_content_complete = false;
   bool operator==(const UploadRecord&) const = default;
 };
 

@@ -136,6 +136,19 @@ TEST(PublishProtocolTest, ReceiptedContentIsNotServedWithoutACommittedRecord) {
   EXPECT_THAT(client.nack_reasons, testing::ElementsAre(NackReason::kNoRoute));
 }
 
+TEST(PublishProtocolTest, CommitIsRefusedAfterAPromiseOfAHigherBallot) {
+  OriginCluster cluster(2);
+  cluster.get_network().run_for(1s);
+  ScriptedNeighbor publisher(cluster, Role::kPublisher);
+  const NameRecord record =
+      sign_name_record(1, make_manifest(kTestName, 1, publisher.answer, kTestPrivateKey),
+                       RecordStage::kCommitted, kTestPrivateKey);
+  ASSERT_EQ(publisher.request_vote(PrepareRequest{{9}, derive_public_key(kTestPrivateKey)}),
+            VoteOutcome::kGranted);
+  EXPECT_EQ(publisher.request_vote(CommitRequest{record, {8}}), VoteOutcome::kOutdated);
+  EXPECT_EQ(publisher.request_vote(CommitRequest{record, {9}}), VoteOutcome::kGranted);
+}
+
 TEST(PublishProtocolTest, PromiseSurvivesPowerLossAndAWipe) {
   OriginCluster cluster(2);
   const auto request_promise = [&](uint64_t round) {
