@@ -2,6 +2,7 @@
 #include "base/result.hpp"
 #include "coding/generation.hpp"
 #include "face/session.hpp"
+#include "face/udp/udp_transport.hpp"
 
 namespace rankcast {
 namespace {
@@ -9,29 +10,40 @@ namespace {
 class SessionHarness final : public InterestHandler, public SliceHandler, public DatagramSink {
  public:
   explicit SessionHarness(const FaceInfo& info)
-      : info_(info), session_(now_, context_, FaceId{1}, info_, {}, {}) {
+      : info_(info),
+        session_(context_, FaceId{1}, info_,
+                 [this](TransportListener& listener) {
+                   return std::make_unique<UdpTransport>(
+                       now_, context_, FaceId{1}, info_,
+                       SecureChannel(
+                           info_.is_outgoing ? HandshakeSide::kInitiator : HandshakeSide::kResponder, {}, {}),
+                       100ms, listener);
+                 }),
+        transport_(&dynamic_cast<UdpTransport&>(session_.get_transport())) {
     context_.interest_handler = this;
     context_.slice_handler = this;
-    for (uint64_t tag = 0; tag < 4; ++tag) session_.send_interest(now_, {.counts = {1, 2}}, tag);
+    for (uint64_t tag = 0; tag < 4; ++tag)
+      session_.get_requester().send_interest(now_, {.counts = {1, 2}}, tag);
   }
 
   void send_packet(Duration delay, ByteSpan body) {
     now_ += delay;
-    for (int count = 0; count < 8 && session_.get_deadline() <= now_; ++count) session_.poll(now_, *this);
+    for (int count = 0; count < 8 && transport_->get_deadline() <= now_; ++count)
+      transport_->poll(now_, *this);
     Bytes packet(body.begin(), body.end());
     packet.resize(body.size() + kChecksumBytes);
     protection_.seal_packet(packet, 0);
     if (is_data_packet(packet)) {
-      session_.handle_data_packet(now_, packet, delay < 128ms ? EcnCodepoint::kEct0 : EcnCodepoint::kCe);
+      transport_->handle_data_packet(now_, packet, delay < 128ms ? EcnCodepoint::kEct0 : EcnCodepoint::kCe);
     } else {
-      session_.handle_control_packet(now_, {.socket_index = static_cast<uint16_t>(delay / 128ms)}, packet);
+      transport_->handle_control_packet(now_, {.socket_index = static_cast<uint16_t>(delay / 128ms)}, packet);
     }
   }
 
   void handle_interest(TimePoint now, FaceId /*face_id*/, RequestId request_id,
                        const Interest& interest) override {
     if (interest.key.index % 2 == 0) {
-      session_.answer_interest(
+      session_.get_responder().answer_interest(
           now, request_id,
           Generation::allocate(kGenerationBytes - (interest.key.index % kGenerationBytes),
                                PayloadMode::kOmitted));
@@ -62,6 +74,7 @@ class SessionHarness final : public InterestHandler, public SliceHandler, public
   FaceContext context_{{.payload_mode = PayloadMode::kOmitted}};
   FaceInfo info_;
   Session session_;
+  UdpTransport* transport_;
   PacketProtection protection_{ProtectionMode::kChecksum, {}};
   std::array<int, 4> slice_counts_{};
   Bytes output_;

@@ -3,6 +3,7 @@
 #include "wire/control_packet.hpp"
 #include "wire/data_packet.hpp"
 #include "wire/handshake_packet.hpp"
+#include "wire/loss_report.hpp"
 #include "wire/mismatch_report.hpp"
 #include "wire/packet_protection.hpp"
 #include "wire/transfer_frame.hpp"
@@ -16,6 +17,7 @@ void check_round_trip(ByteSpan input, auto parse, auto encode) {
 
 void fuzz_parsers(ByteSpan input) {
   check_round_trip(input, parse_transfer_frame, encode_transfer_frame);
+  check_round_trip(input, parse_loss_report, encode_loss_report);
   check_round_trip(input, parse_mismatch_report, encode_mismatch_report);
   check_round_trip(input, parse_control_packet, [](const ControlPacket& packet) {
     Bytes output;
@@ -23,7 +25,7 @@ void fuzz_parsers(ByteSpan input) {
     return output;
   });
   if (const auto packet = parse_data_packet(input, PayloadMode::kIncluded))
-    RANKCAST_ASSERT(packet->payload.size() == kSliceBytes);
+    RANKCAST_ASSERT(packet->slice.payload.size() == kSliceBytes);
 
   Bytes handshake_packet(input.begin(), input.end());
   ByteWriter(handshake_packet).write_integer(compute_crc32c(input, UINT32_MAX));

@@ -44,7 +44,8 @@ constexpr double kSliceCountDecay = 0.5;
 }  // namespace
 
 size_t PathSet::Path::get_data_packet_size() const {
-  return get_data_body_size({}, PayloadMode::kIncluded) + kChecksumBytes +
+  return kDataHeaderBytes + get_slice_size(/*has_explicit_coefficients=*/false, PayloadMode::kIncluded) +
+         kChecksumBytes +
          get_ip_header_bytes({.remote = routers.get_current_router().value_or(SocketAddress{})});
 }
 

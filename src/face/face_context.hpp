@@ -1,49 +1,15 @@
 // What all sessions of one FaceTable share.
 #pragma once
 
-#include "base/metric.hpp"
 #include "base/random.hpp"
 #include "congestion/report_pool.hpp"
+#include "face/face_counters.hpp"
 #include "face/face_options.hpp"
+#include "face/session_limits.hpp"
 #include "face/udp/pacer.hpp"
 #include "face/udp/probe_limiter.hpp"
 
 namespace rankcast {
-
-enum class FaceDropReason : uint8_t {
-  kMalformed,
-  kInvalidTag,
-  kDuplicate,
-  kUnknownSession,
-  kInvalidCookie,
-  kInvalidProof,
-  kFaceLimit,
-  kCreditExceeded,
-  kInterestLimit,
-  kProtocolViolation,
-  kClientMemoryLimit,
-  kBacklogLimit,
-};
-
-inline constexpr size_t kFaceDropReasonCount = static_cast<size_t>(FaceDropReason::kBacklogLimit) + 1;
-
-struct FaceCounters {
-  uint64_t bytes_received = 0;
-  uint64_t bytes_sent = 0;
-  uint64_t slices_sent = 0;
-  uint64_t repair_slices_sent = 0;
-  uint64_t slices_lost = 0;
-  uint64_t sessions_started = 0;
-  uint64_t sessions_reset = 0;
-  uint64_t ecn_capable_slices_sent = 0;
-  uint64_t delivery_limit_activations = 0;
-  uint64_t circuit_breaker_trips = 0;
-  uint64_t egress_limit_waits = 0;
-  std::array<uint64_t, kFaceDropReasonCount> drops{};
-
-  void count_drop(FaceDropReason reason) { ++drops[static_cast<size_t>(reason)]; }
-  void collect_metrics(MetricList& metrics) const;
-};
 
 struct FaceContext {
   explicit FaceContext(FaceTableOptions table_options)
@@ -55,6 +21,19 @@ struct FaceContext {
   void notify_listeners(Method method, const Arguments&... arguments) {
     has_notified_listeners = true;
     for (FaceListener* listener : listeners) (listener->*method)(arguments...);
+  }
+
+  void set_liveness(TimePoint now, FaceId face_id, FaceInfo& info, FaceState state) {
+    info.state = state;
+    notify_listeners(&FaceListener::handle_face_liveness, now, face_id, state);
+  }
+
+  /// Returns whether either end of the face is a client.
+  [[nodiscard]] bool is_anonymous(const FaceInfo& info) const {
+    return options.role == Role::kClient || info.is_incoming_client();
+  }
+  [[nodiscard]] const SessionLimits& get_limits(const FaceInfo& info) const {
+    return is_anonymous(info) ? kAnonymousLimits : kAuthenticatedLimits;
   }
 
   /// A face that a client opens during a long fetch replaces a router, as a second session of one face does.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "wire/protocol.hpp"
+#include "wire/slice.hpp"
 
 namespace rankcast {
 
@@ -45,13 +46,6 @@ class InterestHandler {
   /// An Interest that was still waiting was cancelled or lost its session. `request_id` is no longer valid.
   virtual void handle_cancel(TimePoint now, FaceId face_id, RequestId request_id,
                              const GenerationKey& key) = 0;
-};
-
-struct ReceivedSlice {
-  StripeIndex stripe = 0;
-  CoefficientSeed seed = 0;  ///< Valid if `coefficients` is empty.
-  ByteSpan coefficients;     ///< Empty if the sender claims to have verified the generation.
-  ByteSpan payload;
 };
 
 /// The requesting side of a node. `tag` is the value given to send_interest().

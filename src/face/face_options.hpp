@@ -62,6 +62,7 @@ struct FaceInfo {
   uint64_t bytes_sent = 0;
   uint64_t packets_sent = 0;
 
+  [[nodiscard]] bool is_incoming_client() const { return !is_outgoing && remote_role == Role::kClient; }
   [[nodiscard]] bool has_had_session() const { return bytes_sent > 0; }
 };
 

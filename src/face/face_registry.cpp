@@ -8,10 +8,6 @@ namespace {
 // Beyond this, the tokens of client sessions are not kept: a replayed client session has no secret to expose.
 constexpr size_t kMaxRetiredClientTokens = 65536;
 
-bool is_incoming_client(const Face& face) {
-  return !face.info.is_outgoing && face.info.remote_role == Role::kClient;
-}
-
 }  // namespace
 
 Face& FaceRegistry::add_face(const FaceInfo& info) {
@@ -20,7 +16,7 @@ Face& FaceRegistry::add_face(const FaceInfo& info) {
   face.id = face_id;
   face.info = info;
   face.timer = timers_.emplace(kNoDeadline, &face);
-  if (is_incoming_client(face)) {
+  if (face.info.is_incoming_client()) {
     face.admitted_address = get_quota_address(info.path.remote.ip);
     ++client_counts_[face.admitted_address];
     ++client_count_;
@@ -29,7 +25,7 @@ Face& FaceRegistry::add_face(const FaceInfo& info) {
 }
 
 void FaceRegistry::remove_face(Face& face) {
-  if (is_incoming_client(face)) {
+  if (face.info.is_incoming_client()) {
     if (--client_counts_[face.admitted_address] == 0) client_counts_.erase(face.admitted_address);
     --client_count_;
     set_charge(face, 0);
@@ -51,30 +47,39 @@ void FaceRegistry::release_token(Face& face) {
   face.local_token.reset();
 }
 
-void FaceRegistry::start_session(TimePoint now, Face& face, const Confirm& confirm, const SessionKeys& keys,
-                                 Duration handshake_rtt) {
+void FaceRegistry::start_session(TimePoint now, Face& face, const TransportFactory& make_transport) {
   face.info.state = FaceState::kUp;
-  face.first_hello_time = kNoDeadline;
-  face.new_input = context_->probe_limiter.make_initial_input(now);
   face.info.handshake_error = HandshakeError::kNone;
-  face.session = std::make_unique<Session>(now, *context_, face.id, face.info, confirm, keys);
-  face.session->handle_handshake_rtt(now, handshake_rtt);
-  if (face.receive_rate_limit_pps) face.session->set_receive_rate_limit(face.receive_rate_limit_pps);
-
-  // Clients choose their tokens, so indexing them would let one Reset cost a check of many faces.
-  if (!is_incoming_client(face))
-    resettable_faces_.emplace(std::pair(face.session->get_remote_token(), face.id), &face);
+  face.session = std::make_unique<Session>(*context_, face.id, face.info, make_transport);
+  if (face.receive_rate_limit_pps)
+    face.session->get_transport().set_receive_rate_limit(face.receive_rate_limit_pps);
   ++context_->counters.sessions_started;
   set_deadline(face, now);
   context_->notify_listeners(&FaceListener::handle_face_up, now, face.id);
+}
+
+void FaceRegistry::start_udp_session(TimePoint now, Face& face, SecureChannel channel,
+                                     Duration handshake_rtt) {
+  face.first_hello_time = kNoDeadline;
+  face.new_input = context_->probe_limiter.make_initial_input(now);
+  // Clients choose their tokens, so indexing them would let one Reset cost a check of many faces.
+  if (!face.info.is_incoming_client())
+    resettable_faces_.emplace(std::pair(channel.get_remote_token(), face.id), &face);
+  start_session(now, face, [&](TransportListener& listener) {
+    auto transport = std::make_unique<UdpTransport>(now, *context_, face.id, face.info, std::move(channel),
+                                                    handshake_rtt, listener);
+    face.udp_transport = transport.get();
+    return transport;
+  });
 }
 
 void FaceRegistry::end_session(TimePoint now, Face& face) {
   const FaceId face_id = face.id;
   const std::unique_ptr<Session> session = std::move(face.session);
   face.info.state = FaceState::kConnecting;
-  session->cancel_waiting_interests(now);
-  resettable_faces_.erase({session->get_remote_token(), face_id});
+  if (UdpTransport* transport = std::exchange(face.udp_transport, nullptr))
+    resettable_faces_.erase({transport->get_channel().get_remote_token(), face_id});
+  session->get_responder().cancel_waiting_interests(now);
   if (!face.info.is_outgoing) retire_token(now, face);
   if (face.info.is_outgoing && !face.is_closing) {
     release_token(face);
@@ -91,7 +96,7 @@ void FaceRegistry::set_charge(Face& face, size_t charge_bytes) {
 }
 
 void FaceRegistry::charge_memory(TimePoint now, Face& face) {
-  if (!is_incoming_client(face)) return;
+  if (!face.info.is_incoming_client()) return;
   set_charge(face, ClientMemoryTable::get_charge(face.session->get_queue_memory_bytes()));
   while (const auto face_id = client_memory_.select_face_to_shed()) {
     Face& heaviest_face = *find_face(*face_id);
@@ -103,7 +108,8 @@ void FaceRegistry::charge_memory(TimePoint now, Face& face) {
 }
 
 void FaceRegistry::retire_token(TimePoint now, const Face& face) {
-  if (!face.local_token || (is_incoming_client(face) && retired_tokens_.size() >= kMaxRetiredClientTokens))
+  if (!face.local_token ||
+      (face.info.is_incoming_client() && retired_tokens_.size() >= kMaxRetiredClientTokens))
     return;
   retired_tokens_.insert(*face.local_token);
   retirement_queue_.emplace_back(now + kCookieLifetime, *face.local_token);
@@ -136,7 +142,7 @@ Face* FaceRegistry::find_by_local_token(SessionToken token) const {
 Face* FaceRegistry::find_by_reset(SessionToken remote_token, ByteSpan reset) const {
   for (auto entry = resettable_faces_.lower_bound({remote_token, FaceId{}});
        entry != resettable_faces_.end() && entry->first.first == remote_token; ++entry) {
-    if (entry->second->session->is_valid_reset(reset)) return entry->second;
+    if (entry->second->udp_transport->get_channel().is_valid_reset(reset)) return entry->second;
   }
   return nullptr;
 }

@@ -7,6 +7,7 @@
 
 #include "face/client_memory_table.hpp"
 #include "face/session.hpp"
+#include "face/udp/udp_transport.hpp"
 
 namespace rankcast {
 
@@ -14,6 +15,7 @@ struct Face {
   FaceId id{};
   FaceInfo info;
   std::unique_ptr<Session> session;
+  UdpTransport* udp_transport = nullptr;  ///< The transport of `session`, if it runs over UDP.
   std::multimap<TimePoint, Face*>::iterator timer;
   std::optional<SessionToken> local_token;  ///< Unset between a session and the next Hello.
 
@@ -44,8 +46,8 @@ class FaceRegistry {
   void release_token(Face& face);
 
   /// Creates the session and notifies the listeners.
-  void start_session(TimePoint now, Face& face, const Confirm& confirm, const SessionKeys& keys,
-                     Duration handshake_rtt);
+  void start_session(TimePoint now, Face& face, const TransportFactory& make_transport);
+  void start_udp_session(TimePoint now, Face& face, SecureChannel channel, Duration handshake_rtt);
 
   /// Destroys the session, removes the face unless it reconnects, and notifies the handlers.
   void end_session(TimePoint now, Face& face);

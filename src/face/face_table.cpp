@@ -63,13 +63,14 @@ class FaceTable::Implementation {
       }
       return;
     }
+    Transport& transport = face.session->get_transport();
     context.poll_lateness = now - face.timer->first;
-    if (!face.is_closing) face.session->poll(now, sink);
-    if (face.is_closing || face.session->has_ended()) {
-      face.session->send_close(now, sink);
+    if (!face.is_closing) transport.poll(now, sink);
+    if (face.is_closing || transport.has_ended()) {
+      transport.send_close(now, sink);
       registry.end_session(now, face);
     } else {
-      registry.set_deadline(face, std::max(now, face.session->get_deadline()));
+      registry.set_deadline(face, std::max(now, transport.get_deadline()));
       registry.charge_memory(now, face);
     }
   }
@@ -108,15 +109,16 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
   }
   const bool is_session_packet = header->type == PacketType::kData || header->type == PacketType::kControl;
   Face* face = is_session_packet ? table.registry.find_by_local_token(header->token) : nullptr;
-  if (face == nullptr || !face->session) {
+  if (face == nullptr || face->udp_transport == nullptr) {
     table.endpoint.handle_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), *header, datagram);
   } else if (header->type == PacketType::kData) {
     ++face->new_input.data_packet_count;
     table.data_idle_time = now + kDataIdleTimeout;
-    table.registry.advance_deadline(now, *face, face->session->handle_data_packet(now, datagram, path.ecn));
+    table.registry.advance_deadline(now, *face,
+                                    face->udp_transport->handle_data_packet(now, datagram, path.ecn));
   } else {
-    face->session->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
-    table.registry.advance_deadline(now, *face, face->session->get_deadline());
+    face->udp_transport->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
+    table.registry.advance_deadline(now, *face, face->udp_transport->get_deadline());
   }
 }
 
@@ -193,34 +195,35 @@ void FaceTable::collect_metrics(MetricList& metrics) const {
 }
 
 void FaceTable::send_message(FaceId face_id, MessageChannel channel, ByteSpan message) {
+  RANKCAST_ASSERT(message.size() <= kMaxMessageBytes);
   if (Session* session = implementation_->activate_session(face_id))
-    session->send_message(implementation_->now, channel, message);
+    session->get_transport().send_message(implementation_->now, channel, message);
 }
 
 size_t FaceTable::get_message_backlog(FaceId face_id) const {
-  const Session* session = implementation_->find_session(face_id);
-  return session == nullptr ? 0 : session->get_message_backlog();
+  Session* session = implementation_->find_session(face_id);
+  return session == nullptr ? 0 : session->get_transport().get_message_backlog();
 }
 
 void FaceTable::answer_interest(FaceId face_id, RequestId request_id,
                                 std::shared_ptr<const SliceSource> source) {
   if (Session* session = implementation_->activate_session(face_id))
-    session->answer_interest(implementation_->now, request_id, std::move(source));
+    session->get_responder().answer_interest(implementation_->now, request_id, std::move(source));
 }
 
 void FaceTable::reject_interest(FaceId face_id, RequestId request_id, const Nack& nack) {
   if (Session* session = implementation_->activate_session(face_id))
-    session->reject_interest(implementation_->now, request_id, nack);
+    session->get_responder().reject_interest(implementation_->now, request_id, nack);
 }
 
 void FaceTable::shed_answers(FaceId face_id, size_t retained_count, const Nack& nack) {
   if (Session* session = implementation_->activate_session(face_id))
-    session->shed_answers(implementation_->now, retained_count, nack);
+    session->get_responder().shed_answers(implementation_->now, retained_count, nack);
 }
 
 size_t FaceTable::get_open_interest_count(FaceId face_id) const {
   const Session* session = implementation_->find_session(face_id);
-  return session == nullptr ? 0 : session->get_open_interest_count();
+  return session == nullptr ? 0 : session->get_open_interests().size();
 }
 
 std::vector<std::pair<RequestId, GenerationKey>> FaceTable::list_open_interests(FaceId face_id) const {
@@ -234,29 +237,30 @@ std::vector<std::pair<RequestId, GenerationKey>> FaceTable::list_open_interests(
 
 std::optional<RequestId> FaceTable::send_interest(FaceId face_id, const Interest& interest, uint64_t tag) {
   Session* session = implementation_->activate_session(face_id);
-  return session == nullptr ? std::nullopt : session->send_interest(implementation_->now, interest, tag);
+  return session == nullptr ? std::nullopt
+                            : session->get_requester().send_interest(implementation_->now, interest, tag);
 }
 
 void FaceTable::cancel_request(FaceId face_id, RequestId request_id) {
   if (Session* session = implementation_->activate_session(face_id))
-    session->cancel_request(implementation_->now, request_id);
+    session->get_requester().cancel_request(implementation_->now, request_id);
 }
 
 void FaceTable::abandon_request(FaceId face_id, RequestId request_id) {
   if (Session* session = implementation_->activate_session(face_id))
-    session->abandon_request(implementation_->now, request_id);
+    session->get_requester().abandon_request(implementation_->now, request_id);
 }
 
 void FaceTable::set_receive_rate_limit(FaceId face_id, std::optional<double> rate_pps) {
   Face* face = implementation_->registry.find_face(face_id);
   if (face == nullptr) return;
   face->receive_rate_limit_pps = rate_pps;
-  if (face->session) face->session->set_receive_rate_limit(rate_pps);
+  if (face->session) face->session->get_transport().set_receive_rate_limit(rate_pps);
 }
 
 LinkEstimate FaceTable::get_link_estimate(FaceId face_id) const {
   Session* session = implementation_->find_session(face_id);
-  return session == nullptr ? LinkEstimate{} : session->get_link_estimate();
+  return session == nullptr ? LinkEstimate{} : session->get_transport().get_link_estimate();
 }
 
 }  // namespace rankcast

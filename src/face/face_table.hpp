@@ -8,13 +8,9 @@
 #include "base/node.hpp"
 #include "coding/slice_source.hpp"
 #include "face/face_options.hpp"
+#include "face/session_limits.hpp"
 
 namespace rankcast {
-
-inline constexpr size_t kMaxMessageBytes = 32 * size_t{1024};
-
-/// The largest message from a client. It bounds the memory that an anonymous face can occupy.
-inline constexpr size_t kMaxClientMessageBytes = 2048;
 
 /// A Node forwards handle_datagram() to its table, and calls the table's poll() last in its own poll().
 class FaceTable final : public Node {

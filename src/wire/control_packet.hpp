@@ -9,7 +9,7 @@
 namespace rankcast {
 
 /// A session has two reliable streams per direction, so that bulk messages never delay an Interest.
-inline constexpr size_t kTransferStream = 0;
+inline constexpr size_t kFrameStream = 0;
 inline constexpr size_t kMessageStream = 1;
 inline constexpr size_t kStreamCount = 2;
 

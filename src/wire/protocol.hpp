@@ -61,6 +61,10 @@ enum class MessageChannel : uint8_t {
   kPrefetch,   ///< Cache warming. Authenticated faces only.
 };
 
+inline bool is_open_to_clients(MessageChannel channel) {
+  return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity;
+}
+
 /// Returns whether `datagram` is a Data packet. With PayloadMode::kOmitted it lacks its kSliceBytes of
 /// payload.
 inline bool is_data_packet(ByteSpan datagram) { return !datagram.empty() && (datagram[0] & 0x80) != 0; }

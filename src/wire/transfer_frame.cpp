@@ -5,8 +5,6 @@
 namespace rankcast {
 namespace {
 
-enum class FrameType : uint8_t { kContent, kInterest, kCancel, kLossReport, kWaiting, kReady, kNack };
-
 constexpr uint8_t kVerifiedOnlyFlag = 0x01;
 constexpr uint8_t kUrgentFlag = 0x02;
 constexpr uint8_t kPerStripeCountsFlag = 0x04;
@@ -45,10 +43,6 @@ void write_fields(ByteWriter& writer, const InterestFrame& frame) {
   if (interest.weight != 1) writer.write_varint(interest.weight);
 }
 
-void write_fields(ByteWriter& writer, const LossReportFrame& frame) {
-  for (const uint32_t run_length : frame.run_lengths) writer.write_varint(run_length);
-}
-
 void write_fields(ByteWriter& writer, const NackFrame& frame) {
   write_request_id(writer, frame.request_id);
   writer.write_integer(static_cast<uint8_t>(frame.nack.reason));
@@ -77,15 +71,6 @@ Interest read_interest(ByteReader& reader) {
   return interest;
 }
 
-LossReportFrame read_loss_report(ByteReader& reader) {
-  LossReportFrame frame;
-  frame.run_lengths.reserve(std::min(reader.get_remaining_size(), kMaxLossReportRuns));
-  while (reader.get_remaining_size() > 0 && frame.run_lengths.size() < kMaxLossReportRuns) {
-    frame.run_lengths.push_back(reader.read_varint<uint32_t>());
-  }
-  return frame;
-}
-
 TransferFrame read_frame(ByteReader& reader) {
   switch (reader.read_enum(FrameType::kNack)) {
     case FrameType::kContent:
@@ -95,7 +80,8 @@ TransferFrame read_frame(ByteReader& reader) {
     case FrameType::kCancel:
       return CancelFrame{read_request_id(reader)};
     case FrameType::kLossReport:
-      return read_loss_report(reader);
+      reader.set_invalid();
+      break;
     case FrameType::kWaiting:
       return WaitingFrame{read_request_id(reader)};
     case FrameType::kReady:
@@ -114,8 +100,12 @@ Bytes encode_transfer_frame(const TransferFrame& frame) {
   Bytes record;
   record.reserve(1 + kDigestBytes);
   ByteWriter writer(record);
-  writer.write_integer(static_cast<uint8_t>(frame.index()));
-  std::visit([&writer](const auto& fields) { write_fields(writer, fields); }, frame);
+  std::visit(
+      [&writer](const auto& fields) {
+        writer.write_integer(static_cast<uint8_t>(fields.kType));
+        write_fields(writer, fields);
+      },
+      frame);
   return record;
 }
 

@@ -4,6 +4,7 @@
 #include "wire/control_packet.hpp"
 #include "wire/data_packet.hpp"
 #include "wire/handshake_packet.hpp"
+#include "wire/loss_report.hpp"
 #include "wire/mismatch_report.hpp"
 #include "wire/packet_protection.hpp"
 #include "wire/transfer_frame.hpp"
@@ -62,14 +63,15 @@ TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
 }
 
 TEST(DataPacket, HasTheDocumentedLayoutAndFitsTheMinimumMtu) {
-  const DataHeader header{
-      SessionToken{0x01020304}, 0x050607, 0x08090A, RequestId{0x0B0C}, 6, false, true, 0x0D0E0F10};
-  Bytes body(get_data_body_size(header, PayloadMode::kIncluded));
+  const DataHeader header{SessionToken{0x01020304}, 0x050607, 0x08090A, RequestId{0x0B0C}, 6, false, true};
+  Bytes body(kDataHeaderBytes + get_slice_size(false, PayloadMode::kIncluded));
   write_data_header(header, body.data());
-  EXPECT_EQ(format_hex(ByteSpan(body).first(17)), "960102030405060708090a0b0c0d0e0f10");
-  EXPECT_EQ(parse_data_packet(body, PayloadMode::kIncluded).value_or(DataPacket{}).header, header);
-  EXPECT_EQ(get_data_body_size({.has_explicit_coefficients = true}, PayloadMode::kIncluded) + kGmacBytes,
-            kMaxDatagramBytes);
+  EXPECT_EQ(format_hex(ByteSpan(body).first(13)), "960102030405060708090a0b0c");
+  store_big_endian(&body[13], 0x0D0E0F10, 4);
+  const DataPacket packet = parse_data_packet(body, PayloadMode::kIncluded).value_or(DataPacket{});
+  EXPECT_EQ(packet.header, header);
+  EXPECT_EQ(packet.slice.seed, 0x0D0E0F10);
+  EXPECT_EQ(kDataHeaderBytes + get_slice_size(true, PayloadMode::kIncluded) + kGmacBytes, kMaxDatagramBytes);
   body[0] |= kDataStripeMask;
   EXPECT_FALSE(parse_data_packet(body, PayloadMode::kIncluded));
 }
@@ -84,10 +86,11 @@ TEST(TransferFrame, RoundTrips) {
   for (const TransferFrame& frame : std::vector<TransferFrame>{
            ContentFrame{{{1, 2, 3}}}, InterestFrame{id, {{{}, 70'000}, {5, 5, 5, 5, 5, 5, 5}}},
            InterestFrame{id, {{{}, 1}, {0, 32, 1}, 4, true, true, 31, true, 9, 300}}, CancelFrame{id},
-           LossReportFrame{{0, 1, 300}}, WaitingFrame{id}, ReadyFrame{id},
-           NackFrame{id, {NackReason::kOverloaded, 250ms}}}) {
+           WaitingFrame{id}, ReadyFrame{id}, NackFrame{id, {NackReason::kOverloaded, 250ms}}}) {
     EXPECT_EQ(parse_transfer_frame(encode_transfer_frame(frame)), frame);
   }
+  const LossReportFrame report{{0, 1, 300}};
+  EXPECT_EQ(parse_loss_report(encode_loss_report(report)), report);
   const GenerationKey key{{{4}}, 300};
   EXPECT_EQ(parse_mismatch_report(encode_mismatch_report(key)), key);
 }

@@ -105,8 +105,8 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   if (!challenge) return FaceDropReason::kMalformed;
   Face* face = registry_->find_by_local_token(challenge->initiator_token);
   if (face == nullptr || face->is_closing) return FaceDropReason::kUnknownSession;
-  if (face->session) {
-    face->session->handle_challenge(now, get_timestamp_age(now, challenge->timestamp_echo));
+  if (face->udp_transport != nullptr) {
+    face->udp_transport->handle_challenge(now, get_timestamp_age(now, challenge->timestamp_echo));
     return std::nullopt;
   }
   face->hello.timestamp = challenge->timestamp_echo;
@@ -117,8 +117,9 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   }
   face->info.remote_role = challenge->role;
   face->info.remote_node_id = challenge->node_id;
-  registry_->start_session(now, *face, {face->hello, challenge->cookie}, keys,
-                           get_timestamp_age(now, challenge->timestamp_echo));
+  registry_->start_udp_session(now, *face,
+                               {HandshakeSide::kInitiator, {face->hello, challenge->cookie}, keys},
+                               get_timestamp_age(now, challenge->timestamp_echo));
   return std::nullopt;
 }
 
@@ -133,7 +134,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_confirm(TimePoint now, cons
     if (const Outcome drop_reason = accept_face(now, path, *confirm, control_packet)) return drop_reason;
     face = registry_->find_by_local_token(token);
   }
-  face->session->handle_control_packet(now, path, control_packet);
+  face->udp_transport->handle_control_packet(now, path, control_packet);
   registry_->advance_deadline(now, *face, now);
   return std::nullopt;
 }
@@ -149,14 +150,14 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::accept_face(TimePoint now, const N
   if (!check_admission(path, confirm.hello)) return FaceDropReason::kFaceLimit;
   const SessionKeys keys =
       derive_session_keys(confirm.hello, make_challenge(confirm), context_->options.identity);
-  PacketProtection protection(keys.mode, keys.initiator_key);
-  if (!open_control_packet(control_packet, protection)) return FaceDropReason::kInvalidTag;
+  SecureChannel channel(HandshakeSide::kResponder, confirm, keys);
+  if (!channel.is_authentic_control_packet(control_packet)) return FaceDropReason::kInvalidTag;
 
   Face& face = registry_->add_face(
       {.path = path, .remote_role = confirm.hello.role, .remote_node_id = confirm.hello.node_id});
   face.hello = confirm.hello;
   registry_->assign_token(face, token);
-  registry_->start_session(now, face, confirm, keys, *cookie_age);
+  registry_->start_udp_session(now, face, std::move(channel), *cookie_age);
   return std::nullopt;
 }
 
@@ -165,7 +166,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_refusal(TimePoint now, Byte
   if (!refusal) return FaceDropReason::kMalformed;
   Face* face = registry_->find_by_local_token(refusal->initiator_token);
   if (face == nullptr || face->hello.nonce != refusal->nonce ||
-      (face->session && face->session->is_confirmed())) {
+      (face->udp_transport != nullptr && face->udp_transport->get_channel().is_confirmed())) {
     return FaceDropReason::kUnknownSession;
   }
   if (refusal->reason == RefusalReason::kUnsupportedVersion)

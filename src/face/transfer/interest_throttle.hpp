@@ -12,8 +12,7 @@ namespace rankcast {
 
 class InterestThrottle {
  public:
-  /// `sent_slice_count` is the session's total. Delivered Data earns tokens too, so fast faces may cancel
-  /// more.
+  /// `sent_slice_count` is the session's total. Sent slices add tokens too, so fast faces may cancel more.
   void count_wasted_interest(TimePoint now, uint64_t sent_slice_count) {
     const auto new_slice_count =
         static_cast<int64_t>(sent_slice_count - std::exchange(sent_slice_count_, sent_slice_count));
@@ -21,7 +20,7 @@ class InterestThrottle {
     empty_time_ = std::max(empty_time_, now - (kMaxTokens * kTokenInterval)) + kTokenInterval;
   }
 
-  [[nodiscard]] bool is_exhausted(TimePoint now) const { return now < empty_time_; }
+  [[nodiscard]] TimePoint get_resume_time() const { return empty_time_; }
 
  private:
   static constexpr Duration kTokenInterval = 20ms;

@@ -14,28 +14,9 @@ constexpr double kRateLimitedBurstSeconds = 0.01;
 
 }  // namespace
 
-DataReceiver::DataReceiver(FaceContext& context, FaceId face_id,
+DataReceiver::DataReceiver(FaceContext& context, const TransportListener& listener,
                            std::unique_ptr<CongestionController> controller)
-    : context_(&context), face_id_(face_id), controller_(std::move(controller)) {}
-
-RequestId DataReceiver::add_request(const StripeCounts& counts, uint64_t tag) {
-  const Request request{tag, counts, static_cast<uint16_t>(sum_counts(counts))};
-  while (true) {
-    const RequestId request_id{next_request_id_++};
-    if (requests_.try_emplace(request_id, request).second) return request_id;
-  }
-}
-
-std::optional<uint64_t> DataReceiver::find_tag(RequestId request_id) const {
-  const auto request = requests_.find(request_id);
-  if (request == requests_.end()) return std::nullopt;
-  return request->second.tag;
-}
-
-void DataReceiver::remove_request(RequestId request_id) {
-  requests_.erase(request_id);
-  recent_request_ = requests_.end();
-}
+    : context_(&context), listener_(&listener), controller_(std::move(controller)) {}
 
 bool DataReceiver::accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number,
                                  EcnCodepoint ecn) {
@@ -62,23 +43,6 @@ bool DataReceiver::accept_packet(TimePoint now, const DataHeader& header, uint64
   return true;
 }
 
-void DataReceiver::deliver_slice(TimePoint now, const DataPacket& packet) {
-  const DataHeader& header = packet.header;
-  if (recent_request_ == requests_.end() || recent_request_->first != header.request_id) {
-    recent_request_ = requests_.find(header.request_id);
-  }
-  if (recent_request_ == requests_.end() || recent_request_->second.remaining_counts[header.stripe] == 0) {
-    context_->slice_handler->handle_late_slice(face_id_);
-    return;
-  }
-  Request& request = recent_request_->second;
-  const uint64_t tag = request.tag;
-  --request.remaining_counts[header.stripe];
-  if (--request.remaining_total == 0) remove_request(header.request_id);
-  context_->slice_handler->handle_slice(now, tag,
-                                        {header.stripe, header.seed, packet.coefficients, packet.payload});
-}
-
 void DataReceiver::handle_sender_status(TimePoint now, const ControlPacket& packet) {
   is_sender_active_ = packet.has_queued_data;
   controller_->handle_summary(packet.congestion_summary);
@@ -103,8 +67,8 @@ std::optional<LossReportFrame> DataReceiver::take_loss_report(TimePoint now) {
 
 std::optional<Feedback> DataReceiver::take_feedback(TimePoint now) {
   feedback_time_ = loss_detector_.get_loss_time();
-  if (requests_.empty()) {
-    // Late Data is still settled, but without one Control packet for each Data packet.
+  if (!listener_->has_open_requests()) {
+    // Late Data is still reported, but without one Control packet for each Data packet.
     periodic_feedback_time_ = now + 10ms;
     credit_refresh_number_ = max_sequence_limit_;
     return std::nullopt;

@@ -1,9 +1,8 @@
-// The requesting half of a session: open requests, arriving Data, loss reports and congestion feedback.
+// Turns the arrivals of Data packets into loss reports and congestion feedback.
 #pragma once
 
-#include <map>
-
 #include "face/face_context.hpp"
+#include "face/transport.hpp"
 #include "face/udp/loss_detector.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/data_packet.hpp"
@@ -12,13 +11,8 @@ namespace rankcast {
 
 class DataReceiver {
  public:
-  DataReceiver(FaceContext& context, FaceId face_id, std::unique_ptr<CongestionController> controller);
-
-  RequestId add_request(const StripeCounts& counts, uint64_t tag);
-
-  /// Returns the tag of the request, or nullopt if it has ended.
-  [[nodiscard]] std::optional<uint64_t> find_tag(RequestId request_id) const;
-  void remove_request(RequestId request_id);
+  DataReceiver(FaceContext& context, const TransportListener& listener,
+               std::unique_ptr<CongestionController> controller);
 
   /// Returns the full sequence number of a packet.
   [[nodiscard]] uint64_t expand_sequence_number(const DataHeader& header) const {
@@ -28,9 +22,6 @@ class DataReceiver {
 
   /// Records the arrival of an authentic packet. Returns false if it is a duplicate or exceeds the credit.
   bool accept_packet(TimePoint now, const DataHeader& header, uint64_t sequence_number, EcnCodepoint ecn);
-
-  /// Passes an accepted packet to the slice handler.
-  void deliver_slice(TimePoint now, const DataPacket& packet);
 
   /// Applies the sender's state from its latest Control packet.
   void handle_sender_status(TimePoint now, const ControlPacket& packet);
@@ -44,7 +35,6 @@ class DataReceiver {
 
   [[nodiscard]] TimePoint get_feedback_time() const { return feedback_time_; }
   [[nodiscard]] uint64_t get_next_sequence_number() const { return loss_detector_.get_next_number(); }
-  [[nodiscard]] size_t get_request_count() const { return requests_.size(); }
   [[nodiscard]] bool is_sender_active() const { return is_sender_active_; }
 
   /// Returns whether a loss is unreported and no further Data will trigger feedback.
@@ -55,20 +45,10 @@ class DataReceiver {
   CongestionController& get_controller() { return *controller_; }
 
  private:
-  struct Request {
-    uint64_t tag = 0;
-    StripeCounts remaining_counts{};
-    uint16_t remaining_total = 0;
-  };
-
   FaceContext* context_;
-  FaceId face_id_;
+  const TransportListener* listener_;
   std::unique_ptr<CongestionController> controller_;
   LossDetector loss_detector_;
-  std::map<RequestId, Request> requests_;
-  std::map<RequestId, Request>::iterator recent_request_ =
-      requests_.end();  // Saves a lookup for most packets.
-  uint16_t next_request_id_ = 0;
   std::optional<int64_t>
       clock_offset_;  // The sender's clock minus ours at the last packet, in kTimestampUnit.
   uint64_t lost_packet_count_ = 0;

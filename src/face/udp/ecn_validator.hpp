@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/address.hpp"
-#include "wire/transfer_frame.hpp"
+#include "wire/loss_report.hpp"
 
 namespace rankcast {
 

@@ -1,9 +1,11 @@
 // Tracks which Data sequence numbers have arrived, and declares the others lost after a reordering window.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
-#include "wire/transfer_frame.hpp"
+#include "base/time.hpp"
+#include "wire/loss_report.hpp"
 
 namespace rankcast {
 
@@ -21,7 +23,7 @@ class LossDetector {
   /// Records that every packet before `end_number` has been sent.
   void mark_sent(TimePoint now, uint64_t end_number);
 
-  /// Settles the packets up to the first gap that is younger than the reordering window.
+  /// Reports the packets up to the first gap that is younger than the reordering window.
   std::optional<LossReportFrame> take_report(TimePoint now);
 
   /// Returns when the first unreported gap counts as lost, or kNoDeadline.

@@ -5,7 +5,7 @@
 #include "face/face_context.hpp"
 #include "face/udp/circuit_breaker.hpp"
 #include "face/udp/delivery_limiter.hpp"
-#include "wire/transfer_frame.hpp"
+#include "wire/loss_report.hpp"
 
 namespace rankcast {
 

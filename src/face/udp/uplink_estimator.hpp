@@ -1,6 +1,7 @@
 // Measures a slow uplink during the handshake: Hellos that queue on it are answered at regular intervals.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/time.hpp"
@@ -20,6 +21,13 @@ class UplinkEstimator {
 
   /// Returns how long one Hello occupies the uplink, or 0 if the Hellos did not queue.
   [[nodiscard]] Duration get_packet_time() const { return packet_time_; }
+
+  /// Lowers `window_packets` behind a slow uplink, to fit a downlink that is 9 times as fast.
+  [[nodiscard]] double limit_initial_window(double window_packets, Duration rtt) const {
+    constexpr double kDataPacketsPerHello = 0.5;
+    if (packet_time_ == 0ns) return window_packets;
+    return std::min(window_packets, kDataPacketsPerHello * to_seconds(rtt) / to_seconds(packet_time_));
+  }
 
  private:
   TimePoint arrival_time_;

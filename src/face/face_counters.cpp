@@ -1,4 +1,4 @@
-#include "face/face_context.hpp"
+#include "face/face_counters.hpp"
 
 namespace rankcast {
 

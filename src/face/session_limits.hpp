@@ -1,0 +1,22 @@
+// What one session may occupy.
+#pragma once
+
+#include <cstddef>
+
+namespace rankcast {
+
+inline constexpr size_t kMaxMessageBytes = 32 * size_t{1024};
+
+/// The largest message from a client. It bounds the memory that an anonymous face can occupy.
+inline constexpr size_t kMaxClientMessageBytes = 2048;
+
+struct SessionLimits {
+  size_t open_interests;        ///< Of the neighbor. More are rejected as overloaded.
+  size_t stream_window_bytes;   ///< In flight, per stream.
+  size_t stream_backlog_bytes;  ///< Queued per stream. More end the session.
+};
+
+inline constexpr SessionLimits kAnonymousLimits{1024, size_t{16} << 10, size_t{128} << 10};
+inline constexpr SessionLimits kAuthenticatedLimits{8192, size_t{192} << 10, size_t{64} << 20};
+
+}  // namespace rankcast

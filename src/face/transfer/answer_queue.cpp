@@ -1,0 +1,163 @@
+#include "face/transfer/answer_queue.hpp"
+
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+// Adding a 16-bit offset to a first seed must not wrap into the seeds of the source segments.
+constexpr uint64_t kFirstSeedRange = UINT32_MAX - UINT16_MAX - kGenerationSize;
+
+// Each round of repairs costs a round trip. From these rounds on, a link that would be idle carries spare
+// slices, which make that round the last with high probability (journal/loss-repair.md).
+constexpr uint8_t kClientSpareRound = 3;
+constexpr uint8_t kPeerSpareRound = 2;
+
+// Chooses source segments while the Interest's range lasts, and then combinations that the face has not sent.
+void assign_seeds(SliceBatch& batch, OpenInterest& open_interest, size_t segment_count) {
+  const StripeIndex stripe = batch.run.stripe;
+  size_t segment =
+      open_interest.interest.first_segment.value_or(kGenerationSize) + open_interest.sent_counts[stripe];
+  for (size_t index = 0; index < batch.run.count; ++index, ++segment) {
+    batch.seeds[index] = segment < segment_count
+                             ? static_cast<CoefficientSeed>(segment)
+                             : open_interest.first_seed + open_interest.seed_offsets[stripe]++;
+  }
+}
+
+}  // namespace
+
+AnswerQueue::AnswerQueue(FaceContext& context, const FaceInfo& info)
+    : context_(&context),
+      first_spare_round_(info.remote_role == Role::kClient ? kClientSpareRound : kPeerSpareRound) {}
+
+bool AnswerQueue::add_interest(RequestId request_id, const Interest& interest) {
+  const auto first_seed =
+      static_cast<CoefficientSeed>(kGenerationSize + context_->random.sample_below(kFirstSeedRange));
+  return interests_
+      .try_emplace(request_id, OpenInterest{.request_id = request_id,
+                                            .serial_number = next_serial_number_++,
+                                            .interest = interest,
+                                            .undelivered_counts = interest.counts,
+                                            .first_seed = first_seed})
+      .second;
+}
+
+OpenInterest* AnswerQueue::find_interest(RequestId request_id) {
+  const auto entry = interests_.find(request_id);
+  return entry == interests_.end() ? nullptr : &entry->second;
+}
+
+AnswerQueue::Queue& AnswerQueue::get_initial_queue(const OpenInterest& open_interest) {
+  return open_interest.interest.is_urgent ? urgent_queue_ : normal_queue_;
+}
+
+void AnswerQueue::answer_interest(OpenInterest& open_interest, std::shared_ptr<const SliceSource> source) {
+  const bool was_queued = open_interest.sent_counts != open_interest.answered_counts;
+  const StripeCounts ranks = source->get_ranks();
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    uint8_t& answered_count = open_interest.answered_counts[stripe];
+    const uint8_t new_count =
+        std::clamp(ranks[stripe], answered_count, open_interest.interest.counts[stripe]);
+    queued_count_ += new_count - answered_count;
+    answered_count = new_count;
+  }
+  open_interest.source = std::move(source);
+  if (!was_queued && open_interest.sent_counts != open_interest.answered_counts) {
+    // A miss that has waited for the upstream does not wait again behind the hits that followed it.
+    Queue& queue = get_initial_queue(open_interest);
+    const auto get_age = [&](const OpenInterest* queued) {
+      return next_serial_number_ - queued->serial_number;
+    };
+    queue.insert(std::ranges::upper_bound(queue, get_age(&open_interest), std::greater{}, get_age),
+                 &open_interest);
+  }
+}
+
+void AnswerQueue::remove_interest(OpenInterest& open_interest) {
+  const size_t initial_count =
+      sum_counts(open_interest.answered_counts) - sum_counts(open_interest.sent_counts);
+  const size_t repair_count = sum_counts(open_interest.repair_counts);
+  if (initial_count > 0) std::erase(get_initial_queue(open_interest), &open_interest);
+  if (repair_count > 0) std::erase(repair_queue_, &open_interest);
+  queued_count_ -= initial_count + repair_count;
+  has_been_empty_ = has_been_empty_ || queued_count_ == 0;
+  const RequestId request_id = open_interest.request_id;
+  interests_.erase(request_id);
+}
+
+SliceBatch AnswerQueue::take_slices(size_t max_count) {
+  const bool is_repair = !repair_queue_.empty();
+  Queue& initial_queue = urgent_queue_.empty() ? normal_queue_ : urgent_queue_;
+  Queue& queue = is_repair ? repair_queue_ : initial_queue;
+  OpenInterest& open_interest = *queue.front();
+  const auto get_stripe_count = [&](StripeIndex stripe) -> size_t {
+    return is_repair ? open_interest.repair_counts[stripe]
+                     : open_interest.answered_counts[stripe] - open_interest.sent_counts[stripe];
+  };
+  const auto find_queued_stripe = [&] {
+    StripeIndex stripe = 0;
+    while (stripe < kStripeCount && get_stripe_count(stripe) == 0) ++stripe;
+    return stripe;
+  };
+
+  const StripeIndex stripe = find_queued_stripe();
+  const auto count =
+      static_cast<uint8_t>(std::min({max_count, size_t{kGenerationSize}, get_stripe_count(stripe)}));
+  const SliceSource& source = *open_interest.source;
+  SliceBatch batch{.run = {open_interest.serial_number, open_interest.request_id, stripe,
+                           is_repair ? open_interest.repair_round : uint8_t{0}, count},
+                   .source = &source,
+                   .has_explicit_coefficients = !source.is_verified(),
+                   .follows_empty_queue = has_been_empty_};
+  assign_seeds(batch, open_interest,
+               is_repair || batch.has_explicit_coefficients ? 0 : source.get_ranks()[stripe]);
+
+  queued_count_ -= count;
+  has_been_empty_ = queued_count_ == 0;
+  sent_count_ += count;
+  context_->counters.slices_sent += count;
+  if (is_repair) {
+    open_interest.repair_counts[stripe] -= count;
+    context_->counters.repair_slices_sent += count;
+  } else {
+    open_interest.sent_counts[stripe] += count;
+  }
+  if (find_queued_stripe() == kStripeCount) queue.erase(queue.begin());
+  return batch;
+}
+
+OpenInterest* AnswerQueue::find_interest(const SliceRun& run) {
+  OpenInterest* open_interest = find_interest(run.request_id);
+  return open_interest != nullptr && open_interest->serial_number == run.serial_number ? open_interest
+                                                                                       : nullptr;
+}
+
+void AnswerQueue::handle_slices_delivered(const SliceRun& run) {
+  OpenInterest* open_interest = find_interest(run);
+  if (open_interest == nullptr) return;
+  uint8_t& undelivered_count = open_interest->undelivered_counts[run.stripe];
+  undelivered_count -= std::min(undelivered_count, run.count);
+  if (open_interest->undelivered_counts == StripeCounts{}) remove_interest(*open_interest);
+}
+
+void AnswerQueue::handle_slices_lost(const SliceRun& run) {
+  OpenInterest* open_interest = find_interest(run);
+  if (open_interest == nullptr) return;
+  uint8_t& spare_count = open_interest->spare_counts[run.stripe];
+  const uint8_t covered_count = std::min(spare_count, run.count);
+  spare_count -= covered_count;
+  if (covered_count == run.count) return;
+
+  const auto round = static_cast<uint8_t>(std::min(run.repair_round + 1, first_spare_round_ + 1));
+  open_interest->repair_round = std::max(open_interest->repair_round, round);
+  // A partial source has no rank for a spare slice.
+  if (round >= first_spare_round_ && normal_queue_.empty() && open_interest->source->is_verified())
+    spare_count = round - 1;
+  if (sum_counts(open_interest->repair_counts) == 0) repair_queue_.push_back(open_interest);
+  const auto repair_count = static_cast<uint8_t>(run.count - covered_count + spare_count);
+  open_interest->repair_counts[run.stripe] += repair_count;
+  queued_count_ += repair_count;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,54 @@
+#include "face/udp/reliable_streams.hpp"
+
+#include "face/udp/backoff.hpp"
+#include "wire/frame_type.hpp"
+
+namespace rankcast {
+
+ReliableStreams::ReliableStreams(const SessionLimits& limits, size_t max_incoming_message_bytes)
+    : max_backlog_bytes_(limits.stream_backlog_bytes),
+      senders_{StreamSender(limits.stream_window_bytes), StreamSender(limits.stream_window_bytes)},
+      receivers_{StreamReceiver(kMaxFrameBytes, limits.stream_window_bytes + kMaxChunkBytes),
+                 StreamReceiver(sizeof(MessageChannel) + max_incoming_message_bytes,
+                                limits.stream_window_bytes + kMaxChunkBytes)} {}
+
+bool ReliableStreams::write_record(size_t stream, ByteSpan prefix, ByteSpan suffix) {
+  senders_[stream].write_record(prefix, suffix);
+  return get_backlog_bytes(stream) <= max_backlog_bytes_;
+}
+
+bool ReliableStreams::handle_chunks(size_t stream, std::span<const StreamChunk> chunks,
+                                    const StreamReceiver::RecordHandler& handle_record) {
+  for (const StreamChunk& chunk : chunks) receivers_[stream].add_chunk(chunk);
+  return receivers_[stream].deliver_records(handle_record);
+}
+
+std::array<StreamSection, kStreamCount> ReliableStreams::take_sections(TimePoint now, Duration timeout,
+                                                                       size_t budget_bytes,
+                                                                       size_t extra_copy_bytes) {
+  std::array<StreamSection, kStreamCount> sections;
+  for (size_t stream = 0; stream < kStreamCount; ++stream) {
+    sections[stream] = {receivers_[stream].take_ack(),
+                        senders_[stream].take_chunks(now, timeout, budget_bytes, extra_copy_bytes)};
+  }
+  return sections;
+}
+
+void ReliableStreams::pause_after_retransmission(TimePoint now) {
+  resume_time_ = now + apply_backoff(kBurstInterval, ++retransmission_count_);
+}
+
+TimePoint ReliableStreams::get_retransmission_time(Duration timeout) const {
+  TimePoint time = kNoDeadline;
+  for (const StreamSender& sender : senders_) time = std::min(time, sender.get_retransmission_time(timeout));
+  return std::max(time, resume_time_);
+}
+
+size_t ReliableStreams::get_memory_bytes() const {
+  size_t size_bytes = 0;
+  for (size_t stream = 0; stream < kStreamCount; ++stream)
+    size_bytes += get_backlog_bytes(stream) + receivers_[stream].get_buffered_bytes();
+  return size_bytes;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,62 @@
+// The frame stream and the message stream of one session, in both directions. They share the space of each
+// Control packet and one retransmission backoff.
+#pragma once
+
+#include <utility>
+
+#include "face/session_limits.hpp"
+#include "face/udp/stream_receiver.hpp"
+#include "face/udp/stream_sender.hpp"
+
+namespace rankcast {
+
+class ReliableStreams {
+ public:
+  /// Streams have no congestion control. A pause after this many packets caps them at about 60 Mbit/s.
+  static constexpr int kMaxBurstPackets = 8;
+
+  ReliableStreams(const SessionLimits& limits, size_t max_incoming_message_bytes);
+
+  /// Returns false if the stream's backlog now exceeds its limit.
+  bool write_record(size_t stream, ByteSpan prefix, ByteSpan suffix = {});
+
+  /// Each returns false on a protocol violation.
+  bool handle_ack(size_t stream, const StreamAck& ack) { return senders_[stream].handle_ack(ack); }
+  bool handle_chunks(size_t stream, std::span<const StreamChunk> chunks,
+                     const StreamReceiver::RecordHandler& handle_record);
+
+  /// Returns the acknowledgements and chunks for one packet, as StreamSender::take_chunks() describes.
+  std::array<StreamSection, kStreamCount> take_sections(TimePoint now, Duration timeout, size_t budget_bytes,
+                                                        size_t extra_copy_bytes);
+
+  void pause_after_burst(TimePoint now) { resume_time_ = now + kBurstInterval; }
+  void pause_after_retransmission(TimePoint now);
+
+  /// Call it when the neighbor responds.
+  void reset_backoff(TimePoint now) {
+    if (std::exchange(retransmission_count_, 0) > 0)
+      resume_time_ = std::min(resume_time_, now + kBurstInterval);
+  }
+
+  /// Returns when the stream can send a new chunk, or kNoDeadline.
+  [[nodiscard]] TimePoint get_send_time(size_t stream) const {
+    return senders_[stream].can_send_new_chunk() ? resume_time_ : kNoDeadline;
+  }
+  [[nodiscard]] TimePoint get_retransmission_time(Duration timeout) const;
+
+  /// Returns the number of retransmissions since the neighbor last responded.
+  [[nodiscard]] int get_retransmission_count() const { return retransmission_count_; }
+  [[nodiscard]] size_t get_backlog_bytes(size_t stream) const { return senders_[stream].get_backlog_bytes(); }
+  [[nodiscard]] size_t get_memory_bytes() const;
+
+ private:
+  static constexpr Duration kBurstInterval = 1ms;
+
+  size_t max_backlog_bytes_;
+  std::array<StreamSender, kStreamCount> senders_;
+  std::array<StreamReceiver, kStreamCount> receivers_;
+  TimePoint resume_time_;
+  int retransmission_count_ = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,222 @@
+#include "face/udp/udp_transport.hpp"
+
+namespace rankcast {
+namespace {
+
+// A larger sample comes from a paused process or a wrapped timestamp.
+constexpr Duration kMaxRttSample = 5s;
+
+// An acknowledgement that is due within this time leaves with a burst of Data, in the same system call.
+constexpr Duration kMaxAckAdvance = 25ms;
+
+// A client probes its router every second, so this much silence means that it is gone.
+constexpr Duration kClientFaceExpiry = 5s;
+
+}  // namespace
+
+UdpTransport::UdpTransport(TimePoint now, FaceContext& context, FaceId face_id, FaceInfo& info,
+                           SecureChannel channel, Duration handshake_rtt, TransportListener& listener)
+    : context_(&context),
+      face_id_(face_id),
+      info_(&info),
+      listener_(&listener),
+      state_(now, context, info, std::move(channel), listener) {
+  info.smoothed_rtt = state_.rtt.get_smoothed();
+  info.min_rtt = state_.rtt.get_minimum();
+  control_.schedule_ping(now, PacketUrgency::kRedundant);
+  if (info.is_outgoing) {
+    handle_challenge(now, handshake_rtt);
+  } else {
+    add_rtt_sample(now, handshake_rtt);
+  }
+}
+
+DataReceiver& UdpTransport::get_receiver() {
+  if (state_.receiver) return *state_.receiver;
+  const Duration rtt = state_.rtt.get_minimum();
+  const double window_packets = state_.uplink.limit_initial_window(
+      context_->is_anonymous(*info_) ? kClientInitialWindowPackets : kPeerInitialWindowPackets, rtt);
+  state_.receiver = std::make_unique<DataReceiver>(*context_, *listener_,
+                                                   context_->options.make_controller(rtt, window_packets));
+  return *state_.receiver;
+}
+
+void UdpTransport::send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) {
+  if (listener_->has_open_requests()) get_receiver();  // The packet must grant credit.
+  state_.write_record(kFrameStream, frame);
+  // While Data arrives, the feedback packets that follow repeat the frame.
+  const bool is_redundant =
+      urgency == FrameUrgency::kCritical || (!state_.is_receiving_data() && state_.repeats.has_budget());
+  if (urgency == FrameUrgency::kDeferrable) {
+    control_.schedule_packet(now, PacketUrgency::kDelayed);
+  } else {
+    control_.schedule_packet(now, is_redundant ? PacketUrgency::kRedundant : PacketUrgency::kImmediate);
+  }
+}
+
+void UdpTransport::send_message(TimePoint now, MessageChannel channel, ByteSpan message) {
+  state_.write_record(kMessageStream, std::array{static_cast<uint8_t>(channel)}, message);
+  if (context_->is_anonymous(*info_)) control_.schedule_packet(now, PacketUrgency::kRedundant);
+}
+
+TimePoint UdpTransport::handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
+  const auto packet = parse_data_packet(get_channel().get_body(datagram), context_->options.payload_mode);
+  if (!packet || !state_.receiver) {
+    context_->counters.count_drop(packet ? FaceDropReason::kCreditExceeded : FaceDropReason::kMalformed);
+    return kNoDeadline;
+  }
+  DataReceiver& receiver = *state_.receiver;
+  const uint64_t sequence_number = receiver.expand_sequence_number(packet->header);
+  if (!get_channel().verify_data_packet(datagram, sequence_number)) {
+    context_->counters.count_drop(FaceDropReason::kInvalidTag);
+    return kNoDeadline;
+  }
+  if (!receiver.accept_packet(now, packet->header, sequence_number, ecn)) return kNoDeadline;
+  count_received_bytes(datagram.size());
+  record_response(now);
+  listener_->handle_slice(now, packet->header.request_id, packet->slice);
+  return std::min(control_.get_scheduled_time(), receiver.get_feedback_time());
+}
+
+void UdpTransport::handle_control_packet(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  if (state_.has_ended) return;
+  const uint64_t expected_number = get_channel().get_next_receive_number();
+  const auto packet = get_channel().open_control_packet(datagram);
+  if (!packet) {
+    context_->counters.count_drop(packet.error());
+    return;
+  }
+  if (packet->number > expected_number) state_.repeats.record_loss(now);
+  if (state_.receiver && packet->path_challenge) state_.receiver->get_controller().handle_outage_end(now);
+  count_received_bytes(datagram.size());
+  // Only an echo shows that the neighbor also receives. Data shows it too, because it needs credit.
+  if (packet->timestamp_echo || info_->is_incoming_client()) record_response(now);
+  if (packet->timestamp_echo) add_rtt_sample(now, get_timestamp_age(now, *packet->timestamp_echo));
+  if (packet->feedback) state_.sender.handle_feedback(now, *packet->feedback);
+  if (state_.receiver) state_.receiver->handle_sender_status(now, *packet);
+  control_.handle_packet(now, *packet);
+  if (!info_->is_outgoing && path != info_->path &&
+      path_validator_.validate_path(path, packet->path_response, context_->secure_random)) {
+    info_->path = path;
+    control_.schedule_packet(now, PacketUrgency::kRedundant);
+  }
+  for (size_t stream = 0; stream < kStreamCount && !state_.has_ended; ++stream) {
+    if (!handle_stream_section(now, stream, packet->streams[stream]))
+      state_.end_with_error(FaceDropReason::kProtocolViolation);
+  }
+  state_.has_ended = state_.has_ended || packet->is_close;
+}
+
+void UdpTransport::handle_challenge(TimePoint now, Duration rtt) {
+  if (get_channel().is_confirmed() || rtt > kMaxRttSample) return;
+  // A neighbor that was paused answers the oldest Hello first, so only the later replies measure the path.
+  add_rtt_sample(now, rtt);
+  state_.uplink.add_challenge(now, rtt);
+}
+
+void UdpTransport::count_received_bytes(size_t size_bytes) {
+  info_->bytes_received += size_bytes;
+  context_->counters.bytes_received += size_bytes;
+}
+
+void UdpTransport::record_response(TimePoint now) {
+  state_.streams.reset_backoff(now);
+  if (!state_.liveness.handle_packet(now)) return;
+  if (state_.receiver) state_.receiver->get_controller().handle_outage_end(now);
+  control_.schedule_packet(now, PacketUrgency::kRedundant);
+  context_->set_liveness(now, face_id_, *info_, FaceState::kUp);
+}
+
+void UdpTransport::add_rtt_sample(TimePoint now, Duration rtt) {
+  // The packets that queue up during a pause would inflate the timeouts to the length of the pause.
+  if (rtt > kMaxRttSample || now - rtt < state_.liveness.get_resume_time()) return;
+  rtt = std::max(rtt, kTimestampUnit);
+  state_.rtt.add_sample(rtt);
+  info_->smoothed_rtt = state_.rtt.get_smoothed();
+  info_->min_rtt = state_.rtt.get_minimum();
+  if (state_.receiver) state_.receiver->get_controller().handle_rtt_sample(now, rtt);
+}
+
+bool UdpTransport::handle_stream_section(TimePoint now, size_t stream, const StreamSection& section) {
+  if (section.ack && !state_.streams.handle_ack(stream, *section.ack)) return false;
+  if (section.chunks.empty()) return true;
+  if (stream == kFrameStream && now < listener_->get_frame_resume_time()) {
+    context_->counters.count_drop(FaceDropReason::kInterestLimit);
+    return true;  // The chunks are not acknowledged, so the neighbor repeats them.
+  }
+  const auto handle_record = [&](ByteSpan record) {
+    if (stream == kFrameStream) return handle_frame(now, record);
+    return !record.empty() && listener_->handle_message(now, MessageChannel{record[0]}, record.subspan(1));
+  };
+  const bool is_valid = state_.streams.handle_chunks(stream, section.chunks, std::cref(handle_record));
+  control_.schedule_packet(now, PacketUrgency::kDelayed);
+  return is_valid;
+}
+
+bool UdpTransport::handle_frame(TimePoint now, ByteSpan frame) {
+  if (!is_loss_report(frame)) return listener_->handle_frame(now, frame);
+  const auto report = parse_loss_report(frame);
+  if (!report) return false;
+  if (report->has_loss()) state_.repeats.record_loss(now);
+  return state_.sender.handle_loss_report(now, *report);
+}
+
+TimePoint UdpTransport::get_liveness_time() const {
+  return info_->is_incoming_client() ? state_.liveness.get_receive_time() + kClientFaceExpiry
+                                     : state_.liveness.get_deadline();
+}
+
+TimePoint UdpTransport::get_deadline() const {
+  if (state_.has_ended || path_validator_.is_challenge_due()) return TimePoint::min();
+  return std::min({state_.sender.get_send_time(), control_.get_deadline(), state_.get_tail_probe_time(),
+                   get_liveness_time()});
+}
+
+void UdpTransport::poll(TimePoint now, DatagramSink& sink) {
+  poll_liveness(now);
+  if (state_.has_ended) return;
+  if (const auto candidate = path_validator_.take_challenge())
+    control_.send_path_challenge(now, sink, candidate->path, candidate->challenge);
+  poll_data(now, sink);
+  control_.poll(now, sink);
+}
+
+void UdpTransport::poll_liveness(TimePoint now) {
+  if (info_->is_incoming_client()) {
+    state_.has_ended = state_.has_ended || now >= get_liveness_time();
+    return;
+  }
+  state_.liveness.set_has_open_requests(listener_->has_open_requests() || get_message_backlog() > 0 ||
+                                        !get_channel().is_confirmed());
+  switch (state_.liveness.poll(now, state_.rtt.get_timeout(), context_->random)) {
+    case LivenessMonitor::Action::kNone:
+      break;
+    case LivenessMonitor::Action::kProbe:
+      control_.schedule_ping(now, PacketUrgency::kImmediate);
+      break;
+    case LivenessMonitor::Action::kDeclareSilent:
+      context_->set_liveness(now, face_id_, *info_, FaceState::kSilent);
+      break;
+    case LivenessMonitor::Action::kExpire:
+      state_.has_ended = true;
+      break;
+  }
+}
+
+void UdpTransport::poll_data(TimePoint now, DatagramSink& sink) {
+  DataSender& sender = state_.sender;
+  if (sender.get_send_time() <= now) {
+    sender.send_burst(now, sink);
+    // A Control packet after the last slice reveals tail loss.
+    if (sender.is_stalled() && state_.repeats.has_budget()) {
+      control_.schedule_packet(now, PacketUrgency::kRedundant);
+    } else if (!sender.has_queued_slices() || control_.get_scheduled_time() <= now + kMaxAckAdvance) {
+      control_.schedule_packet(now, PacketUrgency::kImmediate);
+    }
+  } else if (state_.get_tail_probe_time() <= now) {
+    state_.repeats.record_timeout(now, sender.count_tail_probe(now));
+    control_.schedule_ping(now, PacketUrgency::kRedundant);
+  }
+}
+
+}  // namespace rankcast
