@@ -18,6 +18,7 @@ void check_round_trip(ByteSpan input, auto parse, auto encode) {
 void fuzz_parsers(ByteSpan input) {
   check_round_trip(input, parse_transfer_frame, encode_transfer_frame);
   check_round_trip(input, parse_loss_report, encode_loss_report);
+  check_round_trip(input, parse_session_parameters, encode_session_parameters);
   check_round_trip(input, parse_mismatch_report, encode_mismatch_report);
   check_round_trip(input, parse_control_packet, [](const ControlPacket& packet) {
     Bytes output;
@@ -31,7 +32,8 @@ void fuzz_parsers(ByteSpan input) {
   ByteWriter(handshake_packet).write_integer(compute_crc32c(input, UINT32_MAX));
   check_round_trip(handshake_packet, parse_hello, encode_hello);
   check_round_trip(handshake_packet, parse_challenge, encode_challenge);
-  check_round_trip(handshake_packet, parse_confirm, encode_confirm);
+  check_round_trip(
+      handshake_packet, [](ByteSpan datagram) { return take_confirm(datagram); }, encode_confirm);
   check_round_trip(handshake_packet, parse_refusal, encode_refusal);
 }
 

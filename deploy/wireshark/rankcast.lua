@@ -1,11 +1,12 @@
--- Wireshark dissector for version 1 of the rankcast protocol, which docs/protocol.md specifies.
+-- Wireshark dissector for version 2 of the rankcast protocol, which docs/protocol.md specifies.
 -- It decodes UDP port 6363, and any other conversation whose handshake is in the capture.
 
 local protocol = Proto("rankcast", "rankcast")
 
 local DEFAULT_PORT = 6363
 local HEADER_BYTES = 5
-local HELLO_BYTES = 38
+local WIRE_VERSION = 2
+local MIN_HELLO_BYTES = 39
 local SLICE_BYTES = 1171
 local CHECKSUM_BYTES = 4
 local GMAC_BYTES = 16
@@ -16,6 +17,7 @@ local PACKET_TYPES = { "Hello", "Challenge", "Confirm", "Refusal", "Reset", "Con
 local FRAME_TYPES = { [0] = "Content", "Interest", "Cancel", "Loss report", "Waiting", "Ready", "Nack" }
 local ROLES = { [0] = "client", "router", "origin", "publisher" }
 local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch" }
+local PARAMETERS = { "max_open_interests", "idle_timeout" }
 local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie" }
 local NACK_REASONS = { [0] = "no route", "not closer", "overloaded", "unavailable", "invalid", "cancelled" }
 
@@ -74,12 +76,19 @@ define_field(ProtoField.uint64, "generation", "Generation")
 define_field(ProtoField.uint8, "slice_count", "Slices per stripe")
 define_field(ProtoField.uint64, "first_segment", "First segment")
 define_field(ProtoField.uint64, "distance", "Distance")
+define_field(ProtoField.bool, "relayed", "Relayed")
+define_field(ProtoField.uint8, "detour_budget", "Detour budget")
+define_field(ProtoField.uint64, "weight", "Weight")
 define_field(ProtoField.uint64, "received_run", "Received packets")
 define_field(ProtoField.uint64, "lost_run", "Lost packets")
 define_field(ProtoField.uint8, "nack_reason", "Reason", base.DEC, NACK_REASONS)
 define_field(ProtoField.uint64, "retry_delay", "Retry delay (ms)")
 define_field(ProtoField.uint8, "channel", "Channel", base.DEC, CHANNELS)
 define_field(ProtoField.bytes, "message", "Message")
+define_field(ProtoField.uint64, "max_open_interests", "Maximum open Interests")
+define_field(ProtoField.uint64, "idle_timeout", "Idle timeout (ms)")
+define_field(ProtoField.uint64, "extension_type", "Extension field")
+define_field(ProtoField.bytes, "unknown", "Unknown bytes")
 protocol.fields = fields
 
 local malformed_expert =
@@ -117,8 +126,10 @@ function Reader:read_varint()
 end
 
 function Reader:add_field(name, size)
+  assert(size >= 0, "a field exceeds its container")
+  if size == 0 then return nil end
   local range = self:read_range(size)
-  if size > 0 then self.tree:add(fields[name], range) end
+  self.tree:add(fields[name], range)
   return range
 end
 
@@ -147,14 +158,29 @@ function Reader:add_subtree(add_fields, ...)
   return label
 end
 
+-- Adds the extension fields in the next `size` bytes. `varint_names` maps each known type to its field.
+function Reader:add_extensions(size, varint_names)
+  local end_offset = self.offset + size
+  while self.offset < end_offset do
+    local name = varint_names[self:add_varint("extension_type")]
+    local field_size = self:read_varint()
+    local field_end_offset = self.offset + field_size
+    if name then self:add_varint(name) end
+    self:add_field("unknown", field_end_offset - self.offset)
+  end
+  assert(self.offset == end_offset, "an extension field exceeds its container")
+end
+
 -- Records of the two reliable streams
 
 local function add_interest(reader)
-  local flags = reader:add_flags({ { 0x01, "verified_only" }, { 0x02, "urgent" } })
+  local flags = reader:add_flags({ { 0x01, "verified_only" }, { 0x02, "urgent" }, { 0x20, "relayed" } })
   reader:add_varint("generation")
   for _ = 1, has_flag(flags, 0x04) and 7 or 1 do reader:add_field("slice_count", 1) end
   if has_flag(flags, 0x08) then reader:add_varint("first_segment") end
   if has_flag(flags, 0x10) then reader:add_varint("distance") end
+  if has_flag(flags, 0x40) then reader:add_field("detour_budget", 1) end
+  if has_flag(flags, 0x80) then reader:add_varint("weight") end
 end
 
 local function add_loss_report(reader)
@@ -165,9 +191,11 @@ local function add_loss_report(reader)
   end
 end
 
-local function add_transfer_frame(reader)
-  local name = assert(FRAME_TYPES[reader:add_field("frame", 1):uint()], "unknown frame type")
-  if name == "Content" then
+local function add_frame(reader)
+  local name = FRAME_TYPES[reader:add_field("frame", 1):uint()]
+  if not name then
+    reader:add_field("unknown", reader:get_remaining_size())
+  elseif name == "Content" then
     reader:add_field("content_id", 32)
   elseif name == "Loss report" then
     add_loss_report(reader)
@@ -180,17 +208,18 @@ local function add_transfer_frame(reader)
     reader:add_field("nack_reason", 1)
     reader:add_varint("retry_delay")
   end
-  return name
+  reader:add_extensions(reader:get_remaining_size(), {})
+  return name or "Unknown frame"
 end
 
 local function add_message(reader)
-  local channel = assert(CHANNELS[reader:add_field("channel", 1):uint()], "unknown channel")
+  local channel = CHANNELS[reader:add_field("channel", 1):uint()] or "unknown"
   reader:add_field("message", reader:get_remaining_size())
   return channel .. " message"
 end
 
 local STREAMS = {
-  { name = "Transfer stream", ack_flag = 0x08, chunks_flag = 0x10, add_record = add_transfer_frame },
+  { name = "Frame stream", ack_flag = 0x08, chunks_flag = 0x10, add_record = add_frame },
   { name = "Message stream", ack_flag = 0x80, chunks_flag = 0x100, add_record = add_message },
 }
 
@@ -302,6 +331,7 @@ local function add_control(reader, context)
       reader:add_subtree(add_stream_section, stream, flags, context)
     end
   end
+  if has_flag(flags, 0x4000) then reader:add_extensions(reader:read_varint(), {}) end
 end
 
 local function add_data(reader, type_range)
@@ -325,9 +355,9 @@ local HANDSHAKE_FIELD_SIZES = {
 }
 
 local HANDSHAKE_LAYOUTS = {
-  [HELLO] = { "version", "nonce", "role", "node_id", "timestamp", "checksum" },
-  [CHALLENGE] = { "role", "node_id", "timestamp_echo", "cookie", "proof", "checksum" },
-  [CONFIRM] = { "version", "nonce", "role", "node_id", "timestamp", "cookie", "checksum" },
+  [HELLO] = { "version", "nonce", "role", "node_id", "timestamp", "parameters", "checksum" },
+  [CHALLENGE] = { "role", "node_id", "timestamp_echo", "cookie", "proof", "parameters", "checksum" },
+  [CONFIRM] = { "version", "nonce", "role", "node_id", "timestamp", "parameters", "cookie", "checksum" },
   [REFUSAL] = { "nonce", "refusal_reason", "checksum" },
 }
 
@@ -347,7 +377,11 @@ local function add_packet(reader, context)
     add_tag(reader, context)
   else
     for _, name in ipairs(HANDSHAKE_LAYOUTS[context.packet_type]) do
-      reader:add_field(name, HANDSHAKE_FIELD_SIZES[name])
+      if name == "parameters" then
+        reader:add_extensions(reader:read_varint(), PARAMETERS)
+      else
+        reader:add_field(name, HANDSHAKE_FIELD_SIZES[name])
+      end
     end
   end
   return label
@@ -382,11 +416,16 @@ end
 protocol.dissector = dissect_datagram
 DissectorTable.get("udp.port"):add(DEFAULT_PORT, protocol)
 
+-- Returns whether `buffer` consists of Hellos of one size, whose parameters have less than 128 bytes.
+local function is_hello(buffer)
+  return buffer:len() >= MIN_HELLO_BYTES
+    and buffer(0, 1):uint() == HELLO
+    and buffer(HEADER_BYTES, 1):uint() == WIRE_VERSION
+    and buffer:len() % (MIN_HELLO_BYTES + buffer(MIN_HELLO_BYTES - CHECKSUM_BYTES - 1, 1):uint()) == 0
+end
+
 protocol:register_heuristic("udp", function(buffer, packet_info, tree)
-  local has_hello_size = buffer:len() > 0 and buffer:len() % HELLO_BYTES == 0
-  if not has_hello_size or buffer(0, 1):uint() ~= HELLO or buffer(HEADER_BYTES, 1):uint() ~= 1 then
-    return false
-  end
+  if not is_hello(buffer) then return false end
   packet_info.conversation = protocol
   dissect_datagram(buffer, packet_info, tree)
   return true

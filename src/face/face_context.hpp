@@ -36,6 +36,11 @@ struct FaceContext {
     return is_anonymous(info) ? kAnonymousLimits : kAuthenticatedLimits;
   }
 
+  /// Returns the parameters that this node announces to a neighbor.
+  [[nodiscard]] const SessionParameters& get_parameters(Role remote_role) const {
+    return is_anonymous({.remote_role = remote_role}) ? options.client_parameters : kAuthenticatedParameters;
+  }
+
   /// A face that a client opens during a long fetch replaces a router, as a second session of one face does.
   [[nodiscard]] bool is_reconnection(const FaceInfo& info) const {
     return info.has_had_session() || probe_limiter.has_steady_rate();

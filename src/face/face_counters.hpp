@@ -19,6 +19,8 @@ enum class FaceDropReason : uint8_t {
   kInterestLimit,
   kProtocolViolation,
   kClientMemoryLimit,
+  kUnsupportedVersion,
+  kUnsupportedRecord,
   kBacklogLimit,
 };
 

@@ -7,6 +7,7 @@
 #include "congestion/congestion_controller.hpp"
 #include "face/face_events.hpp"
 #include "identity/identity.hpp"
+#include "wire/session_parameters.hpp"
 
 namespace rankcast {
 
@@ -22,6 +23,7 @@ struct FaceTableOptions {
   size_t worker_count = 1;
   size_t max_client_faces = 100'000;
   size_t max_client_faces_per_address = 16'384;  ///< Many consoles can share one carrier NAT address.
+  SessionParameters client_parameters;           ///< Announced in sessions that have a client at either end.
   PayloadMode payload_mode = PayloadMode::kIncluded;
   std::shared_ptr<EgressLimiter> egress_limiter;  ///< If set, caps the traffic to clients of all its tables.
 
@@ -40,8 +42,10 @@ struct FaceTableOptions {
 enum class HandshakeError : uint8_t { kNone, kWrongNetworkKey, kUnsupportedVersion, kOverloaded };
 
 inline std::string_view describe_handshake_error(HandshakeError error) {
-  constexpr std::array kDescriptions{"no response", "wrong network key", "unsupported protocol version",
-                                     "overloaded"};
+  constexpr std::array kDescriptions{
+      "no response", "wrong network key",
+      "the node does not support protocol version 2 (rankcast 0.1.0 has version 1); upgrade the older side",
+      "overloaded"};
   return kDescriptions.at(static_cast<size_t>(error));
 }
 
@@ -56,6 +60,7 @@ struct FaceInfo {
   HandshakeError handshake_error = HandshakeError::kNone;
   Role remote_role = Role::kClient;
   NodeId remote_node_id{};
+  SessionParameters remote_parameters;
   Duration smoothed_rtt{};
   Duration min_rtt{};
   uint64_t bytes_received = 0;  ///< UDP payload, over all sessions.

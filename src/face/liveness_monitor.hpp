@@ -1,6 +1,8 @@
 // Decides when a session probes its neighbor, when the neighbor is silent, and when the session expires.
 #pragma once
 
+#include <algorithm>
+
 #include "base/random.hpp"
 #include "base/time.hpp"
 
@@ -15,13 +17,18 @@ struct LivenessPolicy {
 };
 
 inline constexpr LivenessPolicy kPeerLiveness{200ms, 100ms, 8ms, 32, 10s};
-inline constexpr LivenessPolicy kClientLiveness{1s, 100ms, 15ms, 12, 10s};
+
+/// `idle_timeout` is the router's parameter. A NAT can forget a mapping after 30 s, whatever the router
+/// allows.
+constexpr LivenessPolicy make_client_liveness(Duration idle_timeout) {
+  return {std::min<Duration>(idle_timeout / 5, 15s), 100ms, 15ms, 12, 10s};
+}
 
 class LivenessMonitor {
  public:
   enum class Action : uint8_t { kNone, kProbe, kDeclareSilent, kExpire };
 
-  LivenessMonitor(TimePoint now, const LivenessPolicy& policy) : policy_(&policy), receive_time_(now) {}
+  LivenessMonitor(TimePoint now, const LivenessPolicy& policy) : policy_(policy), receive_time_(now) {}
 
   /// Records an authentic new packet. Returns true if it ends a silence.
   bool handle_packet(TimePoint now) {
@@ -50,7 +57,7 @@ class LivenessMonitor {
     if (now - receive_time_ > kMaxTimerDelay && now - get_deadline() > kMaxTimerDelay) resume_time_ = now;
   }
 
-  const LivenessPolicy* policy_;
+  LivenessPolicy policy_;
   TimePoint resume_time_ = TimePoint::min();
   TimePoint receive_time_;
   TimePoint next_probe_time_;

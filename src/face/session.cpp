@@ -13,6 +13,10 @@ Session::Session(FaceContext& context, FaceId face_id, const FaceInfo& info,
       requester_(context, face_id, info, *transport_) {}
 
 bool Session::handle_frame(TimePoint now, ByteSpan frame) {
+  if (is_unknown_frame(frame)) {
+    context_->counters.count_drop(FaceDropReason::kUnsupportedRecord);
+    return true;
+  }
   const auto dispatch_frame = [&](const auto& fields) {
     if constexpr (requires { responder_.handle_frame(now, fields); }) {
       return responder_.handle_frame(now, fields);
@@ -26,8 +30,12 @@ bool Session::handle_frame(TimePoint now, ByteSpan frame) {
 }
 
 bool Session::handle_message(TimePoint now, MessageChannel channel, ByteSpan message) {
-  if (context_->is_anonymous(*info_) && !is_open_to_clients(channel)) return false;
-  context_->notify_listeners(&FaceListener::handle_message, now, face_id_, channel, message);
+  if (!context_->is_anonymous(*info_) || is_open_to_clients(channel)) {
+    context_->notify_listeners(&FaceListener::handle_message, now, face_id_, channel, message);
+    return true;
+  }
+  if (is_reserved_for_nodes(channel)) return false;
+  context_->counters.count_drop(FaceDropReason::kUnsupportedRecord);
   return true;
 }
 

@@ -1,7 +1,7 @@
 // What one session may occupy.
 #pragma once
 
-#include <cstddef>
+#include "wire/session_parameters.hpp"
 
 namespace rankcast {
 
@@ -11,12 +11,12 @@ inline constexpr size_t kMaxMessageBytes = 32 * size_t{1024};
 inline constexpr size_t kMaxClientMessageBytes = 2048;
 
 struct SessionLimits {
-  size_t open_interests;        ///< Of the neighbor. More are rejected as overloaded.
   size_t stream_window_bytes;   ///< In flight, per stream.
   size_t stream_backlog_bytes;  ///< Queued per stream. More end the session.
 };
 
-inline constexpr SessionLimits kAnonymousLimits{1024, size_t{16} << 10, size_t{128} << 10};
-inline constexpr SessionLimits kAuthenticatedLimits{8192, size_t{192} << 10, size_t{64} << 20};
+inline constexpr SessionLimits kAnonymousLimits{size_t{16} << 10, size_t{128} << 10};
+inline constexpr SessionLimits kAuthenticatedLimits{size_t{192} << 10, size_t{64} << 20};
+inline constexpr SessionParameters kAuthenticatedParameters{.max_open_interests = 8192};
 
 }  // namespace rankcast

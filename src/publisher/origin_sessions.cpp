@@ -19,7 +19,8 @@ std::optional<PublishRejection> check_handshake(const FaceInfo& face) {
     return PublishRejection{ErrorCode::kUntrusted, "the origin has a different network key (--network-key)"};
   }
   if (face.handshake_error == HandshakeError::kUnsupportedVersion) {
-    return PublishRejection{ErrorCode::kUnavailable, "the origin does not support this protocol version"};
+    return PublishRejection{ErrorCode::kUnavailable,
+                            std::string(describe_handshake_error(face.handshake_error))};
   }
   return std::nullopt;
 }

@@ -80,7 +80,9 @@ TimePoint DirectoryClient::poll(TimePoint now) {
 
 void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChannel channel,
                                      ByteSpan message) {
-  if (channel != MessageChannel::kDirectory || !is_running_ || !paths_.contains(face_id)) return;
+  if (channel != MessageChannel::kDirectory || !is_running_ || !paths_.contains(face_id) ||
+      !is_directory_reply(message))
+    return;
   Path& path = paths_.at(face_id);
   std::optional<DirectoryReply> reply = parse_directory_reply(message);
   if (reply && reply->request_id != path.request_id) return;

@@ -1,5 +1,6 @@
 #include "routing/directory_messages.hpp"
 
+#include "base/extension_fields.hpp"
 #include "base/message_fields.hpp"
 
 namespace rankcast {
@@ -57,6 +58,7 @@ std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes) {
   } else {
     request.reference = read_content_reference(reader);
   }
+  skip_extensions(reader);
   return reader.accept_if_complete(std::move(request));
 }
 
@@ -73,17 +75,22 @@ Bytes encode_directory_reply(const DirectoryReply& reply) {
   return bytes;
 }
 
+bool is_directory_reply(ByteSpan bytes) {
+  return bytes.size() >= 2 && bytes[0] == kDirectoryVersion && bytes[1] == kReplyType;
+}
+
 std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes) {
-  ByteReader reader(bytes);
-  if (reader.read_integer<uint8_t>() != kDirectoryVersion) return std::nullopt;
-  if (reader.read_integer<uint8_t>() != kReplyType) return std::nullopt;
-  DirectoryReply reply{.request_id = reader.read_varint(),
-                       .status = reader.read_enum(DirectoryStatus::kUndecided),
-                       .freshness = reader.read_enum(Freshness::kConfirmed),
-                       .confirmation_count = reader.read_varint<uint16_t>(),
-                       .origin_count = reader.read_varint<uint16_t>(),
-                       .has_next_page = read_flag(reader),
-                       .rows = read_list(reader, kMaxRowsPerReply, read_row)};
+  if (!is_directory_reply(bytes)) return std::nullopt;
+  ByteReader reader(bytes.subspan(2));
+  DirectoryReply reply{
+      .request_id = reader.read_varint(),
+      .status = read_extensible_enum(reader, DirectoryStatus::kUndecided, DirectoryStatus::kOverloaded),
+      .freshness = reader.read_enum(Freshness::kConfirmed),
+      .confirmation_count = reader.read_varint<uint16_t>(),
+      .origin_count = reader.read_varint<uint16_t>(),
+      .has_next_page = read_flag(reader),
+      .rows = read_list(reader, kMaxRowsPerReply, read_row)};
+  skip_extensions(reader);
   return reader.accept_if_complete(std::move(reply));
 }
 

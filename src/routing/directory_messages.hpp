@@ -63,6 +63,9 @@ struct DirectoryReply {
 Bytes encode_directory_request(const DirectoryRequest& request);
 std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes);
 Bytes encode_directory_reply(const DirectoryReply& reply);
+
+/// Returns whether `bytes` has the version and type of a reply. A client skips other messages.
+bool is_directory_reply(ByteSpan bytes);
 std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes);
 
 size_t get_encoded_size(const std::vector<DirectoryRow>& rows);

@@ -1,5 +1,7 @@
 #include "wire/control_packet.hpp"
 
+#include "base/extension_fields.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr uint32_t kPathResponseFlag = 0x400;
 constexpr uint32_t kCloseFlag = 0x800;
 constexpr uint32_t kCongestionReportFlag = 0x1000;
 constexpr uint32_t kCongestionSummaryFlag = 0x2000;
-constexpr uint32_t kAllFlags = 0x3FFF;
+constexpr uint32_t kExtensionsFlag = 0x4000;  // Higher flags have no fields, so a reader can ignore them.
 
 // Keeps sums of numbers from overflowing.
 constexpr uint64_t kMaxNumber = (uint64_t{1} << 56) - 1;
@@ -109,9 +111,7 @@ std::optional<ControlPacket> parse_control_packet(ByteSpan body) {
   if (!header || header->type != PacketType::kControl) return std::nullopt;
   ByteReader reader(body.subspan(kPacketHeaderBytes));
   ControlPacket packet{.token = header->token, .number = reader.read_varint(kMaxNumber)};
-  const auto has_flag = [flags = reader.read_varint(kAllFlags)](uint32_t flag) {
-    return (flags & flag) != 0;
-  };
+  const auto has_flag = [flags = reader.read_varint()](uint32_t flag) { return (flags & flag) != 0; };
   packet.timestamp = read_timestamp(reader);
   packet.is_ping = has_flag(kPingFlag);
   packet.is_close = has_flag(kCloseFlag);
@@ -129,6 +129,11 @@ std::optional<ControlPacket> parse_control_packet(ByteSpan body) {
   for (size_t stream = 0; stream < kStreamCount; ++stream) {
     if (has_flag(kAckFlags[stream])) packet.streams[stream].ack = read_ack(reader);
     if (has_flag(kChunksFlags[stream])) packet.streams[stream].chunks = read_chunks(reader);
+  }
+  if (has_flag(kExtensionsFlag)) {
+    ByteReader extensions(reader.read_sized_bytes());
+    skip_extensions(extensions);
+    if (!extensions.is_valid()) return std::nullopt;
   }
   return reader.accept_if_complete(std::move(packet));
 }

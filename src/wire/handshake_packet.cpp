@@ -1,5 +1,6 @@
 #include "wire/handshake_packet.hpp"
 
+#include "base/extension_fields.hpp"
 #include "wire/packet_protection.hpp"
 
 namespace rankcast {
@@ -17,14 +18,16 @@ Bytes encode_packet(PacketType type, SessionToken token, WriteFields write_field
   return packet;
 }
 
+bool is_intact_packet(PacketType type, ByteSpan packet) {
+  if (packet.size() < kPacketHeaderBytes + kChecksumBytes || PacketType{packet[0]} != type) return false;
+  const ByteSpan body = packet.first(packet.size() - kChecksumBytes);
+  return compute_crc32c(body, kChecksumInitialValue) == load_big_endian(&packet[body.size()], kChecksumBytes);
+}
+
 // Returns a reader from the token to the checksum. It is empty if the type or the checksum is wrong.
 ByteReader open_packet(PacketType type, ByteSpan packet) {
-  if (packet.size() < kPacketHeaderBytes + kChecksumBytes || PacketType{packet[0]} != type)
-    return ByteReader({});
-  const ByteSpan body = packet.first(packet.size() - kChecksumBytes);
-  const bool is_intact =
-      compute_crc32c(body, kChecksumInitialValue) == load_big_endian(&packet[body.size()], kChecksumBytes);
-  return ByteReader(is_intact ? body.subspan(1) : ByteSpan{});
+  if (!is_intact_packet(type, packet)) return ByteReader({});
+  return ByteReader(packet.first(packet.size() - kChecksumBytes).subspan(sizeof type));
 }
 
 void write_identity(ByteWriter& writer, Role role, NodeId node_id) {
@@ -37,6 +40,13 @@ void write_hello(ByteWriter& writer, const Hello& hello) {
   writer.write_bytes(hello.nonce);
   write_identity(writer, hello.role, hello.node_id);
   write_timestamp(writer, hello.timestamp);
+  writer.write_sized_bytes(hello.parameters);
+}
+
+Bytes read_parameters(ByteReader& reader) {
+  const ByteSpan bytes = reader.read_bytes(reader.read_varint(kMaxParameterBytes));
+  if (!parse_session_parameters(bytes)) reader.set_invalid();
+  return {bytes.begin(), bytes.end()};
 }
 
 Hello read_hello(ByteReader& reader) {
@@ -49,6 +59,7 @@ Hello read_hello(ByteReader& reader) {
   hello.role = reader.read_enum(Role::kPublisher);
   hello.node_id = NodeId{reader.read_integer<uint64_t>()};
   hello.timestamp = read_timestamp(reader);
+  hello.parameters = read_parameters(reader);
   return hello;
 }
 
@@ -74,6 +85,7 @@ Bytes encode_challenge(const Challenge& challenge) {
     write_timestamp(writer, challenge.timestamp_echo);
     write_cookie(writer, challenge.cookie);
     writer.write_bytes(challenge.proof);
+    writer.write_sized_bytes(challenge.parameters);
   });
 }
 
@@ -98,23 +110,29 @@ std::optional<Hello> parse_hello(ByteSpan datagram) {
 
 std::optional<Challenge> parse_challenge(ByteSpan datagram) {
   ByteReader reader = open_packet(PacketType::kChallenge, datagram);
-  return reader.accept_if_complete(Challenge{SessionToken{reader.read_integer<uint32_t>()},
-                                             reader.read_enum(Role::kPublisher),
-                                             NodeId{reader.read_integer<uint64_t>()}, read_timestamp(reader),
-                                             read_cookie(reader), reader.read_array<kHandshakeValueBytes>()});
+  return reader.accept_if_complete(
+      Challenge{SessionToken{reader.read_integer<uint32_t>()}, reader.read_enum(Role::kPublisher),
+                NodeId{reader.read_integer<uint64_t>()}, read_timestamp(reader), read_cookie(reader),
+                reader.read_array<kHandshakeValueBytes>(), read_parameters(reader)});
 }
 
-std::optional<Confirm> parse_confirm(ByteSpan datagram) {
-  ByteReader reader =
-      open_packet(PacketType::kConfirm, datagram.first(std::min(datagram.size(), kConfirmBytes)));
-  return reader.accept_if_complete(Confirm{read_hello(reader), read_cookie(reader)});
+std::optional<Confirm> take_confirm(ByteSpan& datagram) {
+  ByteReader reader(datagram);
+  reader.read_bytes(sizeof(PacketType));
+  Confirm confirm{read_hello(reader), read_cookie(reader)};
+  reader.read_bytes(kChecksumBytes);
+  const ByteSpan packet = datagram.first(datagram.size() - reader.get_remaining_size());
+  if (!reader.is_valid() || !is_intact_packet(PacketType::kConfirm, packet)) return std::nullopt;
+  datagram = reader.read_remainder();
+  return confirm;
 }
 
 std::optional<Refusal> parse_refusal(ByteSpan datagram) {
   ByteReader reader = open_packet(PacketType::kRefusal, datagram);
-  return reader.accept_if_complete(Refusal{SessionToken{reader.read_integer<uint32_t>()},
-                                           reader.read_array<kHandshakeValueBytes>(),
-                                           reader.read_enum(RefusalReason::kInvalidCookie)});
+  const Refusal refusal{
+      SessionToken{reader.read_integer<uint32_t>()}, reader.read_array<kHandshakeValueBytes>(),
+      read_extensible_enum(reader, RefusalReason::kInvalidCookie, RefusalReason::kOverloaded)};
+  return reader.accept_if_complete(refusal);
 }
 
 }  // namespace rankcast

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/packet_header.hpp"
+#include "wire/session_parameters.hpp"
 
 namespace rankcast {
 
@@ -15,6 +16,7 @@ struct Hello {
   Role role = Role::kClient;  ///< This and the later fields are parsed only if `version` is kWireVersion.
   NodeId node_id{};
   uint32_t timestamp = 0;
+  Bytes parameters;  ///< Encoded SessionParameters. The cookie and the keys cover the unknown ones too.
   bool operator==(const Hello&) const = default;
 };
 
@@ -32,6 +34,7 @@ struct Challenge {
   uint32_t timestamp_echo = 0;  ///< Of the Hello, which is repeated with new timestamps.
   Cookie cookie;
   HandshakeValue proof{};  ///< Shows that the responder saw the Hello and, if required, has the network key.
+  Bytes parameters;        ///< Encoded SessionParameters.
   bool operator==(const Challenge&) const = default;
 };
 
@@ -42,16 +45,20 @@ struct Confirm {
   bool operator==(const Confirm&) const = default;
 };
 
-inline constexpr size_t kConfirmBytes = 62;
-
 enum class RefusalReason : uint8_t { kUnsupportedVersion, kOverloaded, kInvalidCookie };
 
+/// With kUnsupportedVersion, it has the same encoding in every version of the protocol.
 struct Refusal {
   SessionToken initiator_token{};
   HandshakeValue nonce{};
   RefusalReason reason = RefusalReason::kUnsupportedVersion;
   bool operator==(const Refusal&) const = default;
 };
+
+/// Returns the parameters of a Hello or Challenge, which its parser has validated.
+SessionParameters get_parameters(const auto& packet) {
+  return parse_session_parameters(packet.parameters).value_or(SessionParameters{});
+}
 
 Bytes encode_hello(const Hello& hello);
 Bytes encode_challenge(const Challenge& challenge);
@@ -61,8 +68,8 @@ Bytes encode_refusal(const Refusal& refusal);
 std::optional<Hello> parse_hello(ByteSpan datagram);
 std::optional<Challenge> parse_challenge(ByteSpan datagram);
 
-/// Parses the first kConfirmBytes of `datagram`.
-std::optional<Confirm> parse_confirm(ByteSpan datagram);
+/// Parses the Confirm that starts `datagram`, and removes it from `datagram`.
+std::optional<Confirm> take_confirm(ByteSpan& datagram);
 std::optional<Refusal> parse_refusal(ByteSpan datagram);
 
 }  // namespace rankcast

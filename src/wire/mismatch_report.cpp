@@ -1,6 +1,6 @@
 #include "wire/mismatch_report.hpp"
 
-#include "base/serialization.hpp"
+#include "base/extension_fields.hpp"
 
 namespace rankcast {
 
@@ -15,8 +15,8 @@ Bytes encode_mismatch_report(const GenerationKey& key) {
 std::optional<GenerationKey> parse_mismatch_report(ByteSpan message) {
   ByteReader reader(message);
   const GenerationKey key{{reader.read_array<kDigestBytes>()}, reader.read_varint<GenerationIndex>()};
-  if (!reader.is_complete()) return std::nullopt;
-  return key;
+  skip_extensions(reader);
+  return reader.accept_if_complete(key);
 }
 
 }  // namespace rankcast

@@ -10,7 +10,7 @@
 
 namespace rankcast {
 
-inline constexpr uint8_t kWireVersion = 1;
+inline constexpr uint8_t kWireVersion = 2;
 
 /// A datagram belongs to the worker with index (datagram[kSteeringByteOffset] mod worker count). The byte is
 /// 0 on authenticated faces and uniformly random on client faces.
@@ -63,6 +63,12 @@ enum class MessageChannel : uint8_t {
 
 inline bool is_open_to_clients(MessageChannel channel) {
   return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity;
+}
+
+/// No release opens these channels to clients, so their use ends a client's session.
+inline bool is_reserved_for_nodes(MessageChannel channel) {
+  return channel == MessageChannel::kRouting || channel == MessageChannel::kPublish ||
+         channel == MessageChannel::kPrefetch;
 }
 
 /// Returns whether `datagram` is a Data packet. With PayloadMode::kOmitted it lacks its kSliceBytes of

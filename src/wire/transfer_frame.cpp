@@ -1,6 +1,6 @@
 #include "wire/transfer_frame.hpp"
 
-#include "base/serialization.hpp"
+#include "base/extension_fields.hpp"
 
 namespace rankcast {
 namespace {
@@ -12,8 +12,7 @@ constexpr uint8_t kFirstSegmentFlag = 0x08;
 constexpr uint8_t kDistanceFlag = 0x10;
 constexpr uint8_t kRelayedFlag = 0x20;
 constexpr uint8_t kDetourBudgetFlag = 0x40;
-constexpr uint8_t kWeightFlag = 0x80;
-constexpr uint8_t kAllInterestFlags = 0xFF;
+constexpr uint8_t kWeightFlag = 0x80;  // Higher flags have no fields, so a reader can ignore them.
 
 void write_request_id(ByteWriter& writer, RequestId request_id) {
   writer.write_integer(static_cast<uint16_t>(request_id));
@@ -51,7 +50,7 @@ void write_fields(ByteWriter& writer, const NackFrame& frame) {
 }
 
 Interest read_interest(ByteReader& reader) {
-  const auto flags = reader.read_varint(kAllInterestFlags);
+  const auto flags = reader.read_varint();
   Interest interest{.verified_only = (flags & kVerifiedOnlyFlag) != 0,
                     .is_urgent = (flags & kUrgentFlag) != 0};
   interest.key.index = reader.read_varint<GenerationIndex>();
@@ -69,6 +68,11 @@ Interest read_interest(ByteReader& reader) {
   if ((flags & kDetourBudgetFlag) != 0) interest.detour_budget = reader.read_integer<uint8_t>();
   if ((flags & kWeightFlag) != 0) interest.weight = reader.read_varint<uint16_t>();
   return interest;
+}
+
+Nack read_nack(ByteReader& reader) {
+  return {read_extensible_enum(reader, NackReason::kCancelled, NackReason::kUnavailable),
+          std::min<uint64_t>(reader.read_varint(), kMaxRetryDelay / 1ms) * 1ms};
 }
 
 TransferFrame read_frame(ByteReader& reader) {
@@ -89,9 +93,7 @@ TransferFrame read_frame(ByteReader& reader) {
     case FrameType::kNack:
       break;
   }
-  return NackFrame{
-      read_request_id(reader),
-      {reader.read_enum(NackReason::kCancelled), reader.read_varint<uint32_t>(kMaxRetryDelay / 1ms) * 1ms}};
+  return NackFrame{read_request_id(reader), read_nack(reader)};
 }
 
 }  // namespace
@@ -111,7 +113,9 @@ Bytes encode_transfer_frame(const TransferFrame& frame) {
 
 std::optional<TransferFrame> parse_transfer_frame(ByteSpan record) {
   ByteReader reader(record);
-  return reader.accept_if_complete(read_frame(reader));
+  const TransferFrame frame = read_frame(reader);
+  skip_extensions(reader);
+  return reader.accept_if_complete(frame);
 }
 
 }  // namespace rankcast

@@ -52,6 +52,11 @@ using TransferFrame =
 
 inline constexpr Duration kMaxRetryDelay = 10s;
 
+/// Returns whether `record` is a frame that a later release has defined. A receiver skips it.
+inline bool is_unknown_frame(ByteSpan record) {
+  return !record.empty() && FrameType{record[0]} > FrameType::kNack;
+}
+
 Bytes encode_transfer_frame(const TransferFrame& frame);
 std::optional<TransferFrame> parse_transfer_frame(ByteSpan record);
 

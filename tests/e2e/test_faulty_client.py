@@ -7,7 +7,7 @@ import pytest
 from harness import Network, wait_until
 from harness.processes import has_sanitizer
 from second_client import Client, Session
-from second_client.faulty import BEHAVIORS, FaultyClient, report_everything_lost, request_without_settling
+from second_client.faulty import BEHAVIORS, FaultyClient, report_everything_lost, request_without_reporting
 
 MIB = 1 << 20
 CACHE_BYTES = 8 * MIB
@@ -73,7 +73,7 @@ def test_faulty_client_is_isolated(network, origin_network, contents, behavior, 
 def test_client_that_reports_nothing_gets_only_the_initial_window(network, origin_network, contents):
     network.keys, network.origins = origin_network.keys, origin_network.origins
     router = network.start_router()
-    with run_faulty_client(network, router, contents[1], "127.0.0.1", request_without_settling, 1,
+    with run_faulty_client(network, router, contents[1], "127.0.0.1", request_without_reporting, 1,
                            256) as client:
         wait_until(lambda: router.get_metric("rankcast_slices_sent_total") >= 1024, "the initial window")
     assert router.get_metric("rankcast_slices_sent_total") <= 1024 * client.handshake_count

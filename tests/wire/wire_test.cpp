@@ -12,21 +12,51 @@
 namespace rankcast {
 namespace {
 
-constexpr Hello kHello{SessionToken{0x01020304}, kWireVersion, {9, 8, 7}, Role::kOrigin, NodeId{5}, 0xABCDEF};
+Hello make_test_hello() {
+  return {SessionToken{0x01020304},
+          kWireVersion,
+          {9, 8, 7},
+          Role::kOrigin,
+          NodeId{5},
+          0xABCDEF,
+          encode_session_parameters({.max_open_interests = 300})};
+}
 
 TEST(HandshakePacket, RoundTrips) {
   const Challenge challenge{SessionToken{7}, Role::kRouter, NodeId{3}, 99, {12, {1, 2}}, {3, 4}};
-  const Confirm confirm{kHello, challenge.cookie};
+  const Confirm confirm{make_test_hello(), challenge.cookie};
   const Refusal refusal{SessionToken{7}, {5}, RefusalReason::kOverloaded};
-  EXPECT_EQ(parse_hello(encode_hello(kHello)), kHello);
+  EXPECT_EQ(parse_hello(encode_hello(make_test_hello())), make_test_hello());
   EXPECT_EQ(parse_challenge(encode_challenge(challenge)), challenge);
-  EXPECT_EQ(parse_confirm(encode_confirm(confirm)), confirm);
   EXPECT_EQ(parse_refusal(encode_refusal(refusal)), refusal);
-  EXPECT_EQ(encode_confirm(confirm).size(), kConfirmBytes);
+  Bytes datagram = encode_confirm(confirm);
+  datagram.push_back(0xAB);
+  ByteSpan remainder = datagram;
+  EXPECT_EQ(take_confirm(remainder), confirm);
+  EXPECT_EQ(format_hex(remainder), "ab");
+}
+
+TEST(HandshakePacket, ReadsAnUnknownRefusalReasonAsOverloaded) {
+  EXPECT_EQ(parse_refusal(encode_refusal({.reason = RefusalReason{99}})),
+            Refusal{.reason = RefusalReason::kOverloaded});
+}
+
+TEST(HandshakePacket, RejectsMalformedAndOversizedParameters) {
+  EXPECT_FALSE(parse_hello(encode_hello({.parameters = {1, 0}})));
+  EXPECT_TRUE(parse_hello(encode_hello({.parameters = Bytes(kMaxParameterBytes)})));
+  EXPECT_FALSE(parse_hello(encode_hello({.parameters = Bytes(kMaxParameterBytes + 2)})));
+}
+
+TEST(SessionParameters, OmitsDefaultsAndClampsValues) {
+  EXPECT_TRUE(encode_session_parameters({}).empty());
+  EXPECT_EQ(format_hex(encode_session_parameters({300, 2s})), "0102ac020202d00f");
+  EXPECT_EQ(parse_session_parameters(encode_session_parameters({0, 0s})), (SessionParameters{2, 1s}));
+  EXPECT_EQ(parse_session_parameters(encode_session_parameters({SIZE_MAX, 1000h})),
+            (SessionParameters{16'384, 1h}));
 }
 
 TEST(HandshakePacket, RejectsEveryBitFlipAndTruncation) {
-  const Bytes packet = encode_hello(kHello);
+  const Bytes packet = encode_hello(make_test_hello());
   for (size_t bit = 0; bit < 8 * packet.size(); ++bit) {
     Bytes damaged = packet;
     damaged[bit / 8] ^= 1U << (bit % 8);
@@ -93,6 +123,11 @@ TEST(TransferFrame, RoundTrips) {
   EXPECT_EQ(parse_loss_report(encode_loss_report(report)), report);
   const GenerationKey key{{{4}}, 300};
   EXPECT_EQ(parse_mismatch_report(encode_mismatch_report(key)), key);
+}
+
+TEST(TransferFrame, ReadsAnUnknownNackReasonAsUnavailableAndCapsTheDelay) {
+  EXPECT_EQ(parse_transfer_frame(Bytes{6, 0, 1, 99, 0xFF, 0xFF, 0x7F}),
+            TransferFrame(NackFrame{RequestId{1}, {NackReason::kUnavailable, kMaxRetryDelay}}));
 }
 
 TEST(TransferFrame, RejectsCountsOutOfRange) {

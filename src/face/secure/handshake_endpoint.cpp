@@ -74,8 +74,13 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
 }
 
 Challenge HandshakeEndpoint::make_challenge(const Confirm& confirm) const {
-  return {confirm.hello.initiator_token, context_->options.role, context_->options.node_id,
-          confirm.hello.timestamp, confirm.cookie};
+  return {confirm.hello.initiator_token,
+          context_->options.role,
+          context_->options.node_id,
+          confirm.hello.timestamp,
+          confirm.cookie,
+          {},
+          encode_session_parameters(context_->get_parameters(confirm.hello.role))};
 }
 
 bool HandshakeEndpoint::check_admission(const NetworkPath& path, const Hello& hello) {
@@ -91,7 +96,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_hello(TimePoint now, const 
   if (!hello) return FaceDropReason::kMalformed;
   if (hello->version != kWireVersion) {
     queue_refusal(path, *hello, RefusalReason::kUnsupportedVersion);
-    return FaceDropReason::kMalformed;
+    return FaceDropReason::kUnsupportedVersion;
   }
   if (!check_admission(path, *hello)) return FaceDropReason::kFaceLimit;
   Challenge challenge = make_challenge({*hello, cookie_issuer_.issue_cookie(now, *hello, path.remote)});
@@ -117,6 +122,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   }
   face->info.remote_role = challenge->role;
   face->info.remote_node_id = challenge->node_id;
+  face->info.remote_parameters = get_parameters(*challenge);
   registry_->start_udp_session(now, *face,
                                {HandshakeSide::kInitiator, {face->hello, challenge->cookie}, keys},
                                get_timestamp_age(now, challenge->timestamp_echo));
@@ -125,9 +131,9 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
 
 HandshakeEndpoint::Outcome HandshakeEndpoint::handle_confirm(TimePoint now, const NetworkPath& path,
                                                              ByteSpan datagram) {
-  const auto confirm = parse_confirm(datagram);
+  ByteSpan control_packet = datagram;
+  const auto confirm = take_confirm(control_packet);
   if (!confirm) return FaceDropReason::kMalformed;
-  const ByteSpan control_packet = datagram.subspan(kConfirmBytes);
   const SessionToken token = get_responder_token(*confirm);
   Face* face = registry_->find_by_local_token(token);
   if (face == nullptr || face->info.is_outgoing || face->hello != confirm->hello) {
@@ -153,8 +159,10 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::accept_face(TimePoint now, const N
   SecureChannel channel(HandshakeSide::kResponder, confirm, keys);
   if (!channel.is_authentic_control_packet(control_packet)) return FaceDropReason::kInvalidTag;
 
-  Face& face = registry_->add_face(
-      {.path = path, .remote_role = confirm.hello.role, .remote_node_id = confirm.hello.node_id});
+  Face& face = registry_->add_face({.path = path,
+                                    .remote_role = confirm.hello.role,
+                                    .remote_node_id = confirm.hello.node_id,
+                                    .remote_parameters = get_parameters(confirm.hello)});
   face.hello = confirm.hello;
   registry_->assign_token(face, token);
   registry_->start_udp_session(now, face, std::move(channel), *cookie_age);

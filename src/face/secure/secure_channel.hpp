@@ -39,6 +39,7 @@ class SecureChannel {
   /// Returns `packet` without its tag.
   [[nodiscard]] ByteSpan get_body(ByteSpan packet) const { return receive_protection_.get_body(packet); }
   [[nodiscard]] size_t get_tag_size() const { return send_protection_.get_tag_size(); }
+  [[nodiscard]] size_t get_control_overhead_bytes() const { return confirm_prefix_.size() + get_tag_size(); }
   [[nodiscard]] SessionToken get_remote_token() const { return remote_token_; }
   [[nodiscard]] uint64_t get_next_receive_number() const { return next_receive_number_; }
 

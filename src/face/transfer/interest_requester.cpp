@@ -8,7 +8,7 @@ std::optional<RequestId> InterestRequester::send_interest(TimePoint now, const I
                                                           uint64_t tag) {
   RANKCAST_ASSERT(context_->slice_handler != nullptr && sum_counts(interest.counts) > 0);
   // Half of the neighbor's limit is left for requests that have ended here and are still open there.
-  if (requests_.size() >= context_->get_limits(*info_).open_interests / 2) return std::nullopt;
+  if (requests_.size() >= info_->remote_parameters.max_open_interests / 2) return std::nullopt;
   const FrameUrgency urgency =
       interest.is_urgent || requests_.empty() ? FrameUrgency::kCritical : FrameUrgency::kNormal;
   const RequestId request_id = add_request(interest.counts, tag);

@@ -12,7 +12,8 @@ bool InterestResponder::handle_frame(TimePoint now, InterestFrame frame) {
   if (!answers_->add_interest(frame.request_id, frame.interest)) return false;
   if (context_->interest_handler == nullptr) {
     reject_interest(now, frame.request_id, {NackReason::kInvalid});
-  } else if (answers_->get_interests().size() > context_->get_limits(*info_).open_interests) {
+  } else if (answers_->get_interests().size() >
+             context_->get_parameters(info_->remote_role).max_open_interests) {
     context_->counters.count_drop(FaceDropReason::kInterestLimit);
     reject_interest(now, frame.request_id, {NackReason::kOverloaded});
   } else {

@@ -14,9 +14,6 @@ constexpr int kClosePacketCount = 3;
 // An echo is evidence that this node receives, so an old timestamp is not echoed.
 constexpr Duration kMaxEchoDelay = 90ms;
 
-constexpr size_t kChunkBudgetBytes = kMaxDatagramBytes - kConfirmBytes - kMaxControlHeaderBytes - kGmacBytes;
-static_assert(kChunkBudgetBytes >= kMaxChunkBytes + kMaxChunkHeaderBytes);
-
 }  // namespace
 
 void ControlSender::schedule_packet(TimePoint now, PacketUrgency urgency) {
@@ -113,8 +110,11 @@ void ControlSender::send_packet(TimePoint now, DatagramSink& sink) {
   }
   RepeatPolicy& repeats = state_->repeats;
   repeats.begin_packet(now, data_packet_count);
+  // The overhead never grows, so a chunk that has been sent once always fits again.
+  const size_t budget_bytes =
+      kMaxDatagramBytes - kMaxControlHeaderBytes - state_->output.channel.get_control_overhead_bytes();
   packet.streams = state_->streams.take_sections(now, state_->rtt.get_timeout() + get_ack_delay(),
-                                                 kChunkBudgetBytes, repeats.get_extra_copy_bytes(now));
+                                                 budget_bytes, repeats.get_extra_copy_bytes(now));
   transmit_packet(now, sink, state_->output.info->path, std::move(packet));
 
   if (state_->liveness.is_silent()) repeats.stop_series();

@@ -9,12 +9,19 @@ RepeatPolicy::SessionKind get_session_kind(const FaceContext& context, const Fac
   return context.is_reconnection(info) ? kReconnectedClient : kNewClient;
 }
 
+LivenessPolicy get_liveness_policy(const FaceContext& context, const FaceInfo& info) {
+  if (!context.is_anonymous(info)) return kPeerLiveness;
+  const SessionParameters& router_parameters =
+      info.is_outgoing ? info.remote_parameters : context.options.client_parameters;
+  return make_client_liveness(router_parameters.idle_timeout);
+}
+
 }  // namespace
 
 UdpSessionState::UdpSessionState(TimePoint now, FaceContext& context, FaceInfo& info, SecureChannel channel,
                                  TransportListener& listener)
     : output{&context, &info, std::move(channel)},
-      liveness(now, context.is_anonymous(info) ? kClientLiveness : kPeerLiveness),
+      liveness(now, get_liveness_policy(context, info)),
       repeats(now, get_session_kind(context, info)),
       sender(output, listener),
       streams(context.get_limits(info),

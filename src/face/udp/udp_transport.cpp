@@ -9,9 +9,6 @@ constexpr Duration kMaxRttSample = 5s;
 // An acknowledgement that is due within this time leaves with a burst of Data, in the same system call.
 constexpr Duration kMaxAckAdvance = 25ms;
 
-// A client probes its router every second, so this much silence means that it is gone.
-constexpr Duration kClientFaceExpiry = 5s;
-
 }  // namespace
 
 UdpTransport::UdpTransport(TimePoint now, FaceContext& context, FaceId face_id, FaceInfo& info,
@@ -162,8 +159,9 @@ bool UdpTransport::handle_frame(TimePoint now, ByteSpan frame) {
 }
 
 TimePoint UdpTransport::get_liveness_time() const {
-  return info_->is_incoming_client() ? state_.liveness.get_receive_time() + kClientFaceExpiry
-                                     : state_.liveness.get_deadline();
+  return info_->is_incoming_client()
+             ? state_.liveness.get_receive_time() + context_->options.client_parameters.idle_timeout
+             : state_.liveness.get_deadline();
 }
 
 TimePoint UdpTransport::get_deadline() const {

@@ -13,6 +13,10 @@ def encode_string(data):
     return encode_varint(len(data)) + data
 
 
+def encode_extension(extension_type, value):
+    return encode_varint(extension_type) + encode_string(value)
+
+
 class Reader:
     """Raises EOFError on a read past the end of `data`."""
 

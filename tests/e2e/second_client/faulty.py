@@ -8,7 +8,7 @@ from .coding import MAX_RANK, STRIPE_COUNT
 from .encoding import encode_integer, encode_string, encode_varint
 from .fetch import (CANCEL, CONTENT, GENERATION_BYTES, LIST, RESOLVE, URGENT, encode_directory_request,
                     encode_interest)
-from .session import CONTROL, DATA, MESSAGE_CHUNKS, TRANSFER_CHUNKS, Session
+from .session import CONTROL, DATA, MESSAGE_CHUNKS, FRAME_CHUNKS, Session
 from .stream import CHUNK_BYTES
 
 INTEGRITY_CHANNEL = 3
@@ -30,7 +30,7 @@ def exchange_control_packets(session):
             session.handle_datagram(datagram)
         elif datagram[0] >= DATA:
             session.announced_count = max(session.announced_count, int.from_bytes(datagram[5:8], "big"))
-    for stream in (session.transfer_stream, session.message_stream):
+    for stream in (session.frame_stream, session.message_stream):
         list(stream.read_records())
 
 
@@ -54,28 +54,28 @@ def generate_interests(manifest, generator):
 
 def request_without_credit(session, manifest, generator):
     session.credit_packets = 0
-    return send_records(session, session.transfer_stream, generate_interests(manifest, generator))
+    return send_records(session, session.frame_stream, generate_interests(manifest, generator))
 
 
 def request_at_minimum_rate(session, manifest, generator):
     session.rate_packets_per_s = 20
     session.credit_packets = UNLIMITED
-    return send_records(session, session.transfer_stream, generate_interests(manifest, generator))
+    return send_records(session, session.frame_stream, generate_interests(manifest, generator))
 
 
-def request_without_settling(session, manifest, generator):
+def request_without_reporting(session, manifest, generator):
     session.credit_packets = session.rate_packets_per_s = UNLIMITED
     session.report_runs = lambda *run_lengths: None
-    return send_records(session, session.transfer_stream, generate_interests(manifest, generator))
+    return send_records(session, session.frame_stream, generate_interests(manifest, generator))
 
 
 def request_at_maximum_rate(session, manifest, generator, leading_runs=()):
-    for _ in request_without_settling(session, manifest, generator):
+    for _ in request_without_reporting(session, manifest, generator):
         yield
         exchange_control_packets(session)
-        if session.announced_count > session.settled_count:
-            Session.report_runs(session, *leading_runs, session.announced_count - session.settled_count)
-        while not session.transfer_stream.is_acknowledged():
+        if session.announced_count > session.reported_count:
+            Session.report_runs(session, *leading_runs, session.announced_count - session.reported_count)
+        while not session.frame_stream.is_acknowledged():
             yield
             exchange_control_packets(session)
 
@@ -86,20 +86,20 @@ def report_everything_lost(session, manifest, generator):
 
 def request_and_cancel(session, manifest, generator):
     interests = generate_interests(manifest, generator)
-    session.transfer_stream.write_record(next(interests))
+    session.frame_stream.write_record(next(interests))
     records = (record for request_id, interest in enumerate(interests)
                for record in (interest, bytes([CANCEL]) + encode_integer(request_id, 2)))
-    return send_records(session, session.transfer_stream, records)
+    return send_records(session, session.frame_stream, records)
 
 
 def request_unknown_contents(session, manifest, generator):
     records = (record for interest in generate_interests(manifest, generator)
                for record in (bytes([CONTENT]) + generator.randbytes(32), interest))
-    return send_records(session, session.transfer_stream, records)
+    return send_records(session, session.frame_stream, records)
 
 
 def request_without_acknowledging(session, manifest, generator):
-    for stream in (session.transfer_stream, session.message_stream):
+    for stream in (session.frame_stream, session.message_stream):
         stream.read_chunks = lambda reader: [(reader.read_varint(), reader.read_string())
                                              for _ in range(reader.read_varint())]
     messages = (message for number in itertools.count() for message in (
@@ -113,7 +113,7 @@ def request_without_acknowledging(session, manifest, generator):
 def omit_first_chunk(session, manifest, generator):
     for number in itertools.cycle(range(1, 256)):
         chunks = encode_varint(1) + encode_varint(number) + encode_string(generator.randbytes(CHUNK_BYTES))
-        for flag in (TRANSFER_CHUNKS, MESSAGE_CHUNKS):
+        for flag in (FRAME_CHUNKS, MESSAGE_CHUNKS):
             session.send_control({flag: chunks})
         exchange_control_packets(session)
         yield
@@ -128,10 +128,10 @@ def send_mutated_records(session, manifest, generator):
     session.credit_packets, session.rate_packets_per_s = generator.choices([0, 1, 2**32 - 1], k=2)
     records = (mutate_record(record) if generator.random() < 0.05 else record
                for record in generate_interests(manifest, generator))
-    return send_records(session, session.transfer_stream, records)
+    return send_records(session, session.frame_stream, records)
 
 
-BEHAVIORS = [request_without_credit, request_at_minimum_rate, request_without_settling,
+BEHAVIORS = [request_without_credit, request_at_minimum_rate, request_without_reporting,
              request_at_maximum_rate, report_everything_lost, request_and_cancel, request_unknown_contents,
              request_without_acknowledging, omit_first_chunk, send_mutated_records]
 

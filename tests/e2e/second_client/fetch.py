@@ -110,10 +110,10 @@ class Client:
         """Requests uncoded segments of odd generations and random combinations of even ones, to use both."""
         decoder = Decoder(size_bytes)
         flags = FIRST_SEGMENT if index % 2 else 0
-        self._session.transfer_stream.write_record(bytes([CONTENT]) + content_id)
+        self._session.frame_stream.write_record(bytes([CONTENT]) + content_id)
         while any(counts := decoder.get_missing_counts()):
             request_id = next(self._request_ids)
-            self._session.transfer_stream.write_record(encode_interest(request_id, index, counts, flags))
+            self._session.frame_stream.write_record(encode_interest(request_id, index, counts, flags))
             flags = 0
             for received in self._receive_slices(request_id, sum(counts)):
                 decoder.add_slice(received.stripe, received.coefficients, received.payload)
@@ -127,7 +127,7 @@ class Client:
             self._exchange_packets()
             slices += [received for received in self._session.slices if received.request_id == request_id]
             self._session.slices.clear()
-            for record in self._session.transfer_stream.read_records():
+            for record in self._session.frame_stream.read_records():
                 if record.startswith(bytes([NACK]) + encode_integer(request_id, 2)):
                     retry_time_s = time.monotonic() + Reader(record[4:]).read_varint() / 1000
         return slices

@@ -6,15 +6,16 @@ import socket
 import time
 
 from .coding import MAX_RANK, STRIPE_BYTES, expand_seed
-from .encoding import Reader, append_crc, encode_integer, encode_varint
+from .encoding import Reader, append_crc, encode_integer, encode_string, encode_varint
 from .stream import Stream
 
 HELLO, CHALLENGE, CONFIRM, REFUSAL, RESET, CONTROL = range(1, 7)
 DATA = 0x80
 EXPLICIT_COEFFICIENTS = 0x08
-(ECHO, NEXT_SEQUENCE, FEEDBACK, TRANSFER_ACKNOWLEDGEMENT, TRANSFER_CHUNKS, QUEUED_DATA, PING,
+(ECHO, NEXT_SEQUENCE, FEEDBACK, FRAME_ACKNOWLEDGEMENT, FRAME_CHUNKS, QUEUED_DATA, PING,
  MESSAGE_ACKNOWLEDGEMENT, MESSAGE_CHUNKS, PATH_CHALLENGE, PATH_RESPONSE,
  CLOSE) = (1 << bit for bit in range(12))
+EXTENSIONS = 0x4000
 LOSS_REPORT = 3
 TIMESTAMP_BYTES = 3
 CONTROL_INTERVAL_S = 0.01
@@ -40,10 +41,11 @@ class Session:
         self.socket.connect((host, int(port)))
         self.credit_packets = 64
         self.rate_packets_per_s = 5000
-        self.transfer_stream = Stream()
+        self.parameters = b""  # The extension fields of the Hello.
+        self.frame_stream = Stream()
         self.message_stream = Stream()
         self.slices = []
-        self.settled_count = 0  # The loss reports cover the sequence numbers below it.
+        self.reported_count = 0  # The loss reports cover the sequence numbers below it.
         self.announced_count = 0  # The responder's last "next sequence".
         self.is_established = False
         self._token = os.urandom(4)
@@ -60,11 +62,11 @@ class Session:
                 return
 
     def perform_handshake(self, timeout_s=120):
-        version, role = b"\1", b"\0"
+        version, role = b"\2", b"\0"
         hello_prefix = bytes([HELLO]) + self._token + version + os.urandom(16) + role + os.urandom(8)
         deadline_s = time.monotonic() + timeout_s
         while time.monotonic() < deadline_s:
-            self.socket.send(append_crc(hello_prefix + encode_timestamp()))
+            self.socket.send(append_crc(hello_prefix + encode_timestamp() + encode_string(self.parameters)))
             for datagram in self.receive_datagrams():
                 if datagram[0] == REFUSAL:
                     self.handle_datagram(datagram)
@@ -74,9 +76,12 @@ class Session:
 
     def _accept_challenge(self, hello_prefix, challenge):
         reader = Reader(challenge)
-        _header, timestamp, cookie_time, cookie_mac, proof = map(reader.read_bytes, [14, 3, 8, 16, 16])
-        hello = hello_prefix + timestamp
-        transcript = append_crc(hello) + append_crc(challenge[:-20] + bytes(16))
+        header, timestamp, cookie_time, cookie_mac, proof = map(reader.read_bytes, [14, 3, 8, 16, 16])
+        hello = hello_prefix + timestamp + encode_string(self.parameters)
+        # One request at a time and a packet every 10 ms are within any parameters, so they are not decoded.
+        parameters = encode_string(reader.read_string())
+        transcript = append_crc(hello) + append_crc(
+            header + timestamp + cookie_time + cookie_mac + bytes(16) + parameters)
         secret = hmac.digest(bytes(32), b"rankcast session" + transcript, "sha256")
         self._send_key = hmac.digest(secret, b"initiator", "sha256")
         self._receive_key = hmac.digest(secret, b"responder", "sha256")
@@ -94,10 +99,10 @@ class Session:
 
     def send_state(self):
         """Sends one Control packet per stream, because two full chunks do not fit one."""
-        feedback = (encode_varint(self.settled_count + self.credit_packets)
+        feedback = (encode_varint(self.reported_count + self.credit_packets)
                     + encode_varint(self.rate_packets_per_s) + bytes([8]))
         for stream, acknowledgement_flag, chunks_flag in [
-                (self.transfer_stream, TRANSFER_ACKNOWLEDGEMENT, TRANSFER_CHUNKS),
+                (self.frame_stream, FRAME_ACKNOWLEDGEMENT, FRAME_CHUNKS),
                 (self.message_stream, MESSAGE_ACKNOWLEDGEMENT, MESSAGE_CHUNKS)]:
             fields = {FEEDBACK: feedback, acknowledgement_flag: stream.encode_acknowledgement()}
             if not stream.is_acknowledged():
@@ -144,10 +149,11 @@ class Session:
             FEEDBACK: lambda: (reader.read_varint(), reader.read_varint(), reader.read_bytes(1)),
             PATH_CHALLENGE: lambda: self.send_control({PATH_RESPONSE: reader.read_bytes(8)}),
             PATH_RESPONSE: lambda: reader.read_bytes(8),
-            TRANSFER_ACKNOWLEDGEMENT: lambda: self.transfer_stream.read_acknowledgement(reader),
-            TRANSFER_CHUNKS: lambda: self.transfer_stream.read_chunks(reader),
+            FRAME_ACKNOWLEDGEMENT: lambda: self.frame_stream.read_acknowledgement(reader),
+            FRAME_CHUNKS: lambda: self.frame_stream.read_chunks(reader),
             MESSAGE_ACKNOWLEDGEMENT: lambda: self.message_stream.read_acknowledgement(reader),
             MESSAGE_CHUNKS: lambda: self.message_stream.read_chunks(reader),
+            EXTENSIONS: reader.read_string,
         }
         for flag, read_fields in field_readers.items():
             if flags & flag:
@@ -158,13 +164,13 @@ class Session:
 
     def _handle_next_sequence(self, sequence_number):
         self.announced_count = sequence_number
-        if sequence_number > self.settled_count:
-            self.report_runs(0, sequence_number - self.settled_count)
+        if sequence_number > self.reported_count:
+            self.report_runs(0, sequence_number - self.reported_count)
 
     def _handle_data(self, packet_type, reader):
         """Reports a gap as lost at once, and ignores a packet that arrives after that report."""
-        gap = (reader.read_integer(3) - self.settled_count + 2**23) % 2**24 - 2**23
-        if gap < 0 or not self._has_valid_tag(reader.data, self.settled_count + gap):
+        gap = (reader.read_integer(3) - self.reported_count + 2**23) % 2**24 - 2**23
+        if gap < 0 or not self._has_valid_tag(reader.data, self.reported_count + gap):
             return
         self.is_established = True
         self.report_runs(*([0, gap, 1] if gap else [1]))
@@ -175,5 +181,5 @@ class Session:
         self.slices.append(Slice(request_id, packet_type & 7, coefficients, reader.read_bytes(STRIPE_BYTES)))
 
     def report_runs(self, *run_lengths):
-        self.transfer_stream.write_record(bytes([LOSS_REPORT]) + b"".join(map(encode_varint, run_lengths)))
-        self.settled_count += sum(run_lengths)
+        self.frame_stream.write_record(bytes([LOSS_REPORT]) + b"".join(map(encode_varint, run_lengths)))
+        self.reported_count += sum(run_lengths)
