@@ -9,7 +9,7 @@ namespace {
 /// Runs the steps for each content: the comparison with the existing output, staging, and the commit.
 class StagedFileOutput final : public FileOutput {
  public:
-  StagedFileOutput(StagingArea staging, Executor& executor)
+  StagedFileOutput(std::shared_ptr<StagingArea> staging, Executor& executor)
       : staging_(std::move(staging)),
         tasks_(executor, std::bind_front(&StagedFileOutput::handle_task_result, this)) {}
 
@@ -47,7 +47,7 @@ class StagedFileOutput final : public FileOutput {
 
   void remove_unused_staging() override {
     if (step_ == Step::kCommitted) return;
-    std::ignore = step_ == Step::kDiscarded ? staging_.remove_staged_data() : staging_.remove_if_empty();
+    std::ignore = step_ == Step::kDiscarded ? staging_->remove_staged_data() : staging_->remove_if_empty();
   }
 
  private:
@@ -63,9 +63,9 @@ class StagedFileOutput final : public FileOutput {
   }
 
   void begin_comparison() {
-    File* existing_output = staging_.find_existing_output(manifest_->size_bytes);
+    File* existing_output = staging_->find_existing_output(manifest_->size_bytes);
     // Staged data shows that an earlier run has already found a difference.
-    if (existing_output == nullptr || staging_.get_initial_size() > 0) {
+    if (existing_output == nullptr || staging_->get_initial_size() > 0) {
       begin_staging();
       return;
     }
@@ -73,7 +73,7 @@ class StagedFileOutput final : public FileOutput {
     compare_output(tasks_, *existing_output, *manifest_, [this](TimePoint now, bool is_equal) {
       if (is_equal) {
         listener_->handle_output_progress(now, manifest_->size_bytes);
-        finish_verification(now, [this] { return staging_.keep_existing_output(); });
+        finish_verification(now, [this] { return staging_->keep_existing_output(); });
       } else {
         begin_staging();
       }
@@ -82,9 +82,9 @@ class StagedFileOutput final : public FileOutput {
 
   void begin_staging() {
     step_ = Step::kStaging;
-    pipeline_.emplace(staging_, tasks_, *manifest_, *listener_, [this](TimePoint now) {
+    pipeline_.emplace(*staging_, tasks_, *manifest_, *listener_, [this](TimePoint now) {
       finish_verification(
-          now, [this, size_bytes = manifest_->size_bytes] { return staging_.commit_output(size_bytes); });
+          now, [this, size_bytes = manifest_->size_bytes] { return staging_->commit_output(size_bytes); });
     });
   }
 
@@ -94,7 +94,7 @@ class StagedFileOutput final : public FileOutput {
     listener_->handle_output_verified(now);
   }
 
-  StagingArea staging_;
+  std::shared_ptr<StagingArea> staging_;
   DiskTasks tasks_;
   std::shared_ptr<const Manifest> manifest_;
   FetchOutputListener* listener_ = nullptr;
@@ -105,12 +105,16 @@ class StagedFileOutput final : public FileOutput {
 
 }  // namespace
 
+std::unique_ptr<FileOutput> make_file_output(std::shared_ptr<StagingArea> staging, Executor& executor) {
+  return std::make_unique<StagedFileOutput>(std::move(staging), executor);
+}
+
 Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Executor& executor,
                                                      const std::filesystem::path& output_path,
                                                      uint64_t fetch_id) {
   auto staging = StagingArea::open(file_system, output_path, fetch_id);
   RANKCAST_RETURN_IF_ERROR(staging);
-  return std::make_unique<StagedFileOutput>(std::move(*staging), executor);
+  return make_file_output(std::make_shared<StagingArea>(std::move(*staging)), executor);
 }
 
 }  // namespace rankcast

@@ -7,6 +7,8 @@
 
 namespace rankcast {
 
+class StagingArea;
+
 class FileOutput : public FetchOutput {
  public:
   /// Removes the staging file if it is empty or discarded. It blocks, so call it after the executor has
@@ -20,6 +22,8 @@ class FileOutput : public FetchOutput {
 Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Executor& executor,
                                                      const std::filesystem::path& output_path,
                                                      uint64_t fetch_id = 0);
+
+std::unique_ptr<FileOutput> make_file_output(std::shared_ptr<StagingArea> staging, Executor& executor);
 
 inline constexpr size_t kFileOutputQueueCount = 3;
 

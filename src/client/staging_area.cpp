@@ -14,12 +14,6 @@ constexpr size_t kFetchIdDigits = 16;
 /// Bounds the time for which a cancellation waits.
 constexpr size_t kCopiedBytesPerCall = size_t{1} << 20;
 
-std::filesystem::path make_staging_path(const std::filesystem::path& output_path, std::string_view suffix) {
-  std::string stem = output_path.filename().string();
-  if (stem.size() + suffix.size() > kMaxFileNameBytes) stem = format_hex(compute_sha256(as_byte_span(stem)));
-  return output_path.parent_path() / stem.append(suffix);
-}
-
 std::filesystem::path make_private_path(const std::filesystem::path& output_path, uint64_t fetch_id) {
   return make_staging_path(output_path, fmt::format("{}-{:0{}x}", kSharedSuffix, fetch_id, kFetchIdDigits));
 }
@@ -36,6 +30,17 @@ Result<> check_output_path(FileSystem& file_system, const std::filesystem::path&
 }
 
 }  // namespace
+
+std::filesystem::path make_staging_path(const std::filesystem::path& output_path, std::string_view suffix) {
+  std::string stem = output_path.filename().string();
+  if (stem.size() + suffix.size() > kMaxFileNameBytes) stem = format_hex(compute_sha256(as_byte_span(stem)));
+  return output_path.parent_path() / stem.append(suffix);
+}
+
+tl::unexpected<Error> make_busy_output_error(const std::filesystem::path& output_path) {
+  return make_error(ErrorCode::kIo, "another fetch is writing {}; wait for it or choose another output",
+                    output_path.string());
+}
 
 StagingArea::StagingArea(FileSystem& file_system, const std::filesystem::path& output_path)
     : file_system_(&file_system),
@@ -67,8 +72,7 @@ Result<bool> StagingArea::open_shared_file() {
   if (!is_locked) return false;
   // The previous owner can have renamed the file to the output between the two calls above.
   if (!*is_locked || !check_data_file_identity(data_path_)) {
-    return make_error(ErrorCode::kIo, "another fetch is writing {}; wait for it or choose another output",
-                      output_path_.string());
+    return make_busy_output_error(output_path_);
   }
   // A FUSE file system can grant every lock.
   const auto second_file = file_system_->open_file(data_path_, OpenMode::kReadWrite);

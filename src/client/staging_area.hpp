@@ -9,6 +9,10 @@
 
 namespace rankcast {
 
+/// Appends `suffix` to the file name or, if that would be too long, to its hash.
+std::filesystem::path make_staging_path(const std::filesystem::path& output_path, std::string_view suffix);
+tl::unexpected<Error> make_busy_output_error(const std::filesystem::path& output_path);
+
 class StagingArea {
  public:
   /// Creates or opens the data file, and owns it until the object is destroyed. `fetch_id` must differ

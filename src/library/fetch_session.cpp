@@ -2,6 +2,7 @@
 
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
+#include "update/output.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -65,8 +66,8 @@ void validate_rate_limit(std::optional<double> rate_limit_bps) {
 FetchSession::FetchSession(EventLoop& loop, FetchOptions options, const std::filesystem::path& output_path)
     : loop_(&loop),
       executor_(loop, kFileOutputQueueCount),
-      output_(unwrap_result(open_file_output(file_system_, executor_, resolve_output_path(output_path),
-                                             static_cast<uint64_t>(generate_node_id())))),
+      output_(unwrap_result(open_output(file_system_, executor_, resolve_output_path(output_path),
+                                        static_cast<uint64_t>(generate_node_id())))),
       node_(std::move(options), *output_),
       connector_(loop, node_) {}
 
@@ -96,16 +97,17 @@ Outcome FetchSession::run_fetch() {
 
 Progress FetchSession::get_progress() const {
   const ConsumerCounters& counters = node_.get_counters();
-  Progress progress{.size_bytes = node_.get_progress().size_bytes,
-                    .verified_bytes = node_.get_progress().verified_bytes,
-                    .resumed_bytes = node_.get_progress().resumed_bytes,
+  const FetchProgress transfer = node_.get_progress();
+  Progress progress{.size_bytes = transfer.size_bytes,
+                    .verified_bytes = transfer.verified_bytes,
+                    .resumed_bytes = transfer.resumed_bytes,
                     .slices_received = counters.slices_received,
                     .slices_non_innovative = counters.slices_non_innovative,
                     .slices_corrupt = counters.slices_corrupt,
                     .elapsed_time = get_current_time() - start_time_};
-  if (const auto& manifest = node_.get_manifest()) {
-    progress.content_id = to_string(manifest->content_id);
-    progress.sha256 = format_hex(manifest->content_hash);
+  if (transfer.size_bytes) {
+    progress.content_id = to_string(node_.get_manifest()->content_id);
+    progress.sha256 = format_hex(transfer.content_hash);
   }
   for (const PathStatistics& path : node_.get_path_statistics()) {
     progress.paths.push_back({.label = path.label,

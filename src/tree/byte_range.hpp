@@ -29,6 +29,12 @@ inline void append_range(std::vector<ByteRange>& ranges, ByteRange range) {
   }
 }
 
+inline uint64_t sum_range_sizes(std::span<const ByteRange> ranges) {
+  uint64_t size_bytes = 0;
+  for (const ByteRange& range : ranges) size_bytes += range.size_bytes;
+  return size_bytes;
+}
+
 /// Returns the elements of `ranges`, which are sorted and disjoint, that overlap `range`.
 inline std::span<const ByteRange> find_overlaps(std::span<const ByteRange> ranges, ByteRange range) {
   const auto first = std::ranges::upper_bound(ranges, range.offset, {}, &ByteRange::get_end);

@@ -1,6 +1,5 @@
 #include "tree/chunk.hpp"
 
-#include "base/random.hpp"
 #include "tree/frame.hpp"
 
 namespace rankcast {
@@ -12,12 +11,6 @@ constexpr size_t kNormalChunkBytes = 12288;
 constexpr size_t kMaxChunkBytes = 65536;
 constexpr uint64_t kStrictMask = ~uint64_t{0} << (64 - 16);
 constexpr uint64_t kRelaxedMask = ~uint64_t{0} << (64 - 12);
-
-constexpr std::array<uint64_t, 256> kGearTable = [] {
-  std::array<uint64_t, 256> table{};
-  std::ranges::generate(table, Random(0));
-  return table;
-}();
 
 size_t find_chunk_end(ByteSpan bytes) {
   uint64_t hash = 0;

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/random.hpp"
 #include "base/result.hpp"
 #include "tree/byte_range.hpp"
 #include "tree/short_hash.hpp"
@@ -11,6 +12,13 @@ namespace rankcast {
 
 /// A file is chunked in independent spans of this size, so that several threads can work on it.
 inline constexpr uint64_t kChunkSpanBytes = uint64_t{64} << 20;
+
+/// A rolling hash shifts its state left, and adds the value of the next byte from this table.
+inline constexpr std::array<uint64_t, 256> kGearTable = [] {
+  std::array<uint64_t, 256> table{};
+  std::ranges::generate(table, Random(0));
+  return table;
+}();
 
 struct Chunk {
   ByteRange range;  ///< In the stream.

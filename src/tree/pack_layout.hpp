@@ -19,6 +19,12 @@ struct Extent {
   ByteRange range;
   uint32_t frame_index = 0;
   uint32_t frame_offset = 0;
+
+  /// Returns the part that overlaps `stream_range`.
+  [[nodiscard]] Extent get_part(ByteRange stream_range) const {
+    const ByteRange part = intersect_ranges(range, stream_range);
+    return {part, frame_index, static_cast<uint32_t>(frame_offset + part.offset - range.offset)};
+  }
 };
 
 /// A frame of the version's own content that lists the chunks of a range of the stream.

@@ -40,6 +40,17 @@ struct TreeIndex {
   [[nodiscard]] std::optional<size_t> find_path(std::string_view path) const;
 };
 
+/// Describes the files of a version, whereas its manifest describes the packed content.
+struct TreeSummary {
+  uint64_t size_bytes = 0;
+  size_t entry_count = 0;
+  std::optional<Digest> file_hash;
+};
+
+inline TreeSummary summarize_tree(const FileTable& files, const std::optional<Digest>& file_hash) {
+  return {files.get_stream_size(), files.get_entries().size(), file_hash};
+}
+
 Bytes encode_tree_index(const TreeIndex& index);
 
 /// Also checks that the parent of each entry of `files` is a directory, so that no path leads through a link.

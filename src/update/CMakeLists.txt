@@ -1,0 +1,1 @@
+rankcast_add_library(update rankcast_client rankcast_tree)

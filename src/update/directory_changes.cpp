@@ -1,0 +1,182 @@
+#include "update/directory_changes.hpp"
+
+#include <set>
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+/// Fails unless everything under `directory` is in `obsolete_paths`.
+Result<> check_removable(FileSystem& file_system, const std::filesystem::path& root,
+                         const std::string& directory, const std::vector<std::string>& obsolete_paths) {
+  const auto names = file_system.list_directory(root / directory);
+  RANKCAST_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    if (!std::ranges::binary_search(obsolete_paths, path)) {
+      return make_error(
+          ErrorCode::kIo,
+          "the release replaces a directory with a file or link, but {} is in it and belongs to "
+          "no release; move it away",
+          (root / path).string());
+    }
+    if (const auto status = file_system.get_link_status(root / path).value_or(std::nullopt);
+        status && status->is_directory) {
+      RANKCAST_RETURN_IF_ERROR(check_removable(file_system, root, path, obsolete_paths));
+    }
+  }
+  return {};
+}
+
+/// Changes the entries of a directory tree, and remembers what it has to sync.
+class DirectoryEditor {
+ public:
+  DirectoryEditor(FileSystem& file_system, std::filesystem::path root)
+      : file_system_(&file_system), root_(std::move(root)) {}
+
+  /// Keeps a directory that is not empty afterwards.
+  Result<> remove_paths(const std::vector<std::string>& sorted_paths) {
+    PathInspector inspector(*file_system_, root_);
+    for (size_t count = sorted_paths.size(); count > 0; --count) {
+      const std::string& path = sorted_paths[count - 1];
+      const auto status = inspector.get_status(path);
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (!*status) continue;
+      if (const Result<> result = file_system_->remove_file(root_ / path); !(*status)->is_directory) {
+        RANKCAST_RETURN_IF_ERROR(result);
+      }
+      add_dirty_path(get_parent_path(path));
+    }
+    return {};
+  }
+
+  /// The parent of `entry` must be a directory.
+  Result<> replace_entry(const TreeEntry& entry, const StateDirectory& state) {
+    const std::filesystem::path path = root_ / entry.path;
+    add_dirty_path(get_parent_path(entry.path));
+    if (is_file_type(entry.type) && file_system_->rename_file(state.get_staged_path(entry), path)) return {};
+    const auto status = file_system_->get_link_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    const bool is_directory = *status && (*status)->is_directory;
+    if (entry.type == EntryType::kDirectory && is_directory) return {};
+    if (is_directory || !is_file_type(entry.type)) RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(path));
+    if (entry.type == EntryType::kDirectory) return file_system_->create_directories(path);
+    if (entry.type == EntryType::kLink) return file_system_->create_link(path, entry.link_target);
+    return file_system_->rename_file(state.get_staged_path(entry), path);
+  }
+
+  Result<> change_mode(const TreeEntry& entry) {
+    add_dirty_path(entry.path);
+    const auto file = file_system_->open_replacement_file(root_ / entry.path, OpenMode::kRead, {});
+    RANKCAST_RETURN_IF_ERROR(file);
+    return (*file)->set_executable(entry.type == EntryType::kExecutable);
+  }
+
+  /// Fails if the parent of `entry` is not a directory under the root. Another program can have replaced it
+  /// with a link, and so can a link whose path differs only in case.
+  Result<> check_parent(const TreeEntry& entry) {
+    const std::string_view parent = get_parent_path(entry.path);
+    if (std::exchange(checked_parent_, parent) == parent || parent.empty()) return {};
+    const auto status = PathInspector(*file_system_, root_).get_status(parent);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (*status && (*status)->is_directory) return {};
+    return make_error(ErrorCode::kIo, "{} has changed during the fetch", (root_ / parent).string());
+  }
+
+  void add_dirty_path(std::string_view path) { dirty_paths_.insert(path); }
+
+  Result<> sync_dirty_paths() {
+    PathInspector inspector(*file_system_, root_);
+    std::vector<std::string> paths{root_};
+    dirty_paths_.erase("");
+    for (const std::string_view path : dirty_paths_) {
+      const auto status = inspector.get_status(path);
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (*status && !(*status)->is_symbolic_link) paths.push_back(root_ / path);
+    }
+    return file_system_->sync_paths(paths);
+  }
+
+ private:
+  FileSystem* file_system_;
+  std::filesystem::path root_;
+  std::string_view checked_parent_;
+  std::set<std::string_view> dirty_paths_;
+};
+
+}  // namespace
+
+Result<DirectoryChanges> find_directory_changes(FileSystem& file_system, const std::filesystem::path& root,
+                                                const LocalTree& local,
+                                                std::vector<std::string> installed_paths) {
+  const TreeIndex& index = local.get_index();
+  DirectoryChanges changes;
+  std::vector<uint64_t> kept_inodes;
+  std::vector<const TreeEntry*> replaced_directories;
+  for (size_t path_index = 0; path_index < index.get_path_count(); ++path_index) {
+    const TreeEntry& entry = index.get_path_entry(path_index);
+    const LocalEntry& local_entry = local.get_entry(path_index);
+    if (path_index >= index.files.get_entries().size()) {
+      if (local_entry.has_same_content) installed_paths.push_back(entry.path);
+    } else if (local_entry.has_same_content) {
+      kept_inodes.push_back(local_entry.inode_number);
+      if (local_entry.type != entry.type) changes.mode_changes.push_back(&entry);
+    } else {
+      changes.changed_entries.push_back(&entry);
+      if (local_entry.type == EntryType::kDirectory) replaced_directories.push_back(&entry);
+    }
+  }
+
+  std::ranges::sort(kept_inodes);
+  std::ranges::sort(installed_paths);
+  installed_paths.erase(std::ranges::unique(installed_paths).begin(), installed_paths.end());
+  PathInspector inspector(file_system, root);
+  for (const std::string& path : installed_paths) {
+    if (index.files.find_entry(path)) continue;
+    const auto status = inspector.get_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    // On a file system that ignores case, an old path can name an entry of the new version.
+    if (!*status || !std::ranges::binary_search(kept_inodes, (*status)->file_id.second)) {
+      changes.obsolete_paths.push_back(path);
+    }
+  }
+  for (const TreeEntry* entry : replaced_directories) {
+    RANKCAST_RETURN_IF_ERROR(check_removable(file_system, root, entry->path, changes.obsolete_paths));
+  }
+  return changes;
+}
+
+Result<> apply_directory_changes(FileSystem& file_system, const std::filesystem::path& root,
+                                 const StateDirectory& state, const FileTable& files,
+                                 const DirectoryChanges& changes) {
+  const std::filesystem::path marker_path = root / kUpdateMarkerName;
+  const auto marker = file_system.get_link_status(marker_path);
+  RANKCAST_RETURN_IF_ERROR(marker);
+  DirectoryEditor editor(file_system, root);
+  if (*marker) {
+    // A killed fetch can have left changes anywhere that are not durable.
+    for (const std::string& path : changes.obsolete_paths) editor.add_dirty_path(get_parent_path(path));
+    for (const TreeEntry& entry : files.get_entries()) editor.add_dirty_path(entry.path);
+  } else if (changes.obsolete_paths.empty() && changes.changed_entries.empty() &&
+             changes.mode_changes.empty()) {
+    return file_system.sync_directory(root);
+  } else {
+    RANKCAST_RETURN_IF_ERROR(file_system.open_file(marker_path, OpenMode::kReadWriteOrCreate));
+  }
+  RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(root));
+
+  RANKCAST_RETURN_IF_ERROR(editor.remove_paths(changes.obsolete_paths));
+  for (const TreeEntry* entry : changes.changed_entries) {
+    RANKCAST_RETURN_IF_ERROR(editor.check_parent(*entry));
+    RANKCAST_RETURN_IF_ERROR(editor.replace_entry(*entry, state));
+  }
+  for (const TreeEntry* entry : changes.mode_changes) {
+    RANKCAST_RETURN_IF_ERROR(editor.check_parent(*entry));
+    RANKCAST_RETURN_IF_ERROR(editor.change_mode(*entry));
+  }
+  RANKCAST_RETURN_IF_ERROR(editor.sync_dirty_paths());
+  RANKCAST_RETURN_IF_ERROR(file_system.remove_file(marker_path));
+  return file_system.sync_directory(root);
+}
+
+}  // namespace rankcast

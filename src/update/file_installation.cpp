@@ -1,0 +1,47 @@
+#include "update/installation.hpp"
+
+namespace rankcast {
+namespace {
+
+class FileInstallation final : public Installation {
+ public:
+  FileInstallation(std::shared_ptr<StagingArea> staging, std::filesystem::path output_path)
+      : staging_(std::move(staging)), output_path_(std::move(output_path)) {}
+
+  Result<std::filesystem::path> open_root() override { return output_path_; }
+
+  Result<std::vector<LocalRange>> prepare_update(const LocalTree& local) override {
+    if (local.get_entry(0).has_same_content) return {};
+    const uint64_t size_bytes = local.get_index().files.get_stream_size();
+    while (true) {
+      const auto staged_bytes = staging_->prepare_data_file(size_bytes);
+      RANKCAST_RETURN_IF_ERROR(staged_bytes);
+      if (*staged_bytes) return std::vector<LocalRange>{{0, {0, std::min(size_bytes, **staged_bytes)}}};
+    }
+  }
+
+  Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& /*entry*/) override {
+    return std::shared_ptr<File>(std::shared_ptr<File>(), &staging_->get_data_file());
+  }
+
+  Result<> commit_update(const LocalTree& local) override {
+    if (local.get_entry(0).has_same_content) return staging_->keep_existing_output();
+    return staging_->commit_output(local.get_index().files.get_stream_size());
+  }
+
+  void remove_staged_data() override { std::ignore = staging_->remove_staged_data(); }
+  void remove_empty_staging() override { std::ignore = staging_->remove_if_empty(); }
+
+ private:
+  std::shared_ptr<StagingArea> staging_;
+  std::filesystem::path output_path_;
+};
+
+}  // namespace
+
+std::unique_ptr<Installation> make_file_installation(std::shared_ptr<StagingArea> staging,
+                                                     std::filesystem::path output_path) {
+  return std::make_unique<FileInstallation>(std::move(staging), std::move(output_path));
+}
+
+}  // namespace rankcast

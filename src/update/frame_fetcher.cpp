@@ -1,0 +1,138 @@
+#include "update/frame_fetcher.hpp"
+
+#include <utility>
+
+#include "coding/generation.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Generations that are requested or held: 40 MiB. A slow disk therefore slows the download.
+constexpr size_t kMaxSlotCount = 160;
+
+/// Beyond this count, a generation that two distant frames share is fetched twice.
+constexpr size_t kMaxIdleSlotCount = 64;
+
+bool is_valid_request(const FrameRequest& request) {
+  return request.range.size_bytes > 0 && request.range.size_bytes <= kMaxFrameBytes &&
+         request.range.get_end() <= request.pack->content->size_bytes;
+}
+
+Bytes join_generations(std::span<const std::shared_ptr<const Generation>> generations, ByteRange range) {
+  Bytes frame;
+  frame.reserve(range.size_bytes);
+  size_t offset = range.offset % kGenerationBytes;
+  for (const auto& generation : generations) {
+    const ByteSpan bytes = generation->get_bytes().subspan(std::exchange(offset, 0));
+    ByteWriter(frame).write_bytes(
+        bytes.first(std::min<size_t>(bytes.size(), range.size_bytes - frame.size())));
+  }
+  return frame;
+}
+
+}  // namespace
+
+void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler handle_frame,
+                                DiskTasks::Completion completion) {
+  if (const bool is_valid = std::ranges::all_of(requests, is_valid_request); !is_valid || requests.empty()) {
+    tasks_->run_task(
+        DiskQueue::kWrite, [is_valid] { return is_valid ? Result<>() : make_format_error("frame range"); },
+        std::move(completion));
+    return;
+  }
+  requests_ = std::move(requests);
+  handle_frame_ = std::move(handle_frame);
+  completion_ = std::move(completion);
+  started_count_ = 0;
+  last_requests_.clear();
+  for (size_t index = 0; index < requests_.size(); ++index) {
+    const std::vector<GenerationKey> keys = list_generations(index);
+    last_requests_[keys.front()] = last_requests_[keys.back()] = index;
+  }
+  start_frames();
+  // Successive batches read the sections of a content from its end, and share these generations.
+  const std::vector<GenerationKey> keys = list_generations(0);
+  for (const GenerationKey& key : {keys.front(), keys.back()}) ++slots_.at(key).user_count;
+}
+
+std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) const {
+  const auto& [pack, range] = requests_[request_index];
+  std::vector<GenerationKey> keys;
+  for (uint64_t index = range.offset / kGenerationBytes; index * kGenerationBytes < range.get_end();
+       ++index) {
+    keys.push_back({pack->content->content_id, static_cast<GenerationIndex>(index)});
+  }
+  return keys;
+}
+
+void FrameFetcher::start_frames() {
+  while (started_count_ < requests_.size()) {
+    const size_t slot_count = slots_.size() + (requests_[started_count_].range.size_bytes / kGenerationBytes);
+    if (slot_count >= kMaxSlotCount && !missing_counts_.empty()) return;
+    start_frame(started_count_++);
+  }
+}
+
+void FrameFetcher::start_frame(size_t request_index) {
+  size_t& missing_count = missing_counts_[request_index];
+  for (const GenerationKey& key : list_generations(request_index)) {
+    const auto [entry, is_new] = slots_.try_emplace(key);
+    Slot& slot = entry->second;
+    if (slot.user_count++ == 0 && !is_new) --idle_slot_count_;
+    if (slot.generation) continue;
+    ++missing_count;
+    slot.waiting_requests.push_back(request_index);
+    if (is_new)
+      listener_->request_content_range(requests_[request_index].pack->content, key.index, key.index + 1);
+  }
+  if (missing_count == 0) process_frame(request_index);
+}
+
+void FrameFetcher::handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation) {
+  Slot& slot = slots_.at(key);
+  slot.generation = std::move(generation);
+  for (const size_t request_index : std::exchange(slot.waiting_requests, {})) {
+    if (--missing_counts_.at(request_index) == 0) process_frame(request_index);
+  }
+}
+
+void FrameFetcher::process_frame(size_t request_index) {
+  std::vector<std::shared_ptr<const Generation>> generations;
+  for (const GenerationKey& key : list_generations(request_index)) {
+    generations.push_back(slots_.at(key).generation);
+  }
+  const size_t queue_index = std::ranges::min_element(queued_frame_counts_) - queued_frame_counts_.begin();
+  ++queued_frame_counts_[queue_index];
+  tasks_->run_task(
+      static_cast<DiskQueue>(queue_index),
+      [this, request_index, generations = std::move(generations)] {
+        const auto& [pack, range] = requests_[request_index];
+        Result<Bytes> frame = join_generations(generations, range);
+        if (!pack->is_raw) frame = decode_frame(std::move(*frame), pack->key);
+        return frame.and_then([&](const Bytes& bytes) { return handle_frame_(request_index, bytes); });
+      },
+      [this, request_index, queue_index](TimePoint now) {
+        --queued_frame_counts_[queue_index];
+        finish_frame(now, request_index);
+      });
+}
+
+void FrameFetcher::finish_frame(TimePoint now, size_t request_index) {
+  missing_counts_.erase(request_index);
+  for (const GenerationKey& key : list_generations(request_index)) {
+    if (--slots_.at(key).user_count > 0) continue;
+    const auto last_request = last_requests_.find(key);
+    const bool has_later_use = last_request != last_requests_.end() && last_request->second >= started_count_;
+    if (has_later_use && idle_slot_count_ < kMaxIdleSlotCount) {
+      ++idle_slot_count_;
+    } else {
+      slots_.erase(key);
+    }
+  }
+  start_frames();
+  if (!missing_counts_.empty()) return;
+  handle_frame_ = {};
+  std::exchange(completion_, {})(now);
+}
+
+}  // namespace rankcast

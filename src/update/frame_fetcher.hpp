@@ -1,0 +1,61 @@
+// Fetches the generations of a list of frames through a bounded window, and decodes each frame in the
+// background.
+#pragma once
+
+#include <map>
+
+#include "client/disk_tasks.hpp"
+#include "client/file_output.hpp"
+#include "tree/byte_range.hpp"
+#include "tree/frame.hpp"
+
+namespace rankcast {
+
+struct FrameRequest {
+  const Pack* pack = nullptr;  ///< Must outlive the batch.
+  ByteRange range;
+};
+
+class FrameFetcher {
+ public:
+  /// Runs in the background, concurrently for different frames.
+  using FrameHandler = std::function<Result<>(size_t request_index, ByteSpan decoded_frame)>;
+
+  FrameFetcher(DiskTasks& tasks, FetchOutputListener& listener) : tasks_(&tasks), listener_(&listener) {}
+
+  /// Starts a batch. The previous one must be complete. Each generation is fetched once, and frames complete
+  /// in roughly the order of `requests`.
+  void fetch_frames(std::vector<FrameRequest> requests, FrameHandler handle_frame,
+                    DiskTasks::Completion completion);
+  void handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation);
+
+ private:
+  struct Slot {
+    std::shared_ptr<const Generation> generation;  ///< Null while it is requested.
+    std::vector<size_t> waiting_requests;
+    size_t user_count = 0;  ///< Started frames that are not yet decoded.
+  };
+
+  [[nodiscard]] std::vector<GenerationKey> list_generations(size_t request_index) const;
+  void start_frames();
+  void start_frame(size_t request_index);
+  void process_frame(size_t request_index);
+  void finish_frame(TimePoint now, size_t request_index);
+
+  DiskTasks* tasks_;
+  FetchOutputListener* listener_;
+  std::map<GenerationKey, Slot> slots_;
+  size_t idle_slot_count_ = 0;  ///< Slots that only a later frame uses.
+  std::array<size_t, kFileOutputQueueCount> queued_frame_counts_{};
+
+  std::vector<FrameRequest> requests_;
+  FrameHandler handle_frame_;
+  DiskTasks::Completion completion_;
+  size_t started_count_ = 0;
+  std::map<size_t, size_t> missing_counts_;  ///< Of generations, for each frame that is in progress.
+
+  /// The last request that starts or ends in each generation.
+  std::map<GenerationKey, size_t> last_requests_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,48 @@
+// Fetches and parses the sections of a tree.
+#pragma once
+
+#include "tree/chunk.hpp"
+#include "tree/pack_layout.hpp"
+#include "tree/tree_index.hpp"
+#include "update/frame_fetcher.hpp"
+
+namespace rankcast {
+
+/// The published data of one version. Each method starts a batch of the FrameFetcher. Handlers run in the
+/// background, concurrently.
+class RemoteTree {
+ public:
+  using Completion = DiskTasks::Completion;
+  using ChunkHandler = std::function<void(std::span<const Chunk>)>;
+  using StreamHandler = std::function<Result<>(uint64_t stream_offset, ByteSpan bytes)>;
+  using DeltaHandler = std::function<Result<>(const DeltaSegment&, ByteSpan delta)>;
+
+  RemoteTree(Pack pack, FrameFetcher& fetcher);
+
+  /// It must be complete before any other call.
+  void fetch_index(Completion completion);
+  void fetch_deltas(std::vector<const DeltaSegment*> segments, DeltaHandler handler, Completion completion);
+
+  /// It must be complete before the next two methods are called.
+  void fetch_layout(Completion completion);
+
+  /// Delivers the chunk pages that overlap `ranges`, which are sorted and disjoint ranges of the stream.
+  void fetch_chunks(std::span<const ByteRange> ranges, ChunkHandler handler, Completion completion);
+
+  /// Delivers each byte of `ranges` once.
+  void fetch_stream(std::span<const ByteRange> ranges, StreamHandler handler, Completion completion);
+
+  [[nodiscard]] const Manifest& get_manifest() const { return *pack_.content; }
+  [[nodiscard]] const TreeIndex& get_index() const { return index_; }
+  [[nodiscard]] const PackLayout& get_layout() const { return layout_; }
+
+ private:
+  Pack pack_;
+  Pack raw_pack_;
+  FrameFetcher* fetcher_;
+  TreeFooter footer_;
+  TreeIndex index_;
+  PackLayout layout_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,119 @@
+#include "update/staged_pieces.hpp"
+
+#include <numeric>
+
+namespace rankcast {
+
+StagedPieces::StagedPieces(const FileTable& files, EntryOpener open_staged_file)
+    : files_(&files),
+      stream_size_bytes_(files.get_stream_size()),
+      open_staged_file_(std::move(open_staged_file)),
+      states_(files.get_piece_count()),
+      pieces_by_hash_(files.get_piece_count()) {
+  std::iota(pieces_by_hash_.begin(), pieces_by_hash_.end(), 0);
+  std::ranges::stable_sort(pieces_by_hash_, {},
+                           [&](PieceIndex index) { return files.get_piece_hashes()[index]; });
+}
+
+std::span<const PieceIndex> StagedPieces::find_pieces(const ShortHash& hash) const {
+  return std::ranges::equal_range(pieces_by_hash_, hash, {},
+                                  [this](PieceIndex index) { return files_->get_piece_hashes()[index]; });
+}
+
+void StagedPieces::count_installed_piece(PieceIndex index) {
+  count_bytes(index, files_->get_piece_range(index).size_bytes, DataOrigin::kDisk);
+  states_[index].is_installed = true;
+}
+
+void StagedPieces::count_bytes(PieceIndex index, uint64_t size_bytes, DataOrigin origin) {
+  if (!states_[index].is_installed)
+    (origin == DataOrigin::kDisk ? disk_bytes_ : network_bytes_) += size_bytes;
+}
+
+void StagedPieces::add_file(const TreeEntry& entry) {
+  PieceIndex index = entry.first_piece_index;
+  for (const ByteRange& range : split_range(entry.range, kPieceBytes)) {
+    states_[index++].missing_bytes = range.size_bytes;
+  }
+}
+
+void StagedPieces::adopt_piece(PieceIndex index, ByteSpan bytes) {
+  if (compute_short_hash(bytes) != files_->get_piece_hashes()[index]) return;
+  count_bytes(index, states_[index].missing_bytes.exchange(0), DataOrigin::kDisk);
+}
+
+Result<std::shared_ptr<File>> StagedPieces::write_part(PieceIndex index, uint64_t stream_offset,
+                                                       ByteSpan bytes) {
+  const TreeEntry& entry = files_->get_piece_entry(index);
+  auto file = open_staged_file_(entry);
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->write_at(stream_offset - entry.range.offset, bytes));
+  return file;
+}
+
+// Short pieces are left to the final sync, which writes many files in one pass.
+void StagedPieces::start_writeback(File& file, PieceIndex index) const {
+  if (const ByteRange range = files_->get_piece_range(index); range.size_bytes == kPieceBytes) {
+    file.start_writeback(range.offset - files_->get_piece_entry(index).range.offset, kPieceBytes);
+  }
+}
+
+Result<> StagedPieces::store_piece(ByteSpan bytes, DataOrigin origin) {
+  for (const PieceIndex index : find_pieces(compute_short_hash(bytes))) {
+    uint32_t size_bytes = bytes.size();
+    if (!states_[index].missing_bytes.compare_exchange_strong(size_bytes, 0)) continue;
+    const auto file = write_part(index, files_->get_piece_range(index).offset, bytes);
+    RANKCAST_RETURN_IF_ERROR(file);
+    start_writeback(**file, index);
+    count_bytes(index, size_bytes, origin);
+  }
+  return {};
+}
+
+Result<> StagedPieces::store_range(DataOrigin origin, uint64_t stream_offset, ByteSpan bytes) {
+  for (PieceIndex index = files_->find_piece(stream_offset); !bytes.empty(); ++index) {
+    const size_t size_bytes =
+        intersect_ranges(files_->get_piece_range(index), {stream_offset, bytes.size()}).size_bytes;
+    if (is_missing(index)) {
+      RANKCAST_RETURN_IF_ERROR(store_part(index, stream_offset, bytes.first(size_bytes)));
+      count_bytes(index, size_bytes, origin);
+    }
+    stream_offset += size_bytes;
+    bytes = bytes.subspan(size_bytes);
+  }
+  return {};
+}
+
+Result<> StagedPieces::store_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes) {
+  const auto file = write_part(index, stream_offset, bytes);
+  RANKCAST_RETURN_IF_ERROR(file);
+  if ((states_[index].missing_bytes -= bytes.size()) > 0) return {};
+  const TreeEntry& entry = files_->get_piece_entry(index);
+  const ByteRange range = get_file_piece_range(entry.range.size_bytes, index - entry.first_piece_index);
+  EntryReader reader([&](const TreeEntry& /*entry*/) { return *file; });
+  const Result<ByteSpan> piece = bytes.size() == range.size_bytes ? bytes : reader.read_range(entry, range);
+  RANKCAST_RETURN_IF_ERROR(piece);
+  if (compute_short_hash(*piece) != files_->get_piece_hashes()[index]) {
+    return make_error(ErrorCode::kIo, "the staged copy of {} does not match its hash at offset {}",
+                      entry.path, range.offset);
+  }
+  start_writeback(**file, index);
+  return {};
+}
+
+std::vector<ByteRange> StagedPieces::list_missing_ranges() const {
+  std::vector<ByteRange> ranges;
+  for (PieceIndex index = 0; index < states_.size(); ++index) {
+    if (is_missing(index)) append_range(ranges, files_->get_piece_range(index));
+  }
+  return ranges;
+}
+
+FetchProgress StagedPieces::get_progress() const {
+  const uint64_t disk_bytes = disk_bytes_;
+  return {.size_bytes = stream_size_bytes_,
+          .verified_bytes = disk_bytes + network_bytes_,
+          .resumed_bytes = disk_bytes};
+}
+
+}  // namespace rankcast

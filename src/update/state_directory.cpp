@@ -1,0 +1,124 @@
+#include "update/state_directory.hpp"
+
+#include "client/staging_area.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint8_t kPathListVersion = 1;
+constexpr std::string_view kLockName = "lock";
+constexpr std::string_view kPathListName = "installed";
+
+Result<std::filesystem::path> create_state_directory(FileSystem& file_system,
+                                                     const std::filesystem::path& output_path) {
+  const std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
+  const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
+  const auto create_directory = [&](const std::filesystem::path& path) -> Result<std::filesystem::path> {
+    if (const auto status = file_system.get_link_status(path).value_or(std::nullopt);
+        status && !status->is_directory) {
+      return make_error(ErrorCode::kIo, "{} is not a directory", path.string());
+    }
+    return file_system.create_directories(path).map([&] { return path; });
+  };
+  const auto output = file_system.get_status(output_path).value_or(std::nullopt);
+  if (!output) return create_directory(outer_path);
+  const auto parent = file_system.get_status(output_path.parent_path()).value_or(std::nullopt);
+  if (parent && parent->file_id.first == output->file_id.first &&
+      !file_system.get_link_status(inner_path).value_or(std::nullopt)) {
+    if (auto path = create_directory(outer_path)) return path;
+  }
+  return create_directory(inner_path);
+}
+
+}  // namespace
+
+Bytes encode_path_list(std::span<const std::string_view> paths) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_integer(kPathListVersion);
+  for (const std::string_view path : paths) writer.write_string(path);
+  writer.write_bytes(compute_sha256(bytes));
+  return bytes;
+}
+
+std::vector<std::string> parse_path_list(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_integer<uint8_t>() != kPathListVersion) return {};
+  std::vector<std::string> paths;
+  while (reader.get_remaining_size() > kDigestBytes) {
+    if (!is_valid_entry_path(paths.emplace_back(reader.read_string()))) return {};
+  }
+  const Digest checksum = reader.read_array<kDigestBytes>();
+  if (!reader.is_complete() || checksum != compute_sha256(bytes.first(bytes.size() - kDigestBytes)))
+    return {};
+  return paths;
+}
+
+Result<StateDirectory> StateDirectory::open(FileSystem& file_system,
+                                            const std::filesystem::path& output_path) {
+  const auto path = create_state_directory(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(path);
+  const auto file = file_system.open_replacement_file(*path / kLockName, OpenMode::kReadWriteOrCreate, {});
+  RANKCAST_RETURN_IF_ERROR(file);
+  // The previous owner can have removed the file before it was locked here.
+  if (!(*file)->try_lock().value_or(true) ||
+      file_system.get_status(*path / kLockName).value_or(std::nullopt) !=
+          (*file)->get_status().value_or(FileStatus())) {
+    return make_busy_output_error(output_path);
+  }
+  return StateDirectory(file_system, *path, *file);
+}
+
+std::string StateDirectory::get_staged_name(const TreeEntry& entry) {
+  return format_hex(compute_short_hash(as_byte_span(
+      fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.path))));
+}
+
+Result<std::vector<std::string>> StateDirectory::read_installed_paths() const {
+  const auto status = file_system_->get_status(path_ / kPathListName);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!*status) return {};
+  const auto file = file_system_->open_file(path_ / kPathListName, OpenMode::kRead);
+  RANKCAST_RETURN_IF_ERROR(file);
+  Bytes bytes((*status)->size_bytes);
+  RANKCAST_RETURN_IF_ERROR((*file)->read_at(0, bytes));
+  return parse_path_list(bytes);
+}
+
+Result<> StateDirectory::write_installed_paths(std::span<const std::string_view> paths) const {
+  const std::filesystem::path new_path = (path_ / kPathListName).concat(".new");
+  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(new_path));
+  const auto file = file_system_->open_file(new_path, OpenMode::kReadWriteOrCreate);
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, encode_path_list(paths)));
+  RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
+  RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(new_path, path_ / kPathListName));
+  RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(path_));
+  return file_system_->sync_directory(path_.parent_path());
+}
+
+void StateDirectory::remove_recursively(const std::filesystem::path& path) const {
+  if (file_system_->remove_file(path)) return;
+  if (const auto status = file_system_->get_link_status(path).value_or(std::nullopt);
+      !status || !status->is_directory) {
+    return;
+  }
+  for (const std::string& name : file_system_->list_directory(path).value_or(std::vector<std::string>())) {
+    remove_recursively(path / name);
+  }
+  std::ignore = file_system_->remove_file(path);
+}
+
+void StateDirectory::remove_staged_data() const {
+  remove_recursively(get_staging_directory());
+  remove_recursively(get_provisional_root());
+}
+
+void StateDirectory::remove_if_empty() const {
+  std::ignore = file_system_->remove_file(get_staging_directory());
+  if (const auto names = file_system_->list_directory(path_); names && names->size() == 1) {
+    remove_recursively(path_);
+  }
+}
+
+}  // namespace rankcast

@@ -1,0 +1,50 @@
+// The directory OUTPUT.rankcast, which holds the lock, the staged files and the list of the installed paths.
+// Every method that is not inline blocks.
+#pragma once
+
+#include "tree/file_table.hpp"
+
+namespace rankcast {
+
+Bytes encode_path_list(std::span<const std::string_view> paths);
+
+/// Returns an empty list if `bytes` are damaged.
+std::vector<std::string> parse_path_list(ByteSpan bytes);
+
+class StateDirectory {
+ public:
+  /// Creates and locks the directory. If the output is a mount point or its parent is not writable, the
+  /// directory is OUTPUT/.rankcast.
+  static Result<StateDirectory> open(FileSystem& file_system, const std::filesystem::path& output_path);
+
+  /// A first installation is built here, and then renamed to the output.
+  [[nodiscard]] std::filesystem::path get_provisional_root() const { return path_ / "root"; }
+  [[nodiscard]] std::filesystem::path get_staging_directory() const { return path_ / "staging"; }
+
+  /// The name depends on the entry's path, size and type.
+  [[nodiscard]] static std::string get_staged_name(const TreeEntry& entry);
+  [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry) const {
+    return get_staging_directory() / get_staged_name(entry);
+  }
+
+  /// The list has each path that a release may have created in the output.
+  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths() const;
+  [[nodiscard]] Result<> write_installed_paths(std::span<const std::string_view> paths) const;
+
+  void remove_staged_data() const;
+
+  /// Removes the directory unless it has staged data or installed paths.
+  void remove_if_empty() const;
+
+ private:
+  StateDirectory(FileSystem& file_system, std::filesystem::path path, std::shared_ptr<File> lock_file)
+      : file_system_(&file_system), path_(std::move(path)), lock_file_(std::move(lock_file)) {}
+
+  void remove_recursively(const std::filesystem::path& path) const;
+
+  FileSystem* file_system_;
+  std::filesystem::path path_;
+  std::shared_ptr<File> lock_file_;
+};
+
+}  // namespace rankcast

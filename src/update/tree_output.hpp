@@ -1,0 +1,44 @@
+// The base of the outputs that read a tree. It fetches the index, and the subclass continues from there.
+#pragma once
+
+#include "update/remote_tree.hpp"
+
+namespace rankcast {
+
+/// It uses the executor's queues 0 to kFileOutputQueueCount - 1.
+class TreeOutput : public FetchOutput {
+ public:
+  /// `key` replaces the release key of the manifest.
+  explicit TreeOutput(Executor& executor, std::optional<ReleaseKey> key = std::nullopt);
+
+  void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                     FetchOutputListener& listener) final;
+  void handle_generation(TimePoint now, const GenerationKey& key,
+                         std::shared_ptr<const Generation> generation) final;
+  void commit_content(TimePoint now) final;
+  void discard_content(TimePoint now) final;
+  [[nodiscard]] bool has_pending_work() const final { return tasks_.has_tasks(); }
+
+ protected:
+  /// Called once for each content, when its index is known and no task is running. It ends in `completion`.
+  virtual void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) = 0;
+
+  /// Runs in the background, once the name's record is confirmed.
+  virtual Result<> commit_tree() { return {}; }
+
+  /// Returns whether read_tree() has been called for the current content.
+  [[nodiscard]] bool has_index() const { return has_index_; }
+
+ private:
+  void handle_task_result(TimePoint now, const Result<>& result);
+
+  std::optional<ReleaseKey> key_;
+  DiskTasks tasks_;
+  FetchOutputListener* listener_ = nullptr;
+  std::optional<FrameFetcher> fetcher_;
+  std::optional<RemoteTree> tree_;
+  bool is_reading_ = false;
+  bool has_index_ = false;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,87 @@
+#include "update/tree_update.hpp"
+
+#include "update/chunk_reuse.hpp"
+#include "update/piece_reuse.hpp"
+
+namespace rankcast {
+
+TreeUpdate::TreeUpdate(FileSystem& file_system, DiskTasks& tasks, RemoteTree& remote,
+                       Installation& installation, DiskTasks::Completion completion)
+    : file_system_(&file_system),
+      tasks_(&tasks),
+      remote_(&remote),
+      installation_(&installation),
+      completion_(std::move(completion)) {
+  tasks.run_task(
+      DiskQueue::kScanAndCommit,
+      [this] {
+        return installation_->open_root().map(
+            [this](const auto& root) { local_.emplace(*file_system_, root, remote_->get_index()); });
+      },
+      continue_with(&TreeUpdate::scan_output));
+}
+
+DiskTasks::Completion TreeUpdate::continue_with(void (TreeUpdate::*step)()) {
+  return [this, step](TimePoint /*now*/) { (this->*step)(); };
+}
+
+void TreeUpdate::scan_output() {
+  local_->scan_entries(*tasks_, std::bind_front(&StagedPieces::count_installed_piece, &staged_),
+                       continue_with(&TreeUpdate::prepare_staging));
+}
+
+void TreeUpdate::prepare_staging() {
+  const auto prepare_files = [this]() -> Result<> {
+    const std::vector<TreeEntry>& entries = remote_->get_index().files.get_entries();
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (!local_->get_entry(index).has_same_content) staged_.add_file(entries[index]);
+    }
+    const auto staged_ranges = installation_->prepare_update(*local_);
+    RANKCAST_RETURN_IF_ERROR(staged_ranges);
+    for (const auto& [path_index, range] : *staged_ranges) {
+      for (const ByteRange& piece : split_range(range, kPieceBytes))
+        resumable_pieces_.push_back({path_index, piece});
+    }
+    return {};
+  };
+  tasks_->run_task(DiskQueue::kScanAndCommit, prepare_files, continue_with(&TreeUpdate::scan_staging));
+}
+
+void TreeUpdate::scan_staging() {
+  const auto adopt_pieces = [this](std::span<const LocalRange> pieces) {
+    EntryReader reader(open_staged_file_);
+    for (const auto& [path_index, range] : pieces) {
+      const TreeEntry& entry = remote_->get_index().get_path_entry(path_index);
+      if (const Result<ByteSpan> bytes = reader.read_range(entry, range)) {
+        staged_.adopt_piece(entry.first_piece_index + (range.offset / kPieceBytes), *bytes);
+      }
+    }
+    return Result<>();
+  };
+  process_ranges(*tasks_, std::move(resumable_pieces_), adopt_pieces,
+                 continue_with(&TreeUpdate::reuse_local_pieces));
+}
+
+void TreeUpdate::reuse_local_pieces() {
+  reuse_pieces(*tasks_, *remote_, *local_, staged_, [this](TimePoint now) {
+    if (staged_.list_missing_ranges().empty()) {
+      completion_(now);
+    } else {
+      remote_->fetch_layout(continue_with(&TreeUpdate::fetch_missing_pieces));
+    }
+  });
+}
+
+void TreeUpdate::fetch_missing_pieces() {
+  reuse_chunks(*tasks_, *remote_, *local_, staged_, [this](std::span<const ByteRange> remainder) {
+    remote_->fetch_stream(
+        remainder, std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kNetwork), completion_);
+  });
+}
+
+Result<> TreeUpdate::commit_update() {
+  RANKCAST_ASSERT(staged_.list_missing_ranges().empty());
+  return installation_->commit_update(*local_);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,40 @@
+// The steps that bring an output to one version. Each step stages what it can, and leaves the rest to the
+// next: an interrupted fetch's pieces, local pieces and deltas, local chunks, and the packs.
+#pragma once
+
+#include "update/installation.hpp"
+#include "update/remote_tree.hpp"
+#include "update/staged_pieces.hpp"
+
+namespace rankcast {
+
+class TreeUpdate {
+ public:
+  /// Starts the update. `completion` runs when every changed file is staged and verified.
+  TreeUpdate(FileSystem& file_system, DiskTasks& tasks, RemoteTree& remote, Installation& installation,
+             DiskTasks::Completion completion);
+
+  /// It blocks.
+  Result<> commit_update();
+  [[nodiscard]] FetchProgress get_progress() const { return staged_.get_progress(); }
+
+ private:
+  DiskTasks::Completion continue_with(void (TreeUpdate::*step)());
+  void scan_output();
+  void prepare_staging();
+  void scan_staging();
+  void reuse_local_pieces();
+  void fetch_missing_pieces();
+
+  FileSystem* file_system_;
+  DiskTasks* tasks_;
+  RemoteTree* remote_;
+  Installation* installation_;
+  DiskTasks::Completion completion_;
+  EntryOpener open_staged_file_ = std::bind_front(&Installation::open_staged_file, installation_);
+  StagedPieces staged_{remote_->get_index().files, open_staged_file_};
+  std::optional<LocalTree> local_;
+  std::vector<LocalRange> resumable_pieces_;
+};
+
+}  // namespace rankcast
