@@ -7,5 +7,6 @@ target_link_libraries(
           rankcast_cli
           rankcast_library
           rankcast_daemon
+          rankcast_packer
           rankcast_publisher
 )

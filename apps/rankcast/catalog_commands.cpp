@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/rankcast/publisher_support.hpp"
+#include "apps/rankcast/tree_verification.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
 #include "config/key_files.hpp"
@@ -114,27 +115,41 @@ Digest hash_file(File& file, uint64_t size_bytes) {
   }
 }
 
+Verification verify_file(File& file, const Manifest& manifest) {
+  const uint64_t file_size_bytes = get_or_throw(file.get_status()).size_bytes;
+  const Digest file_hash = hash_file(file, file_size_bytes);
+  const bool matches = file_hash == manifest.content_hash;
+  Verification result{.report = describe_manifest(manifest)};
+  result.report.update(
+      {{"matches", matches}, {"file_sha256", format_hex(file_hash)}, {"file_size_bytes", file_size_bytes}});
+  if (!matches) {
+    result.differences =
+        fmt::format("\n  file:      {} bytes, SHA-256 {}\n  published: {} bytes, SHA-256 {}", file_size_bytes,
+                    format_hex(file_hash), manifest.size_bytes, format_hex(manifest.content_hash));
+  }
+  return result;
+}
+
 void run_verify(const CatalogArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.name));
   const auto file = get_or_throw(PosixFileSystem().open_file(arguments.file_path, OpenMode::kRead));
   const Manifest manifest = run_query(arguments, reference).at(0).manifest;
-  const uint64_t file_size_bytes = get_or_throw(file->get_status()).size_bytes;
-  const Digest file_hash = hash_file(*file, file_size_bytes);
-  const bool matches = file_hash == manifest.content_hash;
-  const auto result = std::make_shared<nlohmann::json>(describe_manifest(manifest));
-  result->update(
-      {{"matches", matches}, {"file_sha256", format_hex(file_hash)}, {"file_size_bytes", file_size_bytes}});
-  if (matches) {
-    print_line(arguments.prints_json ? format_json(*result)
-                                     : fmt::format("{} matches {}", arguments.file_path, manifest.name));
-    return;
+  const auto make_fetcher = [&] {
+    return OutputFetcher{
+        resolve_endpoints(arguments.addresses, 1),
+        std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications))),
+        arguments.timeout};
+  };
+  const auto [report, differences] = manifest.format == ContentFormat::kTree
+                                         ? verify_tree(make_fetcher(), manifest, arguments.file_path)
+                                         : verify_file(*file, manifest);
+  if (!differences.empty()) {
+    throw CommandError({ErrorCode::kConflict,
+                        fmt::format("{} differs from {}{}", arguments.file_path, manifest.name, differences)},
+                       std::make_shared<nlohmann::json>(report));
   }
-  throw CommandError(
-      {ErrorCode::kConflict,
-       fmt::format("{} differs from {}\n  file:      {} bytes, SHA-256 {}\n  published: {} bytes, SHA-256 {}",
-                   arguments.file_path, manifest.name, file_size_bytes, format_hex(file_hash),
-                   manifest.size_bytes, format_hex(manifest.content_hash))},
-      result);
+  print_line(arguments.prints_json ? format_json(report)
+                                   : fmt::format("{} matches {}", arguments.file_path, manifest.name));
 }
 
 void add_query_options(CLI::App& command, CatalogArguments& arguments) {
@@ -168,8 +183,9 @@ void add_info_command(CLI::App& app) {
 
 void add_verify_command(CLI::App& app) {
   const auto arguments = std::make_shared<CatalogArguments>();
-  CLI::App& command = *app.add_subcommand("verify", "Check a local file against a published name");
-  command.add_option("FILE", arguments->file_path, "The file to check")->required();
+  CLI::App& command =
+      *app.add_subcommand("verify", "Check a local file or directory against a published name");
+  command.add_option("PATH", arguments->file_path, "The file or directory to check")->required();
   command.add_option("NAME", arguments->name, "NAME or NAME@CONTENT_ID")->required();
   add_query_options(command, *arguments);
   command.callback([arguments] { run_verify(*arguments); });

@@ -1,5 +1,6 @@
 // rankcast publish
 #include "apps/rankcast/publisher_support.hpp"
+#include "apps/rankcast/tree_packing.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
 #include "config/key_files.hpp"
@@ -7,6 +8,7 @@
 #include "io/posix_file_system.hpp"
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"
+#include "io/temporary_directory.hpp"
 #include "io/thread_pool_executor.hpp"
 #include "publisher/origin_sessions.hpp"
 #include "publisher/publisher_node.hpp"
@@ -18,6 +20,7 @@ struct PublishArguments : OriginCommandArguments {
   std::string source_path;
   std::string name;
   std::string private_key_path;
+  TreeArguments tree;
   bool is_quiet = false;
 };
 
@@ -46,18 +49,24 @@ ProgressSample make_progress_sample(const PublishProgress& progress) {
 }
 
 void print_result(const PublishArguments& arguments, const Manifest& manifest,
-                  const std::vector<OriginStatus>& origins, Duration elapsed_time) {
+                  const std::optional<PackedSource>& tree, const std::vector<OriginStatus>& origins,
+                  Duration elapsed_time) {
+  nlohmann::json result = tree ? describe_tree(manifest, tree->summary) : describe_manifest(manifest);
+  std::string sizes = format_size(result["size_bytes"]);
+  if (tree) sizes += fmt::format(", {} stored", format_size(manifest.size_bytes));
+  if (!arguments.tree.base_names.empty()) {
+    result["update_bytes"] = manifest.size_bytes - tree->footer.update_offset;
+    sizes += fmt::format(", {} to update", format_size(result["update_bytes"]));
+  }
   if (arguments.prints_json) {
-    nlohmann::json result = describe_manifest(manifest);
     result["elapsed_s"] = to_seconds(elapsed_time);
     result["origins"] = describe_origins(origins);
     print_json(result);
     return;
   }
   print_line(fmt::format("published {} ({}) in {}\n  content ID {}\n  SHA-256    {}\n{}", manifest.name,
-                         format_size(manifest.size_bytes), format_duration(elapsed_time),
-                         to_string(manifest.content_id), format_hex(manifest.content_hash),
-                         format_origins(origins)));
+                         sizes, format_duration(elapsed_time), to_string(manifest.content_id),
+                         result["sha256"].get<std::string>(), format_origins(origins)));
 }
 
 void run_publish(const PublishArguments& arguments) {
@@ -72,12 +81,18 @@ void run_publish(const PublishArguments& arguments) {
   options.origins = resolve_endpoints(arguments.origin_addresses, kRequiredStoreCount);
 
   const SignalReceiver signals{SIGINT, SIGTERM};
+  ProgressBar progress_bar(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style());
+  std::optional<TemporaryDirectory> temporary_directory;
+  std::optional<PackedSource> tree;
+  if (needs_packing(arguments.tree, options.source_path)) {
+    tree =
+        pack_source(arguments.tree, temporary_directory.emplace().get_path(), signals, progress_bar, options);
+  }
   EventLoop loop;
   add_default_socket(loop);
   PosixFileSystem file_system;
   ThreadPoolExecutor executor(loop, kPublisherQueueCount);
   PublisherNode publisher(std::move(options), file_system, executor);
-  ProgressBar progress_bar(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style());
   loop.watch_descriptor(signals.get_descriptor(), [&](TimePoint /*now*/) {
     std::ignore = signals.wait_for_signal();
     publisher.cancel_publish();
@@ -88,7 +103,7 @@ void run_publish(const PublishArguments& arguments) {
   loop.run_node(publisher, [&] { return publisher.get_result().has_value(); });
   executor.stop_threads();
   progress_bar.clear_line();
-  print_result(arguments, get_or_throw(*publisher.get_result()), publisher.get_progress().origins,
+  print_result(arguments, get_or_throw(*publisher.get_result()), tree, publisher.get_progress().origins,
                get_current_time() - start_time);
 }
 
@@ -97,9 +112,10 @@ void run_publish(const PublishArguments& arguments) {
 void add_publish_command(CLI::App& app) {
   const auto arguments = std::make_shared<PublishArguments>();
   CLI::App& command =
-      *app.add_subcommand("publish", "Store a file durably on at least 2 origins, under a name");
-  command.add_option("FILE", arguments->source_path, "The file to publish")->required();
+      *app.add_subcommand("publish", "Store a file or directory durably on at least 2 origins, under a name");
+  command.add_option("PATH", arguments->source_path, "The file or directory to publish")->required();
   command.add_option("NAME", arguments->name, "Such as /cilverne/starfall/patch-1.2")->required();
+  add_tree_options(command, arguments->tree);
   add_private_key_option(command, arguments->private_key_path);
   add_origin_command_options(command, *arguments);
   command.add_flag("--quiet", arguments->is_quiet, "Show no progress");

@@ -74,6 +74,15 @@ nlohmann::json describe_manifest(const Manifest& manifest) {
           {"publisher_key", format_hex(manifest.publisher_key.bytes)}};
 }
 
+nlohmann::json describe_tree(const Manifest& manifest, const TreeSummary& summary) {
+  nlohmann::json description = describe_manifest(manifest);
+  description.update({{"sha256", format_hex(summary.file_hash.value_or(manifest.content_hash))},
+                      {"size_bytes", summary.size_bytes},
+                      {"stored_bytes", manifest.size_bytes},
+                      {"entry_count", summary.entry_count}});
+  return description;
+}
+
 nlohmann::json describe_origins(const std::vector<OriginStatus>& origins) {
   nlohmann::json descriptions = nlohmann::json::array();
   for (const OriginStatus& origin : origins) {

@@ -6,6 +6,7 @@
 #include "apps/rankcast/command.hpp"
 #include "io/event_loop.hpp"
 #include "publisher/origin_endpoint.hpp"
+#include "tree/tree_index.hpp"
 
 namespace rankcast {
 
@@ -37,6 +38,7 @@ uint64_t get_unix_timestamp();
 /// Returns an RFC 3339 time in UTC.
 std::string format_timestamp(uint64_t timestamp);
 nlohmann::json describe_manifest(const Manifest& manifest);
+nlohmann::json describe_tree(const Manifest& manifest, const TreeSummary& summary);
 nlohmann::json describe_origins(const std::vector<OriginStatus>& origins);
 
 /// Returns why the first stalled origin makes no progress, or an empty string.

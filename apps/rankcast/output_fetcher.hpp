@@ -1,0 +1,23 @@
+// Fetches into any FetchOutput, for the commands that read a version without installing it.
+#pragma once
+
+#include "client/fetch_node.hpp"
+#include "packer/base_version.hpp"
+#include "publisher/origin_endpoint.hpp"
+
+namespace rankcast {
+
+struct OutputFetcher {
+  std::vector<OriginEndpoint> endpoints;  ///< Routers or origins.
+  std::shared_ptr<const TrustStore> trust_store;
+  Duration timeout{};
+
+  /// Runs ten times per second.
+  std::function<void(TimePoint, FetchNode&)> handle_tick;
+
+  /// Blocks until the fetch has ended, and returns the manifest of `name`.
+  [[nodiscard]] Result<std::shared_ptr<const Manifest>> fetch_content(const std::string& name,
+                                                                      const OutputFactory& make_output) const;
+};
+
+}  // namespace rankcast

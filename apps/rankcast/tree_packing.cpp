@@ -1,0 +1,127 @@
+#include "apps/rankcast/tree_packing.hpp"
+
+#include <poll.h>
+
+#include <future>
+
+#include "apps/rankcast/output_fetcher.hpp"
+#include "config/key_files.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/system.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Ends a fetch as soon as its name is resolved.
+class ManifestOnlyOutput final : public FetchOutput {
+ public:
+  void begin_content(TimePoint now, std::shared_ptr<const Manifest> /*manifest*/,
+                     FetchOutputListener& listener) override {
+    listener_ = &listener;
+    listener.handle_output_verified(now);
+  }
+  void handle_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
+                         std::shared_ptr<const Generation> /*generation*/) override {}
+  void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
+
+ private:
+  FetchOutputListener* listener_ = nullptr;
+};
+
+OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
+                                PackProgress& progress) {
+  const auto trust_store =
+      std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications)));
+  trust_store->add_key(derive_public_key(options.private_key));
+  return {options.origins, trust_store, options.timeout, [&progress](TimePoint /*now*/, FetchNode& node) {
+            progress.begin_step("reading the base", 0);
+            if (!progress.add_completed_bytes(node.get_counters().generations_verified * kGenerationBytes)) {
+              node.cancel_fetch();
+            }
+          }};
+}
+
+Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,
+                                 const PrivateKey& private_key) {
+  const auto manifest = fetcher.fetch_content(
+      name, [](Executor& /*executor*/) { return std::make_shared<ManifestOnlyOutput>(); });
+  if (!manifest) return make_error(manifest.error().code, "cannot read --base: {}", manifest.error().message);
+  const Pack pack{*manifest, find_release_key(**manifest, private_key)};
+  if (pack.content->embargo && !pack.key) {
+    return make_error(ErrorCode::kUntrusted, "--base {} is under the embargo of another --key", name);
+  }
+  return BaseOptions{
+      pack, [&fetcher, reference = to_string(get_reference(**manifest))](const OutputFactory& factory) {
+        return fetcher.fetch_content(reference, factory).map([](const auto& /*manifest*/) {});
+      }};
+}
+
+PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                        PackProgress& progress, PublisherOptions& options) {
+  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  PackOptions pack_options{.thread_count = std::max(std::thread::hardware_concurrency(), 1U)};
+  pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
+  std::vector<BaseVersion> bases;
+  for (const std::string& name : arguments.base_names) {
+    BaseOptions base = get_or_throw(resolve_base(fetcher, name, options.private_key));
+    if (base.pack.content->is_embargoed() && !arguments.is_embargoed) {
+      throw CommandError(
+          {ErrorCode::kInvalidArgument,
+           fmt::format("--base {} is under embargo, and a public version would reveal its key; add --embargo",
+                       name)});
+    }
+    base.temporary_path = temporary_directory / fmt::format("base-{}", bases.size());
+    bases.push_back(get_or_throw(BaseVersion::fetch(file_system, base, pack_options.thread_count, progress)));
+  }
+  const SourceTree source =
+      get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
+  if (arguments.is_embargoed) {
+    options.embargo_salt =
+        make_embargo_salt(options.private_key, compute_sha256(encode_tree_index({source.files})));
+    pack_options.key = derive_release_key(options.private_key, options.name, *options.embargo_salt);
+  }
+  options.format = ContentFormat::kTree;
+  options.source_path = temporary_directory / "content";
+  const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
+  return {summarize_tree(source.files, source.file_hash),
+          get_or_throw(pack_tree(source, bases, pack_options, *file, progress))};
+}
+
+}  // namespace
+
+void add_tree_options(CLI::App& command, TreeArguments& arguments) {
+  add_repeated_option(command, "--base", arguments.base_names, "NAME",
+                      "The previous version; repeat it for deltas from older ones too");
+  add_trust_option(command, arguments.trust_specifications)
+      ->required(false)
+      ->description("Public key that has signed a --base, if --key has not");
+  command.add_option("--compression-level", arguments.compression_level, "The zstd level; default 9")
+      ->type_name("LEVEL")
+      ->check(CLI::Range(1, 19));
+  command.add_flag("--embargo", arguments.is_embargoed, "Encrypt the content until `rankcast release`");
+}
+
+bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path) {
+  std::error_code error;
+  return !arguments.base_names.empty() || arguments.compression_level || arguments.is_embargoed ||
+         std::filesystem::is_directory(source_path, error);
+}
+
+PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                         const SignalReceiver& signals, ProgressBar& progress_bar,
+                         PublisherOptions& options) {
+  PackProgress progress;
+  auto result = std::async(std::launch::async,
+                           [&] { return run_packer(arguments, temporary_directory, progress, options); });
+  while (result.wait_for(100ms) != std::future_status::ready) {
+    // The signal stays pending, so it also ends the upload if the packer has already succeeded.
+    if (pollfd signal{signals.get_descriptor(), POLLIN}; poll(&signal, 1, 0) > 0)
+      progress.is_cancelled = true;
+    progress_bar.add_sample(get_current_time(),
+                            {progress.label.load(), progress.completed_bytes, progress.total_bytes});
+  }
+  return result.get();
+}
+
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_library(packer rankcast_update PkgConfig::UTF8PROC)

@@ -1,0 +1,108 @@
+#include "packer/base_version.hpp"
+
+#include <mutex>
+
+#include "update/tree_output.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A plain file that compresses below this fraction is packed anew, which makes every fresh install smaller.
+constexpr double kMinRawPackRatio = 0.99;
+constexpr size_t kCompressionSampleCount = 256;
+
+/// Runs when the tree has its index and its layout.
+using TreeStep = std::function<void(RemoteTree&, const DiskTasks::Completion&)>;
+
+class TreeStepOutput final : public TreeOutput {
+ public:
+  TreeStepOutput(Executor& executor, const std::optional<ReleaseKey>& key, TreeStep step)
+      : TreeOutput(executor, key), step_(std::move(step)) {}
+
+ private:
+  void read_tree(RemoteTree& tree, DiskTasks& /*tasks*/, DiskTasks::Completion completion) override {
+    tree.fetch_layout([this, &tree, completion](TimePoint /*now*/) { step_(tree, completion); });
+  }
+
+  TreeStep step_;
+};
+
+Result<> run_tree_step(const BaseOptions& options, const TreeStep& step) {
+  return options.fetch_content(
+      [&](Executor& executor) { return std::make_unique<TreeStepOutput>(executor, options.pack.key, step); });
+}
+
+Result<bool> is_compressible(const SourceTree& file) {
+  const TreeEntry& entry = file.files.get_entries().front();
+  EntryReader reader = file.make_reader();
+  double saved_bytes = 0;
+  const size_t stride = 1 + (file.files.get_piece_count() / kCompressionSampleCount);
+  for (size_t index = 0; index < file.files.get_piece_count(); index += stride) {
+    const Result<ByteSpan> bytes = reader.read_range(entry, file.files.get_piece_range(index));
+    RANKCAST_RETURN_IF_ERROR(bytes);
+    saved_bytes += (kMinRawPackRatio * static_cast<double>(bytes->size())) -
+                   static_cast<double>(encode_frame(*bytes, 1, std::nullopt).size());
+  }
+  return saved_bytes > 0;
+}
+
+}  // namespace
+
+Result<BaseVersion> BaseVersion::fetch(FileSystem& file_system, BaseOptions options, size_t thread_count,
+                                       PackProgress& progress) {
+  BaseVersion base(file_system, std::move(options));
+  RANKCAST_RETURN_IF_ERROR(base.is_tree() ? base.fetch_tree()
+                                          : base.fetch_plain_file(thread_count, progress));
+  return base;
+}
+
+Result<> BaseVersion::fetch_tree() {
+  std::mutex mutex;
+  std::vector<Chunk> all_chunks;
+  const auto add_page = [&](std::span<const Chunk> page) {
+    const std::scoped_lock lock(mutex);
+    all_chunks.insert(all_chunks.end(), page.begin(), page.end());
+  };
+  const auto fetch_tables = [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
+    index = tree.get_index();
+    layout = tree.get_layout();
+    tree.fetch_chunks(std::array{ByteRange{0, index.files.get_stream_size()}}, add_page, completion);
+  };
+  RANKCAST_RETURN_IF_ERROR(run_tree_step(options_, fetch_tables));
+  std::ranges::sort(all_chunks, {}, [](const Chunk& chunk) { return chunk.range.offset; });
+  chunks = ChunkTable(std::move(all_chunks));
+  return {};
+}
+
+Result<> BaseVersion::fetch_plain_file(size_t thread_count, PackProgress& progress) {
+  RANKCAST_RETURN_IF_ERROR(options_.fetch_content([this](Executor& executor) {
+    return open_file_output(*file_system_, executor, options_.temporary_path);
+  }));
+  Result<SourceTree> file = read_source_tree(*file_system_, options_.temporary_path, thread_count, progress);
+  const Result<bool> needs_packing = file.and_then(is_compressible);
+  RANKCAST_RETURN_IF_ERROR(needs_packing);
+  index = {.files = std::move(file->files), .file_hash = file->file_hash};
+  chunks = std::move(file->chunks);
+  if (*needs_packing) return {};
+  layout.packs = {{.content = options_.pack.content, .is_raw = true}};
+  for (uint64_t offset = 0; offset < index.files.get_stream_size();
+       offset = layout.frames.back().range.get_end()) {
+    const ByteRange range{offset,
+                          chunks.find_chunks({offset, kPackFrameBytes}).back().range.get_end() - offset};
+    layout.extents.push_back({range, static_cast<uint32_t>(layout.frames.size())});
+    layout.frames.push_back({0, range, static_cast<uint32_t>(range.size_bytes)});
+  }
+  return {};
+}
+
+Result<std::shared_ptr<File>> BaseVersion::fetch_ranges(std::span<const ByteRange> ranges) const {
+  auto file = file_system_->open_file(options_.temporary_path, OpenMode::kReadWriteOrCreate);
+  if (!file || !is_tree() || ranges.empty()) return file;
+  RANKCAST_RETURN_IF_ERROR(
+      run_tree_step(options_, [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
+        tree.fetch_stream(ranges, std::bind_front(&File::write_at, *file), completion);
+      }));
+  return file;
+}
+
+}  // namespace rankcast

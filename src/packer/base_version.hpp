@@ -1,0 +1,48 @@
+// A published version from which a new one is derived. The publisher needs no local copy of it.
+#pragma once
+
+#include "base/executor.hpp"
+#include "client/fetch_output.hpp"
+#include "packer/source_tree.hpp"
+#include "tree/pack_layout.hpp"
+#include "tree/tree_index.hpp"
+
+namespace rankcast {
+
+using OutputFactory = std::function<Result<std::shared_ptr<FetchOutput>>(Executor&)>;
+
+/// Fetches the content into a new output, and blocks until the fetch has ended.
+using ContentFetcher = std::function<Result<>(const OutputFactory&)>;
+
+struct BaseOptions {
+  Pack pack;  ///< Its content is the signed manifest.
+  ContentFetcher fetch_content;
+  std::filesystem::path temporary_path;  ///< A file that will hold parts of the stream, at their offsets.
+};
+
+class BaseVersion {
+ public:
+  /// Fetches the index, the layout and the chunk pages of a tree, or all of a plain file.
+  static Result<BaseVersion> fetch(FileSystem& file_system, BaseOptions options, size_t thread_count,
+                                   PackProgress& progress);
+
+  /// Returns a file that holds `ranges` of the stream, which are sorted and disjoint, at their offsets.
+  [[nodiscard]] Result<std::shared_ptr<File>> fetch_ranges(std::span<const ByteRange> ranges) const;
+
+  TreeIndex index;
+  PackLayout layout;  ///< It has no extents if the content is not worth referencing.
+  ChunkTable chunks;
+
+ private:
+  BaseVersion(FileSystem& file_system, BaseOptions options)
+      : file_system_(&file_system), options_(std::move(options)) {}
+
+  [[nodiscard]] bool is_tree() const { return options_.pack.content->format == ContentFormat::kTree; }
+  Result<> fetch_tree();
+  Result<> fetch_plain_file(size_t thread_count, PackProgress& progress);
+
+  FileSystem* file_system_;
+  BaseOptions options_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,116 @@
+#include "packer/pack_plan.hpp"
+
+#include <map>
+
+#include "packer/compaction.hpp"
+
+namespace rankcast {
+namespace {
+
+struct ChunkLocation {
+  uint32_t frame_index = 0;
+  uint32_t frame_offset = 0;
+};
+
+using ChunkLocations = std::vector<std::optional<ChunkLocation>>;
+
+/// Returns where `base` holds the first occurrence of each chunk, and which of its frames are kept.
+std::pair<ChunkLocations, std::vector<bool>> locate_base_chunks(const ChunkTable& chunks,
+                                                                const BaseVersion& base) {
+  ChunkLocations locations(chunks.get_chunks().size());
+  std::vector<uint64_t> live_bytes(base.layout.frames.size());
+  for (const Extent& extent : base.layout.extents) {
+    for (const Chunk& chunk : base.chunks.find_chunks(extent.range)) {
+      const Extent part = extent.get_part(chunk.range);
+      const std::optional<size_t> index = chunks.find_chunk(chunk.hash);
+      if (!index || locations[*index] || part.range != chunk.range) continue;
+      locations[*index] = {part.frame_index, part.frame_offset};
+      live_bytes[part.frame_index] += chunk.range.size_bytes;
+    }
+  }
+  return {std::move(locations), select_kept_frames(base.layout, live_bytes)};
+}
+
+class PlanBuilder {
+ public:
+  ChunkLocation add_base_chunk(const PackLayout& base, ChunkLocation location) {
+    const auto [frame_entry, is_new_frame] =
+        frame_indexes_.try_emplace(location.frame_index, layout_.frames.size());
+    if (is_new_frame) {
+      PackFrame& frame = layout_.frames.emplace_back(base.frames[location.frame_index]);
+      const auto [pack_entry, is_new_pack] =
+          pack_indexes_.try_emplace(frame.pack_index, layout_.packs.size());
+      if (is_new_pack) layout_.packs.push_back(base.packs[frame.pack_index]);
+      frame.pack_index = pack_entry->second;
+    }
+    return {frame_entry->second, location.frame_offset};
+  }
+
+  ChunkLocation add_packed_chunk(const Chunk& chunk, std::optional<uint32_t> previous_pack_index) {
+    std::vector<PackFrame>& frames = layout_.frames;
+    std::vector<NewFrame>& group = frame_groups_[previous_pack_index];
+    if (group.empty() || frames[group.back().frame_index].decoded_bytes >= kPackFrameBytes) {
+      group.push_back({frames.size()});
+      frames.emplace_back();
+    }
+    NewFrame& frame = group.back();
+    frame.chunks.push_back(&chunk);
+    const ChunkLocation location{static_cast<uint32_t>(frame.frame_index),
+                                 frames[frame.frame_index].decoded_bytes};
+    frames[frame.frame_index].decoded_bytes += chunk.range.size_bytes;
+    return location;
+  }
+
+  void add_extent(ByteRange range, ChunkLocation location) {
+    std::vector<Extent>& extents = layout_.extents;
+    if (!extents.empty() && extents.back().frame_index == location.frame_index &&
+        extents.back().frame_offset + extents.back().range.size_bytes == location.frame_offset) {
+      extents.back().range.size_bytes += range.size_bytes;
+    } else {
+      extents.push_back({range, location.frame_index, location.frame_offset});
+    }
+  }
+
+  PackPlan take_plan() {
+    PackPlan plan{std::move(layout_)};
+    for (auto& [pack_index, group] : frame_groups_)
+      std::ranges::move(group, std::back_inserter(plan.new_frames));
+    return plan;
+  }
+
+ private:
+  PackLayout layout_{.packs = {Pack()}};
+
+  /// Chunks of different ages get different frames, because a client with an older version has some of them.
+  std::map<std::optional<uint32_t>, std::vector<NewFrame>> frame_groups_;
+
+  // From the indexes of the base to the new ones.
+  std::map<uint32_t, uint32_t> frame_indexes_;
+  std::map<uint32_t, uint32_t> pack_indexes_;
+};
+
+}  // namespace
+
+PackPlan plan_pack(const ChunkTable& chunks, const BaseVersion* base) {
+  ChunkLocations locations(chunks.get_chunks().size());
+  std::vector<bool> is_kept;
+  if (base != nullptr) std::tie(locations, is_kept) = locate_base_chunks(chunks, *base);
+  PlanBuilder builder;
+  for (size_t index = 0; index < locations.size(); ++index) {
+    const Chunk& chunk = chunks.get_chunks()[index];
+    std::optional<ChunkLocation>& location = locations[index];
+    if (const size_t first_index = *chunks.find_chunk(chunk.hash); first_index != index) {
+      location = locations[first_index];
+    } else if (!location) {
+      location = builder.add_packed_chunk(chunk, std::nullopt);
+    } else if (is_kept[location->frame_index]) {
+      location = builder.add_base_chunk(base->layout, *location);
+    } else {
+      location = builder.add_packed_chunk(chunk, base->layout.frames[location->frame_index].pack_index);
+    }
+    builder.add_extent(chunk.range, *location);
+  }
+  return builder.take_plan();
+}
+
+}  // namespace rankcast

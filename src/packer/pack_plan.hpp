@@ -1,0 +1,21 @@
+// Assigns each chunk of a new version to a frame: one of an earlier pack, or a new one.
+#pragma once
+
+#include "packer/base_version.hpp"
+
+namespace rankcast {
+
+struct NewFrame {
+  size_t frame_index = 0;
+  std::vector<const Chunk*> chunks;
+};
+
+struct PackPlan {
+  PackLayout layout;  ///< It lacks its own pack, the ranges of the new frames, and the chunk pages.
+  std::vector<NewFrame> new_frames;
+};
+
+/// `base` can be null.
+PackPlan plan_pack(const ChunkTable& chunks, const BaseVersion* base);
+
+}  // namespace rankcast

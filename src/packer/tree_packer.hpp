@@ -1,0 +1,19 @@
+// Turns a directory or file into the content of a version. See docs/tree-format.md.
+#pragma once
+
+#include "packer/base_version.hpp"
+
+namespace rankcast {
+
+struct PackOptions {
+  size_t thread_count = 1;
+  int compression_level = 9;  ///< The zstd level of the pack.
+  std::optional<ReleaseKey> key;
+};
+
+/// Writes the content to `output`. It references the packs of the first base, and has a delta from each base.
+/// The same arguments give the same bytes, for any thread count.
+Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
+                             const PackOptions& options, File& output, PackProgress& progress);
+
+}  // namespace rankcast
