@@ -1,0 +1,191 @@
+"""Directory trees and their updates."""
+import hashlib
+import json
+import os
+import shutil
+
+import pytest
+
+from harness import Content, run_rankcast, wait_until
+
+MEGABYTE = 1_000_000
+
+
+@pytest.fixture
+def router(network):
+    network.start_origins()
+    return network.start_router()
+
+
+def describe_tree(root):
+    def describe_entry(path):
+        if path.is_symlink():
+            return os.readlink(path)
+        return None if path.is_dir() else (hashlib.sha256(path.read_bytes()).digest(), path.stat().st_mode & 0o100)
+    return {path.relative_to(root): describe_entry(path) for path in root.rglob("*")}
+
+
+def create_tree(network, name):
+    root = network.make_path("tree")
+    for directory in ("bin", "data/maps", "empty/nested"):
+        (root / directory).mkdir(parents=True)
+    for path, size_bytes in {"bin/game": 300_000, "data/assets.pak": 6 * MEGABYTE, "data/empty": 0,
+                             "data/maps/größe 1.map": 100, "data/maps/old.map": 50_000}.items():
+        (root / path).write_bytes(os.urandom(size_bytes))
+    (root / "bin/game").chmod(0o755)
+    (root / "start").symlink_to("bin/game")
+    (root / "dangling").symlink_to("../missing")
+    return Content(name, root)
+
+
+def insert_bytes(path, offset, size_bytes):
+    data = path.read_bytes()
+    path.write_bytes(data[:offset] + os.urandom(size_bytes) + data[offset:])
+
+
+def derive_tree(network, base, name):
+    root = shutil.copytree(base.path, network.make_path("tree"), symlinks=True)
+    insert_bytes(root / "data/assets.pak", MEGABYTE, 1000)
+    (root / "data/maps/old.map").unlink(missing_ok=True)
+    (root / f"data/maps/{root.name}.map").write_bytes(os.urandom(2000))
+    return Content(name, root)
+
+
+def publish_version(network, content, *arguments):
+    publish = network.start_publish(content, *arguments)
+    publish.wait_for_exit()
+    return json.loads(publish.read_stdout())
+
+
+def count_received_bytes(report):
+    return sum(path["bytes_received"] for path in report["paths"])
+
+
+def fetch_tree(network, content, router, output_path, unlisted_entries=()):
+    """Compares the output with the published tree, and returns the received bytes."""
+    fetch = network.start_fetch(content, [router], output_path=output_path)
+    fetch.wait_for_exit()
+    assert describe_tree(output_path) == describe_tree(content.path) | dict(unlisted_entries)
+    return count_received_bytes(json.loads(fetch.read_stdout()))
+
+
+def verify_output(network, content, router, output_path, expected_code):
+    return json.loads(run_rankcast("verify", output_path, content.name, "--via", router.address, "--trust",
+                                   network.keys.public_key, "--json", expected_code=expected_code).stdout)
+
+
+def test_update_and_rollback_reuse_the_output_and_keep_saves(network, router, tmp_path):
+    first = create_tree(network, "/game/1")
+    second = derive_tree(network, first, "/game/2")
+    publish_version(network, first)
+    report = publish_version(network, second, "--base", first.name)
+    assert report["stored_bytes"] < MEGABYTE
+    assert publish_version(network, second, "--base", first.name)["content_id"] == report["content_id"]
+
+    output_path = tmp_path / "console/game"
+    fetch_tree(network, first, router, output_path)
+    (output_path / "data/maps/save").write_text("level 7")
+    saves = describe_tree(output_path).items() - describe_tree(first.path).items()
+    assert fetch_tree(network, second, router, output_path, saves) < MEGABYTE
+    assert fetch_tree(network, first, router, output_path, saves) < 5 * MEGABYTE
+    assert sorted(os.listdir(output_path.parent)) == ["game", "game.rankcast"]
+
+
+def test_verify_finds_damage_and_fetch_repairs_it(network, router, tmp_path):
+    content = create_tree(network, "/game/1")
+    publish_version(network, content)
+    output_path = shutil.copytree(content.path, tmp_path / "game", symlinks=True)
+    assert verify_output(network, content, router, output_path, 0)["matches"]
+
+    with (output_path / "data/assets.pak").open("r+b") as file:
+        file.write(bytes(100))
+    (output_path / "bin/game").chmod(0o644)
+    (output_path / "start").unlink()
+    report = verify_output(network, content, router, output_path, 7)
+    assert {entry["path"]: entry["reason"] for entry in report["damaged"]} == {
+        "bin/game": "wrong mode", "data/assets.pak": "wrong content", "start": "missing"}
+    assert fetch_tree(network, content, router, output_path) < 3 * MEGABYTE
+
+
+def test_update_does_not_follow_links(network, router, tmp_path):
+    outside_path = tmp_path / "outside"
+    first = create_tree(network, "/game/1")
+    shutil.copytree(first.path / "data", outside_path)
+    expected_outside = describe_tree(outside_path)
+    second = derive_tree(network, first, "/game/2")
+    third = derive_tree(network, first, "/game/3")
+    shutil.rmtree(second.path / "data")
+    (second.path / "data").symlink_to(outside_path)
+    publish_version(network, first)
+    publish_version(network, second, "--base", first.name)
+    publish_version(network, third, "--base", second.name)
+    for content in (first, second, second, third):
+        fetch_tree(network, content, router, tmp_path / "game")
+        assert describe_tree(outside_path) == expected_outside
+
+
+@pytest.mark.parametrize("is_compressible", [False, True])
+def test_single_file_is_updated_from_a_plain_base(network, router, tmp_path, is_compressible):
+    first = network.create_content(3 * MEGABYTE)
+    if is_compressible:
+        first.path.write_text(first.path.read_bytes().hex())
+    second = Content("/file/2", shutil.copy(first.path, network.make_path("content")))
+    insert_bytes(second.path, 5000, 1000)
+    publish_version(network, first)
+    report = publish_version(network, second, "--base", first.name)
+    assert report["stored_bytes"] < (4 if is_compressible else 1) * MEGABYTE
+
+    output_path = tmp_path / "console/game.pak"
+    network.fetch_content(first, [router], output_path=output_path)
+    verify_output(network, second, router, output_path, 7)
+    update = network.fetch_content(second, [router], output_path=output_path)
+    assert count_received_bytes(update) < MEGABYTE
+    assert update["sha256"] == report["sha256"] == hashlib.sha256(second.path.read_bytes()).hexdigest()
+    assert os.listdir(output_path.parent) == ["game.pak"]
+    verify_output(network, second, router, output_path, 0)
+    network.fetch_content(second, [router])
+
+
+def test_killed_fetch_resumes_and_excludes_a_second_one(network, router, tmp_path):
+    content = create_tree(network, "/game/1")
+    publish_version(network, content)
+    output_path = tmp_path / "game"
+    output_path.mkdir()
+    fetch = network.start_fetch(content, [f"{router.address},budget=6MB"], output_path=output_path)
+    expected_prefix = (content.path / "data/assets.pak").read_bytes()[:1 << 20]
+    wait_until(lambda: any(path.read_bytes().startswith(expected_prefix)
+                           for path in tmp_path.glob("game.rankcast/staging/*")), "a staged piece")
+    second_fetch = network.start_fetch(content, [router], output_path=output_path)
+    second_fetch.wait_for_exit(6)
+    assert "another fetch" in second_fetch.read_stdout()
+    fetch.kill()
+    assert not os.listdir(output_path)
+
+    fetch = network.start_fetch(content, [router], output_path=output_path)
+    fetch.wait_for_exit()
+    assert json.loads(fetch.read_stdout())["resumed_bytes"] >= len(expected_prefix)
+    assert describe_tree(output_path) == describe_tree(content.path)
+
+
+def test_output_of_the_wrong_kind_is_refused(network, router):
+    tree = create_tree(network, "/game/1")
+    publish_version(network, tree)
+    packed_file = network.create_content(1000)
+    publish_version(network, packed_file, "--base", tree.name)
+    expected_entries = describe_tree(tree.path)
+    for content, output_path in [(tree, packed_file.path), (packed_file, tree.path),
+                                 (network.publish_content(1000), tree.path)]:
+        network.start_fetch(content, [router], output_path=output_path).wait_for_exit(6)
+    assert describe_tree(tree.path) == expected_entries
+    assert packed_file.path.stat().st_size == 1000
+
+
+@pytest.mark.parametrize("path, expected_message", [
+    ("data/Assets.PAK", "would collide"), ("data/maps/GRO\u0308SSE 1.map", "would collide"),
+    (".rankcast-updating", "does not start with"), ("line\nbreak", "without control characters")])
+def test_publish_refuses_paths_that_a_client_cannot_install(network, path, expected_message):
+    content = create_tree(network, "/game/1")
+    (content.path / path).touch()
+    publish = network.start_publish(content, origins=network.start_origins())
+    publish.wait_for_exit(2)
+    assert expected_message in publish.read_stdout()
