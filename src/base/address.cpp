@@ -34,6 +34,18 @@ IpAddress get_quota_address(IpAddress address) {
   return address;
 }
 
+std::array<IpAddress, 3> list_quota_prefixes(const IpAddress& address) {
+  std::array<IpAddress, 3> prefixes;
+  prefixes.fill(get_quota_address(address));
+  if (address.is_ipv4()) {
+    prefixes[0].bytes[15] = 0;
+    prefixes[1].bytes[15] &= 0xF0;
+  } else {
+    prefixes[0].bytes[6] = prefixes[0].bytes[7] = prefixes[1].bytes[7] = 0;
+  }
+  return prefixes;
+}
+
 std::string SocketAddress::to_string() const {
   return ip.is_ipv4() ? fmt::format("{}:{}", ip.to_string(), port)
                       : fmt::format("[{}]:{}", ip.to_string(), port);

@@ -24,6 +24,9 @@ struct IpAddress {
 /// Returns the address that per-address limits count. One IPv6 subscriber controls a whole /64.
 IpAddress get_quota_address(IpAddress address);
 
+/// Returns the prefixes of `address` that one party may control: /24, /28 and /32, or /48, /56 and /64.
+std::array<IpAddress, 3> list_quota_prefixes(const IpAddress& address);
+
 struct SocketAddress {
   IpAddress ip;
   uint16_t port = 0;

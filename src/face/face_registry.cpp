@@ -18,16 +18,18 @@ Face& FaceRegistry::add_face(const FaceInfo& info) {
   face.timer = timers_.emplace(kNoDeadline, &face);
   if (face.info.is_incoming_client()) {
     face.admitted_address = get_quota_address(info.path.remote.ip);
-    ++client_counts_[face.admitted_address];
-    ++client_count_;
+    if (client_faces_.get_entry_count() >= context_->options.max_client_faces) {
+      if (const auto replaced_id = client_faces_.find_entry_to_replace(face.admitted_address))
+        shed_client_face(*replaced_id, FaceDropReason::kFaceLimit);
+    }
+    client_faces_.add_entry(face.admitted_address, face_id);
   }
   return face;
 }
 
 void FaceRegistry::remove_face(Face& face) {
   if (face.info.is_incoming_client()) {
-    if (--client_counts_[face.admitted_address] == 0) client_counts_.erase(face.admitted_address);
-    --client_count_;
+    client_faces_.remove_entry(face.admitted_address, face.id);
     set_charge(face, 0);
   }
   release_token(face);
@@ -95,16 +97,20 @@ void FaceRegistry::set_charge(Face& face, size_t charge_bytes) {
     client_memory_.set_charge(face.admitted_address, face.id, charge_bytes);
 }
 
-void FaceRegistry::charge_memory(TimePoint now, Face& face) {
+void FaceRegistry::charge_memory(Face& face) {
   if (!face.info.is_incoming_client()) return;
   set_charge(face, ClientMemoryTable::get_charge(face.session->get_queue_memory_bytes()));
-  while (const auto face_id = client_memory_.select_face_to_shed()) {
-    Face& heaviest_face = *find_face(*face_id);
-    context_->counters.count_drop(FaceDropReason::kClientMemoryLimit);
-    set_charge(heaviest_face, 0);
-    heaviest_face.is_closing = true;
-    advance_deadline(now, heaviest_face, now);
-  }
+  while (const auto face_id = client_memory_.select_face_to_shed())
+    shed_client_face(*face_id, FaceDropReason::kClientMemoryLimit);
+}
+
+void FaceRegistry::shed_client_face(FaceId face_id, FaceDropReason reason) {
+  Face& face = *find_face(face_id);
+  context_->counters.count_drop(reason);
+  client_faces_.remove_entry(face.admitted_address, face_id);
+  set_charge(face, 0);
+  face.is_closing = true;
+  set_deadline(face, TimePoint{});
 }
 
 void FaceRegistry::retire_token(TimePoint now, const Face& face) {
@@ -156,9 +162,10 @@ std::vector<FaceId> FaceRegistry::list_faces() const {
 }
 
 bool FaceRegistry::can_admit_client(const IpAddress& address) const {
-  const auto count = client_counts_.find(get_quota_address(address));
-  return client_count_ < context_->options.max_client_faces &&
-         (count == client_counts_.end() || count->second < context_->options.max_client_faces_per_address);
+  const FaceTableOptions& options = context_->options;
+  return client_faces_.get_entry_count(address) < options.max_client_faces_per_address &&
+         (client_faces_.get_entry_count() < options.max_client_faces ||
+          client_faces_.find_entry_to_replace(address));
 }
 
 }  // namespace rankcast

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/address_usage_table.hpp"
 #include "face/client_memory_table.hpp"
 #include "face/session.hpp"
 #include "face/udp/udp_transport.hpp"
@@ -36,6 +37,7 @@ class FaceRegistry {
  public:
   explicit FaceRegistry(FaceContext& context) : context_(&context) {}
 
+  /// An incoming client requires can_admit_client(). In a full table, it replaces a face of a heavier prefix.
   Face& add_face(const FaceInfo& info);
 
   /// Requires that the face has no session.
@@ -53,7 +55,7 @@ class FaceRegistry {
   void end_session(TimePoint now, Face& face);
 
   /// Updates the charge for a client's session. Over the table's limit, the heaviest sessions are closed.
-  void charge_memory(TimePoint now, Face& face);
+  void charge_memory(Face& face);
 
   /// Sets the face's deadline. Faces with equal deadlines are served in the order of these calls.
   void set_deadline(Face& face, TimePoint deadline);
@@ -83,6 +85,7 @@ class FaceRegistry {
   [[nodiscard]] bool can_admit_client(const IpAddress& address) const;
 
  private:
+  void shed_client_face(FaceId face_id, FaceDropReason reason);
   void set_charge(Face& face, size_t charge_bytes);
   void retire_token(TimePoint now, const Face& face);
 
@@ -92,8 +95,7 @@ class FaceRegistry {
   std::unordered_map<SessionToken, Face*> faces_by_local_token_;
   std::map<std::pair<SessionToken, FaceId>, Face*> resettable_faces_;
   std::multimap<TimePoint, Face*> timers_;
-  std::map<IpAddress, size_t> client_counts_;
-  size_t client_count_ = 0;
+  AddressUsageTable<FaceId> client_faces_;
   ClientMemoryTable client_memory_;
   std::unordered_set<SessionToken> retired_tokens_;
   std::deque<std::pair<TimePoint, SessionToken>> retirement_queue_;

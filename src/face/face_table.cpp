@@ -71,7 +71,7 @@ class FaceTable::Implementation {
       registry.end_session(now, face);
     } else {
       registry.set_deadline(face, std::max(now, transport.get_deadline()));
-      registry.charge_memory(now, face);
+      registry.charge_memory(face);
     }
   }
 
