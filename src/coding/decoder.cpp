@@ -61,12 +61,7 @@ std::shared_ptr<const Generation> Decoder::finish_generation() {
 }
 
 std::shared_ptr<const PartialGeneration> Decoder::make_partial_generation() const {
-  CodingBuffer copy;
-  if (const ByteSpan bytes = buffer_.get_bytes(); !bytes.empty()) {
-    copy = CodingBuffer(bytes.size());
-    std::ranges::copy(bytes, copy.get_bytes().begin());
-  }
-  return std::make_shared<PartialGeneration>(tableaus_, std::move(copy));
+  return std::make_shared<PartialGeneration>(tableaus_, buffer_);
 }
 
 std::vector<uint16_t> Decoder::find_corrupt_slices(const Generation& decoded,

@@ -20,6 +20,22 @@ Coefficients make_cauchy_row(CoefficientSeed seed, uint32_t columns) {
 
 }  // namespace
 
+PartialGeneration::PartialGeneration(std::array<StripeTableau, kStripeCount> tableaus,
+                                     const CodingBuffer& buffer)
+    : tableaus_(std::move(tableaus)) {
+  const MutableByteSpan bytes = buffer.get_bytes();
+  if (bytes.empty()) return;
+  buffer_ = CodingBuffer(std::min(bytes.size(), std::ranges::max(get_ranks()) * kSegmentBytes));
+  for (StripeIndex stripe = 0; stripe < kStripeCount && stripe * kSliceBytes < bytes.size(); ++stripe) {
+    const StripeView source(bytes, stripe);
+    const StripeView destination(buffer_.get_bytes(), stripe);
+    size_t index = 0;
+    for_each_bit(tableaus_[stripe].get_occupied_slots(), [&](size_t slot) {
+      std::copy_n(source.get_slot(slot), source.get_width(), destination.get_slot(index++));
+    });
+  }
+}
+
 StripeCounts PartialGeneration::get_ranks() const {
   StripeCounts ranks{};
   std::ranges::transform(tableaus_, ranks.begin(), &StripeTableau::get_rank);
@@ -37,7 +53,11 @@ void PartialGeneration::encode_slices(StripeIndex stripe, std::span<const SliceO
         tableau.combine_basis(make_cauchy_row(output.seed, tableau.get_occupied_slots()));
     std::ranges::copy(combination.segment_factors, output.coefficients);
     if (batch) {
-      batch->add_slice(combination.slot_factors, output.payload);
+      Coefficients factors{};
+      size_t index = 0;
+      for_each_bit(tableau.get_occupied_slots(),
+                   [&](size_t slot) { factors[index++] = combination.slot_factors[slot]; });
+      batch->add_slice(factors, output.payload);
     }
   }
   if (batch) {

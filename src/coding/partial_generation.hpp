@@ -10,9 +10,9 @@ namespace rankcast {
 /// Decoder::make_partial_generation() creates it.
 class PartialGeneration final : public SliceSource {
  public:
-  /// `buffer` holds the slots that `tableaus` describe. It is empty with PayloadMode::kOmitted.
-  PartialGeneration(std::array<StripeTableau, kStripeCount> tableaus, CodingBuffer buffer)
-      : tableaus_(std::move(tableaus)), buffer_(std::move(buffer)) {}
+  /// Copies the occupied slots of `buffer`, which `tableaus` describe. It is empty with
+  /// PayloadMode::kOmitted.
+  PartialGeneration(std::array<StripeTableau, kStripeCount> tableaus, const CodingBuffer& buffer);
 
   [[nodiscard]] bool is_verified() const override { return false; }
   [[nodiscard]] StripeCounts get_ranks() const override;
@@ -20,7 +20,7 @@ class PartialGeneration final : public SliceSource {
 
  private:
   std::array<StripeTableau, kStripeCount> tableaus_;
-  CodingBuffer buffer_;
+  CodingBuffer buffer_;  ///< One segment per rank. Each stripe has its occupied slots in ascending order.
 };
 
 }  // namespace rankcast

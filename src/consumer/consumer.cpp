@@ -22,7 +22,7 @@ class Consumer::Implementation {
         tables_{&faces, options, NextHopTable(faces, delegate), RequestTable(faces),
                 FetchTable(options, [this](GenerationFetch& fetch) { release_fetch(fetch); })},
         verifier_(faces, tables_.hops, tables_.counters),
-        sender_(tables_, delegate) {}
+        sender_(tables_, selector_, delegate) {}
 
   TimePoint poll(TimePoint now);
 
@@ -41,8 +41,9 @@ class Consumer::Implementation {
   ConsumerTables tables_;
   GenerationVerifier verifier_;
   SliceReceiver receiver_{tables_};
+  HopSelector selector_{tables_};
   InterestSender sender_;
-  GenerationStarter starter_{tables_, sender_};
+  GenerationStarter starter_{tables_, selector_, sender_};
   bool has_stale_routes_ = false;
   TimePoint last_poll_time_;
 };
@@ -63,6 +64,7 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
       tables_.next_check_time = now + kCheckInterval;
       tables_.hops.update_waits(now, tables_.requests.get_requests());
       tables_.fetches.get_overcommit().reserve_decoders(tables_.hops.estimate_repairing_generations());
+      if (tables_.options.forwarding_context != nullptr) tables_.hops.decay_idle_waits();
       sender_.retry_blocked_fetches();
     }
     do {
@@ -77,19 +79,24 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
 }
 
 void Consumer::Implementation::refresh_routes() {
-  for (auto& [content_id, content] : tables_.fetches.get_contents()) content.route.reset();
+  for (auto& [content_id, content] : tables_.fetches.get_contents()) {
+    const std::optional<Route> previous_route = std::exchange(content.route, std::nullopt);
+    if (!previous_route || *previous_route == tables_.hops.get_route(content)) continue;
+    for (auto& [index, fetch] : content.generations) fetch.rejections = {};
+  }
   for (const auto& [tag, request] : tables_.requests.get_requests()) {
     // An answered request depends on no further router, so it cannot be part of a loop.
     if (request.state == OutstandingRequest::State::kAnswered) continue;
-    if (std::ranges::count(tables_.hops.get_route(*request.fetch->content).next_hops, request.hop->face_id) ==
-        0)
+    ContentFetch& content = *request.fetch->content;
+    if (request.level.distance > tables_.hops.get_route(content).distance ||
+        (request.level.detour_budget == 0 && !tables_.hops.is_next_hop(content, request.hop->face_id)))
       tables_.requests.cancel_request(tag);
   }
 }
 
 void Consumer::Implementation::run_periodic_check(TimePoint now) {
   const auto list_hops = [this, now](const GenerationFetch& fetch) {
-    return tables_.hops.list_usable_hops(now, fetch);
+    return selector_.select_hops(now, fetch);
   };
   for (const uint64_t tag : select_requests_to_move(now, tables_.requests.get_requests(), list_hops)) {
     ++tables_.requests.get_request(tag).fetch->move_count;
@@ -152,22 +159,27 @@ Consumer::Consumer(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerO
 Consumer::~Consumer() = default;
 
 void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifest, GenerationIndex index,
-                                  std::optional<StripeCounts> required_ranks, size_t queue_position) {
-  FetchTable& fetches = implementation_->tables_.fetches;
-  GenerationFetch& fetch =
-      fetches.find_or_add_fetch(fetches.find_or_add_content(manifest), index, queue_position);
+                                  const GenerationRequest& request) {
+  ConsumerTables& tables = implementation_->tables_;
+  GenerationFetch& fetch = tables.fetches.find_or_add_fetch(tables.fetches.find_or_add_content(manifest),
+                                                            index, request.queue_position);
   fetch.is_requested = true;
   const StripeCounts previous_ranks = fetch.target_ranks;
-  const StripeCounts ranks = required_ranks.value_or(fetch.full_ranks);
+  const StripeCounts ranks = request.required_ranks.value_or(fetch.full_ranks);
   for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
     fetch.target_ranks[stripe] = std::clamp(ranks[stripe], previous_ranks[stripe], fetch.full_ranks[stripe]);
   }
-  const bool is_suspended = fetch.stage == GenerationFetch::Stage::kSuspended;
-  if (fetch.target_ranks == previous_ranks && !is_suspended) return;
-  if (is_suspended || fetch.stage == GenerationFetch::Stage::kSettled)
-    fetches.set_stage(fetch, GenerationFetch::Stage::kActive);
-  fetches.queue_update(fetch);
-  implementation_->tables_.needs_scheduling = true;
+  if (fetch.stage == GenerationFetch::Stage::kPending) {
+    if (request.partial_source != nullptr && !fetch.attempt)
+      implementation_->receiver_.restore_decoder(fetch, *request.partial_source);
+    if (tables.options.forwarding_context != nullptr) implementation_->starter_.add_request(fetch.key);
+  } else if (fetch.target_ranks != previous_ranks || fetch.stage == GenerationFetch::Stage::kSuspended) {
+    tables.fetches.start_generation(fetch);
+    tables.fetches.queue_update(fetch);
+  } else {
+    return;
+  }
+  tables.needs_scheduling = true;
 }
 
 void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
@@ -196,12 +208,12 @@ void Consumer::resume_ranges(const ContentId& content_id) {
 void Consumer::suspend_generation(const GenerationKey& key) {
   GenerationFetch* fetch = implementation_->tables_.fetches.find_fetch(key);
   if (fetch == nullptr || fetch->stage == GenerationFetch::Stage::kSettled) return;
-  if (!fetch->attempt || fetch->content->layout.is_hash_page(key.index)) {
+  if (fetch->stage == GenerationFetch::Stage::kPending || fetch->content->layout.is_hash_page(key.index)) {
     cancel_generation(key);
     return;
   }
   implementation_->tables_.requests.remove_requests(*fetch);
-  implementation_->tables_.fetches.set_stage(*fetch, GenerationFetch::Stage::kSuspended);
+  implementation_->tables_.fetches.suspend_fetch(*fetch);
   implementation_->tables_.needs_scheduling = true;
 }
 
@@ -220,6 +232,16 @@ void Consumer::cancel_content(const ContentId& content_id) {
 void Consumer::invalidate_routes() { implementation_->has_stale_routes_ = true; }
 TimePoint Consumer::poll(TimePoint now) { return implementation_->poll(now); }
 TimePoint Consumer::get_last_progress_time() const { return implementation_->receiver_.get_progress_time(); }
+
+bool Consumer::can_wait_for(const GenerationKey& key, WaitLevel level) const {
+  ConsumerTables& tables = implementation_->tables_;
+  const GenerationFetch* fetch = tables.fetches.find_fetch(key);
+  return fetch == nullptr || std::ranges::all_of(fetch->request_tags, [&](uint64_t tag) {
+           const OutstandingRequest& request = tables.requests.get_request(tag);
+           return request.level < level || request.state == OutstandingRequest::State::kAnswered ||
+                  request.is_cancelled;
+         });
+}
 
 NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
   const NextHop* hop = implementation_->tables_.hops.find_hop(face_id);

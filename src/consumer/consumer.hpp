@@ -3,13 +3,13 @@
 
 #include <memory>
 
+#include "consumer/forwarding_context.hpp"
 #include "face/face_table.hpp"
 
 namespace rankcast {
 
 class Generation;
 class PartialGeneration;
-struct Manifest;
 
 /// Callbacks run inside Consumer::poll() and may call the consumer.
 class ConsumerDelegate {
@@ -32,7 +32,8 @@ class ConsumerDelegate {
   /// The call repeats, at most once per second, while the face keeps sending such slices.
   virtual void handle_quarantine(TimePoint /*now*/, FaceId /*face_id*/, TimePoint /*end_time*/) {}
 
-  /// Every next hop has rejected the generation. The consumer retries until cancel_generation().
+  /// Every next hop and detour has rejected the generation. The consumer retries, and repeats this call,
+  /// until cancel_generation().
   virtual void handle_generation_rejected(TimePoint /*now*/, const GenerationKey& /*key*/,
                                           const Nack& /*nack*/) {}
 };
@@ -48,6 +49,21 @@ struct ConsumerOptions {
 
   /// If false, every slice is a random combination. Only benchmarks clear it; see journal/slice-coding.md.
   bool requests_source_segments = true;
+
+  /// Set if the consumer fetches for other nodes. It outlives the consumer.
+  const ForwardingContext* forwarding_context = nullptr;
+};
+
+struct GenerationRequest {
+  /// Ranks below full rank permit a partial result, but spare upstream capacity may still fill the
+  /// generation. nullopt means full rank.
+  std::optional<StripeCounts> required_ranks;
+
+  /// The number of generations that the same requester already waits for. It makes requesters take turns.
+  size_t queue_position = 0;
+
+  /// An earlier partial result, from which a new decoder starts.
+  const SliceSource* partial_source = nullptr;
 };
 
 struct ConsumerCounters {
@@ -77,13 +93,9 @@ class Consumer {
   ~Consumer();
 
   /// Requests one data generation or hash page; the hash pages that verify it are fetched automatically.
-  /// `required_ranks` below full rank permit a partial result, but spare upstream capacity still fills the
-  /// generation. nullopt means full rank. `queue_position` is the number of generations that the same
-  /// requester already waits for, and makes requesters take turns. A repeated call can only raise the ranks
-  /// and advance the start.
+  /// A repeated call can only raise the ranks and advance the start.
   void request_generation(const std::shared_ptr<const Manifest>& manifest, GenerationIndex index,
-                          std::optional<StripeCounts> required_ranks = std::nullopt,
-                          size_t queue_position = 0);
+                          const GenerationRequest& request = {});
 
   /// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
   /// ascending order. Ranges of different contents advance in turn.
@@ -108,6 +120,9 @@ class Consumer {
 
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
+
+  /// Returns whether an Interest with `level` may wait for the unanswered Interests of the generation.
+  [[nodiscard]] bool can_wait_for(const GenerationKey& key, WaitLevel level) const;
 
   /// Returns when the last innovative slice arrived.
   [[nodiscard]] TimePoint get_last_progress_time() const;

@@ -16,6 +16,11 @@ struct ConsumerTables {
   ConsumerCounters counters;
   bool needs_scheduling = false;  ///< A pending generation may be able to start.
   TimePoint next_check_time;      ///< When moves are considered and blocked demand is retried.
+
+  [[nodiscard]] uint16_t get_weight(const ContentFetch& content) const {
+    const ForwardingContext* context = options.forwarding_context;
+    return context == nullptr ? 1 : context->get_weight(content.manifest->content_id);
+  }
 };
 
 }  // namespace rankcast

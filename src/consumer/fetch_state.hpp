@@ -5,6 +5,7 @@
 #include <map>
 
 #include "coding/decoder.hpp"
+#include "consumer/forwarding_context.hpp"
 #include "content/layout.hpp"
 #include "content/manifest.hpp"
 #include "face/face_options.hpp"
@@ -23,6 +24,18 @@ constexpr bool covers_content(NackReason reason) {
   return reason == NackReason::kNoRoute || reason == NackReason::kNotCloser ||
          reason == NackReason::kOverloaded;
 }
+
+/// Suspends detours through a neighbor that rejects them, for an exponentially growing time.
+struct DetourBackoff {
+  Duration duration{};
+  TimePoint end_time;
+
+  void record_rejection(TimePoint now) {
+    if (now < end_time) return;
+    duration = std::clamp<Duration>(2 * duration, 50ms, 4s);
+    end_time = now + duration;
+  }
+};
 
 /// A face on which the consumer requests slices.
 struct NextHop {
@@ -46,6 +59,7 @@ struct NextHop {
   double split_credit = 0;   ///< Rounding remainder of its shares of generations, in pieces.
 
   std::optional<NackReason> last_nack_reason;
+  DetourBackoff detour_backoff;
   TimePoint quarantine_end_time;
   TimePoint next_corruption_report_time;
   int quarantine_count = 0;
@@ -125,7 +139,6 @@ struct GenerationFetch {
 
   bool is_queued_for_update = false;
   bool has_sent_interest = false;
-  bool is_rejection_reported = false;
   uint32_t non_innovative_count = 0;
   uint32_t move_count = 0;
   std::optional<FaceId> moved_from;  ///< The face that the next assignment avoids.
@@ -138,6 +151,9 @@ struct GenerationFetch {
   uint32_t failure_count = 0;  ///< After a failed verification, one face at a time supplies all slices.
   TimePoint retry_time;
   std::unique_ptr<DecodeAttempt> failed_attempt;
+
+  /// Also finds a rejection of the whole content.
+  [[nodiscard]] const RejectionList::Rejection* find_rejection(TimePoint now, FaceId face_id) const;
 
   [[nodiscard]] StripeCounts get_ranks() const {
     return attempt ? attempt->decoder.get_ranks() : StripeCounts{};
@@ -163,6 +179,7 @@ struct ContentFetch {
   explicit ContentFetch(const std::shared_ptr<const Manifest>& content_manifest)
       : manifest(content_manifest), layout(content_manifest->size_bytes) {}
 
+  [[nodiscard]] bool is_small() const { return manifest->size_bytes <= 4 * kGenerationBytes; }
   [[nodiscard]] bool has_startable_generation() const {
     return !pending.empty() || (!ranges.empty() && !is_paused);
   }
@@ -185,8 +202,14 @@ struct ContentFetch {
   size_t active_count = 0;
   uint64_t range_bytes = 0;          ///< Of all ranges so far.
   double expected_waste_slices = 0;  ///< Of the duplicate requests so far.
+  double virtual_time = 0;           ///< The slices that it has started, each divided by its weight.
   bool is_paused = false;
 };
+
+inline const RejectionList::Rejection* GenerationFetch::find_rejection(TimePoint now, FaceId face_id) const {
+  const auto* rejection = rejections.find_rejection(now, face_id);
+  return rejection != nullptr ? rejection : content->rejections.find_rejection(now, face_id);
+}
 
 /// One Interest that has not ended.
 struct OutstandingRequest {
@@ -202,6 +225,7 @@ struct OutstandingRequest {
   State state = State::kSent;
   bool is_urgent = false;
   bool verified_only = false;
+  WaitLevel level;
 
   bool is_cancelled = false;  ///< The neighbor has not confirmed the Cancel yet.
 

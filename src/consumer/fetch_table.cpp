@@ -110,11 +110,7 @@ void FetchTable::remove_fetch_if_unused(GenerationFetch& fetch) {
 
 void FetchTable::remove_fetch(GenerationFetch& fetch) {
   release_fetch_(fetch);
-  set_stage(fetch, GenerationFetch::Stage::kSettled);
-  if (fetch.page_fetch != nullptr) {
-    std::erase(fetch.page_fetch->dependents, &fetch);
-    remove_fetch_if_unused(*fetch.page_fetch);
-  }
+  suspend_fetch(fetch);
   const GenerationIndex index = fetch.key.index;
   fetch.content->generations.erase(index);
 }
@@ -136,7 +132,7 @@ bool FetchTable::lacks_decoder(const GenerationFetch& fetch) const {
                                 overcommit_.get_decoder_count());
 }
 
-GenerationFetch& FetchTable::start_generation(ContentFetch& content) {
+GenerationFetch& FetchTable::take_next_generation(ContentFetch& content) {
   GenerationFetch* fetch = nullptr;
   if (content.pending.empty()) {
     ContentFetch::Range& range = content.ranges.front();
@@ -147,9 +143,20 @@ GenerationFetch& FetchTable::start_generation(ContentFetch& content) {
   } else {
     std::tie(content.current_round, fetch) = *content.pending.begin();
   }
-  if (fetch->stage == GenerationFetch::Stage::kPending) request_expected_hash(*fetch);
-  set_stage(*fetch, GenerationFetch::Stage::kActive);
   return *fetch;
+}
+
+void FetchTable::start_generation(GenerationFetch& fetch) {
+  if (!fetch.expected_hash && !fetch.cached_page && fetch.page_fetch == nullptr) request_expected_hash(fetch);
+  set_stage(fetch, GenerationFetch::Stage::kActive);
+}
+
+void FetchTable::suspend_fetch(GenerationFetch& fetch) {
+  set_stage(fetch, GenerationFetch::Stage::kSuspended);
+  if (GenerationFetch* page_fetch = std::exchange(fetch.page_fetch, nullptr)) {
+    std::erase(page_fetch->dependents, &fetch);
+    remove_fetch_if_unused(*page_fetch);
+  }
 }
 
 void FetchTable::set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage) {

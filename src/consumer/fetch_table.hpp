@@ -41,8 +41,12 @@ class FetchTable {
   }
   DecoderOvercommit& get_overcommit() { return overcommit_; }
 
-  /// Activates the content's next generation. Requires can_start_generation().
-  GenerationFetch& start_generation(ContentFetch& content);
+  /// Requires can_start_generation(). Pass the result to start_generation().
+  GenerationFetch& take_next_generation(ContentFetch& content);
+  void start_generation(GenerationFetch& fetch);
+
+  /// Also ends the request for its hash page, until the next start_generation().
+  void suspend_fetch(GenerationFetch& fetch);
   void set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage);
 
   /// Queues an active fetch for the consumer's next poll().

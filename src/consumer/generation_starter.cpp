@@ -1,47 +1,105 @@
 #include "consumer/generation_starter.hpp"
 
+#include <queue>
+#include <utility>
+
 #include "consumer/parent_affinity.hpp"
 
 namespace rankcast {
 namespace {
 
+// This fraction of the total weight is added in equal parts, so that no content starves.
+constexpr double kEqualWeightFraction = 0.125;
+
 bool is_rejecting_content(const NextHop* hop) {
   return hop->last_nack_reason && covers_content(*hop->last_nack_reason);
+}
+
+bool has_later_turn(const ContentFetch* left, const ContentFetch* right) {
+  return left->virtual_time > right->virtual_time;
 }
 
 }  // namespace
 
 void GenerationStarter::start_generations(TimePoint now) {
-  auto& contents = tables_->fetches.get_contents();
-  auto entry = contents.upper_bound(last_started_content_id_);
-  for (size_t skipped_count = 0; skipped_count < contents.size(); ++entry) {
-    if (entry == contents.end()) entry = contents.begin();
-    if (start_generation(now, entry->second)) {
-      last_started_content_id_ = entry->first;
-      skipped_count = 0;
-    } else {
-      ++skipped_count;
-    }
+  for (const GenerationKey& key : std::exchange(requested_keys_, {})) {
+    GenerationFetch* fetch = tables_->fetches.find_fetch(key);
+    if (fetch != nullptr && fetch->stage == GenerationFetch::Stage::kPending) start_out_of_turn(now, *fetch);
+  }
+  std::priority_queue turns(has_later_turn, std::vector<ContentFetch*>());
+  double total_weight = 0;
+  for (auto& [content_id, content] : tables_->fetches.get_contents()) {
+    if (!content.has_startable_generation()) continue;
+    content.virtual_time = std::max(content.virtual_time, virtual_time_);
+    total_weight += tables_->get_weight(content);
+    turns.push(&content);
+  }
+  if (turns.empty()) {
+    priority_slices_ = kMaxPrioritySlices;
+    return;
+  }
+  const double equal_weight = kEqualWeightFraction * total_weight / static_cast<double>(turns.size());
+  while (!turns.empty()) {
+    ContentFetch& content = *turns.top();
+    turns.pop();
+    const size_t slice_count = start_next_generation(now, content);
+    if (slice_count == 0) continue;
+    priority_slices_ = std::min(priority_slices_ + slice_count, kMaxPrioritySlices);
+    virtual_time_ = content.virtual_time;
+    content.virtual_time += static_cast<double>(slice_count) / (tables_->get_weight(content) + equal_weight);
+    turns.push(&content);
   }
 }
 
-bool GenerationStarter::start_generation(TimePoint now, ContentFetch& content) {
-  if (!tables_->fetches.can_start_generation(now, content, tables_->hops.get_min_rtt())) return false;
-  std::vector<NextHop*> hops = tables_->hops.list_usable_hops(now, content);
-  if (content.pending.empty() && content.ranges.size() == 1)
-    remove_late_hops(hops, content.count_unstarted_slices());
-  hops = select_hops_for_new_generation(std::move(hops), tables_->fetches.get_decoder_count());
-  if (hops.empty()) return false;
-  // Rejected demand occupies no window. Without this check each retry during an outage would start another
-  // generation, and all of them would be requested at once when the route returns.
-  if (content.active_count > 0 && std::ranges::all_of(hops, is_rejecting_content)) return false;
-  GenerationFetch& fetch = tables_->fetches.start_generation(content);
-  if (tables_->faces->get_options().role == Role::kRouter) {
-    if (NextHop* parent = select_preferred_parent(fetch.key, hops)) hops = {parent};
+void GenerationStarter::start_out_of_turn(TimePoint now, GenerationFetch& fetch) {
+  const std::vector<NextHop*> hops = selector_->select_hops(now, fetch);
+  const size_t slice_count = sum_counts(fetch.full_ranks);
+  if (fetch.content->is_small() && slice_count <= priority_slices_) {
+    priority_slices_ -= slice_count;
+    start_generation(now, fetch, hops, InterestSender::Priority::kUrgent);
+  } else if (bypasses_next_hops(*fetch.content, hops)) {
+    start_generation(now, fetch, hops, InterestSender::Priority::kNormal);
   }
-  if (!content.layout.is_hash_page(fetch.key.index))
-    sender_->send_interests(now, fetch, hops, InterestSender::Priority::kNormal);
-  return true;
+}
+
+size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& content) {
+  FetchTable& fetches = tables_->fetches;
+  if (!fetches.can_start_generation(now, content, tables_->hops.get_min_rtt())) return 0;
+  std::vector<NextHop*> hops = content.pending.empty()
+                                   ? tables_->hops.list_usable_hops(now, content)
+                                   : selector_->select_hops(now, *content.pending.begin()->second);
+  if (!bypasses_next_hops(content, hops)) {
+    if (content.pending.empty() && content.ranges.size() == 1)
+      remove_late_hops(hops, content.count_unstarted_slices());
+    hops = select_hops_for_new_generation(std::move(hops), fetches.get_decoder_count());
+    if (hops.empty()) return 0;
+    // Rejected demand occupies no window. Without this check each retry during an outage would start another
+    // generation, and all of them would be requested at once when the route returns.
+    if (content.active_count > 0 && std::ranges::all_of(hops, is_rejecting_content)) return 0;
+  }
+  return start_generation(now, fetches.take_next_generation(content), hops,
+                          InterestSender::Priority::kNormal);
+}
+
+size_t GenerationStarter::start_generation(TimePoint now, GenerationFetch& fetch,
+                                           std::span<NextHop* const> hops,
+                                           InterestSender::Priority priority) {
+  tables_->fetches.start_generation(fetch);
+  if (hops.empty() || fetch.content->layout.is_hash_page(fetch.key.index)) {
+    tables_->fetches.queue_update(fetch);
+  } else {
+    NextHop* parent =
+        tables_->options.forwarding_context == nullptr ? nullptr : select_preferred_parent(fetch.key, hops);
+    sender_->send_interests(now, fetch, parent == nullptr ? hops : std::span(&parent, 1), priority);
+  }
+  return sum_counts(fetch.target_ranks);
+}
+
+// Windows on detours could fill in a cycle. The windows of the requesters bound such generations instead.
+bool GenerationStarter::bypasses_next_hops(ContentFetch& content, std::span<NextHop* const> hops) {
+  return tables_->options.forwarding_context != nullptr &&
+         std::ranges::none_of(
+             hops, [&](const NextHop* hop) { return tables_->hops.is_next_hop(content, hop->face_id); });
 }
 
 }  // namespace rankcast

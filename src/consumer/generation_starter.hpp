@@ -1,4 +1,5 @@
-// Decides which pending generation starts next, and on which hops.
+// Decides which pending generation starts next. Contents share the request windows by weighted fair queueing,
+// and small objects go first (journal/upstream-scheduling.md).
 #pragma once
 
 #include "consumer/interest_sender.hpp"
@@ -7,17 +8,35 @@ namespace rankcast {
 
 class GenerationStarter {
  public:
-  GenerationStarter(ConsumerTables& tables, InterestSender& sender) : tables_(&tables), sender_(&sender) {}
+  GenerationStarter(ConsumerTables& tables, HopSelector& selector, InterestSender& sender)
+      : tables_(&tables), selector_(&selector), sender_(&sender) {}
+
+  /// Makes the next start_generations() check whether the pending generation needs to wait for its turn.
+  void add_request(const GenerationKey& key) { requested_keys_.push_back(key); }
 
   /// Starts generations until the request windows or the decoders are used up.
   void start_generations(TimePoint now);
 
  private:
-  bool start_generation(TimePoint now, ContentFetch& content);
+  /// Small objects may go ahead of other contents by this much, and after that by half of all slices.
+  static constexpr size_t kMaxPrioritySlices = 32 * kGenerationSize * kStripeCount;
+
+  void start_out_of_turn(TimePoint now, GenerationFetch& fetch);
+
+  /// Returns the number of slices that it has requested, or 0 if the content's next generation must wait.
+  size_t start_next_generation(TimePoint now, ContentFetch& content);
+  size_t start_generation(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
+                          InterestSender::Priority priority);
+
+  /// Returns whether a generation that would use `hops` takes nothing from the windows of the next hops.
+  bool bypasses_next_hops(ContentFetch& content, std::span<NextHop* const> hops);
 
   ConsumerTables* tables_;
+  HopSelector* selector_;
   InterestSender* sender_;
-  ContentId last_started_content_id_;
+  std::vector<GenerationKey> requested_keys_;
+  double virtual_time_ = 0;
+  size_t priority_slices_ = kMaxPrioritySlices;
 };
 
 }  // namespace rankcast

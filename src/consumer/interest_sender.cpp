@@ -20,7 +20,9 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
 
 void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
                                     Priority priority) {
-  if (fetch.target_ranks != fetch.full_ranks && has_spare_capacity(hops))
+  const ForwardingContext* context = tables_->options.forwarding_context;
+  if (fetch.target_ranks != fetch.full_ranks && has_spare_capacity(hops) &&
+      (context == nullptr || context->should_fill_generations(*fetch.content->manifest)))
     fetch.target_ranks = fetch.full_ranks;
   const StripeCounts counts = fetch.get_unassigned_counts();
   const bool is_urgent = priority == Priority::kUrgent;
@@ -29,36 +31,40 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::
   uint8_t first_segment = 0;
   for (const Assignment& assignment :
        is_urgent ? split_by_finish_time(hops, counts) : split_by_rate(hops, counts)) {
-    const Interest interest{fetch.key,
-                            assignment.counts,
-                            tables_->hops.get_route(*fetch.content).distance,
-                            needs_verified_source(now, fetch, *assignment.hop),
-                            is_urgent,
-                            is_systematic ? std::optional(first_segment) : std::nullopt};
+    const Interest interest{.key = fetch.key,
+                            .counts = assignment.counts,
+                            .verified_only = needs_verified_source(now, fetch, *assignment.hop),
+                            .is_urgent = is_urgent,
+                            .first_segment = is_systematic ? std::optional(first_segment) : std::nullopt,
+                            .is_relayed = fetch.target_ranks != fetch.full_ranks};
     first_segment += assignment.counts[0];
-    if (tables_->requests.send_request(now, fetch, *assignment.hop, interest)) {
-      ++tables_->counters.interests_sent;
-      tables_->counters.interests_retried += fetch.has_sent_interest ? 1 : 0;
-    } else {
+    if (!send_interest(now, fetch, *assignment.hop, interest)) {
       fetch.content->rejections.add_rejection(now, assignment.hop->face_id, {NackReason::kOverloaded, {}});
       blocked_keys_.push_back(fetch.key);
     }
   }
   fetch.has_sent_interest = true;
-  fetch.is_rejection_reported = false;
+}
+
+bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest) {
+  const std::optional<WaitLevel> level = selector_->find_wait_level(fetch, hop.face_id);
+  if (!level) return false;
+  interest.distance = level->distance;
+  interest.detour_budget = level->detour_budget;
+  interest.weight = tables_->get_weight(*fetch.content);
+  if (!tables_->requests.send_request(now, fetch, hop, interest)) return false;
+  ++tables_->counters.interests_sent;
+  tables_->counters.interests_retried += fetch.has_sent_interest ? 1 : 0;
+  return true;
 }
 
 void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch) {
-  std::vector<NextHop*> hops = tables_->hops.list_usable_hops(now, fetch);
+  std::vector<NextHop*> hops = selector_->select_hops(now, fetch);
   if (hops.empty() || now < fetch.retry_time || tables_->fetches.lacks_decoder(fetch)) {
     const GenerationKey key = fetch.key;
     blocked_keys_.push_back(key);
-    const auto nack = fetch.is_requested && !fetch.is_rejection_reported
-                          ? tables_->hops.find_common_rejection(now, fetch)
-                          : std::nullopt;
-    if (!nack) return;
-    fetch.is_rejection_reported = true;
-    delegate_->handle_generation_rejected(now, key, *nack);
+    if (const auto nack = fetch.is_requested ? selector_->find_common_rejection(now, fetch) : std::nullopt)
+      delegate_->handle_generation_rejected(now, key, *nack);
     return;
   }
 
@@ -71,15 +77,10 @@ void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch)
 
 bool InterestSender::send_duplicate(TimePoint now, const Duplicate& duplicate) {
   GenerationFetch& fetch = *duplicate.fetch;
-  const Interest interest{.key = fetch.key,
-                          .counts = duplicate.counts,
-                          .distance = tables_->hops.get_route(*fetch.content).distance,
-                          .verified_only = true,
-                          .is_urgent = true};
-  if (!tables_->requests.send_request(now, fetch, *duplicate.hop, interest)) return false;
+  const Interest interest{
+      .key = fetch.key, .counts = duplicate.counts, .verified_only = true, .is_urgent = true};
+  if (!send_interest(now, fetch, *duplicate.hop, interest)) return false;
   fetch.content->expected_waste_slices += duplicate.expected_waste_slices;
-  ++tables_->counters.interests_sent;
-  ++tables_->counters.interests_retried;
   return true;
 }
 
@@ -89,14 +90,14 @@ void InterestSender::retry_blocked_fetches() {
   }
 }
 
-// A partial subspace is wasted if it reaches one decoder twice. That cannot happen if it travels one hop,
-// over one face, to a node that does not pass it on.
+// A partial subspace is wasted if it reaches one decoder twice. The counts of the routers on its way prevent
+// that, unless it returns to one of them over a detour.
 bool InterestSender::needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop) {
   const auto shares_neighbor = [&](FaceId face_id) {
     const NextHop* other = tables_->hops.find_hop(face_id);
     return other != nullptr && other != &hop && other->node_id == hop.node_id;
   };
-  return fetch.target_ranks != fetch.full_ranks || fetch.failure_count > 0 ||
+  return !tables_->hops.is_next_hop(*fetch.content, hop.face_id) || fetch.failure_count > 0 ||
          fetch.non_innovative_count > kMaxChanceDependencies || now < hop.verified_only_end_time ||
          std::ranges::any_of(tables_->hops.get_route(*fetch.content).next_hops, shares_neighbor);
 }

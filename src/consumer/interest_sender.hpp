@@ -1,8 +1,8 @@
 // Turns the unassigned demand of a generation into Interests.
 #pragma once
 
-#include "consumer/consumer_tables.hpp"
 #include "consumer/endgame.hpp"
+#include "consumer/hop_selector.hpp"
 
 namespace rankcast {
 
@@ -10,8 +10,8 @@ class InterestSender {
  public:
   enum class Priority : uint8_t { kNormal, kUrgent };
 
-  InterestSender(ConsumerTables& tables, ConsumerDelegate& delegate)
-      : tables_(&tables), delegate_(&delegate) {}
+  InterestSender(ConsumerTables& tables, HopSelector& selector, ConsumerDelegate& delegate)
+      : tables_(&tables), selector_(&selector), delegate_(&delegate) {}
 
   /// Divides the demand among `hops`.
   void send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
@@ -27,9 +27,12 @@ class InterestSender {
   void retry_blocked_fetches();
 
  private:
+  /// Adds the level and the weight to `interest`. Returns false if the face takes no further request.
+  bool send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest);
   bool needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop);
 
   ConsumerTables* tables_;
+  HopSelector* selector_;
   ConsumerDelegate* delegate_;
   std::vector<GenerationKey> blocked_keys_;
 };

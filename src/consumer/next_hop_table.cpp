@@ -73,6 +73,12 @@ void NextHopTable::update_waits(TimePoint now, const std::map<uint64_t, Outstand
   }
 }
 
+void NextHopTable::decay_idle_waits() {
+  for (auto& [face_id, hop] : hops_) {
+    if (hop.request_count == 0) hop.mean_wait -= hop.mean_wait / 128;
+  }
+}
+
 const Route& NextHopTable::get_route(ContentFetch& content) {
   if (!content.route) content.route = delegate_->get_route(content.manifest->content_id);
   return *content.route;
@@ -91,25 +97,6 @@ std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, ContentFetch
   };
   if (std::ranges::any_of(hops, is_healthy)) std::erase_if(hops, is_quarantined);
   return hops;
-}
-
-std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, const GenerationFetch& fetch) {
-  std::vector<NextHop*> hops = list_usable_hops(now, *fetch.content);
-  std::erase_if(hops, [&](const NextHop* hop) {
-    return fetch.rejections.find_rejection(now, hop->face_id) != nullptr;
-  });
-  return hops;
-}
-
-std::optional<Nack> NextHopTable::find_common_rejection(TimePoint now, const GenerationFetch& fetch) {
-  std::optional<Nack> nack;
-  for (const FaceId face_id : get_route(*fetch.content).next_hops) {
-    const auto* rejection = fetch.rejections.find_rejection(now, face_id);
-    if (rejection == nullptr) rejection = fetch.content->rejections.find_rejection(now, face_id);
-    if (rejection == nullptr) return std::nullopt;
-    nack = rejection->nack;
-  }
-  return nack;
 }
 
 }  // namespace rankcast

@@ -26,17 +26,17 @@ class NextHopTable {
   /// Recomputes each hop's `oldest_wait`.
   void update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests);
 
+  /// Lowers the `mean_wait` of the hops without requests, so that they are tried again after a few seconds.
+  void decay_idle_waits();
+
   const Route& get_route(ContentFetch& content);
+  bool is_next_hop(ContentFetch& content, FaceId face_id) {
+    return std::ranges::count(get_route(content).next_hops, face_id) > 0;
+  }
 
   /// Returns the next hops that are up and have not rejected the content. Quarantined hops are returned only
   /// if there is no other: their slices are still verified, and a rarely faulty router is better than none.
   std::vector<NextHop*> list_usable_hops(TimePoint now, ContentFetch& content);
-
-  /// The same, without those that have rejected this generation.
-  std::vector<NextHop*> list_usable_hops(TimePoint now, const GenerationFetch& fetch);
-
-  /// Returns one of the Nacks if every next hop has rejected the generation.
-  std::optional<Nack> find_common_rejection(TimePoint now, const GenerationFetch& fetch);
 
  private:
   void refresh_hop(NextHop& hop, const FaceInfo& info) const;

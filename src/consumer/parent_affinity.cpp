@@ -1,6 +1,6 @@
 #include "consumer/parent_affinity.hpp"
 
-#include "base/random.hpp"
+#include "base/rendezvous_hash.hpp"
 
 namespace rankcast {
 namespace {
@@ -27,9 +27,8 @@ Duration compute_common_queue_time(std::span<NextHop* const> hops) {
 }  // namespace
 
 NextHop* select_preferred_parent(const GenerationKey& key, std::span<NextHop* const> hops) {
-  NextHop* preferred = std::ranges::max(hops, {}, [&](const NextHop* hop) {
-    return Random(std::hash<GenerationKey>{}(key) ^ static_cast<uint64_t>(hop->node_id))();
-  });
+  NextHop* preferred = std::ranges::max(
+      hops, {}, [&](const NextHop* hop) { return compute_rendezvous_score(key, hop->node_id); });
   const NextHop* fastest = std::ranges::min(hops, {}, &NextHop::get_latency);
   const Duration min_latency = std::min(fastest->get_latency(), fastest->smoothed_rtt + kMaxUnsaturatedWait);
   const Duration start_time =

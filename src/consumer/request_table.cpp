@@ -18,7 +18,8 @@ bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& 
                                             .remaining_total = total,
                                             .send_time = now,
                                             .is_urgent = interest.is_urgent,
-                                            .verified_only = interest.verified_only});
+                                            .verified_only = interest.verified_only,
+                                            .level = get_wait_level(interest)});
   fetch.request_tags.push_back(tag);
   for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
     fetch.outstanding_counts[stripe] += interest.counts[stripe];

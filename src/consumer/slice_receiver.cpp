@@ -3,6 +3,12 @@
 namespace rankcast {
 namespace {
 
+// A search must have asked every detour before it asks one again, or it would never end.
+constexpr Duration kMinDetourRetryDelay = 1s;
+
+// No face has this ID, so a wrong slice of a cached partial result blames nobody.
+constexpr DecodeAttempt::Source kRestoredSource{.face_id = FaceId{UINT64_MAX}};
+
 // Records the end of a request's wait, which is zero for a cache hit.
 void mark_answered(TimePoint now, OutstandingRequest& request) {
   if (request.state == OutstandingRequest::State::kAnswered) return;
@@ -10,6 +16,7 @@ void mark_answered(TimePoint now, OutstandingRequest& request) {
       request.state == OutstandingRequest::State::kWaiting ? request.get_wait(now) : Duration{};
   request.state = OutstandingRequest::State::kAnswered;
   request.answer_time = now;
+  request.hop->detour_backoff = {};
   Duration& mean_wait = request.hop->mean_wait;
   mean_wait += (wait - mean_wait) / (wait > mean_wait ? 2 : 16);
 }
@@ -32,6 +39,25 @@ bool add_slice(DecodeAttempt& attempt, const DecodeAttempt::Source& source, cons
 SliceReceiver::SliceReceiver(ConsumerTables& tables) : tables_(&tables) {
   tables.faces->add_listener(*this);
   tables.faces->set_slice_handler(*this);
+}
+
+void SliceReceiver::restore_decoder(GenerationFetch& fetch, const SliceSource& partial_source) {
+  create_decoder(fetch);
+  Coefficients coefficients{};
+  std::array<uint8_t, kSliceBytes> payload{};
+  const StripeCounts ranks = partial_source.get_ranks();
+  for (StripeIndex stripe = 0; stripe < kStripeCount; ++stripe) {
+    for (CoefficientSeed seed = 0; seed < ranks[stripe]; ++seed) {
+      const SliceOutput output{seed, payload.data(), coefficients.data()};
+      partial_source.encode_slices(stripe, {&output, 1});
+      add_slice(*fetch.attempt, kRestoredSource, {stripe, seed, coefficients, payload});
+    }
+  }
+}
+
+void SliceReceiver::create_decoder(GenerationFetch& fetch) {
+  fetch.attempt = std::make_unique<DecodeAttempt>(fetch.content->layout.get_generation_size(fetch.key.index),
+                                                  tables_->faces->get_options().payload_mode);
 }
 
 void SliceReceiver::handle_face_up(TimePoint now, FaceId face_id) {
@@ -77,9 +103,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
       if (fetch.request_tags.empty()) tables_->fetches.queue_update(fetch);
       return;
     }
-    fetch.attempt =
-        std::make_unique<DecodeAttempt>(fetch.content->layout.get_generation_size(fetch.key.index),
-                                        tables_->faces->get_options().payload_mode);
+    create_decoder(fetch);
   }
   ++tables_->counters.slices_received;
   const bool is_innovative = add_slice(*fetch.attempt, source, slice);
@@ -125,6 +149,10 @@ void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
     (covers_content(nack.reason) ? fetch.content->rejections : fetch.rejections)
         .add_rejection(now, request.hop->face_id, nack);
     request.hop->last_nack_reason = nack.reason;
+    if (request.level.detour_budget > 0) {
+      fetch.rejections.add_rejection(now, request.hop->face_id, {nack.reason, kMinDetourRetryDelay});
+      request.hop->detour_backoff.record_rejection(now);
+    }
   }
   tables_->requests.remove_request(tag);
   tables_->fetches.queue_update(fetch);

@@ -11,6 +11,9 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   /// Registers itself with `tables.faces`.
   explicit SliceReceiver(ConsumerTables& tables);
 
+  /// Gives `fetch` a decoder that holds the subspace of `partial_source`.
+  void restore_decoder(GenerationFetch& fetch, const SliceSource& partial_source);
+
   /// After a mismatch, slices are not progress until a generation verifies again.
   void record_mismatch() { has_unresolved_mismatch_ = true; }
   void record_verification(TimePoint now) {
@@ -29,6 +32,7 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   void handle_request_ready(TimePoint now, uint64_t tag) override;
   void handle_nack(TimePoint now, uint64_t tag, const Nack& nack) override;
 
+  void create_decoder(GenerationFetch& fetch);
   void abandon_requests(FaceId face_id);
 
   ConsumerTables* tables_;

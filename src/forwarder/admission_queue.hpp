@@ -7,7 +7,7 @@
 #include <set>
 
 #include "forwarder/content_store.hpp"
-#include "forwarder/demand.hpp"
+#include "forwarder/pit.hpp"
 
 namespace rankcast {
 
@@ -22,7 +22,7 @@ class AdmissionDelegate {
   /// The entry has lost its memory and is queued again.
   virtual void handle_preemption(const GenerationKey& key) = 0;
 
-  /// An idle entry has been removed.
+  /// An idle entry must be removed.
   virtual void handle_expiry(const GenerationKey& key) = 0;
 
   /// Entries are waiting for memory that faces have pinned. `is_stalled` says that little was released
@@ -44,10 +44,10 @@ class AdmissionQueue {
   /// How long an entry without demand keeps its decoder, for a requester that lags or retries.
   static constexpr Duration kIdleLifetime = 5s;
 
-  AdmissionQueue(ContentStore& store, AdmissionDelegate& delegate);
+  AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate);
 
   /// Queues the entry, or ends its idle state.
-  void add_demand(const GenerationKey& key, const AdmissionFlow& flow, size_t size_bytes, bool is_hash_page);
+  void add_demand(const GenerationKey& key, const AdmissionFlow& flow);
 
   /// Starts the idle lifetime of an admitted entry. It expires earlier if a queued entry needs its memory.
   void mark_idle(TimePoint now, const GenerationKey& key);
@@ -61,8 +61,8 @@ class AdmissionQueue {
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
-  /// Returns nullopt unless the entry is admitted.
-  [[nodiscard]] std::optional<TimePoint> get_admission_time(const GenerationKey& key) const;
+  /// Returns whether an entry has released its memory or become idle since the last poll().
+  [[nodiscard]] bool needs_poll() const { return needs_poll_; }
   [[nodiscard]] size_t get_max_admitted_count() const { return data_.max_admitted_count; }
   [[nodiscard]] size_t get_queued_count() const { return data_.queue.size() + pages_.queue.size(); }
   [[nodiscard]] size_t get_idle_count() const { return idle_entries_.size(); }
@@ -77,26 +77,20 @@ class AdmissionQueue {
     std::set<std::pair<Round, GenerationKey>> queue;
   };
 
-  struct Entry {
-    PriorityClass* priority_class = nullptr;
-    uint64_t footprint_bytes = 0;
-    Round round = 0;
-    MemoryBudget::Charge charge;  ///< Set while the entry is admitted.
-    TimePoint admission_time;
-    TimePoint expiry_time = kNoDeadline;
-  };
-
+  PriorityClass& get_priority_class(const PitEntry& entry) { return entry.is_hash_page() ? pages_ : data_; }
+  [[nodiscard]] uint64_t get_footprint(const GenerationKey& key) const;
   Round assign_round(const AdmissionFlow& flow);
+  void queue_entry(const GenerationKey& key, Round round);
   void admit_pages(TimePoint now);
   void admit_data(TimePoint now);
   void admit_entry(TimePoint now, GenerationKey key, MemoryBudget::Charge charge);
   void expire_oldest_entry();
   TimePoint check_memory_pressure(TimePoint now);
-  void preempt_for_starved_contents();
+  void preempt_for_starved_entries();
 
+  Pit* pit_;
   ContentStore* store_;
   AdmissionDelegate* delegate_;
-  std::map<GenerationKey, Entry> entries_;
   PriorityClass data_;
   PriorityClass pages_{.max_admitted_count = kMaxAdmittedPages};
   std::set<std::pair<TimePoint, GenerationKey>> idle_entries_;
@@ -105,6 +99,7 @@ class AdmissionQueue {
   uint64_t admission_count_ = 0;
   TimePoint last_progress_time_;
   TimePoint next_pressure_check_time_ = kNoDeadline;
+  bool needs_poll_ = false;
 };
 
 }  // namespace rankcast

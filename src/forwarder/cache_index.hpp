@@ -1,9 +1,11 @@
 // The lookup table and the eviction policy of both cache tiers (journal/cache-eviction.md).
 // The generation that a current reader reaches last is evicted first. Among those that no reader approaches,
-// it is the one with the fewest hits per time in the cache.
+// it is the one with the fewest hits per time in the cache. Within a content, the generations that a peer
+// owns go first.
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <unordered_map>
 
 #include "base/identifiers.hpp"
@@ -13,11 +15,16 @@
 
 namespace rankcast {
 
+/// Returns whether another router of the peer group keeps the generation.
+using ReplicaPredicate = std::function<bool(const GenerationKey&)>;
+
 /// Several threads may call the const methods at once.
 template <class Value>
 class CacheIndex {
  public:
   CacheIndex(const ReaderTracker& readers, uint64_t seed) : readers_(&readers), random_(seed) {}
+
+  void set_replica_predicate(ReplicaPredicate is_replica) { is_replica_ = std::move(is_replica); }
 
   [[nodiscard]] const Value* find_value(const GenerationKey& key) const {
     const auto found = entries_.find(key);
@@ -58,17 +65,17 @@ class CacheIndex {
   /// accepts none. It may run concurrently with the const methods.
   template <class Predicate>
   std::optional<GenerationKey> select_victim(Predicate is_evictable) {
-    const Item* victim = nullptr;
-    double victim_priority = 0;
+    std::vector<std::pair<double, const GenerationKey*>> candidates;
     for (size_t count = 0; count < kSampleSize && !samples_.empty(); ++count) {
       const Item* item = samples_[random_.sample_below(samples_.size())];
-      const double priority = get_priority(*item);
-      if ((victim == nullptr || priority < victim_priority) && is_evictable(item->second.value)) {
-        victim = item;
-        victim_priority = priority;
-      }
+      if (is_evictable(item->second.value)) candidates.emplace_back(get_priority(*item), &item->first);
     }
-    if (victim != nullptr) return victim->first;
+    std::ranges::stable_sort(candidates, {}, [](const auto& candidate) { return candidate.first; });
+    for (const auto& [priority, key] : candidates) {
+      if (is_replica_ && key->content_id == candidates.front().second->content_id && is_replica_(*key))
+        return *key;
+    }
+    if (!candidates.empty()) return *candidates.front().second;
     for (const Item* item : samples_) {
       if (is_evictable(item->second.value)) return item->first;
     }
@@ -91,6 +98,9 @@ class CacheIndex {
     return content_ids;
   }
 
+  [[nodiscard]] bool has_content(const ContentId& content_id) const {
+    return entry_counts_.contains(content_id);
+  }
   [[nodiscard]] size_t get_size() const { return entries_.size(); }
 
  private:
@@ -112,6 +122,7 @@ class CacheIndex {
   }
 
   const ReaderTracker* readers_;
+  ReplicaPredicate is_replica_;
   std::unordered_map<GenerationKey, Entry> entries_;
   std::vector<Item*> samples_;  ///< Every entry, for random access.
   std::unordered_map<ContentId, size_t> entry_counts_;

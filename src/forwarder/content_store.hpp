@@ -1,4 +1,4 @@
-// The memory cache of verified generations, shared by all workers.
+// The memory cache of verified generations and partial results, shared by all workers.
 // Each worker reads under a mutex of its own, so readers never contend with each other. Worker 0 is the only
 // writer, and takes all the mutexes for the duration of one hash table update.
 #pragma once
@@ -8,6 +8,7 @@
 #include "coding/generation.hpp"
 #include "forwarder/cache_index.hpp"
 #include "forwarder/memory_budget.hpp"
+#include "forwarder/rank_ledger.hpp"
 
 namespace rankcast {
 
@@ -15,6 +16,9 @@ using GenerationPointer = std::shared_ptr<const Generation>;
 
 /// Returns the memory that a generation of `size_bytes` occupies, with its padding and table entries.
 uint64_t get_generation_footprint(size_t size_bytes);
+
+/// Returns the same for a partial result, with its coefficients and its ledger.
+uint64_t get_partial_footprint(const StripeCounts& ranks);
 
 /// Only worker 0 calls the methods other than find_generation() and get_readers().
 class ContentStore {
@@ -34,10 +38,20 @@ class ContentStore {
   GenerationPointer insert_generation(const GenerationKey& key, GenerationPointer generation);
   void remove_generation(const GenerationKey& key);
 
+  /// The source of `result` already has its memory charge.
+  void insert_partial_result(const GenerationKey& key, PartialResult result);
+
+  /// Removes the generation's partial result, and returns it or an empty one.
+  PartialResult take_partial_result(const GenerationKey& key);
+
   /// Evicts a quarter of the generations, pinned or not. Their memory returns when the faces release them.
   void evict_pinned_generations();
   void remove_contents(const ContentSet& content_ids);
   [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
+  [[nodiscard]] bool has_content(const ContentId& content_id) const { return index_.has_content(content_id); }
+  void set_replica_predicate(ReplicaPredicate is_replica) {
+    index_.set_replica_predicate(std::move(is_replica));
+  }
 
   [[nodiscard]] ReaderTracker& get_readers() { return readers_; }
   [[nodiscard]] MemoryBudget& get_budget() { return budget_; }
@@ -48,12 +62,22 @@ class ContentStore {
  private:
   struct alignas(64) ReaderMutex : std::mutex {};
 
+  /// Exactly one member is set.
+  struct Entry {
+    GenerationPointer generation;
+    std::unique_ptr<PartialResult> partial_result;
+
+    [[nodiscard]] bool is_pinned() const {
+      return (generation ? generation.use_count() : partial_result->source.use_count()) > 1;
+    }
+  };
+
   [[nodiscard]] std::vector<std::unique_lock<std::mutex>> lock_readers();
 
   MemoryBudget budget_;
   ReaderTracker readers_;
   mutable std::vector<ReaderMutex> reader_mutexes_;
-  CacheIndex<GenerationPointer> index_;
+  CacheIndex<Entry> index_;
   uint64_t eviction_count_ = 0;
 };
 

@@ -2,9 +2,12 @@
 #pragma once
 
 #include "base/address.hpp"
-#include "wire/protocol.hpp"
+#include "consumer/forwarding_context.hpp"
 
 namespace rankcast {
+
+/// The worker index in the IDs of the router's own demands.
+inline constexpr size_t kLocalWorkerIndex = SIZE_MAX;
 
 /// Identifies a face among those of all workers.
 struct WorkerFaceId {
@@ -27,6 +30,13 @@ struct Demand {
   Interest interest;
   NodeId requester{};                       ///< Equal for all faces of one neighbor.
   std::optional<IpAddress> client_address;  ///< nullopt for an authenticated neighbor and the router itself.
+
+  /// No Interest waits for that of a client or of the router itself, so they have the highest level.
+  [[nodiscard]] WaitLevel get_level() const {
+    return client_address || id.face.worker_index == kLocalWorkerIndex ? WaitLevel{}
+                                                                       : get_wait_level(interest);
+  }
+  [[nodiscard]] bool is_detour() const { return !client_address && interest.detour_budget > 0; }
 };
 
 }  // namespace rankcast

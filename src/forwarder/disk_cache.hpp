@@ -34,6 +34,10 @@ class DiskCache {
   /// The generations are absent at once. Later calls of erase_next_slot() erase their bytes.
   void remove_contents(const ContentSet& content_ids);
   [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
+  [[nodiscard]] bool has_content(const ContentId& content_id) const { return index_.has_content(content_id); }
+  void set_replica_predicate(ReplicaPredicate is_replica) {
+    index_.set_replica_predicate(std::move(is_replica));
+  }
 
   /// Starts to erase one unused slot, unless another erasure is running. Call it after every completion. With
   /// one erasure at a time, reads never queue behind a large content.

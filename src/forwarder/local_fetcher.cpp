@@ -11,7 +11,7 @@ constexpr Duration kHashTimeout = 4s;
 
 DemandId LocalFetcher::register_handler(GenerationHandler handler) {
   handlers_.emplace(next_serial_number_, std::move(handler));
-  return {.face = {.worker_index = kWorkerIndex}, .serial_number = next_serial_number_++};
+  return {.face = {.worker_index = kLocalWorkerIndex}, .serial_number = next_serial_number_++};
 }
 
 DemandId LocalFetcher::fetch_generation(const GenerationKey& key, GenerationHandler handler) {

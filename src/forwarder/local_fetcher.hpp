@@ -12,9 +12,6 @@ namespace rankcast {
 /// Every handler runs exactly once, inside a later dispatch_replies().
 class LocalFetcher {
  public:
-  /// The worker index in the IDs of local demands.
-  static constexpr size_t kWorkerIndex = SIZE_MAX;
-
   /// The generation is nullptr, and the hash nullopt, if the request was rejected.
   using GenerationHandler = std::function<void(TimePoint, const GenerationPointer&)>;
   using HashHandler = std::function<void(TimePoint, const std::optional<Digest>&)>;

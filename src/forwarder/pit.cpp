@@ -3,48 +3,40 @@
 #include "content/layout.hpp"
 
 namespace rankcast {
-namespace {
-
-/// Bounds the records of a partial entry that keeps attracting requesters. Further ones wait for full rank.
-constexpr size_t kMaxRequesterRecords = 256;
-
-}  // namespace
 
 PitEntry::PitEntry(std::shared_ptr<const Manifest> manifest, GenerationIndex index)
     : manifest_(std::move(manifest)),
-      full_ranks_(get_full_ranks(ContentLayout(manifest_->size_bytes).get_generation_size(index))) {}
+      size_bytes_(ContentLayout(manifest_->size_bytes).get_generation_size(index)),
+      is_hash_page_(ContentLayout(manifest_->size_bytes).is_hash_page(index)) {}
 
 const PendingDemand& PitEntry::add_demand(Demand demand, size_t queue_position) {
   queue_position_ = std::min(queue_position_, queue_position);
-  if (requester_counts_.size() >= kMaxRequesterRecords) demand.interest.verified_only = true;
-  StripeCounts ranks = full_ranks_;
-  if (!demand.interest.verified_only) {
-    CumulativeCounts& counts = requester_counts_[demand.requester];
-    for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
-      counts[stripe] += demand.interest.counts[stripe];
-      ranks[stripe] = static_cast<Rank>(std::min<uint32_t>(counts[stripe], full_ranks_[stripe]));
-    }
-  }
+  if (partial_.ledger.is_full()) demand.interest.verified_only = true;
+  if (demand.is_detour()) detour_levels_.insert(demand.get_level());
+  const StripeCounts ranks = partial_.ledger.add_demand(demand, get_full_ranks(size_bytes_));
   std::ranges::transform(required_ranks_, ranks, required_ranks_.begin(), std::ranges::max);
   return demands_.try_emplace(demand.id, PendingDemand{demand, ranks}).first->second;
 }
 
-void PitEntry::withdraw_counts(const DemandId& id) {
-  const Demand& demand = demands_.at(id).demand;
-  const auto record = requester_counts_.find(demand.requester);
-  if (demand.interest.verified_only || record == requester_counts_.end()) return;
-  std::ranges::transform(record->second, demand.interest.counts, record->second.begin(), std::minus{});
-  if (record->second == CumulativeCounts{}) requester_counts_.erase(record);
+void PitEntry::remove_demand(const DemandId& id, DemandOutcome outcome) {
+  const Demand demand = demands_.extract(id).mapped().demand;
+  if (outcome == DemandOutcome::kWithdrawn) partial_.ledger.withdraw_demand(demand);
+  if (demand.is_detour()) detour_levels_.extract(demand.get_level());
 }
 
 bool PitEntry::can_answer_partially(const PendingDemand& pending) const {
-  return partial_source_ && !pending.demand.interest.verified_only &&
-         std::ranges::equal(partial_source_->get_ranks(), pending.required_ranks, std::greater_equal{});
+  return partial_.source && !pending.demand.interest.verified_only &&
+         std::ranges::equal(partial_.source->get_ranks(), pending.required_ranks, std::greater_equal{});
 }
 
-const PendingDemand& Pit::add_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest) {
-  const GenerationKey& key = demand.interest.key;
-  const auto entry = entries_.try_emplace(key, manifest, key.index).first;
+bool PitEntry::has_demand(const WorkerFaceId& face) const {
+  const auto demand = demands_.lower_bound({.face = face});
+  return demand != demands_.end() && demand->first.face == face;
+}
+
+const PendingDemand& Pit::add_demand(const Demand& demand) {
+  const auto entry = entries_.find(demand.interest.key);
+  weights_.add_demand(demand);
   auto& demands = face_demands_[demand.id.face];
   demands.emplace(demand.id, entry);
   update_face_load(demand.id.face, demands.size() - 1, demands.size());
@@ -66,14 +58,14 @@ std::optional<GenerationKey> Pit::remove_demand(const DemandId& id, DemandOutcom
   if (face->second.empty()) face_demands_.erase(face);
 
   auto& [key, entry] = *node.mapped();
-  const std::optional<IpAddress> address = entry.get_demands().at(id).demand.client_address;
-  if (address) {
+  const Demand& demand = entry.get_demands().at(id).demand;
+  weights_.remove_demand(demand);
+  if (const std::optional<IpAddress>& address = demand.client_address) {
     AddressLoad& load = address_loads_.at(*address);
     if (--load.face_demand_counts[id.face] == 0) load.face_demand_counts.erase(id.face);
     if (--load.demand_count == 0) address_loads_.erase(*address);
   }
-  if (outcome == DemandOutcome::kWithdrawn) entry.withdraw_counts(id);
-  entry.remove_demand(node.key());
+  entry.remove_demand(node.key(), outcome);
   --demand_count_;
   return key;
 }

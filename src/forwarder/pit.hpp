@@ -3,10 +3,12 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
-#include "coding/slice_source.hpp"
 #include "content/manifest.hpp"
-#include "forwarder/demand.hpp"
+#include "forwarder/demand_weights.hpp"
+#include "forwarder/memory_budget.hpp"
+#include "forwarder/rank_ledger.hpp"
 
 namespace rankcast {
 
@@ -17,22 +19,43 @@ struct PendingDemand {
   StripeCounts required_ranks{};
 };
 
-/// Pending demand for one generation, merged over all downstream faces.
+enum class MissStage : uint8_t {
+  kNew,
+  kQueued,       ///< Waits for memory. The later stages have it.
+  kReadingDisk,  ///< Stays until the read has finished, even without demands.
+  kFetching,
+  kIdle,  ///< Has no demand, but keeps its decoder for a requester that lags or retries.
+};
+
+/// The AdmissionQueue's record of an entry.
+struct Admission {
+  uint64_t round = 0;
+  MemoryBudget::Charge charge;
+  TimePoint time;
+  TimePoint expiry_time;
+};
+
+enum class DemandOutcome : uint8_t { kAnswered, kWithdrawn };
+
+/// The state of one cache miss: its stage, and its demand merged over all downstream faces.
 class PitEntry {
  public:
   PitEntry(std::shared_ptr<const Manifest> manifest, GenerationIndex index);
 
   /// `queue_position` is the number of earlier demands of the same face that are still pending.
   const PendingDemand& add_demand(Demand demand, size_t queue_position);
+  void remove_demand(const DemandId& id, DemandOutcome outcome);
 
-  /// Removes the demand. Its counts stay in the requester's record, unless withdraw_counts() came first.
-  void remove_demand(const DemandId& id) { demands_.erase(id); }
+  void set_stage(MissStage stage) { stage_ = stage; }
+  [[nodiscard]] MissStage get_stage() const { return stage_; }
+  [[nodiscard]] bool is_admitted() const { return stage_ > MissStage::kQueued; }
+  [[nodiscard]] Admission& get_admission() { return admission_; }
+  [[nodiscard]] const Admission& get_admission() const { return admission_; }
 
-  /// Takes the counts of a demand that will not be answered out of the requester's record.
-  void withdraw_counts(const DemandId& id);
-
-  void require_full_rank() { required_ranks_ = full_ranks_; }
-  void set_partial_source(std::shared_ptr<const SliceSource> source) { partial_source_ = std::move(source); }
+  void require_full_rank() { required_ranks_ = get_full_ranks(size_bytes_); }
+  void set_partial_source(std::shared_ptr<const SliceSource> source) { partial_.source = std::move(source); }
+  void set_partial_result(PartialResult result) { partial_ = std::move(result); }
+  PartialResult take_partial_result() { return std::exchange(partial_, {}); }
 
   /// Returns whether the partial source holds enough combinations that the requester has not been sent.
   [[nodiscard]] bool can_answer_partially(const PendingDemand& pending) const;
@@ -43,35 +66,44 @@ class PitEntry {
   /// Returns the minimum over all demands so far.
   [[nodiscard]] size_t get_queue_position() const { return queue_position_; }
   [[nodiscard]] const std::shared_ptr<const SliceSource>& get_partial_source() const {
-    return partial_source_;
+    return partial_.source;
   }
   [[nodiscard]] const std::map<DemandId, PendingDemand>& get_demands() const { return demands_; }
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const { return manifest_; }
+  [[nodiscard]] size_t get_size() const { return size_bytes_; }
+  [[nodiscard]] bool is_hash_page() const { return is_hash_page_; }
+  [[nodiscard]] bool has_demand(const WorkerFaceId& face) const;
+
+  /// Returns the lowest level of the demands that are detours, or the highest level if there is none.
+  [[nodiscard]] WaitLevel get_detour_level() const {
+    return has_detour() ? *detour_levels_.begin() : WaitLevel{};
+  }
+  [[nodiscard]] bool has_detour() const { return !detour_levels_.empty(); }
 
  private:
-  using CumulativeCounts = std::array<uint32_t, kStripeCount>;
-
   std::shared_ptr<const Manifest> manifest_;
-  StripeCounts full_ranks_;
+  size_t size_bytes_;
+  bool is_hash_page_;
+  MissStage stage_ = MissStage::kNew;
+  Admission admission_;
   StripeCounts required_ranks_{};
   size_t queue_position_ = SIZE_MAX;
-  std::shared_ptr<const SliceSource> partial_source_;
+  PartialResult partial_;
   std::map<DemandId, PendingDemand> demands_;
-
-  /// Slices answered from a partial source or pending. Two faces of one client share a record, because they
-  /// feed one decoder.
-  std::map<NodeId, CumulativeCounts> requester_counts_;
+  std::multiset<WaitLevel> detour_levels_;
 };
-
-enum class DemandOutcome : uint8_t { kAnswered, kWithdrawn };
 
 /// Holds the entries and counts their demands per face and per client address. The forwarder applies limits.
 class Pit {
  public:
   using EntryMap = std::map<GenerationKey, PitEntry>;
 
-  /// Creates the entry if it is absent.
-  const PendingDemand& add_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest);
+  PitEntry& find_or_add_entry(const GenerationKey& key, const std::shared_ptr<const Manifest>& manifest) {
+    return entries_.try_emplace(key, manifest, key.index).first->second;
+  }
+
+  /// The entry must exist.
+  const PendingDemand& add_demand(const Demand& demand);
 
   /// Returns the key of the entry, which stays, or nullopt if the demand is not pending.
   std::optional<GenerationKey> remove_demand(const DemandId& id, DemandOutcome outcome);
@@ -85,6 +117,10 @@ class Pit {
   [[nodiscard]] size_t get_demand_count() const { return demand_count_; }
   [[nodiscard]] size_t get_demand_count(const WorkerFaceId& face) const;
   [[nodiscard]] size_t get_demand_count(const IpAddress& client_address) const;
+
+  [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const {
+    return weights_.get_weight(content_id);
+  }
 
   /// Returns how many faces of the address have demands.
   [[nodiscard]] size_t get_face_count(const IpAddress& client_address) const;
@@ -109,6 +145,7 @@ class Pit {
   std::map<WorkerFaceId, std::map<DemandId, EntryMap::iterator>> face_demands_;
   std::set<std::pair<size_t, WorkerFaceId>> faces_by_load_;
   std::map<IpAddress, AddressLoad> address_loads_;
+  DemandWeights weights_;
   size_t demand_count_ = 0;
 };
 

@@ -70,6 +70,18 @@ bool DistanceVector::has_reachable_origin() const {
   return std::ranges::any_of(destinations_, [this](const auto& item) { return is_reachable(item.first); });
 }
 
+Distance DistanceVector::get_nearest_distance(std::optional<FaceId> face_id) const {
+  Distance distance = kInfiniteDistance;
+  for (const auto& [origin_id, destination] : destinations_) {
+    if (!face_id) {
+      distance = std::min(distance, destination.route.distance);
+    } else if (destination.exchanges.contains(*face_id)) {
+      distance = std::min(distance, destination.exchanges.at(*face_id).received.distance);
+    }
+  }
+  return distance;
+}
+
 Route DistanceVector::get_anycast_route(std::span<const NodeId> origin_ids) const {
   Route result;
   for (const NodeId origin_id : origin_ids) {

@@ -50,6 +50,9 @@ class DistanceVector {
   /// This node counts if it is an origin.
   [[nodiscard]] bool has_reachable_origin() const;
 
+  /// Returns the distance to the nearest origin: that of this node, or that which the neighbor advertises.
+  [[nodiscard]] Distance get_nearest_distance(std::optional<FaceId> face_id = std::nullopt) const;
+
   /// Merges the routes for Interests to the nearest of `origin_ids` other than this node.
   [[nodiscard]] Route get_anycast_route(std::span<const NodeId> origin_ids) const;
   [[nodiscard]] uint64_t get_overflow_count() const { return overflow_count_; }

@@ -20,6 +20,7 @@ class RoutingAgent::Implementation final : public FaceListener {
         node_id_(faces.get_options().node_id),
         neighbors_(faces),
         routes_(neighbors_.get_neighbors(), make_sender()),
+        peer_group_(faces, neighbors_.get_neighbors(), routes_, make_sender()),
         catalog_(std::move(trust_store)),
         replicator_(node_id_, faces.get_options().role, catalog_, routes_, make_sender()),
         queries_(node_id_, catalog_, routes_, make_sender()),
@@ -42,6 +43,7 @@ class RoutingAgent::Implementation final : public FaceListener {
     if (!is_neighbor(face_id)) return;
     neighbors_.remove_face(face_id);
     routes_.remove_neighbor(face_id);
+    peer_group_.remove_neighbor(face_id);
     replicator_.remove_neighbor(face_id);
     invalidate_neighbors();
   }
@@ -87,6 +89,9 @@ class RoutingAgent::Implementation final : public FaceListener {
   void dispatch_message(TimePoint now, FaceId face_id, RoutingMessage& message) {
     if (const auto* update = std::get_if<RouteUpdate>(&message)) {
       routes_.apply_update(face_id, *update);
+      peer_group_.invalidate_members();
+    } else if (auto* announcement = std::get_if<PeerAnnouncement>(&message)) {
+      peer_group_.apply_announcement(face_id, std::move(*announcement));
     } else if (const auto* subscription = std::get_if<CatalogSubscription>(&message)) {
       replicator_.add_subscription(face_id, *subscription);
     } else if (const auto* delta = std::get_if<CatalogDelta>(&message)) {
@@ -160,8 +165,10 @@ class RoutingAgent::Implementation final : public FaceListener {
     if (now >= neighbor_deadline_) {
       neighbor_deadline_ = neighbors_.update_states(now);
       routes_.invalidate_routes();
+      peer_group_.invalidate_members();
     }
     const bool have_routes_changed = routes_.update_routes(now);
+    peer_group_.update_members();
     send_orphaned_records();
     deadline_ = std::min({neighbor_deadline_, neighbors_.log_handshake_errors(now),
                           origin_log_ ? origin_log_->poll(now) : kNoDeadline, replicator_.poll(now),
@@ -195,6 +202,9 @@ class RoutingAgent::Implementation final : public FaceListener {
                       neighbors_.get_neighbors().size());
     metrics.add_gauge("rankcast_routing_reachable_origins", "Other origins to which this node has a route.",
                       routes_.list_remote_origins().size());
+    metrics.add_gauge("rankcast_routing_group_peers",
+                      "Other routers that share their uplinks and caches with this one.",
+                      peer_group_.get_members().size());
     metrics.add_counter("rankcast_routing_sent_messages_total", "Routing messages sent.",
                         sent_message_count_);
     metrics.add_counter("rankcast_routing_sent_bytes_total", "Bytes of routing messages sent.",
@@ -218,6 +228,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   NodeId node_id_;
   NeighborTable neighbors_;
   DistanceVector routes_;
+  PeerGroup peer_group_;
   Catalog catalog_;
   CatalogReplicator replicator_;
   QueryForwarder queries_;
@@ -282,6 +293,8 @@ size_t RoutingAgent::count_unconnected_peers() const {
     return face == nullptr || face->state == FaceState::kConnecting;
   });
 }
+
+const PeerGroup& RoutingAgent::get_peer_group() const { return implementation_->peer_group_; }
 
 const Catalog& RoutingAgent::get_catalog() const { return implementation_->catalog_; }
 

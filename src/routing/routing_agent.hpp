@@ -7,6 +7,7 @@
 #include "content/trust_store.hpp"
 #include "face/face_table.hpp"
 #include "routing/directory_messages.hpp"
+#include "routing/peer_group.hpp"
 #include "routing/read_barrier.hpp"
 #include "routing/service_error.hpp"
 
@@ -73,6 +74,7 @@ class RoutingAgent {
   /// Returns the number of configured peers that have no session.
   [[nodiscard]] size_t count_unconnected_peers() const;
   [[nodiscard]] const Catalog& get_catalog() const;
+  [[nodiscard]] const PeerGroup& get_peer_group() const;
 
   /// Starts a ReadBarrier over all names.
   void read_logs(TimePoint now, ReadBarrier::Handler handler);

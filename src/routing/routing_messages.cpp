@@ -144,6 +144,19 @@ CatalogAnswer read_answer(ByteReader& reader) {
 
 void write_body(ByteWriter& writer, const NameRecord& record) { write_name_record(writer, record); }
 
+void write_member(ByteWriter& writer, const PeerGroupMember& member) {
+  write_node_id(writer, member.node_id);
+  writer.write_varint(member.hop_count);
+}
+
+PeerGroupMember read_member(ByteReader& reader) {
+  return {.node_id = read_node_id(reader), .hop_count = reader.read_varint<uint8_t>(kMaxPeerHops - 1)};
+}
+
+void write_body(ByteWriter& writer, const PeerAnnouncement& announcement) {
+  write_list(writer, announcement.members, write_member);
+}
+
 std::optional<RoutingMessage> read_message(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
     case 0:
@@ -158,6 +171,8 @@ std::optional<RoutingMessage> read_message(ByteReader& reader) {
       return read_answer(reader);
     case 5:
       return read_name_record(reader);
+    case 6:
+      return PeerAnnouncement{read_list(reader, kMaxPeerGroupSize, read_member)};
     default:
       return std::nullopt;
   }

@@ -94,10 +94,28 @@ struct CatalogAnswer {
   bool operator==(const CatalogAnswer&) const = default;
 };
 
+inline constexpr size_t kMaxPeerGroupSize = 32;
+
+/// Also ends the counting to infinity after a member has failed.
+inline constexpr uint8_t kMaxPeerHops = 8;
+
+struct PeerGroupMember {
+  NodeId node_id{};
+  uint8_t hop_count = 0;  ///< From the sender, and below kMaxPeerHops.
+  bool operator==(const PeerGroupMember&) const = default;
+};
+
+/// The members of its peer group that the receiver can reach through the sender. It replaces the previous
+/// list.
+struct PeerAnnouncement {
+  std::vector<PeerGroupMember> members;
+  bool operator==(const PeerAnnouncement&) const = default;
+};
+
 /// A NameRecord by itself goes from a router to its neighboring origins if no reachable origin has it.
 /// The index of an alternative is its type on the wire.
-using RoutingMessage =
-    std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery, CatalogAnswer, NameRecord>;
+using RoutingMessage = std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery,
+                                    CatalogAnswer, NameRecord, PeerAnnouncement>;
 using RoutingMessageSender = std::function<void(FaceId, const RoutingMessage&)>;
 
 Bytes encode_routing_message(const RoutingMessage& message);

@@ -120,7 +120,7 @@ TEST_F(ConsumerTest, StartsNoGenerationWhilePaused) {
 TEST_F(ConsumerTest, FillsAPartialRequestOnAnIdleLink) {
   add_server(20, 20ms);
   create_content(kGenerationBytes);
-  consumer_.request_generation(manifest_, 0, get_full_ranks(kGenerationBytes / 2));
+  consumer_.request_generation(manifest_, 0, {get_full_ranks(kGenerationBytes / 2)});
   EXPECT_TRUE(wait_for_content(1s));
   EXPECT_TRUE(partial_ranks_.empty());
 }
@@ -130,13 +130,13 @@ TEST_F(ConsumerTest, SettlesAtTheRequiredRankOnASaturatedLink) {
   create_content(kContentBytes);
   const StripeCounts half_ranks = get_full_ranks(kGenerationBytes / 2);
   for (GenerationIndex index = 0; index < data_generation_count_; ++index)
-    consumer_.request_generation(manifest_, index, half_ranks);
+    consumer_.request_generation(manifest_, index, {half_ranks});
   network_.run_for(10s);
   EXPECT_GT(partial_ranks_.size(), data_generation_count_ * 3 / 4);
   EXPECT_EQ(partial_ranks_.at(50), half_ranks);
   for (const Interest& interest : server.interests) {
     if (interest.counts == half_ranks) {
-      EXPECT_TRUE(interest.verified_only && !interest.first_segment);
+      EXPECT_TRUE(interest.is_relayed && !interest.first_segment);
     }
   }
   consumer_.request_generation(manifest_, 50);

@@ -12,7 +12,8 @@ class PitTest : public testing::Test {
   PendingDemand add_demand(uint64_t requester, uint8_t piece_count, Interest interest = {}) {
     interest.counts.fill(piece_count);
     const DemandId id{{0, FaceId{requester}}, ++serial_number_};
-    return pit.add_demand({id, interest, NodeId{requester}, IpAddress{}}, manifest_);
+    pit.find_or_add_entry({}, manifest_);
+    return pit.add_demand({id, interest, NodeId{requester}, IpAddress{}});
   }
 
   void set_partial_rank(Rank rank) {

@@ -1,0 +1,53 @@
+// What the consumer of a router must know about the Interests on whose behalf it fetches.
+#pragma once
+
+#include <span>
+
+#include "content/manifest.hpp"
+#include "wire/protocol.hpp"
+
+namespace rankcast {
+
+/// The budget of an Interest that bypasses the next hops. It reaches paths that are up to 4 hops longer.
+inline constexpr uint8_t kDetourBudget = 4;
+
+/// An Interest may wait only for Interests with a lower level, so no set of Interests can wait in a cycle.
+struct WaitLevel {
+  Distance distance = kInfiniteDistance;
+  uint8_t detour_budget = UINT8_MAX;
+  auto operator<=>(const WaitLevel&) const = default;
+};
+
+inline WaitLevel get_wait_level(const Interest& interest) {
+  return {interest.distance, interest.detour_budget};
+}
+
+/// The path to the router that fetches and caches a generation for a peer group.
+struct OwnerPath {
+  FaceId face_id{};
+  uint8_t hop_count = 0;
+};
+
+class ForwardingContext {
+ public:
+  virtual ~ForwardingContext() = default;
+
+  /// Returns the faces to routers that may be asked although they are not next hops.
+  [[nodiscard]] virtual std::span<const FaceId> get_detour_faces() const = 0;
+
+  /// Returns nullopt if this router owns the generation.
+  [[nodiscard]] virtual std::optional<OwnerPath> find_owner(const GenerationKey& key) const = 0;
+
+  /// Returns the level below which an Interest on the face must be, or nullopt if that neighbor itself waits
+  /// for the generation.
+  [[nodiscard]] virtual std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
+                                                                  FaceId face_id) const = 0;
+
+  /// Returns the number of consoles that wait for the content.
+  [[nodiscard]] virtual uint16_t get_weight(const ContentId& content_id) const = 0;
+
+  /// Returns whether spare capacity should fetch more rank than the Interests require.
+  [[nodiscard]] virtual bool should_fill_generations(const Manifest& manifest) const = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,108 @@
+#include "consumer/hop_selector.hpp"
+
+namespace rankcast {
+namespace {
+
+// A detour loads more links than a next hop, so it must be this many times faster.
+constexpr int kMinDetourSpeedup = 2;
+
+// Bypassing the owner makes a second copy enter the group, so the owner may be this many times slower.
+constexpr int kMaxOwnerSlowdown = 4;
+
+// Smaller differences between two estimates are noise.
+constexpr Duration kEstimateMargin = 50ms;
+
+// Returns when `hops` would together have delivered `generation_count` more generations.
+Duration estimate_delivery_time(std::span<NextHop* const> hops, size_t generation_count) {
+  Duration start_time = Duration::max();
+  double total_rate_pps = 0;
+  for (const NextHop* hop : hops) {
+    // In start-up the estimated rate is only a lower bound.
+    if (hop->link.is_in_startup) return hop->get_latency();
+    start_time =
+        std::min(start_time, std::max(hop->get_latency(), hop->get_transfer_time(hop->outstanding_slices)));
+    total_rate_pps += hop->get_rate_pps();
+  }
+  return start_time + from_seconds(static_cast<double>(generation_count * kGenerationSize * kStripeCount) /
+                                   total_rate_pps);
+}
+
+}  // namespace
+
+std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFetch& fetch) {
+  std::vector<NextHop*> hops = tables_->hops.list_usable_hops(now, *fetch.content);
+  std::erase_if(hops, [&](const NextHop* hop) {
+    return fetch.find_rejection(now, hop->face_id) != nullptr || !find_wait_level(fetch, hop->face_id);
+  });
+  std::vector<NextHop*> detours = list_detours(now, fetch);
+  if (detours.empty()) return hops;
+  if (hops.empty()) return detours;
+
+  const Duration direct_time =
+      estimate_delivery_time(hops, std::max<size_t>(1, fetch.content->pending.size()));
+  const std::optional<OwnerPath> owner = find_owner(fetch);
+  for (NextHop* detour : detours) {
+    const Duration detour_time = estimate_delivery_time({&detour, 1}, 1);
+    if (owner && owner->face_id == detour->face_id &&
+        detour_time < kMaxOwnerSlowdown * (direct_time + kEstimateMargin))
+      return {detour};
+    if (now >= detour->detour_backoff.end_time &&
+        (kMinDetourSpeedup * detour_time) + kEstimateMargin < direct_time)
+      hops.push_back(detour);
+  }
+  return hops;
+}
+
+std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationFetch& fetch) {
+  std::vector<NextHop*> detours;
+  if (context_ == nullptr) return detours;
+  for (const FaceId face_id : context_->get_detour_faces()) {
+    if (tables_->hops.is_next_hop(*fetch.content, face_id) || fetch.find_rejection(now, face_id) != nullptr ||
+        !find_wait_level(fetch, face_id))
+      continue;
+    NextHop* hop = tables_->hops.find_or_add_hop(face_id);
+    if (hop != nullptr && hop->is_up && now >= hop->quarantine_end_time) detours.push_back(hop);
+  }
+  return detours;
+}
+
+std::optional<OwnerPath> HopSelector::find_owner(const GenerationFetch& fetch) const {
+  // Their latency matters more than their copies.
+  if (fetch.content->is_small() || fetch.content->layout.is_hash_page(fetch.key.index)) return std::nullopt;
+  return context_->find_owner(fetch.key);
+}
+
+std::optional<WaitLevel> HopSelector::find_wait_level(const GenerationFetch& fetch, FaceId face_id) {
+  WaitLevel level{tables_->hops.get_route(*fetch.content).distance, 0};
+  if (context_ == nullptr) return level;
+  const std::optional<WaitLevel> limit = context_->find_level_limit(fetch.key, face_id);
+  if (!limit) return std::nullopt;
+  if (!tables_->hops.is_next_hop(*fetch.content, face_id)) {
+    // Each router on the way to the owner sends a lower level than it receives, so their Interests merge.
+    const std::optional<OwnerPath> owner = find_owner(fetch);
+    level.detour_budget = kDetourBudget + (owner && owner->face_id == face_id ? owner->hop_count : 0);
+  }
+  if (level < *limit) return level;
+  if (limit->detour_budget <= 1) return std::nullopt;
+  return WaitLevel{limit->distance, static_cast<uint8_t>(limit->detour_budget - 1)};
+}
+
+std::optional<Nack> HopSelector::find_common_rejection(TimePoint now, const GenerationFetch& fetch) {
+  std::optional<Nack> nack;
+  for (const FaceId face_id : tables_->hops.get_route(*fetch.content).next_hops) {
+    if (const auto* rejection = fetch.find_rejection(now, face_id)) {
+      nack = rejection->nack;
+    } else if (find_wait_level(fetch, face_id)) {
+      return std::nullopt;
+    }
+  }
+  if (!list_detours(now, fetch).empty()) return std::nullopt;
+  if (nack || context_ == nullptr) return nack;
+  const bool has_other_generations = std::ranges::any_of(context_->get_detour_faces(), [&](FaceId face_id) {
+    const auto* rejection = fetch.find_rejection(now, face_id);
+    return rejection != nullptr && !covers_content(rejection->nack.reason);
+  });
+  return Nack{has_other_generations ? NackReason::kUnavailable : NackReason::kNoRoute};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,52 @@
+// The number of consoles that wait for each content, directly or behind other routers.
+#pragma once
+
+#include <map>
+
+#include "forwarder/demand.hpp"
+
+namespace rankcast {
+
+class DemandWeights {
+ public:
+  /// Bounds what one faulty router can take from the others.
+  static constexpr uint16_t kMaxNeighborWeight = 4096;
+
+  void add_demand(const Demand& demand) {
+    ContentLoad& content = contents_[demand.interest.key.content_id];
+    FaceLoad& face = content.faces[demand.id.face];
+    const uint16_t weight = demand.client_address ? 1 : std::min(demand.interest.weight, kMaxNeighborWeight);
+    content.total_weight = content.total_weight + weight - face.weight;
+    face = {face.demand_count + 1, weight};
+  }
+
+  void remove_demand(const Demand& demand) {
+    const auto content = contents_.find(demand.interest.key.content_id);
+    const auto face = content->second.faces.find(demand.id.face);
+    if (--face->second.demand_count > 0) return;
+    content->second.total_weight -= face->second.weight;
+    content->second.faces.erase(face);
+    if (content->second.faces.empty()) contents_.erase(content);
+  }
+
+  /// Returns the sum of the latest weights of the faces that wait for the content, and at least 1.
+  [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const {
+    const auto content = contents_.find(content_id);
+    const size_t weight = content == contents_.end() ? 0 : content->second.total_weight;
+    return static_cast<uint16_t>(std::clamp<size_t>(weight, 1, UINT16_MAX));
+  }
+
+ private:
+  struct FaceLoad {
+    size_t demand_count = 0;
+    uint16_t weight = 0;
+  };
+  struct ContentLoad {
+    size_t total_weight = 0;
+    std::map<WorkerFaceId, FaceLoad> faces;
+  };
+
+  std::map<ContentId, ContentLoad> contents_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,313 @@
+#include "forwarder/miss_pipeline.hpp"
+
+#include <ranges>
+
+#include "coding/partial_generation.hpp"
+#include "content/layout.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Returns a copy, so that the caller can remove demands while it iterates.
+std::vector<PendingDemand> list_demands(const PitEntry& entry) {
+  const auto demands = std::views::values(entry.get_demands());
+  return {demands.begin(), demands.end()};
+}
+
+}  // namespace
+
+MissPipeline::MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAgent& routing,
+                           WorkerChannels& channels, LocalFetcher& local_fetcher, ContentStore& store,
+                           DiskCache* disk_cache)
+    : routing_(&routing),
+      channels_(&channels),
+      local_fetcher_(&local_fetcher),
+      store_(&store),
+      disk_cache_(disk_cache),
+      admission_(pit_, store, *this),
+      context_(routing, pit_, store, disk_cache),
+      consumer_(
+          faces, *this,
+          {.max_active_generations = admission_.get_max_admitted_count() + AdmissionQueue::kMaxAdmittedPages,
+           .forwarding_context = &context_}),
+      filter_(limits, pit_, context_, consumer_) {}
+
+TimePoint MissPipeline::poll(TimePoint now) {
+  const TimePoint admission_deadline = admission_.poll(now);
+  const TimePoint consumer_deadline = consumer_.poll(now);
+  return admission_.needs_poll() ? now : std::min(admission_deadline, consumer_deadline);
+}
+
+void MissPipeline::add_demand(TimePoint now, const Demand& demand) {
+  const GenerationKey& key = demand.interest.key;
+  // The generation can have arrived while the demand was in the mailbox.
+  if (GenerationPointer generation = store_->find_generation(0, key)) {
+    send_reply({.id = demand.id, .source = std::move(generation)});
+    return;
+  }
+  const std::shared_ptr<const Manifest> manifest = routing_->find_manifest(key.content_id);
+  if (const std::optional<Nack> nack = check_demand(now, demand, manifest.get())) {
+    send_reply({.id = demand.id, .nack = *nack});
+    return;
+  }
+  merge_demand(demand, manifest);
+  retire_entry_if_unused(now, key);
+}
+
+void MissPipeline::cancel_demand(TimePoint now, const DemandId& id) {
+  const std::optional<GenerationKey> key = pit_.remove_demand(id, DemandOutcome::kWithdrawn);
+  if (!key) return;
+  const PitEntry& entry = *pit_.find_entry(*key);
+  if (entry.get_partial_source()) {
+    suspend_entry_if_unused(now, *key);
+  } else if (entry.get_demands().empty() && entry.get_stage() != MissStage::kReadingDisk) {
+    remove_entry(*key);  // The requester has moved on, so the upstream capacity goes to other entries.
+  }
+}
+
+void MissPipeline::verify_partial_result(const GenerationKey& key) {
+  store_->take_partial_result(key);
+  if (PitEntry* entry = pit_.find_entry(key); entry != nullptr && entry->get_partial_source()) {
+    entry->require_full_rank();
+    entry->set_partial_source(nullptr);
+    request_upstream(key, *entry);
+  }
+}
+
+void MissPipeline::handle_routes_changed(TimePoint now) {
+  filter_.record_route_change(now);
+  consumer_.invalidate_routes();
+  std::optional<ContentId> content_id;
+  std::optional<Route> route;
+  for (auto position = pit_.get_entries().begin(); position != pit_.get_entries().end();) {
+    const GenerationKey key = (position++)->first;
+    if (std::exchange(content_id, key.content_id) != key.content_id) route = find_route(key.content_id);
+    if (!context_.is_on_disk(key)) recheck_entry(now, key, route);
+  }
+}
+
+void MissPipeline::cancel_content(TimePoint now, const ContentId& content_id) {
+  const Pit::EntryMap& entries = pit_.get_entries();
+  auto position = entries.lower_bound({content_id, 0});
+  while (position != entries.end() && position->first.content_id == content_id) {
+    const GenerationKey key = position->first;
+    const MissStage stage = (position++)->second.get_stage();
+    pit_.find_entry(key)->set_partial_source(nullptr);
+    recheck_entry(now, key, std::nullopt);
+    if (stage != MissStage::kReadingDisk) remove_entry(key);
+  }
+  consumer_.cancel_content(content_id);
+}
+
+std::optional<Route> MissPipeline::find_route(const ContentId& content_id) {
+  if (!routing_->find_manifest(content_id)) return std::nullopt;
+  return routing_->get_route(content_id);
+}
+
+std::optional<Nack> MissPipeline::check_demand(TimePoint now, const Demand& demand,
+                                               const Manifest* manifest) {
+  if (manifest == nullptr) return filter_.check_route(now, demand, std::nullopt);
+  if (auto nack = filter_.check_index(demand, *manifest)) return nack;
+  const GenerationKey& key = demand.interest.key;
+  if (!context_.is_on_disk(key)) {
+    if (auto nack = filter_.check_route(now, demand, routing_->get_route(key.content_id))) return nack;
+  }
+  // The entries of other routers wait on these pages. The request limit of a face bounds them.
+  if (ContentLayout(manifest->size_bytes).is_hash_page(key.index) && !demand.client_address)
+    return std::nullopt;
+  if (auto nack = filter_.check_quotas(demand)) return nack;
+  if (const std::optional<DemandId> victim = filter_.select_overflow_victim(demand)) {
+    if (*victim == demand.id) return kOverloadNack;
+    send_reply({.id = *victim, .nack = kOverloadNack});
+    cancel_demand(now, *victim);
+  }
+  return std::nullopt;
+}
+
+void MissPipeline::recheck_entry(TimePoint now, const GenerationKey& key, const std::optional<Route>& route) {
+  for (const PendingDemand& pending : list_demands(*pit_.find_entry(key))) {
+    if (const auto nack = filter_.check_route(now, pending.demand, route))
+      reject_demand(now, pending.demand.id, *nack);
+  }
+}
+
+void MissPipeline::merge_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest) {
+  const GenerationKey& key = demand.interest.key;
+  PitEntry& entry = pit_.find_or_add_entry(key, manifest);
+  ++counters_.demands;
+  if (demand.is_detour()) ++counters_.detour_demands;
+  if (entry.get_stage() == MissStage::kNew) {
+    entry.set_partial_result(store_->take_partial_result(key));
+  } else {
+    ++counters_.merged_demands;
+  }
+  if (entry.can_answer_partially(pit_.add_demand(demand))) {
+    answer_demand(demand.id, entry.get_partial_source());
+    return;
+  }
+  // Passing relayed slices on would add them to the rank that each parent needs. Decoding them does not.
+  if (demand.interest.is_relayed && get_route(key.content_id).next_hops.size() > 1) entry.require_full_rank();
+  admission_.add_demand(
+      key, {demand.id.face, demand.client_address ? pit_.get_face_count(*demand.client_address) : 1});
+  request_upstream(key, entry);
+}
+
+void MissPipeline::request_upstream(const GenerationKey& key, const PitEntry& entry) {
+  if (entry.get_stage() != MissStage::kFetching && entry.get_stage() != MissStage::kIdle) return;
+  consumer_.request_generation(
+      entry.get_manifest(), key.index,
+      {entry.get_required_ranks(), entry.get_queue_position(), entry.get_partial_source().get()});
+}
+
+void MissPipeline::start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry) {
+  entry.set_stage(MissStage::kReadingDisk);
+  local_fetcher_->fetch_expected_hash(
+      start_time, *entry.get_manifest(), key.index,
+      [this, key, size_bytes = entry.get_size()](TimePoint now, const std::optional<Digest>& hash) {
+        if (!hash || !context_.is_on_disk(key)) {
+          finish_disk_read(now, key, nullptr);
+          return;
+        }
+        disk_cache_->read_generation(key, size_bytes, *hash,
+                                     [this, key](TimePoint time, GenerationPointer result) {
+                                       finish_disk_read(time, key, std::move(result));
+                                     });
+      });
+}
+
+void MissPipeline::finish_disk_read(TimePoint now, const GenerationKey& key, GenerationPointer generation) {
+  PitEntry& entry = *pit_.find_entry(key);
+  entry.set_stage(MissStage::kFetching);
+  const std::optional<Route> route = find_route(key.content_id);
+  if (generation && route) {
+    handle_generation(now, key, std::move(generation));
+    return;
+  }
+  recheck_entry(now, key, route);
+  if (entry.get_demands().empty()) {
+    remove_entry(key);
+  } else {
+    request_upstream(key, entry);
+  }
+}
+
+void MissPipeline::send_reply(DemandReply reply) {
+  const size_t worker_index = reply.id.face.worker_index;
+  if (worker_index == kLocalWorkerIndex) {
+    local_fetcher_->add_reply(std::move(reply));
+  } else {
+    channels_->send_to_worker(worker_index, std::move(reply));
+  }
+}
+
+void MissPipeline::answer_demand(DemandId id, std::shared_ptr<const SliceSource> source) {
+  if (!source->is_verified()) ++counters_.partial_answers;
+  pit_.remove_demand(id, DemandOutcome::kAnswered);
+  send_reply({.id = id, .source = std::move(source)});
+}
+
+void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
+  send_reply({.id = id, .nack = nack});
+  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) suspend_entry_if_unused(now, *key);
+}
+
+// An idle entry that kept requesting would renew its parent's entry, so the lifetimes on a path would add up.
+void MissPipeline::suspend_entry_if_unused(TimePoint now, const GenerationKey& key) {
+  if (pit_.find_entry(key)->get_demands().empty()) consumer_.suspend_generation(key);
+  retire_entry_if_unused(now, key);
+}
+
+void MissPipeline::retire_entry_if_unused(TimePoint now, const GenerationKey& key) {
+  const PitEntry& entry = *pit_.find_entry(key);
+  if (!entry.get_demands().empty()) return;
+  if (entry.get_stage() == MissStage::kFetching) {
+    admission_.mark_idle(now, key);
+  } else if (!entry.is_admitted()) {
+    remove_entry(key);
+  }
+}
+
+void MissPipeline::remove_entry(const GenerationKey& key) {
+  PitEntry* entry = pit_.find_entry(key);
+  if (entry == nullptr) return;
+  consumer_.cancel_generation(key);
+  admission_.remove_entry(key);
+  if (entry->get_partial_source()) store_->insert_partial_result(key, entry->take_partial_result());
+  pit_.remove_entry(key);
+}
+
+void MissPipeline::handle_generation(TimePoint /*now*/, const GenerationKey& key,
+                                     GenerationPointer generation) {
+  const PitEntry* entry = pit_.find_entry(key);
+  if (entry == nullptr || entry->get_stage() == MissStage::kReadingDisk) return;
+  admission_.remove_entry(key);
+  const GenerationPointer cached_generation = store_->insert_generation(key, std::move(generation));
+  if (disk_cache_ != nullptr) disk_cache_->write_generation(key, cached_generation);
+  while (!entry->get_demands().empty()) answer_demand(entry->get_demands().begin()->first, cached_generation);
+  pit_.remove_entry(key);
+}
+
+void MissPipeline::handle_partial_generation(TimePoint now, const GenerationKey& key,
+                                             const std::shared_ptr<const PartialGeneration>& generation) {
+  auto charge = admission_.reserve_memory(get_partial_footprint(generation->get_ranks()));
+  PitEntry* entry = pit_.find_entry(key);
+  if (entry == nullptr) return;
+  if (!charge) {
+    entry->require_full_rank();  // The decoder's own reservation is enough for that.
+    request_upstream(key, *entry);
+    return;
+  }
+  entry->set_partial_source(attach_charge(generation, std::move(charge)));
+  for (const PendingDemand& pending : list_demands(*entry)) {
+    if (entry->can_answer_partially(pending)) answer_demand(pending.demand.id, entry->get_partial_source());
+  }
+  retire_entry_if_unused(now, key);
+}
+
+void MissPipeline::handle_quarantine(TimePoint now, FaceId face_id, TimePoint end_time) {
+  routing_->quarantine_face(now, face_id, end_time);
+}
+
+void MissPipeline::handle_generation_rejected(TimePoint now, const GenerationKey& key, const Nack& nack) {
+  const PitEntry* entry = pit_.find_entry(key);
+  if (entry == nullptr || !entry->is_admitted()) return;
+  const Route route = get_route(key.content_id);
+  // Without the demands of the lowest level, the consumer may ask more neighbors for the others.
+  const WaitLevel level = entry->get_detour_level();
+  // The consumer's one retry is cheaper than a retry from every downstream face.
+  const bool is_transient = nack.reason != NackReason::kUnavailable && nack.reason != NackReason::kInvalid &&
+                            !route.next_hops.empty() && now - entry->get_admission().time < kConvergenceTime;
+  for (const PendingDemand& pending : list_demands(*entry)) {
+    if (level == WaitLevel{} ? !is_transient : pending.demand.get_level() == level)
+      reject_demand(now, pending.demand.id, filter_.make_rejection(now, pending.demand, route, nack.reason));
+  }
+}
+
+void MissPipeline::handle_admission(TimePoint now, const GenerationKey& key) {
+  PitEntry& entry = *pit_.find_entry(key);
+  if (context_.is_on_disk(key)) {
+    start_disk_read(now, key, entry);
+    return;
+  }
+  request_upstream(key, entry);
+  // A demand that expected a disk hit has skipped the route check, and the slot can have been reused since.
+  if (disk_cache_ != nullptr) recheck_entry(now, key, find_route(key.content_id));
+}
+
+void MissPipeline::handle_preemption(const GenerationKey& key) {
+  ++counters_.preemptions;
+  consumer_.cancel_generation(key);
+}
+
+void MissPipeline::handle_memory_pressure(bool is_stalled) {
+  // Overlapping cache hits could otherwise keep every generation pinned forever.
+  if (is_stalled) store_->evict_pinned_generations();
+  const size_t generation_count = store_->get_budget().get_capacity_bytes() / kGenerationBytes;
+  // During a stall, even an address with one answer may be the one that blocks.
+  const size_t shared_count =
+      is_stalled ? 0 : std::max<size_t>(1, generation_count / 2 / channels_->get_worker_count());
+  const size_t max_address_count = pit_.get_address_count() > 1 ? generation_count / 2 : SIZE_MAX;
+  channels_->send_to_all_workers(ShedRequest{shared_count, max_address_count, pit_.find_only_waiting_face()});
+}
+
+}  // namespace rankcast

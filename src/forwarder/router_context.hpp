@@ -1,0 +1,44 @@
+// Answers the consumer's questions from the PIT, the routing agent and the caches.
+#pragma once
+
+#include "consumer/forwarding_context.hpp"
+#include "forwarder/disk_cache.hpp"
+#include "forwarder/pit.hpp"
+#include "routing/routing_agent.hpp"
+
+namespace rankcast {
+
+class RouterContext final : public ForwardingContext {
+ public:
+  /// `disk_cache` is nullptr if the router has none.
+  RouterContext(RoutingAgent& routing, const Pit& pit, const ContentStore& store, const DiskCache* disk_cache)
+      : routing_(&routing), pit_(&pit), store_(&store), disk_cache_(disk_cache) {}
+
+  [[nodiscard]] std::span<const FaceId> get_detour_faces() const override;
+  [[nodiscard]] std::optional<OwnerPath> find_owner(const GenerationKey& key) const override;
+  [[nodiscard]] std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
+                                                          FaceId face_id) const override;
+  [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const override {
+    return pit_->get_weight(content_id);
+  }
+
+  /// Rank that nobody has requested pays off only if it stays in a cache.
+  [[nodiscard]] bool should_fill_generations(const Manifest& manifest) const override {
+    return fits_cache(manifest);
+  }
+  [[nodiscard]] bool fits_cache(const Manifest& manifest) const;
+  [[nodiscard]] bool is_on_disk(const GenerationKey& key) const {
+    return disk_cache_ != nullptr && disk_cache_->has_generation(key);
+  }
+
+  /// Returns whether either cache tier has any generation of the content.
+  [[nodiscard]] bool has_content(const ContentId& content_id) const;
+
+ private:
+  RoutingAgent* routing_;
+  const Pit* pit_;
+  const ContentStore* store_;
+  const DiskCache* disk_cache_;
+};
+
+}  // namespace rankcast

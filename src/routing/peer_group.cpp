@@ -1,0 +1,83 @@
+#include "routing/peer_group.hpp"
+
+#include <utility>
+
+#include "base/rendezvous_hash.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A longer link leads to another site, and its traffic costs as much as that of an uplink.
+constexpr Duration kMaxPeerRtt = 25ms;
+
+}  // namespace
+
+void PeerGroup::apply_announcement(FaceId face_id, PeerAnnouncement announcement) {
+  exchanges_[face_id].received = std::move(announcement);
+  invalidate_members();
+}
+
+void PeerGroup::update_members() {
+  if (!std::exchange(is_stale_, false) || faces_->get_options().role != Role::kRouter) return;
+  sort_router_faces();
+  std::set<MemberRoute> candidates;
+  for (const FaceId face_id : router_faces_) {
+    if (!is_peer(face_id)) continue;
+    for (const auto& [node_id, hop_count] : exchanges_[face_id].received.members)
+      candidates.insert({static_cast<uint8_t>(hop_count + 1), node_id, face_id});
+  }
+  members_.clear();
+  std::set<NodeId> node_ids{faces_->get_options().node_id};
+  for (const MemberRoute& candidate : candidates) {
+    if (node_ids.size() < kMaxPeerGroupSize && node_ids.insert(candidate.node_id).second)
+      members_.push_back(candidate);
+  }
+  for (auto& [face_id, exchange] : exchanges_) {
+    const PeerAnnouncement announcement = make_announcement(face_id);
+    if (std::exchange(exchange.sent, announcement) != announcement) send_message_(face_id, announcement);
+  }
+}
+
+const PeerGroup::MemberRoute* PeerGroup::find_owner(const GenerationKey& key) const {
+  const auto get_score = [&key](const MemberRoute& member) {
+    return compute_rendezvous_score(key, member.node_id);
+  };
+  const auto owner = std::ranges::max_element(members_, {}, get_score);
+  return owner != members_.end() &&
+                 get_score(*owner) > compute_rendezvous_score(key, faces_->get_options().node_id)
+             ? &*owner
+             : nullptr;
+}
+
+void PeerGroup::sort_router_faces() {
+  std::set<std::tuple<Distance, Distance, FaceId>> faces;
+  for (const auto& [face_id, neighbor] : *neighbors_) {
+    if (neighbor.role != Role::kRouter || neighbor.state != NeighborState::kUsable) continue;
+    const Distance distance = routes_->get_nearest_distance(face_id);
+    Distance& last_distance = exchanges_[face_id].last_finite_distance;
+    if (distance != kInfiniteDistance) last_distance = distance;
+    faces.emplace(distance, last_distance, face_id);
+  }
+  router_faces_.clear();
+  for (const auto& [distance, last_distance, face_id] : faces) router_faces_.push_back(face_id);
+}
+
+bool PeerGroup::is_peer(FaceId face_id) const {
+  const Neighbor& neighbor = neighbors_->at(face_id);
+  const Distance distance = routes_->get_nearest_distance(face_id);
+  return neighbor.role == Role::kRouter && neighbor.state == NeighborState::kUsable &&
+         distance < kOriginTransitCost && distance == routes_->get_nearest_distance() &&
+         faces_->find_face(face_id)->min_rtt <= kMaxPeerRtt;
+}
+
+PeerAnnouncement PeerGroup::make_announcement(FaceId face_id) const {
+  if (!is_peer(face_id)) return {};
+  PeerAnnouncement announcement{{{.node_id = faces_->get_options().node_id}}};
+  for (const MemberRoute& member : members_) {
+    if (member.face_id != face_id && member.hop_count < kMaxPeerHops)
+      announcement.members.push_back({member.node_id, member.hop_count});
+  }
+  return announcement;
+}
+
+}  // namespace rankcast
