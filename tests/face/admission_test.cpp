@@ -24,8 +24,9 @@ class AdmissionTest : public testing::Test, public DatagramSink {
   }
 
   void open_faces(const IpAddress& source, size_t count) {
-    for (size_t index = 0; index < count; ++index) clients_.open_face({.local = source});
-    while (transmit_datagrams(clients_, *router_) + transmit_datagrams(*router_, clients_) > 0) {
+    for (size_t index = 0; index < count; ++index) {
+      clients_.open_face({.local = source});
+      while (transmit_datagrams(clients_, *router_) > 0) transmit_datagrams(*router_, clients_);
     }
   }
 
