@@ -1,6 +1,8 @@
 // The boundary between protocol logic and its drivers: the event loop and the simulator.
 #pragma once
 
+#include <algorithm>
+
 #include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "base/time.hpp"
@@ -14,6 +16,9 @@ inline constexpr size_t kMaxDatagramBytes = 1232;
 inline constexpr size_t kMaxBurstDatagrams = 52;
 
 inline constexpr size_t kMaxConnectionBacklogBytes = size_t{192} << 10;
+
+/// kMinimum costs more headers, and crosses a path that silently drops large packets.
+enum class SegmentSize : uint8_t { kDefault, kMinimum };
 
 struct ConnectionEvent {
   enum class Kind : uint8_t {
@@ -33,9 +38,9 @@ class ConnectionDriver {
   virtual ~ConnectionDriver() = default;
 
   /// Connects to `path.remote` over the link of `path.socket_index`. Datagrams may be sent at once.
-  virtual ConnectionId open_connection(const NetworkPath& path) = 0;
+  virtual ConnectionId open_connection(const NetworkPath& path, SegmentSize segment_size) = 0;
 
-  /// No datagram or event of the connection follows. Those that it has not delivered yet can be lost.
+  /// The datagrams that the connection has not delivered yet can be lost. It may be closed already.
   virtual void close_connection(ConnectionId connection_id) = 0;
 
   /// Returns how much the connection can send without a long queue. The driver accepts more, but closes a
@@ -54,6 +59,10 @@ class DatagramSink {
   /// Returns contiguous storage for `count` datagrams of `size_bytes` each. The caller fills all of it before
   /// the next allocation and before it returns to the driver.
   virtual MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) = 0;
+
+  void send_datagram(const NetworkPath& path, ByteSpan datagram) {
+    std::ranges::copy(datagram, allocate_datagrams(path, datagram.size(), 1).begin());
+  }
 
   /// Returns nullptr if the driver has no TCP.
   virtual ConnectionDriver* get_connections() { return nullptr; }

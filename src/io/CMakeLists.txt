@@ -1,1 +1,1 @@
-rankcast_add_library(io rankcast_base rankcast_content)
+rankcast_add_library(io rankcast_base rankcast_content OpenSSL::SSL)

@@ -12,6 +12,7 @@
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
 #include "io/system.hpp"
+#include "io/tcp_connections.hpp"
 
 namespace rankcast {
 namespace {
@@ -25,7 +26,7 @@ constexpr Duration kMaxDrainTime = 2s;
 constexpr size_t kMaxEventCount = 64;
 constexpr Duration kMaxWaitTime = 1h;
 
-enum class EventSource : uint8_t { kWakeup, kSocket, kWatch };
+enum class EventSource : uint8_t { kWakeup, kSocket, kConnections, kWatch };
 
 /// The tasks that other threads post. A post makes a system call only if the loop is sleeping.
 class TaskQueue {
@@ -65,12 +66,15 @@ class TaskQueue {
 
 }  // namespace
 
-class EventLoop::Implementation {
+class EventLoop::Implementation final : private DatagramSink {
  public:
   // The eventfd is edge-triggered, so it never has to be read.
   Implementation() {
     register_descriptor(task_queue_.get_wakeup_descriptor(), EPOLLET, EventSource::kWakeup, 0);
+    register_descriptor(connections_.get_descriptor(), 0, EventSource::kConnections, 0);
   }
+
+  TcpConnections* get_connections() override { return &connections_; }
 
   uint16_t add_socket(UdpSocket socket) {
     if (sockets_.size() > UINT16_MAX)
@@ -85,6 +89,8 @@ class EventLoop::Implementation {
     close_socket(socket_index);
     register_descriptor(socket.get_descriptor(), 0, EventSource::kSocket, socket_index);
     send_batch_.set_socket(socket_index, socket.get_descriptor());
+    connections_.set_local_link(socket_index,
+                                LocalLink{socket.get_local_address().ip, socket.get_interface_name()});
     sockets_[socket_index] = OpenSocket{std::move(socket)};
   }
 
@@ -135,6 +141,7 @@ class EventLoop::Implementation {
     metrics.add_drop_counter("receive_buffer_full", overflow_count);
     metrics.add_drop_counter("send_buffer_full", sent.buffer_full_drops);
     metrics.add_drop_counter("send_error", sent.error_drops);
+    connections_.collect_metrics(metrics);
   }
 
  private:
@@ -165,12 +172,17 @@ class EventLoop::Implementation {
     throw_if_failed(::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
   }
 
+  MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override {
+    return path.is_tcp() ? connections_.allocate_datagrams(path, size_bytes, count)
+                         : send_batch_.allocate_datagrams(path, size_bytes, count);
+  }
+
   TimePoint poll_node(Node& node, TimePoint now) {
-    const TimePoint deadline = node.poll(now, send_batch_);
+    const TimePoint deadline = node.poll(now, *this);
     send_batch_.flush();
     for (const uint16_t socket_index : closing_socket_indexes_) close_socket(socket_index);
     closing_socket_indexes_.clear();
-    return deadline;
+    return std::min(deadline, connections_.flush(now));
   }
 
   void close_socket(uint16_t socket_index) {
@@ -180,6 +192,7 @@ class EventLoop::Implementation {
     // close() alone leaves the registration in place while a forked child has a copy of the descriptor.
     ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->udp.get_descriptor(), nullptr);
     send_batch_.set_socket(socket_index, -1);
+    connections_.set_local_link(socket_index, std::nullopt);
     socket.reset();
   }
 
@@ -208,6 +221,10 @@ class EventLoop::Implementation {
     const auto source = static_cast<EventSource>(event_data & 0xFF);
     const size_t index = event_data >> 8;
     if (source == EventSource::kSocket) receive_datagrams(node, static_cast<uint16_t>(index));
+    if (source == EventSource::kConnections) {
+      const TimePoint now = get_current_time();
+      connections_.handle_ready_sockets(now, std::bind_front(&Node::handle_datagram, &node, now));
+    }
     if (source == EventSource::kWatch) watch_tasks_[index](get_current_time());
   }
 
@@ -248,6 +265,7 @@ class EventLoop::Implementation {
   std::list<PeriodicTask> periodic_tasks_;
   SendBatch send_batch_;
   ReceiveBatch receive_batch_;
+  TcpConnections connections_;
   bool is_stopping_ = false;
   bool has_unread_datagrams_ = false;
 };
@@ -256,6 +274,7 @@ EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
 EventLoop::~EventLoop() = default;
 
 uint16_t EventLoop::add_socket(UdpSocket socket) { return implementation_->add_socket(std::move(socket)); }
+TcpConnections& EventLoop::get_tcp_connections() { return *implementation_->get_connections(); }
 void EventLoop::remove_socket(uint16_t socket_index) { implementation_->remove_socket(socket_index); }
 void EventLoop::post_task(Task task) { implementation_->post_task(std::move(task)); }
 void EventLoop::wake_node() { implementation_->post_task({}); }

@@ -11,6 +11,8 @@
 
 namespace rankcast {
 
+class TcpConnections;
+
 class EventLoop {
  public:
   using Task = std::function<void(TimePoint)>;
@@ -27,6 +29,9 @@ class EventLoop {
 
   /// Closes the socket after the next Node::poll(). Later datagrams for it are dropped.
   void remove_socket(uint16_t socket_index);
+
+  /// An outgoing connection has the source address and interface of the socket with its index.
+  [[nodiscard]] TcpConnections& get_tcp_connections();
 
   /// Runs `task` whenever `descriptor` is readable. The descriptor must stay open while run_node() is active.
   void watch_descriptor(int descriptor, Task task);

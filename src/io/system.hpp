@@ -1,4 +1,4 @@
-// The clocks, the random source and the program path from the operating system.
+// The clocks, the random source, the descriptor limit and the program path from the operating system.
 #pragma once
 
 #include <filesystem>
@@ -18,6 +18,10 @@ NodeId generate_node_id();
 
 /// Returns the user and system CPU time of the calling thread.
 Duration get_thread_cpu_time();
+
+/// Raises the descriptor limit to its maximum, and returns how many of `count` descriptors it allows. Call it
+/// before any thread starts: growing a shared descriptor table blocks the caller for an RCU grace period.
+size_t reserve_descriptors(size_t count);
 
 /// Returns the absolute path of the running program. It needs no /proc.
 std::filesystem::path get_program_path();

@@ -2,19 +2,13 @@
 
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
-#include <net/if.h>
 #include <netinet/udp.h>
-#include <sys/socket.h>
 
 #include "io/native_address.hpp"
+#include "io/socket_options.hpp"
 
 namespace rankcast {
 namespace {
-
-template <class Value>
-bool set_option(int descriptor, int level, int name, const Value& value) {
-  return ::setsockopt(descriptor, level, name, &value, sizeof value) == 0;
-}
 
 std::array<uint32_t, SK_MEMINFO_VARS> get_memory_info(int descriptor) {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
@@ -45,15 +39,6 @@ bool configure_addressing(int descriptor, const IpAddress& local_ip) {
   if (local_ip.is_ipv4()) return set_option(descriptor, IPPROTO_IP, IP_PKTINFO, needs_packet_info);
   return set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0) &&
          set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, needs_packet_info);
-}
-
-Result<> bind_to_interface(int descriptor, const std::string& interface_name) {
-  if (interface_name.empty()) return {};
-  const unsigned interface_index = ::if_nametoindex(interface_name.c_str());
-  if (interface_index != 0 && set_option(descriptor, SOL_SOCKET, SO_BINDTOIFINDEX, interface_index))
-    return {};
-  return make_error(ErrorCode::kInvalidArgument, "cannot use network interface {}: {}", interface_name,
-                    describe_errno());
 }
 
 bool attach_steering_program(int descriptor, size_t socket_count, size_t byte_offset) {
@@ -97,7 +82,7 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options, PortSharing s
       ::getsockname(descriptor.get(), native.get(), &native.size_bytes) != 0) {
     return make_socket_error("bind", address);
   }
-  return UdpSocket(std::move(descriptor), to_socket_address(native));
+  return UdpSocket(std::move(descriptor), to_socket_address(native), options.interface_name);
 }
 
 Result<std::vector<UdpSocket>> UdpSocket::open_group(const UdpSocketOptions& options, size_t count,

@@ -34,6 +34,7 @@ class UdpSocket {
 
   /// Returns the bound address, with the port that the kernel has assigned.
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
+  [[nodiscard]] const std::string& get_interface_name() const { return interface_name_; }
 
   /// Returns the number of messages that the kernel has dropped. OverflowCounter converts it to datagrams.
   [[nodiscard]] uint64_t get_overflow_count() const;
@@ -46,11 +47,14 @@ class UdpSocket {
 
   static Result<UdpSocket> open(const UdpSocketOptions& options, PortSharing sharing);
 
-  UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address)
-      : descriptor_(std::move(descriptor)), local_address_(local_address) {}
+  UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address, std::string interface_name)
+      : descriptor_(std::move(descriptor)),
+        local_address_(local_address),
+        interface_name_(std::move(interface_name)) {}
 
   FileDescriptor descriptor_;
   SocketAddress local_address_;
+  std::string interface_name_;
 };
 
 }  // namespace rankcast

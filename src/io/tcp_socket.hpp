@@ -1,0 +1,30 @@
+// Creates non-blocking TCP sockets. See journal/tcp-transport.md for their options.
+#pragma once
+
+#include "base/node.hpp"
+#include "base/result.hpp"
+#include "io/file_descriptor.hpp"
+
+namespace rankcast {
+
+/// The local end of outgoing connections.
+struct LocalLink {
+  IpAddress source_address;    ///< A wildcard lets the kernel choose.
+  std::string interface_name;  ///< Empty lets the kernel choose.
+};
+
+/// Opens `count` listening sockets on one port. The kernel spreads connections over them. Fails if another
+/// socket, in any process, has the port.
+Result<std::vector<FileDescriptor>> open_tcp_listeners(const SocketAddress& address, size_t count);
+
+/// Returns the address to which a socket is bound.
+SocketAddress get_bound_address(int descriptor);
+
+/// Selects BBR for the connections of a listening socket. An error names the commands that allow it.
+Result<> enable_bbr(int descriptor);
+
+/// Starts to connect. The result is invalid if that has failed at once.
+FileDescriptor connect_tcp_socket(const LocalLink& link, const SocketAddress& remote,
+                                  SegmentSize segment_size);
+
+}  // namespace rankcast

@@ -1,0 +1,80 @@
+#include "io/tls_context.hpp"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/openssl_check.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr long kDaySeconds = 86'400;
+constexpr long kCertificateLifetimeDays = 3650;
+
+TlsContext make_tls_context(const SSL_METHOD* method) {
+  TlsContext context(SSL_CTX_new(method), SSL_CTX_free);
+  // A proxy that terminates TLS may lack version 1.3.
+  check_openssl_call(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) == 1);
+  SSL_CTX_set_options(context.get(),
+                      SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  // Otherwise one SSL_read() lasts as long as the neighbor sends records without data.
+  SSL_CTX_clear_mode(context.get(), SSL_MODE_AUTO_RETRY);
+  SSL_CTX_set_ciphersuites(context.get(),
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  return context;
+}
+
+std::string take_openssl_error() {
+  const auto error = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(error)) return std::generic_category().message(ERR_GET_REASON(error));
+  const char* reason = ERR_reason_error_string(error);
+  return reason == nullptr ? "unknown error" : reason;
+}
+
+}  // namespace
+
+TlsContext make_client_tls_context() { return make_tls_context(TLS_client_method()); }
+
+TlsContext make_server_tls_context() {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  check_openssl_call(key && certificate);
+  X509_NAME* name = X509_get_subject_name(certificate.get());
+  TlsContext context = make_tls_context(TLS_server_method());
+  check_openssl_call(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC,
+                                                reinterpret_cast<const uint8_t*>("rankcast"), -1, -1,
+                                                0) == 1 &&
+                     X509_set_issuer_name(certificate.get(), name) == 1 &&
+                     ASN1_INTEGER_set(X509_get_serialNumber(certificate.get()), 1) == 1 &&
+                     X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -kDaySeconds) != nullptr &&
+                     X509_gmtime_adj(X509_getm_notAfter(certificate.get()),
+                                     kCertificateLifetimeDays * kDaySeconds) != nullptr &&
+                     X509_set_pubkey(certificate.get(), key.get()) == 1 &&
+                     X509_sign(certificate.get(), key.get(), EVP_sha256()) > 0 &&
+                     SSL_CTX_use_cert_and_key(context.get(), certificate.get(), key.get(), nullptr, 1) == 1);
+  return context;
+}
+
+Result<TlsContext> load_server_tls_context(const std::filesystem::path& path) {
+  TlsContext context = make_tls_context(TLS_server_method());
+  // The default callback asks for a pass phrase on the terminal.
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
+  if (SSL_CTX_use_certificate_chain_file(context.get(), path.c_str()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot read a PEM certificate from {}: {}", path.string(),
+                      take_openssl_error());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context.get(), path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} must also contain the unencrypted private key of its certificate: {}",
+                      path.string(), take_openssl_error());
+  }
+  return context;
+}
+
+}  // namespace rankcast
