@@ -17,6 +17,7 @@ constexpr uint64_t kMinSocketBufferBytes = 4096;
 constexpr uint64_t kMaxSocketBufferBytes = uint64_t{512} << 20;
 constexpr uint64_t kMaxCacheSizeBytes = uint64_t{1} << 50;
 constexpr double kMinEgressLimitBps = 100e3;
+constexpr uint64_t kMaxTcpConnections = 1'000'000;
 constexpr uint64_t kMaxIntervalSeconds = 1'000'000'000;
 
 /// Stores parsed settings in their destinations. A missing key leaves its destination unchanged. The reader
@@ -159,6 +160,16 @@ void read_identity(SettingsReader& reader, Role role, IdentityPointer& identity)
   }
 }
 
+void read_tcp_settings(SettingsReader& reader, DaemonConfig& config) {
+  reader.read_value("max-tcp-connections", config.max_tcp_connections,
+                    make_integer_parser<size_t>(0, kMaxTcpConnections));
+  reader.visit_values("tls-certificate", [&](const SettingValue& value) {
+    return load_server_tls_context(value.base_directory / value.text).map([&](const TlsContext& context) {
+      config.tls_context = context;
+    });
+  });
+}
+
 void read_router_settings(SettingsReader& reader, RouterOptions& options) {
   reader.read_value("cache-size", options.cache_size_bytes,
                     make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
@@ -207,6 +218,7 @@ Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& argume
   read_identity(reader, role, config.identity);
   if (role == Role::kRouter) {
     read_router_settings(reader, config.router);
+    read_tcp_settings(reader, config);
   } else {
     read_origin_settings(reader, config.origin);
   }
@@ -222,7 +234,8 @@ std::vector<std::string> list_keys_needing_restart(const DaemonConfig& running,
       if (list_texts(running.settings, key) != list_texts(reloaded.settings, key)) keys.insert(key);
     }
   }
-  for (const char* reloadable_key : {"peer", "trust", "identity", "network-key", "log-level"})
+  for (const char* reloadable_key :
+       {"peer", "trust", "identity", "network-key", "log-level", "tls-certificate"})
     keys.erase(reloadable_key);
   return {keys.begin(), keys.end()};
 }

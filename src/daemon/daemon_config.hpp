@@ -5,6 +5,7 @@
 
 #include "daemon/settings.hpp"
 #include "forwarder/router_options.hpp"
+#include "io/tls_context.hpp"
 #include "io/udp_socket.hpp"
 #include "origin/origin_options.hpp"
 
@@ -18,8 +19,10 @@ struct DaemonConfig {
   TrustStore trust_store;
   IdentityPointer identity;
   spdlog::level::level_enum log_level = spdlog::level::info;
+  TlsContext tls_context;  ///< Null without --tls-certificate.
 
   UdpSocketOptions socket;
+  size_t max_tcp_connections = 20'000;
   std::optional<SocketAddress> admin_address;
 
   // Only the fields that the settings of one role determine are set.

@@ -25,11 +25,11 @@ constexpr size_t kMaxDiskThreadCount = 64;
 
 class Daemon final : private AdminSource {
  public:
-  Daemon(Role role, DaemonConfig config, std::vector<UdpSocket> sockets)
+  Daemon(Role role, DaemonConfig config, ListenSockets sockets)
       : role_(role),
         initial_config_(std::move(config)),
-        listen_address_(sockets.front().get_local_address()),
-        workers_(std::move(sockets)) {}
+        listen_address_(sockets.udp_sockets.front().get_local_address()),
+        workers_(std::move(sockets), initial_config_.tls_context) {}
 
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
@@ -85,6 +85,7 @@ class Daemon final : private AdminSource {
           service_->set_identity(worker_index, identity);
           if (worker_index == 0) service_->set_trust_store(trust_store);
         });
+    if (config->tls_context) workers_.set_tls_context(config->tls_context);
     peer_resolver_.set_peers(config->peers);
     for (const std::string& key : list_keys_needing_restart(initial_config_, *config)) {
       spdlog::warn("the new value of {} takes effect after a restart", key);
@@ -193,12 +194,9 @@ Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFa
   RANKCAST_RETURN_IF_ERROR(config);
   spdlog::set_level(config->log_level);
 
-  const size_t worker_count = role == Role::kRouter ? config->router.worker_count : 1;
-  Result<std::vector<UdpSocket>> sockets =
-      UdpSocket::open_group(config->socket, worker_count, kSteeringByteOffset);
-  // An address can be assigned later, and systemd does not restart a daemon after kInvalidArgument.
-  if (!sockets) return make_error(ErrorCode::kIo, "{}", sockets.error().message);
-  if (const auto warning = sockets->front().check_buffer_size(config->socket.buffer_bytes))
+  Result<ListenSockets> sockets = open_listen_sockets(role, *config);
+  RANKCAST_RETURN_IF_ERROR(sockets);
+  if (const auto warning = sockets->udp_sockets.front().check_buffer_size(config->socket.buffer_bytes))
     spdlog::warn(*warning);
 
   Daemon daemon(role, *config, std::move(*sockets));

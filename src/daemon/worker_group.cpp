@@ -2,10 +2,21 @@
 
 #include <pthread.h>
 
+#include "io/tcp_connections.hpp"
+
 namespace rankcast {
 
-WorkerGroup::WorkerGroup(std::vector<UdpSocket> sockets) {
-  for (UdpSocket& socket : sockets) loops_.emplace_back().add_socket(std::move(socket));
+WorkerGroup::WorkerGroup(ListenSockets sockets, TlsContext tls_context) {
+  for (UdpSocket& socket : sockets.udp_sockets) loops_.emplace_back().add_socket(std::move(socket));
+  for (size_t index = 0; index < sockets.tcp_listeners.size(); ++index) {
+    if (!tls_context) tls_context = make_server_tls_context();
+    loops_[index].get_tcp_connections().start_listening(std::move(sockets.tcp_listeners[index]), tls_context);
+  }
+}
+
+void WorkerGroup::set_tls_context(const TlsContext& context) {
+  post_to_all(
+      [this, context](size_t index) { loops_[index].get_tcp_connections().set_server_context(context); });
 }
 
 void WorkerGroup::start_threads(const std::function<Node&(size_t worker_index)>& get_node) {

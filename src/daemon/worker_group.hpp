@@ -5,20 +5,24 @@
 #include <future>
 #include <thread>
 
+#include "daemon/listen_sockets.hpp"
 #include "io/event_loop.hpp"
 
 namespace rankcast {
 
 class WorkerGroup {
  public:
-  /// Creates one loop per socket.
-  explicit WorkerGroup(std::vector<UdpSocket> sockets);
+  /// Creates one loop per UDP socket. Without `tls_context`, TCP uses a self-signed certificate.
+  WorkerGroup(ListenSockets sockets, TlsContext tls_context);
   WorkerGroup(const WorkerGroup&) = delete;
   WorkerGroup& operator=(const WorkerGroup&) = delete;
   ~WorkerGroup() { stop_threads(); }
 
   [[nodiscard]] size_t get_worker_count() const { return loops_.size(); }
   [[nodiscard]] EventLoop& get_loop(size_t worker_index) { return loops_[worker_index]; }
+
+  /// Thread-safe. Applies to later TCP connections.
+  void set_tls_context(const TlsContext& context);
 
   void start_threads(const std::function<Node&(size_t worker_index)>& get_node);
 

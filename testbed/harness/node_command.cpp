@@ -81,7 +81,7 @@ Command make_node_command(const RunContext& context, size_t host_index,
   Command command =
       context.make_command(is_router ? "router" : "origin", context.get_scenario().get_host_name(host_index));
   command.add_option("--listen", context.get_node_address(host_index).to_string());
-  command.add_option("--admin", context.get_node_address(host_index).to_string());
+  command.add_option("--admin", context.get_admin_address(host_index).to_string());
   command.add_option("--network-key", context.get_path("network.key"));
   for (const SocketAddress& peer : peers) command.add_option("--peer", peer.to_string());
   add_trust_options(command, context);

@@ -47,7 +47,7 @@ void NodeProcesses::start_node(size_t host_index) {
 }
 
 Result<MetricList> NodeProcesses::request_metrics(size_t host_index, Duration timeout) const {
-  return request_text(context_->get_node_address(host_index), "/metrics", timeout).map(parse_metric_text);
+  return request_text(context_->get_admin_address(host_index), "/metrics", timeout).map(parse_metric_text);
 }
 
 void NodeProcesses::prepare_measurement() {

@@ -12,6 +12,9 @@ namespace {
 /// 127.1.0.0 is the address of the port reservation, and the nodes follow it.
 constexpr uint32_t kBaseAddress = 0x7F010000;
 
+/// The admin endpoints follow 127.33.0.0.
+constexpr size_t kAdminAddressOffset = 0x200000;
+
 /// Below the ephemeral ports of Linux.
 constexpr uint16_t kFirstNodePort = 21'000;
 constexpr uint16_t kLastNodePort = 21'999;
@@ -53,6 +56,10 @@ RunContext::RunContext(const Scenario& scenario, const RunOptions& options)
 SocketAddress RunContext::get_node_address(size_t host_index) const {
   return {IpAddress::from_ipv4(kBaseAddress + 1 + static_cast<uint32_t>(host_index)),
           port_reservation_.get_local_address().port};
+}
+
+SocketAddress RunContext::get_admin_address(size_t host_index) const {
+  return get_node_address(kAdminAddressOffset + host_index);
 }
 
 Command RunContext::make_command(std::string subcommand, std::string_view log_name) const {

@@ -55,8 +55,9 @@ class RunContext {
     return get_path("hosts") / scenario_->get_host_name(host_index);
   }
 
-  /// Returns the UDP address and the admin address of an origin or a router.
+  /// Returns the listen address of an origin or a router.
   [[nodiscard]] SocketAddress get_node_address(size_t host_index) const;
+  [[nodiscard]] SocketAddress get_admin_address(size_t host_index) const;
 
   /// Returns `rankcast SUBCOMMAND`, with its output in `log_name`.log.
   [[nodiscard]] Command make_command(std::string subcommand, std::string_view log_name) const;
