@@ -1,1 +1,1 @@
-rankcast_add_library(testbed_emulator rankcast_testbed_record rankcast_testbed_faults rankcast_link rankcast_client rankcast_cli rankcast_io)
+rankcast_add_library(testbed_emulator rankcast_testbed_record rankcast_testbed_faults rankcast_link rankcast_tcp_model rankcast_client rankcast_cli rankcast_io)

@@ -51,6 +51,7 @@ void EmulatedLink::send_uplink(TimePoint now, ByteSpan datagram, EcnCodepoint ec
 void EmulatedLink::send_datagram(Direction direction, TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
   ++context_->reactor.get_counters().packet_count;
   if (datagram.size() > kMaxQueuedDatagramBytes) return;
+  if (parameters_->is_udp_blocked && !is_tcp_segment(datagram)) return;
   TimePoint& send_time = last_send_times_[static_cast<size_t>(direction)];
   send_time = std::max(send_time, now);
   if (!forward_packet_) {
@@ -146,14 +147,19 @@ LinkTraffic EmulatedLink::take_traffic() {
   return traffic;
 }
 
-ProcessLink::ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port)
+ProcessLink::ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port,
+                         HostRole downstream_role)
     : link_(context, link, std::move(make_upstream_port), timer_,
             [this](TimePoint /*arrival_time*/, ByteSpan datagram, EcnCodepoint ecn) {
               port_.send_datagram(datagram, ecn);
             }),
-      port_(context.reactor, std::nullopt, [this](TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
-        link_.send_uplink(now, datagram, ecn);
-      }) {
+      tcp_proxy_(downstream_role == HostRole::kClient ? std::make_unique<TcpProxy>(context.reactor)
+                                                      : nullptr),
+      port_(context.reactor, tcp_proxy_.get(), std::nullopt,
+            [this](TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
+              link_.send_uplink(now, datagram, ecn);
+            }) {
+  if (tcp_proxy_) tcp_proxy_->start_listening();
   timer_.callback = [this](TimePoint now) {
     link_.deliver_downlink(now, now);
     link_.deliver_uplink(now);

@@ -11,6 +11,7 @@ namespace rankcast::testbed {
 /// What the links and clients of one emulator thread share.
 struct WorkerContext {
   Reactor reactor;
+  TcpProxy tcp_proxy{reactor};  ///< For the upstream ends of links.
   ChunkPool chunk_pool;
   TimeSeries series;
   TimePoint time_zero = kNoDeadline;
@@ -94,7 +95,9 @@ class EmulatedLink {
 /// A link whose downstream host is a process, which sends to get_address().
 class ProcessLink {
  public:
-  ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port);
+  /// The link of a client also accepts TCP connections.
+  ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port,
+              HostRole downstream_role = HostRole::kRouter);
 
   [[nodiscard]] EmulatedLink& get_link() { return link_; }
   [[nodiscard]] const SocketAddress& get_address() const { return port_.get_local_address(); }
@@ -102,6 +105,7 @@ class ProcessLink {
  private:
   Timer timer_;
   EmulatedLink link_;
+  std::unique_ptr<TcpProxy> tcp_proxy_;
   SocketPort port_;
 };
 

@@ -17,9 +17,10 @@ IpAddress get_public_address(size_t shared_link_index) {
   return IpAddress::from_ipv4(0x7F800001U + static_cast<uint32_t>(shared_link_index));  // From 127.128.0.1.
 }
 
-SocketPort::SocketPort(Reactor& reactor, std::optional<SocketAddress> remote_address, PortReceiver receiver,
-                       std::optional<IpAddress> shared_ip)
+SocketPort::SocketPort(Reactor& reactor, TcpProxy* tcp_proxy, std::optional<SocketAddress> remote_address,
+                       PortReceiver receiver, std::optional<IpAddress> shared_ip)
     : reactor_(&reactor),
+      tcp_proxy_(tcp_proxy),
       remote_address_(remote_address),
       is_remote_address_fixed_(remote_address.has_value()),
       receiver_(std::move(receiver)),
@@ -27,16 +28,31 @@ SocketPort::SocketPort(Reactor& reactor, std::optional<SocketAddress> remote_add
       socket_index_(open_socket()) {}
 
 void SocketPort::send_datagram(ByteSpan datagram, EcnCodepoint ecn) {
-  if (remote_address_) reactor_->send_datagram(socket_index_, *remote_address_, datagram, ecn);
+  if (tcp_proxy_ != nullptr && is_tcp_segment(datagram)) {
+    tcp_proxy_->handle_segment(socket_index_, datagram);
+  } else if (remote_address_) {
+    reactor_->send_datagram(socket_index_, *remote_address_, datagram, ecn);
+  }
 }
 
 uint16_t SocketPort::open_socket() {
-  return reactor_->open_socket(
+  const uint16_t socket_index = reactor_->open_socket(
       {.ip = shared_ip_ ? *shared_ip_ : allocate_loopback_address()},
       [this](TimePoint receive_time, const SocketAddress& source, ByteSpan datagram, EcnCodepoint ecn) {
         if (!is_remote_address_fixed_) remote_address_ = source;
         if (source == remote_address_) receiver_(receive_time, datagram, ecn);
       });
+  if (tcp_proxy_ != nullptr) {
+    tcp_proxy_->add_port(
+        {.remote = remote_address_.value_or(SocketAddress{}), .socket_index = socket_index},
+        [this](TimePoint now, ByteSpan segment) { receiver_(now, segment, EcnCodepoint::kNotEct); });
+  }
+  return socket_index;
+}
+
+void SocketPort::close_socket(uint16_t socket_index) {
+  if (tcp_proxy_ != nullptr) tcp_proxy_->remove_port(socket_index);
+  reactor_->close_socket(socket_index);
 }
 
 }  // namespace rankcast::testbed

@@ -1,7 +1,7 @@
 // Where one end of an emulated link meets a process or another shard.
 #pragma once
 
-#include "testbed/emulator/reactor.hpp"
+#include "testbed/emulator/tcp_proxy.hpp"
 
 namespace rankcast::testbed {
 
@@ -27,21 +27,23 @@ IpAddress get_public_address(size_t shared_link_index);
 class SocketPort final : public Port {
  public:
   /// Without `remote_address`, the port sends to the source of the last datagram. With `shared_ip`, it has
-  /// only a port number of its own.
-  SocketPort(Reactor& reactor, std::optional<SocketAddress> remote_address, PortReceiver receiver,
-             std::optional<IpAddress> shared_ip = std::nullopt);
-  ~SocketPort() override { reactor_->close_socket(socket_index_); }
+  /// only a port number of its own. Without `tcp_proxy`, it carries only UDP.
+  SocketPort(Reactor& reactor, TcpProxy* tcp_proxy, std::optional<SocketAddress> remote_address,
+             PortReceiver receiver, std::optional<IpAddress> shared_ip = std::nullopt);
+  ~SocketPort() override { close_socket(socket_index_); }
 
   void send_datagram(ByteSpan datagram, EcnCodepoint ecn) override;
-  void rebind_address() override { reactor_->close_socket(std::exchange(socket_index_, open_socket())); }
+  void rebind_address() override { close_socket(std::exchange(socket_index_, open_socket())); }
   [[nodiscard]] const SocketAddress& get_local_address() const {
     return reactor_->get_local_address(socket_index_);
   }
 
  private:
   uint16_t open_socket();
+  void close_socket(uint16_t socket_index);
 
   Reactor* reactor_;
+  TcpProxy* tcp_proxy_;
   std::optional<SocketAddress> remote_address_;
   bool is_remote_address_fixed_;
   PortReceiver receiver_;

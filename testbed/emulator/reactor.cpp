@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kMaxEventCount = 1024;
 constexpr uint32_t kTaskEventTag = UINT32_MAX;
+constexpr uint32_t kFirstWatchTag = UINT16_MAX + 1;  // Lower tags are socket indexes.
 
 /// Lag is measured when a packet enters the send batch, so the batch must not wait for the end of a long
 /// loop.
@@ -72,6 +73,12 @@ void Reactor::send_datagram(uint16_t socket_index, const SocketAddress& destinat
               datagram.size());
 }
 
+void Reactor::add_watch(int descriptor, std::function<void(TimePoint)> task) {
+  watch_descriptor(epoll_descriptor_.get(), descriptor,
+                   kFirstWatchTag + static_cast<uint32_t>(watch_tasks_.size()));
+  watch_tasks_.push_back(std::move(task));
+}
+
 void Reactor::post_task(std::function<void(TimePoint)> task) {
   const std::scoped_lock lock(task_mutex_);
   tasks_.push_back(std::move(task));
@@ -113,6 +120,8 @@ void Reactor::receive_datagrams() {
   for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
     if (event.data.u32 == kTaskEventTag) {
       has_tasks = true;
+    } else if (event.data.u32 >= kFirstWatchTag) {
+      watch_tasks_[event.data.u32 - kFirstWatchTag](get_current_time());
     } else {
       drain_socket(static_cast<uint16_t>(event.data.u32), clock_offset);
     }

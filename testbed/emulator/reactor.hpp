@@ -43,6 +43,9 @@ class Reactor {
   void send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram,
                      EcnCodepoint ecn);
 
+  /// Runs `task` whenever `descriptor` is readable. Both must outlive run_loop().
+  void add_watch(int descriptor, std::function<void(TimePoint)> task);
+
   /// Does nothing if the timer already has an earlier deadline.
   void schedule_timer(Timer& timer, TimePoint deadline) {
     deadline = std::max(deadline, timer.last_call_time + timer.min_interval);
@@ -87,6 +90,7 @@ class Reactor {
   FileDescriptor task_event_;
   std::vector<std::unique_ptr<Socket>> sockets_;
   std::vector<uint16_t> free_socket_indices_;
+  std::vector<std::function<void(TimePoint)>> watch_tasks_;
   ReceiveBatch receive_batch_;
   SendBatch send_batch_;
   std::priority_queue<TimerEntry, std::vector<TimerEntry>, std::greater<>> timers_;

@@ -26,12 +26,14 @@ size_t get_router_index(const SocketAddress& address) {
 
 }  // namespace
 
-SinkClient::Process::Process(const ContentObject& object, ClientRecord& record, FetchOptions options)
+SinkClient::Process::Process(const ContentObject& object, ClientRecord& record, FetchOptions options,
+                             size_t start_count)
     : checker(object),
       output([this, &record](GenerationIndex index, const Generation& generation) {
         if (!checker.check_generation(index, generation.get_bytes())) record.has_corrupt_output = true;
       }),
-      node(std::move(options), output) {}
+      node(std::move(options), output),
+      network_stack(node, start_count) {}
 
 SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
     : context_(&context),
@@ -117,7 +119,7 @@ void SinkClient::receive_datagram(TimePoint arrival_time, const NetworkPath& pat
   if (!process_) return;
   if (!state_.is_paused && process_->paused_datagrams.empty()) {
     node_time_ = std::max(node_time_, arrival_time);
-    process_->node.handle_datagram(node_time_, path, datagram);
+    process_->network_stack.handle_datagram(node_time_, path, datagram);
   } else if (process_->paused_datagrams.size() < kMaxPausedDatagrams) {
     process_->paused_datagrams.emplace_back(path, Bytes(datagram.begin(), datagram.end()));
   }
@@ -131,13 +133,13 @@ void SinkClient::start_process() {
                        .trust_store = options_.trust_store,
                        .timeout = options_.scenario->run.unavailable_timeout};
   options.paths = paths_;
-  process_ = std::make_unique<Process>(object, *options_.record, std::move(options));
+  process_ = std::make_unique<Process>(object, *options_.record, std::move(options), start_count_++);
 }
 
 TimePoint SinkClient::poll_node(TimePoint now) {
   TimePoint deadline = now;
   for (int count = 0; count < kMaxPollsPerTick && deadline <= now && !process_->node.get_result(); ++count)
-    deadline = process_->node.poll(now, *this);
+    deadline = process_->network_stack.poll(now, *this);
   return deadline;
 }
 
@@ -145,7 +147,7 @@ void SinkClient::poll_process(TimePoint now) {
   FetchNode& node = process_->node;
   node_time_ = now;
   for (const auto& [path, datagram] : std::exchange(process_->paused_datagrams, {})) {
-    node.handle_datagram(now, path, datagram);
+    process_->network_stack.handle_datagram(now, path, datagram);
   }
   if (state_.is_cancelled) node.cancel_fetch();
   context_->reactor.schedule_timer(timer_, poll_node(now));

@@ -4,6 +4,7 @@
 #include "client/fetch_node.hpp"
 #include "testbed/emulator/emulated_link.hpp"
 #include "testbed/faults/fault_state.hpp"
+#include "testbed/tcp_model/tcp_model_node.hpp"
 #include "testbed/workload/output_checker.hpp"
 
 namespace rankcast::testbed {
@@ -39,11 +40,12 @@ class SinkClient final : private DatagramSink {
  private:
   /// What a crash destroys.
   struct Process {
-    Process(const ContentObject& object, ClientRecord& record, FetchOptions options);
+    Process(const ContentObject& object, ClientRecord& record, FetchOptions options, size_t start_count);
 
     OutputChecker checker;
     CallbackOutput output;
     FetchNode node;
+    TcpModelNode network_stack;
     std::vector<std::pair<NetworkPath, Bytes>> paused_datagrams;
   };
 
@@ -71,6 +73,7 @@ class SinkClient final : private DatagramSink {
   std::vector<PathOptions> paths_;
   std::unique_ptr<Process> process_;
   HostState state_;
+  size_t start_count_ = 0;
   bool is_finished_ = false;
   TimePoint node_time_;
   OutgoingBurst outgoing_;

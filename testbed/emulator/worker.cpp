@@ -49,8 +49,9 @@ void Worker::register_link(size_t link_index, EmulatedLink& link) {
 }
 
 SocketAddress Worker::add_process_link(size_t link_index) {
-  ProcessLink& link =
-      process_links_.emplace_back(context_, scenario_->links[link_index], get_port_factory(link_index));
+  const ScenarioLink& scenario_link = scenario_->links[link_index];
+  ProcessLink& link = process_links_.emplace_back(context_, scenario_link, get_port_factory(link_index),
+                                                  scenario_->hosts[scenario_link.downstream_host_index].role);
   link.get_link().open_link();
   register_link(link_index, link.get_link());
   return link.get_address();
@@ -202,8 +203,9 @@ PortFactory Worker::get_node_port_factory(const ScenarioLink& link) {
   std::optional<IpAddress> shared_ip;
   if (scenario_->has_shared_address(link)) shared_ip = get_public_address(*link.shared_link_index);
   return [this, host_index = link.upstream_host_index, shared_ip](PortReceiver receiver) {
-    return std::make_unique<SocketPort>(context_.reactor, options_->get_node_address(host_index),
-                                        std::move(receiver), shared_ip);
+    return std::make_unique<SocketPort>(context_.reactor, &context_.tcp_proxy,
+                                        options_->get_node_address(host_index), std::move(receiver),
+                                        shared_ip);
   };
 }
 

@@ -1,8 +1,6 @@
 #include "testbed/harness/harness.hpp"
 
-#include <fcntl.h>
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <fstream>
 #include <iostream>
@@ -30,17 +28,9 @@ constexpr Duration kResidualDelay = 10s;
 /// All shards start their routers this long before time 0, which makes the convergence time comparable.
 constexpr Duration kRouterLeadTime = 5s;
 
-/// Each link has up to two sockets, and the usual soft limit is 1,024. Call it before any thread starts:
-/// growing a shared descriptor table blocks every thread that opens a socket for an RCU grace period.
-void reserve_descriptors(size_t link_count) {
-  constexpr size_t kOtherDescriptorCount = 1024;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-  const size_t count = std::min<size_t>(limit.rlim_cur, (2 * link_count) + kOtherDescriptorCount);
-  const FileDescriptor last_descriptor(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(count - 1)));
-}
+/// A link has up to two UDP sockets, and as many TCP sockets and epoll descriptors.
+constexpr size_t kDescriptorsPerLink = 6;
+constexpr size_t kOtherDescriptorCount = 1024;
 
 double get_process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -328,6 +318,7 @@ class Harness {
     for (const PublishRecord& publish : record_.publishes)
       record_.end_s = std::max(record_.end_s, publish.end_s);
     add_power_loss_note();
+    if (context_.get_scenario().has_blocked_udp()) record_.notes.emplace_back(kTcpModelNote);
   }
 
   const Scenario* scenario_;
@@ -389,7 +380,7 @@ Result<> check_run_options(const Scenario& scenario, const RunOptions& options) 
 RunRecord run_scenario(const Scenario& scenario, const RunOptions& options) {
   const TimePoint start_time = get_current_time();
   std::signal(SIGPIPE, SIG_IGN);  // A node can end during a request for its metrics.
-  reserve_descriptors(scenario.links.size());
+  reserve_descriptors((kDescriptorsPerLink * scenario.links.size()) + kOtherDescriptorCount);
   RunRecord record = Harness(scenario, options).execute_run();
   record.seed = scenario.seed;
   record.wall_time_s = to_seconds(get_current_time() - start_time);

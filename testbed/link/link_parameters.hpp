@@ -76,6 +76,7 @@ struct LinkParameters {
   DirectionParameters uplink;
   bool has_nat = false;  ///< The downstream host is behind a NAT. The back end applies the filter.
   bool is_metered = false;
+  bool is_udp_blocked = false;  ///< The back end passes only the segments of modelled TCP.
 
   [[nodiscard]] const DirectionParameters& get_direction(Direction direction) const {
     return direction == Direction::kDownlink ? downlink : uplink;

@@ -244,6 +244,7 @@ LinkModel& Network::get_link_model(LinkId link, Direction direction) {
 void Network::set_link_parameters(LinkId link, const LinkParameters& parameters) {
   for (const Direction direction : kDirections) {
     get_link_model(link, direction).set_parameters(parameters.get_direction(direction));
+    implementation_->get_channel(link, direction).is_udp_blocked = parameters.is_udp_blocked;
     implementation_->limit_window(parameters.get_direction(direction).get_min_delay());
   }
   implementation_->get_channel(link, Direction::kUplink).is_source_behind_nat = parameters.has_nat;

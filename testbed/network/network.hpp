@@ -19,6 +19,7 @@
 #include "base/node.hpp"
 #include "testbed/link/hop_plan.hpp"
 #include "testbed/link/queued_link.hpp"
+#include "testbed/tcp_model/segment.hpp"
 #include "wire/protocol.hpp"
 
 namespace rankcast::testbed {
@@ -51,6 +52,7 @@ struct NetworkOptions {
 
 /// Returns the size with which `datagram` occupies a link.
 inline size_t get_ip_size(PayloadMode payload_mode, ByteSpan datagram) {
+  if (is_tcp_segment(datagram)) return kIpOverheadBytes + datagram.size() + get_omitted_bytes(datagram);
   const bool lacks_payload = payload_mode == PayloadMode::kOmitted && is_data_packet(datagram);
   return kIpOverheadBytes + datagram.size() + (lacks_payload ? kSliceBytes : 0);
 }

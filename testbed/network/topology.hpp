@@ -35,6 +35,7 @@ struct Channel {
   AddressIndex source_address_index = 0;  ///< That of the socket, until a NAT rebinding on this link.
   std::shared_ptr<LinkModel> model;
   bool is_source_behind_nat = false;
+  bool is_udp_blocked = false;
   std::optional<AddressIndex> public_address_index;  ///< Has the IP address of a NAT that the source shares.
   TimePoint last_send_time;
   uint64_t batch_count = 0;

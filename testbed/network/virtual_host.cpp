@@ -215,6 +215,7 @@ void VirtualHost::send_filtered_datagram(const PacketRoute& route, ByteSpan data
 void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, MutableByteSpan datagram,
                                     Outbox& outbox) {
   Channel& channel = topology_->channels[route.channel_index];
+  if (channel.is_udp_blocked && !is_tcp_segment(datagram)) return;
   channel.last_send_time = now;
   const size_t ip_size_bytes = get_ip_size(topology_->options.payload_mode, datagram);
   if (topology_->hop_plan.has_route(route.channel_index / 2)) {

@@ -65,6 +65,7 @@ LinkClass read_link_class(TableReader table) {
                              "mtu_bytes",
                              "nat",
                              "metered",
+                             "udp",
                              "rate_multipliers",
                              "rate_interval_s",
                              "rtt_multipliers",
@@ -93,7 +94,8 @@ LinkClass read_link_class(TableReader table) {
       .queue = table.get_choice<QueueKind>("queue", kQueueNames, QueueKind::kFifo),
       .has_ecn = table.get_flag("ecn"),
       .has_nat = table.get_flag("nat"),
-      .is_metered = table.get_flag("metered")};
+      .is_metered = table.get_flag("metered"),
+      .is_udp_blocked = table.get_choice<bool>("udp", {"allowed", "blocked"}, false)};
   if (link_class.has_ecn && link_class.queue == QueueKind::kFifo)
     table.add_warning("ecn", "has no effect with queue = \"fifo\"");
   read_loss(table, link_class);
@@ -132,7 +134,8 @@ LinkParameters sample_link(const LinkClass& link_class, Random& random) {
   downlink.cross_traffic_bps = 1e6 * link_class.cross_traffic_mbps.sample_log_uniform(random);
   downlink.policer_rate_bps = 1e6 * link_class.policer_mbps.sample_log_uniform(random);
   downlink.policer_burst_bytes = link_class.policer_burst_bytes.sample_log_uniform(random);
-  return {std::move(downlink), std::move(uplink), link_class.has_nat, link_class.is_metered};
+  return {std::move(downlink), std::move(uplink), link_class.has_nat, link_class.is_metered,
+          link_class.is_udp_blocked};
 }
 
 }  // namespace rankcast::testbed

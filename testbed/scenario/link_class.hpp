@@ -19,6 +19,7 @@ struct LinkClass {
   bool has_ecn = false;
   bool has_nat = false;
   bool is_metered = false;
+  bool is_udp_blocked = false;
 };
 
 LinkClass read_link_class(TableReader table);

@@ -62,7 +62,10 @@ Scenario expand_document(const toml::table& document, std::optional<uint64_t> se
   expand_tables(root, "content", state, expand_content);
   expand_tables(root, "client_groups", state, expand_client_group);
   for (size_t link_index = 0; link_index < scenario.links.size(); ++link_index) {
-    scenario.hosts[scenario.links[link_index].upstream_host_index].link_indices.push_back(link_index);
+    ScenarioLink& link = scenario.links[link_index];
+    scenario.hosts[link.upstream_host_index].link_indices.push_back(link_index);
+    for (const size_t shared_index : link.list_shared_links())
+      link.parameters.is_udp_blocked |= scenario.shared_links[shared_index].parameters.is_udp_blocked;
   }
   expand_tables(root, "faults", state, expand_fault);
   expand_tables(root, "criteria", state, expand_criterion);

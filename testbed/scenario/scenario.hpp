@@ -2,6 +2,7 @@
 // time 0. The same text and seed give the same scenario on both back ends and on every shard.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <ranges>
@@ -229,6 +230,11 @@ struct Scenario {
   /// Returns the link of an interface, followed by the links to its alternate routers.
   [[nodiscard]] std::ranges::iota_view<size_t, size_t> list_interface_links(size_t link_index) const {
     return std::views::iota(link_index, link_index + links[link_index].alternate_count + 1);
+  }
+
+  [[nodiscard]] bool has_blocked_udp() const {
+    return std::ranges::any_of(links,
+                               [](const ScenarioLink& link) { return link.parameters.is_udp_blocked; });
   }
 
   /// Returns whether the client of `link` has the public address of its shared link.

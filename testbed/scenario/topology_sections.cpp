@@ -105,6 +105,8 @@ void expand_links(TableReader& table, ExpansionState& state) {
   const HostGroup& downstream = scenario.groups[downstream_index];
   const HostGroup& upstream = scenario.groups[upstream_index];
   const auto class_index = table.get_choice<size_t>("link_class", scenario.link_class_names);
+  if (state.link_classes[class_index].is_udp_blocked)
+    table.throw_error("link_class", "must allow UDP, because only clients use TCP");
   const size_t degree = table.get_integer("degree", {1, static_cast<double>(upstream.count)}, 1);
   const size_t offset = table.get_integer("offset", {0, kMaxHostCount}, 0);
   const bool is_in_same_region = read_same_region(table, state, downstream_index, upstream_index);

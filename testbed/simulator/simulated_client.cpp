@@ -105,6 +105,7 @@ Node* SimulatedClient::create_node() {
   } else {
     node_ = std::make_unique<FetchNode>(std::move(options), *output_);
   }
+  network_stack_ = visit_node([this](Node& node) { return add_tcp_model(node); });
   meter_.reset_counters();
   arrival_time_ = context.time_zero + get_host().fetch.arrival_time;
   return this;
@@ -132,14 +133,14 @@ void SimulatedClient::handle_datagram(TimePoint now, const NetworkPath& path, By
   const SimulationContext& context = get_context();
   meter_.count_received_packet(context.get_time_s(now), path.socket_index,
                                get_ip_size(context.network_options.payload_mode, datagram));
-  visit_node([&](Node& node) { node.handle_datagram(now, path, datagram); });
+  network_stack_->handle_datagram(now, path, datagram);
 }
 
 TimePoint SimulatedClient::poll(TimePoint now, DatagramSink& sink) {
   if (now < arrival_time_) return arrival_time_;
   sink_ = &sink;
   poll_time_ = now;
-  const TimePoint deadline = visit_node([&](Node& node) { return node.poll(now, *this); });
+  const TimePoint deadline = network_stack_->poll(now, *this);
   if (node_ && node_->get_counters().quarantines != quarantine_count_) record_quarantines();
   if (!get_result()) return deadline;
   record_result(now);

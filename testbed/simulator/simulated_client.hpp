@@ -59,6 +59,7 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   std::optional<OutputChecker> output_checker_;     ///< For a hash sink.
   std::vector<std::string> quarantined_addresses_;  ///< Over all starts.
   uint64_t quarantine_count_ = 0;
+  Node* network_stack_ = nullptr;  ///< Drives the node. The meter sees its TCP segments.
   DatagramSink* sink_ = nullptr;
   TimePoint arrival_time_;
   TimePoint poll_time_;

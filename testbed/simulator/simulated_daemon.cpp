@@ -38,7 +38,10 @@ uint64_t SimulatedDaemon::record_metrics() {
 
 Node* SimulatedDaemon::create_node() {
   meter_.reset_counters();
-  const Result<Node*> node = get_host().role == HostRole::kOrigin ? create_origin() : create_router();
+  const Result<Node*> node =
+      get_host().role == HostRole::kOrigin
+          ? create_origin()
+          : create_router().map([this](Node* router) { return add_tcp_model(*router); });
   if (!node) {
     record_->unscheduled_exits.push_back(
         fmt::format("{}: {}", get_context().scenario->get_host_name(get_host_index()), node.error().message));

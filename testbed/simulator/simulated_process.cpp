@@ -38,6 +38,12 @@ void SimulatedProcess::start_node() {
   if (is_paused_) context_->network.pause_node(get_host_id());
 }
 
+Node* SimulatedProcess::add_tcp_model(Node& node) {
+  const bool lacks_payload = context_->network_options.payload_mode == PayloadMode::kOmitted;
+  tcp_model_node_ = std::make_unique<TcpModelNode>(node, start_count_, lacks_payload ? kSliceBytes : 0);
+  return tcp_model_node_.get();
+}
+
 FaceTableOptions make_simulated_face_options(const SimulationContext& context, Role role, HostId host,
                                              size_t start_count) {
   SecureRandom random(

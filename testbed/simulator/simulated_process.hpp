@@ -3,6 +3,7 @@
 
 #include "testbed/record/meters.hpp"
 #include "testbed/simulator/simulation_context.hpp"
+#include "testbed/tcp_model/tcp_model_node.hpp"
 
 namespace rankcast::testbed {
 
@@ -31,6 +32,9 @@ class SimulatedProcess {
   virtual Node* create_node() = 0;
   virtual void destroy_node() = 0;
 
+  /// Gives `node` modelled TCP. The result is valid until the next call.
+  Node* add_tcp_model(Node& node);
+
   [[nodiscard]] SimulationContext& get_context() const { return *context_; }
   [[nodiscard]] size_t get_host_index() const { return host_index_; }
   [[nodiscard]] HostId get_host_id() const { return to_host_id(host_index_); }
@@ -42,6 +46,7 @@ class SimulatedProcess {
 
   SimulationContext* context_;
   size_t host_index_;
+  std::unique_ptr<TcpModelNode> tcp_model_node_;
   size_t start_count_ = 0;
   bool is_launched_ = false;
   bool is_crashed_ = false;

@@ -72,6 +72,7 @@ const RunRecord& Simulation::run_to_end() {
         "Payload bytes were omitted: packets carry real coefficients and count at full size, but no content "
         "was hashed, compared or written to a file.");
   }
+  if (context_.scenario->has_blocked_udp()) record_.notes.emplace_back(kTcpModelNote);
   record_.notes.push_back(fmt::format("Trace hash {:016x}, with a timer resolution of {} us.",
                                       get_network().get_trace_hash(),
                                       context_.network_options.timer_resolution / 1us));

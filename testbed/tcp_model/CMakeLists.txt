@@ -1,0 +1,1 @@
+rankcast_add_library(tcp_model rankcast_wire)
