@@ -50,7 +50,7 @@ size_t compute_request_window(const NextHop& hop) {
   const Duration loss_margin =
       hop.is_lossy() ? std::min(hop.get_transfer_time(kLossMarginSlices), kMaxLossMargin) : Duration{};
   const Duration covered_time = (hop.smoothed_rtt * (hop.link.is_in_startup ? 8 : 3) / 2) + kWindowMargin +
-                                loss_margin +
+                                loss_margin + hop.link.delivery_pause +
                                 std::min(std::max(hop.mean_wait, hop.oldest_wait) * 3 / 2, kMaxCoveredWait);
   return std::max(kMinWindowSlices, static_cast<size_t>(hop.get_rate_pps() * to_seconds(covered_time)));
 }

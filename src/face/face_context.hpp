@@ -28,6 +28,12 @@ struct FaceContext {
     notify_listeners(&FaceListener::handle_face_liveness, now, face_id, state);
   }
 
+  void count_sent_packets(FaceInfo& info, size_t size_bytes, size_t count) {
+    info.bytes_sent += size_bytes * count;
+    info.packets_sent += count;
+    counters.bytes_sent += size_bytes * count;
+  }
+
   /// Returns whether either end of the face is a client.
   [[nodiscard]] bool is_anonymous(const FaceInfo& info) const {
     return options.role == Role::kClient || info.is_incoming_client();

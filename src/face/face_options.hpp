@@ -49,8 +49,11 @@ inline std::string_view describe_handshake_error(HandshakeError error) {
   return kDescriptions.at(static_cast<size_t>(error));
 }
 
-/// Returns the size of the IP and UDP headers of each datagram on `path`.
-inline size_t get_ip_header_bytes(const NetworkPath& path) { return path.remote.ip.is_ipv4() ? 28 : 48; }
+/// Returns the size of the IP and UDP headers of each datagram on `path`. Over TCP, it is a Data packet's
+/// share of the IP, TCP and TLS headers.
+inline size_t get_ip_header_bytes(const NetworkPath& path) {
+  return (path.remote.ip.is_ipv4() ? 28 : 48) + (path.is_tcp() ? 18 : 0);
+}
 
 struct FaceInfo {
   FaceState state = FaceState::kConnecting;
@@ -77,6 +80,7 @@ struct LinkEstimate {
   double loss_rate = 0;
   bool is_in_startup = true;
   uint64_t lost_packet_count = 0;  ///< Data packets of this session.
+  Duration delivery_pause{};       ///< How long an ordered transport delays slices while it repairs a loss.
 };
 
 }  // namespace rankcast

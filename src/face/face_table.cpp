@@ -4,6 +4,7 @@
 
 #include "base/result.hpp"
 #include "face/secure/handshake_endpoint.hpp"
+#include "face/tcp/tcp_endpoint.hpp"
 
 namespace rankcast {
 namespace {
@@ -24,7 +25,10 @@ constexpr Duration kDataIdleTimeout = 250ms;
 class FaceTable::Implementation {
  public:
   explicit Implementation(FaceTableOptions options)
-      : context(std::move(options)), registry(context), endpoint(context, registry) {}
+      : context(std::move(options)),
+        registry(context),
+        endpoint(context, registry),
+        tcp_endpoint(context, registry) {}
 
   [[nodiscard]] Session* find_session(FaceId face_id) const {
     const Face* face = registry.find_face(face_id);
@@ -57,7 +61,10 @@ class FaceTable::Implementation {
   void poll_face(Face& face, DatagramSink& sink) {
     if (!face.session) {
       if (face.is_closing) {
+        tcp_endpoint.release_face(face);
         registry.remove_face(face);
+      } else if (face.info.path.is_tcp()) {
+        registry.set_deadline(face, tcp_endpoint.poll_face(now, face, sink));
       } else {
         registry.set_deadline(face, endpoint.poll_face(now, face, sink));
       }
@@ -68,6 +75,7 @@ class FaceTable::Implementation {
     if (!face.is_closing) transport.poll(now, sink);
     if (face.is_closing || transport.has_ended()) {
       transport.send_close(now, sink);
+      tcp_endpoint.release_face(face);
       registry.end_session(now, face);
     } else {
       registry.set_deadline(face, std::max(now, transport.get_deadline()));
@@ -78,6 +86,7 @@ class FaceTable::Implementation {
   FaceContext context;
   FaceRegistry registry;
   HandshakeEndpoint endpoint;
+  TcpEndpoint tcp_endpoint;
   TimePoint now;  // Of the latest call from the driver.
   TimePoint data_idle_time;
 };
@@ -102,6 +111,10 @@ void FaceTable::set_slice_handler(SliceHandler& handler) {
 void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
   Implementation& table = *implementation_;
   table.now = now;
+  if (path.is_tcp()) {
+    table.tcp_endpoint.handle_datagram(now, path, datagram);
+    return;
+  }
   const auto header = parse_packet_header(datagram);
   if (!header || datagram.size() > kMaxDatagramBytes) {
     table.context.counters.count_drop(FaceDropReason::kMalformed);
@@ -130,16 +143,18 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
                                    ? BurstTiming::kCoalesced
                                    : BurstTiming::kExact;
   table.endpoint.send_replies(sink);
+  table.tcp_endpoint.begin_poll(now, sink);
   const uint64_t slice_limit = table.context.counters.slices_sent + kMaxSlicesPerPoll;
   for (size_t count = 0; count < kMaxFacesPerPoll && table.registry.get_next_deadline() <= now; ++count) {
     Face& face = table.registry.get_next_due_face();
-    if (get_options().role == Role::kClient && !face.is_closing) {
+    if (get_options().role == Role::kClient && !face.is_closing && !face.info.path.is_tcp()) {
       table.poll_client_face(face, sink);
     } else {
       table.poll_face(face, sink);
     }
     if (table.context.counters.slices_sent >= slice_limit) break;
   }
+  table.tcp_endpoint.finish_poll(sink);
   return table.context.has_notified_listeners ? now : table.registry.get_next_deadline();
 }
 
@@ -162,6 +177,7 @@ void FaceTable::close_face(FaceId face_id) {
 
 void FaceTable::close_all_faces() {
   implementation_->endpoint.stop_accepting();
+  implementation_->tcp_endpoint.stop_accepting();
   for (const FaceId face_id : list_faces()) close_face(face_id);
 }
 

@@ -14,9 +14,7 @@ struct PacketOutput {
 
   MutableByteSpan allocate_packets(DatagramSink& sink, const NetworkPath& path, size_t size_bytes,
                                    size_t count) const {
-    info->bytes_sent += size_bytes * count;
-    info->packets_sent += count;
-    context->counters.bytes_sent += size_bytes * count;
+    context->count_sent_packets(*info, size_bytes, count);
     return sink.allocate_datagrams(path, size_bytes, count);
   }
 };

@@ -1,8 +1,8 @@
 // The limits that the sender of one session enforces on top of the receiver's rate and credit.
 #pragma once
 
-#include "face/egress_limiter.hpp"
 #include "face/face_context.hpp"
+#include "face/slice_rate_limiter.hpp"
 #include "face/udp/circuit_breaker.hpp"
 #include "face/udp/delivery_limiter.hpp"
 #include "wire/loss_report.hpp"
@@ -24,15 +24,10 @@ class SendLimits {
 
   /// Returns the first sequence number that must not be sent.
   [[nodiscard]] uint64_t get_sequence_limit() const { return delivery_limiter_.get_sequence_limit(); }
-  [[nodiscard]] TimePoint get_send_time() const {
-    return egress_share_ ? std::max(send_time_, egress_share_->get_send_time()) : send_time_;
-  }
+  [[nodiscard]] TimePoint get_send_time() const { return rate_limiter_.get_send_time(); }
 
  private:
   [[nodiscard]] double get_rate_limit_pps(TimePoint now) const;
-
-  /// Returns how many Data packets the egress limit allows.
-  size_t update_egress_share(TimePoint now, size_t queued_count);
 
   FaceCounters* counters_;
   const FaceInfo* info_;
@@ -40,8 +35,7 @@ class SendLimits {
   TimePoint delivery_time_;  // Of the last report with a delivered packet.
   DeliveryLimiter delivery_limiter_;
   CircuitBreaker circuit_breaker_;
-  std::optional<EgressShare> egress_share_;
-  TimePoint send_time_ = TimePoint::min();  // Of the next packet under the rate limit.
+  SliceRateLimiter rate_limiter_;
 };
 
 }  // namespace rankcast

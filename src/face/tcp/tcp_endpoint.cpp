@@ -1,0 +1,143 @@
+#include "face/tcp/tcp_endpoint.hpp"
+
+namespace rankcast {
+namespace {
+
+/// The kernel repeats a lost SYN only after 1 s, and then backs off, so further connections race the first.
+constexpr Duration kShortAttemptInterval = 250ms;
+constexpr Duration kLongAttemptInterval = 1500ms;
+
+/// The oldest attempt ends after about 7 s.
+constexpr size_t kMaxOpenAttemptCount = 8;
+
+/// The handshakes of TCP and TLS, and the Hello.
+constexpr int kHandshakeRoundTrips = 3;
+
+/// A router measures no RTT over TCP.
+constexpr Duration kAssumedClientRtt = 100ms;
+
+}  // namespace
+
+void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  const auto entry = connections_.find(path.connection_id);
+  const auto [face, transport] = entry == connections_.end() ? Connection{} : entry->second;
+  if (transport != nullptr) {
+    transport->handle_datagram(now, datagram);
+    registry_->advance_deadline(now, *face, transport->get_deadline());
+    return;
+  }
+  if (discarded_ids_.contains(path.connection_id)) return;
+  const TcpPacket packet = parse_tcp_packet(datagram, context_->options.payload_mode).value_or(TcpPadding{});
+  const auto* hello = std::get_if<TcpHello>(&packet);
+  if (face == nullptr && hello != nullptr) {
+    accept_face(now, path, *hello);
+  } else if (face == nullptr) {
+    context_->counters.count_drop(FaceDropReason::kMalformed);
+    discard_connection(path.connection_id);
+  } else if (hello != nullptr && hello->version == kWireVersion && !face->is_closing) {
+    finish_attempts(now, *face, path.connection_id, *hello);
+  } else if (const auto* refusal = std::get_if<TcpRefusal>(&packet)) {
+    face->info.handshake_error = refusal->reason == RefusalReason::kUnsupportedVersion
+                                     ? HandshakeError::kUnsupportedVersion
+                                     : HandshakeError::kOverloaded;
+  }
+}
+
+void TcpEndpoint::accept_face(TimePoint now, const NetworkPath& path, const TcpHello& hello) {
+  const bool is_supported = hello.version == kWireVersion;
+  if (!is_supported || !is_accepting_ || !registry_->can_admit_client(path.remote.ip)) {
+    context_->counters.count_drop(is_supported ? FaceDropReason::kFaceLimit : FaceDropReason::kMalformed);
+    replies_.emplace_back(
+        path, TcpRefusal{is_supported ? RefusalReason::kOverloaded : RefusalReason::kUnsupportedVersion});
+    discard_connection(path.connection_id);
+    return;
+  }
+  // The padding fills a segment, so a connection that loses large segments never starts a session.
+  replies_.insert(replies_.end(), 2, {path, TcpPadding{}});
+  replies_.emplace_back(path, TcpHello{.node_id = context_->options.node_id});
+  start_session(now, registry_->add_face({.path = path}), hello, kAssumedClientRtt);
+}
+
+void TcpEndpoint::finish_attempts(TimePoint now, Face& face, ConnectionId connection_id,
+                                  const TcpHello& hello) {
+  const TimePoint start_time = attempts_.at(face.id).start_times.extract(connection_id).mapped();
+  discard_attempts(face.id);
+  face.info.path.connection_id = connection_id;
+  face.info.remote_role = Role::kRouter;
+  start_session(now, face, hello, (now - start_time) / kHandshakeRoundTrips);
+}
+
+void TcpEndpoint::start_session(TimePoint now, Face& face, const TcpHello& hello, Duration rtt) {
+  face.info.remote_node_id = hello.node_id;
+  face.info.min_rtt = face.info.smoothed_rtt = rtt;
+  registry_->start_session(now, face, [&](TransportListener& listener) {
+    auto transport = std::make_unique<TcpTransport>(now, *context_, face.id, face.info, listener);
+    connections_[face.info.path.connection_id] = {&face, transport.get()};
+    return transport;
+  });
+}
+
+void TcpEndpoint::begin_poll(TimePoint now, DatagramSink& sink) {
+  ConnectionDriver* driver = sink.get_connections();
+  if (driver == nullptr) return;
+  for (const auto& [path, packet] : std::exchange(replies_, {}))
+    sink.send_datagram(path, encode_tcp_packet(packet));
+  for (const ConnectionEvent& event : driver->take_events()) {
+    const auto entry = connections_.find(event.connection_id);
+    if (entry == connections_.end() || entry->second.transport == nullptr) continue;
+    entry->second.transport->handle_event(event.kind);
+    registry_->advance_deadline(now, *entry->second.face, now);
+  }
+}
+
+void TcpEndpoint::finish_poll(DatagramSink& sink) {
+  for (const ConnectionId connection_id : discarded_ids_)
+    sink.get_connections()->close_connection(connection_id);
+  discarded_ids_.clear();
+}
+
+TimePoint TcpEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) {
+  ConnectionDriver* driver = sink.get_connections();
+  if (driver == nullptr) return kNoDeadline;
+  const auto [entry, is_new] = attempts_.try_emplace(face.id);
+  Attempts& attempts = entry->second;
+  // The clients of a router that has restarted do not return at once.
+  if (is_new && face.info.has_had_session())
+    attempts.next_time =
+        now + from_seconds(to_seconds(kShortAttemptInterval) * context_->random.sample_uniform());
+  if (now < attempts.next_time) return attempts.next_time;
+
+  if (attempts.start_times.size() == kMaxOpenAttemptCount)
+    discard_connection(attempts.start_times.extract(attempts.start_times.begin()).key());
+  // An attempt with small segments closely follows a normal one, so it rarely wins where both work.
+  const bool has_small_segments = attempts.count > 0 && attempts.count % 2 == 0;
+  NetworkPath path = face.info.path;
+  path.connection_id =
+      driver->open_connection(path, has_small_segments ? SegmentSize::kMinimum : SegmentSize::kDefault);
+  sink.send_datagram(path, encode_tcp_packet(TcpHello{.node_id = context_->options.node_id}));
+  connections_[path.connection_id] = {&face};
+  attempts.start_times[path.connection_id] = now;
+  ++attempts.count;
+  attempts.next_time = now + (has_small_segments ? kLongAttemptInterval : kShortAttemptInterval);
+  return attempts.next_time;
+}
+
+void TcpEndpoint::release_face(const Face& face) {
+  if (!face.info.path.is_tcp()) return;
+  discard_attempts(face.id);
+  if (face.session) discard_connection(face.info.path.connection_id);
+}
+
+void TcpEndpoint::discard_attempts(FaceId face_id) {
+  if (const auto entry = attempts_.extract(face_id)) {
+    for (const auto& [connection_id, start_time] : entry.mapped().start_times)
+      discard_connection(connection_id);
+  }
+}
+
+void TcpEndpoint::discard_connection(ConnectionId connection_id) {
+  connections_.erase(connection_id);
+  discarded_ids_.insert(connection_id);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,60 @@
+// Starts the TCP sessions of a table, and passes the datagrams and events of each connection to its session.
+#pragma once
+
+#include <set>
+
+#include "face/face_registry.hpp"
+#include "face/tcp/tcp_transport.hpp"
+
+namespace rankcast {
+
+class TcpEndpoint {
+ public:
+  TcpEndpoint(FaceContext& context, FaceRegistry& registry)
+      : context_(&context), registry_(&registry), is_accepting_(context.options.role == Role::kRouter) {}
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram);
+
+  /// Handles the driver's events, and answers Hellos. Call it before the faces are polled.
+  void begin_poll(TimePoint now, DatagramSink& sink);
+
+  /// Closes the connections that no face needs. Call it after the faces are polled.
+  void finish_poll(DatagramSink& sink);
+
+  /// Connects an outgoing face that has no session. Returns its next deadline.
+  TimePoint poll_face(TimePoint now, Face& face, DatagramSink& sink);
+
+  /// Gives up the connections of the face. Call it before its session ends, and before it is removed.
+  void release_face(const Face& face);
+
+  void stop_accepting() { is_accepting_ = false; }
+
+ private:
+  /// The connections of a face race each other until a router answers on one.
+  struct Attempts {
+    std::map<ConnectionId, TimePoint> start_times;
+    size_t count = 0;
+    TimePoint next_time;
+  };
+
+  struct Connection {
+    Face* face = nullptr;
+    TcpTransport* transport = nullptr;  ///< Null for an attempt.
+  };
+
+  void accept_face(TimePoint now, const NetworkPath& path, const TcpHello& hello);
+  void finish_attempts(TimePoint now, Face& face, ConnectionId connection_id, const TcpHello& hello);
+  void start_session(TimePoint now, Face& face, const TcpHello& hello, Duration rtt);
+  void discard_attempts(FaceId face_id);
+  void discard_connection(ConnectionId connection_id);
+
+  FaceContext* context_;
+  FaceRegistry* registry_;
+  bool is_accepting_;
+  std::unordered_map<ConnectionId, Connection> connections_;
+  std::map<FaceId, Attempts> attempts_;
+  std::vector<std::pair<NetworkPath, TcpPacket>> replies_;
+  std::set<ConnectionId> discarded_ids_;
+};
+
+}  // namespace rankcast

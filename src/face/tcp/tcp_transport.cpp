@@ -1,0 +1,173 @@
+#include "face/tcp/tcp_transport.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Silence outlasts two retransmission timeouts. After an outage, a new connection is faster than the
+/// exponential backoff of the old one, so the expiry is short.
+constexpr LivenessPolicy kTcpLiveness{1s, 100ms, 100ms, 5, 2s};
+
+/// A client pings every second, and the kernel may have to repeat that several times.
+constexpr Duration kTcpClientExpiry = 10s;
+
+/// While slices arrive, pings renew the rate limit, and let the kernel detect a lost request without a
+/// timeout.
+constexpr Duration kTcpPingInterval = 50ms;
+
+/// The request window grows with the RTT, and fills the buffers of proxies, which raises the RTT again.
+constexpr Duration kMaxReportedQueueDelay = 50ms;
+
+}  // namespace
+
+TcpTransport::TcpTransport(TimePoint now, FaceContext& context, FaceId face_id, FaceInfo& info,
+                           TransportListener& listener)
+    : context_(&context),
+      face_id_(face_id),
+      info_(&info),
+      listener_(&listener),
+      sender_(context, info, listener),
+      liveness_(now, kTcpLiveness),
+      arrival_meter_(info.min_rtt) {}
+
+void TcpTransport::handle_datagram(TimePoint now, ByteSpan datagram) {
+  if (has_ended_) return;
+  info_->bytes_received += datagram.size();
+  context_->counters.bytes_received += datagram.size();
+  if (liveness_.handle_packet(now)) context_->set_liveness(now, face_id_, *info_, FaceState::kUp);
+  const auto packet = parse_tcp_packet(datagram, context_->options.payload_mode);
+  if (!packet || !std::visit([&](const auto& fields) { return this->handle_packet(now, fields); }, *packet))
+    end_with_error(FaceDropReason::kProtocolViolation);
+}
+
+void TcpTransport::handle_event(ConnectionEvent::Kind kind) {
+  if (kind == ConnectionEvent::Kind::kWritable) {
+    sender_.handle_writable();
+  } else {
+    has_ended_ = true;
+  }
+}
+
+bool TcpTransport::handle_packet(TimePoint now, const TcpFrame& frame) {
+  if (deferred_frames_.is_empty() && listener_->get_frame_resume_time() <= now)
+    return listener_->handle_frame(now, frame.bytes);
+  deferred_frames_.push_packet(Bytes(frame.bytes.begin(), frame.bytes.end()));
+  check_backlog(deferred_frames_.get_memory_bytes());
+  return true;
+}
+
+bool TcpTransport::handle_packet(TimePoint /*now*/, const TcpMessagePart& part) {
+  partial_message_.insert(partial_message_.end(), part.bytes.begin(), part.bytes.end());
+  return partial_message_.size() <= (info_->is_outgoing ? kMaxMessageBytes : kMaxClientMessageBytes);
+}
+
+bool TcpTransport::handle_packet(TimePoint now, const TcpMessage& message) {
+  return handle_packet(now, TcpMessagePart{message.bytes}) &&
+         listener_->handle_message(now, message.channel, std::exchange(partial_message_, {}));
+}
+
+bool TcpTransport::handle_packet(TimePoint /*now*/, const TcpPing& ping) {
+  sender_.set_rate_limit(ping.rate_limit_pps);
+  sender_.queue_packet(TcpPong{ping.timestamp});
+  check_backlog(sender_.get_control_backlog());
+  return true;
+}
+
+bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
+  const Duration rtt = std::max(get_timestamp_age(now, pong.timestamp), kTimestampUnit);
+  if (!info_->is_outgoing || now - rtt < liveness_.get_resume_time()) return true;
+  rtt_.add_sample(rtt);
+  info_->min_rtt = rtt_.get_minimum();
+  info_->smoothed_rtt = std::min(rtt_.get_smoothed(), (2 * info_->min_rtt) + kMaxReportedQueueDelay);
+  return true;
+}
+
+bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
+  if (!info_->is_outgoing) return false;
+  arrival_meter_.count_slice(now, info_->min_rtt);
+  listener_->handle_slice(now, data.request_id, data.slice);
+  is_receiving_ = is_receiving_ && listener_->has_open_requests();
+  return true;
+}
+
+void TcpTransport::send_frame(TimePoint now, ByteSpan frame, FrameUrgency /*urgency*/) {
+  if (!std::exchange(is_receiving_, listener_->has_open_requests()) && is_receiving_) {
+    arrival_meter_.skip_idle_time(now + info_->min_rtt);
+    send_ping(now);  // The rate limit must precede the first Interest.
+  }
+  sender_.queue_packet(TcpFrame{frame});
+  check_backlog(sender_.get_control_backlog());
+}
+
+void TcpTransport::send_message(TimePoint /*now*/, MessageChannel channel, ByteSpan message) {
+  if (has_ended_) return;
+  sender_.queue_message(channel, message);
+  check_backlog(sender_.get_message_backlog());
+}
+
+void TcpTransport::check_backlog(size_t size_bytes) {
+  if (size_bytes > kAnonymousLimits.stream_backlog_bytes) end_with_error(FaceDropReason::kBacklogLimit);
+}
+
+void TcpTransport::end_with_error(FaceDropReason reason) {
+  if (!std::exchange(has_ended_, true)) context_->counters.count_drop(reason);
+}
+
+LinkEstimate TcpTransport::get_link_estimate() {
+  LinkEstimate estimate = arrival_meter_.get_estimate();
+  estimate.delivery_rate_pps =
+      std::min(estimate.delivery_rate_pps, receive_rate_limit_pps_.value_or(INFINITY));
+  return estimate;
+}
+
+size_t TcpTransport::get_memory_bytes() const {
+  return sender_.get_control_backlog() + sender_.get_message_backlog() + deferred_frames_.get_memory_bytes() +
+         partial_message_.size();
+}
+
+TimePoint TcpTransport::get_ping_time() const {
+  const bool has_pinged = last_ping_time_ != TimePoint{};
+  const bool is_due = !has_pinged || (is_receiving_ && liveness_.get_receive_time() > last_ping_time_);
+  return is_due ? last_ping_time_ + kTcpPingInterval : kNoDeadline;
+}
+
+TimePoint TcpTransport::get_deadline() const {
+  if (has_ended_) return TimePoint::min();
+  return std::min({sender_.get_send_time(),
+                   deferred_frames_.is_empty() ? kNoDeadline : listener_->get_frame_resume_time(),
+                   info_->is_outgoing ? std::min(liveness_.get_deadline(), get_ping_time())
+                                      : liveness_.get_receive_time() + kTcpClientExpiry});
+}
+
+void TcpTransport::poll(TimePoint now, DatagramSink& sink) {
+  if (info_->is_outgoing) {
+    poll_liveness(now);
+  } else if (now >= liveness_.get_receive_time() + kTcpClientExpiry) {
+    has_ended_ = true;
+  }
+  while (!has_ended_ && !deferred_frames_.is_empty() && listener_->get_frame_resume_time() <= now) {
+    if (!listener_->handle_frame(now, deferred_frames_.pop_packet()))
+      end_with_error(FaceDropReason::kProtocolViolation);
+  }
+  if (!has_ended_) sender_.send_packets(now, sink);
+}
+
+void TcpTransport::poll_liveness(TimePoint now) {
+  using enum LivenessMonitor::Action;
+  liveness_.set_has_open_requests(listener_->has_open_requests());
+  const auto action = liveness_.poll(now, std::max(rtt_.get_timeout(), info_->min_rtt), context_->random);
+  if (action == kProbe || get_ping_time() <= now) send_ping(now);
+  if (action == kDeclareSilent) context_->set_liveness(now, face_id_, *info_, FaceState::kSilent);
+  if (action == kExpire) has_ended_ = true;
+}
+
+void TcpTransport::send_ping(TimePoint now) {
+  last_ping_time_ = now;
+  const double rate_pps = receive_rate_limit_pps_ ? std::clamp(*receive_rate_limit_pps_, 1.0, 1e9) : 0;
+  sender_.queue_packet(TcpPing{make_timestamp(now), static_cast<uint32_t>(std::lround(rate_pps))});
+}
+
+void TcpTransport::send_close(TimePoint /*now*/, DatagramSink& sink) {
+  if (!has_ended_) sender_.send_queued_packets(sink, kMaxMessageBytes);
+}
+
+}  // namespace rankcast
