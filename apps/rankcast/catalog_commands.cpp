@@ -29,10 +29,10 @@ std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const 
       .faces = make_face_options(Role::kClient), .query = query, .timeout = arguments.timeout};
   options.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
   options.endpoints = resolve_endpoints(arguments.addresses, 1);
-  ListingNode node(std::move(options));
+  ListingNode node(options);
   run_node_with_progress(
       node, [&] { return node.get_result().has_value(); },
-      [&] { return fmt::to_string(fmt::join(node.describe_paths(), "; ")); });
+      [&] { return fmt::to_string(fmt::join(node.describe_paths(), "; ")); }, options.endpoints);
   if (*node.get_result() && !node.is_confirmed_by_origins())
     spdlog::warn("too few origins have confirmed the answer, so it may be outdated");
   return get_or_throw(*node.get_result());

@@ -8,6 +8,7 @@
 #include "cli/address_probe.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
+#include "io/tcp_connections.hpp"
 
 namespace rankcast {
 
@@ -47,9 +48,12 @@ std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& ad
 void add_default_socket(EventLoop& loop) { loop.add_socket(get_or_throw(UdpSocket::open({}))); }
 
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
-                            const std::function<std::string()>& describe_wait) {
+                            const std::function<std::string()>& describe_wait,
+                            std::span<const OriginEndpoint> tcp_endpoints) {
   EventLoop loop;
   add_default_socket(loop);
+  for (const OriginEndpoint& endpoint : tcp_endpoints)
+    loop.get_tcp_connections().set_server_name(endpoint.address, endpoint.label);
   ProgressBar progress_bar(detect_progress_style());
   loop.add_periodic_task(1s, [&](TimePoint now) {
     progress_bar.add_sample(now, {.label = "waiting", .note = describe_wait()});

@@ -30,7 +30,8 @@ void add_default_socket(EventLoop& loop);
 
 /// Drives `node` until `is_finished` returns true. Meanwhile, the progress shows the text of `describe_wait`.
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
-                            const std::function<std::string()>& describe_wait);
+                            const std::function<std::string()>& describe_wait,
+                            std::span<const OriginEndpoint> tcp_endpoints = {});
 
 /// Returns microseconds since the Unix epoch.
 uint64_t get_unix_timestamp();

@@ -6,6 +6,7 @@
 
 #include "io/address_resolution.hpp"
 #include "io/system.hpp"
+#include "io/tcp_connections.hpp"
 #include "library/path_syntax.hpp"
 
 namespace rankcast::client {
@@ -144,6 +145,8 @@ void PathConnector::apply_lookup(PathIndex index, const LookupResult& result) {
   for (size_t router_index = 0; router_index < result.size(); ++router_index) {
     if (result[router_index]) {
       connection.addresses[router_index] = *result[router_index];
+      for (const SocketAddress& address : *result[router_index])
+        loop_->get_tcp_connections().set_server_name(address, connection.path.routers[router_index]);
     } else {
       connection.needs_lookup = true;
       error_message = result[router_index].error().message;

@@ -39,11 +39,19 @@ class ListingNode final : public Node {
   [[nodiscard]] std::vector<std::string> describe_paths() const;
 
  private:
+  struct EndpointFaces {
+    FaceId face_id{};
+    std::optional<FaceId> fallback_face_id;  ///< Over TCP. It replaces `face_id` when it is up.
+  };
+
+  /// Returns the next deadline.
+  TimePoint update_fallback(TimePoint now, EndpointFaces& endpoint);
+
   ListingOptions options_;
   FaceTable faces_;
   std::unique_ptr<DirectoryClient> client_;
-  std::vector<FaceId> face_ids_;
-  TimePoint deadline_ = kNoDeadline;
+  std::vector<EndpointFaces> endpoints_;
+  TimePoint start_time_ = kNoDeadline;
   std::optional<Result<std::vector<PublicationInfo>>> result_;
 };
 
