@@ -117,9 +117,10 @@ class SharingCase(Case):
                 "total_mbps": total_bytes * 8e-6 / SHARE_DURATION_S, "links": links}
 
 
-def make_console_links(loss_percent: tuple[int, int], mean_burst_packets: float = 1) -> tuple[Link, Link]:
-    return (Link(100, 20, 20, loss_percent[0] / 100, mean_burst_packets),
-            Link(30, 60, 60, loss_percent[1] / 100, mean_burst_packets))
+def make_console_links(loss_percent: tuple[int, int], mean_burst_packets: float = 1,
+                       udp: str = "allowed") -> tuple[Link, Link]:
+    return (Link(100, 20, 20, loss_percent[0] / 100, mean_burst_packets, udp=udp),
+            Link(30, 60, 60, loss_percent[1] / 100, mean_burst_packets, udp=udp))
 
 
 def list_cases() -> list[Case]:
@@ -131,6 +132,9 @@ def list_cases() -> list[Case]:
           for pair in LOSS_PERCENT_PAIRS),
         *(TransferCase(f"burst/loss-{pair[0]}-{pair[1]}", make_console_links(pair, 8), small_bytes)
           for pair in ((2, 6), (10, 10))),
+        *(TransferCase(f"udp-blocked/loss-{pair[0]}-{pair[1]}", make_console_links(pair, udp="blocked"),
+                       small_bytes)
+          for pair in ((0, 0), (2, 6), (10, 10))),
         *(TransferCase(f"fault/link-{number}-fails", typical_links, small_bytes, failed_link_number=number)
           for number in (1, 2)),
         TransferCase("fault/server-restarts", typical_links, small_bytes, restarts_server=True),

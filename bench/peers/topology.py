@@ -28,6 +28,7 @@ class Link:
     loss_rate: float = 0
     mean_burst_packets: float = 1
     queue: str = "fifo"
+    udp: str = "allowed"
 
 
 def get_client_address(link_number: int) -> str:

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -20,6 +21,7 @@ namespace rankcast::testbed {
 namespace {
 
 constexpr size_t kMtuBytes = 1500;
+constexpr size_t kIpv4ProtocolOffset = 9;
 constexpr size_t kIpv4DestinationOffset = 16;
 constexpr int kMaxReadsPerPoll = 32;
 
@@ -36,6 +38,7 @@ struct LinkArguments {
   double loss_rate = 0;
   double mean_burst_packets = 1;
   std::string queue_name = "fifo";
+  std::string udp = "allowed";
   uint64_t seed = 1;
 };
 
@@ -64,7 +67,7 @@ class PacketForwarder {
     for (int count = 0; count < kMaxReadsPerPoll; ++count) {
       const ssize_t size_bytes = read(input_, buffer.data(), buffer.size());
       if (size_bytes < 0) return;
-      if (is_blocked_) continue;
+      if (is_blocked_ || (is_udp_blocked_ && buffer[kIpv4ProtocolOffset] == IPPROTO_UDP)) continue;
       link_.add_packet({.time = get_current_time(),
                         .datagram = Bytes(buffer.begin(), buffer.begin() + size_bytes),
                         .ip_size_bytes = static_cast<uint32_t>(size_bytes)});
@@ -87,6 +90,7 @@ class PacketForwarder {
   }
 
   void block_packets() { is_blocked_ = true; }
+  void block_udp() { is_udp_blocked_ = true; }
   void reset_byte_counts() { bytes_by_destination_.clear(); }
 
   [[nodiscard]] nlohmann::json get_counters() const {
@@ -108,6 +112,7 @@ class PacketForwarder {
   uint64_t packet_count_ = 0;
   uint64_t late_packet_count_ = 0;
   bool is_blocked_ = false;
+  bool is_udp_blocked_ = false;
 };
 
 /// Returns the next signal.
@@ -139,6 +144,7 @@ void run_link(const LinkArguments& arguments) {
       static_cast<QueueKind>(std::ranges::find(kQueueNames, arguments.queue_name) - kQueueNames.begin());
   std::array forwarders{PacketForwarder(server.get(), client.get(), parameters, 2 * arguments.seed),
                         PacketForwarder(client.get(), server.get(), parameters, (2 * arguments.seed) + 1)};
+  if (arguments.udp == "blocked") std::ranges::for_each(forwarders, &PacketForwarder::block_udp);
   std::array<pollfd, 3> events{
       {{server.get(), POLLIN}, {client.get(), POLLIN}, {signals.get_descriptor(), POLLIN}}};
   std::cout << "ready\n" << std::flush;
@@ -169,6 +175,7 @@ int main(int argc, char** argv) {
   app.add_option("--loss-rate", arguments.loss_rate)->check(CLI::Range(0.0, 1.0));
   app.add_option("--mean-burst-packets", arguments.mean_burst_packets)->check(CLI::PositiveNumber);
   app.add_option("--queue", arguments.queue_name)->check(CLI::IsMember({"fifo", "codel", "pie"}));
+  app.add_option("--udp", arguments.udp)->check(CLI::IsMember({"allowed", "blocked"}));
   app.add_option("--seed", arguments.seed);
   CLI11_PARSE(app, argc, argv);
   try {
