@@ -25,6 +25,7 @@ struct TcpFieldWriter {
   void operator()(const TcpHello& hello) {
     writer.write_integer(hello.version);
     writer.write_integer(static_cast<uint64_t>(hello.node_id));
+    writer.write_bytes(encode_session_parameters(hello.parameters));
   }
   void operator()(const TcpRefusal& refusal) { writer.write_integer(static_cast<uint8_t>(refusal.reason)); }
   void operator()(const TcpFrame& frame) { writer.write_bytes(frame.bytes); }
@@ -41,14 +42,20 @@ struct TcpFieldWriter {
   void operator()(const TcpData& /*data*/) { RANKCAST_ASSERT(false); }
 };
 
+TcpHello read_tcp_hello(ByteReader& reader) {
+  const auto version = reader.read_integer<uint8_t>();
+  if (version != kWireVersion) return {version};
+  const NodeId node_id{reader.read_integer<uint64_t>()};
+  const auto parameters = parse_session_parameters(reader.read_remainder());
+  if (!parameters) reader.set_invalid();
+  return {version, node_id, parameters.value_or(SessionParameters{})};
+}
+
 /// Bytes after the known fields are ignored.
 TcpPacket read_tcp_fields(TcpPacketType type, ByteReader& reader) {
   switch (type) {
-    case TcpPacketType::kHello: {
-      TcpHello hello{reader.read_integer<uint8_t>()};
-      if (hello.version == kWireVersion) hello.node_id = NodeId{reader.read_integer<uint64_t>()};
-      return hello;
-    }
+    case TcpPacketType::kHello:
+      return read_tcp_hello(reader);
     case TcpPacketType::kRefusal:
       return TcpRefusal{RefusalReason{reader.read_integer<uint8_t>()}};
     case TcpPacketType::kFrame:

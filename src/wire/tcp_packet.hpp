@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "wire/handshake_packet.hpp"
+#include "wire/session_parameters.hpp"
 #include "wire/slice.hpp"
 
 namespace rankcast {
@@ -15,7 +16,8 @@ struct TcpPadding {};
 /// The first packet of the client, and the router's answer to it.
 struct TcpHello {
   uint8_t version = kWireVersion;
-  NodeId node_id{};  ///< Parsed only if `version` is kWireVersion.
+  NodeId node_id{};  ///< This and `parameters` are parsed only if `version` is kWireVersion.
+  SessionParameters parameters;
 };
 
 struct TcpRefusal {

@@ -16,6 +16,10 @@ constexpr int kHandshakeRoundTrips = 3;
 /// A router measures no RTT over TCP.
 constexpr Duration kAssumedClientRtt = 100ms;
 
+TcpHello make_tcp_hello(const FaceTableOptions& options) {
+  return {.node_id = options.node_id, .parameters = options.client_parameters};
+}
+
 }  // namespace
 
 void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
@@ -54,7 +58,7 @@ void TcpEndpoint::accept_face(TimePoint now, const NetworkPath& path, const TcpH
   }
   // The padding fills a segment, so a connection that loses large segments never starts a session.
   replies_.insert(replies_.end(), 2, {path, TcpPadding{}});
-  replies_.emplace_back(path, TcpHello{.node_id = context_->options.node_id});
+  replies_.emplace_back(path, make_tcp_hello(context_->options));
   start_session(now, registry_->add_face({.path = path}), hello, kAssumedClientRtt);
 }
 
@@ -69,6 +73,7 @@ void TcpEndpoint::finish_attempts(TimePoint now, Face& face, ConnectionId connec
 
 void TcpEndpoint::start_session(TimePoint now, Face& face, const TcpHello& hello, Duration rtt) {
   face.info.remote_node_id = hello.node_id;
+  face.info.remote_parameters = hello.parameters;
   face.info.min_rtt = face.info.smoothed_rtt = rtt;
   registry_->start_session(now, face, [&](TransportListener& listener) {
     auto transport = std::make_unique<TcpTransport>(now, *context_, face.id, face.info, listener);
@@ -114,7 +119,7 @@ TimePoint TcpEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) 
   NetworkPath path = face.info.path;
   path.connection_id =
       driver->open_connection(path, has_small_segments ? SegmentSize::kMinimum : SegmentSize::kDefault);
-  sink.send_datagram(path, encode_tcp_packet(TcpHello{.node_id = context_->options.node_id}));
+  sink.send_datagram(path, encode_tcp_packet(make_tcp_hello(context_->options)));
   connections_[path.connection_id] = {&face};
   attempts.start_times[path.connection_id] = now;
   ++attempts.count;

@@ -5,10 +5,9 @@ namespace {
 
 /// Silence outlasts two retransmission timeouts. After an outage, a new connection is faster than the
 /// exponential backoff of the old one, so the expiry is short.
-constexpr LivenessPolicy kTcpLiveness{1s, 100ms, 100ms, 5, 2s};
-
-/// A client pings every second, and the kernel may have to repeat that several times.
-constexpr Duration kTcpClientExpiry = 10s;
+LivenessPolicy make_tcp_liveness(Duration idle_timeout) {
+  return {make_client_liveness(idle_timeout).idle_interval, 100ms, 100ms, 5, 2s};
+}
 
 /// While slices arrive, pings renew the rate limit, and let the kernel detect a lost request without a
 /// timeout.
@@ -26,7 +25,7 @@ TcpTransport::TcpTransport(TimePoint now, FaceContext& context, FaceId face_id, 
       info_(&info),
       listener_(&listener),
       sender_(context, info, listener),
-      liveness_(now, kTcpLiveness),
+      liveness_(now, make_tcp_liveness(info.remote_parameters.idle_timeout)),
       arrival_meter_(info.min_rtt) {}
 
 void TcpTransport::handle_datagram(TimePoint now, ByteSpan datagram) {
@@ -130,18 +129,23 @@ TimePoint TcpTransport::get_ping_time() const {
   return is_due ? last_ping_time_ + kTcpPingInterval : kNoDeadline;
 }
 
+TimePoint TcpTransport::get_client_expiry_time() const {
+  // The client's kernel may have to repeat a ping several times.
+  return liveness_.get_receive_time() + (2 * context_->options.client_parameters.idle_timeout);
+}
+
 TimePoint TcpTransport::get_deadline() const {
   if (has_ended_) return TimePoint::min();
-  return std::min({sender_.get_send_time(),
-                   deferred_frames_.is_empty() ? kNoDeadline : listener_->get_frame_resume_time(),
-                   info_->is_outgoing ? std::min(liveness_.get_deadline(), get_ping_time())
-                                      : liveness_.get_receive_time() + kTcpClientExpiry});
+  return std::min(
+      {sender_.get_send_time(),
+       deferred_frames_.is_empty() ? kNoDeadline : listener_->get_frame_resume_time(),
+       info_->is_outgoing ? std::min(liveness_.get_deadline(), get_ping_time()) : get_client_expiry_time()});
 }
 
 void TcpTransport::poll(TimePoint now, DatagramSink& sink) {
   if (info_->is_outgoing) {
     poll_liveness(now);
-  } else if (now >= liveness_.get_receive_time() + kTcpClientExpiry) {
+  } else if (now >= get_client_expiry_time()) {
     has_ended_ = true;
   }
   while (!has_ended_ && !deferred_frames_.is_empty() && listener_->get_frame_resume_time() <= now) {

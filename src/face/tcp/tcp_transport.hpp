@@ -45,6 +45,7 @@ class TcpTransport final : public Transport {
   void check_backlog(size_t size_bytes);
   void end_with_error(FaceDropReason reason);
   [[nodiscard]] TimePoint get_ping_time() const;
+  [[nodiscard]] TimePoint get_client_expiry_time() const;
 
   FaceContext* context_;
   FaceId face_id_;
