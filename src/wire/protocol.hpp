@@ -34,6 +34,9 @@ struct Interest {
   uint8_t detour_budget = 0;  ///< How many routers that are not closer than `distance` it may wait at.
   uint16_t weight = 1;        ///< The number of consoles that wait for the content behind the requester.
 
+  /// The fetch behind it lasts a few round trips, so spare slices are worth more than the capacity they use.
+  bool is_latency_bound = false;
+
   bool operator==(const Interest&) const = default;
 };
 

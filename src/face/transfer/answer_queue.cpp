@@ -8,10 +8,13 @@ namespace {
 // Adding a 16-bit offset to a first seed must not wrap into the seeds of the source segments.
 constexpr uint64_t kFirstSeedRange = UINT32_MAX - UINT16_MAX - kGenerationSize;
 
-// Each round of repairs costs a round trip. From these rounds on, a link that would be idle carries spare
-// slices, which make that round the last with high probability (journal/loss-repair.md).
-constexpr uint8_t kClientSpareRound = 3;
-constexpr uint8_t kPeerSpareRound = 2;
+// Each round of repairs costs a round trip. Spare slices make a round the last with high probability. These
+// are their numbers per stripe, by round (journal/loss-repair.md).
+constexpr uint8_t kMaxRepairRound = 4;
+using SpareCounts = std::array<uint8_t, kMaxRepairRound>;
+constexpr SpareCounts kClientSpareCounts{0, 0, 2, 3};
+constexpr SpareCounts kPeerSpareCounts{0, 1, 2, 2};
+constexpr uint8_t kLatencyBoundSpareCount = 3;
 
 // Chooses source segments while the Interest's range lasts, and then combinations that the face has not sent.
 void assign_seeds(SliceBatch& batch, OpenInterest& open_interest, size_t segment_count) {
@@ -28,8 +31,7 @@ void assign_seeds(SliceBatch& batch, OpenInterest& open_interest, size_t segment
 }  // namespace
 
 AnswerQueue::AnswerQueue(FaceContext& context, const FaceInfo& info)
-    : context_(&context),
-      first_spare_round_(info.remote_role == Role::kClient ? kClientSpareRound : kPeerSpareRound) {}
+    : context_(&context), is_client_(info.remote_role == Role::kClient) {}
 
 bool AnswerQueue::add_interest(RequestId request_id, const Interest& interest) {
   const auto first_seed =
@@ -141,21 +143,28 @@ void AnswerQueue::handle_slices_delivered(const SliceRun& run) {
   if (open_interest->undelivered_counts == StripeCounts{}) remove_interest(*open_interest);
 }
 
+uint8_t AnswerQueue::get_spare_count(const OpenInterest& open_interest, uint8_t round) const {
+  // A partial source has no rank for a spare slice.
+  if (!open_interest.source->is_verified()) return 0;
+  if (!is_client_ && open_interest.interest.is_latency_bound) return kLatencyBoundSpareCount;
+  return normal_queue_.empty() ? (is_client_ ? kClientSpareCounts : kPeerSpareCounts)[round - 1] : 0;
+}
+
 void AnswerQueue::handle_slices_lost(const SliceRun& run) {
   OpenInterest* open_interest = find_interest(run);
   if (open_interest == nullptr) return;
   uint8_t& spare_count = open_interest->spare_counts[run.stripe];
-  const uint8_t covered_count = std::min(spare_count, run.count);
-  spare_count -= covered_count;
-  if (covered_count == run.count) return;
+  // The spares are for lost repairs. The losses of a first transmission arrive in several reports, and would
+  // use them up.
+  const bool is_covered = run.repair_round > 0 && spare_count >= run.count;
+  const auto round = std::min<uint8_t>(run.repair_round + 1, kMaxRepairRound);
+  const int repair_count =
+      is_covered ? 0 : std::max(0, run.count + get_spare_count(*open_interest, round) - spare_count);
+  spare_count += repair_count - run.count;
+  if (repair_count == 0) return;
 
-  const auto round = static_cast<uint8_t>(std::min(run.repair_round + 1, first_spare_round_ + 1));
   open_interest->repair_round = std::max(open_interest->repair_round, round);
-  // A partial source has no rank for a spare slice.
-  if (round >= first_spare_round_ && normal_queue_.empty() && open_interest->source->is_verified())
-    spare_count = round - 1;
   if (sum_counts(open_interest->repair_counts) == 0) repair_queue_.push_back(open_interest);
-  const auto repair_count = static_cast<uint8_t>(run.count - covered_count + spare_count);
   open_interest->repair_counts[run.stripe] += repair_count;
   queued_count_ += repair_count;
 }

@@ -59,6 +59,7 @@ class AnswerQueue {
   /// Returns nullptr if the Interest of `run` has ended.
   OpenInterest* find_interest(const SliceRun& run);
   Queue& get_initial_queue(const OpenInterest& open_interest);
+  [[nodiscard]] uint8_t get_spare_count(const OpenInterest& open_interest, uint8_t round) const;
 
   FaceContext* context_;
   std::map<RequestId, OpenInterest> interests_;
@@ -68,7 +69,7 @@ class AnswerQueue {
   size_t queued_count_ = 0;
   uint64_t sent_count_ = 0;
   uint32_t next_serial_number_ = 0;
-  uint8_t first_spare_round_;
+  bool is_client_;
   bool has_been_empty_ = true;  // Since the last slice was taken.
 };
 
