@@ -164,6 +164,7 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
   GenerationFetch& fetch = tables.fetches.find_or_add_fetch(tables.fetches.find_or_add_content(manifest),
                                                             index, request.queue_position);
   fetch.is_requested = true;
+  if (request.is_latency_bound) fetch.has_latency_bound_demand = true;
   const StripeCounts previous_ranks = fetch.target_ranks;
   const StripeCounts ranks = request.required_ranks.value_or(fetch.full_ranks);
   for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {

@@ -64,6 +64,8 @@ struct GenerationRequest {
 
   /// An earlier partial result, from which a new decoder starts.
   const SliceSource* partial_source = nullptr;
+
+  bool is_latency_bound = false;  ///< As in Interest.
 };
 
 struct ConsumerCounters {

@@ -137,6 +137,7 @@ struct GenerationFetch {
   bool is_in_range = false;
   std::vector<GenerationFetch*> dependents;  ///< The generations whose hashes this page holds.
 
+  bool has_latency_bound_demand = false;
   bool is_queued_for_update = false;
   bool has_sent_interest = false;
   uint32_t non_innovative_count = 0;
@@ -157,6 +158,14 @@ struct GenerationFetch {
 
   [[nodiscard]] StripeCounts get_ranks() const {
     return attempt ? attempt->decoder.get_ranks() : StripeCounts{};
+  }
+
+  /// Returns the time from an Interest to its first slice. A hop that has supplied slices of this generation
+  /// does not wait for its upstream again.
+  [[nodiscard]] Duration estimate_latency(const NextHop& hop) const {
+    const bool has_supplied =
+        attempt && std::ranges::count(attempt->sources, hop.face_id, &DecodeAttempt::Source::face_id) > 0;
+    return has_supplied ? hop.smoothed_rtt : hop.get_latency();
   }
 
   /// Returns the slices that are neither received nor requested.

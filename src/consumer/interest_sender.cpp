@@ -5,6 +5,15 @@
 namespace rankcast {
 namespace {
 
+// The rounds of repairs are a small part of a larger fetch, even at 1 Gbit/s (journal/loss-repair.md).
+constexpr uint64_t kMaxLatencyBoundBytes = 32 << 20;
+
+bool is_latency_bound(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+  const uint64_t range_bytes = fetch.content->range_bytes;
+  return (fetch.has_latency_bound_demand || (range_bytes > 0 && range_bytes <= kMaxLatencyBoundBytes)) &&
+         has_spare_capacity(hops);
+}
+
 // After a mismatch one face supplies a whole attempt, and each failure selects the next face.
 NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
   if (fetch.attempt && !fetch.attempt->sources.empty()) {
@@ -28,15 +37,17 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::
   const bool is_urgent = priority == Priority::kUrgent;
   // Source segments are independent only within one plan for the whole generation.
   const bool is_systematic = counts == fetch.full_ranks && tables_->options.requests_source_segments;
+  const bool needs_spare_slices = is_latency_bound(fetch, hops);
   uint8_t first_segment = 0;
   for (const Assignment& assignment :
-       is_urgent ? split_by_finish_time(hops, counts) : split_by_rate(hops, counts)) {
+       is_urgent ? split_by_finish_time(fetch, hops, counts) : split_by_rate(hops, counts)) {
     const Interest interest{.key = fetch.key,
                             .counts = assignment.counts,
                             .verified_only = needs_verified_source(now, fetch, *assignment.hop),
                             .is_urgent = is_urgent,
                             .first_segment = is_systematic ? std::optional(first_segment) : std::nullopt,
-                            .is_relayed = fetch.target_ranks != fetch.full_ranks};
+                            .is_relayed = fetch.target_ranks != fetch.full_ranks,
+                            .is_latency_bound = needs_spare_slices};
     first_segment += assignment.counts[0];
     if (!send_interest(now, fetch, *assignment.hop, interest)) {
       fetch.content->rejections.add_rejection(now, assignment.hop->face_id, {NackReason::kOverloaded, {}});

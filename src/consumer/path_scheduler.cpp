@@ -127,11 +127,12 @@ std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const Stri
   });
 }
 
-std::vector<Assignment> split_by_finish_time(std::span<NextHop* const> hops, const StripeCounts& counts) {
-  return assign_pieces(hops, counts, [](std::vector<Assignment>& assignments) -> Assignment& {
-    return *std::ranges::min_element(assignments, {}, [](const Assignment& assignment) {
+std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, std::span<NextHop* const> hops,
+                                             const StripeCounts& counts) {
+  return assign_pieces(hops, counts, [&](std::vector<Assignment>& assignments) -> Assignment& {
+    return *std::ranges::min_element(assignments, {}, [&](const Assignment& assignment) {
       const NextHop& hop = *assignment.hop;
-      return std::max(hop.get_latency(), hop.get_transfer_time(hop.urgent_slices)) +
+      return std::max(fetch.estimate_latency(hop), hop.get_transfer_time(hop.urgent_slices)) +
              hop.get_transfer_time(sum_counts(assignment.counts) + kStripeCount);
     });
   });

@@ -32,7 +32,8 @@ bool has_spare_capacity(std::span<NextHop* const> hops);
 std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts);
 
 /// Splits urgent demand so that its last slice arrives as early as possible.
-std::vector<Assignment> split_by_finish_time(std::span<NextHop* const> hops, const StripeCounts& counts);
+std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, std::span<NextHop* const> hops,
+                                             const StripeCounts& counts);
 
 /// Returns the hops that may serve a generation now.
 using HopLister = std::function<std::vector<NextHop*>(const GenerationFetch&)>;

@@ -154,9 +154,9 @@ void MissPipeline::merge_demand(const Demand& demand, const std::shared_ptr<cons
 
 void MissPipeline::request_upstream(const GenerationKey& key, const PitEntry& entry) {
   if (entry.get_stage() != MissStage::kFetching && entry.get_stage() != MissStage::kIdle) return;
-  consumer_.request_generation(
-      entry.get_manifest(), key.index,
-      {entry.get_required_ranks(), entry.get_queue_position(), entry.get_partial_source().get()});
+  consumer_.request_generation(entry.get_manifest(), key.index,
+                               {entry.get_required_ranks(), entry.get_queue_position(),
+                                entry.get_partial_source().get(), entry.is_latency_bound()});
 }
 
 void MissPipeline::start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry) {

@@ -11,6 +11,7 @@ PitEntry::PitEntry(std::shared_ptr<const Manifest> manifest, GenerationIndex ind
 
 const PendingDemand& PitEntry::add_demand(Demand demand, size_t queue_position) {
   queue_position_ = std::min(queue_position_, queue_position);
+  if (demand.interest.is_latency_bound) is_latency_bound_ = true;
   if (partial_.ledger.is_full()) demand.interest.verified_only = true;
   if (demand.is_detour()) detour_levels_.insert(demand.get_level());
   const StripeCounts ranks = partial_.ledger.add_demand(demand, get_full_ranks(size_bytes_));

@@ -65,6 +65,7 @@ class PitEntry {
 
   /// Returns the minimum over all demands so far.
   [[nodiscard]] size_t get_queue_position() const { return queue_position_; }
+  [[nodiscard]] bool is_latency_bound() const { return is_latency_bound_; }
   [[nodiscard]] const std::shared_ptr<const SliceSource>& get_partial_source() const {
     return partial_.source;
   }
@@ -88,6 +89,7 @@ class PitEntry {
   Admission admission_;
   StripeCounts required_ranks_{};
   size_t queue_position_ = SIZE_MAX;
+  bool is_latency_bound_ = false;
   PartialResult partial_;
   std::map<DemandId, PendingDemand> demands_;
   std::multiset<WaitLevel> detour_levels_;

@@ -24,9 +24,25 @@ class UrgentBacklogTest : public testing::Test {
 };
 
 TEST_F(UrgentBacklogTest, FurtherUrgentDemandGoesToIdleHop) {
-  const std::vector<Assignment> assignments = split_by_finish_time(hops_, get_full_ranks(kGenerationBytes));
+  const std::vector<Assignment> assignments =
+      split_by_finish_time({}, hops_, get_full_ranks(kGenerationBytes));
   ASSERT_EQ(assignments.size(), 1);
   EXPECT_EQ(assignments[0].hop, &idle_hop_);
+}
+
+TEST(UrgentDemandTest, AMissingSliceGoesToTheHopThatHasTheGeneration) {
+  NextHop supplier{
+      .face_id = FaceId{1}, .link = {.delivery_rate_pps = 3000}, .smoothed_rtt = 30ms, .mean_wait = 80ms};
+  NextHop cold_hop = supplier;
+  cold_hop.face_id = FaceId{2};
+  cold_hop.smoothed_rtt = 20ms;
+  GenerationFetch fetch;
+  fetch.attempt = std::make_unique<DecodeAttempt>(kGenerationBytes, PayloadMode::kOmitted);
+  fetch.attempt->sources.push_back({supplier.face_id, true});
+  const std::vector<Assignment> assignments =
+      split_by_finish_time(fetch, std::vector{&cold_hop, &supplier}, {1});
+  ASSERT_EQ(assignments.size(), 1);
+  EXPECT_EQ(assignments[0].hop, &supplier);
 }
 
 TEST_F(UrgentBacklogTest, NewestRequestsMoveUntilWindowIsFull) {
