@@ -138,14 +138,19 @@ Result<> SimulatedDisk::change_entries(DiskOperation operation, const std::files
   });
 }
 
+// An operation cannot become durable before an earlier one on the same entry, although that can be in another
+// directory: the source's or the destination's of a rename.
 void SimulatedDisk::sync_directory(const std::filesystem::path& path) {
-  const auto is_in_directory = [&](const Entries& changes) {
-    return std::ranges::any_of(changes, [&](const auto& entry) { return entry.first.parent_path() == path; });
+  Entries synced_changes;
+  const auto is_synced = [&](const auto& entry) {
+    return entry.first.parent_path() == path || synced_changes.contains(entry.first);
   };
-  for (const Entries& changes : pending_operations) {
-    if (is_in_directory(changes)) apply_changes(changes, durable_entries);
+  for (size_t index = pending_operations.size(); index-- > 0;) {
+    if (std::ranges::none_of(pending_operations[index], is_synced)) continue;
+    synced_changes.merge(pending_operations[index]);
+    pending_operations.erase(pending_operations.begin() + index);
   }
-  std::erase_if(pending_operations, is_in_directory);
+  apply_changes(synced_changes, durable_entries);
 }
 
 void SimulatedDisk::cut_power(Random* random) {
