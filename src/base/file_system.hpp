@@ -108,6 +108,9 @@ class FileSystem {
   virtual Result<std::string> read_link(const std::filesystem::path& path) = 0;
   virtual Result<> create_link(const std::filesystem::path& path, const std::string& target) = 0;
 
+  /// Returns false if permissions or a read-only mount forbid new entries in `directory`.
+  virtual bool is_writable(const std::filesystem::path& /*directory*/) { return true; }
+
   /// Returns the bytes that this process can still allocate in `directory`, or nullopt if that is unknown.
   virtual std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) = 0;
 

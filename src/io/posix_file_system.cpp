@@ -198,6 +198,8 @@ Result<> PosixFileSystem::create_link(const Path& path, const std::string& targe
   return check_system_call(::symlink(target.c_str(), path.c_str()), "create the link", path);
 }
 
+bool PosixFileSystem::is_writable(const Path& directory) { return ::access(directory.c_str(), W_OK) == 0; }
+
 std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
   struct statfs volume{};
   return ::statfs(directory.c_str(), &volume) == 0 ? get_usable_bytes(volume) : std::nullopt;

@@ -28,6 +28,13 @@ Result<ByteRange> ContentWriter::write_frame(const Bytes& bytes) {
       .map([](const std::vector<ByteRange>& ranges) { return ranges.front(); });
 }
 
+Result<> ContentWriter::write_footer(const TreeFooter& footer) {
+  const Bytes bytes = encode_tree_footer(footer);
+  if (get_footer_range(size_bytes_ + bytes.size()).offset > size_bytes_)
+    RANKCAST_RETURN_IF_ERROR(pad_to_generation());
+  return write_bytes(bytes);
+}
+
 Result<> ContentWriter::write_bytes(ByteSpan bytes) {
   return file_->write_at(std::exchange(size_bytes_, size_bytes_ + bytes.size()), bytes);
 }

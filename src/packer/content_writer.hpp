@@ -3,8 +3,7 @@
 
 #include "base/file_system.hpp"
 #include "packer/work_pool.hpp"
-#include "tree/byte_range.hpp"
-#include "tree/frame.hpp"
+#include "tree/footer.hpp"
 
 namespace rankcast {
 
@@ -19,12 +18,14 @@ class ContentWriter {
   Result<std::vector<ByteRange>> write_frames(size_t thread_count, size_t frame_count, int compression_level,
                                               const std::function<Result<Bytes>(size_t)>& produce);
   Result<ByteRange> write_frame(const Bytes& bytes);
-  Result<> write_bytes(ByteSpan bytes);
+  Result<> write_footer(const TreeFooter& footer);
   Result<> pad_to_generation() { return write_bytes(Bytes((0 - size_bytes_) % kGenerationBytes)); }
 
   [[nodiscard]] uint64_t get_size() const { return size_bytes_; }
 
  private:
+  Result<> write_bytes(ByteSpan bytes);
+
   File* file_;
   std::optional<ReleaseKey> key_;
   uint64_t size_bytes_ = 0;

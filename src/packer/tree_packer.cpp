@@ -115,7 +115,7 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
   }
   return writer.write_frame(encode_tree_index(index)).and_then([&](ByteRange frame) {
     footer.index_frame = frame;
-    return writer.write_bytes(encode_tree_footer(footer));
+    return writer.write_footer(footer);
   });
 }
 

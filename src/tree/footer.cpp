@@ -11,8 +11,9 @@ constexpr size_t kTrailerBytes = sizeof(uint16_t) + sizeof kTreeFormatVersion;
 }  // namespace
 
 ByteRange get_footer_range(uint64_t content_size_bytes) {
-  const uint64_t size_bytes = std::min<uint64_t>(content_size_bytes, kMaxFooterBytes);
-  return {content_size_bytes - size_bytes, size_bytes};
+  const uint64_t offset =
+      (std::max<uint64_t>(content_size_bytes, 1) - 1) / kGenerationBytes * kGenerationBytes;
+  return {offset, content_size_bytes - offset};
 }
 
 Bytes encode_tree_footer(const TreeFooter& footer) {

@@ -6,7 +6,6 @@
 
 namespace rankcast {
 
-inline constexpr size_t kMaxFooterBytes = 4096;
 inline constexpr size_t kMaxReferencedContentCount = 32;
 
 struct TreeFooter {
@@ -19,7 +18,7 @@ struct TreeFooter {
   std::vector<Manifest> referenced_contents;
 };
 
-/// Returns the range that parse_tree_footer() needs.
+/// Returns the range of the last generation, which holds the whole footer.
 ByteRange get_footer_range(uint64_t content_size_bytes);
 
 Bytes encode_tree_footer(const TreeFooter& footer);

@@ -42,9 +42,12 @@ class DirectoryEditor {
       const auto status = inspector.get_status(path);
       RANKCAST_RETURN_IF_ERROR(status);
       if (!*status) continue;
-      if (const Result<> result = file_system_->remove_file(root_ / path); !(*status)->is_directory) {
-        RANKCAST_RETURN_IF_ERROR(result);
+      if ((*status)->is_directory) {
+        const auto names = file_system_->list_directory(root_ / path);
+        RANKCAST_RETURN_IF_ERROR(names);
+        if (!names->empty()) continue;
       }
+      RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(root_ / path));
       add_dirty_path(get_parent_path(path));
     }
     return {};

@@ -9,25 +9,17 @@ constexpr uint8_t kPathListVersion = 1;
 constexpr std::string_view kLockName = "lock";
 constexpr std::string_view kPathListName = "installed";
 
-Result<std::filesystem::path> create_state_directory(FileSystem& file_system,
-                                                     const std::filesystem::path& output_path) {
+std::filesystem::path choose_state_path(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const auto find_status = [&](const std::filesystem::path& path) {
+    return file_system.get_status(path).value_or(std::nullopt);
+  };
   const std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
   const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
-  const auto create_directory = [&](const std::filesystem::path& path) -> Result<std::filesystem::path> {
-    if (const auto status = file_system.get_link_status(path).value_or(std::nullopt);
-        status && !status->is_directory) {
-      return make_error(ErrorCode::kIo, "{} is not a directory", path.string());
-    }
-    return file_system.create_directories(path).map([&] { return path; });
-  };
-  const auto output = file_system.get_status(output_path).value_or(std::nullopt);
-  if (!output) return create_directory(outer_path);
-  const auto parent = file_system.get_status(output_path.parent_path()).value_or(std::nullopt);
-  if (parent && parent->file_id.first == output->file_id.first &&
-      !file_system.get_link_status(inner_path).value_or(std::nullopt)) {
-    if (auto path = create_directory(outer_path)) return path;
-  }
-  return create_directory(inner_path);
+  const auto output = find_status(output_path);
+  const auto parent = find_status(output_path.parent_path());
+  const bool is_mount_point = output && parent && parent->file_id.first != output->file_id.first;
+  const bool is_outer_usable = find_status(outer_path) || file_system.is_writable(output_path.parent_path());
+  return output && (is_mount_point || !is_outer_usable || find_status(inner_path)) ? inner_path : outer_path;
 }
 
 }  // namespace
@@ -56,17 +48,18 @@ std::vector<std::string> parse_path_list(ByteSpan bytes) {
 
 Result<StateDirectory> StateDirectory::open(FileSystem& file_system,
                                             const std::filesystem::path& output_path) {
-  const auto path = create_state_directory(file_system, output_path);
-  RANKCAST_RETURN_IF_ERROR(path);
-  const auto file = file_system.open_replacement_file(*path / kLockName, OpenMode::kReadWriteOrCreate, {});
+  const std::filesystem::path path = choose_state_path(file_system, output_path);
+  if (file_system.read_link(path)) return make_error(ErrorCode::kIo, "{} is a symbolic link", path.string());
+  RANKCAST_RETURN_IF_ERROR(file_system.create_directories(path));
+  const auto file = file_system.open_replacement_file(path / kLockName, OpenMode::kReadWriteOrCreate, {});
   RANKCAST_RETURN_IF_ERROR(file);
   // The previous owner can have removed the file before it was locked here.
   if (!(*file)->try_lock().value_or(true) ||
-      file_system.get_status(*path / kLockName).value_or(std::nullopt) !=
+      file_system.get_status(path / kLockName).value_or(std::nullopt) !=
           (*file)->get_status().value_or(FileStatus())) {
     return make_busy_output_error(output_path);
   }
-  return StateDirectory(file_system, *path, *file);
+  return StateDirectory(file_system, path, *file);
 }
 
 std::string StateDirectory::get_staged_name(const TreeEntry& entry) {

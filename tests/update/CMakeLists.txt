@@ -1,0 +1,1 @@
+rankcast_add_test(update rankcast_packer rankcast_testbed_disk)

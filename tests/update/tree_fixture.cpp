@@ -1,0 +1,164 @@
+#include "tests/update/tree_fixture.hpp"
+
+#include "coding/generation.hpp"
+#include "update/output.hpp"
+
+namespace rankcast {
+namespace {
+
+std::filesystem::path join_path(const std::filesystem::path& root, const std::string& path) {
+  return path.empty() ? root : root / path;
+}
+
+}  // namespace
+
+void PrintTo(const EntryData& entry, std::ostream* stream) {
+  *stream << fmt::format("type {}, {} bytes, hash {}", static_cast<int>(entry.type), entry.bytes.size(),
+                         std::hash<std::string>()(entry.bytes));
+}
+
+std::string make_random_text(size_t size_bytes, uint64_t seed) {
+  std::string text(size_bytes, 0);
+  std::ranges::generate(text, Random(seed));
+  return text;
+}
+
+Snapshot make_directory_snapshot(Snapshot entries) {
+  entries[""] = {EntryType::kDirectory};
+  for (const auto& [path, entry] : entries) {
+    for (auto parent = get_parent_path(path); !parent.empty(); parent = get_parent_path(parent)) {
+      entries[std::string(parent)] = {EntryType::kDirectory};
+    }
+  }
+  return entries;
+}
+
+Snapshot read_snapshot(testbed::SimulatedFileSystem& disk, const std::filesystem::path& root) {
+  const std::optional<FileStatus> status = disk.get_link_status(root).value();
+  if (!status) return {};
+  Snapshot snapshot{{"", {get_entry_type(*status)}}};
+  if (status->is_regular_file) snapshot[""].bytes = as_string_view(disk.read_file(root).value());
+  if (status->is_symbolic_link) snapshot[""].bytes = disk.read_link(root).value();
+  for (const std::string& name : disk.list_directory(root).value_or(std::vector<std::string>())) {
+    for (auto& [path, entry] : read_snapshot(disk, root / name))
+      snapshot[join_path(name, path)] = std::move(entry);
+  }
+  return snapshot;
+}
+
+void write_snapshot(testbed::SimulatedFileSystem& disk, const Snapshot& snapshot) {
+  ASSERT_TRUE(disk.write_file("/games/other", {}));
+  for (const auto& [relative_path, entry] : snapshot) {
+    const std::filesystem::path path = join_path(kOutputPath, relative_path);
+    if (is_file_type(entry.type)) {
+      ASSERT_TRUE(disk.write_file(path, as_byte_span(entry.bytes)));
+      const auto file = disk.open_file(path, OpenMode::kRead).value();
+      ASSERT_TRUE(file->set_executable(entry.type == EntryType::kExecutable) && file->sync_data());
+    } else {
+      ASSERT_TRUE(entry.type == EntryType::kLink ? disk.create_link(path, entry.bytes)
+                                                 : disk.create_directories(path));
+      ASSERT_TRUE(disk.sync_directory(path.parent_path()));
+    }
+  }
+}
+
+void RandomExecutor::submit_task(size_t queue_index, std::function<void()> work,
+                                 std::function<void(TimePoint)> completion) {
+  queues_[queue_index].emplace_back([this, work = std::move(work), completion = std::move(completion)] {
+    work();
+    queues_[kCompletionQueue].emplace_back([completion] { completion({}); });
+  });
+}
+
+bool RandomExecutor::run_step() {
+  if (queues_.empty()) return false;
+  const auto queue = std::next(queues_.begin(), random_.sample_below(queues_.size()));
+  const std::function<void()> step = std::move(queue->second.front());
+  queue->second.pop_front();
+  if (queue->second.empty()) queues_.erase(queue);
+  step();
+  return true;
+}
+
+void MemoryFetch::begin_content(FetchOutput& output, const std::shared_ptr<const Manifest>& manifest) {
+  output_ = &output;
+  manifest_ = manifest;
+  requests_.clear();
+  is_verified = false;
+  output.begin_content({}, manifest, *this);
+}
+
+void MemoryFetch::request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
+                                        GenerationIndex end) {
+  for (GenerationIndex index = begin; index < end; ++index) requests_.push_back({content->content_id, index});
+}
+
+Result<> MemoryFetch::run_fetch(const std::function<bool()>& should_stop) {
+  while (!result_) {
+    if (should_stop && should_stop()) return make_error(ErrorCode::kOther, "stopped");
+    if (std::exchange(is_verified, false)) output_->commit_content({});
+    if (!executor.run_step() && requests_.empty())
+      return make_error(ErrorCode::kOther, "the output is deadlocked");
+    if (requests_.empty()) continue;
+    std::swap(requests_.front(), requests_[random_.sample_below(std::min<size_t>(4, requests_.size()))]);
+    const GenerationKey key = requests_.front();
+    requests_.pop_front();
+    const ByteSpan remainder = ByteSpan(contents_->at(key.content_id)).subspan(key.index * kGenerationBytes);
+    const ByteSpan bytes = remainder.first(std::min(remainder.size(), kGenerationBytes));
+    fetched_bytes += bytes.size();
+    output_->handle_generation({}, key, Generation::copy_from(bytes));
+  }
+  return *result_;
+}
+
+TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const std::vector<Version>& bases,
+                                               std::optional<ReleaseKey> key) {
+  testbed::SimulatedFileSystem publisher_disk;
+  write_snapshot(publisher_disk, snapshot);
+  PackProgress progress;
+  std::vector<BaseVersion> base_versions;
+  for (const Version& base : bases) {
+    const auto fetch_base = [this, base](const OutputFactory& make_output) {
+      MemoryFetch fetch(contents);
+      const std::shared_ptr<FetchOutput> output = make_output(fetch.executor).value();
+      fetch.begin_content(*output, base);
+      return fetch.run_fetch();
+    };
+    const Pack pack{base, base->get_release_key()};
+    const BaseOptions options{pack, fetch_base, fmt::format("/base-{}", base_versions.size())};
+    base_versions.push_back(BaseVersion::fetch(publisher_disk, options, 1, progress).value());
+  }
+  const SourceTree source = read_source_tree(publisher_disk, kOutputPath, 1, progress).value();
+  const auto file = publisher_disk.open_file("/content", OpenMode::kReadWriteOrCreate).value();
+  EXPECT_TRUE(pack_tree(source, base_versions, {.compression_level = 1, .key = key}, *file, progress));
+  return publish_content(publisher_disk.read_file("/content").value(), ContentFormat::kTree, key);
+}
+
+TreeFixture::Version TreeFixture::publish_content(const Bytes& content, ContentFormat format,
+                                                  std::optional<ReleaseKey> key) {
+  const auto manifest = std::make_shared<Manifest>(make_manifest("/game", 1, content, PrivateKey()));
+  manifest->format = format;
+  if (key) manifest->embargo = {.key = key};
+  contents[manifest->content_id] = content;
+  return manifest;
+}
+
+Result<uint64_t> TreeFixture::install_version(const Version& version,
+                                              const std::function<bool()>& should_stop) {
+  MemoryFetch fetch(contents);
+  const auto output = open_output(disk, fetch.executor, kOutputPath);
+  RANKCAST_RETURN_IF_ERROR(output);
+  fetch.begin_content(**output, version);
+  const Result<> result = fetch.run_fetch(should_stop);
+  if (!should_stop || !should_stop()) (*output)->remove_unused_staging();
+  return result.map([&] { return fetch.fetched_bytes; });
+}
+
+uint64_t TreeFixture::expect_installation(const Version& version, const Snapshot& expected) {
+  const Result<uint64_t> fetched_bytes = install_version(version);
+  EXPECT_TRUE(fetched_bytes) << fetched_bytes.error().message;
+  EXPECT_EQ(read_snapshot(disk), expected);
+  return fetched_bytes.value_or(0);
+}
+
+}  // namespace rankcast

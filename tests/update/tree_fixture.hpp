@@ -1,0 +1,109 @@
+// Publishes trees into memory, and installs them on simulated disks.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "packer/tree_packer.hpp"
+#include "testbed/disk/simulated_file_system.hpp"
+
+namespace rankcast {
+
+inline constexpr std::string_view kOutputPath = "/games/output";
+
+struct EntryData {
+  EntryType type = EntryType::kFile;
+  std::string bytes;  ///< The content of a file, or the target of a link.
+  bool operator==(const EntryData&) const = default;
+};
+
+void PrintTo(const EntryData& entry, std::ostream* stream);
+
+/// The entries by their paths. The path "" is the root, and a snapshot of a missing root is empty.
+using Snapshot = std::map<std::string, EntryData>;
+
+std::string make_random_text(size_t size_bytes, uint64_t seed);
+
+/// Adds the root and the parent directories.
+Snapshot make_directory_snapshot(Snapshot entries);
+Snapshot read_snapshot(testbed::SimulatedFileSystem& disk, const std::filesystem::path& root = kOutputPath);
+void write_snapshot(testbed::SimulatedFileSystem& disk, const Snapshot& snapshot);
+
+/// Runs the tasks of different queues, and their completions, in a random order.
+class RandomExecutor final : public Executor {
+ public:
+  void submit_task(size_t queue_index, std::function<void()> work,
+                   std::function<void(TimePoint)> completion) override;
+
+  /// Returns false if there is nothing to run.
+  bool run_step();
+
+ private:
+  static constexpr size_t kCompletionQueue = 100;
+
+  std::map<size_t, std::deque<std::function<void()>>> queues_;
+  Random random_{1};
+};
+
+using ContentStore = std::map<ContentId, Bytes>;
+
+/// Answers the requests of an output from memory.
+class MemoryFetch final : public FetchOutputListener {
+ public:
+  explicit MemoryFetch(const ContentStore& contents) : contents_(&contents) {}
+
+  void begin_content(FetchOutput& output, const std::shared_ptr<const Manifest>& manifest);
+
+  /// Runs until the output has a result. Fails earlier if `should_stop` returns true.
+  Result<> run_fetch(const std::function<bool()>& should_stop = {});
+
+  void request_range(GenerationIndex begin, GenerationIndex end) override {
+    request_content_range(manifest_, begin, end);
+  }
+  void request_hash_page(GenerationIndex /*index*/) override {
+    ADD_FAILURE() << "unexpected hash page request";
+  }
+  void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
+                             GenerationIndex end) override;
+  void handle_output_progress(TimePoint /*now*/, uint64_t /*resumed_bytes*/) override {}
+  void handle_output_verified(TimePoint /*now*/) override { is_verified = true; }
+  void handle_output_result(TimePoint /*now*/, Result<> result) override { result_ = result; }
+
+  RandomExecutor executor;
+  uint64_t fetched_bytes = 0;
+  bool is_verified = false;
+
+ private:
+  const ContentStore* contents_;
+  FetchOutput* output_ = nullptr;
+  std::shared_ptr<const Manifest> manifest_;
+  std::deque<GenerationKey> requests_;
+  std::optional<Result<>> result_;
+  Random random_{2};
+};
+
+class TreeFixture : public testing::Test {
+ protected:
+  using Version = std::shared_ptr<const Manifest>;
+
+  TreeFixture() { write_snapshot(disk, {}); }
+
+  Version publish_tree(const Snapshot& snapshot, const std::vector<Version>& bases = {},
+                       std::optional<ReleaseKey> key = std::nullopt);
+  Version publish_content(const Bytes& content, ContentFormat format,
+                          std::optional<ReleaseKey> key = std::nullopt);
+
+  /// Fetches `version` to kOutputPath of `disk`, and returns the fetched bytes. If `should_stop` returns
+  /// true, the fetch ends as a killed process does.
+  Result<uint64_t> install_version(const Version& version, const std::function<bool()>& should_stop = {});
+
+  /// Installs `version`, expects the output to equal `expected`, and returns the fetched bytes.
+  uint64_t expect_installation(const Version& version, const Snapshot& expected);
+
+  ContentStore contents;
+  testbed::SimulatedFileSystem disk;
+};
+
+}  // namespace rankcast

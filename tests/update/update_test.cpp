@@ -1,0 +1,219 @@
+#include <gmock/gmock.h>
+
+#include "tests/update/tree_fixture.hpp"
+#include "update/output.hpp"
+
+namespace rankcast {
+namespace {
+
+using testing::HasSubstr;
+using TreeUpdateTest = TreeFixture;
+
+constexpr size_t kMegabyte = 1'000'000;
+
+Snapshot make_game(size_t pak_bytes) {
+  return make_directory_snapshot({{"bin/game", {EntryType::kExecutable, make_random_text(50'000, 1)}},
+                                  {"data/pak", {EntryType::kFile, make_random_text(pak_bytes, 2)}}});
+}
+
+/// Applies one random change to the entries or to the bytes of a file.
+void mutate_snapshot(Snapshot& snapshot, Random& random) {
+  const auto make_path = [&] {
+    return fmt::format("{}/{}", random.sample_below(3), random.sample_below(4))
+        .substr(0, random.sample_below(8) == 0 ? 1 : 3);
+  };
+  const std::string path = make_path();
+  const auto source = snapshot.find(random.sample_below(2) == 0 ? path : make_path());
+  EntryData entry{random.sample_below(4) == 0 ? EntryType::kExecutable : EntryType::kFile,
+                  source == snapshot.end() ? "" : source->second.bytes};
+  const auto size_bytes = static_cast<size_t>(random.sample_log_uniform(1, 600'000));
+  const size_t offset = random.sample_below(entry.bytes.size() + 1);
+  switch (random.sample_below(8)) {
+    case 0:
+      entry = {EntryType::kLink, make_path()};
+      break;
+    case 1:
+      entry = {EntryType::kDirectory};
+      break;
+    case 2:
+      entry.bytes.erase(offset, size_bytes);
+      break;
+    case 3:
+      entry.bytes.insert(offset, 4 * size_bytes, '\0');
+      break;
+    case 4:
+      for (size_t index = offset; index < entry.bytes.size(); index += 37) ++entry.bytes[index];
+      break;
+    default:
+      entry.bytes.insert(offset, make_random_text(size_bytes, random()));
+  }
+  std::erase_if(snapshot, [&](const auto& other) { return other.first.starts_with(path); });
+  snapshot[path] = std::move(entry);
+  snapshot = make_directory_snapshot(std::move(snapshot));
+}
+
+TEST_F(TreeUpdateTest, AnyVersionOfARandomHistoryUpdatesToAnyOther) {
+  Random random(1);
+  std::vector<Snapshot> snapshots{make_directory_snapshot({})};
+  std::vector<Version> versions{publish_tree(snapshots.back())};
+  while (versions.size() < 16) {
+    expect_installation(versions.back(), snapshots.back());
+    Snapshot snapshot = snapshots.back();
+    for (int count = 0; count < 6; ++count) mutate_snapshot(snapshot, random);
+    const auto key = versions.size() % 3 == 0
+                         ? std::optional(ReleaseKey{{static_cast<uint8_t>(versions.size())}})
+                         : std::nullopt;
+    versions.push_back(publish_tree(snapshot, {versions.back()}, key));
+    snapshots.push_back(std::move(snapshot));
+  }
+  for (int count = 0; count < 32; ++count) {
+    if (count % 4 == 0) disk = {};
+    write_snapshot(disk, {});
+    const size_t index = random.sample_below(versions.size());
+    expect_installation(versions[index], snapshots[index]);
+  }
+}
+
+TEST_F(TreeUpdateTest, ScatteredEditsCostOnlyTheirDeltaFromEachBase) {
+  std::vector<Snapshot> snapshots{make_game(3 * kMegabyte)};
+  std::vector<Version> bases;
+  for (const size_t stride_bytes : {200, 301}) {
+    bases.insert(bases.begin(), publish_tree(snapshots.back(), bases));
+    std::string& pak = snapshots.emplace_back(snapshots.back())["data/pak"].bytes;
+    for (size_t offset = 0; offset < pak.size(); offset += stride_bytes) ++pak[offset];
+    std::rotate(pak.begin(), pak.begin() + 777'777, pak.end());
+  }
+  const Version version = publish_tree(snapshots.back(), bases);
+  for (const Snapshot& initial : snapshots) {
+    disk = {};
+    write_snapshot(disk, initial);
+    EXPECT_LT(expect_installation(version, snapshots.back()), 10'000U);
+  }
+}
+
+TEST_F(TreeUpdateTest, OlderOrDamagedOutputIsReusedByChunks) {
+  Snapshot snapshot = make_game(12 * kMegabyte);
+  const Snapshot oldest = snapshot;
+  const Version first = publish_tree(snapshot);
+  snapshot["data/pak"].bytes.insert(100, "second");
+  const Version second = publish_tree(snapshot, {first});
+  Snapshot damaged = snapshot;
+  damaged["data/pak"].bytes[5 * kMegabyte] ^= 1;
+  snapshot["data/pak"].bytes.insert(2 * kMegabyte, "third");
+  const Version third = publish_tree(snapshot, {second});
+  EXPECT_LT(third->size_bytes, 100'000U);
+
+  write_snapshot(disk, oldest);
+  EXPECT_LT(expect_installation(third, snapshot), 200'000U);
+  write_snapshot(disk, damaged);
+  EXPECT_LT(expect_installation(third, snapshot), 2 * kMegabyte);
+}
+
+TEST_F(TreeUpdateTest, UnreadableFileIsReplaced) {
+  Snapshot snapshot = make_game(kMegabyte);
+  const Version first = publish_tree(snapshot);
+  write_snapshot(disk, snapshot);
+  snapshot["data/pak"].bytes.insert(100, "second");
+  // The scan still succeeds, so the delta is the first to fail.
+  size_t read_count = 0;
+  disk.set_fault_injector([&](testbed::DiskOperation operation, const std::filesystem::path& path) {
+    const bool fails =
+        operation == testbed::DiskOperation::kRead && path.filename() == "pak" && ++read_count > 1;
+    return fails ? testbed::DiskFault::kIoError : testbed::DiskFault::kNone;
+  });
+  EXPECT_GT(install_version(publish_tree(snapshot, {first})).value(), kMegabyte);
+  disk.set_fault_injector({});
+  EXPECT_EQ(read_snapshot(disk), snapshot);
+}
+
+TEST_F(TreeUpdateTest, CompactionBoundsAFreshInstallAfterManyVersions) {
+  Snapshot snapshot = make_game(5 * kMegabyte);
+  Version version = publish_tree(snapshot);
+  const uint64_t repacked_bytes = version->size_bytes;
+  Random random(3);
+  uint64_t uploaded_bytes = 0;
+  for (size_t count = 0; count < kMaxReferencedContentCount + 8; ++count) {
+    snapshot["data/pak"].bytes.replace(random.sample_below(4 * kMegabyte), 30'000,
+                                       make_random_text(30'000, random()));
+    snapshot[fmt::format("data/note{}", count)] = {EntryType::kFile, std::to_string(count)};
+    version = publish_tree(snapshot, {version});
+    uploaded_bytes += version->size_bytes;
+  }
+  EXPECT_LT(expect_installation(version, snapshot), repacked_bytes * 115 / 100);
+  EXPECT_LT(uploaded_bytes, 10 * repacked_bytes);
+}
+
+TEST_F(TreeUpdateTest, DiskSpaceIsCheckedBeforeTheDownload) {
+  const Snapshot snapshot = make_game(2 * kMegabyte);
+  const Version version = publish_tree(snapshot);
+  disk.set_capacity(kMegabyte);
+  EXPECT_THAT(install_version(version).error().message, HasSubstr("more bytes must be free"));
+  EXPECT_EQ(disk.list_directory("/games").value(), std::vector<std::string>{"other"});
+
+  disk.set_capacity(2'200'000);
+  EXPECT_FALSE(install_version(version, [&] { return disk.get_used_bytes() > kMegabyte; }));
+  expect_installation(version, snapshot);
+}
+
+TEST_F(TreeUpdateTest, FilesThatNoReleaseListedAreKept) {
+  const Snapshot first = make_directory_snapshot(
+      {{"maps/one", {EntryType::kFile, "1"}}, {"settings", {EntryType::kFile, "default"}}});
+  const Version first_version = publish_tree(first);
+  const Version second_version = publish_tree(make_directory_snapshot({}), {first_version});
+  expect_installation(first_version, first);
+  Snapshot saves = make_directory_snapshot({{"maps/custom", {EntryType::kFile, "mine"}}});
+  write_snapshot(disk, saves);
+
+  const Snapshot installed = read_snapshot(disk);
+  const Version conflicting_version =
+      publish_tree(make_directory_snapshot({{"maps", {EntryType::kFile, "archive"}}}));
+  EXPECT_THAT(install_version(conflicting_version).error().message, HasSubstr("maps/custom"));
+  EXPECT_EQ(read_snapshot(disk), installed);
+
+  expect_installation(second_version, saves);
+  saves["settings"] = {EntryType::kFile, "written by the game"};
+  write_snapshot(disk, saves);
+  expect_installation(second_version, saves);
+}
+
+TEST_F(TreeUpdateTest, NewerRecordReplacesTheContentAtAnyStep) {
+  const Snapshot tree = make_game(1'200'000);
+  const Snapshot packed_file{{"", {EntryType::kFile, make_random_text(1'200'000, 3)}}};
+  const Snapshot other_file{{"", {EntryType::kFile, make_random_text(1000, 4)}}};
+  const std::vector<std::pair<Version, Snapshot>> versions{{publish_tree(tree), tree},
+                                                           {publish_tree(packed_file), packed_file},
+                                                           {publish_tree(other_file), other_file}};
+  const Version plain_version = publish_content(Bytes(600'000, 1), ContentFormat::kFile);
+  for (const Version& first_version : {versions[0].first, versions[1].first, plain_version}) {
+    for (size_t step_count = 0;; ++step_count) {
+      const auto& [version, expected] = versions[step_count % versions.size()];
+      disk = {};
+      write_snapshot(disk, {});
+      MemoryFetch fetch(contents);
+      const auto output = open_output(disk, fetch.executor, kOutputPath).value();
+      fetch.begin_content(*output, first_version);
+      size_t count = 0;
+      EXPECT_FALSE(fetch.run_fetch([&] { return count++ == step_count || fetch.is_verified; }));
+      fetch.begin_content(*output, version);
+      ASSERT_TRUE(fetch.run_fetch());
+      ASSERT_EQ(read_snapshot(disk), expected);
+      if (count <= step_count) break;
+    }
+  }
+}
+
+TEST_F(TreeUpdateTest, MalformedContentChangesNothing) {
+  const Snapshot snapshot = make_directory_snapshot({{"file", {EntryType::kFile, make_random_text(100, 1)}}});
+  const Bytes content = contents.at(publish_tree(snapshot)->content_id);
+  // The first offset is in the file's bytes, and the last one is the format version.
+  for (const size_t offset : {size_t{50}, content.size() - 2, content.size() - 1}) {
+    Bytes damaged_content = content;
+    damaged_content[offset] ^= 2;
+    EXPECT_FALSE(install_version(publish_content(damaged_content, ContentFormat::kTree)));
+  }
+  EXPECT_FALSE(install_version(publish_content({}, ContentFormat::kTree)));
+  EXPECT_EQ(read_snapshot(disk), Snapshot());
+}
+
+}  // namespace
+}  // namespace rankcast
