@@ -58,6 +58,10 @@ Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string
 
 PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                         PackProgress& progress, PublisherOptions& options) {
+  if (arguments.base_names.size() > kMaxBaseCount) {
+    throw CommandError(
+        {ErrorCode::kInvalidArgument, fmt::format("--base can be given at most {} times", kMaxBaseCount)});
+  }
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   PosixFileSystem file_system(SyncSupport::kOptional);
   PackOptions pack_options{.thread_count = std::max(std::thread::hardware_concurrency(), 1U)};

@@ -82,29 +82,32 @@ std::vector<ByteRange> list_dead_ranges(const SourceTree& source, const BaseVers
   return ranges;
 }
 
-/// Ranges of the base stream, concatenated in memory.
+/// Ranges of a source, concatenated in memory.
 class SourceWindow {
  public:
-  Result<> read_ranges(File& file, std::vector<ByteRange> ranges) {
-    ranges_ = std::move(ranges);
-    bytes_.resize(sum_range_sizes(ranges_));
-    for (const ByteRange& range : ranges_) {
-      RANKCAST_RETURN_IF_ERROR(
-          file.read_at(range.offset, MutableByteSpan(bytes_).subspan(offsets_.back(), range.size_bytes)));
-      offsets_.push_back(offsets_.back() + range.size_bytes);
-    }
-    return {};
+  SourceWindow(std::vector<ByteRange> ranges, ByteSpan bytes)
+      : ranges_(std::move(ranges)), bytes_(bytes), finder_(bytes) {
+    for (const ByteRange& range : ranges_) offsets_.push_back(offsets_.back() + range.size_bytes);
   }
 
-  [[nodiscard]] ByteSpan get_bytes() const { return bytes_; }
+  /// The encoder gets offsets of the whole source.
+  void encode_target(DeltaEncoder& encoder, ByteSpan target) const {
+    size_t offset = 0;
+    for (const Match& match : finder_.find_matches(target)) {
+      encoder.add_literals(target.subspan(offset, match.target_offset - offset));
+      add_copy(encoder, match.source_offset, target.subspan(match.target_offset, match.size_bytes));
+      offset = match.get_target_end();
+    }
+    encoder.add_literals(target.subspan(offset));
+  }
 
-  /// Encodes `target` as a copy from `offset` of the window. The encoder gets offsets of the base stream.
+ private:
   void add_copy(DeltaEncoder& encoder, size_t offset, ByteSpan target) const {
     while (!target.empty()) {
       const size_t index = std::ranges::upper_bound(offsets_, offset) - offsets_.begin() - 1;
       const size_t size_bytes = std::min(target.size(), offsets_[index + 1] - offset);
       encoder.add_approximate_copy(ranges_[index].offset + offset - offsets_[index],
-                                   get_bytes().subspan(offset, size_bytes), target.first(size_bytes));
+                                   bytes_.subspan(offset, size_bytes), target.first(size_bytes));
       offset += size_bytes;
       target = target.subspan(size_bytes);
     }
@@ -113,8 +116,19 @@ class SourceWindow {
  private:
   std::vector<ByteRange> ranges_;
   std::vector<size_t> offsets_{0};
-  Bytes bytes_;
+  ByteSpan bytes_;
+  MatchFinder finder_;
 };
+
+Result<Bytes> read_base_ranges(File& file, std::span<const ByteRange> ranges) {
+  Bytes bytes(sum_range_sizes(ranges));
+  MutableByteSpan remainder = bytes;
+  for (const ByteRange& range : ranges) {
+    RANKCAST_RETURN_IF_ERROR(file.read_at(range.offset, remainder.first(range.size_bytes)));
+    remainder = remainder.subspan(range.size_bytes);
+  }
+  return bytes;
+}
 
 Result<Bytes> read_new_runs(const SourceTree& source, const SegmentPlan& plan) {
   Bytes bytes(plan.new_bytes);
@@ -130,22 +144,14 @@ Result<Bytes> read_new_runs(const SourceTree& source, const SegmentPlan& plan) {
 }
 
 DeltaEncoder encode_runs(const SegmentPlan& plan, ByteSpan new_bytes, const SourceWindow& window) {
-  const MatchFinder finder(window.get_bytes());
   DeltaEncoder encoder;
   for (const auto& [range, base_offset] : plan.runs) {
     if (base_offset) {
       encoder.add_exact_copy({*base_offset, range.size_bytes});
-      continue;
+    } else {
+      window.encode_target(encoder, new_bytes.first(range.size_bytes));
+      new_bytes = new_bytes.subspan(range.size_bytes);
     }
-    const ByteSpan target = new_bytes.first(range.size_bytes);
-    new_bytes = new_bytes.subspan(range.size_bytes);
-    size_t offset = 0;
-    for (const Match& match : finder.find_matches(target)) {
-      encoder.add_literals(target.subspan(offset, match.target_offset - offset));
-      window.add_copy(encoder, match.source_offset, target.subspan(match.target_offset, match.size_bytes));
-      offset = match.get_target_end();
-    }
-    encoder.add_literals(target.subspan(offset));
   }
   return encoder;
 }
@@ -178,6 +184,16 @@ void assign_source_pieces(std::span<DeltaInstruction> instructions, const FileTa
 
 }  // namespace
 
+Bytes make_patch(ByteSpan source, ByteSpan target) {
+  DeltaEncoder encoder;
+  SourceWindow({{0, source.size()}}, source).encode_target(encoder, target);
+  Bytes patch;
+  ByteWriter writer(patch);
+  writer.write_varint(target.size());
+  writer.write_bytes(encoder.encode_delta());
+  return patch;
+}
+
 Result<> write_delta(const SourceTree& source, const BaseVersion& base, TreeIndex& index,
                      ContentWriter& writer, size_t thread_count, PackProgress& progress) {
   const std::vector<SegmentPlan> plans = plan_segments(source, base);
@@ -196,10 +212,10 @@ Result<> write_delta(const SourceTree& source, const BaseVersion& base, TreeInde
     const SegmentPlan& plan = plans[segment_index];
     const Result<Bytes> target = read_new_runs(source, plan);
     RANKCAST_RETURN_IF_ERROR(target);
-    SourceWindow window;
-    RANKCAST_RETURN_IF_ERROR(
-        window.read_ranges(**base_file, similarity->select_ranges(*target, kWindowBytes)));
-    DeltaEncoder encoder = encode_runs(plan, *target, window);
+    const std::vector<ByteRange> ranges = similarity->select_ranges(*target, kWindowBytes);
+    const Result<Bytes> window_bytes = read_base_ranges(**base_file, ranges);
+    RANKCAST_RETURN_IF_ERROR(window_bytes);
+    DeltaEncoder encoder = encode_runs(plan, *target, SourceWindow(ranges, *window_bytes));
     segments[segment_index].target_pieces = plan.pieces;
     assign_source_pieces(encoder.get_instructions(), base.index.files, index, segments[segment_index]);
     RANKCAST_RETURN_IF_ERROR(progress.add_completed_bytes(plan.new_bytes));

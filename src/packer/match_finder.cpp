@@ -8,19 +8,17 @@
 namespace rankcast {
 namespace {
 
-constexpr size_t kKeyBytes = 12;
+constexpr size_t kSeedBytes = sizeof(uint64_t);
 constexpr size_t kSampleStrideBytes = 2;
 constexpr size_t kMaxChainLength = 32;
 
-/// A new alignment costs an instruction. It must explain this many more bytes than the previous one, plus one
-/// for every few bits of its seek.
-constexpr int64_t kMinGainBytes = 6;
-constexpr int64_t kSeekCostQuarters = 2;
-constexpr int64_t kEqualScore = 1;
-constexpr int64_t kDifferenceScore = 1;
-
 /// An alignment under which no byte is equal.
 constexpr size_t kNoSource = std::numeric_limits<size_t>::max() / 2;
+
+/// A new alignment costs an instruction, so it must match this many more bytes than the previous one.
+int64_t estimate_seek_cost(size_t distance_bytes) {
+  return std::max<int64_t>(2, (static_cast<int64_t>(std::bit_width(distance_bytes)) * 3 / 2) - 4);
+}
 
 }  // namespace
 
@@ -29,7 +27,7 @@ MatchFinder::MatchFinder(ByteSpan source)
       bucket_bits_(std::max<int>(2, std::bit_width(source.size() / kSampleStrideBytes)) - 1),
       heads_(size_t{1} << bucket_bits_) {
   links_.reserve(source.size() / kSampleStrideBytes);
-  for (size_t offset = 0; offset + kKeyBytes <= source.size(); offset += kSampleStrideBytes) {
+  for (size_t offset = 0; offset + kSeedBytes <= source.size(); offset += kSampleStrideBytes) {
     uint32_t& head = heads_[get_bucket(&source[offset])];
     links_.push_back(head);
     head = links_.size();
@@ -37,11 +35,9 @@ MatchFinder::MatchFinder(ByteSpan source)
 }
 
 size_t MatchFinder::get_bucket(const uint8_t* bytes) const {
-  uint64_t first = 0;
-  uint64_t last = 0;
-  std::memcpy(&first, bytes, sizeof first);
-  std::memcpy(&last, bytes + kKeyBytes - sizeof last, sizeof last);
-  return ((first * 0x9E3779B97F4A7C15ULL) + (last * 0xBF58476D1CE4E5B9ULL)) >> (64 - bucket_bits_);
+  uint64_t seed = 0;
+  std::memcpy(&seed, bytes, kSeedBytes);
+  return (seed * 0x9E3779B97F4A7C15ULL) >> (64 - bucket_bits_);
 }
 
 bool MatchFinder::is_equal_at(ByteSpan target, const Match& alignment, size_t offset) const {
@@ -60,16 +56,15 @@ Match MatchFinder::extend_exactly(ByteSpan target, Match match, size_t min_offse
 /// Returns the best run of equal bytes around `offset`, or an empty match unless one improves on `previous`.
 Match MatchFinder::find_anchor(ByteSpan target, size_t offset, const Match& previous) const {
   Match best;
-  int64_t best_gain = kMinGainBytes;
+  int64_t best_gain = 0;
   uint32_t link = heads_[get_bucket(&target[offset])];
   for (size_t count = 0; link != 0 && count < kMaxChainLength; ++count, link = links_[link - 1]) {
     const size_t source_offset = (link - 1) * kSampleStrideBytes;
-    if (std::memcmp(&source_[source_offset], &target[offset], kKeyBytes) != 0) continue;
+    if (std::memcmp(&source_[source_offset], &target[offset], kSeedBytes) != 0) continue;
     const Match match = extend_exactly(target, {offset, source_offset}, previous.get_target_end());
     const auto [low, high] =
         std::minmax({source_offset, std::min(previous.align_offset(offset), source_.size())});
-    const int64_t gain = static_cast<int64_t>(match.size_bytes) -
-                         (static_cast<int64_t>(std::bit_width(high - low)) * kSeekCostQuarters / 4);
+    const int64_t gain = static_cast<int64_t>(match.size_bytes) - estimate_seek_cost(high - low);
     if (gain > best_gain) {
       best = match;
       best_gain = gain;
@@ -78,13 +73,13 @@ Match MatchFinder::find_anchor(ByteSpan target, size_t offset, const Match& prev
   for (size_t index = best.target_offset; index < best.get_target_end(); ++index) {
     if (is_equal_at(target, previous, index)) --best_gain;
   }
-  return best_gain > kMinGainBytes ? best : Match();
+  return best_gain > 0 ? best : Match();
 }
 
 /// Divides the bytes between two matches into an extension of each, and literals between those.
 void MatchFinder::extend_into_gap(ByteSpan target, Match& left, Match& right) const {
   const auto score_byte = [&](const Match& match, size_t offset) {
-    return is_equal_at(target, match, offset) ? kEqualScore : -kDifferenceScore;
+    return is_equal_at(target, match, offset) ? 1 : -1;
   };
   // The score of a right extension from an offset is a constant minus `right_prefix_score`.
   int64_t left_score = 0;
@@ -119,7 +114,7 @@ std::vector<Match> MatchFinder::find_matches(ByteSpan target) const {
     if (previous.size_bytes > 0) matches.push_back(previous);
     previous = anchor;
   };
-  for (size_t offset = 0; offset + kKeyBytes <= target.size(); ++offset) {
+  for (size_t offset = 0; offset + kSeedBytes <= target.size(); ++offset) {
     if (is_equal_at(target, previous, offset)) continue;
     if (const Match anchor = find_anchor(target, offset, previous); anchor.size_bytes > 0) {
       add_anchor(anchor);

@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kChunksPerPage = 4096;
 
+/// A smaller index shares all its generations with the deltas and the footer, so a patch would save nothing.
+constexpr size_t kMinPatchedIndexBytes = 2 * kGenerationBytes;
+
 /// Keeps the index from growing with the history. Only a client without its list of installed paths needs
 /// more.
 constexpr uint8_t kMaxRetiredVersionCount = 8;
@@ -90,6 +93,25 @@ Result<> write_chunk_pages(std::span<const Chunk> chunks, PackLayout& layout, si
   return {};
 }
 
+Result<> write_index(const TreeIndex& index, std::span<const BaseVersion* const> bases, ContentWriter& writer,
+                     TreeFooter& footer) {
+  const Bytes bytes = encode_tree_index(index);
+  const Result<ByteRange> index_frame = writer.write_frame(bytes);
+  RANKCAST_RETURN_IF_ERROR(index_frame);
+  footer.index_frame = *index_frame;
+  // A client keeps no index beside a single file.
+  if (index.file_hash || index_frame->size_bytes < kMinPatchedIndexBytes) return {};
+  for (const BaseVersion* base : bases) {
+    const Bytes base_bytes = encode_tree_index(base->index);
+    const Bytes patch = make_patch(base_bytes, bytes);
+    if (patch.size() > index_frame->size_bytes / 4) continue;
+    const Result<ByteRange> frame = writer.write_frame(patch);
+    RANKCAST_RETURN_IF_ERROR(frame);
+    footer.index_patches.push_back({compute_short_hash(base_bytes), *frame});
+  }
+  return {};
+}
+
 /// Writes the sections that an updating client needs.
 Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bases, ByteRange layout_frame,
                       size_t thread_count, ContentWriter& writer, TreeFooter& footer,
@@ -113,10 +135,8 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
   for (const BaseVersion* base : delta_bases) {
     RANKCAST_RETURN_IF_ERROR(write_delta(source, *base, index, writer, thread_count, progress));
   }
-  return writer.write_frame(encode_tree_index(index)).and_then([&](ByteRange frame) {
-    footer.index_frame = frame;
-    return writer.write_footer(footer);
-  });
+  RANKCAST_RETURN_IF_ERROR(write_index(index, delta_bases, writer, footer));
+  return writer.write_footer(footer);
 }
 
 }  // namespace

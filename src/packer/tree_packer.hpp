@@ -12,7 +12,7 @@ struct PackOptions {
 };
 
 /// Writes the content to `output`. It references the packs of the first base, and has a delta from each base.
-/// The same arguments give the same bytes, for any thread count.
+/// There are at most kMaxBaseCount bases. The same arguments give the same bytes, for any thread count.
 Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
                              const PackOptions& options, File& output, PackProgress& progress);
 

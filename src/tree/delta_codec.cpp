@@ -119,4 +119,18 @@ Result<> DeltaDecoder::decode_bytes(MutableByteSpan target) {
   return {};
 }
 
+Result<Bytes> apply_patch(ByteSpan patch, ByteSpan source) {
+  ByteReader reader(patch);
+  Bytes target(reader.read_varint(kMaxFrameBytes));
+  DeltaDecoder decoder(reader.read_remainder(),
+                       [&](uint64_t offset, MutableByteSpan destination) -> Result<> {
+                         if (offset > source.size() || destination.size() > source.size() - offset)
+                           return make_format_error("patch");
+                         std::copy_n(source.begin() + offset, destination.size(), destination.begin());
+                         return {};
+                       });
+  RANKCAST_RETURN_IF_ERROR(decoder.decode_bytes(target));
+  return target;
+}
+
 }  // namespace rankcast

@@ -65,4 +65,7 @@ class DeltaDecoder {
   uint64_t gap_bytes_ = 0;      ///< Copied bytes before the next difference.
 };
 
+/// Applies a patch to a source in memory. A patch is the size of its target, followed by a delta.
+Result<Bytes> apply_patch(ByteSpan patch, ByteSpan source);
+
 }  // namespace rankcast

@@ -27,6 +27,11 @@ Bytes encode_tree_footer(const TreeFooter& footer) {
     writer.write_bytes(content.content_hash);
     writer.write_bytes(content.tree_root);
   }
+  writer.write_varint(footer.index_patches.size());
+  for (const IndexPatch& patch : footer.index_patches) {
+    writer.write_bytes(patch.base_hash);
+    write_byte_range(writer, patch.frame);
+  }
   writer.write_integer(static_cast<uint16_t>(bytes.size()));
   writer.write_integer(kTreeFormatVersion);
   return bytes;
@@ -48,6 +53,9 @@ Result<TreeFooter> parse_tree_footer(ByteSpan suffix) {
     content.tree_root = reader.read_array<kDigestBytes>();
     content.content_id = compute_content_id(content.size_bytes, content.content_hash, content.tree_root);
   }
+  footer.index_patches.resize(reader.read_varint(kMaxBaseCount));
+  for (IndexPatch& patch : footer.index_patches)
+    patch = {reader.read_array<kShortHashBytes>(), read_byte_range(reader)};
   return accept_tree_part(reader, std::move(footer), "footer");
 }
 

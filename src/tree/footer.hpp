@@ -3,10 +3,18 @@
 
 #include "tree/byte_range.hpp"
 #include "tree/frame.hpp"
+#include "tree/short_hash.hpp"
 
 namespace rankcast {
 
 inline constexpr size_t kMaxReferencedContentCount = 32;
+inline constexpr size_t kMaxBaseCount = 16;
+
+/// A frame that turns the encoded index of a base version into that of this one.
+struct IndexPatch {
+  ShortHash base_hash{};
+  ByteRange frame;
+};
 
 struct TreeFooter {
   ByteRange index_frame;
@@ -16,6 +24,7 @@ struct TreeFooter {
 
   /// The contents of earlier versions whose frames this one uses. They have no name and no signature.
   std::vector<Manifest> referenced_contents;
+  std::vector<IndexPatch> index_patches;
 };
 
 /// Returns the range of the last generation, which holds the whole footer.

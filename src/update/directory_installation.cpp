@@ -61,6 +61,7 @@ class DirectoryInstallation final : public Installation {
       RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(output_path_.parent_path()));
     }
     state_->remove_staged_data();
+    state_->write_installed_index(encode_tree_index(local.get_index()));
     if (changes_.obsolete_paths.empty()) return {};
     return state_->write_installed_paths(std::span(paths).subspan(changes_.obsolete_paths.size()));
   }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/task_scope.hpp"
+#include "update/state_directory.hpp"
 #include "update/tree_output.hpp"
 #include "update/tree_update.hpp"
 
@@ -18,6 +19,7 @@ class TreeInstaller final : public TreeOutput {
                 const FileStaging& staging)
       : TreeOutput(executor),
         file_system_(&file_system),
+        output_path_(output_path),
         file_(staging.map([&](const auto& area) { return make_file_installation(area, output_path); })),
         directory_(make_directory_installation(file_system, output_path)) {}
 
@@ -36,6 +38,10 @@ class TreeInstaller final : public TreeOutput {
   }
 
  private:
+  Bytes read_installed_index() override {
+    return StateDirectory::read_installed_index(*file_system_, output_path_);
+  }
+
   void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) override {
     const std::optional<Digest>& file_hash = tree.get_index().file_hash;
     content_hash_ = file_hash.value_or(tree.get_manifest().content_hash);
@@ -50,6 +56,7 @@ class TreeInstaller final : public TreeOutput {
   Result<> commit_tree() override { return update_->commit_update(); }
 
   FileSystem* file_system_;
+  std::filesystem::path output_path_;
   Result<std::unique_ptr<Installation>> file_;
   std::unique_ptr<Installation> directory_;
   std::optional<TreeUpdate> update_;

@@ -1,6 +1,9 @@
 #include "update/remote_tree.hpp"
 
 #include <unordered_map>
+#include <utility>
+
+#include "tree/delta_codec.hpp"
 
 namespace rankcast {
 namespace {
@@ -17,18 +20,34 @@ Result<> assign_result(Value& destination, Result<Value> result) {
 RemoteTree::RemoteTree(Pack pack, FrameFetcher& fetcher)
     : pack_(std::move(pack)), raw_pack_{.content = pack_.content, .is_raw = true}, fetcher_(&fetcher) {}
 
-void RemoteTree::fetch_index(Completion completion) {
+void RemoteTree::fetch_index(std::function<Bytes()> read_installed_index, Completion completion) {
   fetcher_->fetch_frames(
       {{&raw_pack_, get_footer_range(pack_.content->size_bytes)}},
-      [this](size_t /*index*/, ByteSpan bytes) { return assign_result(footer_, parse_tree_footer(bytes)); },
+      [this, read_index = std::move(read_installed_index)](size_t /*index*/, ByteSpan bytes) {
+        return assign_result(footer_, parse_tree_footer(bytes)).map([&] { select_index_frame(read_index); });
+      },
       [this, completion = std::move(completion)](TimePoint /*now*/) {
         fetcher_->fetch_frames(
-            {{&pack_, footer_.index_frame}},
-            [this](size_t /*index*/, ByteSpan bytes) {
-              return assign_result(index_, parse_tree_index(bytes));
-            },
-            completion);
+            {{&pack_, index_frame_}},
+            [this](size_t /*index*/, ByteSpan bytes) { return parse_index_frame(bytes); }, completion);
       });
+}
+
+void RemoteTree::select_index_frame(const std::function<Bytes()>& read_installed_index) {
+  index_frame_ = footer_.index_frame;
+  if (footer_.index_patches.empty()) return;
+  Bytes installed_index = read_installed_index();
+  const auto patch =
+      std::ranges::find(footer_.index_patches, compute_short_hash(installed_index), &IndexPatch::base_hash);
+  if (patch == footer_.index_patches.end()) return;
+  index_frame_ = patch->frame;
+  patch_source_ = std::move(installed_index);
+}
+
+Result<> RemoteTree::parse_index_frame(ByteSpan bytes) {
+  const std::optional<Bytes> source = std::exchange(patch_source_, std::nullopt);
+  return assign_result(
+      index_, source ? apply_patch(bytes, *source).and_then(parse_tree_index) : parse_tree_index(bytes));
 }
 
 void RemoteTree::fetch_deltas(std::vector<const DeltaSegment*> segments, DeltaHandler handler,

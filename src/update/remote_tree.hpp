@@ -19,8 +19,9 @@ class RemoteTree {
 
   RemoteTree(Pack pack, FrameFetcher& fetcher);
 
-  /// It must be complete before any other call.
-  void fetch_index(Completion completion);
+  /// It must be complete before any other call. `read_installed_index` returns any bytes, and saves most of
+  /// the download if they are the encoded index of a base version.
+  void fetch_index(std::function<Bytes()> read_installed_index, Completion completion);
   void fetch_deltas(std::vector<const DeltaSegment*> segments, DeltaHandler handler, Completion completion);
 
   /// It must be complete before the next two methods are called.
@@ -37,10 +38,15 @@ class RemoteTree {
   [[nodiscard]] const PackLayout& get_layout() const { return layout_; }
 
  private:
+  void select_index_frame(const std::function<Bytes()>& read_installed_index);
+  Result<> parse_index_frame(ByteSpan bytes);
+
   Pack pack_;
   Pack raw_pack_;
   FrameFetcher* fetcher_;
   TreeFooter footer_;
+  ByteRange index_frame_;
+  std::optional<Bytes> patch_source_;  ///< Set if `index_frame_` is a patch.
   TreeIndex index_;
   PackLayout layout_;
 };

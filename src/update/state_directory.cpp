@@ -8,6 +8,28 @@ namespace {
 constexpr uint8_t kPathListVersion = 1;
 constexpr std::string_view kLockName = "lock";
 constexpr std::string_view kPathListName = "installed";
+constexpr std::string_view kIndexName = "index";
+
+/// Returns no bytes if the file is missing.
+Result<Bytes> read_state_file(FileSystem& file_system, const std::filesystem::path& path) {
+  const auto status = file_system.get_status(path);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!*status) return {};
+  const auto file = file_system.open_file(path, OpenMode::kRead);
+  RANKCAST_RETURN_IF_ERROR(file);
+  Bytes bytes((*status)->size_bytes);
+  RANKCAST_RETURN_IF_ERROR((*file)->read_at(0, bytes));
+  return bytes;
+}
+
+Result<std::shared_ptr<File>> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
+                                               ByteSpan bytes) {
+  RANKCAST_RETURN_IF_ERROR(file_system.remove_file(path));
+  auto file = file_system.open_file(path, OpenMode::kReadWriteOrCreate);
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, bytes));
+  return file;
+}
 
 std::filesystem::path choose_state_path(FileSystem& file_system, const std::filesystem::path& output_path) {
   const auto find_status = [&](const std::filesystem::path& path) {
@@ -68,26 +90,26 @@ std::string StateDirectory::get_staged_name(const TreeEntry& entry) {
 }
 
 Result<std::vector<std::string>> StateDirectory::read_installed_paths() const {
-  const auto status = file_system_->get_status(path_ / kPathListName);
-  RANKCAST_RETURN_IF_ERROR(status);
-  if (!*status) return {};
-  const auto file = file_system_->open_file(path_ / kPathListName, OpenMode::kRead);
-  RANKCAST_RETURN_IF_ERROR(file);
-  Bytes bytes((*status)->size_bytes);
-  RANKCAST_RETURN_IF_ERROR((*file)->read_at(0, bytes));
-  return parse_path_list(bytes);
+  return read_state_file(*file_system_, path_ / kPathListName).map(parse_path_list);
 }
 
 Result<> StateDirectory::write_installed_paths(std::span<const std::string_view> paths) const {
   const std::filesystem::path new_path = (path_ / kPathListName).concat(".new");
-  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(new_path));
-  const auto file = file_system_->open_file(new_path, OpenMode::kReadWriteOrCreate);
-  RANKCAST_RETURN_IF_ERROR(file);
-  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, encode_path_list(paths)));
-  RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
+  RANKCAST_RETURN_IF_ERROR(write_state_file(*file_system_, new_path, encode_path_list(paths))
+                               .and_then(std::mem_fn(&File::sync_data)));
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(new_path, path_ / kPathListName));
   RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(path_));
   return file_system_->sync_directory(path_.parent_path());
+}
+
+Bytes StateDirectory::read_installed_index(FileSystem& file_system,
+                                           const std::filesystem::path& output_path) {
+  return read_state_file(file_system, choose_state_path(file_system, output_path) / kIndexName)
+      .value_or(Bytes());
+}
+
+void StateDirectory::write_installed_index(ByteSpan index) const {
+  std::ignore = write_state_file(*file_system_, path_ / kIndexName, index);
 }
 
 void StateDirectory::remove_recursively(const std::filesystem::path& path) const {

@@ -31,6 +31,10 @@ class StateDirectory {
   [[nodiscard]] Result<std::vector<std::string>> read_installed_paths() const;
   [[nodiscard]] Result<> write_installed_paths(std::span<const std::string_view> paths) const;
 
+  /// The encoded index of the installed version is only a cache. Reading it needs no lock.
+  static Bytes read_installed_index(FileSystem& file_system, const std::filesystem::path& output_path);
+  void write_installed_index(ByteSpan index) const;
+
   void remove_staged_data() const;
 
   /// Removes the directory unless it has staged data or installed paths.

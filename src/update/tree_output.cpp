@@ -13,10 +13,12 @@ void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> ma
     is_reading_ = true;
     tree_.emplace(Pack{manifest, key_ ? key_ : manifest->get_release_key()},
                   fetcher_.emplace(tasks_, *listener_));
-    tree_->fetch_index([this](TimePoint /*now*/) {
-      has_index_ = true;
-      read_tree(*tree_, tasks_, std::bind_front(&FetchOutputListener::handle_output_verified, listener_));
-    });
+    tree_->fetch_index([this] { return read_installed_index(); },
+                       [this](TimePoint /*now*/) {
+                         has_index_ = true;
+                         read_tree(*tree_, tasks_,
+                                   std::bind_front(&FetchOutputListener::handle_output_verified, listener_));
+                       });
   });
 }
 

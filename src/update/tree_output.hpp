@@ -20,6 +20,9 @@ class TreeOutput : public FetchOutput {
   [[nodiscard]] bool has_pending_work() const final { return tasks_.has_tasks(); }
 
  protected:
+  /// Runs in the background. See RemoteTree::fetch_index().
+  virtual Bytes read_installed_index() { return {}; }
+
   /// Called once for each content, when its index is known and no task is running. It ends in `completion`.
   virtual void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) = 0;
 

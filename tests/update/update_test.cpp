@@ -91,6 +91,22 @@ TEST_F(TreeUpdateTest, ScatteredEditsCostOnlyTheirDeltaFromEachBase) {
   }
 }
 
+TEST_F(TreeUpdateTest, LargeIndexIsPatched) {
+  Snapshot snapshot = make_game(1000);
+  for (size_t index = 0; index < 600; ++index) {
+    snapshot[std::to_string(index)] = {EntryType::kLink,
+                                       format_hex(as_byte_span(make_random_text(1000, index)))};
+  }
+  const Version first = publish_tree(snapshot);
+  expect_installation(first, snapshot);
+  snapshot["data/pak"].bytes += "second";
+  const Version second = publish_tree(snapshot, {first});
+  const uint64_t patched_bytes = expect_installation(second, snapshot);
+  ASSERT_TRUE(disk.write_file("/games/output.rankcast/index", as_byte_span("damaged")));
+  EXPECT_LT(patched_bytes, second->size_bytes - (kGenerationBytes / 2));
+  expect_installation(second, snapshot);
+}
+
 TEST_F(TreeUpdateTest, OlderOrDamagedOutputIsReusedByChunks) {
   Snapshot snapshot = make_game(12 * kMegabyte);
   const Snapshot oldest = snapshot;
