@@ -71,7 +71,7 @@ class SessionHarness final : public InterestHandler, public SliceHandler, public
 
  private:
   TimePoint now_{1000s};
-  FaceContext context_{{.payload_mode = PayloadMode::kOmitted}};
+  FaceContext context_{{.hooks = {.payload_mode = PayloadMode::kOmitted}}};
   FaceInfo info_;
   Session session_;
   UdpTransport* transport_;

@@ -3,6 +3,7 @@
 #include "apps/rankcast-testbed/commands.hpp"
 #include "daemon/command_line.hpp"
 #include "daemon/router_daemon.hpp"
+#include "testbed/baselines/full_rank_only.hpp"
 #include "testbed/harness/corruption_file.hpp"
 
 namespace rankcast::testbed {
@@ -15,9 +16,9 @@ struct ModifiedRouterArguments {
 };
 
 void modify_router_options(const ModifiedRouterArguments& arguments, RouterOptions& options) {
-  if (arguments.is_full_rank_only) options.answer_policy = AnswerPolicy::kFullRankOnly;
+  if (arguments.is_full_rank_only) options.faces.hooks.edit_interest = require_full_rank;
   if (arguments.corruption_path.empty()) return;
-  options.faces.wrap_source =
+  options.faces.hooks.wrap_source =
       [control = map_corruption_file(arguments.corruption_path)](std::shared_ptr<const SliceSource> source) {
         return make_corrupting_source(std::move(source), *control);
       };

@@ -112,7 +112,7 @@ void PathSet::count_received_datagram(const NetworkPath& network_path, ByteSpan 
   if (path == nullptr) return;
   size_t size_bytes = datagram.size();
   if (is_data_packet(datagram)) {
-    if (faces_->get_options().payload_mode == PayloadMode::kOmitted) size_bytes += kSliceBytes;
+    if (faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted) size_bytes += kSliceBytes;
     if (path->stall) ++path->stall->data_packet_count;
   }
   path->bytes_received += size_bytes;

@@ -25,7 +25,7 @@ GenerationVerifier::Outcome GenerationVerifier::verify_generation(TimePoint now,
                                                                   const Digest& expected_hash) {
   const Generation& decoded = *fetch.attempt->decoded;
   Outcome outcome;
-  outcome.is_correct = faces_->get_options().payload_mode == PayloadMode::kOmitted ||
+  outcome.is_correct = faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted ||
                        compute_sha256(decoded.get_bytes()) == expected_hash;
   if (!outcome.is_correct) {
     handle_mismatch(now, fetch, outcome);

@@ -57,7 +57,7 @@ void SliceReceiver::restore_decoder(GenerationFetch& fetch, const SliceSource& p
 
 void SliceReceiver::create_decoder(GenerationFetch& fetch) {
   fetch.attempt = std::make_unique<DecodeAttempt>(fetch.content->layout.get_generation_size(fetch.key.index),
-                                                  tables_->faces->get_options().payload_mode);
+                                                  tables_->faces->get_options().hooks.payload_mode);
 }
 
 void SliceReceiver::handle_face_up(TimePoint now, FaceId face_id) {

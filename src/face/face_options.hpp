@@ -1,10 +1,8 @@
 // The configuration and the observable state of faces.
 #pragma once
 
-#include <functional>
-
 #include "base/address.hpp"
-#include "congestion/congestion_controller.hpp"
+#include "face/experiment_hooks.hpp"
 #include "face/face_events.hpp"
 #include "identity/identity.hpp"
 #include "wire/session_parameters.hpp"
@@ -12,7 +10,6 @@
 namespace rankcast {
 
 class EgressLimiter;
-class SliceSource;
 
 struct FaceTableOptions {
   Role role = Role::kClient;  ///< Only routers and origins accept incoming faces.
@@ -22,20 +19,15 @@ struct FaceTableOptions {
   size_t worker_index = 0;
   size_t worker_count = 1;
   size_t max_client_faces = 100'000;
-  size_t max_client_faces_per_address = 16'384;  ///< Many consoles can share one carrier NAT address.
-  SessionParameters client_parameters;           ///< Announced in sessions that have a client at either end.
-  PayloadMode payload_mode = PayloadMode::kIncluded;
+  size_t max_client_faces_per_address = 16'384;   ///< Many consoles can share one carrier NAT address.
+  SessionParameters client_parameters;            ///< Announced in sessions that have a client at either end.
   std::shared_ptr<EgressLimiter> egress_limiter;  ///< If set, caps the traffic to clients of all its tables.
 
   /// The wall clock minus the monotonic clock. Data timestamps include it, so that all senders with
   /// synchronized clocks drain at the same time.
   Duration wall_clock_offset{};
 
-  std::function<std::unique_ptr<CongestionController>(Duration, double)> make_controller =
-      make_congestion_controller;
-
-  /// If set, replaces the source of every answer. The testbed injects faults and baselines through it.
-  std::function<std::shared_ptr<const SliceSource>(std::shared_ptr<const SliceSource>)> wrap_source;
+  ExperimentHooks hooks;
 };
 
 /// Why the last handshake of an outgoing face failed.

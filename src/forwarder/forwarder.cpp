@@ -4,8 +4,7 @@ namespace rankcast {
 
 Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store, FaceTable& faces,
                      WorkerChannels& channels, ContentStore& store, DiskCache* disk_cache)
-    : answer_policy_(options.answer_policy),
-      faces_(&faces),
+    : faces_(&faces),
       channels_(&channels),
       store_(&store),
       disk_cache_(disk_cache),
@@ -38,10 +37,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   return local_fetcher_.take_pending_work() ? now : deadline;
 }
 
-void Forwarder::handle_worker_message(TimePoint now, Demand demand) {
-  if (answer_policy_ == AnswerPolicy::kFullRankOnly) demand.interest.verified_only = true;
-  misses_.add_demand(now, demand);
-}
+void Forwarder::handle_worker_message(TimePoint now, Demand demand) { misses_.add_demand(now, demand); }
 
 void Forwarder::handle_worker_message(TimePoint now, const DemandCancellation& cancellation) {
   misses_.cancel_demand(now, cancellation.id);
@@ -57,7 +53,8 @@ void Forwarder::handle_worker_message(TimePoint now, const DirectoryMessage& req
 
 void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notice) {
   misses_.verify_partial_result(notice.key);
-  if (faces_->get_options().payload_mode == PayloadMode::kOmitted || !store_->find_generation(0, notice.key))
+  if (faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted ||
+      !store_->find_generation(0, notice.key))
     return;
   if (const auto manifest = routing_.find_manifest(notice.key.content_id)) {
     reverifier_.handle_notice(now, notice, *manifest);

@@ -34,7 +34,6 @@ class Forwarder final : private RoutingDelegate {
   void handle_routes_changed(TimePoint now) override;
   void handle_content_revoked(TimePoint now, const ContentId& content_id) override;
 
-  AnswerPolicy answer_policy_;
   FaceTable* faces_;
   WorkerChannels* channels_;
   ContentStore* store_;

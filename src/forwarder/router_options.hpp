@@ -10,16 +10,6 @@
 
 namespace rankcast {
 
-enum class AnswerPolicy : uint8_t {
-  /// Recodes below full rank once the required rank is reached and nothing is outstanding upstream.
-  kRecodeWhenIdle,
-
-  /// Sends only slices of verified generations, so it never forwards a corrupt slice. It is not the default
-  /// because it halves the throughput where an upstream link is a shared bottleneck, as in the butterfly.
-  /// Select it to measure that difference (journal/answer-policy.md).
-  kFullRankOnly,
-};
-
 /// The optional second cache tier. `file_system` and `executor` outlive the router.
 struct DiskCacheOptions {
   FileSystem* file_system = nullptr;
@@ -44,7 +34,6 @@ struct RouterOptions {
   /// Covers cached generations, generations that faces still send from, and decoders.
   uint64_t cache_size_bytes = uint64_t{8} << 30;
   std::optional<DiskCacheOptions> disk_cache;
-  AnswerPolicy answer_policy = AnswerPolicy::kRecodeWhenIdle;
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
 

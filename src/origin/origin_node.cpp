@@ -15,8 +15,8 @@ Digest derive_seed(const OriginOptions& options, std::string_view purpose) {
 }
 
 ScrubOptions get_scrub_options(const OriginOptions& options) {
-  return options.faces.payload_mode == PayloadMode::kIncluded ? options.scrub
-                                                              : ScrubOptions{.bytes_per_second = 0};
+  return options.faces.hooks.payload_mode == PayloadMode::kIncluded ? options.scrub
+                                                                    : ScrubOptions{.bytes_per_second = 0};
 }
 
 }  // namespace

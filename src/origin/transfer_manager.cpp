@@ -26,7 +26,7 @@ TransferManager::TransferManager(FaceTable& faces, RoutingAgent& routing, Invent
       routing_(&routing),
       inventory_(&inventory),
       consumer_(faces, *this, {}),
-      context_{&store, &executor, &consumer_, faces.get_options().payload_mode},
+      context_{&store, &executor, &consumer_, faces.get_options().hooks.payload_mode},
       tasks_(executor) {}
 
 std::shared_ptr<TransferHandle> TransferManager::start_transfer(

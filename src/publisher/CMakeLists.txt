@@ -1,1 +1,1 @@
-rankcast_add_library(publisher rankcast_routing rankcast_store rankcast_upload)
+rankcast_add_library(publisher rankcast_routing rankcast_upload)

@@ -3,7 +3,6 @@
 #include "publisher/origin_sessions.hpp"
 #include "publisher/proposer.hpp"
 #include "publisher/source_file.hpp"
-#include "store/store_import.hpp"
 #include "upload/generation_server.hpp"
 
 namespace rankcast {
@@ -30,7 +29,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
                    .required_holder_count = kRequiredStoreCount,
                    .named_origin_count = options_.origins.size()}),
         server_(faces_, executor, *this, kCacheBytesPerOrigin * options_.origins.size()) {
-    if (options_.faces.payload_mode == PayloadMode::kIncluded) {
+    if (!options_.precomputed_manifest) {
       hasher_ = std::make_unique<SourceHasher>(options_.source_path, file_system, executor);
     }
   }
@@ -65,9 +64,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
 
   void offer_content(TimePoint now) {
     Manifest manifest;
-    if (!hasher_) {
-      manifest = make_omitted_payload_manifest(options_.name, options_.timestamp, options_.omitted_size_bytes,
-                                               options_.private_key);
+    if (options_.precomputed_manifest) {
+      manifest = *options_.precomputed_manifest;
     } else if (const auto& source = hasher_->get_result(); source && *source) {
       source_ = **source;
       manifest = {.name = options_.name,
@@ -199,7 +197,7 @@ const std::optional<Result<Manifest>>& PublisherNode::get_result() const { retur
 
 PublishProgress PublisherNode::get_progress() const {
   const Implementation& node = *implementation_;
-  PublishProgress progress{.size_bytes = node.options_.omitted_size_bytes,
+  PublishProgress progress{.size_bytes = node.manifest_ ? node.manifest_->size_bytes : 0,
                            .origins = node.origins_.get_statuses()};
   if (node.manifest_)
     progress.phase = node.proposer_.has_started() ? PublishPhase::kVoting : PublishPhase::kUploading;

@@ -24,8 +24,8 @@ struct PublisherOptions {
   /// Set if the source is encrypted with derive_release_key(private_key, name, *embargo_salt).
   std::optional<Digest> embargo_salt;
 
-  /// With PayloadMode::kOmitted, replaces the file at source_path. See make_omitted_payload_manifest().
-  uint64_t omitted_size_bytes = 0;
+  /// If set, supplies the size and hashes of the content, and the file at source_path is not hashed.
+  std::optional<Manifest> precomputed_manifest;
 };
 
 enum class PublishPhase : uint8_t { kHashing, kUploading, kVoting, kCommitted };

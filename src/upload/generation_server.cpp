@@ -123,7 +123,7 @@ void GenerationServer::start_read(const Request& request) {
   reads_[key].push_back(request);
   // This thread frees generations, so it also allocates them: the allocator then reuses their memory.
   auto generation = Generation::allocate(ContentLayout(manifest->size_bytes).get_generation_size(key.index),
-                                         faces_->get_options().payload_mode);
+                                         faces_->get_options().hooks.payload_mode);
   tasks_.submit_task(
       kFirstReadQueue + queue_offset,
       [generation = std::move(generation),

@@ -44,7 +44,7 @@ std::optional<GenerationIndex> BaselineClient::open_next_generation() {
   const ContentLayout layout(manifest_->size_bytes);
   if (next_generation_index_ == layout.get_data_generation_count()) return std::nullopt;
   decoders_.try_emplace(next_generation_index_, layout.get_generation_size(next_generation_index_),
-                        faces_.get_options().payload_mode);
+                        faces_.get_options().hooks.payload_mode);
   return next_generation_index_++;
 }
 

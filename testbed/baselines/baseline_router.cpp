@@ -156,7 +156,8 @@ BaselineRouter::CachedGeneration* BaselineRouter::find_or_add_generation(const G
   const ContentLayout layout(manifest->size_bytes);
   if (key.index >= layout.get_generation_count()) return nullptr;
   return &generations_
-              .try_emplace(key, layout.get_generation_size(key.index), faces_.get_options().payload_mode)
+              .try_emplace(key, layout.get_generation_size(key.index),
+                           faces_.get_options().hooks.payload_mode)
               .first->second;
 }
 

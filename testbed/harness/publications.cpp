@@ -4,8 +4,8 @@
 
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
-#include "store/store_import.hpp"
 #include "store/store_paths.hpp"
+#include "testbed/import/store_import.hpp"
 
 namespace rankcast::testbed {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "store/store_import.hpp"
 #include "store/store_paths.hpp"
+#include "testbed/import/store_import.hpp"
 
 namespace rankcast::testbed {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "testbed/baselines/full_rank_only.hpp"
+
 namespace rankcast::testbed {
 
 SimulatedDaemon::SimulatedDaemon(SimulationContext& context, size_t host_index, RunRecord& record)
@@ -88,11 +90,11 @@ Result<Node*> SimulatedDaemon::create_router() {
   options.faces = make_simulated_face_options(context, Role::kRouter, get_host_id(), get_start_count());
   options.cache_size_bytes = get_host().cache_bytes;
   if (context.scenario->run.baseline == Baseline::kFullRankOnly)
-    options.answer_policy = AnswerPolicy::kFullRankOnly;
+    options.faces.hooks.edit_interest = require_full_rank;
   for (const Fault& fault : context.scenario->faults) {
     if (fault.action == FaultAction::kCorruptPayload &&
         std::ranges::count(fault.host_indices, get_host_index()) > 0) {
-      options.faces.wrap_source = [this](auto source) {
+      options.faces.hooks.wrap_source = [this](auto source) {
         return make_corrupting_source(std::move(source), corruption_);
       };
     }

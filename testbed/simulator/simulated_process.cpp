@@ -53,7 +53,7 @@ FaceTableOptions make_simulated_face_options(const SimulationContext& context, R
   options.node_id = NodeId{random.generate_integer()};
   options.identity = context.identities.get_identity(role);
   options.random_seed = random.generate_digest();
-  options.payload_mode = context.network_options.payload_mode;
+  options.hooks.payload_mode = context.network_options.payload_mode;
   return options;
 }
 

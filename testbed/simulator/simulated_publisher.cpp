@@ -1,5 +1,7 @@
 #include "testbed/simulator/simulated_publisher.hpp"
 
+#include "testbed/import/store_import.hpp"
+
 namespace rankcast::testbed {
 
 SimulatedPublisher::SimulatedPublisher(SimulationContext& context, size_t object_index)
@@ -26,13 +28,15 @@ void SimulatedPublisher::start_publish() {
   options.name = object.name;
   options.private_key = context_->get_signing_key(content.is_trusted);
   options.timeout = content.timed_publish->timeout;
-  options.omitted_size_bytes = object.size_bytes;
 
   disk_ = std::make_unique<SimulatedFileSystem>();
-  if (options.faces.payload_mode == PayloadMode::kIncluded) {
+  if (options.faces.hooks.payload_mode == PayloadMode::kIncluded) {
     Bytes bytes(object.size_bytes);
     generate_object_bytes(object, 0, bytes);
     RANKCAST_ASSERT(disk_->write_file(options.source_path, bytes));
+  } else {
+    options.precomputed_manifest =
+        make_omitted_payload_manifest(object.name, options.timestamp, object.size_bytes, options.private_key);
   }
   node_ = std::make_unique<PublisherNode>(std::move(options), *disk_, context_->network.get_executor(host_));
   context_->network.start_node(host_, *this);

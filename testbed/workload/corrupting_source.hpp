@@ -14,7 +14,7 @@ struct CorruptionControl {
   std::atomic<uint64_t> next_seed = 0;
 };
 
-/// For FaceTableOptions::wrap_source. It needs PayloadMode::kIncluded. `control` must outlive the result.
+/// For ExperimentHooks::wrap_source. It needs PayloadMode::kIncluded. `control` must outlive the result.
 std::shared_ptr<const SliceSource> make_corrupting_source(std::shared_ptr<const SliceSource> source,
                                                           CorruptionControl& control);
 

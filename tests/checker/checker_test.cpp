@@ -136,7 +136,7 @@ TEST(PlantedBugTest, FaultToleranceFailsIfTheClientTimesOutEarly) {
 
 TEST(PlantedBugTest, LossToleranceFailsWithLossBasedCongestionControl) {
   const auto configure_fetch = [](size_t, FetchOptions& options) {
-    options.faces.make_controller = [](auto...) { return std::make_unique<LossBasedController>(); };
+    options.faces.hooks.make_controller = [](auto...) { return std::make_unique<LossBasedController>(); };
   };
   EXPECT_TRUE(is_violation_found(Property::kLossTolerance, {.configure_fetch = configure_fetch}));
 }
@@ -155,8 +155,8 @@ TEST(PlantedBugTest, ExplicitFailureFailsIfSuccessLeavesNoOutputFile) {
 TEST(PlantedBugTest, QuarantineFailsIfAFaultFreeRouterMarksWrongSlicesAsVerified) {
   CorruptionControl control{.probability = 0.001};
   const auto configure_router = [&](size_t, RouterOptions& options) {
-    if (options.faces.payload_mode == PayloadMode::kOmitted) return;
-    options.faces.wrap_source = [&](auto source) {
+    if (options.faces.hooks.payload_mode == PayloadMode::kOmitted) return;
+    options.faces.hooks.wrap_source = [&](auto source) {
       return make_corrupting_source(std::move(source), control);
     };
   };
@@ -190,7 +190,7 @@ class EmptySource final : public SliceSource {
 
 TEST(PlantedBugTest, TablesDoNotDrainIfOriginsLeaveInterestsWaiting) {
   const auto configure_origin = [](size_t, OriginOptions& options) {
-    options.faces.wrap_source = [](const auto&) { return std::make_shared<EmptySource>(); };
+    options.faces.hooks.wrap_source = [](const auto&) { return std::make_shared<EmptySource>(); };
   };
   EXPECT_TRUE(is_violation_found(Property::kDrainedTables, {.configure_origin = configure_origin}));
 }

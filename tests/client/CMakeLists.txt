@@ -1,1 +1,1 @@
-rankcast_add_test(client rankcast_client rankcast_origin rankcast_network rankcast_testbed_disk rankcast_testbed_workload)
+rankcast_add_test(client rankcast_client rankcast_origin rankcast_network rankcast_testbed_disk rankcast_testbed_workload rankcast_testbed_import)

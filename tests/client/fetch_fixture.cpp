@@ -1,7 +1,7 @@
 #include "tests/client/fetch_fixture.hpp"
 
 #include "coding/generation.hpp"
-#include "store/store_import.hpp"
+#include "testbed/import/store_import.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace rankcast {
@@ -16,7 +16,7 @@ FetchFixture::FetchFixture(uint64_t content_size_bytes, PayloadMode payload_mode
     : network({.payload_mode = payload_mode}), size_bytes_(content_size_bytes) {
   auto trust_store = std::make_shared<TrustStore>();
   trust_store->add_key(derive_public_key(kPrivateKey));
-  options = {.faces = {.payload_mode = payload_mode},
+  options = {.faces = {.hooks = {.payload_mode = payload_mode}},
              .name = "/test/patch",
              .trust_store = trust_store,
              .timeout = 5s};
@@ -35,18 +35,18 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
                                 testbed::generate_object_bytes({}, offset, destination);
                               }};
   const ImportTarget target{&server.disk, "/store", {number}};
-  EXPECT_TRUE(import_contents({&request, 1}, {&target, 1}, kPrivateKey, options.faces.payload_mode));
+  EXPECT_TRUE(import_contents({&request, 1}, {&target, 1}, kPrivateKey, options.faces.hooks.payload_mode));
 
   OriginOptions origin_options{.faces = {.role = Role::kOrigin,
                                          .node_id = NodeId{number},
                                          .identity = enroll_self(kNetworkKey, Role::kOrigin),
                                          .random_seed = {number},
-                                         .payload_mode = options.faces.payload_mode},
+                                         .hooks = options.faces.hooks},
                                .store_directory = "/store",
                                .origin_count = 1};
   origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
-  if (options.faces.payload_mode == PayloadMode::kIncluded) {
-    origin_options.faces.wrap_source = [&server](std::shared_ptr<const SliceSource> source) {
+  if (options.faces.hooks.payload_mode == PayloadMode::kIncluded) {
+    origin_options.faces.hooks.wrap_source = [&server](std::shared_ptr<const SliceSource> source) {
       if (server.wrap_source) source = server.wrap_source(std::move(source));
       return make_corrupting_source(std::move(source), server.corruption);
     };
@@ -101,7 +101,7 @@ std::vector<double> FetchFixture::measure_rates(Duration duration) {
 }
 
 void FetchFixture::check_generation(GenerationIndex index, const Generation& generation) {
-  if (options.faces.payload_mode == PayloadMode::kIncluded) {
+  if (options.faces.hooks.payload_mode == PayloadMode::kIncluded) {
     EXPECT_TRUE(testbed::matches_object_bytes({.size_bytes = size_bytes_}, index * kGenerationBytes,
                                               generation.get_bytes()));
   }

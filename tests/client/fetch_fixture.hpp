@@ -21,7 +21,7 @@ class FetchFixture : public testing::Test {
     NetworkPath path;
     testbed::SimulatedFileSystem disk;
     testbed::CorruptionControl corruption;
-    decltype(FaceTableOptions::wrap_source) wrap_source;  ///< Optional. Needs PayloadMode::kIncluded.
+    decltype(ExperimentHooks::wrap_source) wrap_source;  ///< Optional. Needs PayloadMode::kIncluded.
     std::unique_ptr<OriginNode> origin;
   };
 

@@ -10,7 +10,7 @@
 
 namespace rankcast::testbed {
 
-using ControllerFactory = decltype(FaceTableOptions::make_controller);
+using ControllerFactory = decltype(ExperimentHooks::make_controller);
 
 /// A real face table that answers every Interest. The network must use PayloadMode::kOmitted.
 class FaceSender final : InterestHandler {
@@ -20,8 +20,9 @@ class FaceSender final : InterestHandler {
         faces_({.role = Role::kRouter,
                 .identity = enroll_self({}, Role::kRouter),
                 .random_seed = {1},
-                .payload_mode = PayloadMode::kOmitted,
-                .wall_clock_offset = wall_clock_offset}) {
+
+                .wall_clock_offset = wall_clock_offset,
+                .hooks = {.payload_mode = PayloadMode::kOmitted}}) {
     faces_.set_interest_handler(*this);
     network.start_node(host_, faces_);
   }
@@ -53,8 +54,7 @@ class FaceFlow final : FaceListener, SliceHandler {
         receiver_host_(network.add_host()),
         link_(network.add_link(receiver_host_, sender_host_, parameters)),
         receiver_({.random_seed = {2, static_cast<uint8_t>(link_)},
-                   .payload_mode = PayloadMode::kOmitted,
-                   .make_controller = make_controller}),
+                   .hooks = {.payload_mode = PayloadMode::kOmitted, .make_controller = make_controller}}),
         face_id_(receiver_.open_face(network.get_uplink_path(link_))) {
     receiver_.add_listener(*this);
     receiver_.set_slice_handler(*this);

@@ -67,7 +67,8 @@ class SendLimitsTest : public testing::Test {
                              .identity = enroll_self({}, role),
                              .random_seed = {static_cast<uint8_t>(clients_.size())}};
     if (fixed_rate_mbps) {
-      options.make_controller = [rate_pps = *fixed_rate_mbps * 1e6 / kDataPacketBits](auto... /*arguments*/) {
+      options.hooks.make_controller = [rate_pps =
+                                           *fixed_rate_mbps * 1e6 / kDataPacketBits](auto... /*arguments*/) {
         return std::make_unique<UnresponsiveController>(rate_pps);
       };
     }

@@ -1,4 +1,5 @@
 // Merging and the default answer policy, with real clients in virtual time.
+#include "testbed/baselines/full_rank_only.hpp"
 #include "tests/forwarder/router_network.hpp"
 
 namespace rankcast {
@@ -40,7 +41,8 @@ TEST_F(AnswerPolicyTest, ButterflyKeepsRecodingWhenPartialResultsFillCache) {
 }
 
 TEST_F(AnswerPolicyTest, FullRankOnlyHalvesButterflyThroughput) {
-  EXPECT_NEAR(measure_butterfly({.answer_policy = AnswerPolicy::kFullRankOnly}, 0s), 0.48, 0.08);
+  EXPECT_NEAR(measure_butterfly({.faces = {.hooks = {.edit_interest = testbed::require_full_rank}}}, 0s),
+              0.48, 0.08);
 }
 
 class SharedParentTest : public RouterNetworkTest, public testing::WithParamInterface<int> {};

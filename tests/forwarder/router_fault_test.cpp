@@ -15,7 +15,7 @@ RouterOptions make_corrupting_options() {
   const auto control = std::make_shared<testbed::CorruptionControl>();
   control->probability = 0.1;
   RouterOptions options;
-  options.faces.wrap_source = [control](std::shared_ptr<const SliceSource> source) {
+  options.faces.hooks.wrap_source = [control](std::shared_ptr<const SliceSource> source) {
     return testbed::make_corrupting_source(std::move(source), *control);
   };
   return options;
@@ -130,7 +130,8 @@ TEST_F(RouterFaultTest, RejectedEntryKeepsItsSlicesButRequestsNoMore) {
 
 TEST_F(RouterFaultTest, CorruptCachedGenerationIsReplacedAfterMismatchReport) {
   RouterOptions options{.worker_count = 2};
-  options.faces.wrap_source = [is_corrupted = false](std::shared_ptr<const SliceSource> source) mutable {
+  options.faces.hooks.wrap_source = [is_corrupted =
+                                         false](std::shared_ptr<const SliceSource> source) mutable {
     const auto generation = std::dynamic_pointer_cast<const Generation>(source);
     if (generation && generation->get_size() == kGenerationBytes && !std::exchange(is_corrupted, true)) {
       std::const_pointer_cast<Generation>(generation)->get_mutable_bytes()[100] ^= 1;

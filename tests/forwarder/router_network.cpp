@@ -1,7 +1,7 @@
 #include "tests/forwarder/router_network.hpp"
 
 #include "coding/generation.hpp"
-#include "store/store_import.hpp"
+#include "testbed/import/store_import.hpp"
 #include "testbed/scenario/scenario.hpp"
 #include "wire/mismatch_report.hpp"
 
@@ -104,9 +104,9 @@ void RouterNetworkTest::restart_router(TestRouter& router) { restart_router(rout
 void RouterNetworkTest::restart_router(TestRouter& router, const TrustStore& trust_store) {
   if (router.router) network.stop_node(router.host);
   router.router.reset();
-  const auto wrap_source = router.options.faces.wrap_source;
+  const ExperimentHooks hooks = router.options.faces.hooks;
   router.options.faces = make_face_options(Role::kRouter);
-  router.options.faces.wrap_source = wrap_source;
+  router.options.faces.hooks = hooks;
   router.router = Router::create(router.options, trust_store).value();
   std::vector<SocketAddress> peers(router.links.size());
   std::ranges::transform(router.links, peers.begin(),

@@ -1,1 +1,1 @@
-rankcast_add_test(library rankcast_library rankcast_origin)
+rankcast_add_test(library rankcast_library rankcast_origin rankcast_testbed_import)

@@ -12,7 +12,7 @@
 #include "io/thread_pool_executor.hpp"
 #include "origin/origin_node.hpp"
 #include "rankcast/rankcast.h"
-#include "store/store_import.hpp"
+#include "testbed/import/store_import.hpp"
 
 namespace rankcast::client {
 namespace {

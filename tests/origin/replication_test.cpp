@@ -1,7 +1,7 @@
 // Replication, and the detection and repair of damage.
 #include "store/record.hpp"
-#include "store/store_import.hpp"
 #include "store/store_paths.hpp"
+#include "testbed/import/store_import.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {

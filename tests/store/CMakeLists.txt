@@ -1,1 +1,1 @@
-rankcast_add_test(store rankcast_store rankcast_testbed_disk)
+rankcast_add_test(store rankcast_store rankcast_testbed_disk rankcast_testbed_import)

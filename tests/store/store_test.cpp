@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "store/store_import.hpp"
 #include "store/store_paths.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
+#include "testbed/import/store_import.hpp"
 
 namespace rankcast {
 namespace {

@@ -31,7 +31,8 @@ void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSp
     return;
   }
   if (discarded_ids_.contains(path.connection_id)) return;
-  const TcpPacket packet = parse_tcp_packet(datagram, context_->options.payload_mode).value_or(TcpPadding{});
+  const TcpPacket packet =
+      parse_tcp_packet(datagram, context_->options.hooks.payload_mode).value_or(TcpPadding{});
   const auto* hello = std::get_if<TcpHello>(&packet);
   if (face == nullptr && hello != nullptr) {
     accept_face(now, path, *hello);

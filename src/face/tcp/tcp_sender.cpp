@@ -51,8 +51,8 @@ void TcpSender::send_slices(TimePoint now, DatagramSink& sink, size_t max_count)
       std::min({max_count, queued_count, rate_limiter_.begin_burst(now, rate_limit_pps_, queued_count)});
   for (size_t sent_count = 0; sent_count < count;) {
     const SliceBatch batch = listener_->take_slices(count - sent_count);
-    const size_t size_bytes =
-        kTcpDataHeaderBytes + get_slice_size(batch.has_explicit_coefficients, context_->options.payload_mode);
+    const size_t size_bytes = kTcpDataHeaderBytes + get_slice_size(batch.has_explicit_coefficients,
+                                                                   context_->options.hooks.payload_mode);
     const MutableByteSpan packets = allocate_packets(sink, size_bytes, batch.run.count);
     batch.write_slices(&packets[kTcpDataHeaderBytes], size_bytes, [&](size_t index) {
       write_tcp_data_header(batch.run.request_id, batch.run.stripe, batch.has_explicit_coefficients,

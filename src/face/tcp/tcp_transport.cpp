@@ -33,7 +33,7 @@ void TcpTransport::handle_datagram(TimePoint now, ByteSpan datagram) {
   info_->bytes_received += datagram.size();
   context_->counters.bytes_received += datagram.size();
   if (liveness_.handle_packet(now)) context_->set_liveness(now, face_id_, *info_, FaceState::kUp);
-  const auto packet = parse_tcp_packet(datagram, context_->options.payload_mode);
+  const auto packet = parse_tcp_packet(datagram, context_->options.hooks.payload_mode);
   if (!packet || !std::visit([&](const auto& fields) { return this->handle_packet(now, fields); }, *packet))
     end_with_error(FaceDropReason::kProtocolViolation);
 }

@@ -9,6 +9,7 @@ bool InterestResponder::handle_frame(TimePoint /*now*/, const ContentFrame& fram
 
 bool InterestResponder::handle_frame(TimePoint now, InterestFrame frame) {
   frame.interest.key.content_id = content_id_;
+  if (context_->options.hooks.edit_interest) context_->options.hooks.edit_interest(frame.interest);
   if (!answers_->add_interest(frame.request_id, frame.interest)) return false;
   if (context_->interest_handler == nullptr) {
     reject_interest(now, frame.request_id, {NackReason::kInvalid});
@@ -42,7 +43,7 @@ void InterestResponder::answer_interest(TimePoint now, RequestId request_id,
                                         std::shared_ptr<const SliceSource> source) {
   OpenInterest* open_interest = answers_->find_interest(request_id);
   if (open_interest == nullptr) return;
-  if (context_->options.wrap_source) source = context_->options.wrap_source(std::move(source));
+  if (context_->options.hooks.wrap_source) source = context_->options.hooks.wrap_source(std::move(source));
   answers_->answer_interest(*open_interest, std::move(source));
   if (open_interest->is_waiting()) {
     if (open_interest->source->is_verified()) reject_interest(now, request_id, {NackReason::kInvalid});

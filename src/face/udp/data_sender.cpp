@@ -87,9 +87,9 @@ size_t DataSender::send_run(TimePoint now, DatagramSink& sink, size_t max_count)
   const SliceRun& run = batch.run;
   FaceContext& context = *output_->context;
   SecureChannel& channel = output_->channel;
-  const size_t packet_size = kDataHeaderBytes +
-                             get_slice_size(batch.has_explicit_coefficients, context.options.payload_mode) +
-                             channel.get_tag_size();
+  const size_t packet_size =
+      kDataHeaderBytes + get_slice_size(batch.has_explicit_coefficients, context.options.hooks.payload_mode) +
+      channel.get_tag_size();
   const NetworkPath path =
       output_->info->path.copy_with_ecn(ecn_validator_.get_codepoint(next_sequence_number_));
   if (path.ecn != EcnCodepoint::kNotEct) context.counters.ecn_capable_slices_sent += run.count;

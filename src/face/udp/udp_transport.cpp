@@ -33,8 +33,8 @@ DataReceiver& UdpTransport::get_receiver() {
   const Duration rtt = state_.rtt.get_minimum();
   const double window_packets = state_.uplink.limit_initial_window(
       context_->is_anonymous(*info_) ? kClientInitialWindowPackets : kPeerInitialWindowPackets, rtt);
-  state_.receiver = std::make_unique<DataReceiver>(*context_, *listener_,
-                                                   context_->options.make_controller(rtt, window_packets));
+  state_.receiver = std::make_unique<DataReceiver>(
+      *context_, *listener_, context_->options.hooks.make_controller(rtt, window_packets));
   return *state_.receiver;
 }
 
@@ -57,7 +57,8 @@ void UdpTransport::send_message(TimePoint now, MessageChannel channel, ByteSpan 
 }
 
 TimePoint UdpTransport::handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
-  const auto packet = parse_data_packet(get_channel().get_body(datagram), context_->options.payload_mode);
+  const auto packet =
+      parse_data_packet(get_channel().get_body(datagram), context_->options.hooks.payload_mode);
   if (!packet || !state_.receiver) {
     context_->counters.count_drop(packet ? FaceDropReason::kCreditExceeded : FaceDropReason::kMalformed);
     return kNoDeadline;

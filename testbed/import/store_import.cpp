@@ -1,4 +1,4 @@
-#include "store/store_import.hpp"
+#include "testbed/import/store_import.hpp"
 
 #include "content/hash_tree.hpp"
 #include "store/store.hpp"

@@ -32,7 +32,7 @@ Result<std::vector<Manifest>> import_contents(std::span<const ImportRequest> req
                                               const PrivateKey& private_key,
                                               PayloadMode payload_mode = PayloadMode::kIncluded);
 
-/// Returns the manifest that import_contents() and PublisherNode use with PayloadMode::kOmitted. Its hashes
+/// Returns the manifest of a content under PayloadMode::kOmitted. Its hashes
 /// derive from `name`.
 Manifest make_omitted_payload_manifest(const std::string& name, uint64_t timestamp, uint64_t size_bytes,
                                        const PrivateKey& private_key);

@@ -1,0 +1,1 @@
+rankcast_add_library(testbed_import rankcast_store)
