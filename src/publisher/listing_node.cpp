@@ -8,15 +8,12 @@
 namespace rankcast {
 namespace {
 
-// The times without an answer after which TCP is tried: if UDP has no session, and if it has one.
-constexpr Duration kUnansweredFallbackDelay = 300ms;
-constexpr Duration kConnectedFallbackDelay = 3s;
+constexpr Duration kTcpFallbackDelay = 300ms;
 
 }  // namespace
 
 ListingNode::ListingNode(ListingOptions options) : options_(std::move(options)), faces_(options_.faces) {
-  for (const OriginEndpoint& endpoint : options_.endpoints)
-    endpoints_.push_back({faces_.open_face({.remote = endpoint.address})});
+  open_faces(TransportProtocol::kUdp);
   const auto store_result = [this](TimePoint /*now*/, Result<std::vector<PublicationInfo>> result) {
     result_ = std::move(result);
   };
@@ -35,7 +32,11 @@ TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
   if (result_) return faces_.poll(now, sink);
   start_time_ = std::min(start_time_, now);
   TimePoint deadline = start_time_ + options_.timeout;
-  for (EndpointFaces& endpoint : endpoints_) deadline = std::min(deadline, update_fallback(now, endpoint));
+  if (now < start_time_ + kTcpFallbackDelay) {
+    deadline = std::min(deadline, start_time_ + kTcpFallbackDelay);
+  } else if (face_ids_.size() == options_.endpoints.size()) {
+    open_faces(TransportProtocol::kTcp);
+  }
   const TimePoint client_deadline = client_->poll(now);
   if (!result_ && now >= start_time_ + options_.timeout) {
     result_ = make_error(client_->get_timeout_error_code(), "no answer within {:g} s (--timeout)\n  {}",
@@ -45,30 +46,21 @@ TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
   return std::min({deadline, client_deadline, faces_.poll(now, sink)});
 }
 
-TimePoint ListingNode::update_fallback(TimePoint now, EndpointFaces& endpoint) {
-  const FaceInfo& face = *faces_.find_face(endpoint.face_id);
-  if (face.path.is_tcp()) return kNoDeadline;
-  std::optional<FaceId>& fallback_id = endpoint.fallback_face_id;
-  const TimePoint fallback_time =
-      start_time_ + (face.state == FaceState::kUp ? kConnectedFallbackDelay : kUnansweredFallbackDelay);
-  if (now < fallback_time) {
-    if (fallback_id) faces_.close_face(*std::exchange(fallback_id, std::nullopt));
-    return fallback_time;
-  }
-  if (!fallback_id) fallback_id = faces_.open_face(face.path.copy_with_protocol(TransportProtocol::kTcp));
-  if (faces_.find_face(*fallback_id)->state == FaceState::kUp) {
-    faces_.close_face(endpoint.face_id);
-    endpoint = {*fallback_id};
-  }
-  return kNoDeadline;
+void ListingNode::open_faces(TransportProtocol protocol) {
+  for (const OriginEndpoint& endpoint : options_.endpoints)
+    face_ids_.push_back(faces_.open_face({.remote = endpoint.address, .protocol = protocol}));
 }
 
 std::vector<std::string> ListingNode::describe_paths() const {
   std::vector<std::string> descriptions;
-  descriptions.reserve(endpoints_.size());
-  for (size_t index = 0; index < endpoints_.size(); ++index) {
-    descriptions.push_back(fmt::format("via {}: {}", options_.endpoints[index].label,
-                                       client_->get_path_status(endpoints_[index].face_id)));
+  descriptions.reserve(options_.endpoints.size());
+  for (size_t index = 0; index < options_.endpoints.size(); ++index) {
+    const FaceId latest_id = face_ids_[face_ids_.size() - options_.endpoints.size() + index];
+    const FaceInfo* latest_face = faces_.find_face(latest_id);
+    const FaceId face_id =
+        latest_face != nullptr && latest_face->state == FaceState::kUp ? latest_id : face_ids_[index];
+    descriptions.push_back(
+        fmt::format("via {}: {}", options_.endpoints[index].label, client_->get_path_status(face_id)));
   }
   return descriptions;
 }

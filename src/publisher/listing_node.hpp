@@ -39,18 +39,12 @@ class ListingNode final : public Node {
   [[nodiscard]] std::vector<std::string> describe_paths() const;
 
  private:
-  struct EndpointFaces {
-    FaceId face_id{};
-    std::optional<FaceId> fallback_face_id;  ///< Over TCP. It replaces `face_id` when it is up.
-  };
-
-  /// Returns the next deadline.
-  TimePoint update_fallback(TimePoint now, EndpointFaces& endpoint);
+  void open_faces(TransportProtocol protocol);
 
   ListingOptions options_;
   FaceTable faces_;
   std::unique_ptr<DirectoryClient> client_;
-  std::vector<EndpointFaces> endpoints_;
+  std::vector<FaceId> face_ids_;  ///< One per endpoint over UDP, and later as many over TCP.
   TimePoint start_time_ = kNoDeadline;
   std::optional<Result<std::vector<PublicationInfo>>> result_;
 };

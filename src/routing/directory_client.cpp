@@ -51,6 +51,23 @@ Result<> check_status(const DirectoryRequest& request, const DirectoryReply& rep
                     state, reply.confirmation_count, reply.origin_count);
 }
 
+/// A face without a session is not waited for if another transport reaches the same server.
+std::vector<FaceId> list_queried_faces(const FaceTable& faces) {
+  const std::vector<FaceId> all_ids = faces.list_faces();
+  std::vector<FaceId> queried_ids;
+  for (const FaceId face_id : all_ids) {
+    const FaceInfo& face = *faces.find_face(face_id);
+    const auto is_substitute = [&](FaceId other_id) {
+      const FaceInfo& other = *faces.find_face(other_id);
+      return other.state == FaceState::kUp && other.path.copy_with_protocol(face.path.protocol) == face.path;
+    };
+    if (face.is_outgoing &&
+        (face.state != FaceState::kConnecting || std::ranges::none_of(all_ids, is_substitute)))
+      queried_ids.push_back(face_id);
+  }
+  return queried_ids;
+}
+
 }  // namespace
 
 DirectoryClient::DirectoryClient(FaceTable& faces, TrustStore trust_store)
@@ -141,10 +158,10 @@ void DirectoryClient::repeat_unconfirmed_requests(TimePoint now) {
 }
 
 void DirectoryClient::update_paths(TimePoint now) {
-  std::erase_if(paths_, [this](const auto& item) { return faces_->find_face(item.first) == nullptr; });
-  for (const FaceId face_id : faces_->list_faces()) {
-    if (faces_->find_face(face_id)->is_outgoing && !paths_.contains(face_id))
-      paths_[face_id].start_time = now;
+  const std::vector<FaceId> face_ids = list_queried_faces(*faces_);
+  std::erase_if(paths_, [&](const auto& item) { return std::ranges::count(face_ids, item.first) == 0; });
+  for (const FaceId face_id : face_ids) {
+    if (!paths_.contains(face_id)) paths_[face_id].start_time = now;
   }
 }
 

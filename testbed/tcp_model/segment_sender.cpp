@@ -13,7 +13,7 @@ constexpr int kStartupEndRoundCount = 3;
 constexpr std::array kGainCycle{1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0};
 
 /// A late timer does not lower the rate.
-constexpr Duration kMaxPacingLag = 2ms;
+constexpr Duration kMaxPacingLag = 5ms;
 constexpr Duration kTimeoutMargin = 10ms;
 constexpr int kMaxBackoffExponent = 10;
 
