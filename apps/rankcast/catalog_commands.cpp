@@ -42,6 +42,8 @@ nlohmann::json describe_publications(std::span<const PublicationInfo> publicatio
   nlohmann::json descriptions = nlohmann::json::array();
   for (const PublicationInfo& publication : publications) {
     nlohmann::json& description = descriptions.emplace_back(describe_manifest(publication.manifest));
+    if (const std::optional<ChannelInfo>& channel = publication.channel)
+      description.update({{"channel", channel->name}, {"channel_version", channel->version}});
     nlohmann::json& holders = description["holders"] = nlohmann::json::array();
     for (const HolderInfo& holder : publication.holders) {
       holders.push_back({{"origin", holder.label},
@@ -57,17 +59,21 @@ std::string format_holder(const HolderInfo& holder) {
 }
 
 void run_list(const CatalogArguments& arguments) {
-  const auto publications = run_query(arguments, get_or_throw(parse_name_prefix(arguments.name)));
+  auto publications = run_query(arguments, get_or_throw(parse_name_prefix(arguments.name)));
+  const auto channels =
+      std::ranges::stable_partition(publications, [](const PublicationInfo& row) { return !row.channel; });
   if (arguments.prints_json) {
-    print_json({{"publications", describe_publications(publications)}});
+    print_json({{"publications", describe_publications({publications.begin(), channels.begin()})},
+                {"channels", describe_publications(channels)}});
     return;
   }
   constexpr size_t kShortHashBytes = 8;
   std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "SHA-256", "PUBLISHED", "ORIGINS"}};
-  for (const auto& [manifest, holders] : publications) {
+  for (const auto& [manifest, holders, channel] : publications) {
     std::vector<std::string> labels;
     std::ranges::transform(holders, std::back_inserter(labels), format_holder);
-    rows.push_back({manifest.name, format_size(manifest.size_bytes),
+    rows.push_back({channel ? fmt::format("{} -> {}", channel->name, manifest.name) : manifest.name,
+                    format_size(manifest.size_bytes),
                     format_hex(ByteSpan(manifest.content_hash).first(kShortHashBytes)),
                     format_timestamp(manifest.timestamp), fmt::to_string(fmt::join(labels, ", "))});
   }
@@ -86,13 +92,17 @@ void run_info(const CatalogArguments& arguments) {
     print_line(
         fmt::format("conflict: the name has {} contents, and resolves to the first", publications.size()));
   }
-  for (const auto& [manifest, holders] : publications) {
+  for (const auto& [manifest, holders, channel] : publications) {
+    if (channel)
+      print_line(
+          fmt::format("{} is a channel at version {}, and resolves to", channel->name, channel->version));
     std::vector<std::vector<std::string>> rows = {
         {"size", fmt::format("{} ({} bytes)", format_size(manifest.size_bytes), manifest.size_bytes)},
         {"SHA-256", format_hex(manifest.content_hash)},
         {"content ID", to_string(manifest.content_id)},
         {"publisher key", format_hex(manifest.publisher_key.bytes)},
         {"published", format_timestamp(manifest.timestamp)}};
+    if (manifest.is_embargoed()) rows.push_back({"state", describe_embargo(*manifest.embargo)});
     for (const HolderInfo& holder : holders) {
       rows.push_back(
           {"origin", fmt::format("{}, store {}", format_holder(holder), to_string(holder.store_id))});
@@ -134,6 +144,9 @@ void run_verify(const CatalogArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.name));
   const auto file = get_or_throw(PosixFileSystem().open_file(arguments.file_path, OpenMode::kRead));
   const Manifest manifest = run_query(arguments, reference).at(0).manifest;
+  if (manifest.is_embargoed())
+    throw CommandError(
+        {ErrorCode::kUntrusted, fmt::format("{} is {}", manifest.name, describe_embargo(*manifest.embargo))});
   const auto make_fetcher = [&] {
     return OutputFetcher{
         resolve_endpoints(arguments.addresses, 1),

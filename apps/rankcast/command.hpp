@@ -14,6 +14,9 @@ namespace rankcast {
 
 void add_fetch_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
+void add_release_command(CLI::App& app);
+void add_channel_command(CLI::App& app);
+void add_channel_wait_command(CLI::App& channel_command);
 void add_unpublish_command(CLI::App& app);
 void add_purge_command(CLI::App& app);
 void add_list_command(CLI::App& app);

@@ -9,6 +9,8 @@ void add_commands(CLI::App& app) {
   // The order is that of the help text.
   add_fetch_command(app);
   add_publish_command(app);
+  add_release_command(app);
+  add_channel_command(app);
   add_unpublish_command(app);
   add_purge_command(app);
   add_list_command(app);

@@ -12,7 +12,8 @@ Result<std::shared_ptr<const Manifest>> OutputFetcher::fetch_content(const std::
   FetchOptions options{.faces = make_face_options(Role::kClient),
                        .name = name,
                        .trust_store = trust_store,
-                       .timeout = timeout};
+                       .timeout = timeout,
+                       .resolve = {EmbargoPolicy::kAccept}};
   for (const OriginEndpoint& endpoint : endpoints) {
     options.paths.push_back({.routers = {{.remote = endpoint.address}}, .label = endpoint.label});
   }

@@ -1,6 +1,5 @@
 #include "apps/rankcast/publisher_support.hpp"
 
-#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -9,8 +8,27 @@
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
 #include "io/tcp_connections.hpp"
+#include "publisher/name_change_node.hpp"
 
 namespace rankcast {
+
+NameChangeOutcome run_name_change(const OriginCommandArguments& arguments, const NameChangeRequest& request) {
+  NameChangeOptions options{.request = request, .timeout = arguments.timeout};
+  options.faces = load_publisher_face_options(arguments.credentials);
+  options.origins = resolve_endpoints(arguments.origin_addresses, 1);
+  NameChangeNode node(std::move(options));
+  run_node_with_progress(
+      node, [&] { return node.get_result().has_value(); },
+      [&] { return describe_stalled_origin(node.get_origins().get_statuses()); });
+  return {get_or_throw(*node.get_result()), node.get_origins().get_statuses()};
+}
+
+void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,
+                             const std::string& name_description) {
+  command.add_option("NAME", arguments.reference, name_description)->required();
+  add_private_key_option(command, arguments.private_key_path);
+  add_origin_command_options(command, arguments);
+}
 
 void add_origin_command_options(CLI::App& command, OriginCommandArguments& arguments) {
   add_repeated_option(command, "--origin", arguments.origin_addresses, "ADDRESS",
@@ -61,16 +79,12 @@ void run_node_with_progress(Node& node, const std::function<bool()>& is_finished
   loop.run_node(node, is_finished);
 }
 
-uint64_t get_unix_timestamp() {
-  return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
-}
-
-std::string format_timestamp(uint64_t timestamp) {
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}Z", fmt::gmtime(static_cast<std::time_t>(timestamp / 1'000'000)));
-}
-
 nlohmann::json describe_manifest(const Manifest& manifest) {
+  const bool is_scheduled = manifest.embargo && manifest.embargo->release_time > kImmediateRelease;
   return {{"name", manifest.name},
+          {"embargoed", manifest.is_embargoed()},
+          {"release_at", is_scheduled ? nlohmann::json(format_timestamp(*manifest.embargo->release_time))
+                                      : nlohmann::json()},
           {"content_id", to_string(manifest.content_id)},
           {"sha256", format_hex(manifest.content_hash)},
           {"size_bytes", manifest.size_bytes},

@@ -1,10 +1,13 @@
-// What the commands publish, unpublish, purge, list, info and verify share.
+// What the commands that change or query the catalog share.
 #pragma once
 
 #include <nlohmann/json.hpp>
 
 #include "apps/rankcast/command.hpp"
+#include "base/timestamp.hpp"
 #include "io/event_loop.hpp"
+#include "io/system.hpp"
+#include "publisher/name_changes.hpp"
 #include "publisher/origin_endpoint.hpp"
 #include "tree/tree_index.hpp"
 
@@ -18,6 +21,22 @@ struct OriginCommandArguments {
   bool prints_json = false;
 };
 
+struct NameChangeArguments : OriginCommandArguments {
+  std::string reference;
+  std::string private_key_path;
+};
+
+struct NameChangeOutcome {
+  RecordSet records;
+  std::vector<OriginStatus> origins;
+};
+
+/// Throws CommandError.
+NameChangeOutcome run_name_change(const OriginCommandArguments& arguments, const NameChangeRequest& request);
+
+/// Adds the positional argument NAME, --key, and the options of add_origin_command_options().
+void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,
+                             const std::string& name_description);
 void add_origin_command_options(CLI::App& command, OriginCommandArguments& arguments);
 void add_private_key_option(CLI::App& command, std::string& path);
 
@@ -33,11 +52,6 @@ void run_node_with_progress(Node& node, const std::function<bool()>& is_finished
                             const std::function<std::string()>& describe_wait,
                             std::span<const OriginEndpoint> tcp_endpoints = {});
 
-/// Returns microseconds since the Unix epoch.
-uint64_t get_unix_timestamp();
-
-/// Returns an RFC 3339 time in UTC.
-std::string format_timestamp(uint64_t timestamp);
 nlohmann::json describe_manifest(const Manifest& manifest);
 nlohmann::json describe_tree(const Manifest& manifest, const TreeSummary& summary);
 nlohmann::json describe_origins(const std::vector<OriginStatus>& origins);

@@ -3,39 +3,21 @@
 #include "cli/output.hpp"
 #include "config/key_files.hpp"
 #include "config/units.hpp"
-#include "publisher/removal_node.hpp"
+#include "publisher/purge_node.hpp"
 
 namespace rankcast {
 namespace {
-
-struct UnpublishArguments : OriginCommandArguments {
-  std::string reference;
-  std::string private_key_path;
-};
 
 struct PurgeArguments : OriginCommandArguments {
   std::string name_prefix = "/";
   bool is_dry_run = false;
 };
 
-std::unique_ptr<RemovalNode> run_removal(const OriginCommandArguments& arguments,
-                                         const RemovalRequest& request) {
-  RemovalOptions options{.request = request, .timeout = arguments.timeout};
-  options.faces = load_publisher_face_options(arguments.credentials);
-  options.origins = resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size());
-  auto node = std::make_unique<RemovalNode>(std::move(options));
-  run_node_with_progress(
-      *node, [&] { return node->get_result().has_value(); },
-      [&] { return describe_stalled_origin(node->get_origins().get_statuses()); });
-  return node;
-}
-
-void run_unpublish(const UnpublishArguments& arguments) {
+void run_unpublish(const NameChangeArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
   const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
-  const auto node = run_removal(arguments, UnpublishRequest{reference, get_unix_timestamp(), private_key});
-  get_or_throw(*node->get_result());
-  const std::vector<OriginStatus> origins = node->get_origins().get_statuses();
+  const auto [records, origins] =
+      run_name_change(arguments, make_unpublish_request(reference, get_unix_timestamp(), private_key));
   if (arguments.prints_json) {
     print_json({{"name", to_string(reference)}, {"origins", describe_origins(origins)}});
   } else {
@@ -74,24 +56,28 @@ void print_purge_text(const PurgeArguments& arguments, const OriginSessions& ses
 }
 
 void run_purge(const PurgeArguments& arguments) {
-  const auto node = run_removal(
-      arguments, PurgeRequest{get_or_throw(parse_name_prefix(arguments.name_prefix)), arguments.is_dry_run});
-  const auto report = std::make_shared<nlohmann::json>(describe_purge(arguments, node->get_origins()));
-  if (!arguments.prints_json) print_purge_text(arguments, node->get_origins());
-  if (const Result<>& result = *node->get_result(); !result) throw CommandError(result.error(), report);
+  PurgeOptions options{
+      .request = {get_or_throw(parse_name_prefix(arguments.name_prefix)), arguments.is_dry_run},
+      .timeout = arguments.timeout};
+  options.faces = load_publisher_face_options(arguments.credentials);
+  options.origins = resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size());
+  PurgeNode node(std::move(options));
+  run_node_with_progress(
+      node, [&] { return node.get_result().has_value(); },
+      [&] { return describe_stalled_origin(node.get_origins().get_statuses()); });
+  const auto report = std::make_shared<nlohmann::json>(describe_purge(arguments, node.get_origins()));
+  if (!arguments.prints_json) print_purge_text(arguments, node.get_origins());
+  if (const Result<>& result = *node.get_result(); !result) throw CommandError(result.error(), report);
   if (arguments.prints_json) print_json(*report);
 }
 
 }  // namespace
 
 void add_unpublish_command(CLI::App& app) {
-  const auto arguments = std::make_shared<UnpublishArguments>();
+  const auto arguments = std::make_shared<NameChangeArguments>();
   CLI::App& command =
       *app.add_subcommand("unpublish", "Withdraw a name and delete its content from all origins");
-  command.add_option("NAME", arguments->reference, "NAME, or NAME@CONTENT_ID to withdraw only that content")
-      ->required();
-  add_private_key_option(command, arguments->private_key_path);
-  add_origin_command_options(command, *arguments);
+  add_name_change_options(command, *arguments, "NAME, or NAME@CONTENT_ID to withdraw only that content");
   command.callback([arguments] { run_unpublish(*arguments); });
 }
 

@@ -12,22 +12,6 @@
 namespace rankcast {
 namespace {
 
-/// Ends a fetch as soon as its name is resolved.
-class ManifestOnlyOutput final : public FetchOutput {
- public:
-  void begin_content(TimePoint now, std::shared_ptr<const Manifest> /*manifest*/,
-                     FetchOutputListener& listener) override {
-    listener_ = &listener;
-    listener.handle_output_verified(now);
-  }
-  void handle_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
-                         std::shared_ptr<const Generation> /*generation*/) override {}
-  void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
-
- private:
-  FetchOutputListener* listener_ = nullptr;
-};
-
 OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
                                 PackProgress& progress) {
   const auto trust_store =
@@ -43,8 +27,8 @@ OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherO
 
 Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,
                                  const PrivateKey& private_key) {
-  const auto manifest = fetcher.fetch_content(
-      name, [](Executor& /*executor*/) { return std::make_shared<ManifestOnlyOutput>(); });
+  const auto manifest =
+      fetcher.fetch_content(name, [](Executor& /*executor*/) { return std::make_shared<EmptyOutput>(); });
   if (!manifest) return make_error(manifest.error().code, "cannot read --base: {}", manifest.error().message);
   const Pack pack{*manifest, find_release_key(**manifest, private_key)};
   if (pack.content->embargo && !pack.key) {

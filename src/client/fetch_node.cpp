@@ -84,7 +84,7 @@ class FetchNode::Implementation final : public ConsumerDelegate,
     for (PathOptions& path : options.paths) paths_.add_path(std::move(path));
     paths_.set_rate_limit(options.rate_limit_bps);
     faces_.add_listener(*this);
-    resolve_name();
+    resolve_name(std::move(options.resolve));
   }
 
   TimePoint poll(TimePoint now, DatagramSink& sink) {
@@ -179,13 +179,14 @@ class FetchNode::Implementation final : public ConsumerDelegate,
     kCommitting,    ///< The content can become visible at any time, so only the output can end the fetch.
   };
 
-  void resolve_name() {
+  void resolve_name(ResolveOptions options) {
     auto reference = parse_content_reference(name_);
     if (!reference) {
       result_ = tl::unexpected(reference.error());
       return;
     }
-    resolver_.resolve_name(*reference, std::bind_front(&Implementation::handle_record, this));
+    resolver_.resolve_name(*reference, std::bind_front(&Implementation::handle_record, this),
+                           std::move(options));
   }
 
   /// Runs for the first record of the name, and again for each newer one.
@@ -216,7 +217,9 @@ class FetchNode::Implementation final : public ConsumerDelegate,
   [[nodiscard]] FetchProgress get_progress() const { return output_->get_progress().value_or(progress_); }
 
   TimePoint poll_transfer(TimePoint now) {
-    const bool is_idle = paths_.is_paused() || output_->is_backlogged();
+    const bool is_idle = paths_.is_paused() || output_->is_backlogged() ||
+                         (resolver_.is_waiting() && requested_count_ == 0 && resolver_.has_current_path());
+    if (std::exchange(was_waiting_, resolver_.is_waiting()) || was_waiting_) last_progress_time_ = now;
     if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
     if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_.handle_idle_fetch(now);
     apply_back_pressure();
@@ -321,6 +324,7 @@ class FetchNode::Implementation final : public ConsumerDelegate,
   TimePoint last_progress_time_;
   TimePoint next_poll_time_ = kNoDeadline;
   bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
+  bool was_waiting_ = false;
   bool has_probed_routers_ = false;
   bool is_cancelled_ = false;
   bool are_faces_closed_ = false;
@@ -373,6 +377,8 @@ bool FetchNode::is_cancelled() const { return implementation_->is_cancelled_; }
 const std::shared_ptr<const Manifest>& FetchNode::get_manifest() const { return implementation_->manifest_; }
 
 FetchProgress FetchNode::get_progress() const { return implementation_->get_progress(); }
+
+Resolution FetchNode::get_resolution() const { return implementation_->resolver_.get_resolution(); }
 
 const ConsumerCounters& FetchNode::get_counters() const { return implementation_->consumer_.get_counters(); }
 

@@ -6,6 +6,7 @@
 #include "client/fetch_output.hpp"
 #include "client/path_options.hpp"
 #include "consumer/consumer.hpp"
+#include "routing/resolve_options.hpp"
 
 namespace rankcast {
 
@@ -19,6 +20,7 @@ struct FetchOptions {
   Duration timeout = 60s;                ///< The longest time without progress.
   std::optional<Duration> deadline;      ///< The longest total time, pauses included.
   std::optional<double> rate_limit_bps;  ///< Limits the IP bits per second that all routers send.
+  ResolveOptions resolve;
 };
 
 /// The fetch starts with the first poll(). The poll() after which get_result() has a value has also told the
@@ -59,6 +61,7 @@ class FetchNode final : public Node {
   /// progress.
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const;
   [[nodiscard]] FetchProgress get_progress() const;
+  [[nodiscard]] Resolution get_resolution() const;
   [[nodiscard]] const ConsumerCounters& get_counters() const;
   [[nodiscard]] std::vector<PathStatistics> get_path_statistics() const;
   [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;

@@ -72,6 +72,22 @@ class FetchOutput {
   [[nodiscard]] virtual std::optional<FetchProgress> get_progress() const { return std::nullopt; }
 };
 
+/// Requests nothing, so the fetch only resolves its name.
+class EmptyOutput final : public FetchOutput {
+ public:
+  void begin_content(TimePoint now, std::shared_ptr<const Manifest> /*manifest*/,
+                     FetchOutputListener& listener) override {
+    listener_ = &listener;
+    listener.handle_output_verified(now);
+  }
+  void handle_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
+                         std::shared_ptr<const Generation> /*generation*/) override {}
+  void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
+
+ private:
+  FetchOutputListener* listener_ = nullptr;
+};
+
 /// Passes each data generation to a function and stores nothing. Indexes repeat if the content changes.
 class CallbackOutput final : public FetchOutput {
  public:

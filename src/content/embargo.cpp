@@ -1,9 +1,8 @@
 #include "content/embargo.hpp"
 
-#include <openssl/evp.h>
-
 #include "base/openssl_check.hpp"
 #include "base/serialization.hpp"
+#include "content/key_handles.hpp"
 
 namespace rankcast {
 namespace {
@@ -20,8 +19,7 @@ Bytes compute_frame_tag(const ReleaseKey& key, ByteSpan plaintext) {
 /// Encrypts or decrypts `input` into `output`, which has the same size.
 void apply_keystream(const ReleaseKey& key, ByteSpan tag, ByteSpan input, MutableByteSpan output) {
   RANKCAST_ASSERT(input.size() <= INT_MAX);
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
-                                                                                EVP_CIPHER_CTX_free);
+  const OpensslHandle<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
   const Digest cipher_key = derive_subkey(key.bytes, "rankcast frame cipher");
   int size_bytes = static_cast<int>(input.size());
   check_openssl_call(

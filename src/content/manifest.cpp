@@ -1,6 +1,7 @@
 #include "content/manifest.hpp"
 
 #include "base/message_fields.hpp"
+#include "base/timestamp.hpp"
 #include "content/hash_tree.hpp"
 
 namespace rankcast {
@@ -49,6 +50,11 @@ Bytes encode_signed_message(const Manifest& manifest) {
 
 }  // namespace
 
+std::string describe_embargo(const Embargo& embargo) {
+  if (embargo.release_time <= kImmediateRelease) return "under embargo";
+  return "under embargo until " + format_timestamp(*embargo.release_time);
+}
+
 ContentId compute_content_id(uint64_t size_bytes, const Digest& content_hash, const Digest& tree_root) {
   Bytes fields;
   ByteWriter writer(fields);
@@ -82,7 +88,7 @@ bool has_valid_signature(const Manifest& manifest) {
 std::optional<ReleaseKey> find_release_key(const Manifest& manifest, const PrivateKey& private_key) {
   if (!manifest.is_embargoed()) return manifest.get_release_key();
   const ReleaseKey key = derive_release_key(private_key, manifest.name, manifest.embargo->salt);
-  if (compute_key_digest(key) != manifest.embargo->key_digest) return std::nullopt;
+  if (!manifest.has_key_digest_of(key)) return std::nullopt;
   return key;
 }
 
@@ -121,7 +127,7 @@ Manifest read_manifest(ByteReader& reader) {
   manifest.signature = reader.read_array<kSignatureBytes>();
   if (manifest.embargo && read_flag(reader)) {
     manifest.embargo->key = ReleaseKey{reader.read_array<kDigestBytes>()};
-    if (compute_key_digest(*manifest.embargo->key) != manifest.embargo->key_digest) reader.set_invalid();
+    if (!manifest.has_key_digest_of(*manifest.embargo->key)) reader.set_invalid();
   }
   if (version != get_version(manifest)) reader.set_invalid();
   if (!validate_name(manifest.name) || manifest.size_bytes > kMaxContentBytes) reader.set_invalid();

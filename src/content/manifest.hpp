@@ -26,6 +26,9 @@ struct Embargo {
   bool operator==(const Embargo&) const = default;
 };
 
+/// Returns "under embargo", followed by any release time.
+std::string describe_embargo(const Embargo& embargo);
+
 /// Identical bytes have one content ID under all of their names, so a publication is identified by the pair
 /// (name, content_id).
 struct Manifest {
@@ -41,6 +44,9 @@ struct Manifest {
   std::optional<Embargo> embargo;  ///< Set if the content is encrypted, also after its release.
 
   [[nodiscard]] bool is_embargoed() const { return embargo && !embargo->key; }
+  [[nodiscard]] bool has_key_digest_of(const ReleaseKey& key) const {
+    return embargo && embargo->key_digest == compute_key_digest(key);
+  }
   [[nodiscard]] std::optional<ReleaseKey> get_release_key() const {
     return embargo ? embargo->key : std::nullopt;
   }

@@ -91,6 +91,10 @@ bool has_name_prefix(std::string_view name, std::string_view prefix) {
          (prefix.ends_with('/') || name.size() == prefix.size() || name[prefix.size()] == '/');
 }
 
+bool is_internal_name(std::string_view name) {
+  return fmt::format("{}/", name).find(fmt::format("{}/", kInternalComponent)) != std::string::npos;
+}
+
 std::string to_string(const ContentId& content_id) { return format_hex(content_id.bytes); }
 
 std::string to_string(const ContentReference& reference) {

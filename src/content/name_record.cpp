@@ -10,12 +10,27 @@ void write_numbered_change(ByteWriter& writer, const NameRecord& record) {
   writer.write_varint(record.change.index());
   if (const Manifest* manifest = record.get_manifest()) {
     write_manifest(writer, *manifest);
+  } else if (const ChannelPointer* pointer = record.get_channel_pointer()) {
+    write_channel_pointer(writer, *pointer);
   } else {
     write_tombstone(writer, std::get<Tombstone>(record.change));
   }
 }
 
-Bytes encode_signed_message(const NameRecord& record, RecordStage stage) {
+NameChange read_change(ByteReader& reader) {
+  switch (reader.read_varint(std::variant_size_v<NameChange> - 1)) {
+    case 0:
+      return read_manifest(reader);
+    case 1:
+      return read_tombstone(reader);
+    default:
+      return read_channel_pointer(reader);
+  }
+}
+
+Bytes encode_signed_message(NameRecord record, RecordStage stage) {
+  if (auto* manifest = std::get_if<Manifest>(&record.change); manifest != nullptr && manifest->embargo)
+    manifest->embargo->key.reset();
   Bytes message;
   ByteWriter writer(message);
   writer.write_string(stage == RecordStage::kProposed ? "rankcast proposal" : "rankcast record");
@@ -24,9 +39,11 @@ Bytes encode_signed_message(const NameRecord& record, RecordStage stage) {
 }
 
 auto get_precedence(const NameRecord& record) {
+  const bool has_release_key = record.get_manifest() != nullptr && record.get_manifest()->get_release_key();
   return std::visit(
       [&](const auto& change) {
-        return std::tie(record.sequence_number, change.timestamp, change.signature, record.signature);
+        return std::tuple(record.sequence_number, has_release_key, change.timestamp, change.signature,
+                          record.signature);
       },
       record.change);
 }
@@ -34,11 +51,13 @@ auto get_precedence(const NameRecord& record) {
 }  // namespace
 
 const std::string& NameRecord::get_name() const {
+  if (const ChannelPointer* pointer = get_channel_pointer()) return pointer->name;
   const Manifest* manifest = get_manifest();
   return manifest != nullptr ? manifest->name : std::get<Tombstone>(change).reference.name;
 }
 
 ContentReference NameRecord::get_reference() const {
+  if (const ChannelPointer* pointer = get_channel_pointer()) return {pointer->name};
   const Manifest* manifest = get_manifest();
   return manifest != nullptr ? rankcast::get_reference(*manifest) : std::get<Tombstone>(change).reference;
 }
@@ -97,6 +116,11 @@ bool RecordSet::add_record(const RecordPointer& record) {
   return true;
 }
 
+ContentReference RecordSet::follow_channel(const ContentReference& reference) const {
+  const ChannelPointer* pointer = find_channel_pointer();
+  return pointer != nullptr && matches_reference(*pointer, reference) ? pointer->target : reference;
+}
+
 bool RecordSet::covers_record(const NameRecord& record) const {
   return std::ranges::any_of(
       records_, [&](const RecordPointer& other) { return *other == record || supersedes(*other, record); });
@@ -125,9 +149,11 @@ void write_name_record(ByteWriter& writer, const NameRecord& record) {
 }
 
 NameRecord read_name_record(ByteReader& reader) {
-  NameRecord record{.sequence_number = reader.read_varint()};
-  record.change = read_flag(reader) ? NameChange(read_tombstone(reader)) : read_manifest(reader);
-  if (record.sequence_number == 0) return record;
+  NameRecord record{.sequence_number = reader.read_varint(), .change = read_change(reader)};
+  if (record.sequence_number == 0) {
+    if (record.get_channel_pointer() != nullptr) reader.set_invalid();
+    return record;
+  }
   record.signer_key.bytes = reader.read_array<kKeyBytes>();
   record.signature = reader.read_array<kSignatureBytes>();
   return record;

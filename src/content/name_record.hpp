@@ -4,12 +4,12 @@
 #include <memory>
 #include <variant>
 
-#include "content/tombstone.hpp"
+#include "content/channel_pointer.hpp"
 
 namespace rankcast {
 
 /// The index of an alternative is its type byte.
-using NameChange = std::variant<Manifest, Tombstone>;
+using NameChange = std::variant<Manifest, Tombstone, ChannelPointer>;
 
 /// Sequence number 0 has no signer. It marks the changes of store format 1, which no majority has ordered.
 struct NameRecord {
@@ -18,11 +18,14 @@ struct NameRecord {
   PublicKey signer_key;  ///< Of the publisher that ran the vote, which need not have signed `change`.
   Signature signature{};
 
-  /// Returns nullptr for a tombstone.
+  /// These return nullptr for another kind of change.
   [[nodiscard]] const Manifest* get_manifest() const { return std::get_if<Manifest>(&change); }
+  [[nodiscard]] const ChannelPointer* get_channel_pointer() const {
+    return std::get_if<ChannelPointer>(&change);
+  }
   [[nodiscard]] const std::string& get_name() const;
 
-  /// Returns the name and content ID of a manifest, or the reference of a tombstone.
+  /// Returns the name and content ID of a manifest, the reference of a tombstone, or the name of a channel.
   [[nodiscard]] ContentReference get_reference() const;
 
   /// Returns the key that has signed `change`.
@@ -47,11 +50,12 @@ NameRecord sign_name_record(uint64_t sequence_number, NameChange change, RecordS
 /// Checks the record and its change against their embedded keys only.
 bool has_valid_signatures(const NameRecord& record, RecordStage stage);
 
-/// Returns whether `newer` replaces `older`, a record of the same name. The higher sequence number wins.
+/// Returns whether `newer` replaces `older`, a record of the same name. The higher sequence number wins, and
+/// then the record that has its release key.
 /// Timestamps order the records with sequence number 0, several of which can be current at once.
 bool supersedes(const NameRecord& newer, const NameRecord& older);
 
-/// Returns a pointer that shares the ownership of `record`, or nullptr for a tombstone.
+/// Returns a pointer that shares the ownership of `record`, or nullptr if it has no manifest.
 std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record);
 
 /// The records of one name that no other known record supersedes. The order of additions does not matter.
@@ -69,6 +73,14 @@ class RecordSet {
   /// Returns the first manifest that matches `reference`, or nullptr.
   [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentReference& reference) const;
   [[nodiscard]] std::vector<std::shared_ptr<const Manifest>> list_manifests() const;
+
+  /// Returns nullptr unless the name is a channel.
+  [[nodiscard]] const ChannelPointer* find_channel_pointer() const {
+    return records_.empty() ? nullptr : records_.front()->get_channel_pointer();
+  }
+
+  /// Returns the target if the name is a channel that matches `reference`, and otherwise `reference`.
+  [[nodiscard]] ContentReference follow_channel(const ContentReference& reference) const;
 
   /// Returns 0 for an empty set.
   [[nodiscard]] uint64_t get_sequence_number() const {

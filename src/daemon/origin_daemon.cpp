@@ -6,6 +6,7 @@
 
 #include "daemon/daemon_runner.hpp"
 #include "io/native_address.hpp"
+#include "io/system.hpp"
 #include "origin/origin_node.hpp"
 
 namespace rankcast {
@@ -46,6 +47,7 @@ Result<std::unique_ptr<DaemonService>> create_service(const DaemonContext& conte
   options.faces = context.faces;
   options.trust_store = context.config.trust_store;
   options.label = make_label(context.listen_address);
+  options.get_unix_time = [](TimePoint /*now*/) { return get_unix_timestamp(); };
   Result<std::unique_ptr<OriginNode>> origin =
       OriginNode::open(std::move(options), context.file_system, context.executor);
   RANKCAST_RETURN_IF_ERROR(origin);

@@ -76,7 +76,8 @@ TimePoint PrefetchService::poll(TimePoint now) {
 
 void PrefetchService::resolve_name(Job& job) const {
   const Catalog& catalog = routing_->get_catalog();
-  const auto manifest = catalog.get_records(job.reference.name).find_manifest(job.reference);
+  const ContentReference target = catalog.get_records(job.reference.name).follow_channel(job.reference);
+  const auto manifest = catalog.get_records(target.name).find_manifest(target);
   if (!manifest || !catalog.is_trusted(*manifest)) return;
   job.manifest = manifest;
   const bool can_fit =

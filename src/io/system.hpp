@@ -11,6 +11,11 @@ namespace rankcast {
 
 inline TimePoint get_current_time() { return std::chrono::steady_clock::now(); }
 
+/// Returns microseconds since the Unix epoch.
+inline uint64_t get_unix_timestamp() {
+  return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
+}
+
 /// Returns 32 bytes from the kernel's secure generator.
 Digest generate_random_seed();
 

@@ -37,7 +37,11 @@ void Acceptor::adopt_pending_votes() {
 
 void Acceptor::handle_request(const std::string& name, const VoteRequest& request,
                               const VoteResultSender& send_result) {
-  const Decision decision = std::visit([&](const auto& body) { return apply_request(name, body); }, request);
+  const Decision decision = [&] {
+    if (const auto* prepare = std::get_if<PrepareRequest>(&request)) return apply_request(name, *prepare);
+    if (const auto* accept = std::get_if<AcceptRequest>(&request)) return apply_request(name, *accept);
+    return apply_request(name, std::get<CommitRequest>(request));
+  }();
   if (!decision) {
     send_result(decision.error());
     return;

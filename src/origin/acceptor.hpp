@@ -34,6 +34,8 @@ class Acceptor {
 
   /// Stores the pending votes of all origins, which include those that this store may have lost.
   void adopt_pending_votes();
+
+  /// `request` must not be a KeyRequest.
   void handle_request(const std::string& name, const VoteRequest& request,
                       const VoteResultSender& send_result);
 

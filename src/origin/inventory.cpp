@@ -34,7 +34,7 @@ Inventory::Entry& Inventory::open_entry(const std::shared_ptr<const Manifest>& m
 Inventory::Entry* Inventory::insert_record(const RecordPointer& record) {
   const std::shared_ptr<const Manifest> manifest = share_manifest(record);
   if (!manifest) {
-    tombstones_[record->get_reference()] = record;
+    contentless_records_[{record->get_reference(), record->change.index()}] = record;
     return nullptr;
   }
   Entry& entry = open_entry(manifest);
@@ -46,6 +46,12 @@ Inventory::Entry* Inventory::insert_record(const RecordPointer& record) {
 void Inventory::add_upload(const std::shared_ptr<const Manifest>& manifest) {
   contents_with_files_.insert(manifest->content_id);
   if (const Entry& entry = open_entry(manifest); !entry.record) write_upload_record(entry);
+}
+
+void Inventory::add_alias(const std::shared_ptr<const Manifest>& manifest) {
+  Entry& entry = open_entry(manifest);
+  entry.is_complete = std::ranges::any_of(list_entries(manifest->content_id), &Entry::is_complete);
+  if (!entry.record) write_upload_record(entry);
 }
 
 void Inventory::write_upload_record(const Entry& entry) {
@@ -100,7 +106,7 @@ void Inventory::remove_superseded(const NameRecord& record) {
   for (const RecordPointer& other : list_records(record.get_name())) {
     if (!supersedes(record, *other)) continue;
     if (other->get_manifest() == nullptr) {
-      tombstones_.erase(other->get_reference());
+      contentless_records_.erase({other->get_reference(), other->change.index()});
       writer_->remove_record(CommittedRecord{*other});
       continue;
     }
@@ -177,6 +183,7 @@ void Inventory::apply_removals(const std::vector<Removal>& removals,
     while (indexed->second != node.mapped().get()) ++indexed;
     entries_by_content_.erase(indexed);
     writer_->remove_record(UploadRecord{*manifest});
+    delegate_->handle_removed_entry(get_reference(*manifest));
   }
 }
 
@@ -232,9 +239,9 @@ std::vector<RecordPointer> Inventory::list_records(const std::string& name) cons
   for (const Entry* entry : list_entries(name)) {
     if (entry->record) records.push_back(entry->record);
   }
-  for (auto tombstone = tombstones_.lower_bound({.name = name});
-       tombstone != tombstones_.end() && tombstone->first.name == name; ++tombstone) {
-    records.push_back(tombstone->second);
+  for (auto item = contentless_records_.lower_bound({{.name = name}, 0});
+       item != contentless_records_.end() && item->second->get_name() == name; ++item) {
+    records.push_back(item->second);
   }
   return records;
 }
@@ -265,7 +272,10 @@ std::vector<ContentId> Inventory::list_served_contents() const {
 }
 
 InventorySummary Inventory::get_summary() const {
-  InventorySummary summary{.tombstone_count = tombstones_.size()};
+  InventorySummary summary;
+  for (const auto& [key, record] : contentless_records_) {
+    if (std::holds_alternative<Tombstone>(record->change)) ++summary.tombstone_count;
+  }
   for (const auto& [reference, entry] : entries_) {
     if (entry->held_record) ++summary.publication_count;
     if (!entry->record) ++summary.upload_count;

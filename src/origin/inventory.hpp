@@ -18,6 +18,7 @@ class InventoryDelegate {
  public:
   virtual ~InventoryDelegate() = default;
   virtual void handle_durable_record(const NameRecord& record) = 0;
+  virtual void handle_removed_entry(const ContentReference& reference) = 0;
 
   /// Returns whether a publish that is running, or that may still be committed, needs the content files.
   [[nodiscard]] virtual bool is_content_reserved(const Manifest& manifest) const = 0;
@@ -50,6 +51,9 @@ class Inventory {
 
   /// Records that a transfer of the content starts.
   void add_upload(const std::shared_ptr<const Manifest>& manifest);
+
+  /// Records an upload that shares the files of another name. It is complete as soon as those are.
+  void add_alias(const std::shared_ptr<const Manifest>& manifest);
 
   /// Stores a committed record with valid signatures, unless the store has it or a newer one.
   void add_record(const RecordPointer& record);
@@ -95,7 +99,7 @@ class Inventory {
  private:
   Entry& open_entry(const std::shared_ptr<const Manifest>& manifest);
 
-  /// Returns nullptr for a tombstone.
+  /// Returns nullptr for a record without a manifest.
   Entry* insert_record(const RecordPointer& record);
   void write_upload_record(const Entry& entry);
   void write_record(const RecordPointer& record, bool is_complete);
@@ -116,7 +120,9 @@ class Inventory {
   TaskScope tasks_;
   std::map<ContentReference, std::shared_ptr<Entry>> entries_;
   std::multimap<ContentId, Entry*> entries_by_content_;
-  std::map<ContentReference, RecordPointer> tombstones_;
+
+  /// Tombstones and channel pointers, by reference and index of the change.
+  std::map<std::pair<ContentReference, size_t>, RecordPointer> contentless_records_;
   std::set<ContentId> contents_with_files_;
   std::set<ContentId> damaged_contents_;
 };

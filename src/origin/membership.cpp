@@ -39,7 +39,7 @@ Membership::Membership(uint16_t configured_count, const Store& store, const Stor
   write_record();
 }
 
-TimePoint Membership::poll(TimePoint now) {
+TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   discovery_end_time_ = std::min(discovery_end_time_, now + kOriginDiscoveryTime);
   is_discovering_ = now < discovery_end_time_;
   TimePoint deadline = is_discovering_ ? discovery_end_time_ : kNoDeadline;
@@ -70,7 +70,9 @@ TimePoint Membership::poll(TimePoint now) {
     spdlog::info("caught up; voting as one of {} origins", record_.origin_count);
     deadline = now;
   }
-  routing_->set_voter_status(get_status());
+  VoterStatus status = get_status();
+  status.unix_time = unix_time;
+  routing_->set_voter_status(status);
   return phase_ == Phase::kReadingLogs ? std::min(deadline, next_read_time_) : deadline;
 }
 

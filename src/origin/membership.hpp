@@ -13,8 +13,8 @@ class Membership {
   Membership(uint16_t configured_count, const Store& store, const StoreRecords& loaded, RoutingAgent& routing,
              RecordWriter& writer, std::function<void()> adopt_votes);
 
-  /// Call it after RoutingAgent::poll(). Returns the next deadline.
-  TimePoint poll(TimePoint now);
+  /// Call it after RoutingAgent::poll(). It reports `unix_time` to other origins. Returns the next deadline.
+  TimePoint poll(TimePoint now, uint64_t unix_time);
 
   /// Skips the catch-up if the state is kEmpty. A publisher has found `founder_count` such origins.
   void found_network(size_t founder_count);

@@ -4,6 +4,7 @@
 
 #include "origin/acceptor.hpp"
 #include "origin/publish_service.hpp"
+#include "origin/release_scheduler.hpp"
 #include "origin/scrubber.hpp"
 #include "upload/generation_server.hpp"
 
@@ -38,15 +39,18 @@ class OriginNode::Implementation final : public RoutingDelegate,
                     [this] { acceptor_.adopt_pending_votes(); }),
         acceptor_(options_.faces.node_id, routing_, writer_, membership_, *this),
         inventory_(store_, executor, routing_, writer_, *this),
+        escrow_(options_.faces.node_id, derive_seed(options_, "sealing key"), records, routing_, writer_),
+        releases_(options_, store_.get_id(), routing_, inventory_, escrow_),
         transfers_(faces_, routing_, inventory_, store_, executor),
         replicator_(options_, routing_, inventory_, transfers_),
         scrubber_(get_scrub_options(options_),
                   SecureRandom(derive_seed(options_, "scrub order")).generate_integer(), store_, executor,
                   inventory_, replicator_),
-        uploads_(options_, store_.get_id(), faces_, routing_.get_catalog(), inventory_, transfers_),
+        uploads_(options_, store_.get_id(), faces_, routing_.get_catalog(), inventory_, transfers_, escrow_),
         publish_service_(store_, executor, faces_, membership_, inventory_, uploads_),
         server_(faces_, executor, *this, options_.cache_size_bytes) {
-    routing_.start_origin({store_.get_id(), options_.origin_count, options_.label});
+    routing_.start_origin(
+        {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
     acceptor_.load_votes(records);
     inventory_.load_records(records, std::move(content_ids));
     routing_.set_peers(options_.peers);
@@ -61,11 +65,17 @@ class OriginNode::Implementation final : public RoutingDelegate,
 
   void handle_vote_request(const std::string& name, const VoteRequest& request,
                            const VoteResultSender& send_result) override {
-    acceptor_.handle_request(name, request, send_result);
+    if (const auto* key_request = std::get_if<KeyRequest>(&request)) {
+      send_result(escrow_.answer_request(name, *key_request));
+    } else {
+      acceptor_.handle_request(name, request, send_result);
+    }
   }
 
+  void handle_vote_answer(const CatalogAnswer& answer) override { escrow_.handle_answer(answer); }
+
   void store_record(const RecordPointer& record) override {
-    inventory_.add_record(record);
+    inventory_.add_record(releases_.handle_record(record));
     if (const auto manifest = share_manifest(record)) replicator_.handle_publication(manifest);
   }
 
@@ -79,6 +89,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   void handle_durable_record(const NameRecord& record) override { acceptor_.handle_durable_record(record); }
+
+  void handle_removed_entry(const ContentReference& reference) override { escrow_.remove_key(reference); }
 
   [[nodiscard]] bool is_content_reserved(const Manifest& manifest) const override {
     return uploads_.is_content_in_use(manifest.content_id) || acceptor_.is_content_proposed(manifest);
@@ -116,6 +128,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
   Membership membership_;
   Acceptor acceptor_;
   Inventory inventory_;
+  KeyEscrow escrow_;
+  ReleaseScheduler releases_;
   TransferManager transfers_;
   Replicator replicator_;
   Scrubber scrubber_;
@@ -151,7 +165,8 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   Implementation& node = *implementation_;
   node.transfers_.collect_results();
   const TimePoint deadline =
-      std::min({node.routing_.poll(now), node.writer_.poll(now), node.membership_.poll(now)});
+      std::min({node.routing_.poll(now), node.writer_.poll(now),
+                node.membership_.poll(now, node.options_.get_unix_time(now)), node.releases_.poll(now)});
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
                    node.transfers_.poll(now), node.server_.poll(now), node.faces_.poll(now, sink)});
@@ -240,6 +255,7 @@ void OriginNode::collect_metrics(MetricList& metrics) const {
   node.routing_.collect_metrics(metrics);
   node.transfers_.collect_metrics(metrics);
   node.replicator_.collect_metrics(metrics);
+  node.releases_.collect_metrics(metrics);
   node.scrubber_.collect_metrics(metrics);
   node.publish_service_.collect_metrics(metrics);
   node.server_.collect_metrics(metrics);

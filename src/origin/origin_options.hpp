@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "content/trust_store.hpp"
 #include "face/face_options.hpp"
@@ -27,6 +28,11 @@ struct OriginOptions {
   /// Bounds the generations in memory for serving, those that are being read or sent included.
   uint64_t cache_size_bytes = uint64_t{256} << 20;
   ScrubOptions scrub;
+
+  /// Returns the wall clock in microseconds since the Unix epoch. Only scheduled releases use it.
+  std::function<uint64_t(TimePoint now)> get_unix_time = [](TimePoint now) {
+    return static_cast<uint64_t>(now.time_since_epoch() / 1us);
+  };
 };
 
 inline bool accepts_name(const OriginOptions& options, std::string_view name) {

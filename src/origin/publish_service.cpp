@@ -41,7 +41,9 @@ void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChanne
   const PublishMessage* request = parsed && is_from_publisher ? &*parsed : nullptr;
   Result<> result;
   if (const auto* offer = std::get_if<PublishOffer>(request)) {
-    result = uploads_->handle_offer(now, face_id, offer->manifest);
+    result = uploads_->handle_offer(now, face_id, *offer);
+  } else if (const auto* deposit = std::get_if<KeyDeposit>(request)) {
+    result = uploads_->handle_deposit(face_id, *deposit);
   } else if (const auto* purge = std::get_if<PurgeRequest>(request)) {
     pending_purges_[face_id] = *purge;
     if (const Result<> current = membership_->check_current(); !current)

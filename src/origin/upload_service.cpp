@@ -30,7 +30,8 @@ void send_store_result(FaceTable& faces, FaceId face_id, const StoreId& store_id
   send_publish_message(faces, face_id, PublishRejection{result.error().code, result.error().message});
 }
 
-Result<> UploadService::handle_offer(TimePoint now, FaceId face_id, const Manifest& manifest) {
+Result<> UploadService::handle_offer(TimePoint now, FaceId face_id, const PublishOffer& offer) {
+  const Manifest& manifest = offer.manifest;
   sessions_.erase(face_id);
   RANKCAST_RETURN_IF_ERROR(options_->trust_store.verify_manifest(manifest));
   if (!accepts_name(*options_, manifest.name)) {
@@ -41,8 +42,19 @@ Result<> UploadService::handle_offer(TimePoint now, FaceId face_id, const Manife
     return make_error(ErrorCode::kUnavailable, "the origin has reached its limit of {} concurrent publishes",
                       kMaxSessions);
   }
-  sessions_[face_id] = {.manifest = std::make_shared<const Manifest>(manifest), .last_response_time = now};
+  if (offer.is_alias && !inventory_->has_entry(manifest.content_id))
+    return make_error(ErrorCode::kUnavailable, "the origin does not have the content {}",
+                      to_string(manifest.content_id));
+  sessions_[face_id] = {.manifest = std::make_shared<const Manifest>(manifest),
+                        .last_response_time = now,
+                        .is_alias = offer.is_alias};
   return {};
+}
+
+Result<> UploadService::handle_deposit(FaceId face_id, const KeyDeposit& deposit) {
+  const auto session = sessions_.find(face_id);
+  if (session == sessions_.end() || session->second.entry.expired()) return {};
+  return escrow_->deposit_key(*session->second.manifest, deposit.sealed_key);
 }
 
 TimePoint UploadService::poll(TimePoint now) {
@@ -64,19 +76,22 @@ std::optional<Result<>> UploadService::poll_session(TimePoint now, FaceId face_i
     session.last_response_time = now;
   }
   session.is_abandoned = now >= session.last_response_time + kAbandonDelay;
-  if (!session.handle) admit_session(face_id, session);
+  if (!session.is_admitted) admit_session(face_id, session);
   if (now >= session.next_report_time) report_progress(now, face_id, session);
-  if (!session.handle) return std::nullopt;
+  if (!session.is_admitted) return std::nullopt;
 
-  const std::optional<Result<>>& result = session.handle->transfer->get_result();
+  const std::optional<Result<>> result =
+      session.handle ? session.handle->transfer->get_result() : std::nullopt;
   if (result) RANKCAST_RETURN_IF_ERROR(*result);
   const std::shared_ptr<const Inventory::Entry> entry = session.entry.lock();
   const auto has_manifest = [&](const RecordPointer& record) {
-    return record && *record->get_manifest() == *session.manifest;
+    return record && record->get_manifest()->timestamp == session.manifest->timestamp &&
+           record->get_publisher_key() == session.manifest->publisher_key;
   };
   if (!entry || (session.is_committed && !entry->record)) return make_removal_error();
   session.is_committed |= has_manifest(entry->record);
-  if (!result) return std::nullopt;
+  const bool is_complete = session.is_alias ? entry->is_complete : result.has_value();
+  if (!is_complete || escrow_->lacks_durable_key(*session.manifest)) return std::nullopt;
   if (!std::exchange(session.has_sent_receipt, true)) send_publish_message(*faces_, face_id, UploadReceipt{});
   if (!session.is_committed || entry->held_record != entry->record) return std::nullopt;
   spdlog::info("published {}", to_string(get_reference(*session.manifest)));
@@ -89,21 +104,31 @@ void UploadService::admit_session(FaceId face_id, Session& session) {
   const bool has_conflict =
       !records.list_manifests().empty() && !records.find_manifest(get_reference(*session.manifest));
   if (session.is_abandoned || has_conflict) return;
-  session.handle = transfers_->start_transfer(session.manifest, face_id);
+  session.is_admitted = true;
+  if (session.is_alias) {
+    inventory_->add_alias(session.manifest);
+  } else {
+    session.handle = transfers_->start_transfer(session.manifest, face_id);
+  }
   session.entry = inventory_->find_entry(get_reference(*session.manifest));
   send_publish_message(*faces_, face_id, UploadProgress{.store_id = store_id_});
+  if (session.manifest->is_embargoed())
+    send_publish_message(*faces_, face_id, DepositRequest{escrow_->get_sealing_key()});
 }
 
 void UploadService::report_progress(TimePoint now, FaceId face_id, Session& session) {
   session.next_report_time = now + kReportInterval;
   if (faces_->get_message_backlog(face_id) > 0) return;
-  if (!session.handle) {
+  if (!session.is_admitted) {
     send_publish_message(*faces_, face_id, PublishDeferral{"has the name with different content"});
     return;
   }
-  const Transfer& transfer = *session.handle->transfer;
-  send_publish_message(*faces_, face_id,
-                       UploadProgress{store_id_, transfer.get_stored_bytes(), transfer.get_step_count()});
+  UploadProgress progress{.store_id = store_id_};
+  if (session.handle) {
+    progress.stored_bytes = session.handle->transfer->get_stored_bytes();
+    progress.step_count = session.handle->transfer->get_step_count();
+  }
+  send_publish_message(*faces_, face_id, progress);
 }
 
 bool UploadService::is_content_in_use(const ContentId& content_id) const {

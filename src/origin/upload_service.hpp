@@ -1,6 +1,7 @@
 // The origin's side of the upload of a publish: admits offers, and issues receipts and confirmations.
 #pragma once
 
+#include "origin/key_escrow.hpp"
 #include "origin/origin_options.hpp"
 #include "origin/transfer_manager.hpp"
 #include "upload/publish_messages.hpp"
@@ -10,16 +11,18 @@ namespace rankcast {
 class UploadService {
  public:
   UploadService(const OriginOptions& options, const StoreId& store_id, FaceTable& faces,
-                const Catalog& catalog, const Inventory& inventory, TransferManager& transfers)
+                const Catalog& catalog, Inventory& inventory, TransferManager& transfers, KeyEscrow& escrow)
       : options_(&options),
         store_id_(store_id),
         faces_(&faces),
         catalog_(&catalog),
         inventory_(&inventory),
-        transfers_(&transfers) {}
+        transfers_(&transfers),
+        escrow_(&escrow) {}
 
   /// The caller sends an error to the publisher.
-  Result<> handle_offer(TimePoint now, FaceId face_id, const Manifest& manifest);
+  Result<> handle_offer(TimePoint now, FaceId face_id, const PublishOffer& offer);
+  Result<> handle_deposit(FaceId face_id, const KeyDeposit& deposit);
   void handle_face_down(FaceId face_id) { sessions_.erase(face_id); }
 
   /// Call it between TransferManager::collect_results() and TransferManager::poll().
@@ -31,10 +34,12 @@ class UploadService {
  private:
   struct Session {
     std::shared_ptr<const Manifest> manifest;
-    std::shared_ptr<TransferHandle> handle;  ///< Null while the offer is deferred.
+    std::shared_ptr<TransferHandle> handle;  ///< Null for an alias, and while the offer is deferred.
     std::weak_ptr<const Inventory::Entry> entry;
     TimePoint last_response_time;
     TimePoint next_report_time;
+    bool is_alias = false;
+    bool is_admitted = false;
     bool has_sent_receipt = false;
     bool is_committed = false;  ///< The store has, or has had, a record of `manifest`.
     bool is_abandoned = false;  ///< The publisher has been silent for so long that it may be dead.
@@ -49,8 +54,9 @@ class UploadService {
   StoreId store_id_;
   FaceTable* faces_;
   const Catalog* catalog_;
-  const Inventory* inventory_;
+  Inventory* inventory_;
   TransferManager* transfers_;
+  KeyEscrow* escrow_;
   std::map<FaceId, Session> sessions_;
 };
 

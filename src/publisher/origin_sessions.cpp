@@ -41,6 +41,8 @@ bool apply_reply(const std::optional<PublishMessage>& parsed, OriginReplies& rep
   }
   if (std::get_if<UploadReceipt>(message) != nullptr) {
     replies.has_receipt = true;
+  } else if (const auto* request = std::get_if<DepositRequest>(message)) {
+    replies.sealing_key = request->sealing_key;
   } else if (const auto* report = std::get_if<PurgeReport>(message)) {
     replies.purge_report = *report;
   } else if (const auto* confirmation = std::get_if<StoreConfirmation>(message)) {

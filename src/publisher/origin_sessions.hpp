@@ -17,6 +17,7 @@ struct OriginReplies {
   std::optional<StoreId> store_id;  ///< Set once the origin has accepted the request.
   uint64_t stored_bytes = 0;
   uint64_t step_count = 0;
+  std::optional<SealingKey> sealing_key;  ///< Of a DepositRequest that is not answered yet.
   bool has_receipt = false;
   PurgeReport purge_report;
   bool is_confirmed = false;

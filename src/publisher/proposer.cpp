@@ -14,10 +14,23 @@ constexpr Duration kRemainingCommitTimeout = 1s;
 /// have never joined the first.
 size_t get_founder_quorum(size_t origin_count) { return (origin_count + 3) / 2; }
 
+std::optional<uint64_t> get_release_time(const Manifest& manifest) {
+  return manifest.embargo ? manifest.embargo->release_time : std::nullopt;
+}
+
+/// Identifies a change, also after an origin has added its release key.
+Signature get_signature(const NameChange& change) {
+  return std::visit([](const auto& signed_change) { return signed_change.signature; }, change);
+}
+
 bool is_in_effect(const NameChange& change, const RecordSet& records) {
+  const ChannelPointer* current_pointer = records.find_channel_pointer();
+  if (const auto* pointer = std::get_if<ChannelPointer>(&change))
+    return current_pointer != nullptr && current_pointer->target == pointer->target;
   const auto* manifest = std::get_if<Manifest>(&change);
-  return manifest != nullptr ? records.find_manifest(get_reference(*manifest)) != nullptr
-                             : records.list_manifests().empty();
+  if (manifest == nullptr) return current_pointer == nullptr && records.list_manifests().empty();
+  const auto published = records.find_manifest(get_reference(*manifest));
+  return published && get_release_time(*published) == get_release_time(*manifest);
 }
 
 }  // namespace
@@ -124,7 +137,7 @@ void Proposer::finish_call(TimePoint now) {
 }
 
 void Proposer::choose_proposal(TimePoint now) {
-  const RecordSet& records = routing_.get_catalog().get_records(options_.name);
+  const RecordSet& records = get_records();
   const uint64_t sequence_number = records.get_sequence_number();
   if (own_proposal_ && sequence_number >= own_proposal_->sequence_number) {
     may_be_superseded_ |= sequence_number > own_proposal_->sequence_number;
@@ -138,6 +151,10 @@ void Proposer::choose_proposal(TimePoint now) {
   const std::optional<Vote> pending = routing_.get_catalog().find_pending_vote(options_.name);
   if (pending && !is_own_proposal(pending->proposal)) {
     start_accept(requires_all_origins() ? make_cancellation(*pending) : pending->proposal);
+    return;
+  }
+  if (!options_.choose_change) {
+    result_ = Result<>{};
     return;
   }
   const Result<NameChange> change = options_.choose_change(records);
@@ -171,11 +188,10 @@ void Proposer::start_commit() {
 }
 
 bool Proposer::has_vote_without_content() const {
-  const Catalog& catalog = routing_.get_catalog();
-  const std::optional<Vote> pending = catalog.find_pending_vote(options_.name);
+  const std::optional<Vote> pending = routing_.get_catalog().find_pending_vote(options_.name);
   const Manifest* manifest = pending ? pending->proposal.get_manifest() : nullptr;
   if (manifest == nullptr || is_own_proposal(pending->proposal) ||
-      catalog.get_records(options_.name).find_manifest(get_reference(*manifest))) {
+      get_records().find_manifest(get_reference(*manifest))) {
     return false;
   }
   return std::ranges::none_of(call_->list_answers(), [&](const QuorumCall::Answer& answer) {
@@ -184,7 +200,7 @@ bool Proposer::has_vote_without_content() const {
 }
 
 NameRecord Proposer::make_cancellation(const Vote& vote) const {
-  const auto records = routing_.get_catalog().get_records(options_.name).get_records();
+  const auto records = get_records().get_records();
   return {vote.proposal.sequence_number,
           records.empty() ? make_tombstone({options_.name, kNoContentId}, 0, options_.private_key)
                           : records.front()->change};
@@ -207,7 +223,7 @@ size_t Proposer::get_quorum_size() const {
 
 bool Proposer::is_own_proposal(const NameRecord& record) const {
   return own_proposal_ && record.sequence_number == own_proposal_->sequence_number &&
-         record.change == own_proposal_->change;
+         get_signature(record.change) == get_signature(own_proposal_->change);
 }
 
 std::vector<QuorumCall::Answer> Proposer::list_answers() const {

@@ -12,6 +12,7 @@ struct ProposerOptions {
   PrivateKey private_key;
 
   /// Returns the change that follows the name's current records, or the error that ends the operation.
+  /// If it is null, the operation only reads those records.
   std::function<Result<NameChange>(const RecordSet&)> choose_change;
 
   /// The distinct stores among set_holders() that must accept the change before any other origin sees it.
@@ -38,6 +39,11 @@ class Proposer final : private RoutingDelegate {
 
   /// Empty until the operation has ended. Success means that a majority has the committed record durably.
   [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
+
+  /// Returns the newest records that any answer has shown.
+  [[nodiscard]] const RecordSet& get_records() const {
+    return routing_.get_catalog().get_records(options_.name);
+  }
 
   /// Returns whether an origin may have accepted the change, so that it can take effect despite a failure.
   [[nodiscard]] bool has_proposed() const { return own_proposal_ || may_be_superseded_; }

@@ -55,6 +55,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   TimePoint advance_publish(TimePoint now) {
     const TimePoint session_deadline = origins_.poll(now);
     if (!manifest_) offer_content(now);
+    deposit_release_key();
     process_receipts();
     const TimePoint deadline = std::min(session_deadline, proposer_.poll(now));
     result_ = decide_result(now);
@@ -68,21 +69,33 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       manifest = *options_.precomputed_manifest;
     } else if (const auto& source = hasher_->get_result(); source && *source) {
       source_ = **source;
-      manifest = {.name = options_.name,
-                  .timestamp = options_.timestamp,
-                  .size_bytes = source_->status.size_bytes,
+      manifest = {.size_bytes = source_->status.size_bytes,
                   .content_hash = source_->content_hash,
                   .tree_root = source_->tree.root};
     } else {
       if (source) local_error_ = source->error();
       return;
     }
+    manifest.name = options_.name;
+    manifest.timestamp = options_.timestamp;
     manifest.format = options_.format;
-    if (const std::optional<Digest>& salt = options_.embargo_salt)
-      manifest.embargo = {*salt,
-                          compute_key_digest(derive_release_key(options_.private_key, options_.name, *salt))};
+    if (options_.embargo_salt)
+      manifest.embargo = {*options_.embargo_salt, compute_key_digest(get_release_key())};
     manifest_ = std::make_shared<const Manifest>(sign_manifest(std::move(manifest), options_.private_key));
-    origins_.send_request(now, PublishOffer{*manifest_});
+    origins_.send_request(now, PublishOffer{*manifest_, options_.is_alias});
+  }
+
+  [[nodiscard]] ReleaseKey get_release_key() const {
+    return derive_release_key(options_.private_key, options_.name, *options_.embargo_salt);
+  }
+
+  void deposit_release_key() {
+    for (OriginSession& session : origins_.get_sessions()) {
+      const std::optional<SealingKey> sealing_key = std::exchange(session.replies.sealing_key, std::nullopt);
+      if (!sealing_key || !options_.embargo_salt || session.face.remote_role != Role::kOrigin) continue;
+      if (const std::optional<SealedKey> sealed_key = seal_release_key(get_release_key(), *sealing_key))
+        send_publish_message(faces_, session.face_id, KeyDeposit{*sealed_key});
+    }
   }
 
   /// The vote starts when two copies exist, or earlier to decide a conflict that an origin has reported.
@@ -103,8 +116,18 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   }
 
   [[nodiscard]] Result<NameChange> choose_change(const RecordSet& records) const {
+    if (records.find_channel_pointer() != nullptr)
+      return make_error(ErrorCode::kConflict,
+                        "it is a channel; publish under another name, then run `rankcast channel set`");
     const auto published = records.find_manifest({.name = options_.name});
-    if (!published || records.find_manifest(get_reference(*manifest_))) return *manifest_;
+    if (!published) return *manifest_;
+    if (const auto same = records.find_manifest(get_reference(*manifest_))) {
+      // A repeated publish must neither cancel a scheduled release nor restore an embargo.
+      Manifest manifest = *manifest_;
+      manifest.format = same->format;
+      manifest.embargo = same->embargo;
+      return sign_manifest(std::move(manifest), options_.private_key);
+    }
     return make_error(ErrorCode::kConflict,
                       "it is already published with different content ({} bytes, SHA-256 {})\n  a name is "
                       "immutable; choose another name, or unpublish this one first",

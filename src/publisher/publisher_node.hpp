@@ -26,6 +26,9 @@ struct PublisherOptions {
 
   /// If set, supplies the size and hashes of the content, and the file at source_path is not hashed.
   std::optional<Manifest> precomputed_manifest;
+
+  /// The origins hold the content of `precomputed_manifest` under another name, so there is no upload.
+  bool is_alias = false;
 };
 
 enum class PublishPhase : uint8_t { kHashing, kUploading, kVoting, kCommitted };

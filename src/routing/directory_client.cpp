@@ -215,6 +215,15 @@ bool DirectoryClient::has_refused_name(FaceId face_id) const {
          path->second.reply->status == DirectoryStatus::kUntrusted;
 }
 
+bool DirectoryClient::has_current_path() const {
+  return std::ranges::any_of(paths_, [this](const auto& item) {
+    const auto& [face_id, path] = item;
+    const FaceInfo* face = faces_->find_face(face_id);
+    return face != nullptr && face->state == FaceState::kUp && path.reply &&
+           path.reply->freshness == Freshness::kConfirmed;
+  });
+}
+
 ErrorCode DirectoryClient::get_timeout_error_code() const {
   const Path* path = find_most_specific_failure();
   return path == nullptr ? ErrorCode::kUnavailable : path->result.error().code;

@@ -38,6 +38,9 @@ class DirectoryClient : public FaceListener {
   /// Returns false while the result rests only on the last records that the paths know.
   [[nodiscard]] bool is_confirmed_by_origins() const { return is_confirmed_by_origins_; }
 
+  /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
+  [[nodiscard]] bool has_current_path() const;
+
   void handle_face_up(TimePoint /*now*/, FaceId face_id) override { paths_.erase(face_id); }
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 

@@ -23,6 +23,7 @@ void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, Dire
   const std::string& name = open->request.reference.name;
   if (open->request.operation == DirectoryOperation::kResolve) {
     watchers_.emplace(name, requester_id);
+    watch_target(*open);
     send_known_records(*open);
   }
   const bool reads_ahead =
@@ -31,19 +32,41 @@ void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, Dire
 }
 
 void NameDirectory::remove_requester(RequesterId requester_id) {
-  if (const auto node = requests_.extract(requester_id))
+  if (const auto node = requests_.extract(requester_id)) {
     watchers_.erase({node.mapped()->request.reference.name, requester_id});
+    watchers_.erase({node.mapped()->target_name, requester_id});
+  }
+}
+
+void NameDirectory::watch_target(OpenRequest& open) {
+  watchers_.erase({open.target_name, open.requester_id});
+  const ChannelPointer* pointer = catalog_->get_records(open.request.reference.name).find_channel_pointer();
+  open.target_name = pointer != nullptr ? pointer->target.name : "";
+  if (pointer != nullptr) watchers_.emplace(open.target_name, open.requester_id);
 }
 
 void NameDirectory::handle_name_changed(TimePoint now, const std::string& name) {
+  std::vector<std::shared_ptr<OpenRequest>> open_requests;
   for (auto watcher = watchers_.lower_bound({name, {}}); watcher != watchers_.end() && watcher->first == name;
        ++watcher) {
-    const std::shared_ptr<OpenRequest>& open = requests_.at(watcher->second);
+    open_requests.push_back(requests_.at(watcher->second));
+  }
+  for (const std::shared_ptr<OpenRequest>& open : open_requests) {
+    watch_target(*open);
     if (open->freshness == Freshness::kLastKnown) {
       open->freshness = Freshness::kProvisional;
       start_read(now, open, "");
     }
     send_known_records(*open);
+  }
+}
+
+void NameDirectory::handle_routes_changed(TimePoint now) {
+  if (!std::exchange(has_reachable_origin_, routes_->has_reachable_origin()) || has_reachable_origin_) return;
+  for (const auto& [requester_id, open] : requests_) {
+    if (open->freshness != Freshness::kConfirmed) continue;
+    open->freshness = Freshness::kProvisional;
+    start_read(now, open, "");
   }
 }
 
@@ -56,14 +79,21 @@ void NameDirectory::send_known_records(const OpenRequest& open) const {
 void NameDirectory::start_read(TimePoint now, const std::shared_ptr<OpenRequest>& open,
                                const std::string& name) {
   ++pending_read_count_;
-  barrier_->start_read(
-      now, name,
-      [this, weak_request = std::weak_ptr(open)](TimePoint report_time, auto reports, bool is_last) {
-        const std::shared_ptr<OpenRequest> request = weak_request.lock();
-        const bool has_ended = !request || handle_reports(report_time, request, reports, is_last);
-        if (has_ended) --pending_read_count_;
-        return has_ended;
-      });
+  barrier_->start_read(now, name,
+                       [this, weak_request = std::weak_ptr(open), covers_all_names = name.empty()](
+                           TimePoint report_time, auto reports, bool is_last) {
+                         const std::shared_ptr<OpenRequest> request = weak_request.lock();
+                         // A read of one name says nothing about the target of a channel.
+                         const bool is_insufficient =
+                             request && !covers_all_names &&
+                             catalog_->get_records(request->request.reference.name).find_channel_pointer() !=
+                                 nullptr;
+                         if (is_insufficient) start_read(report_time, request, "");
+                         const bool has_ended = !request || is_insufficient ||
+                                                handle_reports(report_time, request, reports, is_last);
+                         if (has_ended) --pending_read_count_;
+                         return has_ended;
+                       });
 }
 
 bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,
@@ -74,8 +104,7 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
     // A node that has just started may be about to reach the origins that have a newer record, and a running
     // vote is about to end.
     const auto may_confirm_soon = [&](const OriginReport& report) {
-      return report.status.is_discovering ||
-             catalog_->find_pending_vote(open->request.reference.name, report.origin_id);
+      return report.status.is_discovering || has_pending_vote(open->request.reference, report.origin_id);
     };
     if (now < discovery_end_time_ ||
         (now < open->arrival_time + kOriginDiscoveryTime && std::ranges::any_of(reports, may_confirm_soon))) {
@@ -89,13 +118,18 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   return true;
 }
 
+bool NameDirectory::has_pending_vote(const ContentReference& reference, NodeId origin_id) const {
+  const ChannelPointer* pointer = catalog_->get_records(reference.name).find_channel_pointer();
+  return catalog_->find_pending_vote(reference.name, origin_id) ||
+         (pointer != nullptr && catalog_->find_pending_vote(pointer->target.name, origin_id));
+}
+
 DirectoryReply NameDirectory::count_confirmations(const DirectoryRequest& request,
                                                   std::span<const OriginReport> reports) const {
   DirectoryReply reply{.request_id = request.request_id};
   for (const auto& [origin_id, description, status] : reports) {
     // The record of a pending vote may be committed on origins that have not reported.
-    if (status.state == VoterState::kCurrent &&
-        !catalog_->find_pending_vote(request.reference.name, origin_id))
+    if (status.state == VoterState::kCurrent && !has_pending_vote(request.reference, origin_id))
       ++reply.confirmation_count;
     if (status.origin_count > 0) reply.origin_count = static_cast<uint16_t>(get_origin_count(reports));
   }
@@ -134,8 +168,10 @@ DirectoryStatus NameDirectory::get_name_status(const ContentReference& reference
   if (!can_deny)
     status = catalog_->find_pending_vote(reference.name) ? DirectoryStatus::kUndecided
                                                          : DirectoryStatus::kUnconfirmed;
-  for (const auto& manifest : catalog_->get_records(reference.name).list_manifests()) {
-    if (!matches_reference(*manifest, reference)) continue;
+  if (is_untrusted_channel(reference.name)) return DirectoryStatus::kUntrusted;
+  const ContentReference target = catalog_->get_records(reference.name).follow_channel(reference);
+  for (const auto& manifest : catalog_->get_records(target.name).list_manifests()) {
+    if (!matches_reference(*manifest, target)) continue;
     if (catalog_->is_trusted(*manifest)) return DirectoryStatus::kOk;
     status = DirectoryStatus::kUntrusted;
   }
@@ -146,6 +182,7 @@ void NameDirectory::add_listing_page(const DirectoryRequest& request, DirectoryR
   size_t size_bytes = 0;
   for (const std::string* name = catalog_->find_next_name(request.name_prefix, request.after_name);
        name != nullptr; name = catalog_->find_next_name(request.name_prefix, *name)) {
+    if (is_internal_name(*name) && !is_internal_name(request.name_prefix)) continue;
     std::vector<DirectoryRow> rows = find_rows(*name, request.operation);
     if (rows.empty()) continue;
     size_bytes += get_encoded_size(rows);
@@ -155,13 +192,34 @@ void NameDirectory::add_listing_page(const DirectoryRequest& request, DirectoryR
   }
 }
 
+bool NameDirectory::is_untrusted_channel(const std::string& name) const {
+  const ChannelPointer* pointer = catalog_->get_records(name).find_channel_pointer();
+  return pointer != nullptr && !catalog_->get_trust_store().is_key_trusted(pointer->publisher_key, name);
+}
+
 std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name,
                                                    DirectoryOperation operation) const {
+  const RecordSet& records = catalog_->get_records(name);
+  const ChannelPointer* pointer = records.find_channel_pointer();
+  if (pointer == nullptr) return find_own_rows(name, operation);
+  std::vector<DirectoryRow> rows = find_own_rows(pointer->target.name, operation);
+  if (operation == DirectoryOperation::kList) {
+    std::erase_if(rows,
+                  [&](const DirectoryRow& row) { return row.record.get_reference() != pointer->target; });
+    if (rows.empty() || is_untrusted_channel(name)) return {};
+  }
+  rows.insert(rows.begin(), {.record = *records.get_records().front()});
+  return rows;
+}
+
+std::vector<DirectoryRow> NameDirectory::find_own_rows(const std::string& name,
+                                                       DirectoryOperation operation) const {
   std::vector<DirectoryRow> rows;
   for (const RecordPointer& record : catalog_->get_records(name).get_records()) {
     if (rows.size() == kMaxRowsPerName) break;
     const Manifest* manifest = record->get_manifest();
-    if (operation == DirectoryOperation::kList && (manifest == nullptr || !catalog_->is_trusted(*manifest)))
+    if (operation == DirectoryOperation::kList &&
+        (manifest == nullptr || manifest->is_embargoed() || !catalog_->is_trusted(*manifest)))
       continue;
     rows.push_back({.record = *record});
     if (manifest != nullptr && operation != DirectoryOperation::kResolve)

@@ -22,6 +22,10 @@ class NameDirectory {
   void remove_requester(RequesterId requester_id);
   void handle_name_changed(TimePoint now, const std::string& name);
 
+  /// Confirms the watched names again when the last origin becomes unreachable, so that a waiting client
+  /// learns that it needs another router.
+  void handle_routes_changed(TimePoint now);
+
   /// Call it when the node starts.
   void start_discovery(TimePoint now) { discovery_end_time_ = now + kOriginDiscoveryTime; }
   [[nodiscard]] uint64_t get_overload_count() const { return overload_count_; }
@@ -33,8 +37,10 @@ class NameDirectory {
     ReplySender send_reply;
     TimePoint arrival_time;
     Freshness freshness = Freshness::kProvisional;  ///< Of the last read.
+    std::string target_name;  ///< The second name that the watcher of a channel watches.
   };
 
+  void watch_target(OpenRequest& open);
   void start_read(TimePoint now, const std::shared_ptr<OpenRequest>& open, const std::string& name);
 
   /// Returns true if the request needs no further report of this read.
@@ -46,10 +52,16 @@ class NameDirectory {
   /// Returns a reply that has only its ID, its counts and its freshness.
   [[nodiscard]] DirectoryReply count_confirmations(const DirectoryRequest& request,
                                                    std::span<const OriginReport> reports) const;
+  [[nodiscard]] bool has_pending_vote(const ContentReference& reference, NodeId origin_id) const;
+  [[nodiscard]] bool is_untrusted_channel(const std::string& name) const;
   [[nodiscard]] DirectoryStatus get_name_status(const ContentReference& reference, bool can_deny) const;
   void add_listing_page(const DirectoryRequest& request, DirectoryReply& reply) const;
+
+  /// The rows of a channel are its record, followed by those of its target.
   [[nodiscard]] std::vector<DirectoryRow> find_rows(const std::string& name,
                                                     DirectoryOperation operation) const;
+  [[nodiscard]] std::vector<DirectoryRow> find_own_rows(const std::string& name,
+                                                        DirectoryOperation operation) const;
   [[nodiscard]] std::vector<HolderInfo> describe_holders(const Manifest& manifest) const;
 
   /// Sends what the catalog has, without asking the origins.
@@ -63,6 +75,7 @@ class NameDirectory {
   std::set<std::pair<std::string_view, RequesterId>> watchers_;  ///< The views are names in `requests_`.
   RateLimiter name_read_limiter_;
   TimePoint discovery_end_time_ = kNoDeadline;
+  bool has_reachable_origin_ = false;
   size_t pending_read_count_ = 0;
   uint64_t overload_count_ = 0;
 };

@@ -22,22 +22,34 @@ void NameLister::list_names(const std::string& name_prefix, ListingHandler handl
 
 Result<> NameLister::accept_rows(const DirectoryReply& reply) {
   if (is_complete_ || reply.status != DirectoryStatus::kOk) return {};
-  const auto get_name = [](const DirectoryRow& row) -> const std::string& { return row.record.get_name(); };
-  const bool is_advancing =
-      reply.rows.empty() ? !reply.has_next_page : get_name(reply.rows.front()) > get_request().after_name;
-  if (!is_advancing || !std::ranges::is_sorted(reply.rows, {}, get_name))
+  std::vector<std::string> names;
+  std::vector<PublicationInfo> publications;
+  for (auto row = reply.rows.begin(); row != reply.rows.end(); ++row) {
+    const NameRecord& record = row->record;
+    names.push_back(record.get_name());
+    std::optional<ChannelInfo> channel;
+    if (const ChannelPointer* pointer = record.get_channel_pointer()) {
+      if (++row == reply.rows.end()) break;
+      if (!is_trusted(record) || row->record.get_reference() != pointer->target) continue;
+      channel = {pointer->name, record.sequence_number};
+    }
+    if (row->record.get_manifest() != nullptr && is_trusted(row->record))
+      publications.push_back({*row->record.get_manifest(), row->holders, channel});
+  }
+  const bool is_advancing = names.empty() ? !reply.has_next_page : names.front() > get_request().after_name;
+  if (!is_advancing || !std::ranges::is_sorted(names))
     return make_error(ErrorCode::kUntrusted, "the listing is not in ascending order");
   if (publications_.size() >= kMaxListingRows)
     return make_error(ErrorCode::kUnavailable, "the listing has more than {} rows", kMaxListingRows);
-  for (const auto& [record, holders] : reply.rows) {
-    const Manifest* manifest = record.get_manifest();
-    if (manifest != nullptr && verify_key(manifest->publisher_key, manifest->name) &&
-        has_valid_signature(*manifest))
-      publications_.push_back({*manifest, holders});
-  }
+  std::ranges::move(publications, std::back_inserter(publications_));
   is_complete_ = !reply.has_next_page;
-  if (!is_complete_) continue_listing(get_name(reply.rows.back()));
+  if (!is_complete_) continue_listing(names.back());
   return {};
+}
+
+bool NameLister::is_trusted(const NameRecord& record) const {
+  return verify_key(record.get_publisher_key(), record.get_name()) &&
+         std::visit([](const auto& change) { return has_valid_signature(change); }, record.change);
 }
 
 TimePoint NameLister::report_result(TimePoint now) {

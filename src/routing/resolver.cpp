@@ -16,46 +16,55 @@ bool shows_content(const DirectoryReply& reply, const Manifest& manifest) {
 
 }  // namespace
 
-void Resolver::resolve_name(const ContentReference& reference, ManifestHandler handler) {
-  start_operation(DirectoryOperation::kResolve, reference, std::move(handler));
+void Resolver::resolve_name(const ContentReference& reference, ManifestHandler handler,
+                            ResolveOptions options) {
+  start_operation(DirectoryOperation::kResolve, reference, std::move(handler), std::move(options));
 }
 
 void Resolver::describe_name(const ContentReference& reference, ListingHandler handler) {
   const auto list_publications = [this](const std::shared_ptr<const Manifest>& /*first_manifest*/) {
     std::vector<PublicationInfo> publications;
-    for (const auto& manifest : records_.list_manifests()) {
-      if (matches_reference(*manifest, get_request().reference))
-        publications.push_back({*manifest, holders_[manifest->content_id]});
-    }
+    for (const auto& manifest : records_.list_manifests())
+      publications.push_back({*manifest, holders_[manifest->content_id]});
+    if (const RecordPointer record = records_.find_channel_record())
+      publications.front().channel = {record->get_name(), record->sequence_number};
     return publications;
   };
   start_operation(DirectoryOperation::kDescribe, reference,
                   [list_publications, handler = std::move(handler)](TimePoint now, const auto& result) {
                     handler(now, result.map(list_publications));
-                  });
+                  },
+                  {.embargo_policy = EmbargoPolicy::kAccept});
 }
 
 void Resolver::start_operation(DirectoryOperation operation, const ContentReference& reference,
-                               ManifestHandler handler) {
+                               ManifestHandler handler, ResolveOptions options) {
   start_request({.operation = operation, .reference = reference});
   handler_ = std::move(handler);
-  records_ = {};
+  options_ = std::move(options);
+  records_ = ResolutionRecords(reference);
+  for (const NameRecord& record : options_.saved_records) std::ignore = accept_record(record, reference.name);
+  saved_sequence_number_ = records_.get_records(reference.name).get_sequence_number();
   holders_.clear();
-  outranking_error_.reset();
+  outranking_record_.reset();
   newest_manifest_ = delivered_manifest_ = nullptr;
   error_time_ = kNoDeadline;
   is_record_confirmed_ = false;
 }
 
 Result<> Resolver::accept_rows(const DirectoryReply& reply) {
-  const ContentReference& reference = get_request().reference;
+  ContentReference reference = get_request().reference;
   Result<> result =
       make_error(ErrorCode::kUntrusted, "the reply has no manifest of {}", to_string(reference));
   bool has_accepted_row = false;
   for (const auto& [record, holders] : reply.rows) {
     const Manifest* manifest = record.get_manifest();
-    if (Result<> row_result = accept_record(record); !row_result) {
+    const ChannelPointer* pointer = record.get_channel_pointer();
+    if (Result<> row_result = accept_record(record, reference.name); !row_result) {
       result = std::move(row_result);
+      if (pointer != nullptr) break;
+    } else if (pointer != nullptr && matches_reference(*pointer, get_request().reference)) {
+      reference = pointer->target;  // The target's rows follow.
     } else if (manifest != nullptr && matches_reference(*manifest, reference)) {
       has_accepted_row = true;
       if (reply.freshness == Freshness::kConfirmed || !holders_.contains(manifest->content_id))
@@ -64,32 +73,46 @@ Result<> Resolver::accept_rows(const DirectoryReply& reply) {
       has_accepted_row = true;
     }
   }
-  newest_manifest_ = records_.find_manifest(reference);
-  return has_accepted_row ? Result<>{} : result;
+  const auto manifests = records_.list_manifests();
+  newest_manifest_ = manifests.empty() ? nullptr : manifests.front();
+  return has_accepted_row ? check_channel_version(reply) : result;
 }
 
-Result<> Resolver::accept_record(NameRecord record) {
-  const std::string& name = get_request().reference.name;
-  if (record.get_name() != name)
+Result<> Resolver::accept_record(NameRecord record, const std::string& expected_name) {
+  if (record.get_name() != expected_name)
     return make_error(ErrorCode::kUntrusted, "the server sent the manifest of {}",
                       to_string(record.get_reference()));
-  RANKCAST_RETURN_IF_ERROR(verify_key(record.get_publisher_key(), name));
+  RANKCAST_RETURN_IF_ERROR(verify_key(record.get_publisher_key(), expected_name));
   // Anyone can sign a sequence number for an old change, so an untrusted one counts as the lowest.
-  if (!verify_key(record.get_ordering_key(), name)) record = {.change = std::move(record.change)};
+  if (Result<> trust = verify_key(record.get_ordering_key(), expected_name); !trust) {
+    if (record.get_channel_pointer() != nullptr) return trust;
+    record = {.change = std::move(record.change)};
+  }
   const auto is_equal = [&](const RecordPointer& other) { return *other == record; };
-  if (std::ranges::any_of(records_.get_records(), is_equal)) return {};
+  if (std::ranges::any_of(records_.get_records(expected_name).get_records(), is_equal)) return {};
   if (!has_valid_signatures(record, RecordStage::kCommitted))
-    return make_error(ErrorCode::kUntrusted, "the record of {} has an invalid signature", name);
+    return make_error(ErrorCode::kUntrusted, "the record of {} has an invalid signature", expected_name);
   records_.add_record(std::make_shared<const NameRecord>(std::move(record)));
   return {};
 }
 
+Result<> Resolver::check_channel_version(const DirectoryReply& reply) const {
+  const NameRecord& record = reply.rows.front().record;
+  const uint64_t newest_version = records_.get_records(record.get_name()).get_sequence_number();
+  if (record.get_channel_pointer() == nullptr || record.sequence_number >= newest_version) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the server has version {} of the channel, but this client has seen version {}",
+                    record.sequence_number, newest_version);
+}
+
 TimePoint Resolver::report_result(TimePoint now) {
-  update_outranking_error();
+  update_outranking_record();
+  if (is_waiting()) repeat_unconfirmed_requests(now);
   const TimePoint answer_deadline = get_answer_deadline();
   const bool have_paths_answered = now >= answer_deadline;
-  is_record_confirmed_ =
-      newest_manifest_ && have_paths_answered && !is_contradicted(*newest_manifest_) && !outranking_error_;
+  const bool is_deliverable =
+      newest_manifest_ && !is_contradicted(*newest_manifest_) && !is_waiting() && !is_blocked_by_embargo();
+  is_record_confirmed_ = is_deliverable && have_paths_answered && !outranking_record_;
   if (const std::optional<Error> error = find_error(now, have_paths_answered)) {
     is_record_confirmed_ = false;
     end_request();
@@ -97,8 +120,8 @@ TimePoint Resolver::report_result(TimePoint now) {
   } else if (get_request().operation == DirectoryOperation::kDescribe && is_record_confirmed_) {
     end_request();
     std::exchange(handler_, nullptr)(now, newest_manifest_);
-  } else if (get_request().operation == DirectoryOperation::kResolve && newest_manifest_ &&
-             newest_manifest_ != delivered_manifest_ && !is_contradicted(*newest_manifest_)) {
+  } else if (get_request().operation == DirectoryOperation::kResolve && is_deliverable &&
+             newest_manifest_ != delivered_manifest_) {
     delivered_manifest_ = newest_manifest_;
     handler_(now, newest_manifest_);
   } else {
@@ -107,42 +130,80 @@ TimePoint Resolver::report_result(TimePoint now) {
   return now;
 }
 
+bool Resolver::is_blocked_by_embargo() const {
+  return newest_manifest_ && newest_manifest_->is_embargoed() &&
+         options_.embargo_policy != EmbargoPolicy::kAccept;
+}
+
+bool Resolver::is_waiting() const {
+  const RecordPointer channel_record = records_.find_channel_record();
+  return (channel_record && channel_record->sequence_number <= options_.after_channel_version) ||
+         (is_blocked_by_embargo() && options_.embargo_policy == EmbargoPolicy::kWait);
+}
+
+Resolution Resolver::get_resolution() const {
+  const RecordPointer channel_record = records_.find_channel_record();
+  return {newest_manifest_, channel_record ? channel_record->sequence_number : 0, is_waiting()};
+}
+
+Result<> Resolver::save_channel_record() {
+  const RecordSet& records = records_.get_records(get_request().reference.name);
+  const bool has_been_channel = saved_sequence_number_ > 0 || records.find_channel_pointer() != nullptr;
+  if (!options_.save_channel_record || !has_been_channel ||
+      records.get_sequence_number() <= saved_sequence_number_)
+    return {};
+  saved_sequence_number_ = records.get_sequence_number();
+  return options_.save_channel_record(*records.get_records().front());
+}
+
 std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answered) {
+  if (const Result<> result = save_channel_record(); !result) return result.error();
+  // A launcher that waits for the next version must also see the rollback that follows a withdrawal.
+  if (is_waiting() && !newest_manifest_) return std::nullopt;
   const auto is_denial = [](const auto& item) { return item.second.denial_deadline != kNoDeadline; };
-  const bool is_withdrawn = !newest_manifest_ && !records_.get_records().empty();
-  if (is_withdrawn && have_paths_answered &&
+  if (!newest_manifest_ && have_paths_answered &&
       (delivered_manifest_ || std::ranges::any_of(get_paths(), is_denial))) {
-    return Error{ErrorCode::kNotFound, fmt::format("{} is not found: {}", to_string(get_request().reference),
-                                                   records_.list_manifests().empty()
-                                                       ? "the name was unpublished"
-                                                       : "the name is published with different content")};
+    if (const std::optional<std::string> reason = records_.find_withdrawal_reason())
+      return describe_error({ErrorCode::kNotFound, *reason});
   }
   std::optional<Error> error = find_definite_error(now);
-  Duration error_delay = delivered_manifest_ ? kUnsignedErrorDelay : 0s;
-  if (!error && outranking_error_) {
+  Duration error_delay = delivered_manifest_ || is_waiting() ? kUnsignedErrorDelay : 0s;
+  if (!error && outranking_record_) {
     repeat_unconfirmed_requests(now);
-    if (outranking_error_->code != ErrorCode::kUnavailable) error = describe_error(*outranking_error_);
+    if (outranking_record_->error.code != ErrorCode::kUnavailable)
+      error = describe_error(outranking_record_->error);
     error_delay = kDenialConfirmationTime;
+  } else if (!error && have_paths_answered && is_blocked_by_embargo() && !is_waiting()) {
+    error = {ErrorCode::kUntrusted,
+             fmt::format("{} is {}\n  use --preload to download it now, or --wait to wait for the release",
+                         newest_manifest_->name, describe_embargo(*newest_manifest_->embargo))};
+    error_delay = is_confirmed_by_origins() ? 0s : kUnsignedErrorDelay;
   }
   error_time_ = error ? std::min(error_time_, now + error_delay) : kNoDeadline;
   return now >= error_time_ ? error : std::nullopt;
 }
 
-void Resolver::update_outranking_error() {
-  if (!newest_manifest_ || outranking_sequence_number_ <= records_.get_sequence_number())
-    outranking_error_.reset();
+void Resolver::update_outranking_record() {
+  const auto is_newer = [this](const std::string& name, uint64_t sequence_number) {
+    const RecordSet& records = records_.get_records(name);
+    return !records.get_records().empty() && sequence_number > records.get_sequence_number();
+  };
+  if (outranking_record_ &&
+      !(newest_manifest_ && is_newer(outranking_record_->name, outranking_record_->sequence_number)))
+    outranking_record_.reset();
   if (!newest_manifest_) return;
   for (const auto& [face_id, path] : get_paths()) {
-    if (!path.reply || path.reply->rows.empty()) continue;
+    if (!path.reply) continue;
     const bool has_content = shows_content(*path.reply, *newest_manifest_);
     if (has_content && path.reply->freshness == Freshness::kConfirmed) {
-      outranking_error_.reset();
+      outranking_record_.reset();
       return;
     }
-    const uint64_t sequence_number = path.reply->rows.front().record.sequence_number;
-    if (has_content || path.result || sequence_number <= records_.get_sequence_number()) continue;
-    outranking_error_ = path.result.error();
-    outranking_sequence_number_ = sequence_number;
+    if (has_content || path.result) continue;
+    for (const auto& [record, holders] : path.reply->rows) {
+      if (is_newer(record.get_name(), record.sequence_number))
+        outranking_record_ = {record.get_name(), record.sequence_number, path.result.error()};
+    }
   }
 }
 

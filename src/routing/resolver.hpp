@@ -1,7 +1,9 @@
-// Finds the newest record of one name that any path shows, and follows its later records.
+// Finds the newest record of one name or channel that any path shows, and follows its later records.
 #pragma once
 
 #include "routing/directory_client.hpp"
+#include "routing/resolution_records.hpp"
+#include "routing/resolve_options.hpp"
 
 namespace rankcast {
 
@@ -11,12 +13,16 @@ class Resolver final : public DirectoryClient {
   using ManifestHandler = std::function<void(TimePoint, Result<std::shared_ptr<const Manifest>>)>;
   using DirectoryClient::DirectoryClient;
 
-  /// Delivers the first trusted manifest that matches `reference`, and then each newer one. An error, which
-  /// is kNotFound or kUntrusted, ends the operation.
-  void resolve_name(const ContentReference& reference, ManifestHandler handler);
+  /// Delivers the first trusted manifest that matches `reference` and `options`, and then each newer one. A
+  /// channel delivers the manifest of its target. An error ends the operation.
+  void resolve_name(const ContentReference& reference, ManifestHandler handler, ResolveOptions options = {});
 
   /// Returns whether, at the last poll(), no path could still replace the manifest that was delivered last.
   [[nodiscard]] bool is_record_confirmed() const { return is_record_confirmed_; }
+
+  /// Returns whether the newest record is one that ResolveOptions says to wait past.
+  [[nodiscard]] bool is_waiting() const;
+  [[nodiscard]] Resolution get_resolution() const;
 
   /// Delivers, once, every publication that matches `reference` with its holders, or kNotFound, or
   /// kUntrusted.
@@ -24,27 +30,39 @@ class Resolver final : public DirectoryClient {
 
  private:
   void start_operation(DirectoryOperation operation, const ContentReference& reference,
-                       ManifestHandler handler);
+                       ManifestHandler handler, ResolveOptions options);
   Result<> accept_rows(const DirectoryReply& reply) override;
-  Result<> accept_record(NameRecord record);
+  Result<> accept_record(NameRecord record, const std::string& expected_name);
+
+  /// Fails if `reply` has an earlier record of a channel than another path, or an earlier run, has shown.
+  [[nodiscard]] Result<> check_channel_version(const DirectoryReply& reply) const;
   TimePoint report_result(TimePoint now) override;
+
+  /// Passes a new record of a channel to ResolveOptions::save_channel_record.
+  Result<> save_channel_record();
   [[nodiscard]] std::optional<Error> find_error(TimePoint now, bool have_paths_answered);
+  [[nodiscard]] bool is_blocked_by_embargo() const;
 
   /// Returns whether a path has denied or replaced `manifest`, and no other path still shows its content.
   [[nodiscard]] bool is_contradicted(const Manifest& manifest) const;
 
-  void update_outranking_error();
+  void update_outranking_record();
+
+  /// A newer record of an untrusted key that a path has shown.
+  struct OutrankingRecord {
+    std::string name;
+    uint64_t sequence_number = 0;
+    Error error;
+  };
 
   ManifestHandler handler_;
-  RecordSet records_;
+  ResolveOptions options_;
+  ResolutionRecords records_;
   std::map<ContentId, std::vector<HolderInfo>> holders_;
   std::shared_ptr<const Manifest> newest_manifest_;  ///< The one in `records_` that matches the reference.
   std::shared_ptr<const Manifest> delivered_manifest_;
-
-  /// Of a path that has shown a newer record of an untrusted key. It holds until a path confirms the trusted
-  /// one.
-  std::optional<Error> outranking_error_;
-  uint64_t outranking_sequence_number_ = 0;
+  std::optional<OutrankingRecord> outranking_record_;  ///< It holds until a path confirms the trusted one.
+  uint64_t saved_sequence_number_ = 0;                 ///< Above 0 if the name is, or has been, a channel.
   TimePoint error_time_ = kNoDeadline;
   bool is_record_confirmed_ = false;
 };

@@ -169,6 +169,7 @@ class RoutingAgent::Implementation final : public FaceListener {
     }
     const bool have_routes_changed = routes_.update_routes(now);
     peer_group_.update_members();
+    if (have_routes_changed) directory_.handle_routes_changed(now);
     send_orphaned_records();
     deadline_ = std::min({neighbor_deadline_, neighbors_.log_handshake_errors(now),
                           origin_log_ ? origin_log_->poll(now) : kNoDeadline, replicator_.poll(now),

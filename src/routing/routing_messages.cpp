@@ -32,12 +32,14 @@ void write_description(ByteWriter& writer, const OriginDescription& description)
   writer.write_bytes(description.store_id.bytes);
   writer.write_integer(description.origin_count);
   writer.write_string(description.label);
+  writer.write_bytes(description.sealing_key.bytes);
 }
 
 OriginDescription read_description(ByteReader& reader) {
   return {.store_id = {reader.read_array<kStoreIdBytes>()},
           .origin_count = reader.read_integer<uint16_t>(),
-          .label = sanitize_label(reader.read_string())};
+          .label = sanitize_label(reader.read_string()),
+          .sealing_key = {reader.read_array<kKeyBytes>()}};
 }
 
 void write_entry(ByteWriter& writer, const CatalogEntry& entry) {

@@ -20,6 +20,7 @@ void write_voter_status(ByteWriter& writer, const VoterStatus& status) {
   writer.write_varint(status.origin_count);
   writer.write_varint(status.max_round);
   write_member_ids(writer, status.member_ids);
+  writer.write_integer(status.unix_time);
 }
 
 VoterStatus read_voter_status(ByteReader& reader) {
@@ -27,7 +28,8 @@ VoterStatus read_voter_status(ByteReader& reader) {
           .is_discovering = read_flag(reader),
           .origin_count = reader.read_varint<uint16_t>(),
           .max_round = reader.read_varint(),
-          .member_ids = read_member_ids(reader)};
+          .member_ids = read_member_ids(reader),
+          .unix_time = reader.read_integer<uint64_t>()};
 }
 
 void write_vote_request(ByteWriter& writer, const VoteRequest& request) {
@@ -39,6 +41,8 @@ void write_vote_request(ByteWriter& writer, const VoteRequest& request) {
   } else if (const auto* accept = std::get_if<AcceptRequest>(&request)) {
     write_vote(writer, accept->vote);
     write_flag(writer, accept->requires_content);
+  } else if (const auto* key_request = std::get_if<KeyRequest>(&request)) {
+    write_node_id(writer, key_request->origin_id);
   } else {
     const auto& commit = std::get<CommitRequest>(request);
     write_name_record(writer, commit.record);
@@ -54,8 +58,10 @@ VoteRequest read_vote_request(ByteReader& reader) {
                             read_list(reader, kMaxOriginCount, read_node_id)};
     case 1:
       return AcceptRequest{read_vote(reader), read_flag(reader)};
-    default:
+    case 2:
       return CommitRequest{read_name_record(reader), read_ballot(reader)};
+    default:
+      return KeyRequest{read_node_id(reader)};
   }
 }
 
@@ -65,12 +71,14 @@ void write_vote_result(ByteWriter& writer, const VoteResult& result) {
   writer.write_varint(result.promised_round);
   write_list(writer, result.stored_content_ids,
              [](ByteWriter& output, const ContentId& content_id) { output.write_bytes(content_id.bytes); });
+  write_optional(writer, result.sealed_key, std::mem_fn(&ByteWriter::write_bytes));
 }
 
 VoteResult read_vote_result(ByteReader& reader) {
   return {reader.read_enum(VoteOutcome::kUntrusted), read_printable_text(reader), reader.read_varint(),
           read_list(reader, kMaxStoredContentIds,
-                    [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; })};
+                    [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; }),
+          read_optional(reader, std::mem_fn(&ByteReader::read_array<kSealedKeyBytes>))};
 }
 
 }  // namespace rankcast

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "content/sealed_key.hpp"
 #include "content/vote.hpp"
 
 namespace rankcast {
@@ -26,6 +27,7 @@ struct VoterStatus {
 
   /// The origin's own store, then the others that it has seen most recently, up to `origin_count` in all.
   std::vector<MemberId> member_ids;
+  uint64_t unix_time = 0;  ///< The origin's wall clock has reached this many microseconds.
   bool operator==(const VoterStatus&) const = default;
 };
 
@@ -50,8 +52,14 @@ struct CommitRequest {
   bool operator==(const CommitRequest&) const = default;
 };
 
+/// From one origin to another: asks for the release key of the name's current manifest.
+struct KeyRequest {
+  NodeId origin_id{};  ///< Of the sender.
+  bool operator==(const KeyRequest&) const = default;
+};
+
 /// Every request is idempotent. The index of an alternative is its type byte.
-using VoteRequest = std::variant<PrepareRequest, AcceptRequest, CommitRequest>;
+using VoteRequest = std::variant<PrepareRequest, AcceptRequest, CommitRequest, KeyRequest>;
 
 enum class VoteOutcome : uint8_t {
   kGranted,      ///< The effect of the request is durable.
@@ -67,6 +75,7 @@ struct VoteResult {
 
   /// In the grant of a prepare: the name's contents of which the origin has a complete copy or a record.
   std::vector<ContentId> stored_content_ids;
+  std::optional<SealedKey> sealed_key;  ///< In the grant of a KeyRequest.
   bool operator==(const VoteResult&) const = default;
 };
 

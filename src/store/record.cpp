@@ -34,6 +34,11 @@ void write_body(ByteWriter& writer, const MembershipRecord& membership) {
   write_member_ids(writer, membership.member_ids);
 }
 
+void write_body(ByteWriter& writer, const EscrowRecord& escrow) {
+  write_content_reference(writer, escrow.reference);
+  writer.write_bytes(escrow.key.bytes);
+}
+
 Record read_body(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
     case 0:
@@ -49,6 +54,8 @@ Record read_body(ByteReader& reader) {
       return MembershipRecord{reader.read_integer<uint16_t>(), reader.read_integer<uint16_t>(),
                               reader.read_varint(), read_optional(reader, read_digest),
                               read_member_ids(reader)};
+    case 5:
+      return EscrowRecord{read_content_reference(reader), {read_digest(reader)}};
     default:
       reader.set_invalid();
       return {};
@@ -113,11 +120,14 @@ std::string get_record_file_name(const Record& record) {
   if (const auto* upload = std::get_if<UploadRecord>(&record))
     return make_file_name(get_reference(upload->manifest), ".publication");
   if (const auto* committed = std::get_if<CommittedRecord>(&record)) {
+    constexpr std::array kExtensions{".publication", ".tombstone", ".channel"};
     return make_file_name(committed->record.get_reference(),
-                          committed->record.get_manifest() != nullptr ? ".publication" : ".tombstone");
+                          kExtensions.at(committed->record.change.index()));
   }
   if (const auto* vote = std::get_if<Vote>(&record))
     return make_file_name({vote->proposal.get_name()}, ".vote");
+  if (const auto* escrow = std::get_if<EscrowRecord>(&record))
+    return make_file_name(escrow->reference, ".key");
   return std::holds_alternative<StoreId>(record) ? "identity" : "origins.membership";
 }
 

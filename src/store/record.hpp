@@ -34,8 +34,15 @@ struct MembershipRecord {
   bool operator==(const MembershipRecord&) const = default;
 };
 
+/// The key of a content under embargo.
+struct EscrowRecord {
+  ContentReference reference;
+  ReleaseKey key;
+  bool operator==(const EscrowRecord&) const = default;
+};
+
 /// The index of an alternative is its type byte on disk.
-using Record = std::variant<StoreId, UploadRecord, CommittedRecord, Vote, MembershipRecord>;
+using Record = std::variant<StoreId, UploadRecord, CommittedRecord, Vote, MembershipRecord, EscrowRecord>;
 
 Bytes encode_record(const Record& record);
 

@@ -21,8 +21,9 @@ size_t count_usable_spare_files(const Record& record) {
 }
 
 bool is_record_file_name(std::string_view file_name) {
-  return std::ranges::any_of(std::array{".publication", ".tombstone", ".vote", ".membership"},
-                             [&](const char* extension) { return file_name.ends_with(extension); });
+  return std::ranges::any_of(
+      std::array{".publication", ".tombstone", ".channel", ".vote", ".key", ".membership"},
+      [&](const char* extension) { return file_name.ends_with(extension); });
 }
 
 }  // namespace

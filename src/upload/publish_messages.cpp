@@ -8,8 +8,13 @@ namespace {
 
 constexpr uint8_t kPublishProtocolVersion = 2;
 
-void write_body(ByteWriter& writer, const PublishOffer& offer) { write_manifest(writer, offer.manifest); }
-void read_body(ByteReader& reader, PublishOffer& offer) { offer.manifest = read_manifest(reader); }
+void write_body(ByteWriter& writer, const PublishOffer& offer) {
+  write_manifest(writer, offer.manifest);
+  write_flag(writer, offer.is_alias);
+}
+void read_body(ByteReader& reader, PublishOffer& offer) {
+  offer = {read_manifest(reader), read_flag(reader)};
+}
 
 void write_body(ByteWriter& writer, const PublishDeferral& deferral) { writer.write_string(deferral.reason); }
 void read_body(ByteReader& reader, PublishDeferral& deferral) {
@@ -71,6 +76,18 @@ void read_body(ByteReader& reader, PurgeReport& report) {
   for (PurgedUpload& upload : report.uploads) {
     upload = {read_printable_text(reader), {reader.read_array<kDigestBytes>()}, reader.read_varint()};
   }
+}
+
+void write_body(ByteWriter& writer, const DepositRequest& request) {
+  writer.write_bytes(request.sealing_key.bytes);
+}
+void read_body(ByteReader& reader, DepositRequest& request) {
+  request.sealing_key.bytes = reader.read_array<kKeyBytes>();
+}
+
+void write_body(ByteWriter& writer, const KeyDeposit& deposit) { writer.write_bytes(deposit.sealed_key); }
+void read_body(ByteReader& reader, KeyDeposit& deposit) {
+  deposit.sealed_key = reader.read_array<kSealedKeyBytes>();
 }
 
 template <size_t kIndex = 0>

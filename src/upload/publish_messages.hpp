@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "content/manifest.hpp"
+#include "content/sealed_key.hpp"
 #include "content/store_id.hpp"
 
 namespace rankcast {
@@ -16,6 +17,8 @@ inline constexpr size_t kMaxPurgeReportEntries = 48;
 /// Publisher to origin: pull this content from me.
 struct PublishOffer {
   Manifest manifest;
+  bool is_alias =
+      false;  ///< The publisher has no copy. The origin uses the one that it has under another name.
   bool operator==(const PublishOffer&) const = default;
 };
 
@@ -71,9 +74,21 @@ struct PurgeReport {
   bool operator==(const PurgeReport&) const = default;
 };
 
+/// Origin to publisher: the offer is under embargo, and its receipt needs a KeyDeposit.
+struct DepositRequest {
+  SealingKey sealing_key;
+  bool operator==(const DepositRequest&) const = default;
+};
+
+struct KeyDeposit {
+  SealedKey sealed_key{};
+  bool operator==(const KeyDeposit&) const = default;
+};
+
 /// The index of an alternative is its type byte on the wire.
-using PublishMessage = std::variant<PublishOffer, PublishDeferral, UploadProgress, UploadReceipt,
-                                    StoreConfirmation, PublishRejection, PurgeRequest, PurgeReport>;
+using PublishMessage =
+    std::variant<PublishOffer, PublishDeferral, UploadProgress, UploadReceipt, StoreConfirmation,
+                 PublishRejection, PurgeRequest, PurgeReport, DepositRequest, KeyDeposit>;
 
 Bytes encode_publish_message(const PublishMessage& message);
 

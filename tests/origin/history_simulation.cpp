@@ -174,11 +174,11 @@ class HistorySimulation {
 
   void start_unpublish(const OriginIndexes& indexes, Duration lifetime) {
     const ContentReference reference{kTestName};
-    const UnpublishRequest request{reference, sample_timestamp(), kTestPrivateKey};
-    const RemovalOptions options{cluster_.make_face_options(Role::kPublisher),
-                                 cluster_.get_endpoints(indexes), request, kCommandTimeout};
+    const NameChangeRequest request = make_unpublish_request(reference, sample_timestamp(), kTestPrivateKey);
+    const NameChangeOptions options{cluster_.make_face_options(Role::kPublisher),
+                                    cluster_.get_endpoints(indexes), request, kCommandTimeout};
     start_command({.kind = NameOperationKind::kUnpublish}, cluster_.add_host(indexes),
-                  std::make_shared<RemovalNode>(options), lifetime);
+                  std::make_shared<NameChangeNode>(options), lifetime);
   }
 
   void start_resolve() {

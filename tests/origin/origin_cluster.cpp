@@ -161,24 +161,33 @@ Result<Manifest> OriginCluster::publish_content(ByteSpan content, const OriginIn
   return finish_publish(add_publisher(content, indexes, name));
 }
 
-Result<PurgeReport> OriginCluster::run_removal(const RemovalRequest& request, const OriginIndexes& indexes) {
+template <class CommandNode>
+auto OriginCluster::run_command(CommandNode& node, const OriginIndexes& indexes) {
   const HostId host = add_host(indexes);
-  RemovalNode node({make_face_options(Role::kPublisher), get_endpoints(indexes), request, kOperationTimeout});
   network_.start_node(host, node);
   wait_until([&] { return node.get_result().has_value(); });
   network_.stop_node(host);
-  return node.get_result().value().map(
-      [&] { return node.get_origins().get_sessions().front().replies.purge_report; });
+  return node.get_result().value();
+}
+
+Result<RecordSet> OriginCluster::change_name(const NameChangeRequest& request, const OriginIndexes& indexes) {
+  NameChangeNode node(
+      {make_face_options(Role::kPublisher), get_endpoints(indexes), request, kOperationTimeout});
+  return run_command(node, indexes);
 }
 
 Result<> OriginCluster::unpublish_name(const ContentReference& reference, const OriginIndexes& indexes,
                                        const PrivateKey& private_key) {
-  RANKCAST_RETURN_IF_ERROR(run_removal(UnpublishRequest{reference, get_timestamp(), private_key}, indexes));
+  RANKCAST_RETURN_IF_ERROR(
+      change_name(make_unpublish_request(reference, get_timestamp(), private_key), indexes));
   return {};
 }
 
 Result<PurgeReport> OriginCluster::purge_uploads(size_t index, const PurgeRequest& request) {
-  return run_removal(request, {index});
+  PurgeNode node({make_face_options(Role::kPublisher), get_endpoints({index}), request, kOperationTimeout});
+  return run_command(node, {index}).map([&] {
+    return node.get_origins().get_sessions().front().replies.purge_report;
+  });
 }
 
 std::unique_ptr<Router> OriginCluster::start_router(HostId host, const OriginIndexes& indexes,

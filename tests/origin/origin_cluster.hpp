@@ -8,8 +8,9 @@
 #include "base/random.hpp"
 #include "forwarder/router.hpp"
 #include "origin/origin_node.hpp"
+#include "publisher/name_change_node.hpp"
 #include "publisher/publisher_node.hpp"
-#include "publisher/removal_node.hpp"
+#include "publisher/purge_node.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
 
@@ -83,6 +84,7 @@ class OriginCluster {
   Result<Manifest> finish_publish(TestPublisher& publisher);
   Result<Manifest> publish_content(ByteSpan content, const OriginIndexes& indexes,
                                    const std::string& name = kTestName);
+  Result<RecordSet> change_name(const NameChangeRequest& request, const OriginIndexes& indexes);
   Result<> unpublish_name(const ContentReference& reference, const OriginIndexes& indexes,
                           const PrivateKey& private_key = kTestPrivateKey);
   Result<PurgeReport> purge_uploads(size_t index, const PurgeRequest& request = {});
@@ -113,7 +115,9 @@ class OriginCluster {
   Network& get_network() { return network_; }
 
  private:
-  Result<PurgeReport> run_removal(const RemovalRequest& request, const OriginIndexes& indexes);
+  /// Runs `node` on a new host until it has a result.
+  template <class CommandNode>
+  auto run_command(CommandNode& node, const OriginIndexes& indexes);
 
   Network network_;
   LinkParameters link_;

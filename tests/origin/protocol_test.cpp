@@ -95,7 +95,9 @@ TEST(PublishProtocolTest, EveryMessageRoundTripsAndEveryTruncationIsRefused) {
       StoreConfirmation{{{2}}},
       PublishRejection{ErrorCode::kIo, "reason"},
       PurgeRequest{"/a", true},
-      PurgeReport{3, 400, {{"/a/b", manifest.content_id, 200}}}};
+      PurgeReport{3, 400, {{"/a/b", manifest.content_id, 200}}},
+      DepositRequest{{{5}}},
+      KeyDeposit{{6}}};
   for (const PublishMessage& message : messages) {
     Bytes bytes = encode_publish_message(message);
     EXPECT_EQ(bytes[1], &message - messages.data());

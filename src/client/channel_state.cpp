@@ -1,0 +1,75 @@
+#include "client/channel_state.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxChannelRecordBytes = 4096;
+
+std::string get_file_prefix(const std::string& name) {
+  return format_hex(compute_sha256(as_byte_span(name)));
+}
+
+/// Each record has its own file, so a process with an older record cannot replace a newer one.
+std::string get_file_name(const NameRecord& record) {
+  return fmt::format("{}-{}-{}", get_file_prefix(record.get_name()), format_hex(record.signer_key.bytes),
+                     record.sequence_number);
+}
+
+Result<> write_record_file(FileSystem& file_system, const std::filesystem::path& directory,
+                           const NameRecord& record) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_name_record(writer, record);
+  RANKCAST_RETURN_IF_ERROR(file_system.create_directories(directory));
+  const auto file = file_system.open_file(directory / get_file_name(record), OpenMode::kReadWriteOrCreate);
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, bytes));
+  RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
+  RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return file_system.sync_directory(directory.parent_path());
+}
+
+}  // namespace
+
+Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
+                                                     const std::filesystem::path& directory,
+                                                     const std::string& name) {
+  std::vector<NameRecord> records;
+  // A directory that cannot be listed fails save_channel_record(), and concerns no other fetch.
+  for (const std::string& file_name :
+       file_system.list_directory(directory).value_or(std::vector<std::string>())) {
+    if (!file_name.starts_with(get_file_prefix(name))) continue;
+    Bytes bytes(kMaxChannelRecordBytes);
+    const Result<size_t> size_bytes =
+        file_system.open_file(directory / file_name, OpenMode::kRead).and_then([&](const auto& file) {
+          return file->read_at(0, bytes);
+        });
+    if (!size_bytes) {
+      const auto status = file_system.get_link_status(directory / file_name);
+      const bool is_replaced = status && !*status;
+      return is_replaced ? load_channel_records(file_system, directory, name)
+                         : tl::unexpected(size_bytes.error());
+    }
+    ByteReader reader(ByteSpan(bytes).first(*size_bytes));
+    if (NameRecord record = read_name_record(reader); reader.is_valid()) records.push_back(std::move(record));
+  }
+  return records;
+}
+
+Result<> save_channel_record(FileSystem& file_system, const std::filesystem::path& directory,
+                             const NameRecord& record) {
+  const auto records = write_record_file(file_system, directory, record).and_then([&] {
+    return load_channel_records(file_system, directory, record.get_name());
+  });
+  if (!records) {
+    return make_error(ErrorCode::kIo, "cannot save the version of the channel {} (--state-directory): {}",
+                      record.get_name(), records.error().message);
+  }
+  for (const NameRecord& other : *records) {
+    if (other.signer_key == record.signer_key && other.sequence_number < record.sequence_number)
+      std::ignore = file_system.remove_file(directory / get_file_name(other));
+  }
+  return {};
+}
+
+}  // namespace rankcast

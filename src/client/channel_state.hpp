@@ -1,0 +1,20 @@
+// Keeps the newest record of a channel between runs, so that no later fetch accepts an older one.
+// Both functions block. Several processes can use one directory at once.
+#pragma once
+
+#include "base/file_system.hpp"
+#include "content/name_record.hpp"
+
+namespace rankcast {
+
+/// Returns the saved records of `name`, unverified. It skips a file that a crash has left incomplete.
+Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
+                                                     const std::filesystem::path& directory,
+                                                     const std::string& name);
+
+/// Makes `record` durable, and removes the earlier records that the same key has signed. Those of other keys
+/// can belong to another network.
+Result<> save_channel_record(FileSystem& file_system, const std::filesystem::path& directory,
+                             const NameRecord& record);
+
+}  // namespace rankcast

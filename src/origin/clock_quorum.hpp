@@ -1,0 +1,30 @@
+// A wall-clock time that no single wrong clock can advance. Times are microseconds since the Unix epoch.
+#pragma once
+
+#include "routing/read_barrier.hpp"
+
+namespace rankcast {
+
+class ClockQuorum {
+ public:
+  explicit ClockQuorum(const StoreId& own_store_id) : own_store_id_(own_store_id) {}
+
+  /// Call it at least once per second, or the samples expire.
+  void add_samples(TimePoint now, std::span<const OriginReport> reports);
+
+  /// Returns the latest time that a majority of the known clocks, and at least two, have reached. The clock
+  /// of an origin that has become unreachable runs on with this origin's monotonic clock.
+  [[nodiscard]] std::optional<uint64_t> get_agreed_time(TimePoint now, uint64_t own_unix_time) const;
+
+ private:
+  struct Sample {
+    uint64_t unix_time = 0;
+    TimePoint arrival_time;
+  };
+
+  StoreId own_store_id_;
+  std::map<StoreId, Sample> samples_;
+  TimePoint expiry_time_ = TimePoint::min();
+};
+
+}  // namespace rankcast

@@ -1,0 +1,100 @@
+#include "origin/release_scheduler.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr Duration kEmbargoScanInterval = 1s;
+
+/// The clocks are sampled at this interval from kFinalSamplingPeriod before a release until it has happened.
+constexpr Duration kFinalSamplingInterval = 100ms;
+constexpr Duration kFinalSamplingPeriod = 2s;
+
+bool has_read_quorum(std::span<const OriginReport> reports) {
+  const auto current_count = std::ranges::count(
+      reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; });
+  return std::cmp_greater_equal(current_count, get_read_quorum(get_origin_count(reports)));
+}
+
+}  // namespace
+
+RecordPointer ReleaseScheduler::handle_record(const RecordPointer& record) {
+  if (record->get_manifest() == nullptr || !record->get_manifest()->is_embargoed()) return record;
+  embargoed_names_.insert(record->get_name());
+  next_scan_time_ = next_read_time_ = TimePoint::min();
+  return attach_key_if_due(record, kImmediateRelease);
+}
+
+TimePoint ReleaseScheduler::poll(TimePoint now) {
+  if (now >= next_scan_time_) {
+    std::erase_if(embargoed_names_, [this](const std::string& name) { return !find_embargoed_record(name); });
+    next_scan_time_ = embargoed_names_.empty() ? kNoDeadline : now + kEmbargoScanInterval;
+    next_release_time_ = UINT64_MAX;
+    for (const RecordPointer& record : list_embargoed_records()) {
+      const Manifest& manifest = *record->get_manifest();
+      if (!escrow_->find_key(manifest)) escrow_->request_key(manifest);
+      inventory_->add_record(attach_key_if_due(record, kImmediateRelease));
+      next_release_time_ = std::min(next_release_time_, manifest.embargo->release_time.value_or(UINT64_MAX));
+    }
+  }
+  if (next_release_time_ == UINT64_MAX) return next_scan_time_;
+  if (now < next_read_time_) return std::min(next_scan_time_, next_read_time_);
+  start_read(now);
+  return now;
+}
+
+void ReleaseScheduler::start_read(TimePoint now) {
+  const uint64_t own_time = options_->get_unix_time(now);
+  const bool is_imminent = own_time + (kFinalSamplingPeriod / 1us) >= next_release_time_;
+  next_read_time_ = now + (is_imminent ? kFinalSamplingInterval : kEmbargoScanInterval);
+  routing_->read_logs(now, [this, now, agreed_time = clocks_.get_agreed_time(now, own_time)](
+                               TimePoint report_time, std::span<const OriginReport> reports, bool is_last) {
+    sampled_read_time_ = std::max(sampled_read_time_, now);
+    if (sampled_read_time_ == now) clocks_.add_samples(report_time, reports);
+    if (agreed_time >= next_release_time_ && has_read_quorum(reports)) {
+      for (const RecordPointer& record : list_embargoed_records())
+        inventory_->add_record(attach_key_if_due(record, *agreed_time));
+    }
+    return is_last;
+  });
+}
+
+RecordPointer ReleaseScheduler::find_embargoed_record(const std::string& name) const {
+  const RecordSet& records = routing_->get_catalog().get_records(name);
+  const auto manifest = records.find_manifest({name});
+  return manifest && manifest->is_embargoed() ? records.get_records().front() : nullptr;
+}
+
+std::vector<RecordPointer> ReleaseScheduler::list_embargoed_records() const {
+  std::vector<RecordPointer> records;
+  for (const std::string& name : embargoed_names_) {
+    if (RecordPointer record = find_embargoed_record(name)) records.push_back(std::move(record));
+  }
+  return records;
+}
+
+RecordPointer ReleaseScheduler::attach_key_if_due(const RecordPointer& record, uint64_t unix_time) const {
+  const Manifest& manifest = *record->get_manifest();
+  const TrustStore& trust_store = options_->trust_store;
+  if (!manifest.embargo->release_time || *manifest.embargo->release_time > unix_time ||
+      !trust_store.is_key_trusted(manifest.publisher_key, manifest.name) ||
+      !trust_store.is_key_trusted(record->get_ordering_key(), manifest.name)) {
+    return record;
+  }
+  NameRecord released = *record;
+  std::get<Manifest>(released.change).embargo->key = escrow_->find_key(manifest);
+  return std::make_shared<const NameRecord>(std::move(released));
+}
+
+void ReleaseScheduler::collect_metrics(MetricList& metrics) const {
+  const std::vector<RecordPointer> records = list_embargoed_records();
+  const auto lacks_key = [this](const RecordPointer& record) {
+    return escrow_->lacks_durable_key(*record->get_manifest());
+  };
+  metrics.add_gauge("rankcast_origin_embargoed_names", "Published names that are not released yet.",
+                    records.size());
+  metrics.add_gauge("rankcast_origin_missing_release_keys",
+                    "Embargoed names whose key this origin has not copied yet.",
+                    std::ranges::count_if(records, lacks_key));
+}
+
+}  // namespace rankcast

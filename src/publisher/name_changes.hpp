@@ -1,0 +1,34 @@
+// The rules of unpublish, channel set and release: which change follows which records.
+// Each `timestamp` is in microseconds since the Unix epoch, and orders nothing.
+#pragma once
+
+#include "publisher/proposer.hpp"
+
+namespace rankcast {
+
+struct NameChangeRequest {
+  std::string description;  ///< Follows "cannot" in an error message.
+  ProposerOptions proposer_options;
+
+  /// Receives the name's records after the commit.
+  std::function<Result<>(const RecordSet&)> check_result = [](const RecordSet& /*records*/) {
+    return Result<>{};
+  };
+};
+
+NameChangeRequest make_unpublish_request(const ContentReference& reference, uint64_t timestamp,
+                                         const PrivateKey& private_key);
+
+/// Changes nothing. It succeeds if a majority of the origins shows that `target` is a published content.
+NameChangeRequest make_target_lookup_request(const ContentReference& target, const PrivateKey& private_key);
+
+/// `target_records` are the result of the lookup of `target`.
+NameChangeRequest make_channel_request(const std::string& channel_name, const ContentReference& target,
+                                       const RecordSet& target_records, uint64_t timestamp,
+                                       const PrivateKey& private_key);
+
+/// Sets or replaces Embargo::release_time.
+NameChangeRequest make_release_request(const ContentReference& reference, uint64_t release_time,
+                                       const PrivateKey& private_key);
+
+}  // namespace rankcast

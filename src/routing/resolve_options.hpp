@@ -1,0 +1,36 @@
+// What a client requires of the record of a name, and what it has found.
+#pragma once
+
+#include <functional>
+
+#include "content/name_record.hpp"
+
+namespace rankcast {
+
+enum class EmbargoPolicy : uint8_t {
+  kFail,    ///< With ErrorCode::kUntrusted.
+  kWait,    ///< Until the release.
+  kAccept,  ///< The manifest is delivered without its key.
+};
+
+struct ResolveOptions {
+  EmbargoPolicy embargo_policy = EmbargoPolicy::kFail;
+
+  /// The operation waits while the name is a channel whose record has at most this sequence number.
+  uint64_t after_channel_version = 0;
+
+  /// Records of the name from earlier runs. Each counts like the record of a path, if it is trusted.
+  std::vector<NameRecord> saved_records;
+
+  /// If set, receives each newer record of a channel before its manifest is delivered. An error ends the
+  /// operation.
+  std::function<Result<>(const NameRecord&)> save_channel_record;
+};
+
+struct Resolution {
+  std::shared_ptr<const Manifest> manifest;  ///< The newest, which need not have been delivered.
+  uint64_t channel_version = 0;              ///< The sequence number of the channel's record, or 0.
+  bool is_waiting = false;
+};
+
+}  // namespace rankcast

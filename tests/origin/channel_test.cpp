@@ -1,0 +1,141 @@
+#include "client/channel_state.hpp"
+#include "tests/origin/release_fixture.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr const char* kChannel = "/game/stable";
+
+class ChannelTest : public testing::Test, public ReleaseFixture {
+ protected:
+  ChannelTest() : ReleaseFixture(3) {}
+
+  void SetUp() override {
+    ASSERT_THAT(cluster.publish_content(make_content(1000, 1), {0, 1}, "/game/1"), is_success());
+    ASSERT_THAT(cluster.publish_content(make_content(1000, 2), {0, 1}, "/game/2"), is_success());
+    ASSERT_THAT(set_channel("/game/1"), is_success());
+  }
+
+  Result<RecordSet> set_channel(const std::string& target_name, const std::string& channel_name = kChannel) {
+    return cluster.change_name(make_target_lookup_request({target_name}, kTestPrivateKey), all_origins)
+        .and_then([&](const RecordSet& records) {
+          return cluster.change_name(
+              make_channel_request(channel_name, {target_name}, records, 1, kTestPrivateKey), all_origins);
+        });
+  }
+
+  ResolveOptions load_console_state() {
+    return {.saved_records = load_channel_records(console_disk, "/state", kChannel).value(),
+            .save_channel_record = [this](const NameRecord& record) {
+              return save_channel_record(console_disk, "/state", record);
+            }};
+  }
+
+  HostId router = add_router(all_origins);
+  SimulatedFileSystem console_disk;
+};
+
+TEST_F(ChannelTest, SwitchesRollsBackAndSurvivesPowerLoss) {
+  EXPECT_TRUE(cluster.serves_content({2}, make_content(1000, 1), kChannel));
+  ASSERT_THAT(set_channel("/game/2"), is_success());
+  EXPECT_TRUE(cluster.serves_content({2}, make_content(1000, 2), kChannel));
+  EXPECT_EQ(set_channel("/game/1").value().get_sequence_number(), 3);
+  network.stop_node(router);
+  for (const size_t index : all_origins) cluster.stop_origin(index);
+  cluster.get_origin(0).disk.cut_power();
+  cluster.restart_origin(0);
+  EXPECT_TRUE(cluster.serves_content({0}, make_content(1000, 1), kChannel));
+}
+
+TEST_F(ChannelTest, ChannelsAndPublishedNamesDoNotReplaceEachOther) {
+  EXPECT_THAT(set_channel("/game/2", "/game/1"), has_error(ErrorCode::kConflict, "not a channel"));
+  EXPECT_THAT(cluster.publish_content(Bytes(7), {0, 1}, kChannel),
+              has_error(ErrorCode::kConflict, "is a channel"));
+  EXPECT_THAT(set_channel(kChannel, "/game/beta"), has_error(ErrorCode::kInvalidArgument, "is a channel"));
+  EXPECT_THAT(set_channel("/game/3"), has_error(ErrorCode::kNotFound, "/game/3"));
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+  ASSERT_THAT(cluster.unpublish_name({kChannel}, all_origins), is_success());
+  EXPECT_THAT(resolve_name(kChannel, router), has_error(ErrorCode::kNotFound, "unpublished"));
+  EXPECT_THAT(cluster.publish_content(Bytes(7), {0, 1}, kChannel), is_success());
+}
+
+TEST_F(ChannelTest, DoesNotFollowItsTargetToOtherContent) {
+  ASSERT_THAT(cluster.unpublish_name({"/game/1"}, all_origins), is_success());
+  EXPECT_THAT(resolve_name(kChannel, router),
+              has_error(ErrorCode::kNotFound, "its target /game/1 was unpublished"));
+  ASSERT_THAT(cluster.publish_content(Bytes(7), {0, 1}, "/game/1"), is_success());
+  EXPECT_THAT(resolve_name(kChannel, router), has_error(ErrorCode::kNotFound, "different content"));
+}
+
+TEST_F(ChannelTest, ConsolesThatStartDuringASwitchGetOneOfBothVersions) {
+  const Manifest manifest = cluster.publish_content(Bytes(7), {0, 1}, "/game/3").value();
+  RecordSet target_records;
+  target_records.add_record(std::make_shared<const NameRecord>(NameRecord{1, manifest}));
+  NameChangeNode node({cluster.make_face_options(Role::kPublisher), cluster.get_endpoints(all_origins),
+                       make_channel_request(kChannel, {"/game/3"}, target_records, 1, kTestPrivateKey)});
+  const HostId host = cluster.add_host(all_origins);
+  network.start_node(host, node);
+  while (!node.get_result()) {
+    start_console(kChannel, {router});
+    network.run_for(1ms);
+  }
+  network.stop_node(host);
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/3");
+  EXPECT_GT(consoles.size(), 20);
+  for (const FetchNode& console : consoles)
+    EXPECT_THAT(wait_for_manifest(console, 500ms).value().name, testing::AnyOf("/game/1", "/game/3"));
+}
+
+TEST_F(ChannelTest, LaterRunRefusesTheOlderRecordOfAStaleRouter) {
+  const HostId stale_router = add_router(all_origins);
+  network.run_for(1s);
+  disconnect_host(stale_router, all_origins);
+  ASSERT_THAT(set_channel("/game/2"), is_success());
+  EXPECT_EQ(resolve_name(kChannel, stale_router, load_console_state()).value().name, "/game/1");
+  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/2");
+  console_disk.cut_power();
+  EXPECT_THAT(resolve_name(kChannel, stale_router, load_console_state()),
+              has_error(ErrorCode::kUnavailable, "has seen version 2"));
+  ASSERT_THAT(set_channel("/game/1"), is_success());
+  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+  EXPECT_EQ(console_disk.list_directory("/state").value().size(), 1);
+}
+
+TEST_F(ChannelTest, SavedRecordOfAnUntrustedKeyIsIgnored) {
+  constexpr PrivateKey kOtherKey{{9}};
+  const ChannelPointer pointer = sign_channel_pointer({kChannel, {"/game/9", ContentId{}}}, kOtherKey);
+  ASSERT_THAT(save_channel_record(console_disk, "/state",
+                                  sign_name_record(9, pointer, RecordStage::kCommitted, kOtherKey)),
+              is_success());
+  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+}
+
+TEST_F(ChannelTest, FetchFailsIfItCannotSaveTheVersion) {
+  console_disk.set_capacity(0);
+  EXPECT_THAT(resolve_name(kChannel, router, load_console_state()),
+              has_error(ErrorCode::kIo, "--state-directory"));
+}
+
+TEST_F(ChannelTest, WaitingConsoleOutlastsItsTimeoutAndAWithdrawnTarget) {
+  const FetchNode& console = start_console(kChannel, {router}, {.after_channel_version = 1});
+  network.run_for(30s);
+  ASSERT_THAT(cluster.unpublish_name({"/game/1"}, all_origins), is_success());
+  network.run_for(30s);
+  EXPECT_TRUE(console.get_resolution().is_waiting);
+  ASSERT_THAT(set_channel("/game/2"), is_success());
+  EXPECT_EQ(wait_for_manifest(console, 50ms).value().name, "/game/2");
+  EXPECT_EQ(console.get_resolution().channel_version, 2);
+}
+
+TEST_F(ChannelTest, WaitingConsoleLeavesARouterThatLosesTheOrigins) {
+  const FetchNode& console =
+      start_console(kChannel, {router, add_router(all_origins)}, {.after_channel_version = 1});
+  network.run_for(30s);
+  disconnect_host(router, all_origins);
+  network.run_for(30s);
+  ASSERT_THAT(set_channel("/game/2"), is_success());
+  EXPECT_EQ(wait_for_manifest(console, 5s).value().name, "/game/2");
+}
+
+}  // namespace
+}  // namespace rankcast::testbed

@@ -1,0 +1,72 @@
+// Origins, routers and consoles that only resolve, for the tests of channels and embargoes.
+#pragma once
+
+#include <numeric>
+
+#include "client/fetch_node.hpp"
+#include "tests/origin/origin_cluster.hpp"
+
+namespace rankcast::testbed {
+
+class ReleaseFixture {
+ public:
+  explicit ReleaseFixture(size_t origin_count) : cluster(origin_count), all_origins(origin_count) {
+    std::iota(all_origins.begin(), all_origins.end(), 0);
+  }
+
+  HostId add_router(const OriginIndexes& indexes) {
+    const HostId host = cluster.add_host(indexes);
+    routers.push_back(cluster.start_router(host, indexes, make_trust_store()));
+    return host;
+  }
+
+  /// `router_hosts` are the first router of one path, and its alternates.
+  FetchNode& start_console(const std::string& name, const std::vector<HostId>& router_hosts,
+                           ResolveOptions options = {}) {
+    const HostId host = network.add_host();
+    PathOptions path;
+    for (const HostId router_host : router_hosts)
+      path.routers.push_back(
+          network.get_uplink_path(network.add_link(host, router_host, make_symmetric_link(50, 20ms))));
+    FetchNode& console =
+        consoles.emplace_back(FetchOptions{.faces = cluster.make_face_options(Role::kClient),
+                                           .name = name,
+                                           .trust_store = std::make_shared<TrustStore>(make_trust_store()),
+                                           .paths = {path},
+                                           .timeout = 10s,
+                                           .resolve = std::move(options)},
+                              outputs.emplace_back());
+    network.start_node(host, console);
+    return console;
+  }
+
+  Result<Manifest> wait_for_manifest(const FetchNode& console, Duration timeout = 60s) {
+    if (!cluster.wait_until([&] { return console.get_result().has_value(); }, timeout))
+      return make_error(ErrorCode::kOther, "the console is still waiting");
+    EXPECT_EQ(network.get_busy_loop_count(), 0);
+    return console.get_result()->map([&] { return *console.get_manifest(); });
+  }
+
+  Result<Manifest> resolve_name(const std::string& name, HostId router_host, ResolveOptions options = {}) {
+    return wait_for_manifest(start_console(name, {router_host}, std::move(options)));
+  }
+
+  /// Drops the packets between `host` and the given origins.
+  void disconnect_host(HostId host, const OriginIndexes& indexes) {
+    network.set_packet_filter([this, host, indexes](const SentPacket& packet) {
+      return std::ranges::none_of(indexes, [&](size_t index) {
+        return std::minmax(packet.source, packet.destination) ==
+               std::minmax(host, cluster.get_origin(index).host);
+      });
+    });
+  }
+
+  OriginCluster cluster;
+  Network& network = cluster.get_network();
+  OriginIndexes all_origins;
+  std::vector<std::unique_ptr<Router>> routers;
+  std::deque<EmptyOutput> outputs;
+  std::deque<FetchNode> consoles;
+};
+
+}  // namespace rankcast::testbed
