@@ -23,7 +23,7 @@ Result<std::shared_ptr<const Manifest>> OutputFetcher::fetch_content(const std::
   ThreadPoolExecutor executor(loop, kFileOutputQueueCount);
   output = make_output(executor);
   RANKCAST_RETURN_IF_ERROR(output);
-  FetchNode node(std::move(options), **output);
+  FetchNode node(options, **output);
   loop.add_periodic_task(100ms, [&](TimePoint now) { handle_tick(now, node); });
   loop.run_node(node, [&] { return node.get_result().has_value(); });
   return node.get_result()->map([&] { return node.get_manifest(); });

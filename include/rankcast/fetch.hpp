@@ -57,6 +57,10 @@ struct Path {
 
   /// The path is closed before its IP bytes, in both directions, exceed this value.
   std::optional<std::uint64_t> budget_bytes;
+
+#ifdef __cpp_impl_three_way_comparison
+  bool operator==(const Path&) const = default;
+#endif
 };
 
 /// Parses the syntax of --via: ADDRESS[,ADDRESS]...[,interface=NAME][,source=IP][,budget=SIZE][,backup]
@@ -126,12 +130,29 @@ struct Options {
   std::function<void(const Outcome&)> on_outcome;    ///< Exactly once, as the last callback.
 };
 
+class __attribute__((visibility("hidden"))) ConnectionPool;
+
+/// Keeps the connection of a successful fetch open for 30 s. A later fetch with equal Options::paths
+/// continues on it, without a DNS lookup, a handshake or a slow start. It is thread-safe, its copies share
+/// their connections, and it may be destroyed before its fetches.
+class Client {
+ public:
+  Client();
+
+ private:
+  friend class Fetch;
+  std::shared_ptr<ConnectionPool> pool_;
+};
+
 /// A running fetch. All methods are thread-safe, and have no effect after the fetch has ended.
 class Fetch {
  public:
   /// Reads the keys, locks the staging file and starts the fetch. It never waits for the network.
   /// A fetch with the output path of an interrupted one resumes it. Throws Exception.
   explicit Fetch(Options options);
+
+  /// The same, on an idle connection of `client` if it has one for these paths.
+  Fetch(const Client& client, Options options);
 
   /// Cancels the fetch and waits for its thread.
   ~Fetch();
@@ -162,6 +183,8 @@ class Fetch {
   std::optional<Outcome> wait_for_outcome(std::chrono::milliseconds timeout) const;
 
  private:
+  Fetch(const std::shared_ptr<ConnectionPool>& pool, Options options);
+
   class __attribute__((visibility("hidden"))) Implementation;
   std::unique_ptr<Implementation> implementation_;
 };

@@ -74,6 +74,7 @@ typedef struct rankcast_options {
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
 
+typedef struct rankcast_client rankcast_client;
 typedef struct rankcast_fetch rankcast_fetch;
 
 /* Returns MAJOR.MINOR.PATCH. */
@@ -84,6 +85,13 @@ const char* rankcast_get_error_message(void);
 
 /* Sets *fetch to a running fetch, or to NULL on an error. */
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);
+
+/* A client lets consecutive fetches with equal paths share one connection. Sets *client to NULL on an error. */
+rankcast_status rankcast_create_client(rankcast_client** client);
+rankcast_status rankcast_start_client_fetch(const rankcast_client* client, const rankcast_options* options, rankcast_fetch** fetch);
+
+/* Closes the client's idle connections. Its running fetches continue. NULL is ignored. */
+void rankcast_destroy_client(rankcast_client* client);
 
 /* Cancels the fetch if it still runs, and waits for its callbacks. NULL is ignored. */
 void rankcast_destroy_fetch(rankcast_fetch* fetch);

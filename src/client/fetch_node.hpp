@@ -1,34 +1,23 @@
-// The client role: resolves one name and delivers its verified content to a FetchOutput.
+// The client role: runs one fetch at a time over one connection.
 #pragma once
 
 #include "base/metric.hpp"
 #include "base/node.hpp"
+#include "client/fetch_options.hpp"
 #include "client/fetch_output.hpp"
-#include "client/path_options.hpp"
 #include "consumer/consumer.hpp"
-#include "routing/resolve_options.hpp"
 
 namespace rankcast {
 
-class TrustStore;
+class ClientConnection;
+class FetchJob;
 
-struct FetchOptions {
-  FaceTableOptions faces;
-  std::string name;  ///< NAME or NAME@CONTENT_ID.
-  std::shared_ptr<const TrustStore> trust_store;
-  std::vector<PathOptions> paths;
-  Duration timeout = 60s;                ///< The longest time without progress.
-  std::optional<Duration> deadline;      ///< The longest total time, pauses included.
-  std::optional<double> rate_limit_bps;  ///< Limits the IP bits per second that all routers send.
-  ResolveOptions resolve;
-};
-
-/// The fetch starts with the first poll(). The poll() after which get_result() has a value has also told the
-/// routers that the faces are closed, so the driver may then destroy the node.
+/// The fetch starts with the first poll(). Without FetchOptions::keep_alive_time, the poll() after which
+/// get_result() has a value has also closed the connection, so the driver may then destroy the node.
 class FetchNode final : public Node {
  public:
-  /// `output` must outlive the node.
-  FetchNode(FetchOptions options, FetchOutput& output);
+  /// `output` must exist until the fetch has a result, and during each call of get_progress().
+  FetchNode(const FetchOptions& options, FetchOutput& output);
   ~FetchNode() override;
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
@@ -50,6 +39,14 @@ class FetchNode final : public Node {
   /// Ends the fetch with ErrorCode::kOther, and is_cancelled() returns true. The staged data stays.
   void cancel_fetch();
 
+  /// Replaces a fetch that has a result, and ignores `options.faces` and `options.paths`. While the
+  /// connection is open, the fetch needs no handshake, and starts at the rates of the previous one.
+  void start_next_fetch(const FetchOptions& options, FetchOutput& output);
+
+  /// Ends FetchOptions::keep_alive_time early. Requires a result.
+  void close_connection() { close_time_ = TimePoint::min(); }
+  [[nodiscard]] bool is_connection_closed() const;
+
   /// Has no value while the fetch runs.
   [[nodiscard]] const std::optional<Result<>>& get_result() const;
   [[nodiscard]] bool is_cancelled() const;
@@ -62,7 +59,7 @@ class FetchNode final : public Node {
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const;
   [[nodiscard]] FetchProgress get_progress() const;
   [[nodiscard]] Resolution get_resolution() const;
-  [[nodiscard]] const ConsumerCounters& get_counters() const;
+  [[nodiscard]] const ConsumerCounters& get_counters() const;  ///< The totals of all fetches.
   [[nodiscard]] std::vector<PathStatistics> get_path_statistics() const;
   [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;
 
@@ -71,8 +68,13 @@ class FetchNode final : public Node {
   void collect_metrics(MetricList& metrics) const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  TimePoint poll_idle_connection(TimePoint now, Duration keep_alive_time);
+
+  std::unique_ptr<ClientConnection> connection_;
+  std::unique_ptr<FetchJob> job_;
+  Duration keep_alive_time_{};
+  TimePoint close_time_ = kNoDeadline;
+  TimePoint next_poll_time_ = kNoDeadline;
 };
 
 }  // namespace rankcast

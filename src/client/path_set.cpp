@@ -53,11 +53,14 @@ bool PathSet::Path::is_budget_exhausted() const {
   return options.budget_bytes && ip_bytes + kBudgetReserveBytes >= *options.budget_bytes;
 }
 
-PathSet::PathSet(FaceTable& faces, Consumer& consumer, Duration fetch_timeout)
-    : faces_(&faces),
-      consumer_(&consumer),
-      initial_reconnect_delay_(
-          std::clamp(fetch_timeout / 2, kMinInitialReconnectDelay, kMaxInitialReconnectDelay)) {}
+PathSet::PathSet(FaceTable& faces, Consumer& consumer) : faces_(&faces), consumer_(&consumer) {}
+
+void PathSet::begin_fetch(Duration fetch_timeout) {
+  initial_reconnect_delay_ =
+      std::clamp(fetch_timeout / 2, kMinInitialReconnectDelay, kMaxInitialReconnectDelay);
+  for (Path& path : paths_) path.bytes_received = path.bytes_sent = path.ip_bytes = 0;
+  resume_paths();
+}
 
 PathIndex PathSet::add_path(PathOptions options) {
   if (options.label.empty() && !options.routers.empty())

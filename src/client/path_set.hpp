@@ -9,8 +9,11 @@ namespace rankcast {
 
 class PathSet {
  public:
-  /// A stalled path gets new sessions before `fetch_timeout` expires.
-  PathSet(FaceTable& faces, Consumer& consumer, Duration fetch_timeout);
+  PathSet(FaceTable& faces, Consumer& consumer);
+
+  /// Resumes the paths, and restarts their byte counts and budgets. A stalled path gets new sessions before
+  /// `fetch_timeout` expires.
+  void begin_fetch(Duration fetch_timeout);
 
   PathIndex add_path(PathOptions options);
   void remove_path(PathIndex index);
@@ -79,7 +82,7 @@ class PathSet {
 
   FaceTable* faces_;
   Consumer* consumer_;
-  Duration initial_reconnect_delay_;
+  Duration initial_reconnect_delay_{};
   std::vector<Path> paths_;
   std::optional<double> rate_limit_bps_;
   TimePoint update_time_ = TimePoint::min();

@@ -2,6 +2,8 @@
 #include "library/exception.hpp"
 #include "rankcast/rankcast.h"
 
+struct rankcast_client : rankcast::client::Client {};
+
 struct rankcast_fetch : rankcast::client::Fetch {
   using Fetch::Fetch;
 };
@@ -98,6 +100,24 @@ rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_f
     *fetch = new rankcast_fetch(client::convert_options(*check_pointer(options, "options")));
   });
 }
+
+rankcast_status rankcast_create_client(rankcast_client** client) {
+  return catch_errors([&] {
+    *check_pointer(client, "client") = nullptr;
+    *client = new rankcast_client();
+  });
+}
+
+rankcast_status rankcast_start_client_fetch(const rankcast_client* client, const rankcast_options* options,
+                                            rankcast_fetch** fetch) {
+  return catch_errors([&] {
+    *check_pointer(fetch, "fetch") = nullptr;
+    *fetch = new rankcast_fetch(*check_pointer(client, "client"),
+                                client::convert_options(*check_pointer(options, "options")));
+  });
+}
+
+void rankcast_destroy_client(rankcast_client* client) { delete client; }
 
 void rankcast_destroy_fetch(rankcast_fetch* fetch) { delete fetch; }
 

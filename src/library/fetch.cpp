@@ -6,14 +6,13 @@
 #include <thread>
 
 #include "io/exception_text.hpp"
+#include "library/connection_pool.hpp"
 #include "library/exception.hpp"
 #include "library/fetch_session.hpp"
 #include "library/path_syntax.hpp"
 
 namespace rankcast::client {
 namespace {
-
-constexpr Duration kProgressInterval = 100ms;
 
 /// Includes removed paths.
 constexpr size_t kMaxPathCount = 1024;
@@ -35,20 +34,27 @@ void block_file_size_signal() {
 
 class Fetch::Implementation {
  public:
-  explicit Implementation(Options options)
-      : options_(std::move(options)), path_count_(options_.paths.size()) {
+  /// `pool` may be null.
+  Implementation(const std::shared_ptr<ConnectionPool>& pool, Options options)
+      : options_(std::move(options)), pool_(pool), path_count_(options_.paths.size()) {
     validate_path_count(path_count_);
     std::ranges::for_each(options_.paths, validate_path);
-    session_.emplace(loop_, options_);
+    connection_ = pool ? pool->take_connection(options_.paths) : std::make_unique<Connection>(options_.paths);
+    session_ =
+        std::make_shared<FetchSession>(*connection_, options_, pool ? ConnectionPool::kKeepAliveTime : 0s);
     progress_ = session_->get_progress();
-    loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) { publish_progress(); });
     thread_ = std::thread([this] { run_thread(); });
   }
 
   /// Runs `command` on the fetch's thread, unless the fetch has ended.
-  void post_command(std::function<void(FetchSession&)> command) {
-    if (outcome_.wait_for(0s) == std::future_status::ready) return;
-    loop_.post_task([this, command = std::move(command)](TimePoint /*now*/) { command(*session_); });
+  void post_command(std::function<void(Connection&)> command) {
+    const std::scoped_lock lock(connection_mutex_);
+    if (!connection_) return;
+    // The task can stay queued until the connection serves another fetch.
+    connection_->get_loop().post_task([connection = connection_.get(), session = std::weak_ptr(session_),
+                                       command = std::move(command)](TimePoint /*now*/) {
+      if (!session.expired()) command(*connection);
+    });
   }
 
  private:
@@ -58,15 +64,24 @@ class Fetch::Implementation {
     block_file_size_signal();
     Outcome outcome;
     try {
-      outcome = session_->run_fetch();
+      outcome = session_->run_fetch([this] { publish_progress(); });
       publish_progress();
     } catch (const std::exception& error) {
       outcome = {Status::kOtherError, describe_exception(error)};
     }
-    // Whoever sees the outcome may start another fetch with the same output.
-    session_.reset();
+    // Whoever sees the outcome may start another fetch with the same output and connection.
+    release_resources(outcome);
     outcome_promise_.set_value(outcome);
     if (options_.on_outcome) options_.on_outcome(outcome);
+  }
+
+  void release_resources(const Outcome& outcome) {
+    std::unique_lock lock(connection_mutex_);
+    std::unique_ptr<Connection> connection = std::move(connection_);
+    lock.unlock();
+    session_.reset();
+    const std::shared_ptr<ConnectionPool> pool = pool_.lock();
+    if (pool && outcome.status == Status::kOk) pool->return_connection(std::move(connection));
   }
 
   void publish_progress() {
@@ -79,8 +94,10 @@ class Fetch::Implementation {
   }
 
   Options options_;
-  EventLoop loop_;
-  std::optional<FetchSession> session_;
+  std::weak_ptr<ConnectionPool> pool_;
+  std::mutex connection_mutex_;
+  std::unique_ptr<Connection> connection_;  ///< Null after the fetch has ended.
+  std::shared_ptr<FetchSession> session_;
   std::promise<Outcome> outcome_promise_;
   std::shared_future<Outcome> outcome_ = outcome_promise_.get_future();
 
@@ -91,7 +108,14 @@ class Fetch::Implementation {
   std::thread thread_;
 };
 
-Fetch::Fetch(Options options) try : implementation_(std::make_unique<Implementation>(std::move(options))) {
+Client::Client() : pool_(std::make_shared<ConnectionPool>()) {}
+
+Fetch::Fetch(Options options) : Fetch(nullptr, std::move(options)) {}
+
+Fetch::Fetch(const Client& client, Options options) : Fetch(client.pool_, std::move(options)) {}
+
+Fetch::Fetch(const std::shared_ptr<ConnectionPool>& pool, Options options) try
+    : implementation_(std::make_unique<Implementation>(pool, std::move(options))) {
 } catch (const std::system_error& error) {
   throw Exception(Status::kOtherError, describe_exception(error));
 }
@@ -105,34 +129,32 @@ size_t Fetch::add_path(const Path& path) {
   validate_path(path);
   const std::scoped_lock lock(implementation_->mutex_);
   validate_path_count(implementation_->path_count_ + 1);
-  implementation_->post_command(
-      [path](FetchSession& session) { std::ignore = session.get_connector().add_path(path); });
+  implementation_->post_command([path](Connection& connection) { connection.add_path(path); });
   return implementation_->path_count_++;
 }
 
 void Fetch::remove_path(size_t index) {
   const std::scoped_lock lock(implementation_->mutex_);
   check_argument(index < implementation_->path_count_, "the fetch has no path with index {}", index);
-  implementation_->post_command(
-      [index](FetchSession& session) { session.get_connector().remove_path(index); });
+  implementation_->post_command([index](Connection& connection) { connection.remove_path(index); });
 }
 
 void Fetch::set_rate_limit(std::optional<double> rate_limit_bps) {
   validate_rate_limit(rate_limit_bps);
   implementation_->post_command(
-      [rate_limit_bps](FetchSession& session) { session.get_node().set_rate_limit(rate_limit_bps); });
+      [rate_limit_bps](Connection& connection) { connection.get_node().set_rate_limit(rate_limit_bps); });
 }
 
 void Fetch::pause_transfer() {
-  implementation_->post_command([](FetchSession& session) { session.get_node().pause_fetch(); });
+  implementation_->post_command([](Connection& connection) { connection.get_node().pause_fetch(); });
 }
 
 void Fetch::resume_transfer() {
-  implementation_->post_command([](FetchSession& session) { session.get_node().resume_fetch(); });
+  implementation_->post_command([](Connection& connection) { connection.get_node().resume_fetch(); });
 }
 
 void Fetch::cancel_transfer() {
-  implementation_->post_command([](FetchSession& session) { session.get_node().cancel_fetch(); });
+  implementation_->post_command([](Connection& connection) { connection.get_node().cancel_fetch(); });
 }
 
 Progress Fetch::get_progress() const {

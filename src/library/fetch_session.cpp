@@ -63,57 +63,54 @@ void validate_rate_limit(std::optional<double> rate_limit_bps) {
                  kMinRateLimitBps);
 }
 
-FetchSession::FetchSession(EventLoop& loop, FetchOptions options, const std::filesystem::path& output_path)
-    : loop_(&loop),
-      executor_(loop, kFileOutputQueueCount),
-      output_(unwrap_result(open_output(file_system_, executor_, resolve_output_path(output_path),
-                                        static_cast<uint64_t>(generate_node_id())))),
-      node_(std::move(options), *output_),
-      connector_(loop, node_) {}
+FetchSession::FetchSession(Connection& connection)
+    : connection_(&connection), executor_(connection.get_loop(), kFileOutputQueueCount) {}
 
-FetchSession::FetchSession(EventLoop& loop, const Options& options)
-    : FetchSession(loop, convert_options(options), options.output_path) {
-  // One missing interface is a link that can appear later. If all are missing, the configuration is wrong.
-  Result<> result;
-  bool has_socket = false;
-  for (const Path& path : options.paths) {
-    result = connector_.add_path(path);
-    has_socket = has_socket || result.has_value();
-  }
-  if (!has_socket) unwrap_result(result);
+// It delegates, so that the destructor removes the staging file if the body throws.
+FetchSession::FetchSession(Connection& connection, const Options& options, Duration keep_alive_time)
+    : FetchSession(connection) {
+  FetchOptions fetch_options = convert_options(options);
+  fetch_options.keep_alive_time = keep_alive_time;
+  output_ = unwrap_result(open_output(file_system_, executor_, resolve_output_path(options.output_path),
+                                      static_cast<uint64_t>(generate_node_id())));
+  connection.start_fetch(fetch_options, *output_);
+  initial_counters_ = connection.get_node().get_counters();
 }
 
 FetchSession::~FetchSession() {
   executor_.stop_threads();
-  output_->remove_unused_staging();
+  if (output_) output_->remove_unused_staging();
 }
 
-Outcome FetchSession::run_fetch() {
-  loop_->run_node(node_, [this] { return node_.get_result().has_value(); });
-  const Result<>& result = *node_.get_result();
+Outcome FetchSession::run_fetch(std::function<void()> report_progress) {
+  connection_->run_fetch(std::move(report_progress));
+  const FetchNode& node = connection_->get_node();
+  const Result<>& result = *node.get_result();
   if (result) return {};
-  return {node_.is_cancelled() ? Status::kCancelled : to_status(result.error().code), result.error().message};
+  return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code), result.error().message};
 }
 
 Progress FetchSession::get_progress() const {
-  const ConsumerCounters& counters = node_.get_counters();
-  const FetchProgress transfer = node_.get_progress();
-  Progress progress{.size_bytes = transfer.size_bytes,
-                    .verified_bytes = transfer.verified_bytes,
-                    .resumed_bytes = transfer.resumed_bytes,
-                    .slices_received = counters.slices_received,
-                    .slices_non_innovative = counters.slices_non_innovative,
-                    .slices_corrupt = counters.slices_corrupt,
-                    .elapsed_time = get_current_time() - start_time_};
+  const FetchNode& node = connection_->get_node();
+  const ConsumerCounters& counters = node.get_counters();
+  const FetchProgress transfer = node.get_progress();
+  Progress progress{
+      .size_bytes = transfer.size_bytes,
+      .verified_bytes = transfer.verified_bytes,
+      .resumed_bytes = transfer.resumed_bytes,
+      .slices_received = counters.slices_received - initial_counters_.slices_received,
+      .slices_non_innovative = counters.slices_non_innovative - initial_counters_.slices_non_innovative,
+      .slices_corrupt = counters.slices_corrupt - initial_counters_.slices_corrupt,
+      .elapsed_time = get_current_time() - start_time_};
   if (transfer.size_bytes) {
-    progress.content_id = to_string(node_.get_manifest()->content_id);
+    progress.content_id = to_string(node.get_manifest()->content_id);
     progress.sha256 = format_hex(transfer.content_hash);
   }
-  for (const PathStatistics& path : node_.get_path_statistics()) {
+  for (const PathStatistics& path : node.get_path_statistics()) {
     progress.paths.push_back({.label = path.label,
                               .state = static_cast<PathState>(path.state),
                               .router = path.router.port == 0 ? "" : path.router.to_string(),
-                              .problem = node_.describe_path_error(progress.paths.size()),
+                              .problem = node.describe_path_error(progress.paths.size()),
                               .bytes_received = path.bytes_received,
                               .bytes_sent = path.bytes_sent});
   }

@@ -1,11 +1,11 @@
-// A FetchNode with its real sockets, threads and files. It is used on one thread at a time.
+// One fetch on a Connection, with its real files and disk threads. It is used on one thread at a time.
 #pragma once
 
 #include "client/file_output.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 #include "io/thread_pool_executor.hpp"
-#include "library/path_connector.hpp"
+#include "library/connection.hpp"
 
 namespace rankcast::client {
 
@@ -14,8 +14,8 @@ void validate_rate_limit(std::optional<double> rate_limit_bps);
 
 class FetchSession {
  public:
-  /// Throws Exception. `loop` must outlive the session.
-  FetchSession(EventLoop& loop, const Options& options);
+  /// Throws Exception. `connection` must outlive the session.
+  FetchSession(Connection& connection, const Options& options, Duration keep_alive_time);
   FetchSession(const FetchSession&) = delete;
   FetchSession& operator=(const FetchSession&) = delete;
 
@@ -23,22 +23,19 @@ class FetchSession {
   ~FetchSession();
 
   /// Runs the loop until the fetch ends.
-  Outcome run_fetch();
+  Outcome run_fetch(std::function<void()> report_progress);
 
-  [[nodiscard]] FetchNode& get_node() { return node_; }
-  [[nodiscard]] PathConnector& get_connector() { return connector_; }
   [[nodiscard]] Progress get_progress() const;
 
  private:
-  FetchSession(EventLoop& loop, FetchOptions options, const std::filesystem::path& output_path);
+  explicit FetchSession(Connection& connection);
 
   TimePoint start_time_ = get_current_time();
-  EventLoop* loop_;
+  Connection* connection_;
   PosixFileSystem file_system_{SyncSupport::kOptional};
   ThreadPoolExecutor executor_;
   std::unique_ptr<FileOutput> output_;
-  FetchNode node_;
-  PathConnector connector_;
+  ConsumerCounters initial_counters_;  ///< Those of the connection's earlier fetches.
 };
 
 }  // namespace rankcast::client

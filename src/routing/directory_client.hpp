@@ -22,6 +22,9 @@ class DirectoryClient : public FaceListener {
   /// Registers itself with `faces`. Faces may be opened and closed at any time.
   DirectoryClient(FaceTable& faces, TrustStore trust_store);
 
+  /// Applies to the next operation.
+  void set_trust_store(TrustStore trust_store) { trust_store_ = std::move(trust_store); }
+
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 

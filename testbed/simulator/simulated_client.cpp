@@ -103,7 +103,7 @@ Node* SimulatedClient::create_node() {
   if (uses_baseline_client(context.scenario->run.baseline)) {
     baseline_node_ = create_baseline_node(options);
   } else {
-    node_ = std::make_unique<FetchNode>(std::move(options), *output_);
+    node_ = std::make_unique<FetchNode>(options, *output_);
   }
   network_stack_ = visit_node([this](Node& node) { return add_tcp_model(node); });
   meter_.reset_counters();

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <thread>
 
 #include "config/key_files.hpp"
@@ -60,6 +61,27 @@ class LibraryTest : public testing::Test {
     return fetch;
   }
 
+  double count_origin_sessions() {
+    const auto promise = std::make_shared<std::promise<double>>();
+    std::future<double> count = promise->get_future();
+    loop_.post_task([this, promise](TimePoint /*now*/) {
+      MetricList list;
+      origin_->collect_metrics(list);
+      promise->set_value(
+          std::ranges::find(list.metrics, "rankcast_sessions_started_total", &Metric::name)->value);
+    });
+    return count.get();
+  }
+
+  /// Returns the last progress of a fetch, which must succeed, into a new file.
+  Progress fetch_again(const Client& client) {
+    options.output_path += "-next";
+    const Fetch fetch(client, options);
+    EXPECT_EQ(fetch.wait_for_outcome().message, "");
+    EXPECT_TRUE(is_output_correct());
+    return fetch.get_progress();
+  }
+
   TemporaryDirectory temporary_directory{"rankcast-library"};
   std::filesystem::path directory = temporary_directory.get_path();
   std::string content;
@@ -109,6 +131,59 @@ TEST_F(LibraryTest, ReportsProgressAndOneOutcome) {
   EXPECT_TRUE(std::ranges::is_sorted(verified_bytes));
   EXPECT_THAT(verified_bytes, testing::Contains(content.size()));
   EXPECT_THAT(outcomes, testing::ElementsAre(Status::kOk));
+}
+
+TEST_F(LibraryTest, ConsecutiveFetchesOfAClientShareOneSessionButNotTheirBudgets) {
+  options.paths = {parse_path(address + ",budget=8MB")};
+  const Client client;
+  fetch_again(client);
+  const double session_count = count_origin_sessions();
+  for (int count = 0; count < 3; ++count)
+    EXPECT_LT(fetch_again(client).slices_received * kSliceBytes, 2 * content.size());
+  EXPECT_EQ(count_origin_sessions(), session_count);
+
+  options.paths = {parse_path(address)};
+  fetch_again(client);
+  EXPECT_GT(count_origin_sessions(), session_count);
+}
+
+TEST_F(LibraryTest, AReusedConnectionTrustsOnlyTheKeysOfTheNewFetch) {
+  options.paths = {parse_path(address)};
+  const Client client;
+  fetch_again(client);
+  Options untrusted_options = options;
+  untrusted_options.trusted_keys = {{format_public_key_pem(derive_public_key({{9}}))}};
+  EXPECT_EQ(Fetch(client, untrusted_options).wait_for_outcome().status, Status::kUntrusted);
+  fetch_again(client);
+}
+
+TEST_F(LibraryTest, AFinishedFetchCannotControlTheNextFetchOfItsConnection) {
+  options.paths = {parse_path(address)};
+  const Client client;
+  Fetch first_fetch(client, options);
+  EXPECT_EQ(first_fetch.wait_for_outcome().status, Status::kOk);
+  options.on_progress = [&](const Progress& /*progress*/) { first_fetch.cancel_transfer(); };
+  options.rate_limit_bps = 100e6;
+  fetch_again(client);
+}
+
+TEST_F(LibraryTest, AFetchOutlivesItsClientInTheCApi) {
+  const std::array<const char*, 2> paths{address.c_str()};
+  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str()};
+  const rankcast_options c_options{.struct_size = sizeof c_options,
+                                   .name = kName,
+                                   .output_path = options.output_path.c_str(),
+                                   .paths = paths.data(),
+                                   .trusted_key_pems = keys.data()};
+  rankcast_client* client = nullptr;
+  rankcast_fetch* fetch = nullptr;
+  EXPECT_EQ(rankcast_start_client_fetch(client, &c_options, &fetch), RANKCAST_INVALID_ARGUMENT);
+  ASSERT_EQ(rankcast_create_client(&client), RANKCAST_OK);
+  ASSERT_EQ(rankcast_start_client_fetch(client, &c_options, &fetch), RANKCAST_OK);
+  rankcast_destroy_client(client);
+  EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), RANKCAST_OK);
+  rankcast_destroy_fetch(fetch);
+  EXPECT_TRUE(is_output_correct());
 }
 
 TEST_F(LibraryTest, ResumesAsSoonAsACancelledFetchHasAnOutcome) {

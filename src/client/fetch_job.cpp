@@ -1,0 +1,248 @@
+#include "client/fetch_job.hpp"
+
+#include <utility>
+
+#include "coding/generation.hpp"
+#include "content/layout.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A complete fetch must outlast the timeouts after which its paths fall back on the last known record.
+constexpr Duration kMinConfirmationTimeout = 10s;
+
+/// Returns a text such as "4.1 of 6.0 GB".
+std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
+  constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
+  const auto part = static_cast<double>(part_bytes);
+  const auto total = static_cast<double>(total_bytes);
+  for (const auto& [unit_bytes, unit_name] : kUnits) {
+    if (total >= unit_bytes) {
+      return fmt::format("{:.1f} of {:.1f} {}", part / unit_bytes, total / unit_bytes, unit_name);
+    }
+  }
+  return fmt::format("{} of {} B", part_bytes, total_bytes);
+}
+
+std::string describe_nack(NackReason reason) {
+  switch (reason) {
+    case NackReason::kNoRoute:
+    case NackReason::kNotCloser:
+      return "no route to an origin";
+    case NackReason::kOverloaded:
+      return "the router is overloaded";
+    case NackReason::kUnavailable:
+    case NackReason::kInvalid:
+      return "the router cannot supply part of the content";
+    case NackReason::kCancelled:
+      break;
+  }
+  return "";
+}
+
+}  // namespace
+
+FetchJob::FetchJob(ClientConnection& connection, const FetchOptions& options, FetchOutput& output)
+    : name_(options.name),
+      timeout_(options.timeout),
+      deadline_(options.deadline),
+      output_(&output),
+      resolver_(&connection.get_resolver()),
+      consumer_(&connection.get_consumer()),
+      paths_(&connection.get_paths()) {
+  connection.begin_fetch(options, std::bind_front(&FetchJob::handle_generation, this));
+  resolve_name(options.resolve);
+}
+
+TimePoint FetchJob::poll(TimePoint now) {
+  if (!start_time_) start_time_ = now;
+  return result_ ? kNoDeadline : poll_transfer(now);
+}
+
+void FetchJob::cancel_fetch() {
+  if (result_ || is_committing()) return;
+  is_cancelled_ = true;
+  fail_fetch(ErrorCode::kOther, fmt::format("the fetch of {} is cancelled", name_));
+}
+
+std::string FetchJob::describe_path_error(PathIndex index) const {
+  const PathState state = paths_->get_statistics(index).state;
+  if (state == PathState::kBudgetExhausted) return "the byte budget is exhausted";
+  const auto face_id = paths_->find_face(index);
+  if (!face_id) return paths_->describe_path_error(index);
+  const NextHopStatus status = consumer_->get_next_hop_status(*face_id);
+  if (status.is_quarantined) return "the router has sent corrupt data";
+  if (!manifest_ || state != PathState::kActive) return resolver_->get_path_status(*face_id);
+  return status.last_nack_reason ? describe_nack(*status.last_nack_reason)
+                                 : paths_->describe_path_error(index);
+}
+
+void FetchJob::handle_generation(TimePoint now, const GenerationKey& key,
+                                 std::shared_ptr<const Generation> generation) {
+  if (result_) return;
+  last_progress_time_ = now;
+  --requested_count_;
+  if (key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
+  output_->handle_generation(now, key, std::move(generation));
+  apply_back_pressure();
+}
+
+void FetchJob::request_range(GenerationIndex begin, GenerationIndex end) {
+  request_content_range(manifest_, begin, end);
+}
+
+void FetchJob::request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
+                                     GenerationIndex end) {
+  requested_count_ += end - begin;
+  requested_contents_.insert(content->content_id);
+  if (!result_) consumer_->request_range(content, begin, end);
+}
+
+void FetchJob::request_hash_page(GenerationIndex index) {
+  ++requested_count_;
+  if (!result_) consumer_->request_generation(manifest_, index);
+}
+
+void FetchJob::handle_output_progress(TimePoint now, uint64_t resumed_bytes) {
+  last_progress_time_ = now;
+  progress_.resumed_bytes += resumed_bytes;
+  progress_.verified_bytes += resumed_bytes;
+}
+
+void FetchJob::handle_output_verified(TimePoint /*now*/) { phase_ = Phase::kConfirming; }
+
+void FetchJob::handle_output_result(TimePoint /*now*/, Result<> result) {
+  if (result_) return;
+  if (!result) result.error().message += "\n  fix the cause, then run the same command to resume";
+  if (phase_ == Phase::kCommitting) {
+    result_ = std::move(result);
+    return;
+  }
+  // The content of a newer record can succeed, for example because it is smaller.
+  output_error_ = std::move(result.error());
+  phase_ = Phase::kConfirming;
+  cancel_requests();
+}
+
+void FetchJob::resolve_name(ResolveOptions options) {
+  auto reference = parse_content_reference(name_);
+  if (!reference) {
+    result_ = tl::unexpected(reference.error());
+    return;
+  }
+  resolver_->resolve_name(*reference, std::bind_front(&FetchJob::handle_record, this), std::move(options));
+}
+
+void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest) {
+  if (result_ || phase_ == Phase::kCommitting) return;
+  if (!manifest) {
+    if (manifest_ && manifest.error().code == ErrorCode::kNotFound) output_->discard_content(now);
+    result_ = tl::unexpected(std::move(manifest.error()));
+    return;
+  }
+  const std::shared_ptr<const Manifest> previous_manifest = std::exchange(manifest_, std::move(*manifest));
+  if (previous_manifest && previous_manifest->content_id == manifest_->content_id) return;
+  cancel_requests();
+  requested_contents_ = {manifest_->content_id};
+  phase_ = Phase::kTransferring;
+  output_error_.reset();
+  requested_count_ = 0;
+  progress_ = {.size_bytes = manifest_->size_bytes, .content_hash = manifest_->content_hash};
+  data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
+  last_progress_time_ = now;
+  output_->begin_content(now, manifest_, *this);
+}
+
+void FetchJob::cancel_requests() {
+  for (const ContentId& content_id : requested_contents_) consumer_->cancel_content(content_id);
+}
+
+FetchProgress FetchJob::get_progress() const { return output_->get_progress().value_or(progress_); }
+
+TimePoint FetchJob::poll_transfer(TimePoint now) {
+  const bool is_idle = paths_->is_paused() || output_->is_backlogged() ||
+                       (resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path());
+  if (std::exchange(was_waiting_, resolver_->is_waiting()) || was_waiting_) last_progress_time_ = now;
+  if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
+  if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
+  apply_back_pressure();
+  const TimePoint deadline = std::min({paths_->poll(now), resolver_->poll(now), consumer_->poll(now)});
+  if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {
+    // An alternate router or a backup path may reach the origins, and know a newer record.
+    if (!resolver_->is_confirmed_by_origins() && !std::exchange(has_probed_routers_, true)) {
+      paths_->probe_all_routers(now);
+      return now;
+    }
+    finish_content(now);
+  }
+  if (result_ || phase_ == Phase::kCommitting) return deadline;
+  return std::min({deadline, check_deadline(now), check_timeout(now)});
+}
+
+void FetchJob::finish_content(TimePoint now) {
+  if (output_error_) {
+    result_ = tl::unexpected(*output_error_);
+  } else {
+    phase_ = Phase::kCommitting;
+    output_->commit_content(now);
+  }
+}
+
+void FetchJob::reset_timeout(TimePoint now) {
+  last_progress_time_ = now;
+  paths_->handle_idle_fetch(now);
+}
+
+void FetchJob::apply_back_pressure() {
+  if (!manifest_) return;
+  if (output_->is_backlogged()) {
+    consumer_->pause_ranges(manifest_->content_id);
+  } else {
+    consumer_->resume_ranges(manifest_->content_id);
+  }
+}
+
+TimePoint FetchJob::check_timeout(TimePoint now) {
+  // Slices count as progress, because a generation can take longer than the timeout on a slow path.
+  last_progress_time_ = std::max(last_progress_time_, consumer_->get_last_progress_time());
+  if (result_ || paths_->is_paused() || output_->has_pending_work()) return kNoDeadline;
+  const Duration timeout =
+      phase_ == Phase::kConfirming ? std::max(timeout_, kMinConfirmationTimeout) : timeout_;
+  if (now < last_progress_time_ + timeout) return last_progress_time_ + timeout;
+  fail_as_unavailable(fmt::format("no progress for {:g} s (--timeout)", to_seconds(timeout_)));
+  return kNoDeadline;
+}
+
+TimePoint FetchJob::check_deadline(TimePoint now) {
+  if (!deadline_) return kNoDeadline;
+  if (now < *start_time_ + *deadline_) return *start_time_ + *deadline_;
+  fail_as_unavailable(fmt::format("not complete after {:g} s (--deadline)", to_seconds(*deadline_)));
+  return kNoDeadline;
+}
+
+void FetchJob::fail_as_unavailable(const std::string& cause) {
+  const ErrorCode code = manifest_ ? ErrorCode::kUnavailable : resolver_->get_timeout_error_code();
+  const char* outcome = "is unavailable";
+  if (code == ErrorCode::kNotFound) outcome = "is not found";
+  if (code == ErrorCode::kUntrusted) outcome = "has no trusted manifest";
+  std::string message = fmt::format("{} {}: {}", name_, outcome, cause);
+  if (phase_ == Phase::kConfirming) message += "\n  the paths have not confirmed that the record is current";
+  for (PathIndex index = 0; index < paths_->get_path_count(); ++index) {
+    const PathStatistics path = paths_->get_statistics(index);
+    if (path.state == PathState::kRemoved || path.state == PathState::kStandby) continue;
+    std::string error_message = describe_path_error(index);
+    if (error_message.empty()) error_message = "connected";
+    message += fmt::format("\n  via {}: {}", path.label, error_message);
+  }
+  fail_fetch(code, std::move(message));
+}
+
+void FetchJob::fail_fetch(ErrorCode code, std::string message) {
+  if (const FetchProgress progress = get_progress(); progress.verified_bytes > 0) {
+    message += fmt::format("\n  {} is verified; run the same command to resume",
+                           format_fraction(progress.verified_bytes, *progress.size_bytes));
+  }
+  result_ = tl::unexpected(Error{code, std::move(message)});
+}
+
+}  // namespace rankcast

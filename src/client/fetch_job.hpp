@@ -1,0 +1,85 @@
+// One fetch: resolves a name over a ClientConnection, and delivers its verified content to a FetchOutput.
+#pragma once
+
+#include <set>
+
+#include "client/client_connection.hpp"
+#include "client/fetch_output.hpp"
+
+namespace rankcast {
+
+/// FetchNode describes the methods that it forwards.
+class FetchJob final : private FetchOutputListener {
+ public:
+  FetchJob(ClientConnection& connection, const FetchOptions& options, FetchOutput& output);
+  FetchJob(const FetchJob&) = delete;
+  FetchJob& operator=(const FetchJob&) = delete;
+
+  /// Also polls the connection's paths, resolver and consumer, until there is a result.
+  TimePoint poll(TimePoint now);
+  void reset_timeout(TimePoint now);
+  void cancel_fetch();
+
+  /// Makes the consumer forget every content of this fetch.
+  void cancel_requests();
+
+  [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
+  [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
+  [[nodiscard]] bool is_committing() const { return phase_ == Phase::kCommitting; }
+  [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const { return manifest_; }
+  [[nodiscard]] FetchProgress get_progress() const;
+  [[nodiscard]] std::string describe_path_error(PathIndex index) const;
+
+ private:
+  enum class Phase : uint8_t {
+    kTransferring,  ///< Includes the first resolution of the name.
+    kConfirming,    ///< The output is verified or has failed, but a path can still show a newer record.
+    kCommitting,    ///< The content can become visible at any time, so only the output can end the fetch.
+  };
+
+  void handle_generation(TimePoint now, const GenerationKey& key,
+                         std::shared_ptr<const Generation> generation);
+  void request_range(GenerationIndex begin, GenerationIndex end) override;
+  void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
+                             GenerationIndex end) override;
+  void request_hash_page(GenerationIndex index) override;
+  void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override;
+  void handle_output_verified(TimePoint now) override;
+  void handle_output_result(TimePoint now, Result<> result) override;
+  void resolve_name(ResolveOptions options);
+
+  /// Runs for the first record of the name, and again for each newer one.
+  void handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest);
+  TimePoint poll_transfer(TimePoint now);
+  void finish_content(TimePoint now);
+  void apply_back_pressure();
+  TimePoint check_timeout(TimePoint now);
+  TimePoint check_deadline(TimePoint now);
+  void fail_as_unavailable(const std::string& cause);
+  void fail_fetch(ErrorCode code, std::string message);
+
+  std::string name_;
+  Duration timeout_;
+  std::optional<Duration> deadline_;
+  FetchOutput* output_;
+  Resolver* resolver_;
+  Consumer* consumer_;
+  PathSet* paths_;
+
+  std::shared_ptr<const Manifest> manifest_;
+  GenerationIndex data_generation_count_ = 0;
+  size_t requested_count_ = 0;  ///< Generations that the output has requested and not received.
+  std::set<ContentId> requested_contents_;
+  FetchProgress progress_;
+  Phase phase_ = Phase::kTransferring;
+  std::optional<Error> output_error_;
+  std::optional<Result<>> result_;
+  std::optional<TimePoint> start_time_;
+  TimePoint last_progress_time_;
+  bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
+  bool was_waiting_ = false;
+  bool has_probed_routers_ = false;
+  bool is_cancelled_ = false;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,26 @@
+// The configuration of one fetch.
+#pragma once
+
+#include "client/path_options.hpp"
+#include "face/face_options.hpp"
+#include "routing/resolve_options.hpp"
+
+namespace rankcast {
+
+class TrustStore;
+
+struct FetchOptions {
+  FaceTableOptions faces;
+  std::string name;  ///< NAME or NAME@CONTENT_ID.
+  std::shared_ptr<const TrustStore> trust_store;
+  std::vector<PathOptions> paths;
+  Duration timeout = 60s;                ///< The longest time without progress.
+  std::optional<Duration> deadline;      ///< The longest total time, pauses included.
+  std::optional<double> rate_limit_bps;  ///< Limits the IP bits per second that all routers send.
+  ResolveOptions resolve;
+
+  /// How long the sessions stay open for FetchNode::start_next_fetch() after this fetch has succeeded.
+  Duration keep_alive_time{};
+};
+
+}  // namespace rankcast

@@ -1,0 +1,73 @@
+#include "library/connection.hpp"
+
+#include "library/exception.hpp"
+
+namespace rankcast::client {
+namespace {
+
+constexpr Duration kProgressInterval = 100ms;
+
+}  // namespace
+
+Connection::Connection(std::vector<Path> paths) : paths_(std::move(paths)) {
+  loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) {
+    if (report_progress_) report_progress_();
+  });
+}
+
+Connection::~Connection() {
+  if (!idle_thread_.joinable()) return;
+  loop_.post_task([this](TimePoint /*now*/) { node_->close_connection(); });
+  idle_thread_.join();
+}
+
+void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
+  if (node_) {
+    node_->start_next_fetch(options, output);
+    return;
+  }
+  node_ = std::make_unique<FetchNode>(options, output);
+  connector_ = std::make_unique<PathConnector>(loop_, *node_);
+  // One missing interface is a link that can appear later. If all are missing, the configuration is wrong.
+  Result<> result;
+  bool has_socket = false;
+  for (const Path& path : paths_) {
+    result = connector_->add_path(path);
+    has_socket = has_socket || result.has_value();
+  }
+  if (!has_socket) unwrap_result(result);
+}
+
+void Connection::run_fetch(std::function<void()> report_progress) {
+  report_progress_ = std::move(report_progress);
+  loop_.run_node(*node_, [this] { return node_->get_result().has_value(); });
+  report_progress_ = nullptr;
+}
+
+void Connection::add_path(const Path& path) {
+  is_reusable_ = false;
+  std::ignore = connector_->add_path(path);
+}
+
+void Connection::remove_path(PathIndex index) {
+  is_reusable_ = false;
+  connector_->remove_path(index);
+}
+
+void Connection::start_idle_thread() {
+  idle_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    try {
+      loop_.run_node(*node_, [&] { return stop_token.stop_requested() || node_->is_connection_closed(); });
+    } catch (const std::exception&) {
+      is_reusable_ = false;  // The next fetch opens a new connection, and reports the error if it persists.
+    }
+  });
+}
+
+void Connection::stop_idle_thread() {
+  idle_thread_.request_stop();
+  loop_.wake_node();
+  idle_thread_.join();
+}
+
+}  // namespace rankcast::client

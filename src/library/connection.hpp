@@ -1,0 +1,53 @@
+// A FetchNode with its real sockets. The thread of a fetch runs its event loop, and between fetches its own
+// thread does.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "library/path_connector.hpp"
+
+namespace rankcast::client {
+
+class Connection {
+ public:
+  /// Each path has passed validate_path().
+  explicit Connection(std::vector<Path> paths);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  /// An idle connection tells its routers that it closes.
+  ~Connection();
+
+  /// Throws Exception if no path has a socket.
+  void start_fetch(const FetchOptions& options, FetchOutput& output);
+
+  /// Runs the loop until the fetch has a result, and calls `report_progress` ten times per second.
+  void run_fetch(std::function<void()> report_progress);
+
+  void add_path(const Path& path);
+  void remove_path(PathIndex index);
+
+  /// Keeps the sessions alive until stop_idle_thread(), or until FetchOptions::keep_alive_time has passed.
+  void start_idle_thread();
+  void stop_idle_thread();
+
+  /// Returns false if the paths are no longer those of get_paths(), or if the loop has failed.
+  [[nodiscard]] bool is_reusable() const { return is_reusable_; }
+  [[nodiscard]] const std::vector<Path>& get_paths() const { return paths_; }
+  [[nodiscard]] EventLoop& get_loop() { return loop_; }
+
+  /// Requires start_fetch().
+  [[nodiscard]] FetchNode& get_node() const { return *node_; }
+
+ private:
+  std::vector<Path> paths_;
+  EventLoop loop_;
+  std::unique_ptr<FetchNode> node_;
+  std::unique_ptr<PathConnector> connector_;
+  std::function<void()> report_progress_;
+  std::atomic<bool> is_reusable_ = true;
+  std::jthread idle_thread_;
+};
+
+}  // namespace rankcast::client

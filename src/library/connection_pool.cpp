@@ -1,0 +1,34 @@
+#include "library/connection_pool.hpp"
+
+namespace rankcast::client {
+namespace {
+
+/// Each has a socket per path, and a thread while it is open.
+constexpr size_t kMaxIdleConnections = 4;
+
+}  // namespace
+
+std::unique_ptr<Connection> ConnectionPool::take_connection(const std::vector<Path>& paths) {
+  const std::scoped_lock lock(mutex_);
+  while (true) {
+    const auto entry = std::ranges::find(connections_, paths, &Connection::get_paths);
+    if (entry == connections_.end()) return std::make_unique<Connection>(paths);
+    std::unique_ptr<Connection> connection = std::move(*entry);
+    connections_.erase(entry);
+    connection->stop_idle_thread();
+    if (connection->is_reusable()) return connection;
+  }
+}
+
+void ConnectionPool::return_connection(std::unique_ptr<Connection> connection) try {
+  if (connection->get_node().is_connection_closed()) return;
+  connection->start_idle_thread();
+  if (!connection->is_reusable()) return;  // Its thread closes the sessions.
+  const std::scoped_lock lock(mutex_);
+  connections_.insert(connections_.begin(), std::move(connection));
+  if (connections_.size() > kMaxIdleConnections) connections_.pop_back();
+} catch (const std::exception&) {
+  return;  // Without a thread or memory for this connection, the next fetch opens a new one.
+}
+
+}  // namespace rankcast::client
