@@ -61,7 +61,7 @@ The median is 1.8, so fewer late rounds cannot give it much margin.
 Measured, 25 MB over 200 Mbit/s and 150 ms: none of 60 fetches exceeded 2 (worst 1.52), against 8 to 11 of 30 with the earlier
 controller and no spares. Start-up now ends on loss only if that is far above 10%; a test against the learned loss rate gave slowdowns of up to 4.6.
 
-## Fast fetches through a cold router: open
+## Fast fetches through a cold router
 
 We believed that only 1 MB exceeded the factor of 2. That came from sweeping four sizes over one path. The slowdown is a sawtooth in the size,
 and two paths are worse than one.
@@ -85,5 +85,34 @@ Simulated at `012db1a` over 1,000 Mbit/s and 20 ms behind a 40 ms backbone, with
 None is kept. A looked like a complete fix until other sizes ran: it only moves the peak. B also shortens loss-free fetches by 12 to 22%, but
 the client cannot know whether the router has memory for its demand.
 
-Not built: a router that passes source segments on before their generation is complete, which would overlap the three phases
-([answer-policy.md](answer-policy.md) has the hazards of early answers), and read-ahead by the router, which knows its free memory.
+### Spare slices from the first round (chosen)
+
+If one round of repairs nearly always suffices, every round trip at most doubles, however many run in series. That was the idea of C, and we had
+rejected it on a faulty implementation: a stripe's losses arrive in several reports, and each later loss used up a spare, so the round left with
+none. Now only the loss of a repair uses a spare.
+
+Simulated, 20 ms access links behind a 40 ms backbone. The cells are p50 / max of 60 to 150 seeds. Each row adds to the one above it.
+
+| Variant | 1 Gbit/s, 1 MB | 2 x 1 Gbit/s, 2.5 MB | 2 x 1 Gbit/s, 6 MB | 2 x 1 Gbit/s, 9 MB |
+|---|---|---|---|---|
+| Before (40 seeds) | 1.83 / 2.02 | 1.86 / 2.24 | 1.81 / 2.24 | 1.93 / 2.20 |
+| Two spares between nodes in the first round, if the sender is idle | 1.57 / 1.77 | 1.62 / 2.26 | 1.69 / 2.03 | 1.72 / 2.16 |
+| Also while it has a queue, as it has throughout start-up | 1.54 / 1.85 | 1.60 / 1.90 | 1.64 / 2.10 | 1.61 / 1.92 |
+| Three spares | 1.53 / 1.75 | 1.55 / 1.79 | 1.57 / 1.93 | 1.61 / 1.89 |
+| Only for latency-bound Interests; a dependent slice is replaced at a hop that has the generation | 1.52 / 1.99 | 1.55 / 1.79 | 1.55 / 1.78 | 1.61 / 1.90 |
+| A spare slice replaces a dependent one | 1.52 / 1.72 | 1.54 / 1.67 | 1.55 / 1.78 | 1.61 / 1.79 |
+
+The last two rows concern the 3% of generations in which a random combination is dependent. We had taken their cost for one slice. But the console
+could ask its other router for that slice, which then fetched the whole generation, and a router discarded the spares that would have completed it.
+
+Spares on every backbone link would cost origins up to 9% for the whole patch (calculated). Only the console knows whether latency matters, so it
+marks its Interests while the fetch is at most 128 MiB and its links have spare capacity. A router passes the mark on while its own uplinks have.
+With a limit of 32 MiB, fetches of 45 and 60 MB over three hops reached 2.18. We rejected two rules for the sender on paper: a token bucket is
+spent on slow consoles, and a limit on the generation index misses resumed fetches.
+
+| Origin bytes per content byte, one seed | 1 MB, 1 Gbit/s | 25 MB, 1 Gbit/s | 100 MB, 1 Gbit/s | 200 MB, 1 Gbit/s | 25 MB, 100 Mbit/s | 25 MB, 20 Mbit/s |
+|---|---|---|---|---|---|---|
+| 10% loss, before | 1.198 | 1.177 | 1.178 | 1.182 | 1.180 | 1.188 |
+| 10% loss, after | 1.312 | 1.255 | 1.199 | 1.182 | 1.194 | 1.190 |
+
+Not built, because no longer needed: passing source segments on before their generation is complete, and read-ahead by the router.

@@ -6,7 +6,7 @@ namespace rankcast {
 namespace {
 
 // The rounds of repairs are a small part of a larger fetch, even at 1 Gbit/s (journal/loss-repair.md).
-constexpr uint64_t kMaxLatencyBoundBytes = 32 << 20;
+constexpr uint64_t kMaxLatencyBoundBytes = 128 << 20;
 
 bool is_latency_bound(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
   const uint64_t range_bytes = fetch.content->range_bytes;

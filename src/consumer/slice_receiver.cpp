@@ -129,6 +129,20 @@ void SliceReceiver::handle_late_slice(FaceId /*face_id*/) {
   ++tables_->counters.slices_non_innovative;
 }
 
+// A spare slice replaces a chance dependency one round trip before the Interest for it is answered.
+void SliceReceiver::handle_spare_slice(FaceId face_id, const GenerationKey& key, const ReceivedSlice& slice) {
+  GenerationFetch* fetch = tables_->fetches.find_fetch(key);
+  const bool is_useful = fetch != nullptr && fetch->attempt && fetch->non_innovative_count > 0 &&
+                         fetch->failure_count == 0 && slice.coefficients.empty() &&
+                         fetch->get_ranks()[slice.stripe] + 1 == fetch->full_ranks[slice.stripe];
+  if (!is_useful || !add_slice(*fetch->attempt, {face_id, true}, slice)) {
+    handle_late_slice(face_id);
+    return;
+  }
+  ++tables_->counters.slices_received;
+  tables_->fetches.queue_update(*fetch);
+}
+
 void SliceReceiver::handle_request_waiting(TimePoint /*now*/, uint64_t tag) {
   OutstandingRequest& request = tables_->requests.get_request(tag);
   if (request.state == OutstandingRequest::State::kSent) request.state = OutstandingRequest::State::kWaiting;

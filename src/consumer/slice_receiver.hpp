@@ -28,6 +28,7 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
   void handle_slice(TimePoint now, uint64_t tag, const ReceivedSlice& slice) override;
   void handle_late_slice(FaceId face_id) override;
+  void handle_spare_slice(FaceId face_id, const GenerationKey& key, const ReceivedSlice& slice) override;
   void handle_request_waiting(TimePoint now, uint64_t tag) override;
   void handle_request_ready(TimePoint now, uint64_t tag) override;
   void handle_nack(TimePoint now, uint64_t tag, const Nack& nack) override;

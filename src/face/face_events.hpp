@@ -58,6 +58,12 @@ class SliceHandler {
   /// A slice has arrived for a request that has ended.
   virtual void handle_late_slice(FaceId face_id) = 0;
 
+  /// A slice of `key` has arrived beyond the count of its request.
+  virtual void handle_spare_slice(FaceId face_id, const GenerationKey& /*key*/,
+                                  const ReceivedSlice& /*slice*/) {
+    handle_late_slice(face_id);
+  }
+
   /// The neighbor cannot answer yet.
   virtual void handle_request_waiting(TimePoint now, uint64_t tag) = 0;
 

@@ -51,7 +51,7 @@ INSTANTIATE_TEST_SUITE_P(Paths, ColdPathLossTest,
 
 // Headers and 10% loss alone cost 1.17.
 TEST(SpareSliceTest, LargeContentAndSlowLinksCauseFewSpareSlices) {
-  for (const ColdPath& path : {ColdPath{1000, 1, 100'000'000}, ColdPath{20, 1, 25'000'000}})
+  for (const ColdPath& path : {ColdPath{1000, 1, 150'000'000}, ColdPath{20, 1, 25'000'000}})
     EXPECT_LT(simulate_cold_path(path, 0.1, 1).get_metric("origin_amplification"), 1.21) << path.size_bytes;
 }
 

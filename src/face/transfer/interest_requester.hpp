@@ -33,12 +33,13 @@ class InterestRequester {
  private:
   struct Request {
     uint64_t tag = 0;
+    GenerationKey key;
     StripeCounts remaining_counts{};
     uint16_t remaining_total = 0;
   };
   using RequestMap = std::map<RequestId, Request>;
 
-  RequestId add_request(const StripeCounts& counts, uint64_t tag);
+  RequestId add_request(const Interest& interest, uint64_t tag);
   void remove_request(RequestId request_id);
 
   /// Returns the tag of the request, or nullopt if it has ended.
@@ -50,6 +51,7 @@ class InterestRequester {
   Transport* transport_;
   RequestMap requests_;
   RequestMap::iterator recent_request_ = requests_.end();  // Saves a lookup for most slices.
+  std::optional<std::pair<RequestId, GenerationKey>> last_completed_request_;  // Spare slices may follow it.
   uint16_t next_request_id_ = 0;
   ContentId content_id_;  // Of the latest ContentFrame.
 };
