@@ -1,8 +1,8 @@
 #include "packer/delta_writer.hpp"
 
 #include <map>
-#include <set>
 
+#include "packer/delta_plan.hpp"
 #include "packer/match_finder.hpp"
 #include "packer/similarity_index.hpp"
 #include "tree/delta_codec.hpp"
@@ -10,68 +10,10 @@
 namespace rankcast {
 namespace {
 
-/// Bounds the bytes of new chunks in a segment, and thus the memory of a client.
-constexpr uint64_t kSegmentNewBytes = 4 << 20;
-
-/// Bounds the data that one damaged source piece makes a client search for chunks.
-constexpr uint64_t kSegmentTargetBytes = uint64_t{64} << 20;
 constexpr uint64_t kWindowBytes = 16 << 20;
 
 /// Each thread needs about 100 MiB.
 constexpr size_t kMaxDeltaThreadCount = 32;
-
-/// A range of the new stream, and where the base has the same chunks, if it does.
-struct TargetRun {
-  ByteRange range;
-  std::optional<uint64_t> base_offset;
-};
-
-struct SegmentPlan {
-  std::vector<PieceIndex> pieces;
-  std::vector<TargetRun> runs;
-  uint64_t target_bytes = 0;
-  uint64_t new_bytes = 0;
-
-  void add_run(const TargetRun& run) {
-    target_bytes += run.range.size_bytes;
-    if (!run.base_offset) new_bytes += run.range.size_bytes;
-    const auto continues = [&](const TargetRun& last) {
-      return last.range.get_end() == run.range.offset &&
-             (last.base_offset ? *last.base_offset + last.range.size_bytes == run.base_offset
-                               : !run.base_offset);
-    };
-    if (!runs.empty() && continues(runs.back())) {
-      runs.back().range.size_bytes += run.range.size_bytes;
-    } else {
-      runs.push_back(run);
-    }
-  }
-};
-
-/// Covers one piece of each hash that the base lacks. A client copies the other pieces.
-std::vector<SegmentPlan> plan_segments(const SourceTree& source, const BaseVersion& base) {
-  const std::span<const ShortHash> base_hashes = base.index.files.get_piece_hashes();
-  std::set<ShortHash> known_hashes(base_hashes.begin(), base_hashes.end());
-  std::vector<SegmentPlan> plans;
-  for (PieceIndex index = 0; index < source.files.get_piece_count(); ++index) {
-    if (!known_hashes.insert(source.files.get_piece_hashes()[index]).second) continue;
-    if (plans.empty() || plans.back().new_bytes >= kSegmentNewBytes ||
-        plans.back().target_bytes >= kSegmentTargetBytes) {
-      plans.emplace_back();
-    }
-    plans.back().pieces.push_back(index);
-    const ByteRange piece = source.files.get_piece_range(index);
-    for (const Chunk& chunk : source.chunks.find_chunks(piece)) {
-      TargetRun run{intersect_ranges(piece, chunk.range)};
-      if (const std::optional<size_t> base_index = base.chunks.find_chunk(chunk.hash)) {
-        run.base_offset =
-            base.chunks.get_chunks()[*base_index].range.offset + run.range.offset - chunk.range.offset;
-      }
-      plans.back().add_run(run);
-    }
-  }
-  return plans;
-}
 
 /// Returns the chunks that the new version no longer uses. Its new chunks are mostly edits of those.
 std::vector<ByteRange> list_dead_ranges(const SourceTree& source, const BaseVersion& base) {
@@ -134,8 +76,8 @@ Result<Bytes> read_new_runs(const SourceTree& source, const SegmentPlan& plan) {
   Bytes bytes(plan.new_bytes);
   MutableByteSpan remainder = bytes;
   EntryReader reader = source.make_reader();
-  for (const auto& [range, base_offset] : plan.runs) {
-    if (base_offset) continue;
+  for (const auto& [range, source_offset] : plan.runs) {
+    if (source_offset) continue;
     RANKCAST_RETURN_IF_ERROR(
         reader.read_stream(source.files, range.offset, remainder.first(range.size_bytes)));
     remainder = remainder.subspan(range.size_bytes);
@@ -145,9 +87,9 @@ Result<Bytes> read_new_runs(const SourceTree& source, const SegmentPlan& plan) {
 
 DeltaEncoder encode_runs(const SegmentPlan& plan, ByteSpan new_bytes, const SourceWindow& window) {
   DeltaEncoder encoder;
-  for (const auto& [range, base_offset] : plan.runs) {
-    if (base_offset) {
-      encoder.add_exact_copy({*base_offset, range.size_bytes});
+  for (const auto& [range, source_offset] : plan.runs) {
+    if (source_offset) {
+      encoder.add_exact_copy({*source_offset, range.size_bytes});
     } else {
       window.encode_target(encoder, new_bytes.first(range.size_bytes));
       new_bytes = new_bytes.subspan(range.size_bytes);
@@ -156,30 +98,44 @@ DeltaEncoder encode_runs(const SegmentPlan& plan, ByteSpan new_bytes, const Sour
   return encoder;
 }
 
-/// Lists the pieces of the base that `instructions` read, and makes the offsets relative to that list.
+/// Returns the pieces of `files` that `ranges` overlap, if the stream starts at `stream_offset`. Appends them
+/// to a source of `source_bytes`, and translates the ranges to that source.
+std::vector<PieceIndex> gather_pieces(std::span<ByteRange* const> ranges, const FileTable& files,
+                                      uint64_t stream_offset, uint64_t& source_bytes) {
+  std::map<PieceIndex, uint64_t> shifts;
+  for (ByteRange* range : ranges) {
+    range->offset -= stream_offset;
+    const PieceIndex last_index = files.find_piece(range->get_end() - 1);
+    for (PieceIndex index = files.find_piece(range->offset); index <= last_index; ++index)
+      shifts.try_emplace(index);
+  }
+  std::vector<PieceIndex> pieces;
+  for (auto& [index, shift] : shifts) {
+    pieces.push_back(index);
+    shift = source_bytes - files.get_piece_range(index).offset;
+    source_bytes += files.get_piece_range(index).size_bytes;
+  }
+  for (ByteRange* range : ranges) range->offset += shifts.at(files.find_piece(range->offset));
+  return pieces;
+}
+
 void assign_source_pieces(std::span<DeltaInstruction> instructions, const FileTable& base_files,
                           const TreeIndex& tree, DeltaSegment& segment) {
-  std::map<PieceIndex, uint64_t> skipped_bytes;
-  for (const DeltaInstruction& instruction : instructions) {
-    const PieceIndex last_index = base_files.find_piece(instruction.source.get_end() - 1);
-    for (PieceIndex index = base_files.find_piece(instruction.source.offset); index <= last_index; ++index) {
-      skipped_bytes.try_emplace(index);
-    }
+  std::vector<ByteRange*> base_ranges;
+  std::vector<ByteRange*> new_ranges;
+  for (DeltaInstruction& instruction : instructions) {
+    (instruction.source.offset < kNewStreamOffset ? base_ranges : new_ranges).push_back(&instruction.source);
   }
-  std::vector<ShortHash> hashes;
   uint64_t source_bytes = 0;
-  for (auto& [index, size_bytes] : skipped_bytes) {
+  std::vector<ShortHash> hashes;
+  for (const PieceIndex index : gather_pieces(base_ranges, base_files, 0, source_bytes)) {
     const TreeEntry& entry = base_files.get_piece_entry(index);
     segment.source_pieces.push_back(
         {static_cast<uint32_t>(*tree.find_path(entry.path)), index - entry.first_piece_index});
     hashes.push_back(base_files.get_piece_hashes()[index]);
-    size_bytes = base_files.get_piece_range(index).offset - source_bytes;
-    source_bytes += base_files.get_piece_range(index).size_bytes;
   }
   segment.source_hash = combine_hashes(hashes);
-  for (DeltaInstruction& instruction : instructions) {
-    instruction.source.offset -= skipped_bytes.at(base_files.find_piece(instruction.source.offset));
-  }
+  segment.new_source_pieces = gather_pieces(new_ranges, tree.files, kNewStreamOffset, source_bytes);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace rankcast {
 namespace {
 
 constexpr uint64_t kBlockBytes = 32768;
-constexpr uint64_t kMinSamplingIntervalBytes = 32;
+constexpr uint64_t kMinSamplingIntervalBytes = 64;
 constexpr uint64_t kMaxFeatureCount = 6'000'000;
 
 /// A feature of more blocks, such as padding, says nothing about them.

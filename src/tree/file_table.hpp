@@ -63,6 +63,7 @@ class FileTable {
   [[nodiscard]] uint64_t get_stream_size() const {
     return entries_.empty() ? 0 : entries_.back().range.get_end();
   }
+  [[nodiscard]] size_t get_entry_index(const TreeEntry& entry) const { return &entry - entries_.data(); }
   [[nodiscard]] std::optional<size_t> find_entry(std::string_view path) const;
 
   [[nodiscard]] PieceIndex get_piece_count() const { return pieces_.size(); }

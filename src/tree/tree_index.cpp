@@ -3,15 +3,31 @@
 namespace rankcast {
 namespace {
 
-// Piece and path indexes are stored as differences, modulo 2^32.
-void write_delta_segment(ByteWriter& writer, const DeltaSegment& segment) {
-  write_byte_range(writer, segment.frame);
-  writer.write_varint(segment.target_pieces.size());
+void write_piece_list(ByteWriter& writer, std::span<const PieceIndex> pieces) {
+  writer.write_varint(pieces.size());
   PieceIndex next_index = 0;
-  for (const PieceIndex index : segment.target_pieces) {
+  for (const PieceIndex index : pieces) {
     writer.write_varint(index - next_index);
     next_index = index + 1;
   }
+}
+
+std::vector<PieceIndex> read_piece_list(ByteReader& reader, PieceIndex piece_count) {
+  std::vector<PieceIndex> pieces(reader.read_varint(piece_count));
+  PieceIndex next_index = 0;
+  for (PieceIndex& index : pieces) {
+    index = next_index + reader.read_varint<PieceIndex>(piece_count);
+    if (index >= piece_count) reader.set_invalid();
+    next_index = index + 1;
+  }
+  return pieces;
+}
+
+// Source pieces are stored as differences, modulo 2^32.
+void write_delta_segment(ByteWriter& writer, const DeltaSegment& segment) {
+  write_byte_range(writer, segment.frame);
+  write_piece_list(writer, segment.target_pieces);
+  write_piece_list(writer, segment.new_source_pieces);
   writer.write_varint(segment.source_pieces.size());
   LocalPiece previous;
   for (const LocalPiece& piece : segment.source_pieces) {
@@ -24,13 +40,8 @@ void write_delta_segment(ByteWriter& writer, const DeltaSegment& segment) {
 
 DeltaSegment read_delta_segment(ByteReader& reader, const TreeIndex& tree) {
   DeltaSegment segment{.frame = read_byte_range(reader)};
-  segment.target_pieces.resize(reader.read_varint(reader.get_remaining_size()));
-  PieceIndex next_index = 0;
-  for (PieceIndex& index : segment.target_pieces) {
-    index = next_index + reader.read_varint<PieceIndex>(tree.files.get_piece_count());
-    if (index >= tree.files.get_piece_count()) reader.set_invalid();
-    next_index = index + 1;
-  }
+  segment.target_pieces = read_piece_list(reader, tree.files.get_piece_count());
+  segment.new_source_pieces = read_piece_list(reader, tree.files.get_piece_count());
   segment.source_pieces.resize(reader.read_varint(reader.get_remaining_size()));
   LocalPiece previous;
   for (LocalPiece& piece : segment.source_pieces) {

@@ -17,7 +17,11 @@ struct DeltaSegment {
   ByteRange frame;
   std::vector<PieceIndex> target_pieces;  ///< Ascending.
   std::vector<LocalPiece> source_pieces;
-  ShortHash source_hash{};  ///< combine_hashes() of the source pieces.
+  ShortHash source_hash{};  ///< combine_hashes() of `source_pieces`.
+
+  /// Ascending pieces of the new version, which follow `source_pieces` in the source. Segments without such
+  /// pieces produce them.
+  std::vector<PieceIndex> new_source_pieces;
 };
 
 struct TreeIndex {

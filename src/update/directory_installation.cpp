@@ -98,7 +98,7 @@ class DirectoryInstallation final : public Installation {
       const auto status = file_system_->get_link_status(directory / matches.front()).value_or(std::nullopt);
       if (!status || !status->is_regular_file || status->size_bytes > entry->range.size_bytes) continue;
       is_used[matches.begin() - names->begin()] = true;
-      ranges.push_back({static_cast<size_t>(entry - files.get_entries().data()), {0, status->size_bytes}});
+      ranges.push_back({files.get_entry_index(*entry), {0, status->size_bytes}});
     }
     for (size_t index = 0; index < names->size(); ++index) {
       if (!is_used[index]) RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(directory / (*names)[index]));

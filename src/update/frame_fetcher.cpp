@@ -50,9 +50,6 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
     last_requests_[keys.front()] = last_requests_[keys.back()] = index;
   }
   start_frames();
-  // Successive batches read the sections of a content from its end, and share these generations.
-  const std::vector<GenerationKey> keys = list_generations(0);
-  for (const GenerationKey& key : {keys.front(), keys.back()}) ++slots_.at(key).user_count;
 }
 
 std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) const {
@@ -75,7 +72,8 @@ void FrameFetcher::start_frames() {
 
 void FrameFetcher::start_frame(size_t request_index) {
   size_t& missing_count = missing_counts_[request_index];
-  for (const GenerationKey& key : list_generations(request_index)) {
+  const std::vector<GenerationKey> keys = list_generations(request_index);
+  for (const GenerationKey& key : keys) {
     const auto [entry, is_new] = slots_.try_emplace(key);
     Slot& slot = entry->second;
     if (slot.user_count++ == 0 && !is_new) --idle_slot_count_;
@@ -85,6 +83,9 @@ void FrameFetcher::start_frame(size_t request_index) {
     if (is_new)
       listener_->request_content_range(requests_[request_index].pack->content, key.index, key.index + 1);
   }
+  // The generations at the ends of a batch stay, because a later batch can read the adjacent section.
+  if (request_index == 0) ++slots_.at(keys.front()).user_count;
+  if (request_index + 1 == requests_.size()) ++slots_.at(keys.back()).user_count;
   if (missing_count == 0) process_frame(request_index);
 }
 

@@ -8,35 +8,48 @@ namespace {
 /// Fetching a missing piece from the packs costs about this many times its size, because it spans two frames.
 constexpr uint64_t kPackCostFactor = 2;
 
+LocalRange find_local_piece(const LocalTree& local, LocalPiece piece) {
+  return {piece.path_index,
+          get_file_piece_range(local.get_entry(piece.path_index).size_bytes, piece.piece_number)};
+}
+
+bool has_source_pieces(const LocalTree& local, const DeltaSegment& segment) {
+  std::vector<ShortHash> hashes;
+  for (const LocalPiece& source_piece : segment.source_pieces) {
+    const LocalRange piece = find_local_piece(local, source_piece);
+    if (piece.range.size_bytes == 0) return false;
+    hashes.push_back(local.get_piece_hash(piece));
+  }
+  return combine_hashes(hashes) == segment.source_hash;
+}
+
 /// The concatenation of the source pieces of a segment.
 class DeltaSource {
  public:
-  DeltaSource(const LocalTree& local, const DeltaSegment& segment) : local_(&local) {
-    for (const auto& [path_index, piece_number] : segment.source_pieces) {
-      pieces_.push_back(
-          {path_index, get_file_piece_range(local.get_entry(path_index).size_bytes, piece_number)});
-      offsets_.push_back(offsets_.back() + pieces_.back().range.size_bytes);
+  DeltaSource(const LocalTree& local, const StagedPieces& staged, const DeltaSegment& segment)
+      : local_reader_(local.make_reader()), staged_reader_(staged.make_reader()) {
+    const TreeIndex& tree = local.get_index();
+    for (const LocalPiece& piece : segment.source_pieces) {
+      add_piece(local_reader_, tree.get_path_entry(piece.path_index), find_local_piece(local, piece).range);
+    }
+    for (const PieceIndex index : segment.new_source_pieces) {
+      const TreeEntry& entry = tree.files.get_piece_entry(index);
+      add_piece(local.get_entry(tree.files.get_entry_index(entry)).has_same_content ? local_reader_
+                                                                                    : staged_reader_,
+                entry, get_file_piece_range(entry.range.size_bytes, index - entry.first_piece_index));
     }
   }
-
-  [[nodiscard]] bool has_hash(const ShortHash& source_hash) const {
-    std::vector<ShortHash> hashes;
-    for (const LocalRange& piece : pieces_) {
-      if (piece.range.size_bytes == 0) return false;
-      hashes.push_back(local_->get_piece_hash(piece));
-    }
-    return combine_hashes(hashes) == source_hash;
-  }
+  DeltaSource(const DeltaSource&) = delete;
+  DeltaSource& operator=(const DeltaSource&) = delete;
 
   Result<> read_bytes(uint64_t offset, MutableByteSpan destination) {
     while (!destination.empty()) {
       const size_t index = std::ranges::upper_bound(offsets_, offset) - offsets_.begin() - 1;
       if (index == pieces_.size()) return make_format_error("delta");
-      const auto& [path_index, range] = pieces_[index];
+      const auto& [reader, entry, file_offset] = pieces_[index];
       const size_t size_bytes = std::min<uint64_t>(destination.size(), offsets_[index + 1] - offset);
-      RANKCAST_RETURN_IF_ERROR(reader_.read_entry(local_->get_index().get_path_entry(path_index),
-                                                  range.offset + offset - offsets_[index],
-                                                  destination.first(size_bytes)));
+      RANKCAST_RETURN_IF_ERROR(
+          reader->read_entry(*entry, file_offset + offset - offsets_[index], destination.first(size_bytes)));
       offset += size_bytes;
       destination = destination.subspan(size_bytes);
     }
@@ -44,15 +57,27 @@ class DeltaSource {
   }
 
  private:
-  const LocalTree* local_;
-  EntryReader reader_ = local_->make_reader();
-  std::vector<LocalRange> pieces_;
+  struct SourcePiece {
+    EntryReader* reader;
+    const TreeEntry* entry;
+    uint64_t file_offset;
+  };
+
+  void add_piece(EntryReader& reader, const TreeEntry& entry, ByteRange file_range) {
+    pieces_.push_back({&reader, &entry, file_range.offset});
+    offsets_.push_back(offsets_.back() + file_range.size_bytes);
+  }
+
+  EntryReader local_reader_;
+  EntryReader staged_reader_;
+  std::vector<SourcePiece> pieces_;
   std::vector<uint64_t> offsets_{0};
 };
 
 struct ReusePlan {
   std::vector<LocalRange> copied_pieces;
   std::vector<const DeltaSegment*> segments;
+  std::vector<const DeltaSegment*> dependent_segments;  ///< They read what the other two produce.
 };
 
 ReusePlan plan_reuse(const LocalTree& local, const StagedPieces& staged) {
@@ -80,10 +105,10 @@ ReusePlan plan_reuse(const LocalTree& local, const StagedPieces& staged) {
     const uint64_t open_bytes = count_open_bytes(segment.target_pieces);
     if (open_bytes == 0 ||
         segment.frame.size_bytes > kPackCostFactor * std::max(open_bytes, kPackFrameBytes) ||
-        !DeltaSource(local, segment).has_hash(segment.source_hash)) {
+        count_open_bytes(segment.new_source_pieces) > 0 || !has_source_pieces(local, segment)) {
       continue;
     }
-    plan.segments.push_back(&segment);
+    (segment.new_source_pieces.empty() ? plan.segments : plan.dependent_segments).push_back(&segment);
     for (const PieceIndex index : segment.target_pieces) is_planned[index] = true;
   }
   return plan;
@@ -100,7 +125,7 @@ Result<> copy_pieces(const LocalTree& local, StagedPieces& staged, std::span<con
 
 Result<> apply_delta(const LocalTree& local, StagedPieces& staged, const DeltaSegment& segment,
                      ByteSpan delta) {
-  DeltaSource source(local, segment);
+  DeltaSource source(local, staged, segment);
   DeltaDecoder decoder(delta, std::bind_front(&DeltaSource::read_bytes, &source));
   Bytes piece;
   for (const PieceIndex index : segment.target_pieces) {
@@ -116,9 +141,14 @@ Result<> apply_delta(const LocalTree& local, StagedPieces& staged, const DeltaSe
 void reuse_pieces(DiskTasks& tasks, RemoteTree& remote, const LocalTree& local, StagedPieces& staged,
                   DiskTasks::Completion completion) {
   ReusePlan plan = plan_reuse(local, staged);
-  const DiskTasks::Completion finish_part = join_completions(2, std::move(completion));
-  remote.fetch_deltas(std::move(plan.segments),
-                      std::bind_front(apply_delta, std::cref(local), std::ref(staged)), finish_part);
+  const RemoteTree::DeltaHandler handle_delta =
+      std::bind_front(apply_delta, std::cref(local), std::ref(staged));
+  const DiskTasks::Completion finish_part =
+      join_completions(2, [&remote, handle_delta, segments = std::move(plan.dependent_segments),
+                           completion = std::move(completion)](TimePoint /*now*/) {
+        remote.fetch_deltas(segments, handle_delta, completion);
+      });
+  remote.fetch_deltas(std::move(plan.segments), handle_delta, finish_part);
   process_ranges(tasks, std::move(plan.copied_pieces),
                  std::bind_front(copy_pieces, std::cref(local), std::ref(staged)), finish_part);
 }

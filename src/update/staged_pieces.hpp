@@ -36,6 +36,7 @@ class StagedPieces {
 
   /// Returns the ranges of the stream that the missing pieces cover.
   [[nodiscard]] std::vector<ByteRange> list_missing_ranges() const;
+  [[nodiscard]] EntryReader make_reader() const { return EntryReader(open_staged_file_); }
   [[nodiscard]] FetchProgress get_progress() const;
 
  private:

@@ -49,7 +49,7 @@ void TreeUpdate::prepare_staging() {
 
 void TreeUpdate::scan_staging() {
   const auto adopt_pieces = [this](std::span<const LocalRange> pieces) {
-    EntryReader reader(open_staged_file_);
+    EntryReader reader = staged_.make_reader();
     for (const auto& [path_index, range] : pieces) {
       const TreeEntry& entry = remote_->get_index().get_path_entry(path_index);
       if (const Result<ByteSpan> bytes = reader.read_range(entry, range)) {

@@ -31,8 +31,8 @@ class TreeUpdate {
   RemoteTree* remote_;
   Installation* installation_;
   DiskTasks::Completion completion_;
-  EntryOpener open_staged_file_ = std::bind_front(&Installation::open_staged_file, installation_);
-  StagedPieces staged_{remote_->get_index().files, open_staged_file_};
+  StagedPieces staged_{remote_->get_index().files,
+                       std::bind_front(&Installation::open_staged_file, installation_)};
   std::optional<LocalTree> local_;
   std::vector<LocalRange> resumable_pieces_;
 };

@@ -91,6 +91,16 @@ TEST_F(TreeUpdateTest, ScatteredEditsCostOnlyTheirDeltaFromEachBase) {
   }
 }
 
+TEST_F(TreeUpdateTest, NewDataInSeveralFilesIsFetchedOnce) {
+  Snapshot snapshot = make_game(1000);
+  const Version first = publish_tree(snapshot);
+  write_snapshot(disk, snapshot);
+  const std::string asset = make_random_text(6 * kMegabyte, 3);
+  snapshot["data/level1"] = {EntryType::kFile, asset};
+  snapshot["data/pak"].bytes += asset.substr(0, 2 * kMegabyte);
+  EXPECT_LT(expect_installation(publish_tree(snapshot, {first}), snapshot), asset.size() + 100'000);
+}
+
 TEST_F(TreeUpdateTest, LargeIndexIsPatched) {
   Snapshot snapshot = make_game(1000);
   for (size_t index = 0; index < 600; ++index) {
@@ -103,8 +113,7 @@ TEST_F(TreeUpdateTest, LargeIndexIsPatched) {
   const Version second = publish_tree(snapshot, {first});
   const uint64_t patched_bytes = expect_installation(second, snapshot);
   ASSERT_TRUE(disk.write_file("/games/output.rankcast/index", as_byte_span("damaged")));
-  EXPECT_LT(patched_bytes, second->size_bytes - (kGenerationBytes / 2));
-  expect_installation(second, snapshot);
+  EXPECT_LT(patched_bytes, expect_installation(second, snapshot));
 }
 
 TEST_F(TreeUpdateTest, OlderOrDamagedOutputIsReusedByChunks) {
