@@ -3,7 +3,7 @@
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/progress_bar.hpp"
 #include "io/posix_file_system.hpp"
-#include "update/tree_verifier.hpp"
+#include "update/verifying_output.hpp"
 
 namespace rankcast {
 
@@ -14,20 +14,16 @@ Verification verify_tree(OutputFetcher fetcher, const Manifest& manifest, const 
     progress_bar.add_sample(now, {"hashing", progress.verified_bytes, progress.size_bytes.value_or(0)});
   };
   PosixFileSystem file_system;
-  std::shared_ptr<TreeVerifier> verifier;
+  VerificationReport report;
   get_or_throw(fetcher.fetch_content(to_string(get_reference(manifest)), [&](Executor& executor) {
-    return verifier = std::make_shared<TreeVerifier>(file_system, executor, path);
+    return make_verifying_output(file_system, executor, path, report);
   }));
 
-  const TreeIndex& index = verifier->get_index();
-  Verification result{.report = describe_tree(manifest, summarize_tree(index.files, index.file_hash))};
-  const bool is_updating = verifier->is_update_in_progress();
-  result.report["update_in_progress"] = is_updating;
-  if (is_updating) result.differences = "\n  update in progress";
+  Verification result{describe_tree(manifest, report.summary), report.describe_differences()};
+  result.report["update_in_progress"] = report.is_update_in_progress;
   nlohmann::json& damaged = result.report["damaged"] = nlohmann::json::array();
-  for (const auto& [entry_path, reason] : verifier->list_damaged_entries()) {
+  for (const auto& [entry_path, reason] : report.damaged_entries) {
     damaged.push_back({{"path", entry_path}, {"reason", reason}});
-    result.differences += fmt::format("\n  {}: {}", reason, entry_path);
   }
   result.report["matches"] = result.differences.empty();
   if (!result.differences.empty()) result.differences += "\n  run `rankcast fetch` to repair it";

@@ -10,6 +10,10 @@ namespace rankcast {
 /// This file is in the root of a directory while it holds parts of two versions.
 inline constexpr std::string_view kUpdateMarkerName = ".rankcast-updating";
 
+inline bool has_update_marker(FileSystem& file_system, const std::filesystem::path& root) {
+  return file_system.get_link_status(root / kUpdateMarkerName).value_or(std::nullopt).has_value();
+}
+
 /// Looks up paths under a directory. It blocks, and assumes that no directory is replaced while it exists.
 class PathInspector {
  public:

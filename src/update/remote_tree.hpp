@@ -33,7 +33,10 @@ class RemoteTree {
   /// Delivers each byte of `ranges` once.
   void fetch_stream(std::span<const ByteRange> ranges, StreamHandler handler, Completion completion);
 
-  [[nodiscard]] const Manifest& get_manifest() const { return *pack_.content; }
+  /// Returns the SHA-256 of a single file, or of the content of a directory.
+  [[nodiscard]] Digest get_version_hash() const {
+    return index_.file_hash.value_or(pack_.content->content_hash);
+  }
   [[nodiscard]] const TreeIndex& get_index() const { return index_; }
   [[nodiscard]] const PackLayout& get_layout() const { return layout_; }
 

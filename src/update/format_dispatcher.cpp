@@ -1,0 +1,84 @@
+#include "update/format_dispatcher.hpp"
+
+#include <utility>
+
+#include "base/task_scope.hpp"
+#include "content/manifest.hpp"
+#include "update/range_jobs.hpp"
+
+namespace rankcast {
+namespace {
+
+class FormatDispatcher final : public FileOutput {
+ public:
+  FormatDispatcher(Executor& executor, FormatOutputs outputs)
+      : barrier_(executor), outputs_(std::move(outputs)) {}
+
+  void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                     FetchOutputListener& listener) override {
+    const auto begin_output = [this, manifest = std::move(manifest), &listener](TimePoint time) {
+      const bool is_tree = manifest->format == ContentFormat::kTree;
+      if (!is_tree && !outputs_.plain) {
+        listener.handle_output_result(time, tl::unexpected(outputs_.plain.error()));
+        return;
+      }
+      output_ = is_tree ? outputs_.tree.get() : outputs_.plain->get();
+      output_->begin_content(time, manifest, listener);
+    };
+    if (!std::exchange(has_begun_, true)) {
+      begin_output(now);
+      return;
+    }
+    // Both outputs write the same staging file, so the running tasks of the previous one must end first.
+    stop_output(now);
+    const auto finish_queue = join_completions(kFileOutputQueueCount, begin_output);
+    for (size_t index = 0; index < kFileOutputQueueCount; ++index) {
+      barrier_.submit_task(
+          index, [] { return true; }, [=](TimePoint time, bool /*result*/) { finish_queue(time); });
+    }
+  }
+
+  void handle_generation(TimePoint now, const GenerationKey& key,
+                         std::shared_ptr<const Generation> generation) override {
+    if (output_ != nullptr) output_->handle_generation(now, key, std::move(generation));
+  }
+
+  void commit_content(TimePoint now) override { output_->commit_content(now); }
+
+  void discard_content(TimePoint now) override {
+    is_discarded_ = true;
+    stop_output(now);
+  }
+
+  [[nodiscard]] bool is_backlogged() const override { return output_ != nullptr && output_->is_backlogged(); }
+  [[nodiscard]] bool has_pending_work() const override {
+    return outputs_.tree->has_pending_work() || (outputs_.plain && (*outputs_.plain)->has_pending_work());
+  }
+  [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
+    return output_ != nullptr ? output_->get_progress() : std::nullopt;
+  }
+
+  void remove_unused_staging() override {
+    if (outputs_.remove_unused_staging) outputs_.remove_unused_staging(is_discarded_);
+  }
+
+ private:
+  void stop_output(TimePoint now) {
+    barrier_.discard_completions();
+    if (output_ != nullptr) std::exchange(output_, nullptr)->discard_content(now);
+  }
+
+  TaskScope barrier_;
+  FormatOutputs outputs_;
+  FetchOutput* output_ = nullptr;
+  bool has_begun_ = false;
+  bool is_discarded_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<FileOutput> make_format_dispatcher(Executor& executor, FormatOutputs outputs) {
+  return std::make_unique<FormatDispatcher>(executor, std::move(outputs));
+}
+
+}  // namespace rankcast
