@@ -1,1 +1,2 @@
-rankcast_add_test(update rankcast_packer rankcast_testbed_disk)
+rankcast_add_test(update rankcast_packer rankcast_io rankcast_testbed_disk)
+target_compile_definitions(update_test PRIVATE RANKCAST_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "io/posix_file_system.hpp"
 #include "tests/update/tree_fixture.hpp"
 #include "update/output.hpp"
 
@@ -225,6 +226,30 @@ TEST_F(TreeUpdateTest, NewerRecordReplacesTheContentAtAnyStep) {
       if (count <= step_count) break;
     }
   }
+}
+
+TEST_F(TreeUpdateTest, ReadsFormat1) {
+  const auto read_fixture = [](const char* name) {
+    const std::string text =
+        read_text_file(fmt::format(RANKCAST_FIXTURE_DIRECTORY "/tree-v1/{}", name)).value();
+    return Bytes(text.begin(), text.end());
+  };
+  const Snapshot first =
+      make_directory_snapshot({{"bin/game", {EntryType::kExecutable, make_random_text(500, 1)}},
+                               {"data", {EntryType::kFile, make_random_text(500, 2)}},
+                               {"start", {EntryType::kLink, "bin/game"}}});
+  Snapshot second = first;
+  second.erase("start");
+  second["data"].bytes.insert(100, "second");
+  second["extra"] = {EntryType::kDirectory};
+  const Version first_version = publish_content(read_fixture("first"), ContentFormat::kTree);
+  const Version second_version =
+      publish_content(read_fixture("second"), ContentFormat::kTree, ReleaseKey{{1}});
+  expect_installation(second_version, second);
+  ASSERT_TRUE(disk.write_file("/games/output.rankcast/installed", read_fixture("installed")));
+  expect_installation(first_version, first);
+  contents[second_version->content_id][0] ^= 1;  // Damages the pack, so that only the delta can succeed.
+  expect_installation(second_version, second);
 }
 
 TEST_F(TreeUpdateTest, MalformedContentChangesNothing) {

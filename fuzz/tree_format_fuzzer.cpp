@@ -1,0 +1,71 @@
+// The first byte of the input selects one parser of src/tree or src/update.
+#include "packer/delta_writer.hpp"
+#include "tree/chunk.hpp"
+#include "tree/delta_codec.hpp"
+#include "tree/pack_layout.hpp"
+#include "tree/tree_index.hpp"
+#include "update/state_directory.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint64_t kStreamBytes = 100;
+
+void check_index(ByteSpan bytes) {
+  const Result<TreeIndex> index = parse_tree_index(bytes);
+  if (!index) return;
+  const Bytes encoded = encode_tree_index(*index);
+  RANKCAST_ASSERT(parse_tree_index(encoded).map(encode_tree_index) == encoded);
+  for (size_t path_index = 0; path_index < index->get_path_count(); ++path_index) {
+    const std::string& path = index->get_path_entry(path_index).path;
+    RANKCAST_ASSERT((std::filesystem::path("/output") / path).lexically_normal().native() ==
+                    "/output/" + path);
+  }
+}
+
+void check_layout(ByteSpan bytes) {
+  const Result<PackLayout> layout = parse_pack_layout(bytes, {}, {.referenced_contents = {{}}}, kStreamBytes);
+  RANKCAST_ASSERT(!layout || layout->extents.back().range.get_end() == kStreamBytes);
+}
+
+void check_footer(ByteSpan bytes) {
+  if (const Result<Bytes> encoded = parse_tree_footer(bytes).map(encode_tree_footer)) {
+    RANKCAST_ASSERT(parse_tree_footer(*encoded).map(encode_tree_footer) == *encoded);
+  }
+}
+
+void check_chunk_page(ByteSpan bytes) {
+  const auto chunks = parse_chunk_page(bytes, {0, kStreamBytes});
+  RANKCAST_ASSERT(!chunks || std::ranges::equal(encode_chunk_page(*chunks), bytes));
+}
+
+void check_frame(ByteSpan bytes) {
+  const Bytes frame(bytes.begin(), bytes.end());
+  std::ignore = decode_frame(frame, std::nullopt);
+  RANKCAST_ASSERT(!decode_frame(frame, ReleaseKey()));
+}
+
+void check_path_list(ByteSpan bytes) {
+  Bytes list(bytes.begin(), bytes.end());
+  ByteWriter(list).write_bytes(compute_sha256(bytes));
+  RANKCAST_ASSERT(std::ranges::all_of(parse_path_list(list), is_valid_entry_path));
+}
+
+void check_patch(ByteSpan bytes) {
+  // Large targets would only slow the fuzzer.
+  if (ByteReader(bytes).read_varint() <= kPieceBytes) std::ignore = apply_patch(bytes, Bytes(kStreamBytes));
+  const ByteSpan source = bytes.first(bytes.size() / 2);
+  const ByteSpan target = bytes.subspan(source.size());
+  RANKCAST_ASSERT(std::ranges::equal(apply_patch(make_patch(source, target), source).value(), target));
+}
+
+}  // namespace
+}  // namespace rankcast
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  constexpr std::array kChecks{rankcast::check_index,      rankcast::check_layout, rankcast::check_footer,
+                               rankcast::check_chunk_page, rankcast::check_frame,  rankcast::check_path_list,
+                               rankcast::check_patch};
+  if (size > 0) kChecks[data[0] % kChecks.size()]({data + 1, size - 1});
+  return 0;
+}
