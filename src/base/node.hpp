@@ -56,9 +56,17 @@ class DatagramSink {
  public:
   virtual ~DatagramSink() = default;
 
-  /// Returns contiguous storage for `count` datagrams of `size_bytes` each. The caller fills all of it before
-  /// the next allocation and before it returns to the driver.
+  /// Returns storage for `count` datagrams of `size_bytes` each. The caller fills all of them before the next
+  /// allocation and before it returns to the driver.
   virtual MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) = 0;
+
+  /// Returns the distance between the starts of two UDP datagrams of one allocation. A transmit ring needs
+  /// headroom before each, for the Ethernet, IP and UDP headers. The datagrams of a TCP path are contiguous.
+  [[nodiscard]] virtual size_t get_stride_bytes(size_t size_bytes) const { return size_bytes; }
+
+  /// While the transmit queue is full, a node defers its bulk traffic, and the driver polls it again once
+  /// there is room. A blocked sink still accepts one burst.
+  [[nodiscard]] virtual bool is_blocked() const { return false; }
 
   void send_datagram(const NetworkPath& path, ByteSpan datagram) {
     std::ranges::copy(datagram, allocate_datagrams(path, datagram.size(), 1).begin());

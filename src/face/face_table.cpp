@@ -145,7 +145,13 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   table.endpoint.send_replies(sink);
   table.tcp_endpoint.begin_poll(now, sink);
   const uint64_t slice_limit = table.context.counters.slices_sent + kMaxSlicesPerPoll;
-  for (size_t count = 0; count < kMaxFacesPerPoll && table.registry.get_next_deadline() <= now; ++count) {
+  // The faces wait for a blocked sink in the order of their deadlines. A client sends no Data, and a full
+  // queue on one of its links must not delay the others.
+  const auto get_deadline = [&] {
+    return get_options().role != Role::kClient && sink.is_blocked() ? kNoDeadline
+                                                                    : table.registry.get_next_deadline();
+  };
+  for (size_t count = 0; count < kMaxFacesPerPoll && get_deadline() <= now; ++count) {
     Face& face = table.registry.get_next_due_face();
     if (get_options().role == Role::kClient && !face.is_closing && !face.info.path.is_tcp()) {
       table.poll_client_face(face, sink);
@@ -155,7 +161,7 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
     if (table.context.counters.slices_sent >= slice_limit) break;
   }
   table.tcp_endpoint.finish_poll(sink);
-  return table.context.has_notified_listeners ? now : table.registry.get_next_deadline();
+  return table.context.has_notified_listeners ? now : get_deadline();
 }
 
 Duration FaceTable::get_max_input_delay(TimePoint now) const {

@@ -17,6 +17,13 @@
 namespace rankcast {
 namespace {
 
+/// A full socket buffer is retried on a timer, because EPOLLOUT waits until half of it is free, and all
+/// sessions would stall for that long.
+constexpr Duration kSendRetryInterval = 200us;
+
+/// An interface that sends nothing must not stop the node's timers and TCP connections.
+constexpr Duration kMaxSendBlockTime = 100ms;
+
 /// A flooded socket delays timers and the other sockets by at most this many batches.
 constexpr size_t kMaxReceiveBatchesPerPoll = 4;
 
@@ -177,9 +184,18 @@ class EventLoop::Implementation final : private DatagramSink {
                          : send_batch_.allocate_datagrams(path, size_bytes, count);
   }
 
+  [[nodiscard]] bool is_blocked() const override { return send_batch_.is_blocked() && !is_socket_stalled_; }
+
   TimePoint poll_node(Node& node, TimePoint now) {
-    const TimePoint deadline = node.poll(now, *this);
+    if (send_batch_.is_blocked()) send_batch_.flush();
+    const uint64_t sent_count = send_batch_.get_counters().datagrams;
+    if (std::exchange(sent_count_, sent_count) != sent_count || !send_batch_.is_blocked())
+      send_progress_time_ = now;
+    is_socket_stalled_ = now > send_progress_time_ + kMaxSendBlockTime;
+    TimePoint deadline = node.poll(now, *this);
+    const bool has_deferred_work = is_blocked();
     send_batch_.flush();
+    if (has_deferred_work || is_blocked()) deadline = std::min(deadline, now + kSendRetryInterval);
     for (const uint16_t socket_index : closing_socket_indexes_) close_socket(socket_index);
     closing_socket_indexes_.clear();
     return std::min(deadline, connections_.flush(now));
@@ -264,6 +280,9 @@ class EventLoop::Implementation final : private DatagramSink {
   std::deque<Task> watch_tasks_;  // A running task can add another, so elements must not move.
   std::list<PeriodicTask> periodic_tasks_;
   SendBatch send_batch_;
+  uint64_t sent_count_ = 0;
+  TimePoint send_progress_time_;
+  bool is_socket_stalled_ = false;
   ReceiveBatch receive_batch_;
   TcpConnections connections_;
   bool is_stopping_ = false;

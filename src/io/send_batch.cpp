@@ -12,9 +12,12 @@ namespace rankcast {
 namespace {
 
 /// The kernel copies the batch while it is still in the L2 cache. See journal/udp-io.md.
-constexpr size_t kBufferBytes = 128 * size_t{1024};
+constexpr size_t kFlushBytes = 128 * size_t{1024};
 constexpr size_t kFlushMessageCount = 64;
-constexpr size_t kMaxMessageCount = kFlushMessageCount + kMaxBurstDatagrams;
+
+/// Room for a batch that the socket has not accepted, and for what the node sends before it notices.
+constexpr size_t kBufferBytes = 2 * kFlushBytes;
+constexpr size_t kMaxMessageCount = 2 * (kFlushMessageCount + kMaxBurstDatagrams);
 
 /// The limits of one GSO message: 65,535 bytes with IPv6 and UDP headers, and the kernel's UDP_MAX_SEGMENTS.
 constexpr size_t kMaxSegmentedBytes = 65'535 - 40 - 8;
@@ -66,9 +69,13 @@ void SendBatch::set_socket(uint16_t socket_index, int descriptor) {
 }
 
 MutableByteSpan SendBatch::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
-  RANKCAST_ASSERT(size_bytes > 0 && count <= kMaxBurstDatagrams && size_bytes * count <= kBufferBytes);
+  RANKCAST_ASSERT(size_bytes > 0 && count <= kMaxBurstDatagrams && size_bytes * count <= kFlushBytes);
   if (path.socket_index >= descriptors_.size()) set_socket(path.socket_index, -1);
-  if (used_bytes_ + (size_bytes * count) > kBufferBytes || messages_.size() >= kFlushMessageCount) flush();
+  const auto exceeds_limits = [&](size_t max_bytes, size_t max_message_count) {
+    return used_bytes_ + (size_bytes * count) > max_bytes || messages_.size() >= max_message_count;
+  };
+  if (exceeds_limits(kFlushBytes, kFlushMessageCount)) flush();
+  if (exceeds_limits(kBufferBytes, kMaxMessageCount - kMaxBurstDatagrams)) drop_backlog();
   const MutableByteSpan storage = MutableByteSpan(buffer_).subspan(used_bytes_, size_bytes * count);
   while (count > 0) {
     size_t appended_count = std::min(count, get_appendable_count(path, size_bytes));
@@ -102,23 +109,46 @@ void SendBatch::send_range(std::span<const Message> messages, std::span<mmsghdr>
     ++counters_.system_calls;
     const int sent_count = send_messages_(descriptor, headers.subspan(begin, messages.size() - begin));
     // After a partial send, the next call reports the error of the first message that was not sent.
-    if (sent_count <= 0) handle_error(messages[begin++], errno);
+    if (sent_count <= 0) {
+      const int error_number = errno;
+      const size_t end = error_number == EAGAIN ? messages.size() : begin + 1;  // EAGAIN concerns the socket.
+      while (begin < end) handle_error(messages[begin++], error_number);
+    }
     for (int index = 0; index < sent_count; ++index) count_sent(messages[begin++]);
   }
 }
 
 void SendBatch::flush() {
+  flushed_messages_.swap(messages_);
+  messages_.clear();
+  used_bytes_ = 0;
+  const std::span<const Message> messages = flushed_messages_;
   size_t begin = 0;
-  for (size_t end = 1; end <= messages_.size(); ++end) {
-    headers_[end - 1] = build_header(messages_[end - 1], header_storage_[end - 1]);
-    if (end == messages_.size() || messages_[end].path.socket_index != messages_[begin].path.socket_index) {
-      send_range(std::span(messages_).subspan(begin, end - begin), std::span(headers_).subspan(begin),
+  for (size_t end = 1; end <= messages.size(); ++end) {
+    headers_[end - 1] = build_header(messages[end - 1], header_storage_[end - 1]);
+    if (end == messages.size() || messages[end].path.socket_index != messages[begin].path.socket_index) {
+      send_range(messages.subspan(begin, end - begin), std::span(headers_).subspan(begin),
                  std::bind_front(&SendBatch::handle_send_error, this));
       begin = end;
     }
   }
+  is_blocked_ = !messages_.empty();
+}
+
+// It moves only over the bytes of earlier messages, which the flush has finished with.
+void SendBatch::retain_message(Message message) {
+  if (message.offset != used_bytes_)
+    std::memmove(&buffer_[used_bytes_], &buffer_[message.offset], message.size_bytes);
+  message.offset = used_bytes_;
+  used_bytes_ += message.size_bytes;
+  messages_.push_back(message);
+}
+
+void SendBatch::drop_backlog() {
+  for (const Message& message : messages_) count_dropped(message, EAGAIN);
   messages_.clear();
   used_bytes_ = 0;
+  is_blocked_ = false;
 }
 
 mmsghdr SendBatch::build_header(const Message& message, HeaderStorage& storage) {
@@ -138,6 +168,10 @@ mmsghdr SendBatch::build_header(const Message& message, HeaderStorage& storage) 
 }
 
 void SendBatch::handle_send_error(const Message& message, int error_number) {
+  if (error_number == EAGAIN) {
+    retain_message(message);
+    return;
+  }
   // EIO: the device has no checksum offload. EINVAL and EMSGSIZE: its MTU is below the datagram size, or the
   // kernel refuses segmentation on this socket.
   if (message.datagram_count == 1 ||

@@ -36,8 +36,12 @@ class SendBatch final : public DatagramSink {
   /// Flushes first if the batch is full.
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
 
-  /// Sends all allocated datagrams. Those that the kernel refuses are dropped and counted.
+  /// Sends all allocated datagrams. Those that do not fit the socket buffer stay for the next flush, as long
+  /// as the batch has room. Others that the kernel refuses are dropped and counted.
   void flush();
+
+  /// Returns whether the last flush has kept datagrams.
+  [[nodiscard]] bool is_blocked() const override { return is_blocked_; }
 
   [[nodiscard]] const SendCounters& get_counters() const { return counters_; }
 
@@ -62,6 +66,8 @@ class SendBatch final : public DatagramSink {
   [[nodiscard]] size_t get_appendable_count(const NetworkPath& path, size_t datagram_bytes) const;
   mmsghdr build_header(const Message& message, HeaderStorage& storage);
   void send_range(std::span<const Message> messages, std::span<mmsghdr> headers, const auto& handle_error);
+  void retain_message(Message message);
+  void drop_backlog();
   void handle_send_error(const Message& message, int error_number);
   void send_unsegmented(const Message& message);
   void count_sent(const Message& message);
@@ -72,6 +78,8 @@ class SendBatch final : public DatagramSink {
   Bytes buffer_;
   size_t used_bytes_ = 0;
   std::vector<Message> messages_;
+  std::vector<Message> flushed_messages_;  // Reused by each flush.
+  bool is_blocked_ = false;
   std::vector<HeaderStorage> header_storage_;
   std::vector<mmsghdr> headers_;
   SendCounters counters_;

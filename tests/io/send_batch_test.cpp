@@ -120,7 +120,7 @@ TEST_F(SendBatchTest, InvalidDestinationDoesNotDisableSegmentation) {
 
 TEST_F(SendBatchTest, FailedMessageIsCountedAndDoesNotAffectOtherPaths) {
   get_send_error = [](const auto& datagrams) {
-    return std::array{0, ENETUNREACH, EAGAIN, 0}[datagrams[0].port - 1];
+    return std::array{0, ENETUNREACH, ENOBUFS, 0}[datagrams[0].port - 1];
   };
   for (const uint16_t port : {1, 2, 3, 4}) queue_datagrams(make_path(port), 100, port);
   queue_datagrams(make_path(1, 9), 100, 10);
@@ -128,6 +128,34 @@ TEST_F(SendBatchTest, FailedMessageIsCountedAndDoesNotAffectOtherPaths) {
   EXPECT_THAT(segment_counts, ElementsAre(1, 4));
   EXPECT_EQ(batch.get_counters().error_drops, 12U);
   EXPECT_EQ(batch.get_counters().buffer_full_drops, 3U);
+}
+
+TEST_F(SendBatchTest, KeepsDatagramsWhileTheSocketBufferIsFull) {
+  get_send_error = [](const auto& datagrams) { return datagrams[0].port == 2 ? EAGAIN : 0; };
+  for (const uint16_t port : {1, 2, 3, 4}) queue_datagrams(make_path(port), 1200, 10 * size_t{port});
+  batch.flush();
+  EXPECT_TRUE(batch.is_blocked());
+  EXPECT_THAT(segment_counts, ElementsAre(10));
+  queue_datagrams(make_path(5), kMaxDatagramBytes, kMaxBurstDatagrams);
+
+  get_send_error = [](const auto& /*datagrams*/) { return 0; };
+  batch.flush();
+  EXPECT_FALSE(batch.is_blocked());
+  EXPECT_EQ(sent, queued);
+}
+
+TEST_F(SendBatchTest, AFullSocketDelaysNoOtherSocketAndHasABoundedBacklog) {
+  get_send_error = [](const auto& datagrams) {
+    return datagrams[0].descriptor == kFirstDescriptor ? EAGAIN : 0;
+  };
+  for (uint16_t port = 1; port <= 2000; ++port)
+    queue_datagrams(make_path(port, port % 2), 1200, port <= 1000 ? 1 : 3);
+  batch.flush();
+  EXPECT_EQ(sent.size(), 2000);
+  get_send_error = [](const auto& /*datagrams*/) { return 0; };
+  batch.flush();
+  EXPECT_GT(batch.get_counters().buffer_full_drops, 1700);
+  EXPECT_EQ(sent.size() + batch.get_counters().buffer_full_drops, 4000);
 }
 
 class SegmentationFailureTest : public SendBatchTest, public testing::WithParamInterface<int> {};

@@ -94,6 +94,7 @@ size_t DataSender::send_run(TimePoint now, DatagramSink& sink, size_t max_count)
       output_->info->path.copy_with_ecn(ecn_validator_.get_codepoint(next_sequence_number_));
   if (path.ecn != EcnCodepoint::kNotEct) context.counters.ecn_capable_slices_sent += run.count;
   const MutableByteSpan packets = output_->allocate_packets(sink, path, packet_size, run.count);
+  const size_t stride_bytes = sink.get_stride_bytes(packet_size);
 
   DataHeader header{.token = channel.get_remote_token(),
                     .timestamp = make_timestamp(now + context.options.wall_clock_offset),
@@ -103,10 +104,10 @@ size_t DataSender::send_run(TimePoint now, DatagramSink& sink, size_t max_count)
   for (size_t index = 0; index < run.count; ++index) {
     header.truncated_sequence_number = (next_sequence_number_ + index) & kTruncatedMask;
     header.is_application_limited = index == 0 && batch.follows_empty_queue;
-    write_data_header(header, &packets[index * packet_size]);
+    write_data_header(header, &packets[index * stride_bytes]);
   }
-  batch.write_slices(&packets[kDataHeaderBytes], packet_size, [&](size_t index) {
-    channel.seal_data_packet(packets.subspan(index * packet_size, packet_size), next_sequence_number_++);
+  batch.write_slices(&packets[kDataHeaderBytes], stride_bytes, [&](size_t index) {
+    channel.seal_data_packet(packets.subspan(index * stride_bytes, packet_size), next_sequence_number_++);
   });
   if (runs_in_flight_.empty() || !runs_in_flight_.back().try_append(run)) runs_in_flight_.push_back(run);
   return run.count;
