@@ -72,5 +72,18 @@ TEST_F(NextFetchTest, SucceedsAfterTheSessionHasExpiredOrTheNatHasRebound) {
   EXPECT_LT(time_fetch(), 1s);
 }
 
+TEST_F(NextFetchTest, RepeatsControlPacketsUnderBurstLossAsANewConnectionDoes) {
+  const Server& server = add_path(20, kRtt);
+  const Duration loss_free_duration = time_fetch();
+  network.set_link_parameters(server.link, testbed::make_symmetric_link(20, kRtt, 0.1, 4));
+  std::vector<Duration> durations(300);
+  for (Duration& duration : durations) {
+    network.run_for(3s);
+    duration = time_fetch();
+  }
+  std::ranges::sort(durations);
+  EXPECT_LT(durations[296], 1.75 * loss_free_duration);
+}
+
 }  // namespace
 }  // namespace rankcast

@@ -101,15 +101,14 @@ void ControlSender::send_packet(TimePoint now, DatagramSink& sink) {
   ControlPacket packet{.is_ping = is_ping_due_,
                        .timestamp_echo = get_timestamp_echo(now),
                        .path_response = std::exchange(path_response_, std::nullopt)};
-  uint64_t data_packet_count = state_->sender.get_next_sequence_number();
-  if (state_->sender.has_packets_in_flight()) packet.next_sequence_number = data_packet_count;
+  if (state_->sender.has_packets_in_flight())
+    packet.next_sequence_number = state_->sender.get_next_sequence_number();
   if (state_->receiver) {
     queue_loss_reports(now);
     packet.feedback = state_->receiver->take_feedback(now);
-    data_packet_count += state_->receiver->get_next_sequence_number();
   }
   RepeatPolicy& repeats = state_->repeats;
-  repeats.begin_packet(now, data_packet_count);
+  repeats.begin_packet(now, state_->get_data_packet_count());
   // The overhead never grows, so a chunk that has been sent once always fits again.
   const size_t budget_bytes =
       kMaxDatagramBytes - kMaxControlHeaderBytes - state_->output.channel.get_control_overhead_bytes();

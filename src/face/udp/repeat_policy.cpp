@@ -21,13 +21,13 @@ constexpr Duration kMaxInitialInterval = 1ms;
 constexpr Duration kMinInterval = 500us;
 constexpr Duration kMaxInterval = 10ms;
 
-// The budget covers one small fetch. A longer fetch can afford a timeout.
+// The budget covers one small fetch. One timeout adds little to a longer fetch.
 constexpr double kMaxBudgetPackets = 128;
 constexpr Duration kClientBudgetLifetime = 2s;
 constexpr double kRefillPerSecond = 100;
 
 // The first timeouts are evidence of a loss burst, and later ones of an outage.
-constexpr int kFundedTimeoutCount = 2;
+constexpr int kMaxBudgetRefillCount = 2;
 constexpr double kTimeoutBudgetPackets = 9;
 
 // Chunk copies use at most 0.17% of the content while Data flows.
@@ -52,9 +52,15 @@ RepeatPolicy::RepeatPolicy(TimePoint now, SessionKind kind)
       refill_time_(now),
       budget_expiry_time_(kind == SessionKind::kNewClient ? now + kClientBudgetLifetime : kNoDeadline) {}
 
+void RepeatPolicy::begin_fetch(TimePoint now) {
+  budget_packets_ = kMaxBudgetPackets;
+  budget_expiry_time_ = now + kClientBudgetLifetime;
+}
+
 void RepeatPolicy::record_timeout(TimePoint now, int attempt_count) {
   record_loss(now);
-  if (attempt_count < kFundedTimeoutCount) budget_packets_ = std::max(budget_packets_, kTimeoutBudgetPackets);
+  if (attempt_count < kMaxBudgetRefillCount)
+    budget_packets_ = std::max(budget_packets_, kTimeoutBudgetPackets);
 }
 
 bool RepeatPolicy::has_recent_loss(TimePoint now) const { return now < loss_time_ + kLossMemory; }

@@ -23,6 +23,9 @@ class RepeatPolicy {
   void start_series() { sent_count_ = 0; }
   void stop_series() { sent_count_.reset(); }
 
+  /// Gives a client's session the budget of a new one.
+  void begin_fetch(TimePoint now);
+
   /// Records the loss of any packet in either direction.
   void record_loss(TimePoint now) { loss_time_ = now; }
 

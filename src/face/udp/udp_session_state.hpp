@@ -22,6 +22,9 @@ struct UdpSessionState {
 
   [[nodiscard]] bool is_receiving_data() const { return receiver && receiver->is_sender_active(); }
   [[nodiscard]] bool is_data_flowing() const { return sender.has_queued_slices() || is_receiving_data(); }
+  [[nodiscard]] uint64_t get_data_packet_count() const {
+    return sender.get_next_sequence_number() + (receiver ? receiver->get_next_sequence_number() : 0);
+  }
   [[nodiscard]] TimePoint get_tail_probe_time() const {
     return liveness.is_silent() ? kNoDeadline : sender.get_tail_probe_time(rtt.get_timeout());
   }

@@ -53,7 +53,13 @@ void UdpTransport::send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgenc
 
 void UdpTransport::send_message(TimePoint now, MessageChannel channel, ByteSpan message) {
   state_.write_record(kMessageStream, std::array{static_cast<uint8_t>(channel)}, message);
-  if (context_->is_anonymous(*info_)) control_.schedule_packet(now, PacketUrgency::kRedundant);
+  if (!context_->is_anonymous(*info_)) return;
+  // The first message after a finished transfer starts the session's next fetch.
+  const bool is_idle = !listener_->has_open_requests() && !state_.sender.has_queued_slices();
+  const uint64_t data_packet_count = state_.get_data_packet_count();
+  if (is_idle && std::exchange(fetch_start_packet_count_, data_packet_count) != data_packet_count)
+    state_.repeats.begin_fetch(now);
+  control_.schedule_packet(now, PacketUrgency::kRedundant);
 }
 
 TimePoint UdpTransport::handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {

@@ -56,6 +56,7 @@ class UdpTransport final : public Transport {
   UdpSessionState state_;
   ControlSender control_{state_};
   PathValidator path_validator_;
+  uint64_t fetch_start_packet_count_ = 0;
 };
 
 }  // namespace rankcast
