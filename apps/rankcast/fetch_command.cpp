@@ -140,11 +140,16 @@ void print_summary(const std::string& name, const std::filesystem::path& output_
     return;
   }
   const double elapsed_s = progress.elapsed_time.count();
-  const auto fetched_bytes = static_cast<double>(progress.verified_bytes - progress.resumed_bytes);
+  uint64_t received_bytes = 0;
+  for (const client::PathProgress& path : progress.paths) received_bytes += path.bytes_received;
+  // Compression and deltas produce more bytes than they receive.
+  const uint64_t produced_bytes = progress.verified_bytes - progress.resumed_bytes;
+  const auto fetched_bytes = static_cast<double>(std::min(received_bytes, produced_bytes));
   std::string summary = fmt::format(
       "fetched {} to {}: {} in {} ({})", name, output_path.string(), format_size(*progress.size_bytes),
       format_duration(from_seconds(elapsed_s)), format_rate(fetched_bytes * 8 / elapsed_s));
   if (progress.resumed_bytes > 0) summary += fmt::format(", {} resumed", format_size(progress.resumed_bytes));
+  if (received_bytes < produced_bytes) summary += fmt::format(", {} downloaded", format_size(received_bytes));
   print_line(summary);
 }
 
@@ -176,8 +181,10 @@ void add_fetch_command(CLI::App& app) {
                       "A router to fetch through; repeat for each link")
       ->required();
   add_trust_option(command, arguments->trusted_key_files);
-  command.add_option("-o,--output", arguments->output_path, "Default: the last component of NAME")
-      ->type_name("FILE");
+  command
+      .add_option("-o,--output", arguments->output_path,
+                  "The file or directory to create or update; default: the last component of NAME")
+      ->type_name("OUTPUT");
   add_seconds_option(command, "--timeout", arguments->timeout, "The longest time without progress");
   add_seconds_option(command, "--deadline", arguments->deadline, "The longest total time");
   command.add_option("--rate-limit", arguments->rate_limit, "The total over all paths, such as 20Mbit/s")

@@ -1,4 +1,4 @@
-// The C++ API of librankcast: fetches one name into one file, in the background. It needs C++17.
+// The C++ API of librankcast: fetches one name into one file or directory, in the background. It needs C++17.
 //
 //   rankcast::client::Options options;
 //   options.name = "/cilverne/starfall/patch-1.2";
@@ -32,6 +32,7 @@ enum class Status {
   kNotFound = 4,     ///< The name does not exist, or has been withdrawn during the fetch.
   kUntrusted = 5,    ///< No trusted key has signed the name.
   kIoError = 6,      ///< A local file operation has failed, or another fetch has the same output.
+  kMismatch = 7,     ///< With Mode::kVerify: the output differs from the name.
   kCancelled = 8,
 };
 
@@ -105,11 +106,24 @@ struct Progress {
   std::vector<PathProgress> paths;  ///< In the order of their addition. A removed path keeps its index.
 };
 
-/// With Status::kOk, the output file is complete, verified and durable.
+/// With Status::kOk, the output is complete, verified and durable.
 struct Outcome {
   Status status = Status::kOk;
   std::string message;  ///< Empty on success. It can have several lines.
+
+  /// With Status::kMismatch: the paths in the output directory that are missing or differ, or the name of a
+  /// single file. It is empty if only an update is in progress.
+  std::vector<std::string> damaged_paths;
 };
+
+enum class Mode {
+  kInstall,  ///< Creates, updates or repairs the output.
+  kVerify,   ///< Compares the output with the name, and writes nothing.
+};
+
+/// Returns whether an interrupted fetch has left parts of two versions in the directory `output_path`. A
+/// launcher must then complete a fetch before it starts the program. It does not use the network.
+bool is_update_in_progress(const std::filesystem::path& output_path);
 
 struct Options {
   std::string name;  ///< NAME or NAME@CONTENT_ID.
@@ -128,6 +142,8 @@ struct Options {
   // destroy the fetch or wait for it. They can run before the constructor of Fetch has returned.
   std::function<void(const Progress&)> on_progress;  ///< Ten times per second, and once at the end.
   std::function<void(const Outcome&)> on_outcome;    ///< Exactly once, as the last callback.
+
+  Mode mode = Mode::kInstall;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;

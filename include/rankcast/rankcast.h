@@ -1,4 +1,4 @@
-/* The C API of librankcast: fetches one name into one file, in the background.
+/* The C API of librankcast: fetches one name into one file or directory, in the background.
  * It mirrors fetch.hpp, whose comments apply. Strings are UTF-8, and each call copies those it receives. */
 #ifndef RANKCAST_RANKCAST_H
 #define RANKCAST_RANKCAST_H
@@ -20,6 +20,7 @@ typedef enum rankcast_status {
   RANKCAST_NOT_FOUND = 4,
   RANKCAST_UNTRUSTED = 5,
   RANKCAST_IO_ERROR = 6,
+  RANKCAST_MISMATCH = 7, /* The message lists the damaged paths, one per line. */
   RANKCAST_CANCELLED = 8,
   RANKCAST_RUNNING = 9 /* Only from rankcast_wait_for_fetch(). */
 } rankcast_status;
@@ -51,6 +52,8 @@ typedef struct rankcast_path_progress {
   char problem[256]; /* Empty if the path works. */
 } rankcast_path_progress;
 
+typedef enum rankcast_mode { RANKCAST_MODE_INSTALL, RANKCAST_MODE_VERIFY } rankcast_mode;
+
 /* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */
 typedef struct rankcast_options {
   size_t struct_size; /* Lets later releases append fields. */
@@ -70,6 +73,8 @@ typedef struct rankcast_options {
   void (*on_progress)(void* user_data, const rankcast_progress* progress);
   void (*on_outcome)(void* user_data, rankcast_status status, const char* message);
   void* user_data;
+
+  rankcast_mode mode;
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
@@ -82,6 +87,9 @@ const char* rankcast_get_version(void);
 
 /* Returns the message of the calling thread's last error. It is valid until that thread's next call. */
 const char* rankcast_get_error_message(void);
+
+/* Returns false for NULL. */
+bool rankcast_is_update_in_progress(const char* output_path);
 
 /* Sets *fetch to a running fetch, or to NULL on an error. */
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);

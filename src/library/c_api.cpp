@@ -1,4 +1,6 @@
 // The C API, as a wrapper of the C++ API. No exception leaves this file.
+#include <cstring>
+
 #include "library/exception.hpp"
 #include "rankcast/rankcast.h"
 
@@ -55,14 +57,24 @@ rankcast_progress convert_progress(const Progress& progress) {
   return converted;
 }
 
-Options convert_options(const rankcast_options& options) {
-  check_argument(options.struct_size == sizeof options,
-                 "struct_size is {}, but this library expects {}; use RANKCAST_OPTIONS_INITIALIZER",
-                 options.struct_size, sizeof options);
+/// A program that was compiled with an earlier header lacks the last fields.
+rankcast_options extend_options(const rankcast_options* options) {
+  check_argument(
+      options->struct_size == sizeof *options || options->struct_size == offsetof(rankcast_options, mode),
+      "struct_size is {}, but this library expects {}; use RANKCAST_OPTIONS_INITIALIZER",
+      options->struct_size, sizeof *options);
+  rankcast_options extended{};
+  std::memcpy(&extended, options, options->struct_size);
+  return extended;
+}
+
+Options convert_options(const rankcast_options* given_options) {
+  const rankcast_options options = extend_options(check_pointer(given_options, "options"));
   Options converted{.name = check_pointer(options.name, "name"),
                     .output_path = check_pointer(options.output_path, "output_path"),
                     .trusted_key_files = convert_list(options.trusted_key_files),
-                    .rate_limit_bps = convert_rate_limit(options.rate_limit_bps)};
+                    .rate_limit_bps = convert_rate_limit(options.rate_limit_bps),
+                    .mode = static_cast<Mode>(options.mode)};
   for (const std::string& path : convert_list(options.paths)) converted.paths.push_back(parse_path(path));
   for (const std::string& pem : convert_list(options.trusted_key_pems))
     converted.trusted_keys.push_back({pem});
@@ -94,10 +106,17 @@ const char* rankcast_get_version() { return RANKCAST_VERSION; }
 
 const char* rankcast_get_error_message() { return client::last_error_message.c_str(); }
 
+bool rankcast_is_update_in_progress(const char* output_path) {
+  bool is_in_progress = false;
+  catch_errors(
+      [&] { is_in_progress = client::is_update_in_progress(check_pointer(output_path, "output_path")); });
+  return is_in_progress;
+}
+
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch) {
   return catch_errors([&] {
     *check_pointer(fetch, "fetch") = nullptr;
-    *fetch = new rankcast_fetch(client::convert_options(*check_pointer(options, "options")));
+    *fetch = new rankcast_fetch(client::convert_options(options));
   });
 }
 
@@ -112,8 +131,7 @@ rankcast_status rankcast_start_client_fetch(const rankcast_client* client, const
                                             rankcast_fetch** fetch) {
   return catch_errors([&] {
     *check_pointer(fetch, "fetch") = nullptr;
-    *fetch = new rankcast_fetch(*check_pointer(client, "client"),
-                                client::convert_options(*check_pointer(options, "options")));
+    *fetch = new rankcast_fetch(*check_pointer(client, "client"), client::convert_options(options));
   });
 }
 

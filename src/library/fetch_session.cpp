@@ -2,6 +2,7 @@
 
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
+#include "update/local_tree.hpp"
 #include "update/output.hpp"
 
 namespace rankcast::client {
@@ -56,6 +57,11 @@ std::filesystem::path resolve_output_path(const std::filesystem::path& path) {
 
 }  // namespace
 
+bool is_update_in_progress(const std::filesystem::path& output_path) {
+  PosixFileSystem file_system;
+  return has_update_marker(file_system, output_path);
+}
+
 void validate_rate_limit(std::optional<double> rate_limit_bps) {
   if (!rate_limit_bps) return;
   check_argument(*rate_limit_bps >= kMinRateLimitBps,
@@ -71,10 +77,20 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
     : FetchSession(connection) {
   FetchOptions fetch_options = convert_options(options);
   fetch_options.keep_alive_time = keep_alive_time;
-  output_ = unwrap_result(open_output(file_system_, executor_, resolve_output_path(options.output_path),
-                                      static_cast<uint64_t>(generate_node_id())));
+  output_ = unwrap_result(make_output(options));
   connection.start_fetch(fetch_options, *output_);
   initial_counters_ = connection.get_node().get_counters();
+}
+
+Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& options) {
+  const std::filesystem::path path = resolve_output_path(options.output_path);
+  switch (options.mode) {
+    case Mode::kInstall:
+      return open_output(file_system_, executor_, path, static_cast<uint64_t>(generate_node_id()));
+    case Mode::kVerify:
+      return make_verifying_output(file_system_, executor_, path, verification_);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} is not a mode", static_cast<int>(options.mode));
 }
 
 FetchSession::~FetchSession() {
@@ -86,8 +102,15 @@ Outcome FetchSession::run_fetch(std::function<void()> report_progress) {
   connection_->run_fetch(std::move(report_progress));
   const FetchNode& node = connection_->get_node();
   const Result<>& result = *node.get_result();
-  if (result) return {};
-  return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code), result.error().message};
+  if (!result)
+    return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code),
+            result.error().message};
+  const std::string differences = verification_.describe_differences();
+  if (differences.empty()) return {};
+  Outcome outcome{Status::kMismatch,
+                  fmt::format("the output differs from {}{}", node.get_manifest()->name, differences)};
+  for (const DamagedEntry& entry : verification_.damaged_entries) outcome.damaged_paths.push_back(entry.path);
+  return outcome;
 }
 
 Progress FetchSession::get_progress() const {

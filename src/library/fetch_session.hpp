@@ -6,6 +6,7 @@
 #include "io/system.hpp"
 #include "io/thread_pool_executor.hpp"
 #include "library/connection.hpp"
+#include "update/verifying_output.hpp"
 
 namespace rankcast::client {
 
@@ -30,10 +31,13 @@ class FetchSession {
  private:
   explicit FetchSession(Connection& connection);
 
+  Result<std::unique_ptr<FileOutput>> make_output(const Options& options);
+
   TimePoint start_time_ = get_current_time();
   Connection* connection_;
   PosixFileSystem file_system_{SyncSupport::kOptional};
   ThreadPoolExecutor executor_;
+  VerificationReport verification_;
   std::unique_ptr<FileOutput> output_;
   ConsumerCounters initial_counters_;  ///< Those of the connection's earlier fetches.
 };

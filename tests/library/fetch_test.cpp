@@ -115,6 +115,26 @@ class LibraryTest : public testing::Test {
   std::thread thread_;
 };
 
+TEST_F(LibraryTest, VerifyModeReportsDamageAndWritesNothing) {
+  options.paths = {parse_path(address)};
+  Options verification = options;
+  verification.mode = Mode::kVerify;
+  EXPECT_THAT(Fetch(verification).wait_for_outcome().message, HasSubstr("missing: output"));
+  EXPECT_EQ(Fetch(options).wait_for_outcome().status, Status::kOk);
+  EXPECT_EQ(Fetch(verification).wait_for_outcome().status, Status::kOk);
+
+  ASSERT_TRUE(
+      PosixFileSystem().open_file(options.output_path, OpenMode::kReadWrite).value()->write_at(7, Bytes(1)));
+  const Outcome outcome = Fetch(verification).wait_for_outcome();
+  EXPECT_EQ(outcome.status, Status::kMismatch);
+  EXPECT_THAT(outcome.damaged_paths, testing::ElementsAre("output"));
+  EXPECT_FALSE(is_output_correct());
+
+  EXPECT_FALSE(rankcast_is_update_in_progress(directory.c_str()));
+  ASSERT_TRUE(create_text_file(directory / ".rankcast-updating", "", std::filesystem::perms::owner_read));
+  EXPECT_TRUE(rankcast_is_update_in_progress(directory.c_str()));
+}
+
 TEST_F(LibraryTest, ReportsProgressAndOneOutcome) {
   std::vector<uint64_t> verified_bytes;
   std::vector<Status> outcomes;
