@@ -1,4 +1,4 @@
-// Parses arbitrary headers and records of the disk cache's index.
+// Parses arbitrary index headers, slot records and record files of the disk cache.
 #include "base/result.hpp"
 #include "forwarder/disk_cache_format.hpp"
 
@@ -10,5 +10,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto key = rankcast::parse_slot_record(input)) {
     RANKCAST_ASSERT(rankcast::encode_slot_record(key) == input);
   }
+  rankcast::parse_record_file(input);
   return 0;
 }

@@ -3,7 +3,7 @@
 // so neither file needs checksums, write ordering or fsync.
 #pragma once
 
-#include "base/identifiers.hpp"
+#include "content/name_record.hpp"
 
 namespace rankcast {
 
@@ -19,5 +19,9 @@ std::optional<uint32_t> parse_disk_header(ByteSpan bytes);
 /// The record of an empty slot, for which `key` is nullopt, is all zero.
 Bytes encode_slot_record(const std::optional<GenerationKey>& key);
 std::optional<GenerationKey> parse_slot_record(ByteSpan bytes);
+
+/// The records file has the catalog's current records. Parsing checks no signature.
+Bytes encode_record_file(const std::vector<RecordPointer>& records);
+std::optional<std::vector<NameRecord>> parse_record_file(ByteSpan bytes);
 
 }  // namespace rankcast

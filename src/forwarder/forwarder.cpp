@@ -14,6 +14,7 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       reverifier_(store, local_fetcher_),
       prefetch_service_(faces, routing_, local_fetcher_, store.get_budget(), disk_cache),
       revocations_(routing_, store, disk_cache) {
+  if (options.disk_cache) record_file_.emplace(*options.disk_cache, routing_);
   const ReplicaPredicate is_replica = [this](const GenerationKey& key) {
     return routing_.get_peer_group().find_owner(key) != nullptr;
   };
@@ -27,6 +28,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   TimePoint deadline = routing_.poll(now);
   cancel_transfers(now, revocations_.erase_revoked_contents(now));
   if (disk_cache_ != nullptr) disk_cache_->erase_next_slot();
+  if (record_file_) deadline = std::min(deadline, record_file_->poll(now));
   local_fetcher_.dispatch_replies(now);
   deadline = std::min(deadline, prefetch_service_.poll(now));
   for (const ForwarderMessage& message : channels_->take_forwarder_messages()) {
@@ -63,6 +65,7 @@ void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notic
 
 void Forwarder::handle_routes_changed(TimePoint now) {
   revocations_.schedule_scan(now);
+  if (record_file_) record_file_->schedule_write(now);
   misses_.handle_routes_changed(now);
 }
 

@@ -4,6 +4,7 @@
 
 #include "forwarder/miss_pipeline.hpp"
 #include "forwarder/prefetch_service.hpp"
+#include "forwarder/record_file.hpp"
 #include "forwarder/reverifier.hpp"
 #include "forwarder/revocation_tracker.hpp"
 
@@ -44,6 +45,7 @@ class Forwarder final : private RoutingDelegate {
   Reverifier reverifier_;
   PrefetchService prefetch_service_;
   RevocationTracker revocations_;
+  std::optional<RecordFile> record_file_;
   bool has_started_ = false;
 };
 

@@ -93,6 +93,41 @@ void Catalog::add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck che
   ++revision_;
 }
 
+void Catalog::add_unlogged_record(const NameRecord& record, SignatureCheck check) {
+  const std::string& name = record.get_name();
+  if (get_records(name).covers_record(record) ||
+      !trust_store_.is_key_trusted(record.get_ordering_key(), name))
+    return;
+  CatalogEntry entry{.record = std::make_shared<const NameRecord>(record)};
+  if (!intern_record(entry, check)) return;
+  add_record(names_.try_emplace(name).first, entry.record);
+  has_unlogged_names_ = true;
+  ++revision_;
+}
+
+void Catalog::remove_unlogged_names() {
+  has_unlogged_names_ = false;
+  for (auto next = names_.begin(); next != names_.end();) {
+    const auto name = next++;
+    if (!name->second.entries.empty()) continue;
+    note_change(name);
+    remove_from_content_index(name);
+    names_.erase(name);
+    ++revision_;
+  }
+}
+
+std::vector<RecordPointer> Catalog::list_records(std::string_view after_name, size_t max_count) const {
+  std::vector<RecordPointer> records;
+  for (auto name = names_.upper_bound(after_name); name != names_.end(); ++name) {
+    const std::span name_records = name->second.records.get_records();
+    if (!records.empty() && records.size() + name_records.size() > max_count) break;
+    std::ranges::copy(name_records.first(std::min(name_records.size(), max_count)),
+                      std::back_inserter(records));
+  }
+  return records;
+}
+
 CatalogDelta Catalog::make_delta(NodeId origin_id, uint64_t after_version) const {
   const Log& log = logs_.at(origin_id);
   CatalogDelta delta{.origin_id = origin_id,
@@ -147,6 +182,8 @@ std::set<ContentId> Catalog::take_revoked_contents() {
 std::vector<RecordPointer> Catalog::list_records_missing_from(std::span<const NodeId> origin_ids) const {
   std::vector<RecordPointer> records;
   for (const auto& [name, state] : names_) {
+    // A disk cache can outlive its network, whose names must not enter a new one.
+    if (state.entries.empty()) continue;
     for (const RecordPointer& record : state.records.get_records()) {
       const auto has_record = [&](const StoredEntry& stored) {
         return stored.entry.record == record && std::ranges::count(origin_ids, stored.origin_id) > 0;

@@ -50,6 +50,18 @@ class Catalog {
   /// already has is not verified again.
   void add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check = SignatureCheck::kRequired);
 
+  /// Adds a committed record that no log has brought. No origin has checked it, so its key must be trusted.
+  void add_unlogged_record(const NameRecord& record, SignatureCheck check = SignatureCheck::kRequired);
+
+  /// Removes the names that only add_unlogged_record() has added.
+  void remove_unlogged_names();
+  [[nodiscard]] bool has_unlogged_names() const { return has_unlogged_names_; }
+
+  /// Returns the current records of the names that follow `after_name`, in order. It cuts a name's records
+  /// only if they alone exceed `max_count`.
+  [[nodiscard]] std::vector<RecordPointer> list_records(std::string_view after_name = {},
+                                                        size_t max_count = SIZE_MAX) const;
+
   /// Returns at most kMaxEntriesPerMessage entries of an open log.
   [[nodiscard]] CatalogDelta make_delta(NodeId origin_id, uint64_t after_version) const;
 
@@ -147,6 +159,7 @@ class Catalog {
   std::set<ContentId> revocation_candidates_;
   size_t entry_count_ = 0;
   uint64_t revision_ = 0;
+  bool has_unlogged_names_ = false;
   Counters counters_;
 };
 

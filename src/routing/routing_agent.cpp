@@ -6,6 +6,7 @@
 #include "routing/directory_service.hpp"
 #include "routing/name_directory.hpp"
 #include "routing/origin_log.hpp"
+#include "routing/record_exchange.hpp"
 #include "routing/routing_status.hpp"
 
 namespace rankcast {
@@ -24,6 +25,7 @@ class RoutingAgent::Implementation final : public FaceListener {
         catalog_(std::move(trust_store)),
         replicator_(node_id_, faces.get_options().role, catalog_, routes_, make_sender()),
         queries_(node_id_, catalog_, routes_, make_sender()),
+        record_exchange_(catalog_, neighbors_.get_neighbors(), routes_, make_sender()),
         barrier_(catalog_, routes_, queries_),
         directory_(catalog_, routes_, queries_, barrier_),
         directory_service_(faces, [this](TimePoint now, FaceId face_id, const Bytes& request) {
@@ -44,6 +46,7 @@ class RoutingAgent::Implementation final : public FaceListener {
     neighbors_.remove_face(face_id);
     routes_.remove_neighbor(face_id);
     peer_group_.remove_neighbor(face_id);
+    record_exchange_.remove_neighbor(face_id);
     replicator_.remove_neighbor(face_id);
     invalidate_neighbors();
   }
@@ -92,6 +95,12 @@ class RoutingAgent::Implementation final : public FaceListener {
       peer_group_.invalidate_members();
     } else if (auto* announcement = std::get_if<PeerAnnouncement>(&message)) {
       peer_group_.apply_announcement(face_id, std::move(*announcement));
+    } else if (const auto* summary = std::get_if<RecordSummary>(&message)) {
+      record_exchange_.handle_summary(face_id, *summary);
+    } else if (const auto* request = std::get_if<RecordRequest>(&message)) {
+      record_exchange_.handle_request(face_id, *request);
+    } else if (const auto* page = std::get_if<RecordPage>(&message)) {
+      record_exchange_.handle_page(now, face_id, *page);
     } else if (const auto* subscription = std::get_if<CatalogSubscription>(&message)) {
       replicator_.add_subscription(face_id, *subscription);
     } else if (const auto* delta = std::get_if<CatalogDelta>(&message)) {
@@ -153,6 +162,13 @@ class RoutingAgent::Implementation final : public FaceListener {
     }
   }
 
+  [[nodiscard]] bool is_catalog_current() const {
+    return rankcast::is_catalog_synchronized(catalog_, routes_) &&
+           std::ranges::any_of(catalog_.list_logs(), [&](NodeId origin_id) {
+             return routes_.is_reachable(origin_id) && catalog_.find_log(origin_id)->is_origin_current;
+           });
+  }
+
   OriginLog& modify_origin_log() {
     RANKCAST_ASSERT(origin_log_ != nullptr);
     schedule_poll();
@@ -174,6 +190,9 @@ class RoutingAgent::Implementation final : public FaceListener {
     deadline_ = std::min({neighbor_deadline_, neighbors_.log_handshake_errors(now),
                           origin_log_ ? origin_log_->poll(now) : kNoDeadline, replicator_.poll(now),
                           queries_.poll(now)});
+    if (faces_->get_options().role == Role::kRouter)
+      deadline_ = std::min(deadline_, record_exchange_.poll(now));
+    if (catalog_.has_unlogged_names() && is_catalog_current()) catalog_.remove_unlogged_names();
 
     // From here on, callbacks can call schedule_poll().
     report_records(now);
@@ -233,6 +252,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   Catalog catalog_;
   CatalogReplicator replicator_;
   QueryForwarder queries_;
+  RecordExchange record_exchange_;
   ReadBarrier barrier_;
   NameDirectory directory_;
   DirectoryService directory_service_;
@@ -273,13 +293,16 @@ std::shared_ptr<const Manifest> RoutingAgent::find_manifest(const ContentId& con
   return implementation_->catalog_.find_manifest(content_id);
 }
 
-bool RoutingAgent::is_catalog_synchronized() const {
-  const Implementation& agent = *implementation_;
-  return rankcast::is_catalog_synchronized(agent.catalog_, agent.routes_) &&
-         std::ranges::any_of(agent.catalog_.list_logs(), [&](NodeId origin_id) {
-           return agent.routes_.is_reachable(origin_id) &&
-                  agent.catalog_.find_log(origin_id)->is_origin_current;
-         });
+bool RoutingAgent::is_catalog_synchronized() const { return implementation_->is_catalog_current(); }
+
+bool RoutingAgent::has_exhausted_record_sources(TimePoint now) const {
+  return implementation_->record_exchange_.is_exhausted(now);
+}
+
+void RoutingAgent::add_stored_records(std::span<const NameRecord> records) {
+  for (const NameRecord& record : records)
+    implementation_->catalog_.add_unlogged_record(record, Catalog::SignatureCheck::kDone);
+  implementation_->schedule_poll();
 }
 
 std::vector<NodeId> RoutingAgent::list_remote_origins() const {

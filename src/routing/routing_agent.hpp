@@ -65,6 +65,12 @@ class RoutingAgent {
   /// While it is true, a router erases every cached content for which find_manifest() returns nullptr.
   [[nodiscard]] bool is_catalog_synchronized() const;
 
+  /// Returns whether no origin is reachable, and the catalog has the records of all neighbors.
+  [[nodiscard]] bool has_exhausted_record_sources(TimePoint now) const;
+
+  /// Adds the records of an earlier run, whose signatures the caller has checked.
+  void add_stored_records(std::span<const NameRecord> records);
+
   /// Returns whether the log of any reachable origin is incomplete.
   [[nodiscard]] bool has_loading_logs() const;
 

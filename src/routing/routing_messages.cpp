@@ -159,6 +159,14 @@ void write_body(ByteWriter& writer, const PeerAnnouncement& announcement) {
   write_list(writer, announcement.members, write_member);
 }
 
+void write_body(ByteWriter& writer, const RecordSummary& summary) { writer.write_bytes(summary.digest); }
+void write_body(ByteWriter& writer, const RecordRequest& request) { writer.write_string(request.after_name); }
+
+void write_body(ByteWriter& writer, const RecordPage& page) {
+  writer.write_string(page.after_name);
+  write_list(writer, page.records, write_name_record);
+}
+
 std::optional<RoutingMessage> read_message(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
     case 0:
@@ -175,6 +183,12 @@ std::optional<RoutingMessage> read_message(ByteReader& reader) {
       return read_name_record(reader);
     case 6:
       return PeerAnnouncement{read_list(reader, kMaxPeerGroupSize, read_member)};
+    case 7:
+      return RecordSummary{reader.read_array<kDigestBytes>()};
+    case 8:
+      return RecordRequest{reader.read_string()};
+    case 9:
+      return RecordPage{reader.read_string(), read_list(reader, kMaxEntriesPerMessage, read_name_record)};
     default:
       return std::nullopt;
   }

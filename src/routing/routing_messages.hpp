@@ -112,10 +112,29 @@ struct PeerAnnouncement {
   bool operator==(const PeerAnnouncement&) const = default;
 };
 
+/// Identifies the current records of a router that reaches no origin.
+struct RecordSummary {
+  Digest digest{};
+  bool operator==(const RecordSummary&) const = default;
+};
+
+struct RecordRequest {
+  std::string after_name;
+  bool operator==(const RecordRequest&) const = default;
+};
+
+/// The current records of the names that follow `after_name`. It is empty after the last name.
+struct RecordPage {
+  std::string after_name;
+  std::vector<NameRecord> records;
+  bool operator==(const RecordPage&) const = default;
+};
+
 /// A NameRecord by itself goes from a router to its neighboring origins if no reachable origin has it.
 /// The index of an alternative is its type on the wire.
-using RoutingMessage = std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery,
-                                    CatalogAnswer, NameRecord, PeerAnnouncement>;
+using RoutingMessage =
+    std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery, CatalogAnswer, NameRecord,
+                 PeerAnnouncement, RecordSummary, RecordRequest, RecordPage>;
 using RoutingMessageSender = std::function<void(FaceId, const RoutingMessage&)>;
 
 Bytes encode_routing_message(const RoutingMessage& message);

@@ -1,0 +1,88 @@
+#include "forwarder/record_file.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "forwarder/disk_cache_format.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Each write replaces the whole file, so a series of publishes must not cause one each.
+constexpr Duration kMinWriteInterval = 1s;
+
+Result<> write_records(FileSystem& file_system, const std::filesystem::path& path,
+                       const std::vector<RecordPointer>& records) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  const auto file = file_system.open_file(temporary_path, OpenMode::kReadWriteOrCreate);
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->set_size(0));
+  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, encode_record_file(records)));
+  RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
+  RANKCAST_RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
+  return file_system.sync_directory(path.parent_path());
+}
+
+Result<std::vector<NameRecord>> read_records(FileSystem& file_system, const std::filesystem::path& path) {
+  const auto status = file_system.get_status(path);
+  RANKCAST_RETURN_IF_ERROR(status);
+  Bytes bytes(status->value_or(FileStatus{}).size_bytes);
+  if (bytes.empty()) return {};
+  const auto file = file_system.open_file(path, OpenMode::kRead);
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->read_at(0, bytes));
+  std::optional<std::vector<NameRecord>> records = parse_record_file(bytes);
+  if (!records) return make_error(ErrorCode::kIo, "{} is damaged or has another version", path.string());
+  std::erase_if(*records, [](const NameRecord& record) {
+    return !has_valid_signatures(record, RecordStage::kCommitted);
+  });
+  return std::move(*records);
+}
+
+}  // namespace
+
+TimePoint RecordFile::poll(TimePoint now) {
+  // The file is the last source, because any other may know that a content was withdrawn meanwhile.
+  if (state_ == State::kUnread && routing_->has_exhausted_record_sources(now)) start_read();
+  if (state_ == State::kBusy) return kNoDeadline;
+  if (now < write_time_) return write_time_;
+  write_time_ = kNoDeadline;
+  if (written_revision_ != routing_->get_catalog().get_revision() &&
+      (state_ == State::kCovered || routing_->is_catalog_synchronized()))
+    start_write(now);
+  return kNoDeadline;
+}
+
+void RecordFile::start_read() {
+  state_ = State::kBusy;
+  const auto result = std::make_shared<Result<std::vector<NameRecord>>>();
+  executor_->submit_task(
+      0, [this, result] { *result = read_records(*file_system_, path_); },
+      [this, result](TimePoint) {
+        state_ = State::kCovered;
+        if (*result) {
+          routing_->add_stored_records(**result);
+        } else {
+          spdlog::warn("disk cache: {}; its names are unknown until an origin is reachable",
+                       result->error().message);
+        }
+      });
+}
+
+void RecordFile::start_write(TimePoint now) {
+  state_ = State::kBusy;
+  earliest_write_time_ = now + kMinWriteInterval;
+  written_revision_ = routing_->get_catalog().get_revision();
+  executor_->submit_task(
+      0,
+      [this, records = routing_->get_catalog().list_records()] {
+        const Result<> result = write_records(*file_system_, path_, records);
+        if (result) return;
+        // The previous file could have the manifest of a withdrawn content.
+        const bool is_removed = file_system_->remove_file(path_).has_value();
+        spdlog::warn("disk cache: {}; {} is {}", result.error().message, path_.string(),
+                     is_removed ? "removed" : "outdated");
+      },
+      [this](TimePoint) { state_ = State::kCovered; });
+}
+
+}  // namespace rankcast
