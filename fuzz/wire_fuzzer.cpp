@@ -3,8 +3,8 @@
 #include "wire/control_packet.hpp"
 #include "wire/data_packet.hpp"
 #include "wire/handshake_packet.hpp"
+#include "wire/key_message.hpp"
 #include "wire/loss_report.hpp"
-#include "wire/mismatch_report.hpp"
 #include "wire/packet_protection.hpp"
 #include "wire/transfer_frame.hpp"
 
@@ -19,7 +19,7 @@ void fuzz_parsers(ByteSpan input) {
   check_round_trip(input, parse_transfer_frame, encode_transfer_frame);
   check_round_trip(input, parse_loss_report, encode_loss_report);
   check_round_trip(input, parse_session_parameters, encode_session_parameters);
-  check_round_trip(input, parse_mismatch_report, encode_mismatch_report);
+  check_round_trip(input, parse_key_message, encode_key_message);
   check_round_trip(input, parse_control_packet, [](const ControlPacket& packet) {
     Bytes output;
     encode_control_packet(packet, output);

@@ -149,7 +149,9 @@ void StagingPipeline::request_missing_generations() {
   while (!missing_ranges_.empty() && requested_count_ < kMaxRequestedGenerations) {
     const auto [begin, end] = *missing_ranges_.begin();
     missing_ranges_.erase(begin);
-    const GenerationIndex request_end = std::min<size_t>(end, begin + kMaxRequestedGenerations);
+    const bool is_scanning = scan_begin_ < scan_end_ || !scanned_pages_.empty();
+    const GenerationIndex request_end =
+        is_scanning ? std::min<size_t>(end, begin + kMaxRequestedGenerations) : end;
     if (request_end < end) missing_ranges_[request_end] = end;
     requested_count_ += request_end - begin;
     listener_->request_range(begin, request_end);

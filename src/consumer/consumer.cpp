@@ -4,6 +4,7 @@
 
 #include "consumer/generation_starter.hpp"
 #include "consumer/generation_verifier.hpp"
+#include "consumer/range_rotator.hpp"
 #include "consumer/slice_receiver.hpp"
 
 namespace rankcast {
@@ -44,6 +45,7 @@ class Consumer::Implementation {
   HopSelector selector_{tables_};
   InterestSender sender_;
   GenerationStarter starter_{tables_, selector_, sender_};
+  RangeRotator rotator_{tables_};
   bool has_stale_routes_ = false;
   TimePoint last_poll_time_;
 };
@@ -188,6 +190,10 @@ void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, Ge
   if (begin >= end) return;
   ContentFetch& content = implementation_->tables_.fetches.find_or_add_content(manifest);
   content.ranges.push_back({begin, end});
+  content.awaits_read_position = false;
+  if (end - begin >= kMinRotatedRange)
+    implementation_->rotator_.request_position(content,
+                                               implementation_->delegate_->get_route(manifest->content_id));
   content.range_bytes =
       std::min(manifest->size_bytes, content.range_bytes + ((end - begin) * kGenerationBytes));
   implementation_->tables_.needs_scheduling = true;

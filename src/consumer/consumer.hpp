@@ -90,6 +90,8 @@ struct NextHopStatus {
 
 class Consumer {
  public:
+  static constexpr GenerationIndex kMinRotatedRange = 512;
+
   /// Registers itself with `faces` as a listener and as the slice handler.
   Consumer(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerOptions& options);
   ~Consumer();
@@ -100,7 +102,8 @@ class Consumer {
                           const GenerationRequest& request = {});
 
   /// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
-  /// ascending order. Ranges of different contents advance in turn.
+  /// ascending order, but one of at least kMinRotatedRange generations may start anywhere and wrap around.
+  /// Ranges of different contents advance in turn.
   void request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                      GenerationIndex end);
 

@@ -1,6 +1,6 @@
 #include "consumer/generation_verifier.hpp"
 
-#include "wire/mismatch_report.hpp"
+#include "wire/key_message.hpp"
 
 namespace rankcast {
 namespace {
@@ -45,7 +45,7 @@ void GenerationVerifier::handle_mismatch(TimePoint now, GenerationFetch& fetch, 
   fetch.retry_time = now + get_retry_delay(++fetch.failure_count);
   std::unique_ptr<DecodeAttempt> attempt = std::move(fetch.attempt);
   for (const DecodeAttempt::Source& source : attempt->sources) {
-    faces_->send_message(source.face_id, MessageChannel::kIntegrity, encode_mismatch_report(fetch.key));
+    faces_->send_message(source.face_id, MessageChannel::kIntegrity, encode_key_message(fetch.key));
   }
   if (attempt->sources.size() == 1) {
     blame_source(now, attempt->sources.front(), outcome);

@@ -63,6 +63,12 @@ void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notic
   }
 }
 
+void Forwarder::handle_worker_message(TimePoint now, const ReadPositionMessage& request) {
+  if (const std::optional<GenerationIndex> index = misses_.find_read_position(now, request.key))
+    channels_->send_to_worker(request.face.worker_index,
+                              ReadPositionMessage{request.face, {request.key.content_id, *index}});
+}
+
 void Forwarder::handle_routes_changed(TimePoint now) {
   revocations_.schedule_scan(now);
   if (record_file_) record_file_->schedule_write(now);

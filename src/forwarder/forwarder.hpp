@@ -28,6 +28,7 @@ class Forwarder final : private RoutingDelegate {
   void handle_worker_message(TimePoint now, const DemandCancellation& cancellation);
   void handle_worker_message(TimePoint now, const DirectoryMessage& request);
   void handle_worker_message(TimePoint now, const MismatchNotice& notice);
+  void handle_worker_message(TimePoint now, const ReadPositionMessage& request);
 
   /// Ends the PIT entries, upstream requests, prefetches and queued answers of revoked contents.
   void cancel_transfers(TimePoint now, ContentSet content_ids);

@@ -50,7 +50,7 @@ void MissPipeline::add_demand(TimePoint now, const Demand& demand) {
     send_reply({.id = demand.id, .nack = *nack});
     return;
   }
-  merge_demand(demand, manifest);
+  merge_demand(now, demand, manifest);
   retire_entry_if_unused(now, key);
 }
 
@@ -99,6 +99,14 @@ void MissPipeline::cancel_content(TimePoint now, const ContentId& content_id) {
   consumer_.cancel_content(content_id);
 }
 
+std::optional<GenerationIndex> MissPipeline::find_read_position(TimePoint now,
+                                                                const GenerationKey& start) const {
+  const std::optional<GenerationIndex> index = read_positions_.find_position(now, start.content_id);
+  // A reader that is closer behind finds its generations cached, and can hash its output as it arrives.
+  const uint64_t min_index = start.index + (context_.get_cache_size() / kGenerationBytes / 4);
+  return index >= min_index ? index : std::nullopt;
+}
+
 std::optional<Route> MissPipeline::find_route(const ContentId& content_id) {
   if (!routing_->find_manifest(content_id)) return std::nullopt;
   return routing_->get_route(content_id);
@@ -131,7 +139,8 @@ void MissPipeline::recheck_entry(TimePoint now, const GenerationKey& key, const 
   }
 }
 
-void MissPipeline::merge_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest) {
+void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
+                                const std::shared_ptr<const Manifest>& manifest) {
   const GenerationKey& key = demand.interest.key;
   PitEntry& entry = pit_.find_or_add_entry(key, manifest);
   ++counters_.demands;
@@ -145,6 +154,8 @@ void MissPipeline::merge_demand(const Demand& demand, const std::shared_ptr<cons
     answer_demand(demand.id, entry.get_partial_source());
     return;
   }
+  if (entry.get_stage() == MissStage::kNew && !entry.is_hash_page() && !context_.fits_cache(*manifest))
+    read_positions_.record_miss(now, key);
   // Passing relayed slices on would add them to the rank that each parent needs. Decoding them does not.
   if (demand.interest.is_relayed && get_route(key.content_id).next_hops.size() > 1) entry.require_full_rank();
   admission_.add_demand(

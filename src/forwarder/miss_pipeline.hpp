@@ -4,6 +4,7 @@
 #include "forwarder/admission_queue.hpp"
 #include "forwarder/demand_filter.hpp"
 #include "forwarder/local_fetcher.hpp"
+#include "forwarder/read_positions.hpp"
 
 namespace rankcast {
 
@@ -26,6 +27,10 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   /// Ends the entries and upstream requests of a content that has lost its manifest.
   void cancel_content(TimePoint now, const ContentId& content_id);
 
+  /// Returns where a reader should start instead of at `start`, if that saves a pass over the content.
+  [[nodiscard]] std::optional<GenerationIndex> find_read_position(TimePoint now,
+                                                                  const GenerationKey& start) const;
+
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
@@ -46,7 +51,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   std::optional<Route> find_route(const ContentId& content_id);
   std::optional<Nack> check_demand(TimePoint now, const Demand& demand, const Manifest* manifest);
   void recheck_entry(TimePoint now, const GenerationKey& key, const std::optional<Route>& route);
-  void merge_demand(const Demand& demand, const std::shared_ptr<const Manifest>& manifest);
+  void merge_demand(TimePoint now, const Demand& demand, const std::shared_ptr<const Manifest>& manifest);
   void request_upstream(const GenerationKey& key, const PitEntry& entry);
   void start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry);
   void finish_disk_read(TimePoint now, const GenerationKey& key, GenerationPointer generation);
@@ -82,6 +87,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   RouterContext context_;
   Consumer consumer_;
   DemandFilter filter_;
+  ReadPositions read_positions_;
   Counters counters_;
 };
 

@@ -26,9 +26,9 @@ std::optional<WaitLevel> RouterContext::find_level_limit(const GenerationKey& ke
   return entry->second.get_detour_level();
 }
 
-bool RouterContext::fits_cache(const Manifest& manifest) const {
+uint64_t RouterContext::get_cache_size() const {
   const uint64_t disk_bytes = disk_cache_ == nullptr ? 0 : disk_cache_->get_slot_count() * kGenerationBytes;
-  return manifest.size_bytes <= std::max(store_->get_budget().get_capacity_bytes(), disk_bytes);
+  return std::max(store_->get_budget().get_capacity_bytes(), disk_bytes);
 }
 
 bool RouterContext::has_content(const ContentId& content_id) const {

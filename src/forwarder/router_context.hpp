@@ -26,7 +26,12 @@ class RouterContext final : public ForwardingContext {
   [[nodiscard]] bool should_fill_generations(const Manifest& manifest) const override {
     return fits_cache(manifest);
   }
-  [[nodiscard]] bool fits_cache(const Manifest& manifest) const;
+  [[nodiscard]] bool fits_cache(const Manifest& manifest) const {
+    return manifest.size_bytes <= get_cache_size();
+  }
+
+  /// Returns the bytes of the larger tier.
+  [[nodiscard]] uint64_t get_cache_size() const;
   [[nodiscard]] bool is_on_disk(const GenerationKey& key) const {
     return disk_cache_ != nullptr && disk_cache_->has_generation(key);
   }

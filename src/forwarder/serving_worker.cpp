@@ -1,7 +1,7 @@
 #include "forwarder/serving_worker.hpp"
 
 #include "forwarder/forwarder.hpp"
-#include "wire/mismatch_report.hpp"
+#include "wire/key_message.hpp"
 
 namespace rankcast {
 
@@ -92,10 +92,18 @@ void ServingWorker::handle_face_down(TimePoint /*now*/, FaceId face_id) {
 
 void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
                                    ByteSpan message) {
-  if (channel != MessageChannel::kIntegrity) return;
-  if (const std::optional<GenerationKey> key = parse_mismatch_report(message)) {
+  if (channel != MessageChannel::kIntegrity && channel != MessageChannel::kReadPosition) return;
+  const std::optional<GenerationKey> key = parse_key_message(message);
+  if (!key) return;
+  if (channel == MessageChannel::kIntegrity) {
     forward_request(MismatchNotice{{worker_index_, face_id}, *key});
+  } else if (faces_.find_face(face_id)->remote_role == Role::kClient) {
+    forward_request(ReadPositionMessage{{worker_index_, face_id}, *key});
   }
+}
+
+void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const ReadPositionMessage& reply) {
+  faces_.send_message(reply.face.face_id, MessageChannel::kReadPosition, encode_key_message(reply.key));
 }
 
 void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const DemandReply& reply) {

@@ -41,6 +41,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   void handle_forwarder_message(TimePoint now, const DirectoryMessage& reply);
   void handle_forwarder_message(TimePoint now, const ShedRequest& request);
   void handle_forwarder_message(TimePoint now, const RevocationNotice& notice);
+  void handle_forwarder_message(TimePoint now, const ReadPositionMessage& reply);
 
   /// Returns false, and counts a drop, if the forwarder's mailbox is full.
   bool forward_request(ForwarderMessage message);

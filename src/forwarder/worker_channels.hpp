@@ -25,6 +25,12 @@ struct MismatchNotice {
   GenerationKey key;
 };
 
+/// The start of a client's range, or the start that the forwarder suggests instead.
+struct ReadPositionMessage {
+  WorkerFaceId face;
+  GenerationKey key;
+};
+
 struct DemandReply {
   DemandId id;
   std::shared_ptr<const SliceSource> source;
@@ -43,8 +49,10 @@ struct RevocationNotice {
   std::shared_ptr<const ContentSet> content_ids;
 };
 
-using ForwarderMessage = std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice>;
-using WorkerMessage = std::variant<DemandReply, DirectoryMessage, ShedRequest, RevocationNotice>;
+using ForwarderMessage =
+    std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice, ReadPositionMessage>;
+using WorkerMessage =
+    std::variant<DemandReply, DirectoryMessage, ShedRequest, RevocationNotice, ReadPositionMessage>;
 
 inline constexpr Nack kOverloadNack{NackReason::kOverloaded, 200ms};
 inline constexpr Duration kNoRouteRetryDelay = 250ms;

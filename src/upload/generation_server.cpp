@@ -2,7 +2,7 @@
 
 #include "content/layout.hpp"
 #include "content/manifest.hpp"
-#include "wire/mismatch_report.hpp"
+#include "wire/key_message.hpp"
 
 namespace rankcast {
 namespace {
@@ -64,7 +64,7 @@ void GenerationServer::handle_cancel(TimePoint /*now*/, FaceId face_id, RequestI
 void GenerationServer::handle_message(TimePoint now, FaceId /*face_id*/, MessageChannel channel,
                                       ByteSpan message) {
   if (channel != MessageChannel::kIntegrity) return;
-  const std::optional<GenerationKey> key = parse_mismatch_report(message);
+  const std::optional<GenerationKey> key = parse_key_message(message);
   if (!key || now < next_mismatch_report_time_) {
     ++counters_.mismatch_report_drops;
     return;

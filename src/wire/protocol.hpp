@@ -57,15 +57,17 @@ struct Nack {
 
 /// Selects the module that a reliable message is for. Each module defines the format of its messages.
 enum class MessageChannel : uint8_t {
-  kRouting,    ///< Distance vector and catalog. Authenticated faces only.
-  kDirectory,  ///< Name resolution and listing.
-  kPublish,    ///< Publishing and store administration. Authenticated faces only.
-  kIntegrity,  ///< Reports of generations that failed verification.
-  kPrefetch,   ///< Cache warming. Authenticated faces only.
+  kRouting,           ///< Distance vector and catalog. Authenticated faces only.
+  kDirectory,         ///< Name resolution and listing.
+  kPublish,           ///< Publishing and store administration. Authenticated faces only.
+  kIntegrity,         ///< Reports of generations that failed verification.
+  kPrefetch,          ///< Cache warming. Authenticated faces only.
+  kReadPosition = 7,  ///< Where a client should start a long range.
 };
 
 inline bool is_open_to_clients(MessageChannel channel) {
-  return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity;
+  return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity ||
+         channel == MessageChannel::kReadPosition;
 }
 
 /// No release opens these channels to clients, so their use ends a client's session.

@@ -3,7 +3,7 @@
 #include "coding/generation.hpp"
 #include "testbed/import/store_import.hpp"
 #include "testbed/scenario/scenario.hpp"
-#include "wire/mismatch_report.hpp"
+#include "wire/key_message.hpp"
 
 namespace rankcast {
 
@@ -44,7 +44,7 @@ const ProbeNode::Request& ProbeNode::send_interest(Interest interest, uint8_t pi
 }
 
 void ProbeNode::report_mismatch(const GenerationKey& key) {
-  faces_.send_message(face_id_, MessageChannel::kIntegrity, encode_mismatch_report(key));
+  faces_.send_message(face_id_, MessageChannel::kIntegrity, encode_key_message(key));
 }
 
 void ProbeNode::handle_slice(TimePoint /*now*/, uint64_t tag, const ReceivedSlice& slice) {

@@ -4,8 +4,8 @@
 #include "wire/control_packet.hpp"
 #include "wire/data_packet.hpp"
 #include "wire/handshake_packet.hpp"
+#include "wire/key_message.hpp"
 #include "wire/loss_report.hpp"
-#include "wire/mismatch_report.hpp"
 #include "wire/packet_protection.hpp"
 #include "wire/transfer_frame.hpp"
 
@@ -122,7 +122,7 @@ TEST(TransferFrame, RoundTrips) {
   const LossReportFrame report{{0, 1, 300}};
   EXPECT_EQ(parse_loss_report(encode_loss_report(report)), report);
   const GenerationKey key{{{4}}, 300};
-  EXPECT_EQ(parse_mismatch_report(encode_mismatch_report(key)), key);
+  EXPECT_EQ(parse_key_message(encode_key_message(key)), key);
 }
 
 TEST(TransferFrame, ReadsAnUnknownNackReasonAsUnavailableAndCapsTheDelay) {

@@ -1,10 +1,10 @@
-#include "wire/mismatch_report.hpp"
+#include "wire/key_message.hpp"
 
 #include "base/extension_fields.hpp"
 
 namespace rankcast {
 
-Bytes encode_mismatch_report(const GenerationKey& key) {
+Bytes encode_key_message(const GenerationKey& key) {
   Bytes message;
   ByteWriter writer(message);
   writer.write_bytes(key.content_id.bytes);
@@ -12,7 +12,7 @@ Bytes encode_mismatch_report(const GenerationKey& key) {
   return message;
 }
 
-std::optional<GenerationKey> parse_mismatch_report(ByteSpan message) {
+std::optional<GenerationKey> parse_key_message(ByteSpan message) {
   ByteReader reader(message);
   const GenerationKey key{{reader.read_array<kDigestBytes>()}, reader.read_varint<GenerationIndex>()};
   skip_extensions(reader);
