@@ -172,6 +172,8 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
   for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
     fetch.target_ranks[stripe] = std::clamp(ranks[stripe], previous_ranks[stripe], fetch.full_ranks[stripe]);
   }
+  if (fetch.stage == GenerationFetch::Stage::kSuspended)
+    tables.fetches.requeue_fetch(fetch, request.queue_position);
   if (fetch.stage == GenerationFetch::Stage::kPending) {
     if (request.partial_source != nullptr && !fetch.attempt)
       implementation_->receiver_.restore_decoder(fetch, *request.partial_source);

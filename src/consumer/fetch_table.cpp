@@ -159,6 +159,17 @@ void FetchTable::suspend_fetch(GenerationFetch& fetch) {
   }
 }
 
+// Active generations bypass the request windows and the weights, so they must not accumulate.
+bool FetchTable::requeue_fetch(GenerationFetch& fetch, size_t queue_position) {
+  ContentFetch& content = *fetch.content;
+  if (fetch.attempt || fetch.failure_count > 0 || !fetch.request_tags.empty() ||
+      content.layout.is_hash_page(fetch.key.index))
+    return false;
+  set_stage(fetch, GenerationFetch::Stage::kPending);
+  fetch.pending_position = content.pending.emplace(content.current_round + queue_position, &fetch);
+  return true;
+}
+
 void FetchTable::set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage) {
   ContentFetch& content = *fetch.content;
   if (fetch.stage == stage) return;

@@ -47,6 +47,10 @@ class FetchTable {
 
   /// Also ends the request for its hash page, until the next start_generation().
   void suspend_fetch(GenerationFetch& fetch);
+
+  /// Makes a data generation that has received and awaits no slice pending again. Returns false for any
+  /// other.
+  bool requeue_fetch(GenerationFetch& fetch, size_t queue_position = 0);
   void set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage);
 
   /// Queues an active fetch for the consumer's next poll().

@@ -155,6 +155,7 @@ void SliceReceiver::handle_request_ready(TimePoint now, uint64_t tag) {
 void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
   const OutstandingRequest& request = tables_->requests.get_request(tag);
   GenerationFetch& fetch = *request.fetch;
+  const bool is_detour = request.level.detour_budget > 0;
   if (nack.reason == NackReason::kCancelled && request.is_cancelled) {
     fetch.moved_from = request.hop->face_id;
     // Otherwise a face without Data keeps a low latency, and demand alternates between two such faces.
@@ -163,12 +164,14 @@ void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
     (covers_content(nack.reason) ? fetch.content->rejections : fetch.rejections)
         .add_rejection(now, request.hop->face_id, nack);
     request.hop->last_nack_reason = nack.reason;
-    if (request.level.detour_budget > 0) {
+    if (is_detour) {
       fetch.rejections.add_rejection(now, request.hop->face_id, {nack.reason, kMinDetourRetryDelay});
       request.hop->detour_backoff.record_rejection(now);
     }
   }
   tables_->requests.remove_request(tag);
+  if (is_detour && nack.reason != NackReason::kCancelled && tables_->fetches.requeue_fetch(fetch))
+    tables_->needs_scheduling = true;
   tables_->fetches.queue_update(fetch);
 }
 
