@@ -16,6 +16,9 @@ namespace rankcast::testbed {
 namespace {
 
 constexpr size_t kSeedsPerProgressLine = 500;
+constexpr std::array kFaultScenarios{std::pair("faults", NetworkKind::kPrivate),
+                                     std::pair("shared", NetworkKind::kShared),
+                                     std::pair("degraded", NetworkKind::kDegraded)};
 
 struct CheckArguments {
   uint64_t first_seed = 0;
@@ -41,11 +44,15 @@ void print_crash_message(int signal_number) {
 
 SeedResult check_all_scenarios(uint64_t seed) {
   SeedResult result = check_seed(seed);
-  const SeedResult shared_result = check_fault_scenario(seed, LinkSharing::kShared);
-  for (const Violation& violation : shared_result.violations)
-    result.violations.push_back({violation.property, "with shared links, " + violation.message});
-  for (const auto& [description, count] : shared_result.event_counts)
-    result.event_counts[description] += count;
+  for (const auto& [name, kind] : kFaultScenarios) {
+    if (kind == NetworkKind::kPrivate) continue;
+    const SeedResult other_result = check_fault_scenario(seed, kind);
+    for (const Violation& violation : other_result.violations)
+      result.violations.push_back(
+          {violation.property, fmt::format("with {} links, {}", name, violation.message)});
+    for (const auto& [description, count] : other_result.event_counts)
+      result.event_counts[description] += count;
+  }
   return result;
 }
 
@@ -93,9 +100,9 @@ int print_scenario(std::string_view name, uint64_t seed) {
   if (name.starts_with("loss")) {
     print_line(
         generate_loss_scenario(seed, name == "loss" ? PacketLoss::kUpToTenPercent : PacketLoss::kNone));
-  } else {
-    print_line(
-        generate_fault_scenario(seed, name == "shared" ? LinkSharing::kShared : LinkSharing::kPrivate));
+  }
+  for (const auto& [scenario_name, kind] : kFaultScenarios) {
+    if (name == scenario_name) print_line(generate_fault_scenario(seed, kind));
   }
   return 0;
 }
@@ -117,7 +124,7 @@ void add_check_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 256))
       ->type_name("N");
   command.add_option("--print", arguments->printed_scenario, "Only print this scenario of the first seed")
-      ->check(CLI::IsMember({"faults", "shared", "loss", "loss-free"}))
+      ->check(CLI::IsMember({"faults", "shared", "degraded", "loss", "loss-free"}))
       ->type_name("SCENARIO");
   command.callback([arguments, &exit_code] {
     exit_code = arguments->printed_scenario.empty()

@@ -24,14 +24,14 @@ std::map<std::string, uint64_t> count_events(const Observation& observation) {
 
 }  // namespace
 
-SeedResult check_fault_scenario(uint64_t seed, LinkSharing sharing, const SimulationOptions& options) {
+SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, const SimulationOptions& options) {
   const Observation observation =
-      observe_fault_scenario(parse_scenario(generate_fault_scenario(seed, sharing)).value(), options);
+      observe_fault_scenario(parse_scenario(generate_fault_scenario(seed, kind)).value(), options);
   return {check_fault_run(observation), count_events(observation)};
 }
 
 SeedResult check_seed(uint64_t seed, const SimulationOptions& options) {
-  SeedResult result = check_fault_scenario(seed, LinkSharing::kPrivate, options);
+  SeedResult result = check_fault_scenario(seed, NetworkKind::kPrivate, options);
   std::ranges::copy(check_loss_runs(simulate_loss_scenario(seed, PacketLoss::kNone, options),
                                     simulate_loss_scenario(seed, PacketLoss::kUpToTenPercent, options)),
                     std::back_inserter(result.violations));

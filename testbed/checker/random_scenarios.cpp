@@ -23,14 +23,16 @@ void write_link_class(ScenarioWriter& writer, std::string_view name, std::string
 
 class FaultScenarioGenerator {
  public:
-  FaultScenarioGenerator(uint64_t seed, LinkSharing sharing) : writer_(seed, sharing) {
+  FaultScenarioGenerator(uint64_t seed, NetworkKind kind) : writer_(seed, kind) {
     write_header(writer_, "faults", seed);
     write_impaired_link_class("backbone", "[20, 400]", "[2, 60]");
     write_impaired_link_class("access", "[3, 30]", "[5, 120]");
-    if (sharing == LinkSharing::kShared) write_shared_link_classes();
+    if (kind == NetworkKind::kShared) write_shared_link_classes();
+    if (kind == NetworkKind::kDegraded) write_impaired_link_class("degraded", "[2, 15]", "[2, 60]");
     topology_ = writer_.write_topology();
-    write_patch(sharing == LinkSharing::kShared ? 8 : 4);
-    if (sharing == LinkSharing::kShared && writer_.sample_event(0.5)) write_rate_change();
+    write_patch(kind == NetworkKind::kShared ? 8 : 4);
+    if (kind == NetworkKind::kShared && writer_.sample_event(0.5)) write_rate_change();
+    if (kind == NetworkKind::kDegraded) write_backbone_faults();
     for (size_t count = writer_.sample_integer(1, 6); count > 0; --count) write_node_outage();
     for (size_t count = writer_.sample_integer(0, 2); count > 0; --count) write_client_fault();
     if (writer_.sample_event(0.35)) write_payload_corruption();
@@ -122,6 +124,12 @@ class FaultScenarioGenerator {
                                       writer_.sample_choice({"0", "0.05", "0.3", "4"})));
   }
 
+  void write_backbone_faults() {
+    if (writer_.sample_event(0.5))
+      write_outages(sample_router(), "'set_mtu'\ninterface_index = 0\nmtu_bytes = 1200");
+    if (writer_.sample_event(0.5)) write_outages("group = 'origin'", "'partition'");
+  }
+
   void write_client_fault() {
     const std::string_view target = "group = 'early'\nfraction = 0.5";
     const std::string interface = fmt::format("{}\ninterface_index = {}", target,
@@ -184,8 +192,8 @@ class FaultScenarioGenerator {
 
 }  // namespace
 
-std::string generate_fault_scenario(uint64_t seed, LinkSharing sharing) {
-  return FaultScenarioGenerator(seed, sharing).get_text();
+std::string generate_fault_scenario(uint64_t seed, NetworkKind kind) {
+  return FaultScenarioGenerator(seed, kind).get_text();
 }
 
 std::string generate_loss_scenario(uint64_t seed, PacketLoss loss) {

@@ -17,7 +17,7 @@ inline constexpr double kFaultsEndS = 6;
 ///   isolated  lose all links for good during their fetch (optional)
 ///   waiting   request "update" before or during its publish (optional, with the next)
 ///   updater   fetch "update" after its publish, while at least one origin is down
-std::string generate_fault_scenario(uint64_t seed, LinkSharing sharing);
+std::string generate_fault_scenario(uint64_t seed, NetworkKind kind);
 
 enum class PacketLoss : uint8_t { kNone, kUpToTenPercent };
 

@@ -9,7 +9,8 @@ RandomTopology ScenarioWriter::write_topology() {
   write_line("\n[[node_groups]]\nname = 'origin'\nrole = 'origin'\ncount = {}", topology.origin_count);
   for (size_t index = 0; index < topology.router_count; ++index) {
     write_line("\n[[node_groups]]\nname = 'router{}'\nrole = 'router'\ncount = 1\ncache_mib = {}", index,
-               sample_choice({"4", "64", "64"}));
+               kind_ == NetworkKind::kDegraded ? sample_choice({"2", "3", "4", "64"})
+                                               : sample_choice({"4", "64", "64"}));
     if (sample_sharing()) write_line("egress_link_class = 'egress'");
     for (size_t link_count = index == 0 ? 0 : sample_integer(1, 3); link_count > 0; --link_count) {
       write_link(index, fmt::format("router{}", sample_integer(0, index - 1)), 0);
@@ -55,8 +56,9 @@ std::string_view ScenarioWriter::sample_choice(std::initializer_list<std::string
 void ScenarioWriter::write_link(size_t router_index, const std::string& upstream_group,
                                 size_t upstream_index) {
   if (!links_.emplace(router_index, upstream_group, upstream_index).second) return;
-  write_line("\n[[links]]\ndownstream = 'router{}'\nupstream = '{}'\noffset = {}\nlink_class = 'backbone'",
-             router_index, upstream_group, upstream_index);
+  const bool is_degraded = kind_ == NetworkKind::kDegraded && sample_event(0.4);
+  write_line("\n[[links]]\ndownstream = 'router{}'\nupstream = '{}'\noffset = {}\nlink_class = '{}'",
+             router_index, upstream_group, upstream_index, is_degraded ? "degraded" : "backbone");
 }
 
 }  // namespace rankcast::testbed

@@ -8,8 +8,12 @@
 
 namespace rankcast::testbed {
 
-/// With kShared, random routers have a link of the class "egress", and random interfaces one of "shared".
-enum class LinkSharing : uint8_t { kPrivate, kShared };
+enum class NetworkKind : uint8_t {
+  kPrivate,
+  kShared,    ///< Random routers have a link of the class "egress", and random interfaces one of "shared".
+  kDegraded,  ///< Random links between nodes have the class "degraded", and most caches hold part of a
+              ///< content.
+};
 
 /// The size of a random network. Router i is the only member of the node group "routerI".
 struct RandomTopology {
@@ -19,8 +23,8 @@ struct RandomTopology {
 
 class ScenarioWriter {
  public:
-  explicit ScenarioWriter(uint64_t seed, LinkSharing sharing = LinkSharing::kPrivate)
-      : random_(Random(seed)()), sharing_(sharing) {}
+  explicit ScenarioWriter(uint64_t seed, NetworkKind kind = NetworkKind::kPrivate)
+      : random_(Random(seed)()), kind_(kind) {}
 
   /// Argument evaluation order is unspecified, so at most one argument may sample.
   template <class... Arguments>
@@ -49,10 +53,10 @@ class ScenarioWriter {
 
  private:
   void write_link(size_t router_index, const std::string& upstream_group, size_t upstream_index);
-  bool sample_sharing() { return sharing_ == LinkSharing::kShared && sample_event(0.7); }
+  bool sample_sharing() { return kind_ == NetworkKind::kShared && sample_event(0.7); }
 
   Random random_;
-  LinkSharing sharing_;
+  NetworkKind kind_;
   std::string text_;
   std::set<std::tuple<size_t, std::string, size_t>> links_;
 };

@@ -26,15 +26,21 @@ TEST_P(FixedSeedTest, KeepsAllPromises) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(uint64_t{0}, kFixedSeedCount, kSeedsPerTest));
 
-class SharedLinkSeedTest : public testing::TestWithParam<uint64_t> {};
+class NetworkKindSeedTest : public testing::TestWithParam<std::tuple<uint64_t, NetworkKind>> {};
 
-TEST_P(SharedLinkSeedTest, KeepsAllPromises) {
+TEST_P(NetworkKindSeedTest, KeepsAllPromises) {
   spdlog::set_level(spdlog::level::critical);
-  for (const Violation& violation : check_fault_scenario(GetParam(), LinkSharing::kShared).violations)
+  const auto [seed, kind] = GetParam();
+  for (const Violation& violation : check_fault_scenario(seed, kind).violations)
     ADD_FAILURE() << to_string(violation.property) << ": " << violation.message;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SharedLinkSeedTest, testing::Range<uint64_t>(0, 25));
+INSTANTIATE_TEST_SUITE_P(Shared, NetworkKindSeedTest,
+                         testing::Combine(testing::Range<uint64_t>(0, 25),
+                                          testing::Values(NetworkKind::kShared)));
+INSTANTIATE_TEST_SUITE_P(Degraded, NetworkKindSeedTest,
+                         testing::Combine(testing::Range<uint64_t>(0, 15),
+                                          testing::Values(NetworkKind::kDegraded)));
 
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
 TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
@@ -66,7 +72,7 @@ bool is_violation_found(Property property, const SimulationOptions& options) {
   for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
     const auto result = property == Property::kLossTolerance
                             ? check_seed(seed, options)
-                            : check_fault_scenario(seed, LinkSharing::kPrivate, options);
+                            : check_fault_scenario(seed, NetworkKind::kPrivate, options);
     if (std::ranges::count(result.violations, property, &Violation::property) > 0) return true;
   }
   return false;
@@ -173,7 +179,7 @@ TEST(PlantedBugTest, LivenessFailsIfARestartedRouterCannotAuthenticate) {
   for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
     started_routers.clear();
     const Observation observation = observe_fault_scenario(
-        parse_scenario(generate_fault_scenario(seed, LinkSharing::kPrivate)).value(), options);
+        parse_scenario(generate_fault_scenario(seed, NetworkKind::kPrivate)).value(), options);
     if (std::ranges::count(check_fault_run(observation), Property::kLiveness, &Violation::property) > 0)
       return;
   }
