@@ -1,0 +1,144 @@
+// Longer paths, peers and scheduling by demand, with real clients in virtual time.
+#include "consumer/consumer.hpp"
+#include "tests/forwarder/router_network.hpp"
+
+namespace rankcast {
+namespace {
+
+using testbed::make_symmetric_link;
+
+class DetourTest : public RouterNetworkTest {
+ public:
+  /// Returns a ring of routers that each have one link to `parent`.
+  std::vector<TestRouter*> add_ring(size_t count, const Uplink& parent, const RouterOptions& options = {}) {
+    const testbed::LinkParameters peer_link = make_symmetric_link(1000, 4ms);
+    std::vector<TestRouter*> ring;
+    for (size_t index = 0; index < count; ++index) {
+      std::vector<Uplink> uplinks{parent};
+      if (index > 0) uplinks.push_back({ring.back()->host, peer_link});
+      if (index == count - 1) uplinks.push_back({ring.front()->host, peer_link});
+      ring.push_back(&add_router(uplinks, options));
+    }
+    network.run_for(1s);
+    return ring;
+  }
+
+  double count_group_copies(const std::vector<TestRouter*>& ring) {
+    double copy_count = 0;
+    for (const TestRouter* router : ring) copy_count += count_copies({router->links[0]});
+    return copy_count;
+  }
+};
+
+/// The parameter is the number of routers that the fast path adds.
+class LongerPathTest : public DetourTest, public testing::WithParamInterface<int> {};
+
+TEST_P(LongerPathTest, ReplacesASlowShortestPath) {
+  const TestRouter& core = add_router({{add_origin(80)}});
+  testbed::HostId parent = core.host;
+  for (int count = 0; count < GetParam(); ++count) parent = add_router({{parent}}).host;
+  const TestRouter& edge = add_router({{core.host, make_symmetric_link(5, 10ms)}, {parent}});
+  network.run_for(1s);
+  add_client({{edge.host, kAccessLink}});
+  complete_fetches(4500ms);  // The access link needs 3.5 s, and the shortest path 35 s.
+}
+
+INSTANTIATE_TEST_SUITE_P(ExtraHops, LongerPathTest, testing::Values(1, 2, 3, 4));
+
+TEST_F(DetourTest, ThinUplinksOfPeersAddUp) {
+  const auto ring = add_ring(5, {add_router({{add_origin(200)}}).host, make_symmetric_link(12, 20ms)});
+  for (const TestRouter* router : ring) add_client({{router->host, kAccessLink}});
+  complete_fetches(12s);  // The access link needs 8.8 s, and one uplink 37 s.
+  EXPECT_LE(count_group_copies(ring), 1.3);
+}
+
+TEST_F(DetourTest, SmallCachesOfPeersAddUpAndAFailureCostsOneShare) {
+  const auto ring = add_ring(4, {add_origin(200)}, {.cache_size_bytes = 24 << 20});
+  const auto fetch_through = [&](const TestRouter* router) {
+    add_client({{router->host, kAccessLink}});
+    complete_fetches();
+  };
+  for (const TestRouter* router : {ring[0], ring[2]}) fetch_through(router);
+  EXPECT_EQ(ring[0]->get_metric("rankcast_routing_group_peers"), 3);
+  EXPECT_LE(count_group_copies(ring), 1.15);
+
+  network.stop_node(ring[3]->host);
+  network.run_for(2s);
+  EXPECT_EQ(ring[1]->get_metric("rankcast_routing_group_peers"), 2);
+  for (const TestRouter* router : {ring[0], ring[2]}) fetch_through(router);
+  EXPECT_LE(count_group_copies(ring), 1.5);
+}
+
+TEST_F(DetourTest, PeersWithTheSmallestCacheDoNotDeadlock) {
+  const auto ring =
+      add_ring(4, {add_origin(30), make_symmetric_link(20, 20ms)}, {.cache_size_bytes = kMinCacheSizeBytes});
+  for (const TestRouter* router : ring) {
+    add_client({{router->host, kAccessLink}});
+    network.run_for(300ms);
+  }
+  complete_fetches(15s);
+}
+
+TEST_F(DetourTest, ADetourDoesNotWaitForAnInterestOfTheSameLevel) {
+  const testbed::HostId origin = add_origin(8);
+  const TestRouter& edge = add_router({{add_router({{origin, make_symmetric_link(1, 10ms)}}).host}});
+  ProbeNode& client = add_probe(edge);
+  ProbeNode& peer = add_probe(edge, Role::kRouter);
+  client.send_interest({get_key(0)});
+  network.run_for(50ms);
+  const auto& lower = peer.send_interest({.key = get_key(0), .distance = 1, .detour_budget = 4});
+  const auto& higher = peer.send_interest({.key = get_key(0), .distance = 2, .detour_budget = 1});
+  network.run_for(5s);
+  EXPECT_EQ(lower.nack_reason, NackReason::kUnavailable);
+  EXPECT_EQ(edge.get_drop_count("detour_conflict"), 1);
+  EXPECT_EQ(higher.verified_slice_count, kGenerationSize * kStripeCount);
+}
+
+TEST_F(RouterNetworkTest, ASaturatedUplinkIsSharedByWeightAcrossTiersAndStarvesNoContent) {
+  const testbed::HostId popular_origin = add_origin(60, "/test/popular");
+  const ContentId popular_id = manifest.content_id;
+  const TestRouter& core = add_router({{popular_origin}, {add_origin(60)}});
+  const TestRouter& regional = add_router({{core.host, make_symmetric_link(20, 20ms)}});
+  ProbeNode& crowd = add_probe(add_router({{regional.host}}), Role::kRouter);
+  ProbeNode& console = add_probe(add_router({{regional.host}}));
+  std::vector<const ProbeNode::Request*> popular_requests;
+  std::vector<const ProbeNode::Request*> other_requests;
+  for (GenerationIndex index = 0; index < 60; ++index) {
+    popular_requests.push_back(&crowd.send_interest({.key = {popular_id, index}, .weight = 1000}));
+    other_requests.push_back(&console.send_interest({.key = get_key(index), .weight = UINT16_MAX}));
+  }
+  network.run_for(6s);
+  const auto is_answered = [](const ProbeNode::Request* request) {
+    return request->verified_slice_count > 0;
+  };
+  EXPECT_GE(std::ranges::count_if(popular_requests, is_answered), 45);
+  EXPECT_GE(std::ranges::count_if(other_requests, is_answered), 3);
+}
+
+TEST_F(RouterNetworkTest, ASmallObjectPassesTheBacklogOfBothTiers) {
+  const testbed::HostId small_origin = add_origin(1, "/test/small");
+  const ContentId small_id = manifest.content_id;
+  const TestRouter& core = add_router({{small_origin}, {add_origin(200)}});
+  const TestRouter& edge = add_router({{add_router({{core.host, make_symmetric_link(40, 20ms)}}).host}});
+  ProbeNode& bulk = add_probe(edge);
+  ProbeNode& console = add_probe(edge);
+  for (GenerationIndex index = 0; index < 200; ++index) bulk.send_interest({get_key(index)});
+  network.run_for(2s);
+  const ProbeNode::Request& request = console.send_interest({{small_id, 0}});
+  network.run_for(200ms);
+  EXPECT_EQ(request.verified_slice_count, kGenerationSize * kStripeCount);
+}
+
+TEST_F(RouterNetworkTest, ALateReaderJoinsThePassOfAnEarlierOne) {
+  const testbed::LinkParameters link = make_symmetric_link(200, 10ms);
+  const TestRouter& router = add_router({{add_origin(Consumer::kMinRotatedRange)}},
+                                        {.worker_count = 2, .cache_size_bytes = 32 << 20});
+  add_client({{router.host, link}});
+  network.run_for(2500ms);  // 45% of its fetch.
+  add_client({{router.host, link}});
+  complete_fetches();
+  EXPECT_LE(count_copies(router.links), 1.55);
+}
+
+}  // namespace
+}  // namespace rankcast

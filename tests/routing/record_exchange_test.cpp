@@ -1,0 +1,76 @@
+// Routers that reach no origin copy each other's records.
+#include <gtest/gtest.h>
+
+#include "testbed/routing_network/routing_network.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+struct RecordExchangeTest : testing::Test, RoutingNetwork {
+  RecordExchangeTest() {
+    announce_record(origin, publication);
+    run_for(1s);
+  }
+
+  bool has_manifest(HostId host) {
+    return get_agent(host).find_manifest(publication->get_manifest()->content_id) != nullptr;
+  }
+
+  RecordPointer publication = make_publication("/game/patch", "content");
+  HostId origin = add_origin();
+  HostId core = add_router();
+  HostId regional = add_router();
+  HostId edge = add_router();
+  LinkId origin_link = connect_nodes(core, origin);
+  LinkId core_link = connect_nodes(regional, core);
+  LinkId edge_link = connect_nodes(edge, regional);
+};
+
+TEST_F(RecordExchangeTest, RestartedRoutersCopyEveryNameAndThenSendNothing) {
+  for (int index = 0; index < 100; ++index)
+    announce_record(origin, make_publication(fmt::format("/game/{}", index), "other"));
+  run_for(1s);
+  block_link(origin_link);
+  run_for(2s);
+  for (const HostId host : {regional, edge}) restart_node(host);
+  run_for(3s);
+  EXPECT_EQ(get_agent(edge).get_catalog().get_name_count(), 101);
+  EXPECT_TRUE(has_manifest(edge));
+  const double message_count = get_node(regional).get_metric("rankcast_routing_sent_messages_total");
+  run_for(30s);
+  EXPECT_EQ(get_node(regional).get_metric("rankcast_routing_sent_messages_total"), message_count);
+  EXPECT_EQ(get_busy_loop_count(), 0);
+}
+
+TEST_F(RecordExchangeTest, AWithdrawalReachesRoutersThatMissedItAndSupersedesAStoredRecord) {
+  block_link(core_link);
+  announce_record(origin, make_withdrawal("/game/patch"));
+  run_for(20s);
+  block_link(origin_link);
+  run_for(2s);
+  ASSERT_TRUE(has_manifest(edge));
+  unblock_link(core_link);
+  run_for(3s);
+  EXPECT_EQ(get_node(edge).revoked_contents.size(), 1);
+
+  restart_node(edge);
+  ASSERT_TRUE(run_until([&] { return get_agent(edge).has_exhausted_record_sources(get_time()); }, 5s));
+  get_agent(edge).add_stored_records({publication.get(), 1});
+  EXPECT_FALSE(has_manifest(edge));
+}
+
+TEST_F(RecordExchangeTest, StoredNamesThatTheOriginsLackAreRevokedAndNeverSentToThem) {
+  block_link(origin_link);
+  run_for(3s);
+  get_agent(edge).add_stored_records(std::array{*make_publication("/previous/network", "old")});
+  run_for(1s);
+  EXPECT_EQ(get_agent(core).get_catalog().get_name_count(), 2);
+  unblock_link(origin_link);
+  run_for(3s);
+  EXPECT_EQ(get_agent(edge).get_catalog().get_name_count(), 1);
+  EXPECT_EQ(get_node(edge).revoked_contents.size(), 1);
+  EXPECT_EQ(*get_node(origin).last_record, *publication);
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
