@@ -3,6 +3,7 @@
 #include "tree/chunk.hpp"
 #include "tree/delta_codec.hpp"
 #include "tree/pack_layout.hpp"
+#include "tree/preload_plan.hpp"
 #include "tree/tree_index.hpp"
 #include "update/state_directory.hpp"
 
@@ -31,6 +32,14 @@ void check_layout(ByteSpan bytes) {
 void check_footer(ByteSpan bytes) {
   if (const Result<Bytes> encoded = parse_tree_footer(bytes).map(encode_tree_footer)) {
     RANKCAST_ASSERT(parse_tree_footer(*encoded).map(encode_tree_footer) == *encoded);
+  }
+}
+
+void check_preload_plan(ByteSpan bytes) {
+  const TreeFooter footer{.index_frame = {kStreamBytes},
+                          .referenced_contents = {{.size_bytes = kStreamBytes}}};
+  if (const Result<Bytes> encoded = parse_preload_plan(bytes, footer).map(encode_preload_plan)) {
+    RANKCAST_ASSERT(parse_preload_plan(*encoded, footer).map(encode_preload_plan) == *encoded);
   }
 }
 
@@ -63,9 +72,9 @@ void check_patch(ByteSpan bytes) {
 }  // namespace rankcast
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  constexpr std::array kChecks{rankcast::check_index,      rankcast::check_layout, rankcast::check_footer,
-                               rankcast::check_chunk_page, rankcast::check_frame,  rankcast::check_path_list,
-                               rankcast::check_patch};
+  constexpr std::array kChecks{
+      rankcast::check_index, rankcast::check_layout,    rankcast::check_footer, rankcast::check_chunk_page,
+      rankcast::check_frame, rankcast::check_path_list, rankcast::check_patch,  rankcast::check_preload_plan};
   if (size > 0) kChecks[data[0] % kChecks.size()]({data + 1, size - 1});
   return 0;
 }

@@ -1,4 +1,5 @@
 // rankcast publish
+#include "apps/rankcast/content_aliases.hpp"
 #include "apps/rankcast/publisher_support.hpp"
 #include "apps/rankcast/tree_packing.hpp"
 #include "cli/output.hpp"
@@ -88,11 +89,12 @@ void run_publish(const PublishArguments& arguments) {
     tree =
         pack_source(arguments.tree, temporary_directory.emplace().get_path(), signals, progress_bar, options);
   }
+  if (tree) publish_aliases(arguments, options, tree->footer.referenced_contents);
   EventLoop loop;
   add_default_socket(loop);
   PosixFileSystem file_system;
   ThreadPoolExecutor executor(loop, kPublisherQueueCount);
-  PublisherNode publisher(std::move(options), file_system, executor);
+  PublisherNode publisher(options, file_system, executor);
   loop.watch_descriptor(signals.get_descriptor(), [&](TimePoint /*now*/) {
     std::ignore = signals.wait_for_signal();
     publisher.cancel_publish();
@@ -103,6 +105,7 @@ void run_publish(const PublishArguments& arguments) {
   loop.run_node(publisher, [&] { return publisher.get_result().has_value(); });
   executor.stop_threads();
   progress_bar.clear_line();
+  if (tree && *publisher.get_result()) publish_aliases(arguments, options, tree->footer.referenced_contents);
   print_result(arguments, get_or_throw(*publisher.get_result()), tree, publisher.get_progress().origins,
                get_current_time() - start_time);
 }

@@ -80,11 +80,10 @@ void run_node_with_progress(Node& node, const std::function<bool()>& is_finished
 }
 
 nlohmann::json describe_manifest(const Manifest& manifest) {
-  const bool is_scheduled = manifest.embargo && manifest.embargo->release_time > kImmediateRelease;
+  const std::optional<uint64_t> release_time = manifest.get_scheduled_time();
   return {{"name", manifest.name},
           {"embargoed", manifest.is_embargoed()},
-          {"release_at", is_scheduled ? nlohmann::json(format_timestamp(*manifest.embargo->release_time))
-                                      : nlohmann::json()},
+          {"release_at", release_time ? nlohmann::json(format_timestamp(*release_time)) : nlohmann::json()},
           {"content_id", to_string(manifest.content_id)},
           {"sha256", format_hex(manifest.content_hash)},
           {"size_bytes", manifest.size_bytes},

@@ -88,6 +88,7 @@ void add_channel_command(CLI::App& app) {
       ->required();
   add_name_change_options(command, *arguments, "NAME or NAME@CONTENT_ID");
   command.callback([arguments] { run_channel_set(*arguments); });
+  add_channel_wait_command(channel_command);
 }
 
 }  // namespace rankcast

@@ -1,4 +1,5 @@
 // rankcast unpublish and rankcast purge
+#include "apps/rankcast/content_aliases.hpp"
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
 #include "config/key_files.hpp"
@@ -16,8 +17,16 @@ struct PurgeArguments : OriginCommandArguments {
 void run_unpublish(const NameChangeArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
   const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
-  const auto [records, origins] =
-      run_name_change(arguments, make_unpublish_request(reference, get_unix_timestamp(), private_key));
+  std::vector<OriginStatus> origins;
+  try {
+    origins = run_name_change(arguments, make_unpublish_request(reference, get_unix_timestamp(), private_key))
+                  .origins;
+  } catch (const CommandError& error) {
+    // A failed publish can have left aliases.
+    if (error.get_code() == ErrorCode::kNotFound) unpublish_aliases(arguments, reference.name, private_key);
+    throw;
+  }
+  unpublish_aliases(arguments, reference.name, private_key);
   if (arguments.prints_json) {
     print_json({{"name", to_string(reference)}, {"origins", describe_origins(origins)}});
   } else {

@@ -30,7 +30,7 @@ enum class Status {
   kInvalidArgument = 2,
   kUnavailable = 3,  ///< The timeout or the deadline has expired. A later fetch resumes.
   kNotFound = 4,     ///< The name does not exist, or has been withdrawn during the fetch.
-  kUntrusted = 5,    ///< No trusted key has signed the name.
+  kUntrusted = 5,    ///< No trusted key has signed the name, or it is under embargo.
   kIoError = 6,      ///< A local file operation has failed, or another fetch has the same output.
   kMismatch = 7,     ///< With Mode::kVerify: the output differs from the name.
   kCancelled = 8,
@@ -90,6 +90,15 @@ struct PathProgress {
   std::uint64_t bytes_sent = 0;
 };
 
+/// What the name resolves to.
+struct Release {
+  std::string name;  ///< The published name, which is the target of a channel. Empty until it is known.
+  std::uint64_t channel_version = 0;  ///< 0 unless the name is a channel. A rollback also increases it.
+  bool is_embargoed = false;
+  std::optional<std::uint64_t> release_time_us;  ///< Since the Unix epoch, if a release was scheduled.
+  bool is_waiting = false;  ///< For the end of the embargo, or for a later version of the channel.
+};
+
 struct Progress {
   // Empty until the name is resolved. They change, and the byte counts restart, if the name gets other
   // content.
@@ -104,6 +113,7 @@ struct Progress {
   std::uint64_t slices_corrupt = 0;
   std::chrono::duration<double> elapsed_time{};
   std::vector<PathProgress> paths;  ///< In the order of their addition. A removed path keeps its index.
+  Release release;
 };
 
 /// With Status::kOk, the output is complete, verified and durable.
@@ -119,6 +129,8 @@ struct Outcome {
 enum class Mode {
   kInstall,  ///< Creates, updates or repairs the output.
   kVerify,   ///< Compares the output with the name, and writes nothing.
+  kPreload,  ///< Downloads what kInstall will need, also under embargo, and leaves the output unchanged.
+  kResolve,  ///< Only fills in Progress::release, also under embargo. Options::output_path can be empty.
 };
 
 /// Returns whether an interrupted fetch has left parts of two versions in the directory `output_path`. A
@@ -126,7 +138,7 @@ enum class Mode {
 bool is_update_in_progress(const std::filesystem::path& output_path);
 
 struct Options {
-  std::string name;  ///< NAME or NAME@CONTENT_ID.
+  std::string name;  ///< NAME, NAME@CONTENT_ID or a channel.
   std::filesystem::path output_path;
   std::vector<Path> paths;  ///< Can be empty if Fetch::add_path() follows.
 
@@ -144,6 +156,14 @@ struct Options {
   std::function<void(const Outcome&)> on_outcome;    ///< Exactly once, as the last callback.
 
   Mode mode = Mode::kInstall;
+
+  // The timeout does not run during either wait, but the deadline does.
+  bool waits_for_release = false;           ///< Otherwise an embargo gives Status::kUntrusted.
+  std::uint64_t after_channel_version = 0;  ///< The fetch waits until a channel has a higher version.
+
+  /// Keeps the newest version of each channel, so that no later fetch accepts an older one. The default is
+  /// .rankcast-channels beside the output.
+  std::filesystem::path state_directory;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;

@@ -45,6 +45,14 @@ typedef struct rankcast_progress {
   char sha256[65];
 } rankcast_progress;
 
+typedef struct rankcast_release {
+  char name[513];
+  uint64_t channel_version;
+  bool is_embargoed;
+  uint64_t release_time_us; /* 0 if no release was scheduled. */
+  bool is_waiting;
+} rankcast_release;
+
 typedef struct rankcast_path_progress {
   rankcast_path_state state;
   uint64_t bytes_received;
@@ -52,7 +60,12 @@ typedef struct rankcast_path_progress {
   char problem[256]; /* Empty if the path works. */
 } rankcast_path_progress;
 
-typedef enum rankcast_mode { RANKCAST_MODE_INSTALL, RANKCAST_MODE_VERIFY } rankcast_mode;
+typedef enum rankcast_mode {
+  RANKCAST_MODE_INSTALL,
+  RANKCAST_MODE_VERIFY,
+  RANKCAST_MODE_PRELOAD,
+  RANKCAST_MODE_RESOLVE
+} rankcast_mode;
 
 /* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */
 typedef struct rankcast_options {
@@ -75,6 +88,9 @@ typedef struct rankcast_options {
   void* user_data;
 
   rankcast_mode mode;
+  bool waits_for_release;
+  uint64_t after_channel_version;
+  const char* state_directory;
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
@@ -94,9 +110,11 @@ bool rankcast_is_update_in_progress(const char* output_path);
 /* Sets *fetch to a running fetch, or to NULL on an error. */
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);
 
-/* A client lets consecutive fetches with equal paths share one connection. Sets *client to NULL on an error. */
+/* A client lets consecutive fetches with equal paths share one connection. Sets *client to NULL on an error.
+ */
 rankcast_status rankcast_create_client(rankcast_client** client);
-rankcast_status rankcast_start_client_fetch(const rankcast_client* client, const rankcast_options* options, rankcast_fetch** fetch);
+rankcast_status rankcast_start_client_fetch(const rankcast_client* client, const rankcast_options* options,
+                                            rankcast_fetch** fetch);
 
 /* Closes the client's idle connections. Its running fetches continue. NULL is ignored. */
 void rankcast_destroy_client(rankcast_client* client);
@@ -120,6 +138,7 @@ rankcast_status rankcast_remove_path(rankcast_fetch* fetch, size_t path_index);
 rankcast_status rankcast_set_rate_limit(rankcast_fetch* fetch, double rate_limit_bps);
 
 rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress);
+rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release);
 rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,
                                            rankcast_path_progress* progress);
 

@@ -167,6 +167,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
   apply_back_pressure();
   const TimePoint deadline = std::min({paths_->poll(now), resolver_->poll(now), consumer_->poll(now)});
+  if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
   if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {
     // An alternate router or a backup path may reach the origins, and know a newer record.
     if (!resolver_->is_confirmed_by_origins() && !std::exchange(has_probed_routers_, true)) {

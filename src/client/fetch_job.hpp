@@ -27,6 +27,7 @@ class FetchJob final : private FetchOutputListener {
   [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
   [[nodiscard]] bool is_committing() const { return phase_ == Phase::kCommitting; }
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const { return manifest_; }
+  [[nodiscard]] const Resolution& get_resolution() const { return resolution_; }
   [[nodiscard]] FetchProgress get_progress() const;
   [[nodiscard]] std::string describe_path_error(PathIndex index) const;
 
@@ -67,6 +68,7 @@ class FetchJob final : private FetchOutputListener {
   PathSet* paths_;
 
   std::shared_ptr<const Manifest> manifest_;
+  Resolution resolution_;
   GenerationIndex data_generation_count_ = 0;
   size_t requested_count_ = 0;  ///< Generations that the output has requested and not received.
   std::set<ContentId> requested_contents_;

@@ -79,7 +79,7 @@ const std::shared_ptr<const Manifest>& FetchNode::get_manifest() const { return 
 
 FetchProgress FetchNode::get_progress() const { return job_->get_progress(); }
 
-Resolution FetchNode::get_resolution() const { return connection_->get_resolver().get_resolution(); }
+Resolution FetchNode::get_resolution() const { return job_->get_resolution(); }
 
 const ConsumerCounters& FetchNode::get_counters() const { return connection_->get_consumer().get_counters(); }
 

@@ -47,6 +47,9 @@ struct Manifest {
   [[nodiscard]] bool has_key_digest_of(const ReleaseKey& key) const {
     return embargo && embargo->key_digest == compute_key_digest(key);
   }
+  [[nodiscard]] std::optional<uint64_t> get_scheduled_time() const {
+    return embargo && embargo->release_time != kImmediateRelease ? embargo->release_time : std::nullopt;
+  }
   [[nodiscard]] std::optional<ReleaseKey> get_release_key() const {
     return embargo ? embargo->key : std::nullopt;
   }

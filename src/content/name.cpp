@@ -91,8 +91,11 @@ bool has_name_prefix(std::string_view name, std::string_view prefix) {
          (prefix.ends_with('/') || name.size() == prefix.size() || name[prefix.size()] == '/');
 }
 
+std::string get_alias_prefix(std::string_view name) { return fmt::format("{}/.rankcast", name); }
+
 bool is_internal_name(std::string_view name) {
-  return fmt::format("{}/", name).find(fmt::format("{}/", kInternalComponent)) != std::string::npos;
+  const std::string component = get_alias_prefix("");
+  return name.ends_with(component) || name.find(component + '/') != std::string_view::npos;
 }
 
 std::string to_string(const ContentId& content_id) { return format_hex(content_id.bytes); }

@@ -31,10 +31,10 @@ Result<ContentReference> parse_content_reference(std::string_view text);
 /// Compares whole components: "/a" is a prefix of "/a" and "/a/b", but not of "/ab".
 bool has_name_prefix(std::string_view name, std::string_view prefix);
 
-/// The last component of the prefix under which a name keeps the contents that it refers to.
-inline constexpr std::string_view kInternalComponent = "/.rankcast";
+/// Returns NAME/.rankcast, under which a version keeps the earlier contents that it refers to.
+std::string get_alias_prefix(std::string_view name);
 
-/// Returns whether `name` has kInternalComponent. Only a prefix that has it too lists such a name.
+/// Returns whether `name` is, or is under, an alias prefix. No other prefix lists such a name.
 bool is_internal_name(std::string_view name);
 
 /// Returns 64 hexadecimal digits.

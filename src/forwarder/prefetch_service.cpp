@@ -46,14 +46,16 @@ void PrefetchService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
 
 void PrefetchService::cancel_jobs(const ContentSet& content_ids) {
   for (const auto& [face_id, job] : jobs_) {
-    if (!job->manifest || !content_ids.contains(job->manifest->content_id)) continue;
+    if (std::ranges::none_of(
+            job->manifests, [&](const auto& manifest) { return content_ids.contains(manifest->content_id); }))
+      continue;
     job->progress.state = PrefetchState::kRevoked;
     cancel_demands(*job);
   }
 }
 
 void PrefetchService::cancel_demands(Job& job) {
-  for (const auto& [index, id] : std::exchange(job.pending_demands, {})) fetcher_->cancel_fetch(id);
+  for (const auto& [key, id] : std::exchange(job.pending_demands, {})) fetcher_->cancel_fetch(id);
 }
 
 TimePoint PrefetchService::poll(TimePoint now) {
@@ -79,26 +81,39 @@ void PrefetchService::resolve_name(Job& job) const {
   const ContentReference target = catalog.get_records(job.reference.name).follow_channel(job.reference);
   const auto manifest = catalog.get_records(target.name).find_manifest(target);
   if (!manifest || !catalog.is_trusted(*manifest)) return;
-  job.manifest = manifest;
-  const bool can_fit =
-      ContentLayout(job.manifest->size_bytes).get_generation_count() <= capacity_generations_;
-  job.progress = {.state = can_fit ? PrefetchState::kFetching : PrefetchState::kTooLarge,
-                  .size_bytes = job.manifest->size_bytes,
-                  .capacity_bytes = capacity_generations_ * kGenerationBytes};
+  const std::string prefix = get_alias_prefix(target.name);
+  for (const std::string* name = catalog.find_next_name(prefix, ""); name != nullptr;
+       name = catalog.find_next_name(prefix, *name))
+    std::ranges::copy(catalog.get_records(*name).list_manifests(), std::back_inserter(job.manifests));
+  job.manifests.push_back(manifest);
+  size_t generation_count = 0;
+  for (const auto& content : job.manifests) {
+    generation_count += ContentLayout(content->size_bytes).get_generation_count();
+    job.progress.size_bytes += content->size_bytes;
+  }
+  job.progress.state =
+      generation_count <= capacity_generations_ ? PrefetchState::kFetching : PrefetchState::kTooLarge;
+  job.progress.capacity_bytes = capacity_generations_ * kGenerationBytes;
 }
 
 void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job) {
-  const GenerationIndex generation_count = ContentLayout(job->manifest->size_bytes).get_generation_count();
   // Every pending generation must find room in the disk's write queue when it arrives.
   const size_t window =
       std::min(kMaxPendingGenerations,
                disk_cache_ == nullptr ? capacity_generations_ : disk_cache_->get_free_write_count());
   while (pending_count_ < window && now >= job->retry_time) {
-    if (!job->rejected_indexes.empty()) {
-      request_generation(job, job->rejected_indexes.front());
-      job->rejected_indexes.pop_front();
-    } else if (job->next_index < generation_count) {
-      request_generation(job, job->next_index++);
+    if (!job->rejected_generations.empty()) {
+      const auto [manifest, index] = job->rejected_generations.front();
+      job->rejected_generations.pop_front();
+      request_generation(job, *manifest, index);
+    } else if (job->next_manifest_index < job->manifests.size()) {
+      const Manifest& manifest = *job->manifests[job->next_manifest_index];
+      if (job->next_index < ContentLayout(manifest.size_bytes).get_generation_count()) {
+        request_generation(job, manifest, job->next_index++);
+      } else {
+        ++job->next_manifest_index;
+        job->next_index = 0;
+      }
     } else {
       if (job->pending_demands.empty()) job->progress.state = PrefetchState::kComplete;
       return;
@@ -106,22 +121,23 @@ void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job
   }
 }
 
-void PrefetchService::request_generation(const std::shared_ptr<Job>& job, GenerationIndex index) {
+void PrefetchService::request_generation(const std::shared_ptr<Job>& job, const Manifest& manifest,
+                                         GenerationIndex index) {
   ++pending_count_;
-  const GenerationKey key{job->manifest->content_id, index};
-  job->pending_demands[index] =
-      fetcher_->fetch_generation(key, [this, job, key](TimePoint now, const GenerationPointer& generation) {
+  const GenerationKey key{manifest.content_id, index};
+  job->pending_demands[key] = fetcher_->fetch_generation(
+      key, [this, job, &manifest, key](TimePoint now, const GenerationPointer& generation) {
         --pending_count_;
         // A reply that was queued before a revocation must not reach the disk.
-        if (job->pending_demands.erase(key.index) == 0) return;
+        if (job->pending_demands.erase(key) == 0) return;
         if (!generation) {
-          job->rejected_indexes.push_back(key.index);
+          job->rejected_generations.emplace_back(&manifest, key.index);
           job->retry_time = now + kRetryDelay;
           return;
         }
         // A generation that was already in memory may be missing from the disk.
         if (disk_cache_ != nullptr) disk_cache_->write_generation(key, generation);
-        if (!ContentLayout(job->manifest->size_bytes).is_hash_page(key.index)) {
+        if (!ContentLayout(manifest.size_bytes).is_hash_page(key.index)) {
           job->progress.cached_bytes += generation->get_size();
         }
       });

@@ -25,11 +25,12 @@ class PrefetchService final : private FaceListener {
  private:
   struct Job {
     ContentReference reference;
-    std::shared_ptr<const Manifest> manifest;
+    std::vector<std::shared_ptr<const Manifest>> manifests;  ///< The name's aliases, then its own.
     PrefetchProgress progress;
+    size_t next_manifest_index = 0;
     GenerationIndex next_index = 0;
-    std::map<GenerationIndex, DemandId> pending_demands;
-    std::deque<GenerationIndex> rejected_indexes;
+    std::map<GenerationKey, DemandId> pending_demands;
+    std::deque<std::pair<const Manifest*, GenerationIndex>> rejected_generations;
     TimePoint retry_time;
     TimePoint report_time;
   };
@@ -39,7 +40,7 @@ class PrefetchService final : private FaceListener {
   void cancel_demands(Job& job);
   void resolve_name(Job& job) const;
   void advance_job(TimePoint now, const std::shared_ptr<Job>& job);
-  void request_generation(const std::shared_ptr<Job>& job, GenerationIndex index);
+  void request_generation(const std::shared_ptr<Job>& job, const Manifest& manifest, GenerationIndex index);
   void send_progress(FaceId face_id, const PrefetchProgress& progress);
 
   FaceTable* faces_;

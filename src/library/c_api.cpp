@@ -1,6 +1,7 @@
 // The C API, as a wrapper of the C++ API. No exception leaves this file.
 #include <cstring>
 
+#include "content/name.hpp"
 #include "library/exception.hpp"
 #include "rankcast/rankcast.h"
 
@@ -71,10 +72,15 @@ rankcast_options extend_options(const rankcast_options* options) {
 Options convert_options(const rankcast_options* given_options) {
   const rankcast_options options = extend_options(check_pointer(given_options, "options"));
   Options converted{.name = check_pointer(options.name, "name"),
-                    .output_path = check_pointer(options.output_path, "output_path"),
+                    .output_path = options.output_path == nullptr && options.mode == RANKCAST_MODE_RESOLVE
+                                       ? ""
+                                       : check_pointer(options.output_path, "output_path"),
                     .trusted_key_files = convert_list(options.trusted_key_files),
                     .rate_limit_bps = convert_rate_limit(options.rate_limit_bps),
-                    .mode = static_cast<Mode>(options.mode)};
+                    .mode = static_cast<Mode>(options.mode),
+                    .waits_for_release = options.waits_for_release,
+                    .after_channel_version = options.after_channel_version,
+                    .state_directory = options.state_directory != nullptr ? options.state_directory : ""};
   for (const std::string& path : convert_list(options.paths)) converted.paths.push_back(parse_path(path));
   for (const std::string& pem : convert_list(options.trusted_key_pems))
     converted.trusted_keys.push_back({pem});
@@ -184,6 +190,18 @@ rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_prog
   return catch_errors([&] {
     *check_pointer(progress, "progress") =
         client::convert_progress(check_pointer(fetch, "fetch")->get_progress());
+  });
+}
+
+rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release) {
+  static_assert(sizeof release->name > rankcast::kMaxNameBytes);
+  return catch_errors([&] {
+    const client::Release source = check_pointer(fetch, "fetch")->get_progress().release;
+    *check_pointer(release, "release") = {.channel_version = source.channel_version,
+                                          .is_embargoed = source.is_embargoed,
+                                          .release_time_us = source.release_time_us.value_or(0),
+                                          .is_waiting = source.is_waiting};
+    source.name.copy(release->name, sizeof release->name - 1);
   });
 }
 

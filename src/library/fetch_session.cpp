@@ -1,9 +1,12 @@
 #include "library/fetch_session.hpp"
 
+#include "client/channel_state.hpp"
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
 #include "update/local_tree.hpp"
 #include "update/output.hpp"
+#include "update/preload_output.hpp"
+#include "update/state_directory.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -55,6 +58,24 @@ std::filesystem::path resolve_output_path(const std::filesystem::path& path) {
   }
 }
 
+ResolveOptions make_resolve_options(FileSystem& file_system, const Options& options) {
+  ResolveOptions resolve{options.waits_for_release ? EmbargoPolicy::kWait : EmbargoPolicy::kFail,
+                         options.after_channel_version};
+  if (options.mode == Mode::kPreload || (options.mode == Mode::kResolve && !options.waits_for_release))
+    resolve.embargo_policy = EmbargoPolicy::kAccept;
+  if (options.state_directory.empty() && options.output_path.empty()) return resolve;
+  const std::filesystem::path directory =
+      options.state_directory.empty()
+          ? StateDirectory::get_channel_directory(
+                file_system, remove_trailing_separator(resolve_output_path(options.output_path)))
+          : remove_trailing_separator(resolve_output_path(options.state_directory));
+  resolve.saved_records = unwrap_result(load_channel_records(
+      file_system, directory, unwrap_result(parse_content_reference(options.name)).name));
+  if (options.mode != Mode::kVerify)
+    resolve.save_channel_record = std::bind_front(save_channel_record, std::ref(file_system), directory);
+  return resolve;
+}
+
 }  // namespace
 
 bool is_update_in_progress(const std::filesystem::path& output_path) {
@@ -77,18 +98,24 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
     : FetchSession(connection) {
   FetchOptions fetch_options = convert_options(options);
   fetch_options.keep_alive_time = keep_alive_time;
+  fetch_options.resolve = make_resolve_options(file_system_, options);
   output_ = unwrap_result(make_output(options));
-  connection.start_fetch(fetch_options, *output_);
+  connection.start_fetch(fetch_options, output_ ? static_cast<FetchOutput&>(*output_) : empty_output_);
   initial_counters_ = connection.get_node().get_counters();
 }
 
 Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& options) {
-  const std::filesystem::path path = resolve_output_path(options.output_path);
+  const std::filesystem::path path =
+      options.mode == Mode::kResolve ? "" : resolve_output_path(options.output_path);
   switch (options.mode) {
     case Mode::kInstall:
       return open_output(file_system_, executor_, path, static_cast<uint64_t>(generate_node_id()));
     case Mode::kVerify:
       return make_verifying_output(file_system_, executor_, path, verification_);
+    case Mode::kPreload:
+      return make_preload_output(file_system_, executor_, path);
+    case Mode::kResolve:
+      return nullptr;
   }
   return make_error(ErrorCode::kInvalidArgument, "{} is not a mode", static_cast<int>(options.mode));
 }
@@ -128,6 +155,13 @@ Progress FetchSession::get_progress() const {
   if (transfer.size_bytes) {
     progress.content_id = to_string(node.get_manifest()->content_id);
     progress.sha256 = format_hex(transfer.content_hash);
+  }
+  const auto [manifest, channel_version, is_waiting] = node.get_resolution();
+  progress.release = {.channel_version = channel_version, .is_waiting = is_waiting};
+  if (manifest) {
+    progress.release.name = manifest->name;
+    progress.release.is_embargoed = manifest->is_embargoed();
+    progress.release.release_time_us = manifest->get_scheduled_time();
   }
   for (const PathStatistics& path : node.get_path_statistics()) {
     progress.paths.push_back({.label = path.label,

@@ -38,7 +38,8 @@ class FetchSession {
   PosixFileSystem file_system_{SyncSupport::kOptional};
   ThreadPoolExecutor executor_;
   VerificationReport verification_;
-  std::unique_ptr<FileOutput> output_;
+  std::unique_ptr<FileOutput> output_;  ///< Null with Mode::kResolve.
+  EmptyOutput empty_output_;
   ConsumerCounters initial_counters_;  ///< Those of the connection's earlier fetches.
 };
 

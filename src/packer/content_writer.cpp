@@ -28,6 +28,12 @@ Result<ByteRange> ContentWriter::write_frame(const Bytes& bytes) {
       .map([](const std::vector<ByteRange>& ranges) { return ranges.front(); });
 }
 
+Result<ByteRange> ContentWriter::write_unencrypted_frame(ByteSpan bytes) {
+  const Bytes frame = encode_frame(bytes, kHighCompressionLevel, std::nullopt);
+  const ByteRange range{size_bytes_, frame.size()};
+  return write_bytes(frame).map([&] { return range; });
+}
+
 Result<> ContentWriter::write_footer(const TreeFooter& footer) {
   const Bytes bytes = encode_tree_footer(footer);
   if (get_footer_range(size_bytes_ + bytes.size()).offset > size_bytes_)

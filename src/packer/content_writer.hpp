@@ -18,6 +18,7 @@ class ContentWriter {
   Result<std::vector<ByteRange>> write_frames(size_t thread_count, size_t frame_count, int compression_level,
                                               const std::function<Result<Bytes>(size_t)>& produce);
   Result<ByteRange> write_frame(const Bytes& bytes);
+  Result<ByteRange> write_unencrypted_frame(ByteSpan bytes);
   Result<> write_footer(const TreeFooter& footer);
   Result<> pad_to_generation() { return write_bytes(Bytes((0 - size_bytes_) % kGenerationBytes)); }
 

@@ -4,6 +4,7 @@
 
 #include "packer/delta_writer.hpp"
 #include "packer/pack_plan.hpp"
+#include "tree/preload_plan.hpp"
 
 namespace rankcast {
 namespace {
@@ -113,8 +114,8 @@ Result<> write_index(const TreeIndex& index, std::span<const BaseVersion* const>
 }
 
 /// Writes the sections that an updating client needs.
-Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bases, ByteRange layout_frame,
-                      size_t thread_count, ContentWriter& writer, TreeFooter& footer,
+Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bases, const PackLayout& layout,
+                      ByteRange layout_frame, size_t thread_count, ContentWriter& writer, TreeFooter& footer,
                       PackProgress& progress) {
   // The output of a single file cannot hold a directory, nor the reverse.
   std::vector<const BaseVersion*> delta_bases;
@@ -132,10 +133,18 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
   if (!delta_bases.empty() && writer.get_size() > kGenerationBytes / 2)
     RANKCAST_RETURN_IF_ERROR(writer.pad_to_generation());
   footer.update_offset = writer.get_size();
+  PreloadPlan preload_plan{list_referenced_ranges(layout)};
   for (const BaseVersion* base : delta_bases) {
+    const uint64_t offset = writer.get_size();
     RANKCAST_RETURN_IF_ERROR(write_delta(source, *base, index, writer, thread_count, progress));
+    preload_plan.deltas.push_back({compute_version_hash(base->index), {offset, writer.get_size() - offset}});
   }
   RANKCAST_RETURN_IF_ERROR(write_index(index, delta_bases, writer, footer));
+  if (!bases.empty()) {
+    const Result<ByteRange> preload_frame = writer.write_unencrypted_frame(encode_preload_plan(preload_plan));
+    RANKCAST_RETURN_IF_ERROR(preload_frame);
+    footer.preload_frame = *preload_frame;
+  }
   return writer.write_footer(footer);
 }
 
@@ -158,8 +167,8 @@ Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersi
                                           .tree_root = content.tree_root,
                                           .content_id = content.content_id});
   }
-  RANKCAST_RETURN_IF_ERROR(
-      write_update(source, bases, *layout_frame, options.thread_count, writer, footer, progress));
+  RANKCAST_RETURN_IF_ERROR(write_update(source, bases, plan.layout, *layout_frame, options.thread_count,
+                                        writer, footer, progress));
   return footer;
 }
 

@@ -67,13 +67,28 @@ NameChangeRequest make_unpublish_request(const ContentReference& reference, uint
           check_result};
 }
 
+NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t timestamp,
+                                             const PrivateKey& private_key) {
+  const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
+    if (const auto current = records.find_manifest({alias.name}); current && *current != alias)
+      return *current;
+    return make_tombstone({alias.name}, timestamp, private_key);
+  };
+  return {"unpublish " + alias.name,
+          {.name = alias.name, .private_key = private_key, .choose_change = choose_change}};
+}
+
+NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key) {
+  return {"look up " + name, {.name = name, .private_key = private_key}};
+}
+
 NameChangeRequest make_target_lookup_request(const ContentReference& target, const PrivateKey& private_key) {
-  return {"look up " + to_string(target),
-          {.name = target.name, .private_key = private_key},
-          [target](const RecordSet& records) -> Result<> {
-            RANKCAST_RETURN_IF_ERROR(find_published_manifest(target, records));
-            return {};
-          }};
+  NameChangeRequest request = make_lookup_request(target.name, private_key);
+  request.check_result = [target](const RecordSet& records) -> Result<> {
+    RANKCAST_RETURN_IF_ERROR(find_published_manifest(target, records));
+    return {};
+  };
+  return request;
 }
 
 NameChangeRequest make_channel_request(const std::string& channel_name, const ContentReference& target,

@@ -19,7 +19,14 @@ struct NameChangeRequest {
 NameChangeRequest make_unpublish_request(const ContentReference& reference, uint64_t timestamp,
                                          const PrivateKey& private_key);
 
-/// Changes nothing. It succeeds if a majority of the origins shows that `target` is a published content.
+/// Unpublishes the name of `alias` unless it has been published again.
+NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t timestamp,
+                                             const PrivateKey& private_key);
+
+/// Changes nothing. Its result has the records that a majority of the origins shows.
+NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key);
+
+/// A lookup that fails unless `target` is a published content.
 NameChangeRequest make_target_lookup_request(const ContentReference& target, const PrivateKey& private_key);
 
 /// `target_records` are the result of the lookup of `target`.

@@ -35,7 +35,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   }
 
   std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) override {
-    return manifest_ && manifest_->content_id == content_id ? manifest_ : nullptr;
+    return manifest_ && !options_.is_alias && manifest_->content_id == content_id ? manifest_ : nullptr;
   }
 
   ReadFunction make_read_function(const std::shared_ptr<const Manifest>& /*manifest*/,

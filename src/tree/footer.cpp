@@ -32,6 +32,7 @@ Bytes encode_tree_footer(const TreeFooter& footer) {
     writer.write_bytes(patch.base_hash);
     write_byte_range(writer, patch.frame);
   }
+  if (footer.preload_frame) write_byte_range(writer, *footer.preload_frame);
   writer.write_integer(static_cast<uint16_t>(bytes.size()));
   writer.write_integer(kTreeFormatVersion);
   return bytes;
@@ -56,6 +57,7 @@ Result<TreeFooter> parse_tree_footer(ByteSpan suffix) {
   footer.index_patches.resize(reader.read_varint(kMaxBaseCount));
   for (IndexPatch& patch : footer.index_patches)
     patch = {reader.read_array<kShortHashBytes>(), read_byte_range(reader)};
+  if (reader.get_remaining_size() > 0) footer.preload_frame = read_byte_range(reader);
   return accept_tree_part(reader, std::move(footer), "footer");
 }
 

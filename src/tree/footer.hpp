@@ -25,6 +25,7 @@ struct TreeFooter {
   /// The contents of earlier versions whose frames this one uses. They have no name and no signature.
   std::vector<Manifest> referenced_contents;
   std::vector<IndexPatch> index_patches;
+  std::optional<ByteRange> preload_frame;  ///< A version without a base has none.
 };
 
 /// Returns the range of the last generation, which holds the whole footer.

@@ -1,6 +1,7 @@
 #include "update/output.hpp"
 
 #include "update/format_dispatcher.hpp"
+#include "update/preload_reader.hpp"
 #include "update/state_directory.hpp"
 #include "update/tree_output.hpp"
 #include "update/tree_update.hpp"
@@ -70,11 +71,13 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   });
   const auto status = file_system.get_status(output_path).value_or(std::nullopt);
   if (status ? !status->is_directory : output_path.has_filename()) RANKCAST_RETURN_IF_ERROR(staging);
-  const auto installer = std::make_shared<TreeInstaller>(
-      file_system, executor, output_path.has_filename() ? output_path : output_path.parent_path(), staging);
-  return make_format_dispatcher(
+  const std::filesystem::path path = remove_trailing_separator(output_path);
+  const auto installer = std::make_shared<TreeInstaller>(file_system, executor, path, staging);
+  auto output = make_format_dispatcher(
       executor, {staging.map([&](const auto& area) { return make_file_output(area, executor); }), installer,
                  std::bind_front(&TreeInstaller::remove_unused_staging, installer)});
+  return add_preload_reader(
+      std::move(output), {file_system, StateDirectory::get_preload_directory(file_system, path)}, executor);
 }
 
 }  // namespace rankcast

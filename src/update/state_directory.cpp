@@ -124,6 +124,18 @@ void StateDirectory::remove_recursively(const std::filesystem::path& path) const
   std::ignore = file_system_->remove_file(path);
 }
 
+std::filesystem::path StateDirectory::get_preload_directory(FileSystem& file_system,
+                                                            const std::filesystem::path& output_path) {
+  return choose_state_path(file_system, output_path) / "preload";
+}
+
+std::filesystem::path StateDirectory::get_channel_directory(FileSystem& file_system,
+                                                            const std::filesystem::path& output_path) {
+  return choose_state_path(file_system, output_path)
+      .replace_filename(kReservedPathPrefix)
+      .concat("-channels");
+}
+
 void StateDirectory::remove_staged_data() const {
   remove_recursively(get_staging_directory());
   remove_recursively(get_provisional_root());

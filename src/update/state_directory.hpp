@@ -11,6 +11,10 @@ Bytes encode_path_list(std::span<const std::string_view> paths);
 /// Returns an empty list if `bytes` are damaged.
 std::vector<std::string> parse_path_list(ByteSpan bytes);
 
+inline std::filesystem::path remove_trailing_separator(const std::filesystem::path& path) {
+  return path.has_filename() ? path : path.parent_path();
+}
+
 class StateDirectory {
  public:
   /// Creates and locks the directory. If the output is a mount point or its parent is not writable, the
@@ -34,6 +38,13 @@ class StateDirectory {
   /// The encoded index of the installed version is only a cache. Reading it needs no lock.
   static Bytes read_installed_index(FileSystem& file_system, const std::filesystem::path& output_path);
   void write_installed_index(ByteSpan index) const;
+
+  /// These need no lock, and also serve an output that is a single file. Outputs with one parent directory
+  /// share the second.
+  static std::filesystem::path get_preload_directory(FileSystem& file_system,
+                                                     const std::filesystem::path& output_path);
+  static std::filesystem::path get_channel_directory(FileSystem& file_system,
+                                                     const std::filesystem::path& output_path);
 
   void remove_staged_data() const;
 

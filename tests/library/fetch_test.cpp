@@ -310,5 +310,31 @@ TEST(CApiTest, RefusesInvalidArguments) {
   rankcast_destroy_fetch(fetch);
 }
 
+TEST_F(LibraryTest, CApiResolvesAndPreloadsWithoutCreatingTheOutput) {
+  const std::array<const char*, 2> paths{address.c_str()};
+  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str()};
+  for (const rankcast_mode mode : {RANKCAST_MODE_RESOLVE, RANKCAST_MODE_PRELOAD, RANKCAST_MODE_INSTALL}) {
+    EXPECT_FALSE(std::filesystem::exists(options.output_path));
+    const rankcast_options c_options{
+        .struct_size = sizeof c_options,
+        .name = kName,
+        .output_path = mode == RANKCAST_MODE_RESOLVE ? nullptr : options.output_path.c_str(),
+        .paths = paths.data(),
+        .trusted_key_pems = keys.data(),
+        .mode = mode};
+    rankcast_fetch* fetch = nullptr;
+    ASSERT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK) << rankcast_get_error_message();
+    EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), RANKCAST_OK);
+    rankcast_release release{};
+    EXPECT_EQ(rankcast_get_release(fetch, &release), RANKCAST_OK);
+    EXPECT_STREQ(release.name, kName);
+    rankcast_progress progress{};
+    EXPECT_EQ(rankcast_get_progress(fetch, &progress), RANKCAST_OK);
+    EXPECT_EQ(progress.resumed_bytes, mode == RANKCAST_MODE_INSTALL ? content.size() : 0);
+    rankcast_destroy_fetch(fetch);
+  }
+  EXPECT_TRUE(is_output_correct());
+}
+
 }  // namespace
 }  // namespace rankcast::client

@@ -1,0 +1,19 @@
+// A version keeps each earlier content that it refers to under the alias NAME/.rankcast/CONTENT_ID, so that
+// the origins serve that content after its own name is unpublished. Both functions throw CommandError.
+#pragma once
+
+#include "apps/rankcast/publisher_support.hpp"
+#include "publisher/publisher_node.hpp"
+
+namespace rankcast {
+
+/// `options` are those of the version's own publish. Call it before that publish, and again after it, which
+/// undoes a concurrent unpublish_aliases().
+void publish_aliases(const OriginCommandArguments& arguments, const PublisherOptions& options,
+                     const std::vector<Manifest>& contents);
+
+/// Does nothing if `name` is published.
+void unpublish_aliases(const OriginCommandArguments& arguments, const std::string& name,
+                       const PrivateKey& private_key);
+
+}  // namespace rankcast

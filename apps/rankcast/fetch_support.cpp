@@ -1,0 +1,120 @@
+#include "apps/rankcast/fetch_support.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include "cli/progress_bar.hpp"
+#include "io/signal_receiver.hpp"
+#include "io/system.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr int kRedrawIntervalMs = 100;
+
+/// After this time without a verified byte, the problems of the paths replace the rates.
+constexpr Duration kStallDisplayDelay = 1s;
+
+class FetchDisplay {
+ public:
+  FetchDisplay(ProgressStyle style, const std::vector<client::Path>& paths) : bar_(style) {
+    for (const client::Path& path : paths) {
+      sample_.paths.push_back({path.interface_name.empty() ? path.routers.front() : path.interface_name});
+    }
+  }
+
+  void show_progress(TimePoint now, const client::Progress& progress) {
+    if (progress.verified_bytes != sample_.completed_bytes) last_progress_time_ = now;
+    if (std::exchange(resumed_bytes_, progress.resumed_bytes) != progress.resumed_bytes) {
+      resume_end_time_ = now + kStallDisplayDelay;
+    }
+    sample_.label = now < resume_end_time_ ? "resuming" : "fetching";
+    if (progress.release.is_waiting) sample_.label = "waiting";
+    sample_.completed_bytes = progress.verified_bytes;
+    sample_.total_bytes = progress.size_bytes.value_or(0);
+    const bool is_stalled = now - last_progress_time_ >= kStallDisplayDelay;
+    std::vector<std::string> problems;
+    for (size_t index = 0; index < sample_.paths.size(); ++index) {
+      const client::PathProgress& path = progress.paths[index];
+      sample_.paths[index].transferred_bytes = path.bytes_received;
+      if (is_stalled && !path.problem.empty())
+        problems.push_back(sample_.paths[index].name + ": " + path.problem);
+    }
+    sample_.note = fmt::to_string(fmt::join(problems, "; "));
+    if (progress.size_bytes || progress.release.is_waiting || is_stalled) bar_.add_sample(now, sample_);
+  }
+
+ private:
+  ProgressBar bar_;
+  ProgressSample sample_;
+  uint64_t resumed_bytes_ = 0;
+  TimePoint last_progress_time_ = get_current_time();
+  TimePoint resume_end_time_;
+};
+
+CommandError make_command_error(client::Status status, const std::string& message) {
+  return CommandError(
+      {status == client::Status::kCancelled ? ErrorCode::kOther : static_cast<ErrorCode>(status), message});
+}
+
+}  // namespace
+
+void add_client_options(CLI::App& command, ClientArguments& arguments) {
+  add_repeated_option(command, "--via", arguments.paths, "PATH",
+                      "A router to fetch through; repeat for each link")
+      ->required();
+  add_trust_option(command, arguments.trusted_key_files);
+  add_seconds_option(command, "--timeout", arguments.timeout, "The longest time without progress");
+  add_seconds_option(command, "--deadline", arguments.deadline, "The longest total time");
+  command
+      .add_option("--state-directory", arguments.state_directory, "Keeps the newest version of each channel")
+      ->type_name("DIRECTORY");
+  command.add_flag("--json", arguments.is_json, "Print the result as one JSON object");
+  command.add_flag("-q,--quiet", arguments.is_quiet, "Print no progress and no summary");
+  command.footer(
+      "PATH is HOST:PORT, followed by any of these, each after a comma:\n"
+      "  HOST:PORT       an alternate router for the same link\n"
+      "  interface=NAME  use only this network interface\n"
+      "  source=IP       use only this local address\n"
+      "  budget=SIZE     transfer at most this much, such as 500MB\n"
+      "  backup          use the path only while no other path works\n");
+}
+
+client::Options make_client_options(const ClientArguments& arguments) try {
+  client::Options options{.name = arguments.name,
+                          .trusted_key_files = arguments.trusted_key_files,
+                          .timeout = arguments.timeout,
+                          .state_directory = arguments.state_directory};
+  for (const std::string& path : arguments.paths) options.paths.push_back(client::parse_path(path));
+  if (arguments.deadline > 0s) options.deadline = arguments.deadline;
+  return options;
+} catch (const client::Exception& error) {
+  throw make_command_error(error.get_status(), error.what());
+}
+
+client::Progress fetch_with_progress(const ClientArguments& arguments, client::Options& options) try {
+  const SignalReceiver signals({SIGINT, SIGTERM});
+  const FileDescriptor outcome_event = adopt_descriptor(eventfd(0, EFD_CLOEXEC), "eventfd");
+  client::Options fetch_options = options;
+  fetch_options.on_outcome = [&](const client::Outcome& /*outcome*/) {
+    eventfd_write(outcome_event.get(), 1);
+  };
+  FetchDisplay display(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style(), options.paths);
+  client::Fetch fetch(std::move(fetch_options));
+
+  std::array<pollfd, 2> events{{{outcome_event.get(), POLLIN}, {signals.get_descriptor(), POLLIN}}};
+  while (poll(events.data(), events.size(), kRedrawIntervalMs) <= 0) {
+    display.show_progress(get_current_time(), fetch.get_progress());
+  }
+  fetch.cancel_transfer();  // Has an effect only if the event is a signal.
+  const client::Outcome outcome = fetch.wait_for_outcome();
+  if (outcome.status != client::Status::kOk) throw make_command_error(outcome.status, outcome.message);
+  if (options.deadline)
+    options.deadline =
+        std::max<std::chrono::duration<double>>(*options.deadline - fetch.get_progress().elapsed_time, 1ms);
+  return fetch.get_progress();
+} catch (const client::Exception& error) {
+  throw make_command_error(error.get_status(), error.what());
+}
+
+}  // namespace rankcast

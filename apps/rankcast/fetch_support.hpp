@@ -1,0 +1,28 @@
+// What the commands that use the public client library share. The functions throw CommandError.
+#pragma once
+
+#include "apps/rankcast/command.hpp"
+#include "rankcast/fetch.hpp"
+
+namespace rankcast {
+
+struct ClientArguments {
+  std::string name;
+  std::vector<std::string> paths;
+  std::vector<std::string> trusted_key_files;
+  Duration timeout = 60s;
+  Duration deadline{};
+  std::string state_directory;
+  bool is_json = false;
+  bool is_quiet = false;
+};
+
+/// Adds every option but the name.
+void add_client_options(CLI::App& command, ClientArguments& arguments);
+client::Options make_client_options(const ClientArguments& arguments);
+
+/// Shows the progress from this thread, so that a blocked terminal does not stop the transfer.
+/// It subtracts the elapsed time from the deadline in `options`.
+client::Progress fetch_with_progress(const ClientArguments& arguments, client::Options& options);
+
+}  // namespace rankcast

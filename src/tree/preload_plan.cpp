@@ -1,0 +1,53 @@
+#include "tree/preload_plan.hpp"
+
+#include "base/message_fields.hpp"
+
+namespace rankcast {
+
+ShortHash compute_version_hash(const TreeIndex& index) {
+  return index.file_hash ? compute_short_hash(*index.file_hash)
+                         : compute_short_hash(encode_tree_index(index));
+}
+
+std::vector<std::vector<ByteRange>> list_referenced_ranges(const PackLayout& layout) {
+  std::vector<PackFrame> frames = layout.frames;
+  std::ranges::sort(frames, {}, [](const PackFrame& frame) { return frame.range.offset; });
+  std::vector<std::vector<ByteRange>> ranges(layout.packs.size() - 1);
+  for (const PackFrame& frame : frames) {
+    if (frame.pack_index > 0) append_range(ranges[frame.pack_index - 1], frame.range);
+  }
+  return ranges;
+}
+
+Bytes encode_preload_plan(const PreloadPlan& plan) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  for (const std::vector<ByteRange>& ranges : plan.referenced_ranges)
+    write_list(writer, ranges, write_byte_range);
+  write_list(writer, plan.deltas, [](ByteWriter& output, const BaseDelta& delta) {
+    output.write_bytes(delta.base_hash);
+    write_byte_range(output, delta.range);
+  });
+  return bytes;
+}
+
+Result<PreloadPlan> parse_preload_plan(ByteSpan bytes, const TreeFooter& footer) {
+  ByteReader reader(bytes);
+  PreloadPlan plan;
+  for (const Manifest& content : footer.referenced_contents) {
+    uint64_t end_offset = 0;
+    for (const ByteRange& range :
+         plan.referenced_ranges.emplace_back(read_list(reader, bytes.size(), read_byte_range))) {
+      if (range.offset < end_offset || range.get_end() > content.size_bytes) reader.set_invalid();
+      end_offset = range.get_end();
+    }
+  }
+  plan.deltas = read_list(reader, kMaxBaseCount, [&](ByteReader& input) {
+    const BaseDelta delta{input.read_array<kShortHashBytes>(), read_byte_range(input)};
+    if (delta.range.get_end() > footer.index_frame.offset) input.set_invalid();
+    return delta;
+  });
+  return accept_tree_part(reader, std::move(plan), "preload plan");
+}
+
+}  // namespace rankcast

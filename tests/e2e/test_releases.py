@@ -1,0 +1,143 @@
+"""Channels, embargoes and preloads, as a studio and its launcher use them."""
+import datetime
+import json
+import os
+import shutil
+import time
+
+import pytest
+
+from harness import RANKCAST, Content, run_command, run_rankcast, wait_until
+from harness.network import repeat_option
+
+CHANNEL = "/game/stable"
+
+
+class Studio:
+    def __init__(self, network):
+        self.network = network
+        network.start_origins()
+        self.cache_directory = network.make_path("cache")
+        self.router = network.start_router("--disk-cache", self.cache_directory, "--disk-cache-size", "64MiB")
+        self.output_path = network.make_path("console") / "game"
+
+    def change_name(self, *arguments, **options):
+        keys = self.network.keys
+        return run_rankcast(*arguments, *repeat_option("--origin", self.network.origins), "--key",
+                            keys.private_key, "--network-key", keys.network_key, **options)
+
+    def start_fetch(self, name, *arguments, router=None):
+        return self.network.start_fetch(Content(name, None), [router or self.router], *arguments,
+                                        output_path=self.output_path)
+
+    def run_fetch(self, name, *arguments, expected_code=0, **options):
+        fetch = self.start_fetch(name, *arguments, **options)
+        fetch.wait_for_exit(expected_code)
+        return json.loads(fetch.read_stdout())
+
+    def list_names(self):
+        listing = json.loads(run_rankcast("list", "--via", self.router.address, "--json").stdout)
+        return ([row["name"] for row in listing["publications"]]
+                + [(row["channel"], row["name"]) for row in listing["channels"]])
+
+    def publish_two_trees(self, *arguments):
+        first, second = (Content(f"/game/{number}", self.network.make_path("tree")) for number in (1, 2))
+        first.path.mkdir()
+        (first.path / "data").write_bytes(os.urandom(6_000_000))
+        shutil.copytree(first.path, second.path)
+        (second.path / "secret-level").write_bytes(os.urandom(1_000_000))
+        self.network.start_publish(first).wait_for_exit()
+        self.network.start_publish(second, "--base", first.name, *arguments).wait_for_exit()
+        return first, second
+
+    def assert_installed(self, content):
+        run_command("diff", "-r", content.path, self.output_path)
+
+
+@pytest.fixture
+def studio(network):
+    return Studio(network)
+
+
+def test_preloaded_update_reveals_nothing_and_installs_at_the_release_time(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    studio.change_name("channel", "set", "/game/next", second.name)
+    assert studio.list_names() == [first.name]
+    assert "under embargo" in studio.run_fetch(second.name, expected_code=5)["error"]
+    prefetch = run_rankcast("prefetch", "/game/next", "--router", studio.router.address, "--network-key",
+                            studio.network.keys.network_key, "--json")
+    assert json.loads(prefetch.stdout)["size_bytes"] > 7_000_000
+    studio.run_fetch(first.name)
+    assert studio.run_fetch("/game/next", "--preload")["size_bytes"] < 1_500_000
+    studio.assert_installed(first)
+    secret = (second.path / "secret-level").read_bytes()[5000:5032]
+    for path in [*studio.cache_directory.rglob("*"), *studio.output_path.parent.rglob("*")]:
+        stored_bytes = path.read_bytes() if path.is_file() else b""
+        assert secret not in stored_bytes and b"secret-level" not in stored_bytes
+
+    fetch = studio.start_fetch(second.name, "--wait")
+    release_time = datetime.datetime.now(datetime.timezone(datetime.timedelta(hours=-7)))
+    release_time += datetime.timedelta(seconds=2)
+    studio.change_name("release", second.name, "--at", release_time.isoformat())
+    fetch.wait_for_exit()
+    assert time.time() >= release_time.timestamp()
+    assert json.loads(fetch.read_stdout())["slices_received"] == 0
+    studio.assert_installed(second)
+    assert studio.list_names() == [first.name, second.name, ("/game/next", second.name)]
+
+
+def test_one_command_preloads_a_file_and_installs_it_at_its_release(studio):
+    content = studio.network.create_content(1_000_000)
+    studio.network.start_publish(content, "--embargo").wait_for_exit()
+    fetch = studio.start_fetch(content.name, "--preload", "--wait")
+    wait_until(lambda: "waiting" in fetch.read_stderr(), "the end of the preload")
+    result = studio.change_name("release", content.name, "--at", "2030-01-01T00:00:00", expected_code=2)
+    assert "RFC 3339" in result.stderr and not studio.output_path.exists()
+    studio.change_name("release", content.name)
+    fetch.wait_for_exit()
+    studio.assert_installed(content)
+    assert list(studio.output_path.parent.iterdir()) == [studio.output_path]
+
+
+def test_preloaded_plain_file_needs_no_download(studio):
+    content = studio.network.publish_content(6_000_000)
+    studio.run_fetch(content.name, "--preload")
+    assert not studio.output_path.exists()
+    assert studio.run_fetch(content.name)["resumed_bytes"] == 6_000_000
+    studio.assert_installed(content)
+
+
+def test_channel_rolls_back_but_a_stale_router_cannot(studio):
+    network = studio.network
+    first, second = network.publish_content(300_000), network.publish_content(300_000)
+    studio.change_name("channel", "set", CHANNEL, first.name)
+    relay = network.start_relay(studio.router)
+    stale_router = network.start_router(peers=[relay])
+    studio.run_fetch(CHANNEL, router=stale_router)
+    studio.assert_installed(first)
+    relay.byte_limit = 0
+    waiter = network.start_process(RANKCAST, "channel", "wait", CHANNEL, "--after", 1, "--via",
+                                   studio.router.address, "--trust", network.keys.public_key, "--json")
+    wait_until(lambda: "waiting" in waiter.read_stderr(), "the first record")
+    studio.change_name("channel", "set", CHANNEL, second.name)
+    waiter.wait_for_exit()
+    assert json.loads(waiter.read_stdout())["name"] == second.name
+    assert studio.run_fetch(CHANNEL)["channel_version"] == 2
+    report = studio.run_fetch(CHANNEL, "--timeout", 3, router=stale_router, expected_code=3)
+    assert "has seen version 2" in report["error"]
+    studio.assert_installed(second)
+    studio.change_name("channel", "set", CHANNEL, first.name)
+    assert studio.run_fetch(CHANNEL)["name"] == first.name
+    studio.assert_installed(first)
+
+
+def test_version_keeps_its_base_until_both_are_unpublished(studio):
+    first, second = studio.publish_two_trees()
+    studio.network.run_unpublish(first)
+    studio.run_fetch(first.name, expected_code=4)
+    studio.run_fetch(second.name)
+    studio.assert_installed(second)
+    assert studio.list_names() == [second.name]
+    studio.network.run_unpublish(second)
+    for origin in studio.network.origins:
+        assert not list((origin.store_directory / "content").iterdir())
