@@ -34,7 +34,7 @@ void Generation::encode_slices(StripeIndex stripe, std::span<const SliceOutput> 
   }
   assert(ranks_[stripe] > 0);
   const StripeView view(buffer_.get_bytes(), stripe);
-  SliceBatch batch(view);
+  CombinationBatch batch(view);
   for (const SliceOutput& output : outputs) {
     if (output.seed < ranks_[stripe]) {
       uint8_t* padding = std::copy_n(view.get_slot(output.seed), view.get_width(), output.payload);

@@ -44,7 +44,7 @@ StripeCounts PartialGeneration::get_ranks() const {
 
 void PartialGeneration::encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const {
   const StripeTableau& tableau = tableaus_[stripe];
-  std::optional<SliceBatch> batch;
+  std::optional<CombinationBatch> batch;
   if (stripe * kSliceBytes < buffer_.get_bytes().size()) {
     batch.emplace(StripeView(buffer_.get_bytes(), stripe));
   }

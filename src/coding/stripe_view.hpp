@@ -54,9 +54,9 @@ class StripeView {
 };
 
 /// Builds slice payloads in batches, so that one pass over the stripe serves several slices.
-class SliceBatch {
+class CombinationBatch {
  public:
-  explicit SliceBatch(const StripeView& view) : view_(view) {}
+  explicit CombinationBatch(const StripeView& view) : view_(view) {}
 
   /// The kSliceBytes at `payload` are valid after flush_slices().
   void add_slice(const Coefficients& slot_factors, uint8_t* payload) {
