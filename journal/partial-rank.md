@@ -1,4 +1,4 @@
-# A partial subspace travels one hop
+# How far a partial subspace travels
 
 ## Problem
 
@@ -12,7 +12,7 @@ after the waste, once per generation, for as long as the links stay saturated.
 1. React per generation.
 2. React for the whole fetch, and probe again within a waste budget. Not built: a request window of 30 generations is
    spent before the first signal arrives, and the butterfly's two clients would have to probe the same generations.
-3. **A node that fetches less than full rank asks `verified_only`** (chosen). Its subspace then consists of new random
+3. **A node that fetches less than full rank asks `verified_only`** (chosen at first). Its subspace then consists of new random
    combinations from full-rank senders, and it goes only to nodes that decode. It can reach one decoder twice only
    over two faces to the same router, which the handshake's node ID reveals.
 4. Never recode below full rank.
@@ -45,3 +45,43 @@ In the worst runs, some routers received twice or more what they passed on. Rank
 
 A side effect helps integrity: every input of a recoding router is marked as verified, so a wrong slice is always at
 most one honest hop from the node that can identify its sender.
+
+## Relaying below full rank
+
+A router now marks an Interest as relayed if it will pass the slices on. Its parent requires the sum over its relays, plus the maximum
+over its decoders. Whichever decoder the slices reach, it then gets no more of them than the subspace has rank, and no provenance is
+needed. A mismatch report makes each router on the way complete and verify the generation in turn.
+
+The worst console's share of its min-cut, on graphs of `bench/baselines/random_graphs.py`, and the butterfly's stretch:
+
+| Design | Graphs | Median | p90 | Worst | Butterfly |
+|---|---|---|---|---|---|
+| One hop, shortest paths | 30 | 63.7% | 45.9% | 34.0% | 1.125 |
+| One hop, with detours and cached partial results | 48 | 66.8% | 51.3% | 43.4% | 1.142 |
+| Relay everywhere | 48 | 67.8% | 51.1% | 48.6% | 1.327 |
+| **Relay only through routers with one next hop** | 48 | 67.8% | 52.8% | 49.4% | 1.142 |
+
+Relaying everywhere was expected to be strictly better. It breaks the butterfly: the middle router passes on 8 pieces from each side, so
+each side needs 16 + 8. If it decodes from 16 + 16, each side needs only 16. Fetching twice what it passes on was the coding gain, and
+not a waste.
+
+## Why six consoles stay far from their min-cuts
+
+With one console, the median is 95%. With six, even graphs of one tier reach only 70 to 80%, so routers in series are not the main cause.
+To reach its min-cut, each console must use everything that crosses a thin uplink during its own fetch. Consoles of different rates are
+at different generations, and each holds few decoders. A slow console that needs 57% of each generation from a router makes it top up
+generations that the fast console, which needed 38%, has left behind.
+
+No scheduling parameter matters. Means of 24 graphs, against 71.3%:
+
+| Change | Mean |
+|---|---|
+| No filling behind a parent that waits | 71.5% |
+| Filling only below 30% utilization | 71.2% |
+| Windows cover a wait of 0.5 s, or 4 s, instead of 1.5 s | 70.6%, 69.5% |
+| A move must gain 300 ms instead of 15 ms | 71.5% |
+| No parent affinity | 71.1% |
+| Arrival order instead of turns between faces | 70.2% |
+
+What should close the gap is a console that stores undecoded slices of the whole file on disk, and takes whatever its routers are
+fetching. That was not built.

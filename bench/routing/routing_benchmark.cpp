@@ -18,6 +18,7 @@ constexpr Duration kConvergenceTimeout = 1800s;
 struct BenchmarkOptions {
   size_t router_count = 600;
   size_t name_count = 10;
+  size_t ring_size = 0;
   double loss_rate = 0.01;
   uint64_t seed = 1;
 };
@@ -34,7 +35,8 @@ class RoutingBenchmark {
     const std::vector<HostId> core =
         add_tier(std::max<size_t>(2, options.router_count / 100), origins_, kOriginCount);
     const std::vector<HostId> regional = add_tier(std::max<size_t>(2, options.router_count / 10), core, 2);
-    add_tier(options.router_count - parents_.size(), regional, 2);
+    const std::vector<HostId> edges = add_tier(options.router_count - parents_.size(), regional, 2);
+    if (options.ring_size > 0) connect_rings(edges, options.ring_size);
     for (size_t index = 0; index < options.name_count; ++index) publish_name();
     network_.set_packet_filter([this](const SentPacket& packet) {
       sent_bytes_[packet.source] += packet.datagram.size() + kIpOverheadBytes;
@@ -79,6 +81,13 @@ class RoutingBenchmark {
       }
     }
     return tier;
+  }
+
+  void connect_rings(const std::vector<HostId>& routers, size_t ring_size) {
+    for (size_t first = 0; first + ring_size <= routers.size(); first += ring_size) {
+      for (size_t offset = 0; offset < ring_size; ++offset)
+        network_.connect_nodes(routers[first + offset], routers[first + ((offset + 1) % ring_size)], link_);
+    }
   }
 
   void publish_name() {
@@ -149,6 +158,8 @@ int main(int argc, char** argv) {
   app.add_option("--routers", options.router_count, "Number of routers")->check(CLI::Range(6, 60'000));
   app.add_option("--names", options.name_count, "Names that each of the 4 origins holds")
       ->check(CLI::PositiveNumber);
+  app.add_option("--ring-size", options.ring_size, "Link the edge routers in rings of this many peers")
+      ->check(CLI::Range(3, 60'000));
   app.add_option("--loss-rate", options.loss_rate, "Packet loss on every link")->check(CLI::Range(0.0, 0.2));
   app.add_option("--seed", options.seed, "Seed of the simulation");
   CLI11_PARSE(app, argc, argv);

@@ -7,8 +7,8 @@
 namespace rankcast {
 namespace {
 
-/// A longer link leads to another site, and its traffic costs as much as that of an uplink.
-constexpr Duration kMaxPeerRtt = 25ms;
+/// A longer link leads to another region, and its traffic costs as much as that of an uplink.
+constexpr Duration kMaxPeerRtt = 50ms;
 
 }  // namespace
 

@@ -1,4 +1,4 @@
-"""A router erases withdrawn content from its disk tier, and opens the disk tier of release 0.1.0."""
+"""A router erases withdrawn content from its disk tier, serves the rest without origins, and opens stored formats."""
 import shutil
 
 import pytest
@@ -33,11 +33,27 @@ def test_unpublish_erases_only_that_content_from_the_data_file(network, router_s
     assert router.get_metric("rankcast_disk_cache_generations") == 5
 
 
-def test_keys_and_disk_cache_of_the_first_release_open_whole(network):
+def copy_fixtures(network):
+    """Returns the directory of a disk cache of release 0.1.0, and the content that it holds."""
     shutil.copytree(FIXTURE_DIRECTORY / "keys-v1", network.keys.public_key.parent, dirs_exist_ok=True)
     directory = shutil.copytree(FIXTURE_DIRECTORY / "disk-cache-v1", network.make_path("cache"))
     content = Content("/fixture/patch", network.make_path("content"))
     content.path.write_text("".join(f"{number:099}\n" for number in range(3000)))
+    return directory, content
+
+
+def test_stored_records_let_a_new_router_fetch_from_a_disk_cache_without_origins(network):
+    directory, content = copy_fixtures(network)
+    shutil.copytree(FIXTURE_DIRECTORY / "cache-records-v1", directory, dirs_exist_ok=True)
+    for origin in network.start_origins():
+        origin.kill()
+    parent = network.start_router("--disk-cache", directory, "--disk-cache-size", "1MiB")
+    network.fetch_content(content, [network.start_router(peers=[parent])])
+    assert parent.get_metric("rankcast_disk_cache_hits_total") == 3
+
+
+def test_keys_and_disk_cache_of_the_first_release_open_whole(network):
+    directory, content = copy_fixtures(network)
     network.start_origins()
     network.start_publish(content).wait_for_exit()
     router = network.start_router("--disk-cache", directory, "--disk-cache-size", "1MiB")

@@ -90,6 +90,31 @@ TEST_F(AnswerPolicyTest, BacklogDoesNotMakeBothParentsFetchEachGeneration) {
   EXPECT_LE(copy_count, 1.35);
 }
 
+TEST_F(AnswerPolicyTest, SaturatedRoutersInSeriesCarryOnlyTheirShare) {
+  const testbed::HostId origin = add_origin(100);
+  const testbed::LinkParameters link = make_symmetric_link(15, 20ms);
+  const TestRouter& first = add_router({{origin, link}});
+  const TestRouter& second = add_router({{first.host, link}});
+  const TestClient& client = add_client({{second.host, link}, {add_router({{origin}}).host, kAccessLink}});
+  complete_fetches();
+  EXPECT_GT(first.get_metric("rankcast_pit_partial_answers_total"), 0);
+  EXPECT_LE(count_copies(first.links), 1.5 * count_copies({client.links[0]}));
+  EXPECT_LE(get_rank_waste(client), 0.005);
+}
+
+TEST_F(AnswerPolicyTest, ASmallCacheKeepsTheShareThatItsClientsRequest) {
+  const testbed::HostId origin = add_origin(160);
+  const TestRouter& fibre_edge = add_router({{origin}});
+  const TestRouter& hotspot_edge = add_router({{origin}}, {.cache_size_bytes = 28 << 20});
+  for (const int hotspot_mbps : {12, 16, 12}) {
+    add_client(
+        {{fibre_edge.host, kAccessLink}, {hotspot_edge.host, make_symmetric_link(hotspot_mbps, 40ms)}});
+    complete_fetches();
+    network.run_for(6s);
+  }
+  EXPECT_LE(count_copies(hotspot_edge.links), 0.45);
+}
+
 TEST_F(AnswerPolicyTest, PartialEntriesExpireAfterLastFetch) {
   const testbed::HostId origin = add_origin(80);
   const TestRouter& left = add_router({{origin, make_symmetric_link(20, 20ms)}});

@@ -52,6 +52,16 @@ TEST_F(PitTest, AnsweredCountsAccumulatePerRequester) {
   EXPECT_EQ(get_entry().get_required_ranks()[0], 17);
 }
 
+TEST_F(PitTest, RelayedCountsAddUpAndApplyToEveryDecoder) {
+  add_demand(1, 10);
+  EXPECT_EQ(add_demand(2, 4, {.is_relayed = true}).required_ranks[0], 14);
+  const PendingDemand second_relay = add_demand(3, 5, {.is_relayed = true});
+  EXPECT_EQ(second_relay.required_ranks[0], 19);
+  EXPECT_EQ(add_demand(4, 2).required_ranks[0], 11);
+  pit.remove_demand(second_relay.demand.id, DemandOutcome::kWithdrawn);
+  EXPECT_EQ(add_demand(5, 2).required_ranks[0], 6);
+}
+
 TEST_F(PitTest, WithdrawnCountsDoNotAccumulate) {
   pit.remove_demand(add_demand(1, 10).demand.id, DemandOutcome::kWithdrawn);
   EXPECT_EQ(add_demand(1, 10).required_ranks[0], 10);
