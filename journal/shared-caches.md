@@ -46,7 +46,7 @@ Simulated with packets, seed 1. Cells are the copies that enter the edges / p99 
 
 | Scenario | Separate | Wrapping | Sharded | Both |
 |---|---|---|---|---|
-| `peered-small-caches.toml` | 15 / 2.08 | 12.3 / 1.10 | 1.08 / 1.04 | @BOTH@ |
+| `peered-small-caches.toml` | 15 / 2.08 | 12.3 / 1.10 | 1.08 / 1.04 | 1.07 / 1.03 |
 | The same, and one edge fails at 35 s | 12.7 / 2.39 | 10.6 / 1.13 | | 1.57 / 1.05 |
 | `peered-thin-uplinks.toml` | 5.27 / 4.42 | | 1.13 / 1.04 | |
 | One edge that caches half of 1 GB, 130 consoles in 64 s | 12.8 / 1.12 | 1.68 / 1.04 | | |

@@ -10,8 +10,7 @@ namespace rankcast {
 /// Decoder::make_partial_generation() creates it.
 class PartialGeneration final : public SliceSource {
  public:
-  /// Copies the occupied slots of `buffer`, which `tableaus` describe. It is empty with
-  /// PayloadMode::kOmitted.
+  /// Copies the slots of `buffer` that `tableaus` occupy. It is empty with PayloadMode::kOmitted.
   PartialGeneration(std::array<StripeTableau, kStripeCount> tableaus, const CodingBuffer& buffer);
 
   [[nodiscard]] bool is_verified() const override { return false; }

@@ -48,8 +48,7 @@ class FetchTable {
   /// Also ends the request for its hash page, until the next start_generation().
   void suspend_fetch(GenerationFetch& fetch);
 
-  /// Makes a data generation that has received and awaits no slice pending again. Returns false for any
-  /// other.
+  /// Makes a data generation pending again. Returns false if it has received or awaits any slice.
   bool requeue_fetch(GenerationFetch& fetch, size_t queue_position = 0);
   void set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage);
 

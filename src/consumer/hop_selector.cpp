@@ -34,34 +34,35 @@ std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFe
   std::erase_if(hops, [&](const NextHop* hop) {
     return fetch.find_rejection(now, hop->face_id) != nullptr || !find_wait_level(fetch, hop->face_id);
   });
-  std::vector<NextHop*> detours = list_detours(now, fetch);
-  if (detours.empty()) return hops;
-  if (hops.empty()) return detours;
+  if (context_ == nullptr) return hops;
+  if (hops.empty()) return list_detours(now, fetch, [](NextHop*) { return true; });
 
   const Duration direct_time =
       estimate_delivery_time(hops, std::max<size_t>(1, fetch.content->pending.size()));
-  const std::optional<OwnerPath> owner = find_owner(fetch);
-  for (NextHop* detour : detours) {
-    const Duration detour_time = estimate_delivery_time({&detour, 1}, 1);
-    if (owner && owner->face_id == detour->face_id &&
-        detour_time < kMaxOwnerSlowdown * (direct_time + kEstimateMargin))
-      return {detour};
-    if (now >= detour->detour_backoff.end_time &&
-        (kMinDetourSpeedup * detour_time) + kEstimateMargin < direct_time)
-      hops.push_back(detour);
+  if (const std::optional<OwnerPath> owner = find_owner(fetch)) {
+    std::vector<NextHop*> owner_hops = list_detours(now, fetch, [&](NextHop* hop) {
+      return hop->face_id == owner->face_id &&
+             estimate_delivery_time({&hop, 1}, 1) < kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
+    });
+    if (!owner_hops.empty()) return owner_hops;
   }
+  const auto is_faster = [&](NextHop* hop) {
+    return now >= hop->detour_backoff.end_time &&
+           (kMinDetourSpeedup * estimate_delivery_time({&hop, 1}, 1)) + kEstimateMargin < direct_time;
+  };
+  std::ranges::copy(list_detours(now, fetch, is_faster), std::back_inserter(hops));
   return hops;
 }
 
-std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationFetch& fetch) {
+std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationFetch& fetch,
+                                                const std::function<bool(NextHop*)>& is_useful) {
   std::vector<NextHop*> detours;
-  if (context_ == nullptr) return detours;
   for (const FaceId face_id : context_->get_detour_faces()) {
-    if (tables_->hops.is_next_hop(*fetch.content, face_id) || fetch.find_rejection(now, face_id) != nullptr ||
-        !find_wait_level(fetch, face_id))
-      continue;
+    if (tables_->hops.is_next_hop(*fetch.content, face_id)) continue;
     NextHop* hop = tables_->hops.find_or_add_hop(face_id);
-    if (hop != nullptr && hop->is_up && now >= hop->quarantine_end_time) detours.push_back(hop);
+    if (hop != nullptr && hop->is_up && now >= hop->quarantine_end_time && is_useful(hop) &&
+        fetch.find_rejection(now, face_id) == nullptr && find_wait_level(fetch, face_id))
+      detours.push_back(hop);
   }
   return detours;
 }
@@ -96,7 +97,7 @@ std::optional<Nack> HopSelector::find_common_rejection(TimePoint now, const Gene
       return std::nullopt;
     }
   }
-  if (!list_detours(now, fetch).empty()) return std::nullopt;
+  if (!select_hops(now, fetch).empty()) return std::nullopt;
   if (nack || context_ == nullptr) return nack;
   const bool has_other_generations = std::ranges::any_of(context_->get_detour_faces(), [&](FaceId face_id) {
     const auto* rejection = fetch.find_rejection(now, face_id);

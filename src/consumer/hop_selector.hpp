@@ -20,7 +20,8 @@ class HopSelector {
   std::optional<Nack> find_common_rejection(TimePoint now, const GenerationFetch& fetch);
 
  private:
-  std::vector<NextHop*> list_detours(TimePoint now, const GenerationFetch& fetch);
+  std::vector<NextHop*> list_detours(TimePoint now, const GenerationFetch& fetch,
+                                     const std::function<bool(NextHop*)>& is_useful);
   [[nodiscard]] std::optional<OwnerPath> find_owner(const GenerationFetch& fetch) const;
 
   ConsumerTables* tables_;

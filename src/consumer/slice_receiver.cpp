@@ -3,7 +3,7 @@
 namespace rankcast {
 namespace {
 
-// A search must have asked every detour before it asks one again, or it would never end.
+// A search ends only if it asks every detour before it asks one again.
 constexpr Duration kMinDetourRetryDelay = 1s;
 
 // No face has this ID, so a wrong slice of a cached partial result blames nobody.

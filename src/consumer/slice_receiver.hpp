@@ -1,5 +1,4 @@
-// The consumer's face callbacks. They decode slices and record events, and leave decisions to
-// Consumer::poll().
+// The consumer's face callbacks. They decode slices and record events, but decide nothing.
 #pragma once
 
 #include "consumer/consumer_tables.hpp"

@@ -1,4 +1,4 @@
-// The status document and the metrics of the forwarder.
+// The status document and the metrics of the forwarder and its miss pipeline.
 #include <nlohmann/json.hpp>
 
 #include "forwarder/forwarder.hpp"

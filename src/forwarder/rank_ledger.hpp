@@ -11,8 +11,7 @@ namespace rankcast {
 
 class RankLedger {
  public:
-  /// Bounds the records of a partial result that keeps attracting requesters. Further ones wait for full
-  /// rank.
+  /// Bounds the records of a popular partial result. Further requesters wait for full rank.
   static constexpr size_t kMaxDecoderCount = 256;
 
   /// Returns the ranks at which a source has enough slices for `demand` on top of the earlier ones.
@@ -21,7 +20,7 @@ class RankLedger {
   /// Undoes add_demand() for a demand that will not be answered.
   void withdraw_demand(const Demand& demand);
 
-  /// Keeps only the decoders that have come last. The others have finished, or notice a dependent slice.
+  /// Keeps only the latest decoders. The others have finished, or notice a dependent slice.
   void remove_old_decoders();
   [[nodiscard]] bool is_full() const { return decoder_counts_.size() >= kMaxDecoderCount; }
 
@@ -37,8 +36,7 @@ class RankLedger {
   Counts relayed_counts_{};
 };
 
-/// A subspace of a generation, with the record of who has received it. A PIT entry or the content store has
-/// it.
+/// A subspace of a generation, and who has received it. A PIT entry or the content store owns it.
 struct PartialResult {
   std::shared_ptr<const SliceSource> source;  ///< nullptr until the first one has arrived.
   RankLedger ledger;

@@ -15,8 +15,7 @@ class ReadPositions {
  public:
   void record_miss(TimePoint now, const GenerationKey& key);
 
-  /// Returns the median of the content's recent misses. A reader that is alone, or has just begun, does not
-  /// move it.
+  /// Returns the median of the content's recent misses, which a reader that has just begun does not move.
   [[nodiscard]] std::optional<GenerationIndex> find_position(TimePoint now,
                                                              const ContentId& content_id) const;
 

@@ -24,8 +24,7 @@ class RecordExchange {
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
-  /// Returns whether the origins and the neighbors have had the time to supply their records, and no origin
-  /// is reachable.
+  /// Returns whether no origin is reachable, and the neighbors have had the time to supply their records.
   [[nodiscard]] bool is_exhausted(TimePoint now) const;
 
  private:

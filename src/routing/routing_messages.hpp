@@ -105,8 +105,7 @@ struct PeerGroupMember {
   bool operator==(const PeerGroupMember&) const = default;
 };
 
-/// The members of its peer group that the receiver can reach through the sender. It replaces the previous
-/// list.
+/// All members of the peer group that the receiver can reach through the sender.
 struct PeerAnnouncement {
   std::vector<PeerGroupMember> members;
   bool operator==(const PeerAnnouncement&) const = default;

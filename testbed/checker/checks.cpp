@@ -16,7 +16,7 @@ constexpr double kMaxLossSlowdown = 2;
 constexpr double kErrorAllowanceS = 2;
 
 // A fetch after the faults may take this multiple of the longer of its ideal and fair times, plus the
-// allowance. It can share backbone links with earlier fetches, and routing uses only the shortest paths.
+// allowance. It can share backbone links with earlier fetches.
 constexpr double kLivenessFactor = 4;
 constexpr double kLivenessAllowanceS = 5;
 
