@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Compares designs for the caches of four peered edges in a model of scenarios/peered-small-caches.toml.
 
-The model moves whole generations and ranks. It has no packets, headers, loss or limit on the links between peers."""
+The model counts ranks. It has no packets, headers, loss or limit on the links between peers."""
 
 import heapq
 import itertools
@@ -55,7 +55,8 @@ class PeerGroup:
                 holder.ranks[index] = share_rank
                 holder.free_rank -= share_rank
         edge.position = index
-        edge.recent_times_s[index] = max(holder.uplink_time_s for holder in holders) if missing_rank else time_s
+        arrival_time_s = max(holder.uplink_time_s for holder in holders)
+        edge.recent_times_s[index] = arrival_time_s if missing_rank else time_s
         if len(edge.recent_times_s) > RECENT_COUNT:
             del edge.recent_times_s[next(iter(edge.recent_times_s))]
         return edge.recent_times_s[index]
@@ -78,7 +79,8 @@ def simulate_design(design: str, cache_fraction: float, event: str, seed: int) -
         if read_count == 0 and design.endswith("wrapping"):
             index = edge.position
         time_s = max(time_s, group.read_generation(edge, index, time_s) - WINDOW_S) + CONSOLE_TIME_S
-        max_stretch = max(max_stretch, (time_s - arrival_times_s[console_index]) / GENERATION_COUNT / CONSOLE_TIME_S)
+        elapsed_s = time_s - arrival_times_s[console_index]
+        max_stretch = max(max_stretch, elapsed_s / GENERATION_COUNT / CONSOLE_TIME_S)
         if read_count + 1 < GENERATION_COUNT:
             heapq.heappush(reads, (time_s, console_index, read_count + 1, (index + 1) % GENERATION_COUNT))
     return group.fetched_rank / FULL_RANK / GENERATION_COUNT, max_stretch
@@ -88,7 +90,8 @@ def main() -> None:
     designs = ["separate", "separate, wrapping", "sharded", "sharded, wrapping", "coded", "coded, wrapping"]
     print(f"| Copies / worst stretch | {' | '.join(designs)} |\n{'|---' * (len(designs) + 1)}|")
     for cache_fraction, event in itertools.product((0.2, 0.35, 0.5), ("none", "one fails", "one joins")):
-        runs = [[simulate_design(design, cache_fraction, event, seed) for seed in (1, 2, 3)] for design in designs]
+        runs = [[simulate_design(design, cache_fraction, event, seed) for seed in (1, 2, 3)]
+                for design in designs]
         cells = [" / ".join(f"{statistics.mean(values):.2f}" for values in zip(*results)) for results in runs]
         print(f"| {cache_fraction:.0%} each, {event} | {' | '.join(cells)} |", flush=True)
 

@@ -1,4 +1,4 @@
-"""A router erases withdrawn content from its disk tier, serves the rest without origins, and opens stored formats."""
+"""A disk tier erases withdrawn content, serves the rest without origins, and opens stored formats."""
 import shutil
 
 import pytest
