@@ -75,6 +75,8 @@ class DrainController final : public CongestionController {
 
   void handle_summary(const CongestionSummary& summary) override { model_.summary = summary; }
 
+  void set_coupled_rate(double goodput_pps) override { model_.coupled_goodput_pps = goodput_pps; }
+
   void handle_rtt_sample(TimePoint /*now*/, Duration rtt) override {
     const double rtt_s = to_seconds(std::max(rtt, kTimestampUnit));
     const double base_rtt_s =
@@ -103,6 +105,7 @@ class DrainController final : public CongestionController {
   [[nodiscard]] double get_delivery_rate_pps() const override {
     return model_.rate_pps * (1 - get_loss_rate());
   }
+  [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
   [[nodiscard]] bool is_in_startup() const override { return state_ == ControlState::kStartup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
 

@@ -49,6 +49,9 @@ class CongestionController {
   /// Reports the latest summary of the sender's ReportPool.
   virtual void handle_summary(const CongestionSummary& /*summary*/) {}
 
+  /// See FaceTable::set_coupled_rate().
+  virtual void set_coupled_rate(double /*goodput_pps*/) {}
+
   virtual void handle_rtt_sample(TimePoint now, Duration rtt) = 0;
 
   /// The face responds again after an outage. The losses reported next do not indicate congestion.
@@ -59,6 +62,9 @@ class CongestionController {
 
   /// Returns the estimated rate at which packets arrive when the sender is not application-limited.
   [[nodiscard]] virtual double get_delivery_rate_pps() const = 0;
+
+  /// Returns the rate of the slowest link of the path, or 0 if it is unknown.
+  [[nodiscard]] virtual double get_link_rate_pps() const { return 0; }
 
   /// Returns whether the capacity has not been reached yet, so that the delivery rate is only a lower bound.
   [[nodiscard]] virtual bool is_in_startup() const = 0;

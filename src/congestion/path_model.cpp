@@ -69,6 +69,9 @@ double PathModel::get_feedback_interval_s() const {
                     to_seconds(kMaxFeedbackInterval));
 }
 
-double PathModel::get_link_share() const { return rate_pps / std::max(rate_pps, link_rate_pps); }
+double PathModel::get_link_share() const {
+  const double total_rate_pps = rate_pps + (coupled_goodput_pps / (1 - random_loss));
+  return total_rate_pps / std::max(total_rate_pps, link_rate_pps);
+}
 
 }  // namespace rankcast

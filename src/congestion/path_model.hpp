@@ -38,9 +38,15 @@ struct PathModel {
   double time_since_overflow_s = INFINITY;    ///< Since the congestion loss last exceeded its target.
   double time_since_deep_queue_s = INFINITY;  ///< Since the queueing delay was far above its target.
 
+  /// Of the receiver's other faces on the same link. It counts as this flow's own, so that all of them
+  /// together get the share of one flow, and take it from the least congested routers.
+  double coupled_goodput_pps = 0;
+
   CongestionSummary summary;  ///< From the sender.
 
-  [[nodiscard]] double get_goodput_pps() const { return rate_pps * (1 - random_loss); }
+  [[nodiscard]] double get_goodput_pps() const {
+    return (rate_pps * (1 - random_loss)) + coupled_goodput_pps;
+  }
 
   /// Returns whether the buffer gives the delay law a signal long before it overflows.
   [[nodiscard]] bool is_buffer_deep() const { return time_since_deep_queue_s < 3 * get_loss_window_s(); }

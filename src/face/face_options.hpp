@@ -72,6 +72,7 @@ struct LinkEstimate {
   double loss_rate = 0;
   bool is_in_startup = true;
   uint64_t lost_packet_count = 0;  ///< Data packets of this session.
+  double link_rate_pps = 0;        ///< Of the slowest link, or 0 if it is unknown.
   Duration delivery_pause{};       ///< How long an ordered transport delays slices while it repairs a loss.
 };
 

@@ -280,6 +280,11 @@ void FaceTable::set_receive_rate_limit(FaceId face_id, std::optional<double> rat
   if (face->session) face->session->get_transport().set_receive_rate_limit(rate_pps);
 }
 
+void FaceTable::set_coupled_rate(FaceId face_id, double goodput_pps) {
+  if (Session* session = implementation_->find_session(face_id))
+    session->get_transport().set_coupled_rate(goodput_pps);
+}
+
 LinkEstimate FaceTable::get_link_estimate(FaceId face_id) const {
   Session* session = implementation_->find_session(face_id);
   return session == nullptr ? LinkEstimate{} : session->get_transport().get_link_estimate();

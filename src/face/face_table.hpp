@@ -86,6 +86,9 @@ class FaceTable final : public Node {
   /// Limits the rate at which the neighbor sends Data, in packets per second. nullopt removes the limit.
   void set_receive_rate_limit(FaceId face_id, std::optional<double> rate_pps);
 
+  /// Reports the goodput of the other faces on the same link, with which the session competes as one flow.
+  void set_coupled_rate(FaceId face_id, double goodput_pps);
+
   [[nodiscard]] LinkEstimate get_link_estimate(FaceId face_id) const;
 
  private:

@@ -32,6 +32,7 @@ class DataReceiver {
   std::optional<Feedback> take_feedback(TimePoint now);
 
   void set_rate_limit(std::optional<double> rate_pps) { rate_limit_pps_ = rate_pps; }
+  void set_coupled_rate(double goodput_pps) { controller_->set_coupled_rate(goodput_pps); }
 
   [[nodiscard]] TimePoint get_feedback_time() const { return feedback_time_; }
   [[nodiscard]] uint64_t get_next_sequence_number() const { return loss_detector_.get_next_number(); }

@@ -26,6 +26,7 @@ class UdpTransport final : public Transport {
   void set_receive_rate_limit(std::optional<double> rate_pps) override {
     get_receiver().set_rate_limit(rate_pps);
   }
+  void set_coupled_rate(double goodput_pps) override { get_receiver().set_coupled_rate(goodput_pps); }
   LinkEstimate get_link_estimate() override { return get_receiver().get_link_estimate(); }
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;
