@@ -27,6 +27,7 @@ void add_enroll_command(CLI::App& app);
 void add_origin_command(CLI::App& app);
 void add_router_command(CLI::App& app);
 void add_prefetch_command(CLI::App& app);
+void add_drain_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 

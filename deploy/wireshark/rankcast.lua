@@ -16,7 +16,7 @@ local HELLO, CHALLENGE, CONFIRM, REFUSAL, RESET, CONTROL, DATA = 1, 2, 3, 4, 5, 
 local PACKET_TYPES = { "Hello", "Challenge", "Confirm", "Refusal", "Reset", "Control", [DATA] = "Data" }
 local FRAME_TYPES = { [0] = "Content", "Interest", "Cancel", "Loss report", "Waiting", "Ready", "Nack" }
 local ROLES = { [0] = "client", "router", "origin", "publisher" }
-local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", [7] = "read position" }
+local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", "discovery", [7] = "read position" }
 local PARAMETERS = { "max_open_interests", "idle_timeout" }
 local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie" }
 local NACK_REASONS = { [0] = "no route", "not closer", "overloaded", "unavailable", "invalid", "cancelled" }

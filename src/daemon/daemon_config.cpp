@@ -114,6 +114,30 @@ Result<double> parse_egress_limit(std::string_view text) {
                     format_rate(kMinEgressLimitBps), text);
 }
 
+Result<SocketAddress> resolve_public_address(std::string_view text) {
+  Result<SocketAddress> address = resolve_address(text);
+  if (!address || is_referable_address(*address, address->ip)) return address;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected a unicast address that is not link-local and a port other than 0, found {}",
+                    address->to_string());
+}
+
+Result<IpPrefix> parse_ip_prefix(std::string_view text) {
+  const size_t slash_index = text.find('/');
+  if (slash_index == std::string_view::npos)
+    return make_error(ErrorCode::kInvalidArgument, "expected IP/LENGTH, found \"{}\"", text);
+  const Result<IpAddress> address = parse_ip_address(text.substr(0, slash_index));
+  RANKCAST_RETURN_IF_ERROR(address);
+  const uint8_t offset = address->is_ipv4() ? kIpv4MappedPrefixLength : 0;
+  const Result<uint8_t> length =
+      make_integer_parser<uint8_t>(0, kMaxIpPrefixLength - offset)(text.substr(slash_index + 1));
+  RANKCAST_RETURN_IF_ERROR(length);
+  const IpPrefix prefix = IpPrefix::from_address(*address, offset + *length);
+  if (prefix.address == *address) return prefix;
+  return make_error(ErrorCode::kInvalidArgument, "{} has bits set after its length; did you mean {}?",
+                    trim_text(text), prefix.to_string());
+}
+
 Result<spdlog::level::level_enum> parse_log_level(std::string_view text) {
   const spdlog::level::level_enum level = spdlog::level::from_str(to_lowercase(trim_text(text)));
   if (level <= spdlog::level::err) return level;
@@ -175,6 +199,14 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
                     make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
   reader.read_value("threads", options.worker_count, make_integer_parser<size_t>(1, kMaxRouterWorkers));
   reader.read_value("egress-limit", options.egress_limit_bps, parse_egress_limit);
+  reader.read_value("public-address", options.discovery.public_address, resolve_public_address);
+  reader.visit_values("client-prefix", [&](const SettingValue& value) -> Result<> {
+    std::vector<IpPrefix>& prefixes = options.discovery.client_prefixes;
+    if (prefixes.size() == kMaxClientPrefixes)
+      return make_error(ErrorCode::kInvalidArgument, "a router can have at most {} prefixes",
+                        kMaxClientPrefixes);
+    return parse_ip_prefix(value.text).map([&](const IpPrefix& prefix) { prefixes.push_back(prefix); });
+  });
   if (!reader.has_key("disk-cache") && !reader.has_key("disk-cache-size")) return;
   reader.require_keys({"disk-cache", "disk-cache-size"});
   DiskCacheOptions& disk_cache = options.disk_cache.emplace();

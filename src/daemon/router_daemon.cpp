@@ -9,6 +9,7 @@
 #include "daemon/daemon_runner.hpp"
 #include "daemon/memory_limits.hpp"
 #include "forwarder/router.hpp"
+#include "io/system.hpp"
 
 namespace rankcast {
 namespace {
@@ -72,6 +73,7 @@ Result<std::unique_ptr<Router>> create_router_within_limits(const RouterOptions&
 RouterOptions make_router_options(const DaemonContext& context) {
   RouterOptions options = context.config.router;
   options.faces = context.faces;
+  options.discovery.get_thread_cpu_time = get_thread_cpu_time;
   options.wake_worker = context.wake_worker;
   if (options.disk_cache) {
     options.disk_cache->file_system = &context.file_system;

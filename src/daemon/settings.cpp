@@ -103,6 +103,10 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
       {"egress-limit", "RATE", "Most traffic to all clients together, such as 10Gbit/s (default: none)"},
       {"max-tcp-connections", "N", "Most clients over TCP; 0 disables TCP (default: 20000)"},
       {"tls-certificate", "FILE", "PEM certificate chain and key for TCP (default: a self-signed one)"},
+      {"public-address", "ADDRESS",
+       "Where clients reach this router; other routers refer clients to it (default: none)"},
+      {"client-prefix", "CIDR", "Addresses of the clients that are near this router, such as 192.0.2.0/24",
+       kRepeated},
   };
   const std::vector<SettingDefinition> origin_definitions{
       {"store", "DIRECTORY", "Durable store of published content (required)"},

@@ -41,10 +41,12 @@ FaceTableOptions make_face_options(const RouterOptions& options, size_t worker_i
 struct Router::State {
   State(const RouterOptions& options, uint64_t seed)
       : store(options.cache_size_bytes, options.worker_count, seed),
-        channels(options.worker_count, options.wake_worker) {}
+        channels(options.worker_count, options.wake_worker),
+        discovery{options.discovery, {options.worker_count, options.egress_limit_bps}} {}
 
   ContentStore store;
   WorkerChannels channels;
+  RouterDiscovery discovery;
   std::unique_ptr<DiskCache> disk_cache;
   std::vector<std::unique_ptr<ServingWorker>> workers;
   std::unique_ptr<Forwarder> forwarder;
@@ -64,7 +66,8 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
   for (size_t worker_index = 0; worker_index < options.worker_count; ++worker_index) {
     FaceTableOptions face_options = make_face_options(options, worker_index, random.generate_digest());
     face_options.egress_limiter = egress_limiter;
-    state->workers.push_back(std::make_unique<ServingWorker>(face_options, state->store, state->channels));
+    state->workers.push_back(
+        std::make_unique<ServingWorker>(face_options, state->store, state->channels, state->discovery));
   }
   ServingWorker& first_worker = *state->workers.front();
   state->forwarder = std::make_unique<Forwarder>(options, trust_store, first_worker.get_faces(),
@@ -98,6 +101,10 @@ std::vector<ServiceError> Router::list_service_errors() const {
   return state_->forwarder->get_routing_agent().list_service_errors();
 }
 
-nlohmann::json Router::get_status() const { return state_->forwarder->get_status(); }
+nlohmann::json Router::get_status() const {
+  nlohmann::json status = state_->forwarder->get_status();
+  status["discovery"] = state_->workers.front()->get_discovery_agent().get_status();
+  return status;
+}
 
 }  // namespace rankcast

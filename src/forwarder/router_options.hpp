@@ -6,6 +6,7 @@
 
 #include "base/executor.hpp"
 #include "base/file_system.hpp"
+#include "discovery/router_discovery.hpp"
 #include "face/face_options.hpp"
 
 namespace rankcast {
@@ -36,6 +37,7 @@ struct RouterOptions {
   std::optional<DiskCacheOptions> disk_cache;
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
+  DiscoveryOptions discovery;
 
   /// Makes the driver call poll() on a worker soon. Any worker's thread calls it. Unused with one worker.
   std::function<void(size_t worker_index)> wake_worker;

@@ -6,11 +6,18 @@
 namespace rankcast {
 
 ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore& store,
-                             WorkerChannels& channels)
-    : worker_index_(face_options.worker_index), store_(&store), channels_(&channels), faces_(face_options) {
+                             WorkerChannels& channels, RouterDiscovery& discovery)
+    : worker_index_(face_options.worker_index),
+      store_(&store),
+      channels_(&channels),
+      faces_(face_options),
+      referral_service_(faces_, discovery) {
   faces_.set_interest_handler(*this);
   faces_.add_listener(*this);
-  if (worker_index_ == 0) return;
+  if (worker_index_ == 0) {
+    discovery_agent_ = std::make_unique<DiscoveryAgent>(faces_, &discovery);
+    return;
+  }
   directory_service_.emplace(faces_, [this](TimePoint, FaceId face_id, Bytes request) {
     // An empty request ends a subscription, so a backlog must not drop it.
     if (request.empty()) {
@@ -22,6 +29,7 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
 }
 
 void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  if (discovery_agent_ && discovery_agent_->handle_challenge(datagram)) return;
   faces_.handle_datagram(now, path, datagram);
 }
 
@@ -30,7 +38,9 @@ TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
   for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
-  return std::min(deadline, faces_.poll(now, sink));
+  return std::min({deadline, referral_service_.poll(now),
+                   discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline,
+                   faces_.poll(now, sink)});
 }
 
 void ServingWorker::collect_metrics(MetricList& metrics) const {
@@ -40,6 +50,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   metrics.add_drop_counter("pinned_memory", pin_limit_drop_count_);
   metrics.add_drop_counter("content_revoked", revocation_drop_count_);
   faces_.collect_metrics(metrics);
+  if (discovery_agent_) discovery_agent_->collect_metrics(metrics);
   if (directory_service_) directory_service_->collect_metrics(metrics);
   if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);
 }

@@ -2,6 +2,8 @@
 // forwarder. Only the worker's own thread calls it.
 #pragma once
 
+#include "discovery/discovery_agent.hpp"
+#include "discovery/referral_service.hpp"
 #include "forwarder/content_store.hpp"
 #include "forwarder/pin_limiter.hpp"
 #include "forwarder/router.hpp"
@@ -14,11 +16,13 @@ class Forwarder;
 
 class ServingWorker final : public RouterWorker, private InterestHandler, private FaceListener {
  public:
-  ServingWorker(const FaceTableOptions& face_options, ContentStore& store, WorkerChannels& channels);
+  ServingWorker(const FaceTableOptions& face_options, ContentStore& store, WorkerChannels& channels,
+                RouterDiscovery& discovery);
 
   /// Makes worker 0 drive the forwarder.
   void attach_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
   [[nodiscard]] FaceTable& get_faces() { return faces_; }
+  [[nodiscard]] const DiscoveryAgent& get_discovery_agent() const { return *discovery_agent_; }
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
@@ -52,6 +56,8 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   WorkerChannels* channels_;
   Forwarder* forwarder_ = nullptr;
   FaceTable faces_;
+  ReferralService referral_service_;
+  std::unique_ptr<DiscoveryAgent> discovery_agent_;    ///< Only on worker 0.
   std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.
   std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;
   PinLimiter pin_limiter_;

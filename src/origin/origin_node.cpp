@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "discovery/discovery_agent.hpp"
 #include "origin/acceptor.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
@@ -124,6 +125,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   Store store_;
   FaceTable faces_;
   RoutingAgent routing_;
+  DiscoveryAgent discovery_{faces_, nullptr};
   RecordWriter writer_;
   Membership membership_;
   Acceptor acceptor_;
@@ -169,7 +171,8 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
                 node.membership_.poll(now, node.options_.get_unix_time(now)), node.releases_.poll(now)});
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
-                   node.transfers_.poll(now), node.server_.poll(now), node.faces_.poll(now, sink)});
+                   node.transfers_.poll(now), node.server_.poll(now), node.discovery_.poll(now, sink),
+                   node.faces_.poll(now, sink)});
 }
 
 void OriginNode::set_peers(const std::vector<SocketAddress>& peers) {

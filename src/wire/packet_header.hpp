@@ -13,6 +13,7 @@ enum class PacketType : uint8_t {
   kRefusal = 4,
   kReset = 5,
   kControl = 6,
+  kAddressChallenge = 9,
   kData = 0x80,  ///< The other seven bits of a Data packet's first byte are flags.
 };
 

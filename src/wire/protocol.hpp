@@ -62,12 +62,13 @@ enum class MessageChannel : uint8_t {
   kPublish,           ///< Publishing and store administration. Authenticated faces only.
   kIntegrity,         ///< Reports of generations that failed verification.
   kPrefetch,          ///< Cache warming. Authenticated faces only.
+  kDiscovery = 5,     ///< Announcements between nodes, and referrals to clients.
   kReadPosition = 7,  ///< Where a client should start a long range.
 };
 
 inline bool is_open_to_clients(MessageChannel channel) {
   return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity ||
-         channel == MessageChannel::kReadPosition;
+         channel == MessageChannel::kDiscovery || channel == MessageChannel::kReadPosition;
 }
 
 /// No release opens these channels to clients, so their use ends a client's session.

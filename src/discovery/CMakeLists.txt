@@ -1,0 +1,1 @@
+rankcast_add_library(discovery rankcast_face rankcast_identity nlohmann_json::nlohmann_json)

@@ -1,0 +1,56 @@
+// A router's signed statement of where clients reach it, and a neighbor's signed confirmation of that
+// address.
+#pragma once
+
+#include "base/serialization.hpp"
+#include "discovery/ip_prefix.hpp"
+#include "identity/identity.hpp"
+
+namespace rankcast {
+
+inline constexpr size_t kMaxClientPrefixes = 1024;
+
+/// Identifies one run of one router. It is a hash, so that a node cannot take that of another.
+enum class AnnouncerId : uint64_t {};
+
+struct CertifiedSignature {
+  Bytes certificate_der;
+  Signature signature{};
+
+  bool operator==(const CertifiedSignature&) const = default;
+};
+
+struct AddressClaim {
+  NodeId node_id{};
+  uint64_t sequence_number = 0;
+  SocketAddress address;
+  std::vector<IpPrefix> client_prefixes;
+  CertifiedSignature signer;
+
+  [[nodiscard]] AnnouncerId get_announcer_id() const;
+  bool operator==(const AddressClaim&) const = default;
+};
+
+struct Announcement {
+  AddressClaim claim;
+  CertifiedSignature witness;  ///< Another node, which has reached the router at the address.
+  Duration lifetime{};         ///< Not signed. Each node passes on what remains.
+
+  bool operator==(const Announcement&) const = default;
+};
+
+/// Sets `claim.signer`.
+void sign_claim(AddressClaim& claim, const Identity& identity);
+CertifiedSignature witness_claim(const AddressClaim& claim, const Identity& identity);
+
+/// Returns whether a router and another router or origin of the network of `identity` have signed it.
+bool verify_announcement(const Announcement& announcement, const Identity& identity);
+
+void write_socket_address(ByteWriter& writer, const SocketAddress& address);
+SocketAddress read_socket_address(ByteReader& reader);
+void write_certified_signature(ByteWriter& writer, const CertifiedSignature& signature);
+CertifiedSignature read_certified_signature(ByteReader& reader);
+void write_claim(ByteWriter& writer, const AddressClaim& claim);
+AddressClaim read_claim(ByteReader& reader);
+
+}  // namespace rankcast

@@ -1,0 +1,52 @@
+// The newest announcement of every router in the network, in the order in which this node has learned them.
+#pragma once
+
+#include "discovery/discovery_messages.hpp"
+#include "discovery/referral_table.hpp"
+
+namespace rankcast {
+
+class AnnouncementLog {
+ public:
+  struct Entry {
+    AnnouncementPointer announcement;
+    TimePoint expiry_time;
+    uint64_t announcement_version = 0;
+    uint64_t version = 0;  ///< Of the last change. It exceeds `announcement_version` after a withdrawal.
+    std::optional<FaceId> source_face_id;  ///< Has delivered the last change.
+
+    [[nodiscard]] bool is_withdrawn() const { return version > announcement_version; }
+  };
+
+  /// Keeps the announcements that are not withdrawn in `table`, unless that is nullptr.
+  explicit AnnouncementLog(ReferralTable* table) : table_(table) {}
+
+  void add_announcement(TimePoint now, const AnnouncementPointer& announcement,
+                        std::optional<FaceId> source_face_id);
+  void add_withdrawal(TimePoint now, const Withdrawal& withdrawal, std::optional<FaceId> source_face_id);
+  void mark_busy(AnnouncerId announcer_id, TimePoint end_time);
+
+  /// Returns when to call it again.
+  TimePoint remove_expired_entries(TimePoint now);
+
+  [[nodiscard]] const Entry* find_entry(AnnouncerId announcer_id) const;
+
+  /// Returns the entry with the lowest version above `version`, or nullptr.
+  [[nodiscard]] const Entry* find_next_change(uint64_t version) const;
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  [[nodiscard]] size_t count_announced_routers() const;
+  [[nodiscard]] uint64_t get_drop_count() const { return drop_count_; }
+
+ private:
+  void record_change(AnnouncerId announcer_id, Entry& entry);
+  void stop_referrals(const Entry& entry);
+
+  ReferralTable* table_;
+  std::map<AnnouncerId, Entry> entries_;
+  std::map<uint64_t, AnnouncerId> changes_;  ///< By Entry::version.
+  uint64_t version_ = 0;
+  uint64_t drop_count_ = 0;
+  TimePoint expiry_check_time_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,79 @@
+#include "discovery/announcer.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace rankcast {
+namespace {
+
+// The interval between two claims grows by the first value with each that is not confirmed.
+constexpr Duration kMinClaimInterval = 1s;
+constexpr Duration kMaxClaimInterval = 30s;
+constexpr int kClaimCountBeforeWarning = 3;
+
+/// Forged challenges cannot fill the backlog of the face to the witness.
+constexpr int kMaxProofsPerClaim = 16;
+
+}  // namespace
+
+Announcer::Announcer(FaceTable& faces, AnnouncementLog& log, const RouterDiscovery& router)
+    : faces_(&faces),
+      log_(&log),
+      load_meter_(&router.load_meter),
+      claim_{.node_id = faces.get_options().node_id,
+             .address = router.options.public_address.value_or(SocketAddress{}),
+             .client_prefixes = router.options.client_prefixes} {}
+
+bool Announcer::is_announced() const {
+  const AnnouncementLog::Entry* entry = log_->find_entry(announcer_id_);
+  return entry != nullptr && !entry->is_withdrawn();
+}
+
+void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neighbors) {
+  const RouterLoad load = load_meter_->get_load();
+  if (load == RouterLoad::kDraining ||
+      claim_.signer.certificate_der != faces_->get_options().identity->get_certificate_der())
+    log_->add_withdrawal(now, {announcer_id_, claim_.sequence_number}, std::nullopt);
+  if (load == RouterLoad::kDraining || neighbors.empty()) return;
+  if (load == RouterLoad::kBusy && now >= busy_report_time_) {
+    busy_report_time_ = now + kBusyReportInterval;
+    for (const FaceId face_id : neighbors)
+      faces_->send_message(face_id, MessageChannel::kDiscovery,
+                           encode_discovery_message(BusyReport{announcer_id_}));
+  }
+
+  // Only the witness withdraws the announcement after a crash of this router, so a lost witness is replaced.
+  if (is_announced() && log_->find_entry(announcer_id_)->announcement->get_claim() == claim_) {
+    unconfirmed_claim_count_ = 0;
+    if (now < claim_time_ + (kAnnouncementLifetime / 2) &&
+        std::ranges::count(neighbors, *witness_face_id_) > 0)
+      return;
+  }
+  if (now < claim_time_ + std::clamp(unconfirmed_claim_count_ * kMinClaimInterval, kMinClaimInterval,
+                                     kMaxClaimInterval))
+    return;
+  send_claim(now, neighbors[claim_.sequence_number % neighbors.size()]);
+}
+
+void Announcer::send_claim(TimePoint now, FaceId face_id) {
+  if (unconfirmed_claim_count_++ == kClaimCountBeforeWarning) {
+    spdlog::warn("no neighbor reaches this router at --public-address {}, so no client is referred to it",
+                 claim_.address.to_string());
+  }
+  ++claim_.sequence_number;
+  sign_claim(claim_, *faces_->get_options().identity);
+  announcer_id_ = claim_.get_announcer_id();
+  witness_face_id_ = face_id;
+  remaining_proof_count_ = kMaxProofsPerClaim;
+  claim_time_ = now;
+  faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(claim_));
+}
+
+void Announcer::handle_challenge(const AddressChallenge& challenge) {
+  const FaceInfo* face = witness_face_id_ ? faces_->find_face(*witness_face_id_) : nullptr;
+  if (face == nullptr || face->remote_node_id != challenge.sender_id || remaining_proof_count_ == 0) return;
+  --remaining_proof_count_;
+  faces_->send_message(*witness_face_id_, MessageChannel::kDiscovery,
+                       encode_discovery_message(AddressProof{challenge.nonce}));
+}
+
+}  // namespace rankcast

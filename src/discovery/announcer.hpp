@@ -1,0 +1,39 @@
+// Keeps a router's own announcement in the network while it serves, and reports when it is busy.
+#pragma once
+
+#include "discovery/announcement_log.hpp"
+#include "discovery/router_discovery.hpp"
+#include "face/face_table.hpp"
+
+namespace rankcast {
+
+inline constexpr Duration kBusyReportInterval = 1s;
+
+class Announcer {
+ public:
+  /// `router` has a public address.
+  Announcer(FaceTable& faces, AnnouncementLog& log, const RouterDiscovery& router);
+
+  /// `neighbors` are the faces to the routers and origins that respond.
+  void update_announcement(TimePoint now, std::span<const FaceId> neighbors);
+  void handle_challenge(const AddressChallenge& challenge);
+
+  /// Returns whether a neighbor has confirmed the public address, and nobody has withdrawn it.
+  [[nodiscard]] bool is_announced() const;
+
+ private:
+  void send_claim(TimePoint now, FaceId face_id);
+
+  FaceTable* faces_;
+  AnnouncementLog* log_;
+  const LoadMeter* load_meter_;
+  AddressClaim claim_;
+  AnnouncerId announcer_id_{};
+  std::optional<FaceId> witness_face_id_;
+  int unconfirmed_claim_count_ = 0;
+  int remaining_proof_count_ = 0;
+  TimePoint claim_time_ = TimePoint::min();
+  TimePoint busy_report_time_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,145 @@
+#include "discovery/discovery_agent.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace rankcast {
+namespace {
+
+/// Route updates share the message stream, and must not wait behind the whole log.
+constexpr size_t kMaxFloodBacklogBytes = 16'384;
+constexpr Duration kFloodRetryInterval = 10ms;
+constexpr Duration kAnnouncementCheckInterval = 250ms;
+
+}  // namespace
+
+DiscoveryAgent::DiscoveryAgent(FaceTable& faces, RouterDiscovery* router)
+    : faces_(&faces),
+      router_(router),
+      log_(router != nullptr ? &router->referral_table : nullptr),
+      witness_(faces, log_) {
+  if (router != nullptr && router->options.public_address) announcer_.emplace(faces, log_, *router);
+  faces.add_listener(*this);
+}
+
+bool DiscoveryAgent::handle_challenge(ByteSpan datagram) {
+  const std::optional<AddressChallenge> challenge = parse_address_challenge(datagram);
+  if (challenge && announcer_) announcer_->handle_challenge(*challenge);
+  return challenge.has_value();
+}
+
+TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
+  if (announcer_ && now >= announcement_time_) {
+    announcement_time_ = now + kAnnouncementCheckInterval;
+    announcer_->update_announcement(now, list_responding_neighbors());
+  }
+  if (std::exchange(flooded_version_, log_.get_version()) != log_.get_version() || now >= flood_time_) {
+    flood_time_ = kNoDeadline;
+    for (const FaceId face_id : list_responding_neighbors()) {
+      if (!send_changes(now, face_id, sent_versions_.at(face_id))) flood_time_ = now + kFloodRetryInterval;
+    }
+  }
+  return std::min(
+      {announcement_time_, flood_time_, witness_.poll(now, sink), log_.remove_expired_entries(now)});
+}
+
+bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, uint64_t& sent_version) {
+  while (const AnnouncementLog::Entry* entry = log_.find_next_change(sent_version)) {
+    if (faces_->get_message_backlog(face_id) > kMaxFloodBacklogBytes) return false;
+    sent_version = entry->version;
+    if (entry->source_face_id == face_id || now >= entry->expiry_time) continue;
+    const auto& [claim, witness, lifetime] = entry->announcement->get_announcement();
+    if (entry->is_withdrawn()) {
+      send_message(face_id, Withdrawal{claim.get_announcer_id(), claim.sequence_number});
+    } else {
+      send_message(face_id, Announcement{claim, witness, entry->expiry_time - now});
+    }
+  }
+  return true;
+}
+
+void DiscoveryAgent::handle_face_up(TimePoint now, FaceId face_id) {
+  const FaceInfo& face = *faces_->find_face(face_id);
+  const bool is_daemon = face.remote_role == Role::kRouter || face.remote_role == Role::kOrigin;
+  if (is_daemon && face.remote_node_id != faces_->get_options().node_id) sent_versions_[face_id] = 0;
+  handle_face_liveness(now, face_id, FaceState::kUp);
+}
+
+void DiscoveryAgent::handle_face_down(TimePoint now, FaceId face_id) {
+  if (sent_versions_.erase(face_id) > 0) witness_.handle_face_loss(now, face_id);
+}
+
+void DiscoveryAgent::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
+  if (!sent_versions_.contains(face_id)) return;
+  if (state == FaceState::kSilent) witness_.handle_face_loss(now, face_id);
+  flood_time_ = now;
+  if (announcer_) announcement_time_ = now;
+}
+
+void DiscoveryAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) {
+  std::optional<DiscoveryMessage> message = parse_discovery_message(channel, bytes);
+  if (!message) return;
+  if (const auto* request = std::get_if<RouterDrainRequest>(&*message);
+      request != nullptr && router_ != nullptr &&
+      faces_->find_face(face_id)->remote_role == Role::kPublisher) {
+    router_->load_meter.set_draining(request->is_draining);
+    send_message(face_id, RouterDrainStatus{router_->load_meter.get_client_count()});
+  }
+  if (!sent_versions_.contains(face_id)) return;
+  if (auto* announcement = std::get_if<Announcement>(&*message)) {
+    log_.add_announcement(
+        now,
+        std::make_shared<const CheckedAnnouncement>(std::move(*announcement), faces_->get_options().identity),
+        face_id);
+  } else if (const auto* withdrawal = std::get_if<Withdrawal>(&*message)) {
+    log_.add_withdrawal(now, *withdrawal, face_id);
+  } else if (auto* claim = std::get_if<AddressClaim>(&*message)) {
+    witness_.handle_claim(now, face_id, std::move(*claim));
+  } else if (const auto* proof = std::get_if<AddressProof>(&*message)) {
+    witness_.handle_proof(now, face_id, *proof);
+  } else if (const auto* report = std::get_if<BusyReport>(&*message)) {
+    handle_busy_report(now, face_id, *report);
+  }
+}
+
+void DiscoveryAgent::handle_busy_report(TimePoint now, FaceId face_id, const BusyReport& report) {
+  log_.mark_busy(report.announcer_id, now + (2 * kBusyReportInterval));
+  const AnnouncementLog::Entry* entry = log_.find_entry(report.announcer_id);
+  if (entry == nullptr ||
+      entry->announcement->get_claim().node_id != faces_->find_face(face_id)->remote_node_id)
+    return;
+  for (const FaceId neighbor_face_id : list_responding_neighbors()) {
+    if (neighbor_face_id != face_id && faces_->get_message_backlog(neighbor_face_id) <= kMaxFloodBacklogBytes)
+      send_message(neighbor_face_id, report);
+  }
+}
+
+std::vector<FaceId> DiscoveryAgent::list_responding_neighbors() const {
+  std::vector<FaceId> face_ids;
+  for (const auto& [face_id, version] : sent_versions_) {
+    if (faces_->find_face(face_id)->state == FaceState::kUp) face_ids.push_back(face_id);
+  }
+  return face_ids;
+}
+
+void DiscoveryAgent::send_message(FaceId face_id, const DiscoveryMessage& message) {
+  faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(message));
+}
+
+nlohmann::json DiscoveryAgent::get_status() const {
+  constexpr std::array kLoadNames{"normal", "busy", "draining"};
+  const std::optional<SocketAddress>& address = router_->options.public_address;
+  return {{"public_address", address ? nlohmann::json(address->to_string()) : nlohmann::json()},
+          {"is_announced", announcer_ && announcer_->is_announced()},
+          {"announced_router_count", log_.count_announced_routers()},
+          {"load", kLoadNames.at(static_cast<size_t>(router_->load_meter.get_load()))}};
+}
+
+void DiscoveryAgent::collect_metrics(MetricList& metrics) const {
+  metrics.add_gauge("rankcast_announced_routers", "Routers to which clients can be referred.",
+                    log_.count_announced_routers());
+  metrics.add_gauge("rankcast_router_load", "0 if normal, 1 near the CPU or egress limit, 2 while draining.",
+                    static_cast<uint64_t>(router_->load_meter.get_load()));
+  metrics.add_drop_counter("announcement", log_.get_drop_count());
+}
+
+}  // namespace rankcast

@@ -1,0 +1,49 @@
+// Exchanges the announcements of routers with the neighbors. Each router and origin has one, on worker 0.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "discovery/address_witness.hpp"
+#include "discovery/announcer.hpp"
+
+namespace rankcast {
+
+class DiscoveryAgent final : private FaceListener {
+ public:
+  /// Registers itself with `faces`. `router` is nullptr on an origin, which only witnesses and relays.
+  DiscoveryAgent(FaceTable& faces, RouterDiscovery* router);
+
+  /// Returns false, and does nothing, unless `datagram` is an AddressChallenge.
+  bool handle_challenge(ByteSpan datagram);
+
+  /// Call it before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now, DatagramSink& sink);
+
+  // Routers only.
+  [[nodiscard]] nlohmann::json get_status() const;
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  void handle_face_up(TimePoint now, FaceId face_id) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
+  void handle_busy_report(TimePoint now, FaceId face_id, const BusyReport& report);
+  [[nodiscard]] std::vector<FaceId> list_responding_neighbors() const;
+  void send_message(FaceId face_id, const DiscoveryMessage& message);
+
+  /// Returns whether the neighbor has been sent the whole log.
+  bool send_changes(TimePoint now, FaceId face_id, uint64_t& sent_version);
+
+  FaceTable* faces_;
+  RouterDiscovery* router_;
+  AnnouncementLog log_;
+  AddressWitness witness_;
+  std::optional<Announcer> announcer_;
+  std::map<FaceId, uint64_t> sent_versions_;  ///< Of the log, for each face to a router or an origin.
+  uint64_t flooded_version_ = 0;
+  TimePoint flood_time_ = kNoDeadline;
+  TimePoint announcement_time_ = kNoDeadline;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,107 @@
+#include "discovery/referral_service.hpp"
+
+#include <utility>
+
+#include "discovery/discovery_messages.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kNearRouterCount = 8;
+constexpr size_t kRemoteRouterCount = 2;
+constexpr Duration kLoadSampleInterval = 250ms;
+
+/// Returns -1 if no prefix contains `address`.
+int find_longest_match(const std::vector<IpPrefix>& prefixes, const IpAddress& address) {
+  int length = -1;
+  for (const IpPrefix& prefix : prefixes) {
+    if (prefix.address.is_ipv4() == address.is_ipv4() && prefix.contains_address(address))
+      length = std::max<int>(length, prefix.length);
+  }
+  return length;
+}
+
+}  // namespace
+
+Referral make_referral(TimePoint now, RouterDiscovery& router, const IpAddress& client_ip, Random& random) {
+  const DiscoveryOptions& options = router.options;
+  Referral referral{.load = router.load_meter.get_load()};
+  std::vector<RouterSample> samples =
+      router.referral_table.sample_routers(now, client_ip, kNearRouterCount, kRemoteRouterCount, random);
+  if (samples.empty()) return referral;
+  const auto is_self = [&](const RouterSample& sample) { return sample.address == options.public_address; };
+  std::ranges::stable_sort(samples, {}, [&](const RouterSample& sample) {
+    return std::pair(-sample.prefix_length,
+                     is_self(sample) ? referral.load != RouterLoad::kNormal : sample.is_busy);
+  });
+  const RouterSample first = samples.front();
+  const int own_length = find_longest_match(options.client_prefixes, client_ip);
+  const int near_length = std::max(own_length, first.prefix_length);
+  for (const RouterSample& sample : samples) {
+    if (!is_self(sample)) referral.routers.push_back({sample.address, sample.prefix_length < near_length});
+  }
+
+  // A router without discovery settings was chosen deliberately, such as a cache in the client's own network.
+  referral.is_remote =
+      own_length < near_length && (options.public_address || !options.client_prefixes.empty());
+  // The routers of one prefix get equal shares of its clients, whichever of them the clients start with.
+  const bool shares_clients =
+      (own_length >= 0 && options.public_address) || referral.load == RouterLoad::kBusy;
+  referral.is_redirect = !is_self(first) && (referral.is_remote || referral.load == RouterLoad::kDraining ||
+                                             (shares_clients && first.prefix_length == near_length));
+  return referral;
+}
+
+ReferralService::ReferralService(FaceTable& faces, RouterDiscovery& router)
+    : faces_(&faces),
+      router_(&router),
+      random_(SecureRandom(compute_hmac(faces.get_options().random_seed, as_byte_span("referrals")))
+                  .generate_integer()) {
+  faces.add_listener(*this);
+}
+
+TimePoint ReferralService::poll(TimePoint now) {
+  if (now < next_sample_time_) return next_sample_time_;
+  next_sample_time_ = now + kLoadSampleInterval;
+  router_->load_meter.set_worker_load(faces_->get_options().worker_index, measure_load(now));
+  const bool is_draining = router_->load_meter.get_load() == RouterLoad::kDraining;
+  if (std::exchange(was_draining_, is_draining) != is_draining) {
+    for (const auto& [face_id, sent_bytes] : client_sent_bytes_)
+      send_referral(face_id,
+                    make_referral(now, *router_, faces_->find_face(face_id)->path.remote.ip, random_));
+  }
+  return next_sample_time_;
+}
+
+WorkerLoad ReferralService::measure_load(TimePoint now) {
+  uint64_t egress_bytes = 0;
+  for (auto& [face_id, sent_bytes] : client_sent_bytes_) {
+    const FaceInfo& face = *faces_->find_face(face_id);
+    const uint64_t total_bytes = face.bytes_sent + (face.packets_sent * get_ip_header_bytes(face.path));
+    egress_bytes += total_bytes - std::exchange(sent_bytes, total_bytes);
+  }
+  const auto& get_cpu_time = router_->options.get_thread_cpu_time;
+  const Duration cpu_time = get_cpu_time ? get_cpu_time() : Duration{};
+  const double interval_s = to_seconds(now - std::exchange(sample_time_, now));
+  return {to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s,
+          8 * static_cast<double>(egress_bytes) / interval_s};
+}
+
+void ReferralService::handle_face_up(TimePoint now, FaceId face_id) {
+  const FaceInfo& face = *faces_->find_face(face_id);
+  if (face.remote_role != Role::kClient) return;
+  client_sent_bytes_[face_id] = 0;
+  router_->load_meter.add_client();
+  const Referral referral = make_referral(now, *router_, face.path.remote.ip, random_);
+  if (referral != Referral{}) send_referral(face_id, referral);
+}
+
+void ReferralService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
+  if (client_sent_bytes_.erase(face_id) > 0) router_->load_meter.remove_client();
+}
+
+void ReferralService::send_referral(FaceId face_id, const Referral& referral) {
+  faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(referral));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,35 @@
+// Gives each client of one router worker a referral, and measures the worker's load.
+#pragma once
+
+#include "discovery/router_discovery.hpp"
+#include "face/face_table.hpp"
+
+namespace rankcast {
+
+Referral make_referral(TimePoint now, RouterDiscovery& router, const IpAddress& client_ip, Random& random);
+
+class ReferralService final : private FaceListener {
+ public:
+  /// Registers itself with `faces`.
+  ReferralService(FaceTable& faces, RouterDiscovery& router);
+
+  /// Call it before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+ private:
+  void handle_face_up(TimePoint now, FaceId face_id) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  void send_referral(FaceId face_id, const Referral& referral);
+  WorkerLoad measure_load(TimePoint now);
+
+  FaceTable* faces_;
+  RouterDiscovery* router_;
+  Random random_;
+  std::map<FaceId, uint64_t> client_sent_bytes_;  ///< IP bytes, at the last sample.
+  TimePoint sample_time_;
+  TimePoint next_sample_time_ = TimePoint::min();
+  Duration cpu_time_{};
+  bool was_draining_ = false;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,60 @@
+// The routers to which clients can be referred, by client prefix. Thread-safe: worker 0 fills it, and all
+// workers read it.
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <mutex>
+
+#include "base/random.hpp"
+#include "discovery/announcement.hpp"
+
+namespace rankcast {
+
+/// Checks the signatures of an announcement once, when that first matters: most routers never refer a client
+/// to most others. Thread-safe.
+class CheckedAnnouncement {
+ public:
+  CheckedAnnouncement(Announcement announcement, IdentityPointer identity)
+      : announcement_(std::move(announcement)), identity_(std::move(identity)) {}
+
+  [[nodiscard]] const Announcement& get_announcement() const { return announcement_; }
+  [[nodiscard]] const AddressClaim& get_claim() const { return announcement_.claim; }
+  [[nodiscard]] bool is_valid() const;
+
+ private:
+  Announcement announcement_;
+  IdentityPointer identity_;
+  mutable std::once_flag verification_flag_;
+  mutable bool is_valid_ = false;
+};
+
+using AnnouncementPointer = std::shared_ptr<const CheckedAnnouncement>;
+
+struct RouterSample {
+  SocketAddress address;
+  int prefix_length = -1;  ///< Of the prefix by which the router was found, or -1.
+  bool is_busy = false;
+};
+
+class ReferralTable {
+ public:
+  void add_router(const AnnouncementPointer& announcement);
+  void remove_router(const AnnouncementPointer& announcement);
+  void mark_busy(const AnnouncementPointer& announcement, TimePoint end_time);
+
+  /// Returns a random sample of at most `near_count` routers with the longest prefix of `client_ip`, followed
+  /// by at most `other_count` of the next nearest. If no prefix matches, all routers are equally near.
+  [[nodiscard]] std::vector<RouterSample> sample_routers(TimePoint now, const IpAddress& client_ip,
+                                                         size_t near_count, size_t other_count,
+                                                         Random& random);
+
+ private:
+  std::mutex mutex_;
+  std::map<IpPrefix, std::vector<AnnouncementPointer>> prefix_routers_;
+  std::bitset<kMaxIpPrefixLength + 1> prefix_lengths_;              ///< Those that were ever announced.
+  std::array<std::vector<AnnouncementPointer>, 2> family_routers_;  ///< With an IPv6 and an IPv4 address.
+  std::map<AnnouncementPointer, TimePoint> busy_end_times_;
+};
+
+}  // namespace rankcast
