@@ -15,13 +15,27 @@ constexpr int kRedrawIntervalMs = 100;
 /// After this time without a verified byte, the problems of the paths replace the rates.
 constexpr Duration kStallDisplayDelay = 1s;
 
+/// Returns the interface that the label of a path names, or else its first field.
+std::string shorten_path_label(const std::string& label) {
+  constexpr std::string_view kInterfaceKey = "interface=";
+  const size_t key_index = label.find(kInterfaceKey);
+  const size_t start_index = key_index == std::string::npos ? 0 : key_index + kInterfaceKey.size();
+  return label.substr(start_index, label.find(',', start_index) - start_index);
+}
+
+/// Follows the XDG Base Directory Specification. The result is empty without a home directory.
+std::filesystem::path get_default_router_cache_path() {
+  for (const auto& [variable, suffix] : {std::pair("XDG_CACHE_HOME", ""), std::pair("HOME", ".cache")}) {
+    const char* directory = ::secure_getenv(variable);
+    if (directory != nullptr && *directory == '/')
+      return std::filesystem::path(directory) / suffix / "rankcast/routers";
+  }
+  return {};
+}
+
 class FetchDisplay {
  public:
-  FetchDisplay(ProgressStyle style, const std::vector<client::Path>& paths) : bar_(style) {
-    for (const client::Path& path : paths) {
-      sample_.paths.push_back({path.interface_name.empty() ? path.routers.front() : path.interface_name});
-    }
-  }
+  explicit FetchDisplay(ProgressStyle style) : bar_(style) {}
 
   void show_progress(TimePoint now, const client::Progress& progress) {
     if (progress.verified_bytes != sample_.completed_bytes) last_progress_time_ = now;
@@ -34,9 +48,10 @@ class FetchDisplay {
     sample_.total_bytes = progress.size_bytes.value_or(0);
     const bool is_stalled = now - last_progress_time_ >= kStallDisplayDelay;
     std::vector<std::string> problems;
+    sample_.paths.resize(progress.paths.size());
     for (size_t index = 0; index < sample_.paths.size(); ++index) {
       const client::PathProgress& path = progress.paths[index];
-      sample_.paths[index].transferred_bytes = path.bytes_received;
+      sample_.paths[index] = {shorten_path_label(path.label), path.bytes_received};
       if (is_stalled && !path.problem.empty())
         problems.push_back(sample_.paths[index].name + ": " + path.problem);
     }
@@ -75,8 +90,11 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
       "PATH is HOST:PORT, followed by any of these, each after a comma:\n"
       "  HOST:PORT       an alternate router for the same link\n"
       "  interface=NAME  use only this network interface\n"
+      "  interface=auto  use every wired interface; all: also those that can be metered\n"
       "  source=IP       use only this local address\n"
       "  budget=SIZE     transfer at most this much, such as 500MB\n"
+      "  cache=FILE      remember referred routers here (default: ~/.cache/rankcast/routers)\n"
+      "  pinned          ignore referrals to other routers\n"
       "  backup          use the path only while no other path works\n");
 }
 
@@ -86,6 +104,9 @@ client::Options make_client_options(const ClientArguments& arguments) try {
                           .timeout = arguments.timeout,
                           .state_directory = arguments.state_directory};
   for (const std::string& path : arguments.paths) options.paths.push_back(client::parse_path(path));
+  for (client::Path& path : options.paths) {
+    if (path.router_cache_path.empty()) path.router_cache_path = get_default_router_cache_path();
+  }
   if (arguments.deadline > 0s) options.deadline = arguments.deadline;
   return options;
 } catch (const client::Exception& error) {
@@ -99,7 +120,7 @@ client::Progress fetch_with_progress(const ClientArguments& arguments, client::O
   fetch_options.on_outcome = [&](const client::Outcome& /*outcome*/) {
     eventfd_write(outcome_event.get(), 1);
   };
-  FetchDisplay display(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style(), options.paths);
+  FetchDisplay display(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style());
   client::Fetch fetch(std::move(fetch_options));
 
   std::array<pollfd, 2> events{{{outcome_event.get(), POLLIN}, {signals.get_descriptor(), POLLIN}}};

@@ -48,23 +48,33 @@ class Exception : public std::runtime_error {
 
 /// One local link. A fetch uses all of its paths at once.
 struct Path {
-  /// HOST:PORT each. The path starts with the first router, and tries the others while it receives no data.
+  /// HOST:PORT each. The path starts with the first router. It uses the others, and those to which they refer
+  /// it, if they raise its goodput.
   std::vector<std::string> routers;
 
-  std::string interface_name;  ///< If not empty, the path uses only this network interface.
+  /// If not empty, the path uses only this network interface. In Options::paths, "auto" stands for one path
+  /// per wired Ethernet interface with a default route, present or later. "all" adds the interfaces that can
+  /// be metered, and applies `is_backup` and `budget_bytes` only to each of those.
+  std::string interface_name;
   std::string source_address;  ///< If not empty, the path uses only this local IP address.
   std::string label;           ///< For messages and progress. The default is the first router.
   bool is_backup = false;      ///< A backup path is used only while no other path delivers data.
 
   /// The path is closed before its IP bytes, in both directions, exceed this value.
   std::optional<std::uint64_t> budget_bytes;
+  bool is_pinned = false;  ///< The path ignores referrals, and uses only `routers`.
+
+  /// If not empty, the file in which the path remembers the routers that it was referred to. Paths can share
+  /// it.
+  std::filesystem::path router_cache_path;
 
 #ifdef __cpp_impl_three_way_comparison
   bool operator==(const Path&) const = default;
 #endif
 };
 
-/// Parses the syntax of --via: ADDRESS[,ADDRESS]...[,interface=NAME][,source=IP][,budget=SIZE][,backup]
+/// Parses the syntax of --via:
+/// ADDRESS[,ADDRESS]...[,interface=NAME][,source=IP][,budget=SIZE][,backup][,pinned][,cache=FILE]
 Path parse_path(std::string_view text);
 
 struct TrustedKey {

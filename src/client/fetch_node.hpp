@@ -28,6 +28,13 @@ class FetchNode final : public Node {
   void remove_path(PathIndex index);
   void set_rate_limit(std::optional<double> rate_limit_bps);
 
+  /// Replaces the routers to which a path was referred. It prefers them to those that it lists later.
+  void set_remembered_routers(PathIndex index, uint16_t socket_index,
+                              const std::vector<SocketAddress>& routers);
+
+  /// Returns the routers that a later process should start with, or none if the path has had no referral.
+  [[nodiscard]] std::vector<SocketAddress> list_good_routers(PathIndex index) const;
+
   /// Replaces the routers of a path. While there are none, `error_message` says why.
   void set_path_routers(PathIndex index, const std::vector<NetworkPath>& routers,
                         std::string error_message = {});

@@ -14,7 +14,7 @@ using PathIndex = size_t;
 
 /// One local link.
 struct PathOptions {
-  /// The path uses one router at a time. It starts with the first, and moves to the next on a failure.
+  /// The path starts with the first router, and uses the others if they raise its goodput.
   std::vector<NetworkPath> routers;
 
   std::string label;       ///< For messages and statistics. The default is the address of the first router.
@@ -22,6 +22,7 @@ struct PathOptions {
 
   /// The path is closed before its IP bytes, in both directions, exceed this value.
   std::optional<uint64_t> budget_bytes;
+  bool is_pinned = false;  ///< The path ignores referrals to other routers.
 };
 
 enum class PathState : uint8_t {

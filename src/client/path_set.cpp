@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "discovery/discovery_messages.hpp"
 #include "wire/data_packet.hpp"
 #include "wire/packet_protection.hpp"
 
@@ -39,21 +40,50 @@ constexpr Duration kBudgetHorizon = 4 * kUpdateInterval;
 
 /// The part of the rate limit that is shared equally, so that an idle path can grow. At most this is unused.
 constexpr double kEqualRateShare = 0.04;
-constexpr double kSliceCountDecay = 0.5;
+
+/// The deliveries of the paths of a fetch, or of the faces of a path.
+struct GoodputTotal {
+  double goodput_pps = 0;
+  double member_count = 0;
+
+  /// A member that cannot use its share loses some of it to the others with each update.
+  [[nodiscard]] double get_rate_share(double member_pps) const {
+    const double equal_share = 1 / member_count;
+    return std::lerp(goodput_pps < 1 ? equal_share : member_pps / goodput_pps, equal_share, kEqualRateShare);
+  }
+};
+
+double get_demand_pps(const Candidate& router) { return router.trial_rate_pps.value_or(router.goodput_pps); }
+
+GoodputTotal sum_goodput(
+    const RouterSet& routers,
+    const std::function<double(const Candidate&)>& get_rate_pps = &Candidate::goodput_pps) {
+  GoodputTotal total;
+  for (const Candidate& candidate : routers.get_candidates()) {
+    if (candidate.is_open()) total = {total.goodput_pps + get_rate_pps(candidate), total.member_count + 1};
+  }
+  return total;
+}
 
 }  // namespace
 
 size_t PathSet::Path::get_data_packet_size() const {
+  const Candidate* router = routers.find_main_candidate();
   return kDataHeaderBytes + get_slice_size(/*has_explicit_coefficients=*/false, PayloadMode::kIncluded) +
-         kChecksumBytes +
-         get_ip_header_bytes({.remote = routers.get_current_router().value_or(SocketAddress{})});
+         kChecksumBytes + get_ip_header_bytes(router != nullptr ? router->network_path : NetworkPath{});
 }
 
 bool PathSet::Path::is_budget_exhausted() const {
   return options.budget_bytes && ip_bytes + kBudgetReserveBytes >= *options.budget_bytes;
 }
 
-PathSet::PathSet(FaceTable& faces, Consumer& consumer) : faces_(&faces), consumer_(&consumer) {}
+PathSet::PathSet(FaceTable& faces, Consumer& consumer)
+    : faces_(&faces),
+      consumer_(&consumer),
+      random_(SecureRandom(compute_hmac(faces.get_options().random_seed, as_byte_span("paths")))
+                  .generate_integer()) {
+  faces.add_listener(*this);
+}
 
 void PathSet::begin_fetch(Duration fetch_timeout) {
   initial_reconnect_delay_ =
@@ -65,9 +95,8 @@ void PathSet::begin_fetch(Duration fetch_timeout) {
 PathIndex PathSet::add_path(PathOptions options) {
   if (options.label.empty() && !options.routers.empty())
     options.label = options.routers[0].remote.to_string();
-  Path& path =
-      paths_.emplace_back(Path{.options = std::move(options), .routers = RouterSet(*faces_, *consumer_)});
-  path.routers.set_routers(path.options.routers);
+  Path& path = paths_.emplace_back(std::move(options), RouterSet(*faces_, *consumer_), random_());
+  path.routers.set_listed_routers(path.options.routers);
   update_time_ = TimePoint::min();
   return paths_.size() - 1;
 }
@@ -81,7 +110,7 @@ void PathSet::set_routers(PathIndex index, const std::vector<NetworkPath>& route
                           std::string error_message) {
   Path& path = paths_.at(index);
   path.error_message = routers.empty() ? std::move(error_message) : "";
-  path.routers.set_routers(routers);
+  path.routers.set_listed_routers(routers);
   update_time_ = TimePoint::min();
 }
 
@@ -100,12 +129,37 @@ void PathSet::resume_paths() {
   update_time_ = TimePoint::min();
 }
 
+void PathSet::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
+  const auto referral = parse_discovery_message_as<Referral>(channel, message);
+  if (!referral) return;
+  const auto [path, sender] = find_face_owner(face_id);
+  if (path == nullptr) return;
+  path->selector.handle_referral(now, *sender,
+                                 path->options.is_pinned ? Referral{.load = referral->load} : *referral);
+  update_time_ = TimePoint::min();
+}
+
+void PathSet::handle_face_down(TimePoint now, FaceId face_id) {
+  if (Path* path = find_face_owner(face_id).first) path->selector.handle_session_loss(now);
+}
+
+std::pair<PathSet::Path*, Candidate*> PathSet::find_face_owner(FaceId face_id) {
+  for (Path& path : paths_) {
+    for (Candidate& candidate : path.routers.get_candidates()) {
+      if (candidate.is_open() && candidate.face_id == face_id) return {&path, &candidate};
+    }
+  }
+  return {};
+}
+
 /// Several paths can list one router. A path that has a face to it takes precedence.
 PathSet::Path* PathSet::find_path(const NetworkPath& network_path) {
   Path* listing_path = nullptr;
   for (Path& path : paths_) {
-    if (path.routers.has_face(network_path)) return &path;
-    if (path.routers.has_router(network_path)) listing_path = &path;
+    const Candidate* candidate = path.routers.find_candidate(network_path);
+    if (candidate == nullptr) continue;
+    if (candidate->is_open()) return &path;
+    listing_path = &path;
   }
   return listing_path;
 }
@@ -159,14 +213,13 @@ TimePoint PathSet::poll(TimePoint now) {
 bool PathSet::needs_failover(TimePoint now, const Path& path) const {
   if (now < probe_end_time_ || !path.routers.has_faces()) return true;
   // A new face needs round trips for its handshake and for the name before it can request Data.
-  return path.stall && now >= path.routers.get_open_time() + (4 * path.routers.get_max_rtt()) + kStallTimeout;
+  return path.stall &&
+         now >= path.selector.get_failover_time() + (4 * path.routers.get_max_rtt()) + kStallTimeout;
 }
 
-/// A stalled path opens one more router per stall timeout, and keeps the first one that delivers slices.
 void PathSet::update_path(TimePoint now, Path& path) {
-  const RouterSet::Deliveries deliveries = path.routers.collect_deliveries();
-  path.ip_bytes += deliveries.lost_packet_count * path.get_data_packet_size();
-  path.recent_slice_count += static_cast<double>(deliveries.innovative_slice_count);
+  const uint64_t lost_packet_count = path.routers.collect_deliveries(now);
+  path.ip_bytes += lost_packet_count * path.get_data_packet_size();
 
   const bool is_needed = !is_paused_ && (!path.options.is_backup || now < backup_end_time_);
   if (!is_needed || path.is_removed || path.is_budget_exhausted()) {
@@ -174,21 +227,24 @@ void PathSet::update_path(TimePoint now, Path& path) {
     path.stall.reset();
     return;
   }
-  if (!path.routers.has_faces()) path.routers.open_next_face(now);
-  update_stall(now, path, deliveries);
+  if (!path.routers.has_faces()) path.selector.fail_over(now);
+  update_stall(now, path, lost_packet_count);
   if (needs_failover(now, path)) {
-    path.routers.open_next_face(now);
-  } else if (path.routers.get_progress_time() > path.routers.get_open_time()) {
-    path.routers.close_alternate_faces();
+    path.selector.fail_over(now);
+  } else if (path.stall || now <= last_idle_time_ + kUpdateInterval) {
+    path.selector.restart_window(now);
+  } else {
+    path.selector.update_selection(now, path.rate_limit_pps);
   }
 }
 
-void PathSet::update_stall(TimePoint now, Path& path, const RouterSet::Deliveries& deliveries) {
+void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count) {
   const Duration rtt = path.routers.get_max_rtt();
   TimePoint wait_start_time = path.routers.get_progress_time();
   // A new face or an idle fetch postpones a stall, but only progress ends one.
   if (!path.stall)
-    wait_start_time = std::max({wait_start_time, last_idle_time_, path.routers.get_open_time() + (3 * rtt)});
+    wait_start_time =
+        std::max({wait_start_time, last_idle_time_, path.selector.get_failover_time() + (3 * rtt)});
   if (now < wait_start_time + rtt + kStallTimeout) {
     path.stall.reset();
     return;
@@ -197,55 +253,66 @@ void PathSet::update_stall(TimePoint now, Path& path, const RouterSet::Deliverie
     path.stall = {.reconnect_time = now + initial_reconnect_delay_,
                   .reconnect_delay = initial_reconnect_delay_};
   Stall& stall = *path.stall;
-  stall.lost_packet_count += deliveries.lost_packet_count;
-  if (const auto face_id = path.routers.find_face();
-      face_id && faces_->find_face(*face_id)->state == FaceState::kSilent) {
+  stall.lost_packet_count += lost_packet_count;
+  if (const Candidate* router = path.routers.find_main_candidate();
+      router != nullptr && router->is_open() && path.routers.get_face(*router).state == FaceState::kSilent) {
     stall.lost_packet_count = 0;
     stall.data_packet_count = 0;
   }
   if (now < stall.reconnect_time) return;
   stall.reconnect_delay *= 2;
   stall.reconnect_time = now + stall.reconnect_delay;
-  path.routers.reopen_faces();
+  path.routers.reopen_faces(now);
 }
 
-/// Divides the rate limit in proportion to recent deliveries. A path that cannot use its share loses some of
-/// it to the others with each update.
+/// Divides the rate limit in proportion to recent deliveries.
 void PathSet::update_rate_limits() {
-  double total_slice_count = 0;
-  double open_path_count = 0;
+  GoodputTotal total;
   for (const Path& path : paths_) {
-    if (!path.routers.has_faces()) continue;
-    total_slice_count += path.recent_slice_count;
-    open_path_count += 1;
+    if (path.routers.has_faces())
+      total = {total.goodput_pps + sum_goodput(path.routers).goodput_pps, total.member_count + 1};
   }
   for (Path& path : paths_) {
-    const double slice_count = path.recent_slice_count;
-    path.recent_slice_count *= kSliceCountDecay;
     if (!path.routers.has_faces()) continue;
-
-    double bytes_per_second = INFINITY;
-    if (rate_limit_bps_) {
-      const double equal_share = 1 / open_path_count;
-      const double delivered_share = total_slice_count < 1 ? equal_share : slice_count / total_slice_count;
-      bytes_per_second = *rate_limit_bps_ / 8 * std::lerp(delivered_share, equal_share, kEqualRateShare);
-    }
+    double bytes_per_second =
+        rate_limit_bps_.value_or(INFINITY) / 8 * total.get_rate_share(sum_goodput(path.routers).goodput_pps);
     if (path.options.budget_bytes) {
       const auto remaining_bytes = static_cast<double>(*path.options.budget_bytes - path.ip_bytes);
       bytes_per_second = std::min(
           bytes_per_second, remaining_bytes / to_seconds(kBudgetHorizon + (4 * path.routers.get_max_rtt())));
     }
-    const double rate_pps = bytes_per_second / static_cast<double>(path.get_data_packet_size());
-    for (const FaceId face_id : path.routers.list_faces()) {
-      faces_->set_receive_rate_limit(face_id, std::isinf(rate_pps) ? std::nullopt : std::optional(rate_pps));
-    }
+    path.rate_limit_pps = bytes_per_second / static_cast<double>(path.get_data_packet_size());
+    apply_rate_limit(path);
+  }
+}
+
+/// The faces of a path share its limit, and compete for its link as one flow.
+void PathSet::apply_rate_limit(const Path& path) {
+  const GoodputTotal total = sum_goodput(path.routers);
+  const GoodputTotal demand = sum_goodput(path.routers, get_demand_pps);
+  for (const Candidate& router : path.routers.get_candidates()) {
+    if (!router.is_open()) continue;
+    const double rate_pps = std::min(path.rate_limit_pps * demand.get_rate_share(get_demand_pps(router)),
+                                     router.trial_rate_pps.value_or(INFINITY));
+    faces_->set_receive_rate_limit(router.face_id,
+                                   std::isinf(rate_pps) ? std::nullopt : std::optional(rate_pps));
+    faces_->set_coupled_rate(router.face_id, total.goodput_pps - router.goodput_pps);
   }
 }
 
 std::vector<FaceId> PathSet::list_faces() const {
   std::vector<FaceId> face_ids;
-  for (const Path& path : paths_) std::ranges::copy(path.routers.list_faces(), std::back_inserter(face_ids));
+  for (const Path& path : paths_) {
+    for (const Candidate& candidate : path.routers.get_candidates()) {
+      if (candidate.is_active()) face_ids.push_back(candidate.face_id);
+    }
+  }
   return face_ids;
+}
+
+std::optional<FaceId> PathSet::find_face(PathIndex index) const {
+  const Candidate* router = paths_.at(index).routers.find_main_candidate();
+  return router != nullptr && router->is_open() ? std::optional(router->face_id) : std::nullopt;
 }
 
 std::string PathSet::describe_path_error(PathIndex index) const {
@@ -263,10 +330,10 @@ std::string PathSet::describe_path_error(PathIndex index) const {
 
 PathStatistics PathSet::get_statistics(PathIndex index) const {
   const Path& path = paths_.at(index);
-  const std::optional<SocketAddress> router = path.routers.get_current_router();
+  const Candidate* router = path.routers.find_main_candidate();
   PathStatistics statistics{.label = path.options.label,
-                            .state = router ? PathState::kStandby : PathState::kConnecting,
-                            .router = router.value_or(SocketAddress{}),
+                            .state = router != nullptr ? PathState::kStandby : PathState::kConnecting,
+                            .router = router != nullptr ? router->network_path.remote : SocketAddress{},
                             .bytes_received = path.bytes_received,
                             .bytes_sent = path.bytes_sent,
                             .is_stalled = path.stall.has_value()};

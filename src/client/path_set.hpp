@@ -2,12 +2,14 @@
 // backup paths, byte budgets and the total rate limit. See journal/client-paths.md.
 #pragma once
 
+#include <deque>
+
 #include "client/path_options.hpp"
-#include "client/router_set.hpp"
+#include "client/router_selector.hpp"
 
 namespace rankcast {
 
-class PathSet {
+class PathSet final : private FaceListener {
  public:
   PathSet(FaceTable& faces, Consumer& consumer);
 
@@ -38,13 +40,14 @@ class PathSet {
   TimePoint poll(TimePoint now);
 
   [[nodiscard]] size_t get_path_count() const { return paths_.size(); }
+  [[nodiscard]] RouterSet& get_routers(PathIndex index) { return paths_.at(index).routers; }
   [[nodiscard]] PathStatistics get_statistics(PathIndex index) const;
+
+  /// Returns the faces that get requests.
   [[nodiscard]] std::vector<FaceId> list_faces() const;
 
   /// Returns the face that represents the path: one that is up, if there is one.
-  [[nodiscard]] std::optional<FaceId> find_face(PathIndex index) const {
-    return paths_.at(index).routers.find_face();
-  }
+  [[nodiscard]] std::optional<FaceId> find_face(PathIndex index) const;
 
   /// Returns why the path has no routers, or what happens to its Data packets, or an empty string.
   [[nodiscard]] std::string describe_path_error(PathIndex index) const;
@@ -60,30 +63,39 @@ class PathSet {
   };
 
   struct Path {
+    Path(PathOptions path_options, RouterSet router_set, uint64_t seed)
+        : options(std::move(path_options)), routers(std::move(router_set)), selector(routers, seed) {}
+
     PathOptions options;  ///< Its routers are the initial ones.
     RouterSet routers;
+    RouterSelector selector;
     std::string error_message;  ///< Why the path has no routers.
     std::optional<Stall> stall;
     uint64_t bytes_received = 0;
     uint64_t bytes_sent = 0;
-    uint64_t ip_bytes = 0;          ///< Both directions, lost Data included.
-    double recent_slice_count = 0;  ///< Innovative slices, with exponential decay.
+    uint64_t ip_bytes = 0;  ///< Both directions, lost Data included.
+    double rate_limit_pps = INFINITY;
     bool is_removed = false;
 
     [[nodiscard]] size_t get_data_packet_size() const;  ///< IP bytes.
     [[nodiscard]] bool is_budget_exhausted() const;
   };
 
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  std::pair<Path*, Candidate*> find_face_owner(FaceId face_id);
   Path* find_path(const NetworkPath& network_path);
   [[nodiscard]] bool needs_failover(TimePoint now, const Path& path) const;
   void update_path(TimePoint now, Path& path);
-  void update_stall(TimePoint now, Path& path, const RouterSet::Deliveries& deliveries);
+  void update_stall(TimePoint now, Path& path, uint64_t lost_packet_count);
   void update_rate_limits();
+  void apply_rate_limit(const Path& path);
 
   FaceTable* faces_;
   Consumer* consumer_;
   Duration initial_reconnect_delay_{};
-  std::vector<Path> paths_;
+  Random random_;
+  std::deque<Path> paths_;
   std::optional<double> rate_limit_bps_;
   TimePoint update_time_ = TimePoint::min();
   TimePoint last_idle_time_ = TimePoint::min();

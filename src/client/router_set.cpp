@@ -1,127 +1,201 @@
 #include "client/router_set.hpp"
 
+#include <cmath>
+#include <utility>
+
+#include "discovery/ip_prefix.hpp"
+
 namespace rankcast {
 namespace {
 
 /// A router that repeats one combination still sends one innovative slice per stripe, which is not progress.
 constexpr uint64_t kMaxDependentSlicesPerInnovative = 2;
 
+constexpr ptrdiff_t kMaxReferredCandidates = 32;
+
+/// Each one that has gone delays the start by one stall timeout.
+constexpr size_t kMaxRememberedRouters = 4;
+constexpr double kGoodputSmoothingSeconds = 0.07;
+
+/// Bounds the Hellos to a referred address at which no router listens.
+constexpr Duration kReferredConnectTimeout = 1500ms;
+
 }  // namespace
 
-void RouterSet::set_routers(const std::vector<NetworkPath>& network_paths) {
-  const auto is_removed = [&](const Router& router) {
-    return std::ranges::count(network_paths, router.network_path) == 0;
+void RouterSet::set_listed_routers(const std::vector<NetworkPath>& network_paths) {
+  const auto is_removed = [&](const Candidate& candidate) {
+    return candidate.is_listed && std::ranges::count(network_paths, candidate.network_path) == 0;
   };
-  for (Router& router : routers_) {
-    if (is_removed(router)) close_face(router);
-  }
-  std::erase_if(routers_, is_removed);
+  remove_candidates(is_removed);
   for (const NetworkPath& network_path : network_paths) {
-    if (!has_router(network_path)) routers_.push_back({.network_path = network_path});
+    if (find_candidate(network_path) == nullptr) candidates_.push_back({.network_path = network_path});
+    find_candidate(network_path)->is_listed = true;
   }
 }
 
-void RouterSet::open_face(Router& router) {
-  router = {.network_path = router.network_path, .face_id = faces_->open_face(router.network_path)};
+void RouterSet::add_referred_routers(const NetworkPath& network_path,
+                                     const std::vector<ReferredRouter>& routers) {
+  for (const auto& [address, is_remote] : routers) {
+    if (!is_referable_address(address, network_path.remote.ip)) continue;
+    const NetworkPath referred_path{address, network_path.local, network_path.socket_index};
+    if (Candidate* candidate = find_candidate(referred_path)) {
+      // An open router describes itself. Nobody refers to a draining one.
+      if (candidate->is_open()) continue;
+      candidate->is_remote = is_remote;
+      candidate->load = RouterLoad::kNormal;
+      continue;
+    }
+    if (std::ranges::count(candidates_, false, &Candidate::is_listed) >= kMaxReferredCandidates) {
+      const auto replaced = std::ranges::find_if(candidates_, [&](const Candidate& candidate) {
+        return !candidate.is_listed && !candidate.is_open() &&
+               (candidate.is_remote || candidate.unanswered_count > 1);
+      });
+      if (replaced == candidates_.end()) return;
+      candidates_.erase(replaced);
+    }
+    candidates_.push_back({.network_path = referred_path, .is_remote = is_remote});
+  }
+}
+
+void RouterSet::set_remembered_routers(uint16_t socket_index, const std::vector<SocketAddress>& addresses) {
+  remove_candidates(std::not_fn(&Candidate::is_listed));
+  for (const SocketAddress& address : addresses)
+    add_referred_routers({.remote = address, .socket_index = socket_index}, {{address}});
+}
+
+std::vector<SocketAddress> RouterSet::list_good_routers() const {
+  if (progress_time_ == TimePoint::min() || std::ranges::all_of(candidates_, &Candidate::is_listed))
+    return {};
+  std::vector<Candidate> routers(candidates_.begin(), candidates_.end());
+  std::ranges::stable_sort(routers, std::greater{}, &Candidate::progress_time);
+  std::vector<SocketAddress> addresses;
+  for (const Candidate& router : routers) {
+    const bool is_good = !router.is_remote && !router.is_draining() && router.unanswered_count == 0;
+    if (is_good && addresses.size() < kMaxRememberedRouters &&
+        std::ranges::count(addresses, router.network_path.remote) == 0)
+      addresses.push_back(router.network_path.remote);
+  }
+  return addresses;
+}
+
+void RouterSet::remove_candidates(const std::function<bool(const Candidate&)>& is_removed) {
+  for (Candidate& candidate : candidates_) {
+    if (is_removed(candidate)) close_face(candidate);
+  }
+  candidates_.remove_if(is_removed);
+}
+
+void RouterSet::prefer_candidate(const Candidate& candidate) {
+  candidates_.splice(candidates_.begin(), candidates_,
+                     std::ranges::find(candidates_, candidate.network_path, &Candidate::network_path));
+}
+
+void RouterSet::set_usage(TimePoint now, Candidate& candidate, RouterUsage usage) {
+  if (usage == RouterUsage::kClosed) {
+    close_face(candidate);
+  } else if (!candidate.is_open()) {
+    candidate.face_id = faces_->open_face(candidate.network_path);
+  }
+  candidate.usage = usage;
+  candidate.usage_time = now;
   consumer_->invalidate_routes();
 }
 
-void RouterSet::close_face(Router& router) {
-  if (!router.face_id) return;
-  faces_->close_face(*router.face_id);
-  router.face_id.reset();
+void RouterSet::close_face(Candidate& candidate) {
+  if (!candidate.is_open()) return;
+  candidate.unanswered_count = get_face(candidate).has_had_session() ? 0 : candidate.unanswered_count + 1;
+  faces_->close_face(candidate.face_id);
+  candidate.usage = RouterUsage::kClosed;
+  candidate.goodput_pps = 0;
+  candidate.trial_rate_pps.reset();
+  candidate.status = {};
+  candidate.lost_packet_count = 0;
   consumer_->invalidate_routes();
 }
 
-void RouterSet::open_next_face(TimePoint now) {
-  const auto router = std::ranges::find_if(routers_, [](const Router& entry) { return !entry.face_id; });
-  if (router == routers_.end()) return;
-  open_face(*router);
-  open_time_ = now;
-}
-
-void RouterSet::reopen_faces() {
-  for (Router& router : routers_) {
-    if (!router.face_id || consumer_->get_next_hop_status(*router.face_id).is_quarantined) continue;
+void RouterSet::reopen_faces(TimePoint now) {
+  for (Candidate& candidate : candidates_) {
+    if (!candidate.is_active() || candidate.status.is_quarantined) continue;
     // A face without a session already repeats its handshake.
-    if (faces_->find_face(*router.face_id)->state == FaceState::kConnecting) continue;
-    close_face(router);
-    open_face(router);
+    if (get_face(candidate).state == FaceState::kConnecting) continue;
+    close_face(candidate);
+    set_usage(now, candidate, RouterUsage::kActive);
   }
 }
 
 void RouterSet::close_faces() {
-  for (Router& router : routers_) close_face(router);
+  for (Candidate& candidate : candidates_) close_face(candidate);
 }
 
-void RouterSet::close_alternate_faces() {
-  for (size_t index = 1; index < routers_.size(); ++index) close_face(routers_[index]);
-}
-
-RouterSet::Deliveries RouterSet::collect_deliveries() {
-  Deliveries deliveries;
-  auto best_router = routers_.begin();
-  uint64_t best_slice_count = 0;
-  for (auto router = routers_.begin(); router != routers_.end(); ++router) {
-    if (!router->face_id) continue;
-    const NextHopStatus status = consumer_->get_next_hop_status(*router->face_id);
-    const uint64_t slice_count = status.innovative_slice_count - router->status.innovative_slice_count;
-    // The loss count restarts with each session.
-    const uint64_t lost_count = faces_->get_link_estimate(*router->face_id).lost_packet_count;
-    deliveries.lost_packet_count += lost_count - std::min(lost_count, router->lost_packet_count);
-    deliveries.innovative_slice_count += slice_count;
-    const uint64_t dependent_count = status.dependent_slice_count - router->status.dependent_slice_count;
-    router->status = status;
-    router->lost_packet_count = lost_count;
-    if (dependent_count > kMaxDependentSlicesPerInnovative * slice_count) continue;
-    progress_time_ = std::max(progress_time_, status.last_innovative_slice_time);
-    if (slice_count > best_slice_count) {
-      best_slice_count = slice_count;
-      best_router = router;
-    }
+uint64_t RouterSet::collect_deliveries(TimePoint now) {
+  const Duration interval = now - std::exchange(collection_time_, now);
+  uint64_t lost_packet_count = 0;
+  for (Candidate& candidate : candidates_) {
+    if (!candidate.is_open()) continue;
+    lost_packet_count += collect_face_deliveries(interval, candidate);
+    if (has_expired(now, candidate)) set_usage(now, candidate, RouterUsage::kClosed);
   }
-  std::ranges::rotate(routers_, best_router);
-  return deliveries;
+  return lost_packet_count;
 }
 
-bool RouterSet::has_router(const NetworkPath& network_path) const {
-  return std::ranges::any_of(routers_,
-                             [&](const Router& router) { return router.matches_path(network_path); });
-}
-
-bool RouterSet::has_face(const NetworkPath& network_path) const {
-  return std::ranges::any_of(
-      routers_, [&](const Router& router) { return router.face_id && router.matches_path(network_path); });
-}
-
-bool RouterSet::has_faces() const {
-  return std::ranges::any_of(routers_, [](const Router& router) { return router.face_id.has_value(); });
-}
-
-std::vector<FaceId> RouterSet::list_faces() const {
-  std::vector<FaceId> face_ids;
-  for (const Router& router : routers_) {
-    if (router.face_id) face_ids.push_back(*router.face_id);
+uint64_t RouterSet::collect_face_deliveries(Duration interval, Candidate& candidate) {
+  const NextHopStatus previous =
+      std::exchange(candidate.status, consumer_->get_next_hop_status(candidate.face_id));
+  const uint64_t slice_count = candidate.status.innovative_slice_count - previous.innovative_slice_count;
+  const uint64_t dependent_count = candidate.status.dependent_slice_count - previous.dependent_slice_count;
+  const double interval_ratio = to_seconds(interval + 1ns) / kGoodputSmoothingSeconds;
+  candidate.goodput_pps =
+      std::lerp(candidate.goodput_pps, static_cast<double>(slice_count) / to_seconds(interval + 1ns),
+                -std::expm1(-interval_ratio));
+  if (dependent_count <= kMaxDependentSlicesPerInnovative * slice_count) {
+    candidate.window_slice_count += slice_count;
+    candidate.progress_time = std::max(candidate.progress_time, candidate.status.last_innovative_slice_time);
+    progress_time_ = std::max(progress_time_, candidate.progress_time);
   }
-  return face_ids;
+  // The loss count restarts with each session.
+  const uint64_t lost_count = faces_->get_link_estimate(candidate.face_id).lost_packet_count;
+  return lost_count - std::min(lost_count, std::exchange(candidate.lost_packet_count, lost_count));
 }
 
-std::optional<FaceId> RouterSet::find_face() const {
-  const std::vector<FaceId> face_ids = list_faces();
-  if (face_ids.empty()) return std::nullopt;
-  const auto first_up = std::ranges::find_if(
-      face_ids, [this](FaceId face_id) { return faces_->find_face(face_id)->state == FaceState::kUp; });
-  return first_up == face_ids.end() ? face_ids.front() : *first_up;
+bool RouterSet::has_expired(TimePoint now, const Candidate& candidate) const {
+  return !candidate.is_listed && !get_face(candidate).has_had_session() &&
+         now >= candidate.usage_time + kReferredConnectTimeout;
 }
 
-std::optional<SocketAddress> RouterSet::get_current_router() const {
-  return routers_.empty() ? std::nullopt : std::optional(routers_.front().network_path.remote);
+Candidate* RouterSet::find_candidate(const NetworkPath& network_path) {
+  const auto candidate = std::ranges::find_if(candidates_, [&](const Candidate& entry) {
+    return entry.network_path.socket_index == network_path.socket_index &&
+           entry.network_path.protocol == network_path.protocol &&
+           entry.network_path.remote == network_path.remote;
+  });
+  return candidate == candidates_.end() ? nullptr : &*candidate;
+}
+
+bool RouterSet::has_faces() const { return std::ranges::any_of(candidates_, &Candidate::is_open); }
+
+const Candidate* RouterSet::find_main_candidate() const {
+  if (candidates_.empty()) return nullptr;
+  return &*std::ranges::max_element(candidates_, {}, [this](const Candidate& candidate) {
+    const bool is_up = candidate.is_open() && get_face(candidate).state == FaceState::kUp;
+    return std::tuple(candidate.is_active(), is_up, candidate.goodput_pps, candidate.progress_time);
+  });
+}
+
+const FaceInfo& RouterSet::get_face(const Candidate& candidate) const {
+  return *faces_->find_face(candidate.face_id);
 }
 
 Duration RouterSet::get_max_rtt() const {
   Duration rtt{};
-  for (const FaceId face_id : list_faces()) rtt = std::max(rtt, faces_->find_face(face_id)->smoothed_rtt);
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.is_active()) rtt = std::max(rtt, get_face(candidate).smoothed_rtt);
+  }
   return rtt;
+}
+
+double RouterSet::get_capacity_pps(const Candidate& candidate) const {
+  const LinkEstimate estimate = faces_->get_link_estimate(candidate.face_id);
+  return estimate.link_rate_pps * (1 - estimate.loss_rate);
 }
 
 }  // namespace rankcast

@@ -1,72 +1,105 @@
-// The alternate routers of one path: their faces, and what those have delivered.
+// The routers that one path may use: their faces, and what those have delivered. RouterSelector decides.
 #pragma once
 
+#include <list>
+
 #include "consumer/consumer.hpp"
+#include "discovery/referral.hpp"
 
 namespace rankcast {
 
+enum class RouterUsage : uint8_t {
+  kClosed,
+  kActive,
+  kSuspended,  ///< The face gets no new requests.
+};
+
+/// One endpoint of a router.
+struct Candidate {
+  NetworkPath network_path;
+  bool is_listed = false;  ///< The caller has named it. Otherwise a router has.
+  bool is_remote = false;
+  RouterLoad load = RouterLoad::kNormal;
+
+  RouterUsage usage = RouterUsage::kClosed;
+  FaceId face_id{};                            ///< Valid unless `usage` is kClosed.
+  TimePoint usage_time = TimePoint::min();     ///< Of the last change of `usage`.
+  TimePoint progress_time = TimePoint::min();  ///< Of the last innovative slice that counts as progress.
+  TimePoint trial_time = TimePoint::min();     ///< The earliest time of its next trial.
+  double goodput_pps = 0;                      ///< Smoothed over a few updates.
+  uint64_t window_slice_count = 0;             ///< Innovative slices since RouterSelector has reset it.
+  int unanswered_count = 0;                    ///< Consecutive faces that never had a session.
+
+  std::optional<double> trial_rate_pps;  ///< Limits the face during a trial.
+
+  // Of the face, at the last RouterSet::collect_deliveries().
+  NextHopStatus status;
+  uint64_t lost_packet_count = 0;
+
+  [[nodiscard]] bool is_open() const { return usage != RouterUsage::kClosed; }
+  [[nodiscard]] bool is_active() const { return usage == RouterUsage::kActive; }
+  [[nodiscard]] bool is_draining() const { return load == RouterLoad::kDraining; }
+  [[nodiscard]] bool has_delivered() const { return progress_time >= usage_time; }
+
+  /// A candidate of a higher tier is a fallback for those of a lower one.
+  [[nodiscard]] auto get_tier() const { return std::tuple(is_draining(), is_remote, network_path.is_tcp()); }
+};
+
 class RouterSet {
  public:
-  /// The Data of all faces between two calls of collect_deliveries().
-  struct Deliveries {
-    uint64_t innovative_slice_count = 0;
-    uint64_t lost_packet_count = 0;
-  };
-
   RouterSet(FaceTable& faces, Consumer& consumer) : faces_(&faces), consumer_(&consumer) {}
 
   /// A router that is already in the set keeps its face and its position.
-  void set_routers(const std::vector<NetworkPath>& network_paths);
+  void set_listed_routers(const std::vector<NetworkPath>& network_paths);
 
-  /// Opens a face to the next router that has none, counting from the current one.
-  void open_next_face(TimePoint now);
+  /// Adds those of `routers` that are unknown, on the socket of `network_path`, as far as there is room.
+  void add_referred_routers(const NetworkPath& network_path, const std::vector<ReferredRouter>& routers);
 
-  /// Gives each open router a new face. A quarantined face stays, because a new one would be trusted again.
-  void reopen_faces();
+  // See FetchNode.
+  void set_remembered_routers(uint16_t socket_index, const std::vector<SocketAddress>& addresses);
+  [[nodiscard]] std::vector<SocketAddress> list_good_routers() const;
+
+  /// Makes `candidate` the first in the order of preference.
+  void prefer_candidate(const Candidate& candidate);
+
+  /// Opens or closes the face as needed.
+  void set_usage(TimePoint now, Candidate& candidate, RouterUsage usage);
+
+  /// Gives each active router a new face. A quarantined face stays, because a new one would be trusted again.
+  void reopen_faces(TimePoint now);
   void close_faces();
-  void close_alternate_faces();
 
-  /// Makes the router with the most innovative slices since the last call the current one.
-  Deliveries collect_deliveries();
+  /// Updates the candidates, and closes the faces whose referral leads nowhere. Returns
+  /// the number of Data packets that were lost since the last call.
+  uint64_t collect_deliveries(TimePoint now);
 
-  [[nodiscard]] bool has_router(const NetworkPath& network_path) const;
-  [[nodiscard]] bool has_face(const NetworkPath& network_path) const;
+  /// In the order of preference within each tier.
+  [[nodiscard]] std::list<Candidate>& get_candidates() { return candidates_; }
+  [[nodiscard]] const std::list<Candidate>& get_candidates() const { return candidates_; }
+  [[nodiscard]] Candidate* find_candidate(const NetworkPath& network_path);
   [[nodiscard]] bool has_faces() const;
-  [[nodiscard]] std::vector<FaceId> list_faces() const;
 
-  /// Returns the face that represents the path: one that is up, if there is one.
-  [[nodiscard]] std::optional<FaceId> find_face() const;
-
-  /// Returns nullopt if the set is empty.
-  [[nodiscard]] std::optional<SocketAddress> get_current_router() const;
+  /// Returns the candidate that represents the path, or nullptr if the set is empty.
+  [[nodiscard]] const Candidate* find_main_candidate() const;
+  [[nodiscard]] const FaceInfo& get_face(const Candidate& candidate) const;
   [[nodiscard]] Duration get_max_rtt() const;
 
-  /// Returns when open_next_face() has last opened a face.
-  [[nodiscard]] TimePoint get_open_time() const { return open_time_; }
+  /// Returns the goodput of the slowest link to an open candidate if nothing else used it, or 0 if unknown.
+  [[nodiscard]] double get_capacity_pps(const Candidate& candidate) const;
 
   /// Returns when the last innovative slice has arrived, except among mostly dependent ones.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
  private:
-  struct Router {
-    NetworkPath network_path;
-    std::optional<FaceId> face_id;
-    // Of the face, at the last collect_deliveries().
-    NextHopStatus status;
-    uint64_t lost_packet_count = 0;
-
-    [[nodiscard]] bool matches_path(const NetworkPath& path) const {
-      return network_path.socket_index == path.socket_index && network_path.remote == path.remote;
-    }
-  };
-
-  void open_face(Router& router);
-  void close_face(Router& router);
+  void remove_candidates(const std::function<bool(const Candidate&)>& is_removed);
+  void close_face(Candidate& candidate);
+  uint64_t collect_face_deliveries(Duration interval, Candidate& candidate);
+  [[nodiscard]] bool has_expired(TimePoint now, const Candidate& candidate) const;
 
   FaceTable* faces_;
   Consumer* consumer_;
-  std::vector<Router> routers_;  ///< The first is the current one.
-  TimePoint open_time_;
+  std::list<Candidate> candidates_;
+  TimePoint collection_time_;
   TimePoint progress_time_ = TimePoint::min();
 };
 

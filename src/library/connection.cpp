@@ -42,6 +42,7 @@ void Connection::run_fetch(std::function<void()> report_progress) {
   report_progress_ = std::move(report_progress);
   loop_.run_node(*node_, [this] { return node_->get_result().has_value(); });
   report_progress_ = nullptr;
+  connector_->remember_routers();
 }
 
 void Connection::add_path(const Path& path) {

@@ -9,6 +9,7 @@
 #include "library/connection_pool.hpp"
 #include "library/exception.hpp"
 #include "library/fetch_session.hpp"
+#include "library/interface_paths.hpp"
 #include "library/path_syntax.hpp"
 
 namespace rankcast::client {
@@ -16,6 +17,8 @@ namespace {
 
 /// Includes removed paths.
 constexpr size_t kMaxPathCount = 1024;
+
+constexpr Duration kInterfaceCheckInterval = 500ms;
 
 void validate_path_count(size_t path_count) {
   check_argument(path_count <= kMaxPathCount, "a fetch can have at most {} paths", kMaxPathCount);
@@ -36,7 +39,10 @@ class Fetch::Implementation {
  public:
   /// `pool` may be null.
   Implementation(const std::shared_ptr<ConnectionPool>& pool, Options options)
-      : options_(std::move(options)), pool_(pool), path_count_(options_.paths.size()) {
+      : options_(std::move(options)),
+        interface_paths_(options_.paths, [] { return list_network_interfaces(); }),
+        pool_(pool),
+        path_count_(options_.paths.size()) {
     validate_path_count(path_count_);
     std::ranges::for_each(options_.paths, validate_path);
     connection_ = pool ? pool->take_connection(options_.paths) : std::make_unique<Connection>(options_.paths);
@@ -57,6 +63,20 @@ class Fetch::Implementation {
     });
   }
 
+  size_t add_path(const Path& path) {
+    validate_path(path);
+    const std::scoped_lock lock(mutex_);
+    validate_path_count(path_count_ + 1);
+    post_command([path](Connection& connection) { connection.add_path(path); });
+    return path_count_++;
+  }
+
+  void remove_path(size_t index) {
+    const std::scoped_lock lock(mutex_);
+    check_argument(index < path_count_, "the fetch has no path with index {}", index);
+    post_command([index](Connection& connection) { connection.remove_path(index); });
+  }
+
  private:
   friend class Fetch;
 
@@ -64,7 +84,10 @@ class Fetch::Implementation {
     block_file_size_signal();
     Outcome outcome;
     try {
-      outcome = session_->run_fetch([this] { publish_progress(); });
+      outcome = session_->run_fetch([this] {
+        follow_interfaces();
+        publish_progress();
+      });
       publish_progress();
     } catch (const std::exception& error) {
       outcome = {Status::kOtherError, describe_exception(error)};
@@ -84,6 +107,13 @@ class Fetch::Implementation {
     if (pool && outcome.status == Status::kOk) pool->return_connection(std::move(connection));
   }
 
+  void follow_interfaces() {
+    if (get_current_time() < interface_check_time_) return;
+    interface_check_time_ = get_current_time() + kInterfaceCheckInterval;
+    interface_paths_.update_paths(std::bind_front(&Implementation::add_path, this),
+                                  std::bind_front(&Implementation::remove_path, this));
+  }
+
   void publish_progress() {
     const Progress progress = session_->get_progress();
     {
@@ -94,6 +124,8 @@ class Fetch::Implementation {
   }
 
   Options options_;
+  InterfacePaths interface_paths_;
+  TimePoint interface_check_time_;
   std::weak_ptr<ConnectionPool> pool_;
   std::mutex connection_mutex_;
   std::unique_ptr<Connection> connection_;  ///< Null after the fetch has ended.
@@ -125,19 +157,9 @@ Fetch::~Fetch() {
   implementation_->thread_.join();  // The callbacks may use this object until they return.
 }
 
-size_t Fetch::add_path(const Path& path) {
-  validate_path(path);
-  const std::scoped_lock lock(implementation_->mutex_);
-  validate_path_count(implementation_->path_count_ + 1);
-  implementation_->post_command([path](Connection& connection) { connection.add_path(path); });
-  return implementation_->path_count_++;
-}
+size_t Fetch::add_path(const Path& path) { return implementation_->add_path(path); }
 
-void Fetch::remove_path(size_t index) {
-  const std::scoped_lock lock(implementation_->mutex_);
-  check_argument(index < implementation_->path_count_, "the fetch has no path with index {}", index);
-  implementation_->post_command([index](Connection& connection) { connection.remove_path(index); });
-}
+void Fetch::remove_path(size_t index) { implementation_->remove_path(index); }
 
 void Fetch::set_rate_limit(std::optional<double> rate_limit_bps) {
   validate_rate_limit(rate_limit_bps);

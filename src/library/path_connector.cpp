@@ -8,12 +8,14 @@
 #include "io/system.hpp"
 #include "io/tcp_connections.hpp"
 #include "library/path_syntax.hpp"
+#include "library/router_cache.hpp"
 
 namespace rankcast::client {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kLookupRetryDelay = 2s;
+constexpr Duration kRouterCacheInterval = 30s;
 
 /// The stall after which a path changes its source port. The delay doubles, because the replies to the old
 /// port are lost, and a handshake must be able to complete at any round-trip time.
@@ -33,6 +35,7 @@ PathConnector::PathConnector(EventLoop& loop, FetchNode& node) : loop_(&loop), n
       if (!connections_[index].is_removed) std::ignore = update_connection(now, index);
     }
   });
+  loop.add_periodic_task(kRouterCacheInterval, [this](TimePoint /*now*/) { remember_routers(); });
 }
 
 PathConnector::~PathConnector() {
@@ -46,22 +49,23 @@ Result<> PathConnector::add_path(const Path& path) {
   return update_connection(get_current_time(),
                            node_->add_path({.label = path.label.empty() ? path.routers.front() : path.label,
                                             .is_backup = path.is_backup,
-                                            .budget_bytes = path.budget_bytes}));
+                                            .budget_bytes = path.budget_bytes,
+                                            .is_pinned = path.is_pinned}));
 }
 
 void PathConnector::remove_path(PathIndex index) {
   connections_[index].is_removed = true;
   node_->remove_path(index);
-  close_socket(connections_[index]);
+  close_socket(index);
 }
 
 Result<> PathConnector::update_connection(TimePoint now, PathIndex index) {
   Connection& connection = connections_[index];
   const std::string& interface_name = connection.path.interface_name;
   const unsigned interface_index = interface_name.empty() ? 0 : if_nametoindex(interface_name.c_str());
-  if (std::exchange(connection.interface_index, interface_index) != interface_index) close_socket(connection);
+  if (std::exchange(connection.interface_index, interface_index) != interface_index) close_socket(index);
   if (!connection.socket_index) {
-    if (auto result = open_socket(connection); !result) {
+    if (auto result = open_socket(index); !result) {
       node_->set_path_routers(index, {}, result.error().message);
       return result;
     }
@@ -83,11 +87,12 @@ void PathConnector::update_source_port(TimePoint now, PathIndex index) {
   } else if (now >= connection.rebind_time) {
     connection.rebind_delay = std::min(2 * connection.rebind_delay, kMaxRebindDelay);
     connection.rebind_time = now + connection.rebind_delay;
-    std::ignore = open_socket(connection);  // On failure, the path keeps its socket.
+    std::ignore = open_socket(index);  // On failure, the path keeps its socket.
   }
 }
 
-Result<> PathConnector::open_socket(Connection& connection) {
+Result<> PathConnector::open_socket(PathIndex index) {
+  Connection& connection = connections_[index];
   const IpAddress source = parse_ip_address(connection.path.source_address).value_or(IpAddress{});
   auto socket =
       UdpSocket::open({.local_address = {source}, .interface_name = connection.path.interface_name});
@@ -98,13 +103,27 @@ Result<> PathConnector::open_socket(Connection& connection) {
     connection.socket_index = loop_->add_socket(std::move(*socket));
     connection.needs_lookup = true;
     connection.lookup_time = TimePoint::min();
+    if (!connection.path.is_pinned) connection.remembered_routers = load_remembered_routers(connection.path);
+    node_->set_remembered_routers(index, *connection.socket_index, connection.remembered_routers);
   }
   return {};
 }
 
-void PathConnector::close_socket(Connection& connection) {
+void PathConnector::close_socket(PathIndex index) {
+  Connection& connection = connections_[index];
   if (connection.socket_index) loop_->remove_socket(*connection.socket_index);
   connection.socket_index.reset();
+  node_->set_remembered_routers(index, 0, {});
+}
+
+void PathConnector::remember_routers() {
+  for (PathIndex index = 0; index < connections_.size(); ++index) {
+    Connection& connection = connections_[index];
+    const std::vector<SocketAddress> routers = node_->list_good_routers(index);
+    if (connection.path.router_cache_path.empty() || routers.empty()) continue;
+    if (std::exchange(connection.remembered_routers, routers) != routers)
+      store_remembered_routers(connection.path, routers);
+  }
 }
 
 PathConnector::LookupResult PathConnector::resolve_routers(const std::vector<std::string>& routers) {

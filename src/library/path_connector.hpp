@@ -21,13 +21,17 @@ class PathConnector {
   Result<> add_path(const Path& path);
   void remove_path(PathIndex index);
 
+  /// Writes the good routers of each path to its file, if they have changed.
+  void remember_routers();
+
  private:
   struct Connection {
     Path path;
     std::optional<uint16_t> socket_index;
     unsigned interface_index = 0;  ///< Changes if the interface is created again, as a USB tether is.
     std::vector<std::vector<SocketAddress>>
-        addresses;  ///< The last successful lookup of each of `path.routers`.
+        addresses;                                  ///< The last successful lookup of each of `path.routers`.
+    std::vector<SocketAddress> remembered_routers;  ///< As in the file.
     TimePoint lookup_time =
         TimePoint::min();  ///< The earliest next lookup. kNoDeadline while one is running.
     TimePoint rebind_time = kNoDeadline;
@@ -49,8 +53,8 @@ class PathConnector {
 
   Result<> update_connection(TimePoint now, PathIndex index);
   void update_source_port(TimePoint now, PathIndex index);
-  Result<> open_socket(Connection& connection);
-  void close_socket(Connection& connection);
+  Result<> open_socket(PathIndex index);
+  void close_socket(PathIndex index);
   void start_lookup(PathIndex index);
   void apply_lookup(PathIndex index, const LookupResult& result);
 

@@ -13,8 +13,8 @@ namespace rankcast::client {
 namespace {
 
 void parse_path_field(std::string_view field, Path& path) {
-  if (field == "backup") {
-    path.is_backup = true;
+  if (field == "backup" || field == "pinned") {
+    (field == "backup" ? path.is_backup : path.is_pinned) = true;
     return;
   }
   const size_t separator = field.find('=');
@@ -31,10 +31,12 @@ void parse_path_field(std::string_view field, Path& path) {
     path.source_address = value;
   } else if (key == "budget" && !path.budget_bytes) {
     path.budget_bytes = unwrap_result(parse_size(value));
+  } else if (key == "cache" && path.router_cache_path.empty()) {
+    path.router_cache_path = value;
   } else {
     check_argument(false,
                    "the path option '{}' is unknown or repeated; the options are interface=NAME, source=IP, "
-                   "budget=SIZE and backup",
+                   "budget=SIZE, cache=FILE, backup and pinned",
                    key);
   }
 }

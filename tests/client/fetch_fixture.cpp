@@ -62,6 +62,19 @@ FetchFixture::Server& FetchFixture::add_path(double rate_mbps, Duration rtt, dou
   return server;
 }
 
+void FetchFixture::share_access_link(double rate_mbps) {
+  testbed::HopPlan plan;
+  for (const Server& server : servers_) {
+    plan.routes.push_back({static_cast<uint32_t>(server.link), static_cast<uint32_t>(servers_.size())});
+    const auto& parameters =
+        network.get_link_model(server.link, testbed::Direction::kDownlink).get_parameters();
+    plan.hops.push_back({{parameters, parameters}, plan.hops.size()});
+  }
+  const testbed::DirectionParameters access{.rate_bps = rate_mbps * 1e6, .buffer = 100ms};
+  plan.hops.push_back({{access, access}});
+  network.set_hop_plan(std::move(plan));
+}
+
 void FetchFixture::start_fetch(FetchOutput* output) {
   ++options.faces.random_seed.back();
   fetch = std::make_unique<FetchNode>(options, output != nullptr ? *output : comparing_output_);

@@ -33,6 +33,9 @@ class FetchFixture : public testing::Test {
   /// Adds a server and a path to it.
   Server& add_path(double rate_mbps = 20, Duration rtt = 20ms, double loss_rate = 0);
 
+  /// Puts one more link between the client and the links of all servers. Call it after adding them.
+  void share_access_link(double rate_mbps);
+
   /// By default, the output compares each generation with the content.
   void start_fetch(FetchOutput* output = nullptr);
   Result<> wait_for_result();

@@ -59,29 +59,6 @@ TEST_F(PathSetTest, AddsAndRemovesPathsDuringTheFetch) {
   EXPECT_TRUE(wait_for_result());
 }
 
-TEST_F(PathSetTest, FailsOverBetweenTheRoutersOfOnePath) {
-  const Server& first = add_server();
-  const Server& second = add_server();
-  options.paths = {{.routers = {first.path, second.path}}};
-  start_fetch();
-  EXPECT_THAT(measure_rates(3s), ElementsAre(Gt(15), 0));
-  network.block_link(first.link);
-  network.run_for(2s);
-  EXPECT_EQ(fetch->get_path_statistics()[0].router, second.path.remote);
-  network.unblock_link(first.link);
-  EXPECT_THAT(measure_rates(2s), ElementsAre(DoubleNear(0, 0.01), Gt(18)));
-  network.block_link(second.link);
-  EXPECT_TRUE(wait_for_result());
-  EXPECT_LT(max_progress_gap, 1s);
-}
-
-TEST_F(PathSetTest, KeepsOneRouterIfTheRoundTripExceedsTheStallTimeout) {
-  options.paths = {{.routers = {add_server(10, 1s).path, add_server(10, 1s).path}}};
-  start_fetch();
-  network.run_for(20s);
-  EXPECT_THAT(measure_rates(10s), testing::UnorderedElementsAre(Gt(8), 0));
-}
-
 TEST_F(PathSetTest, UsesBackupPathOnlyDuringAnOutage) {
   const Server& primary = add_path(20, 20ms, 0.08);
   add_path(20, 60ms);

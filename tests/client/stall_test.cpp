@@ -120,7 +120,7 @@ TEST_F(StallTest, KeepsTheFaceOfARouterThatStaysListed) {
   start_fetch();
   network.run_for(1s);
   fetch->set_path_routers(0, {alternate.path, server.path});
-  EXPECT_THAT(measure_rates(1s), testing::ElementsAre(testing::Gt(18), 0));
+  EXPECT_THAT(measure_rates(1s)[0], testing::Gt(19.5));
 }
 
 }  // namespace

@@ -1,0 +1,104 @@
+// The choice among the routers of one path, measured at simulated links.
+#include "tests/client/fetch_fixture.hpp"
+
+namespace rankcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::Gt;
+using testing::Lt;
+
+/// Two routers with 100 Mbit/s each, behind an access link of 20 Mbit/s.
+class RouterSelectorTest : public FetchFixture {
+ public:
+  explicit RouterSelectorTest(Duration first_rtt = 20ms, Duration second_rtt = 20ms)
+      : FetchFixture(1'000'000'000),
+        first(&add_server(100, first_rtt)),
+        second(&add_server(100, second_rtt)) {
+    share_access_link(20);
+    options.paths = {{.routers = {first->path, second->path}}};
+  }
+
+  void set_egress_rate(const Server& server, double rate_mbps) {
+    network.set_hop_rate_factor(static_cast<size_t>(server.link), rate_mbps / 100);
+  }
+
+  const Server* first;
+  const Server* second;
+};
+
+TEST_F(RouterSelectorTest, StaysWithTheFirstRouterOnAFullLink) {
+  start_fetch();
+  EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(19.2), Lt(0.4)));
+}
+
+TEST_F(RouterSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
+  start_fetch();
+  network.run_for(3s);
+  network.block_link(first->link);
+  network.run_for(2s);
+  EXPECT_EQ(fetch->get_path_statistics()[0].router, second->path.remote);
+  EXPECT_GT(measure_rates(2s)[1], 18);
+  network.unblock_link(first->link);
+  network.run_for(10s);
+  EXPECT_THAT(measure_rates(2s), ElementsAre(Gt(18), Lt(2)));
+  EXPECT_LT(max_progress_gap, 1s);
+}
+
+TEST_F(RouterSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
+  start_fetch();
+  network.run_for(12s);
+  set_egress_rate(*first, 0.5);
+  network.run_for(2s);
+  EXPECT_GT(measure_rates(1s)[1], 18);
+}
+
+TEST_F(RouterSelectorTest, FindsAFasterRouterIfTheFirstWasAlwaysSlow) {
+  set_egress_rate(*first, 2);
+  start_fetch();
+  network.run_for(3s);
+  EXPECT_GT(measure_rates(1s)[1], 17);
+}
+
+TEST_F(RouterSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
+  set_egress_rate(*first, 5);
+  set_egress_rate(*second, 8);
+  start_fetch();
+  network.run_for(3s);
+  EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(4.8), Gt(7.7)));
+}
+
+TEST_F(RouterSelectorTest, DividesTheRateLimitAmongSlowRouters) {
+  set_egress_rate(*first, 6);
+  set_egress_rate(*second, 6);
+  options.rate_limit_bps = 10e6;
+  start_fetch();
+  network.run_for(3s);
+  const std::vector<double> rates_mbps = measure_rates(10s);
+  EXPECT_NEAR(rates_mbps[0] + rates_mbps[1], 10, 0.5);
+}
+
+class DistantRouterTest : public RouterSelectorTest {
+ public:
+  DistantRouterTest() : RouterSelectorTest(120ms, 10ms) {}
+};
+
+TEST_F(DistantRouterTest, MovesToTheNearerRouter) {
+  start_fetch();
+  network.run_for(8s);
+  EXPECT_THAT(measure_rates(10s), ElementsAre(Lt(1), Gt(18.5)));
+}
+
+class SatelliteRouterTest : public RouterSelectorTest {
+ public:
+  SatelliteRouterTest() : RouterSelectorTest(1s, 1s) {}
+};
+
+TEST_F(SatelliteRouterTest, KeepsOneRouterIfTheRoundTripExceedsTheStallTimeout) {
+  start_fetch();
+  network.run_for(20s);
+  EXPECT_THAT(measure_rates(30s), testing::UnorderedElementsAre(Gt(16), Lt(2)));
+}
+
+}  // namespace
+}  // namespace rankcast
