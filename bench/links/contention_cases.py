@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from fetch_case import BACKBONE, Link, format_toml
+from fetch_case import BACKBONE, Link, format_document
 from link_classes import LinkSampler
 
 FETCH_DURATION_S = 30
@@ -89,7 +89,7 @@ class Crowd:
             "client_groups": self.make_client_groups(has_crowd),
             "faults": self.faults,
         }
-        return "".join(f"{key} = {format_toml(value)}\n" for key, value in scenario.items() if value != [])
+        return format_document(scenario)
 
 
 def set_bottleneck(**keys: Any) -> Callable[[Crowd], None]:

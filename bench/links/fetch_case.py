@@ -41,6 +41,10 @@ def format_toml(value: Any) -> str:
     return json.dumps(value)
 
 
+def format_document(tables: dict[str, Any]) -> str:
+    return "".join(f"{key} = {format_toml(value)}\n" for key, value in tables.items() if value != [])
+
+
 @dataclass(frozen=True)
 class FetchCase:
     """Each access link ends at its own router. Backbone links join it to two origins, directly or through a

@@ -116,8 +116,20 @@ void Emulator::add_host(size_t host_index) {
   for (const size_t link_index : options_.scenario->list_host_links(host_index)) {
     const size_t downstream_index = options_.scenario->links[link_index].downstream_host_index;
     if (!is_local_host(downstream_index)) get_link_worker(link_index).add_remote_link(link_index);
-    if (downstream_index == host_index && is_process)
-      link_addresses_[host_index].push_back(get_link_worker(link_index).add_process_link(link_index));
+    if (downstream_index != host_index || !is_process) continue;
+    SocketAddress address = get_link_worker(link_index).add_process_link(link_index);
+    if (const ScenarioLink& link = options_.scenario->links[link_index]; link.service_area_index) {
+      gateways_.at(link.upstream_host_index)
+          .add_client(get_interface_source_address(link.primary_link_index.value_or(link_index)), address);
+      address = get_gateway_address(options_.get_node_address(link.upstream_host_index));
+    }
+    link_addresses_[host_index].push_back(address);
+  }
+  if (host.service_area_index) {
+    if (options_.tunnel.shard_addresses.size() > 1)
+      throw std::runtime_error("a scenario with discovery cannot run on several shards");
+    gateways_.try_emplace(host_index, workers_[host_index % workers_.size()].get_reactor(),
+                          options_.get_node_address(host_index));
   }
   if (host.role == HostRole::kClient) get_link_worker(host.link_indices.front()).add_client(host_index);
 }

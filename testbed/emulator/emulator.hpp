@@ -62,6 +62,7 @@ class Emulator {
 
   EmulatorOptions options_;
   std::deque<Worker> workers_;
+  std::map<size_t, RouterGateway> gateways_;  ///< By host index.
   std::vector<std::vector<SocketAddress>> link_addresses_;
   std::vector<std::vector<SocketAddress>> publisher_addresses_;
   std::stop_source stop_source_;

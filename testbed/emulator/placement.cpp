@@ -95,8 +95,9 @@ Placement place_hosts(const Scenario& scenario, const HopPlan& hop_plan, size_t 
       if (host.role != HostRole::kClient || link_index == host.link_indices.front()) ++count;
       const Location location{shard_index, count % thread_count};
       placement.link_locations[link_index] = location;
-      if (hop_plan.has_route(link_index))
-        placement.hop_locations[hop_plan.routes[link_index].back()] = location;
+      if (!hop_plan.has_route(link_index)) continue;
+      for (const uint32_t hop_index : hop_plan.routes[link_index])
+        placement.hop_locations[hop_index] = location;
     }
   }
   for (size_t index = 0; index < scenario.shared_links.size(); ++index) {

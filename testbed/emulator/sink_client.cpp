@@ -2,6 +2,7 @@
 
 #include "coding/generation.hpp"
 #include "config/key_files.hpp"
+#include "testbed/emulator/router_gateway.hpp"
 #include "testbed/workload/client_paths.hpp"
 
 namespace rankcast::testbed {
@@ -12,17 +13,6 @@ constexpr int kMaxPollsPerTick = 4;
 
 /// What a socket buffer of 8 MiB holds.
 constexpr size_t kMaxPausedDatagrams = 4096;
-
-/// The client sends nothing to this address. Its host number selects the link.
-constexpr uint32_t kFirstRouterAddress = INADDR_LOOPBACK;
-
-SocketAddress make_router_address(size_t router_index) {
-  return {.ip = IpAddress::from_ipv4(kFirstRouterAddress + static_cast<uint32_t>(router_index)), .port = 1};
-}
-
-size_t get_router_index(const SocketAddress& address) {
-  return load_big_endian(&address.ip.bytes[12], 4) - kFirstRouterAddress;
-}
 
 }  // namespace
 
@@ -42,13 +32,15 @@ SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
       timer_{.callback = std::bind_front(&SinkClient::handle_timer, this)} {
   const Scenario& scenario = *options_.scenario;
   paths_ = make_client_paths(scenario, *host_, [&](size_t link_index) {
-    const NetworkPath path{.remote = make_router_address(links_.size()),
+    const NetworkPath path{.remote = get_gateway_address(
+                               options_.get_node_address(scenario.links[link_index].upstream_host_index)),
                            .socket_index = static_cast<uint16_t>(get_interface_index(scenario, link_index))};
     links_.push_back(std::make_unique<EmulatedLink>(
         context, scenario.links[link_index], options_.get_port_factory(link_index), timer_,
         [this, path](TimePoint arrival_time, ByteSpan datagram, EcnCodepoint ecn) {
           receive_datagram(arrival_time, path.copy_with_ecn(ecn), datagram);
         }));
+    path_links_[path] = links_.back().get();
     return path;
   });
 }
@@ -87,10 +79,15 @@ MutableByteSpan SinkClient::allocate_datagrams(const NetworkPath& path, size_t s
 }
 
 void SinkClient::send_outgoing_burst() {
-  for (size_t offset = 0; offset < outgoing_.bytes.size(); offset += outgoing_.datagram_bytes) {
-    links_.at(get_router_index(outgoing_.path.remote))
-        ->send_uplink(node_time_, ByteSpan(outgoing_.bytes).subspan(offset, outgoing_.datagram_bytes),
-                      outgoing_.path.ecn);
+  // A referral can name a router to which the client has no link.
+  if (const auto link = path_links_.find(outgoing_.path);
+      link != path_links_.end() && !outgoing_.bytes.empty()) {
+    link->second->open_link();
+    for (size_t offset = 0; offset < outgoing_.bytes.size(); offset += outgoing_.datagram_bytes) {
+      link->second->send_uplink(node_time_,
+                                ByteSpan(outgoing_.bytes).subspan(offset, outgoing_.datagram_bytes),
+                                outgoing_.path.ecn);
+    }
   }
   outgoing_.bytes.clear();
 }
@@ -126,7 +123,6 @@ void SinkClient::receive_datagram(TimePoint arrival_time, const NetworkPath& pat
 }
 
 void SinkClient::start_process() {
-  for (const auto& link : links_) link->open_link();
   const ContentObject& object = options_.scenario->objects[host_->fetch.object_index];
   FetchOptions options{.faces = make_face_options(Role::kClient),
                        .name = object.name,

@@ -15,6 +15,7 @@ struct SinkClientOptions {
   ClientMeter* meter = nullptr;
   std::shared_ptr<const TrustStore> trust_store;
   std::function<PortFactory(size_t link_index)> get_port_factory;
+  std::function<SocketAddress(size_t host_index)> get_node_address;
 
   /// It must call SinkClient::stop_client().
   std::function<void(TimePoint, Outcome, std::string error_message)> handle_outcome;
@@ -70,6 +71,7 @@ class SinkClient final : private DatagramSink {
   const ScenarioHost* host_;
   Timer timer_;
   std::vector<std::unique_ptr<EmulatedLink>> links_;
+  std::map<NetworkPath, EmulatedLink*> path_links_;
   std::vector<PathOptions> paths_;
   std::unique_ptr<Process> process_;
   HostState state_;

@@ -93,6 +93,7 @@ void Worker::add_client(size_t host_index) {
                           .meter = &client.meter,
                           .trust_store = options_->trust_store,
                           .get_port_factory = std::bind_front(&Worker::get_port_factory, this),
+                          .get_node_address = options_->get_node_address,
                           .handle_outcome = std::bind_front(&Worker::finish_fetch, this, host_index)});
   } else {
     // Unlike a hash_sink client, a process sees the lag in its packets' arrival times.
@@ -202,6 +203,9 @@ PortFactory Worker::get_port_factory(size_t link_index) {
 PortFactory Worker::get_node_port_factory(const ScenarioLink& link) {
   std::optional<IpAddress> shared_ip;
   if (scenario_->has_shared_address(link)) shared_ip = get_public_address(*link.shared_link_index);
+  if (link.service_area_index)
+    shared_ip = get_service_area_address(*link.service_area_index,
+                                         shared_ip ? *link.shared_link_index : link.downstream_host_index);
   return [this, host_index = link.upstream_host_index, shared_ip](PortReceiver receiver) {
     return std::make_unique<SocketPort>(context_.reactor, &context_.tcp_proxy,
                                         options_->get_node_address(host_index), std::move(receiver),
@@ -264,8 +268,10 @@ void Worker::count_link_traffic(double time_s, LinkDirection link_direction, con
   if (scenario_->hosts[sender_index].role == HostRole::kOrigin)
     context_.series.add_value(Series::kOriginBytesSent, time_s,
                               static_cast<double>(traffic.bytes_sent[index]));
-  if (scenario_->hosts[receiver_index].role == HostRole::kClient)
-    clients_.at(receiver_index).record.bytes_offered += traffic.bytes_sent[index];
+  if (scenario_->hosts[receiver_index].role == HostRole::kClient) {
+    add_client_traffic(scenario_->links[link_direction.link_index], traffic.bytes_sent[index],
+                       traffic.bytes_delivered[index], clients_.at(receiver_index).record);
+  }
 }
 
 }  // namespace rankcast::testbed

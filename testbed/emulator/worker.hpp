@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "testbed/emulator/hop_forwarder.hpp"
+#include "testbed/emulator/router_gateway.hpp"
 #include "testbed/emulator/sink_client.hpp"
 
 namespace rankcast::testbed {

@@ -33,6 +33,7 @@ std::string format_via_option(const PathOptions& path) {
   for (const NetworkPath& router : path.routers)
     text += fmt::format("{}{}", text.empty() ? "" : ",", router.remote.to_string());
   if (path.is_backup) text += ",backup";
+  if (path.is_pinned) text += ",pinned";
   if (path.budget_bytes) text += fmt::format(",budget={}", *path.budget_bytes);
   return text;
 }
@@ -133,8 +134,16 @@ void FileClients::add_client(size_t host_index) {
   command.add_option("--timeout", std::to_string(to_seconds(scenario.run.unavailable_timeout)));
   auto address = emulator_->get_link_addresses(host_index).begin();
   const auto get_router_path = [&](size_t /*link_index*/) { return NetworkPath{.remote = *address++}; };
-  for (const PathOptions& path : make_client_paths(scenario, scenario.hosts[host_index], get_router_path))
-    command.add_option("--via", format_via_option(path));
+  auto link_index = scenario.hosts[host_index].link_indices.begin();
+  for (const PathOptions& path : make_client_paths(scenario, scenario.hosts[host_index], get_router_path)) {
+    std::string text = format_via_option(path);
+    if (scenario.links[*link_index].service_area_index) {
+      text += fmt::format(",source={},cache={}", get_interface_source_address(*link_index).to_string(),
+                          (output_path.parent_path() / "routers").string());
+    }
+    command.add_option("--via", text);
+    ++link_index;
+  }
   Client& client = clients_.try_emplace(host_index, std::move(command)).first->second;
   client.object = &object;
   client.output_path = output_path;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "testbed/emulator/router_gateway.hpp"
 #include "testbed/harness/thread_counts.hpp"
 
 namespace rankcast::testbed {
@@ -43,6 +44,11 @@ void add_router_options(Command& command, const RunContext& context, size_t host
   if (scenario.run.baseline == Baseline::kFullRankOnly) {
     select_modified_router(command, context);
     command.arguments.emplace_back("--full-rank-only");
+  }
+  if (const std::optional<size_t> area_index = scenario.hosts[host_index].service_area_index) {
+    command.add_option("--public-address",
+                       get_gateway_address(context.get_node_address(host_index)).to_string());
+    command.add_option("--client-prefix", get_service_area_prefix(*area_index).to_string());
   }
   add_cache_options(command, context, host_index);
 }

@@ -291,6 +291,11 @@ void Network::start_measurement() {
     implementation_->get_hops().get_link(index).set_time_zero(get_time());
 }
 
+void Network::set_address_block(LinkId link, uint32_t block) {
+  const SocketIndex socket = implementation_->get_channel(link, Direction::kUplink).source;
+  implementation_->get_topology().sockets[socket].address_block = block;
+}
+
 void Network::share_public_address(std::span<const LinkId> links) {
   const SocketIndex owner = implementation_->get_channel(links.front(), Direction::kUplink).source;
   const AddressIndex address_index = implementation_->get_topology().allocate_address(owner);

@@ -31,6 +31,13 @@ enum class LinkId : uint32_t {};
 /// Virtual time does not start at TimePoint{}, because a real monotonic clock does not.
 inline constexpr TimePoint kNetworkStartTime{1000s};
 
+inline constexpr uint8_t kAddressBlockLength = 10;
+
+/// Returns the first IPv4 address of a block. Block 0 is 10.0.0.0/10.
+constexpr uint32_t get_block_address(uint32_t block) {
+  return 0x0A000000 + (block << (32U - kAddressBlockLength));
+}
+
 struct NetworkOptions {
   uint64_t seed = 1;
   PayloadMode payload_mode =
@@ -133,6 +140,9 @@ class Network {
 
   /// Makes the current time the reference of all rate and delay cycles, and of the hops' loads.
   void start_measurement();
+
+  /// Makes all later addresses of the downstream socket of `link` part of `block` instead of block 0.
+  void set_address_block(LinkId link, uint32_t block);
 
   /// Gives the downstream hosts of `links` one IP address on them.
   void share_public_address(std::span<const LinkId> links);

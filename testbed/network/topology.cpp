@@ -5,7 +5,7 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr uint32_t kFirstIpv4Address = 0x0A000001;  // 10.0.0.1
+constexpr uint32_t kHostNumberMask = UINT32_MAX >> kAddressBlockLength;
 
 uint16_t get_port(AddressIndex address_index) {
   return static_cast<uint16_t>(6363 + (address_index % 32'768));
@@ -16,7 +16,9 @@ uint16_t get_port(AddressIndex address_index) {
 AddressIndex Topology::allocate_address(SocketIndex socket_index,
                                         std::optional<AddressIndex> public_address_index) {
   const auto index = static_cast<AddressIndex>(addresses.size());
-  SocketAddress address{IpAddress::from_ipv4(kFirstIpv4Address + index), get_port(index)};
+  SocketAddress address{
+      IpAddress::from_ipv4(get_block_address(sockets[socket_index].address_block) + 1 + index),
+      get_port(index)};
   if (public_address_index) {
     std::vector<AddressIndex>& mappings = nat_mappings[*public_address_index];
     mappings.push_back(index);
@@ -30,8 +32,9 @@ AddressIndex Topology::allocate_address(SocketIndex socket_index,
 }
 
 std::optional<AddressIndex> Topology::find_address(const SocketAddress& address) const {
-  const auto index = static_cast<AddressIndex>(load_big_endian(&address.ip.bytes[12], 4) - kFirstIpv4Address);
-  if (index >= addresses.size()) return std::nullopt;
+  const auto index =
+      static_cast<AddressIndex>((load_big_endian(&address.ip.bytes[12], 4) & kHostNumberMask) - 1);
+  if (index >= addresses.size() || addresses[index].address.ip != address.ip) return std::nullopt;
   const auto port_offset = static_cast<uint16_t>(address.port - get_port(index));
   if (port_offset == 0) return index;
   const auto mappings = nat_mappings.find(index);

@@ -25,6 +25,7 @@ struct Socket {
   HostId host{};
   uint16_t index_in_host = 0;
   AddressIndex address_index = 0;
+  uint32_t address_block = 0;  ///< See Network::set_address_block().
   std::vector<ChannelIndex> outgoing_channels;
 };
 

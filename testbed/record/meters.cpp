@@ -95,6 +95,13 @@ uint64_t NodeMeter::update_metrics(double time_s, const MetricList& metrics) {
   return pending_entries;
 }
 
+void add_client_traffic(const ScenarioLink& link, uint64_t bytes_sent, uint64_t bytes_delivered,
+                        ClientRecord& client) {
+  client.bytes_offered += bytes_sent;
+  if (link.service_area_index) client.discovery_bytes += bytes_delivered;
+  if (link.remote_rtt) client.remote_bytes += bytes_delivered;
+}
+
 void add_node_traffic(const Scenario& scenario, LinkDirection link_direction, uint64_t bytes_sent,
                       uint64_t bytes_delivered, std::map<size_t, NodeRecord>& nodes) {
   if (bytes_sent == 0 && bytes_delivered == 0) return;

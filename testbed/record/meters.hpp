@@ -80,6 +80,10 @@ class NodeMeter {
 void add_node_traffic(const Scenario& scenario, LinkDirection link_direction, uint64_t bytes_sent,
                       uint64_t bytes_delivered, std::map<size_t, NodeRecord>& nodes);
 
+/// Adds the bytes of the downlink of a client's link to its record.
+void add_client_traffic(const ScenarioLink& link, uint64_t bytes_sent, uint64_t bytes_delivered,
+                        ClientRecord& client);
+
 /// Returns the sum over all labels.
 double sum_metric(const MetricList& metrics, std::string_view name);
 

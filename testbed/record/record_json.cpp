@@ -46,9 +46,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(BackEnd, {{BackEnd::kRun, "run"}, {BackEnd::kSimula
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryRecord, restore_s, recovered_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InterfaceRecord, bytes_received, bytes_sent, recoveries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientRecord, client_index, outcome, error_message, end_s,
-                                   has_corrupt_output, has_partial_output, bytes_offered, slices_received,
-                                   slices_non_innovative, queue_delay_p95_ms, peak_rss_mib, interfaces,
-                                   first_packet_second, packets_per_second)
+                                   has_corrupt_output, has_partial_output, bytes_offered, discovery_bytes,
+                                   remote_bytes, slices_received, slices_non_innovative, queue_delay_p95_ms,
+                                   peak_rss_mib, interfaces, first_packet_second, packets_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, node_index, bytes_sent, bytes_received_from_nodes,
                                    bytes_received_from_other_groups, peak_pending_entries,
                                    residual_pending_entries, peak_rss_mib, cpu_s, counters)

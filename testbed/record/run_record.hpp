@@ -39,7 +39,9 @@ struct ClientRecord {
   double end_s = 0;  ///< Ignored with Outcome::kUnfinished.
   bool has_corrupt_output = false;
   bool has_partial_output = false;
-  uint64_t bytes_offered = 0;  ///< Sent to it by routers, before any queue or loss.
+  uint64_t bytes_offered = 0;    ///< Sent to it by routers, before any queue or loss.
+  uint64_t discovery_bytes = 0;  ///< Delivered to its interfaces with `discovery`.
+  uint64_t remote_bytes = 0;     ///< The part of those from routers outside their regions.
   uint64_t slices_received = 0;
   uint64_t slices_non_innovative = 0;
   std::optional<double> queue_delay_p95_ms;

@@ -73,14 +73,18 @@ InterfaceDemand FluidClient::compute_demand(size_t link_index, Duration time,
                                             std::set<EgressSet>& egress_sets) const {
   const Scenario& scenario = capacities_->get_scenario();
   bool has_router = false;
+  bool has_near_router = false;
   EgressSet egress_set;
   for (const size_t index : scenario.list_interface_links(link_index)) {
     const std::optional<size_t> egress_index = scenario.links[index].egress_link_index;
+    // The links to remote routers come last, and count only while the whole region is down.
+    if (scenario.links[index].remote_rtt && has_near_router) break;
     if (!capacities_->get_faults().is_link_usable(index) ||
         capacities_->get_shared_capacity(egress_index, time).rate_bps <= 0) {
       continue;
     }
     has_router = true;
+    has_near_router = !scenario.links[index].remote_rtt;
     if (egress_index) egress_set.push_back(*egress_index);
   }
   const ScenarioLink& link = scenario.links[link_index];

@@ -279,6 +279,16 @@ Samples collect_group_ingress_amplifications(const MetricInput& input) {
   return divide_samples({byte_counts.begin(), byte_counts.end()}, sum_distinct_requested_bytes(whole_run));
 }
 
+Samples compute_remote_byte_ratio(const MetricInput& input) {
+  double remote_bytes = 0;
+  double discovery_bytes = 0;
+  for (const Fetch& fetch : select_fetches(input)) {
+    remote_bytes += static_cast<double>(fetch.record->remote_bytes);
+    discovery_bytes += static_cast<double>(fetch.record->discovery_bytes);
+  }
+  return divide_samples({remote_bytes}, discovery_bytes);
+}
+
 Samples compute_send_amplification(const MetricInput& input) {
   const Samples byte_counts = map_samples(select_fetches(input), [](const Fetch& fetch) {
     return static_cast<double>(fetch.record->bytes_offered);
@@ -339,6 +349,7 @@ constexpr auto kMetricDefinitions = std::to_array<MetricDefinition>({
     {"recovery_time_s", kPerEvent, collect_recovery_times},
     {"receive_amplification", kPerHost, collect_receive_amplifications},
     {"send_amplification", kTotal, compute_send_amplification},
+    {"remote_byte_ratio", kTotal, compute_remote_byte_ratio},
     {"uplink_ratio", kPerHost, collect_uplink_ratios},
     {"uplink_burst_ratio", kPerEvent, compute_uplink_burst_ratio},
     {"non_innovative_ratio", kPerHost, collect_non_innovative_ratios},

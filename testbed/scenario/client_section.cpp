@@ -15,6 +15,9 @@ constexpr size_t kMaxRoutersPerInterface = 16;
 /// Each link behind a NAT takes one of Linux's 28,232 ephemeral ports.
 constexpr size_t kMaxLinksPerPublicAddress = 25'000;
 
+/// Above it, an interface with `discovery` has links only to its region and to the bootstrap routers.
+constexpr size_t kMaxDiscoveryLinkCount = 100'000;
+
 /// The shared link that the next client of a router joins.
 struct OpenSharedLink {
   size_t link_index = 0;
@@ -26,7 +29,8 @@ struct InterfacePlan {
   size_t router_group_index = 0;
   ZipfDistribution distribution;
   bool is_in_same_region = false;
-  size_t router_count = 1;
+  size_t router_count = 1;             ///< The most routers to which one client has links.
+  std::optional<Duration> remote_rtt;  ///< Set with `discovery`.
   bool is_backup = false;
   std::optional<uint64_t> budget_bytes;
   std::optional<size_t> shared_class_index;
@@ -46,6 +50,44 @@ struct ArrivalProcess {
   }
 };
 
+void assign_service_areas(TableReader& table, ExpansionState& state, size_t group_index) {
+  Scenario& scenario = state.scenario;
+  const HostGroup& group = scenario.groups[group_index];
+  if (group.role != HostRole::kRouter) table.throw_error("discovery", "requires a group of routers");
+  if (scenario.hosts[group.first_host_index].service_area_index) return;
+  const size_t area_count = std::max<size_t>(state.region_counts[group_index], 1);
+  for (size_t index = 0; index < group.count; ++index) {
+    scenario.hosts[group.first_host_index + index].service_area_index =
+        scenario.service_area_count + (index * area_count / group.count);
+  }
+  scenario.service_area_count += area_count;
+  if (scenario.service_area_count > kMaxServiceAreaCount)
+    table.throw_error("discovery", fmt::format("supports at most {} regions", kMaxServiceAreaCount));
+}
+
+void read_router_choice_keys(TableReader& table, ExpansionState& state, InterfacePlan& plan) {
+  const HostGroup& group = state.scenario.groups[plan.router_group_index];
+  if (!table.get_flag("discovery")) {
+    plan.router_count = std::min(group.count, table.get_integer("router_count", {1, kMaxHostCount}, 1));
+    if (plan.router_count <= kMaxRoutersPerInterface) return;
+    table.add_warning("router_count",
+                      fmt::format("is reduced to {}, the limit of a path", kMaxRoutersPerInterface));
+    plan.router_count = kMaxRoutersPerInterface;
+    return;
+  }
+  assign_service_areas(table, state, plan.router_group_index);
+  plan.remote_rtt = from_seconds(table.get_number("remote_rtt_ms", {0, 60'000}, 60) / 1000);
+  plan.router_count = group.count;
+  if (group.count * state.scenario.groups.back().count <= kMaxDiscoveryLinkCount) return;
+  const size_t region_size = find_region_members(state, plan.router_group_index, group.first_host_index).end;
+  plan.router_count = std::min(group.count, region_size + kBootstrapRouterCount);
+  if (plan.router_count < group.count) {
+    table.add_warning("discovery", fmt::format("reaches only the client's region and the bootstrap routers, "
+                                               "because clients times routers exceeds {}",
+                                               kMaxDiscoveryLinkCount));
+  }
+}
+
 void read_shared_link_keys(TableReader& table, const ExpansionState& state, InterfacePlan& plan) {
   if (!table.has_key("shared_link_class")) return;
   plan.shared_class_index = table.get_choice<size_t>("shared_link_class", state.scenario.link_class_names);
@@ -60,30 +102,24 @@ void read_shared_link_keys(TableReader& table, const ExpansionState& state, Inte
   }
 }
 
-std::vector<InterfacePlan> read_interfaces(TableReader& group_table, const ExpansionState& state) {
+std::vector<InterfacePlan> read_interfaces(TableReader& group_table, ExpansionState& state) {
   const Scenario& scenario = state.scenario;
   std::vector<InterfacePlan> plans;
   for (TableReader& table : group_table.get_tables("interfaces")) {
     table.reject_unknown_keys({"link_class", "router_group", "zipf_exponent", "same_region", "router_count",
                                "shared_link_class", "clients_per_shared_link", "shared_across_routers",
-                               "backup", "budget_bytes"});
+                               "backup", "budget_bytes", "discovery", "remote_rtt_ms"});
     const auto group_index = table.get_choice<size_t>("router_group", list_names(scenario.groups));
     const HostGroup& group = scenario.groups[group_index];
     if (group.role == HostRole::kClient) table.throw_error("router_group", "must name a node group");
-    InterfacePlan plan{
-        .class_index = table.get_choice<size_t>("link_class", scenario.link_class_names),
-        .router_group_index = group_index,
-        .distribution =
-            ZipfDistribution(group.count, table.get_number("zipf_exponent", kZipfExponentLimits, 0)),
-        .is_in_same_region =
-            !plans.empty() && read_same_region(table, state, group_index, plans[0].router_group_index),
-        .router_count = std::min(group.count, table.get_integer("router_count", {1, kMaxHostCount}, 1)),
-        .is_backup = table.get_flag("backup")};
-    if (plan.router_count > kMaxRoutersPerInterface) {
-      table.add_warning("router_count",
-                        fmt::format("is reduced to {}, the limit of a path", kMaxRoutersPerInterface));
-      plan.router_count = kMaxRoutersPerInterface;
-    }
+    InterfacePlan plan{.class_index = table.get_choice<size_t>("link_class", scenario.link_class_names),
+                       .router_group_index = group_index,
+                       .distribution = ZipfDistribution(
+                           group.count, table.get_number("zipf_exponent", kZipfExponentLimits, 0)),
+                       .is_in_same_region = !plans.empty() && read_same_region(table, state, group_index,
+                                                                               plans[0].router_group_index),
+                       .is_backup = table.get_flag("backup")};
+    read_router_choice_keys(table, state, plan);
     if (table.has_key("budget_bytes")) plan.budget_bytes = table.get_integer("budget_bytes", {0, 1e15});
     read_shared_link_keys(table, state, plan);
     table.warn_about_unread_keys();
@@ -122,27 +158,45 @@ void join_shared_link(ExpansionState& state, InterfacePlan& plan, ScenarioLink& 
   if (state.link_classes[*plan.shared_class_index].has_nat) link.parameters.has_nat = true;
 }
 
+/// Returns the host indices of the other routers of an interface that has sampled `router_index`.
+std::vector<size_t> list_alternates(const ExpansionState& state, const InterfacePlan& plan,
+                                    size_t router_index) {
+  const HostGroup& group = state.scenario.groups[plan.router_group_index];
+  const auto [begin, end] = find_region_members(state, plan.router_group_index, router_index);
+  const size_t first_index = group.first_host_index + begin;
+  std::vector<size_t> alternates;
+  for (size_t step = 1; step < std::min(plan.router_count, end - begin); ++step)
+    alternates.push_back(first_index + ((router_index - first_index + step) % (end - begin)));
+  if (!plan.remote_rtt) return alternates;
+  for (size_t index = 0; index < (plan.router_count == group.count ? group.count : kBootstrapRouterCount);
+       ++index) {
+    if (index < begin || index >= end) alternates.push_back(group.first_host_index + index);
+  }
+  return alternates;
+}
+
 /// Adds the link to the sampled router, and then those to its alternates.
 void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index, size_t router_index) {
   Scenario& scenario = state.scenario;
-  const auto [begin, end] = find_region_members(state, plan.router_group_index, router_index);
-  const size_t first_router_index = scenario.groups[plan.router_group_index].first_host_index + begin;
-  const size_t router_count = std::min(plan.router_count, end - begin);
   const size_t primary_index = scenario.links.size();
   add_link(state, host_index, router_index, plan.class_index);
   ScenarioLink& primary = scenario.links.back();
   primary.egress_link_index = scenario.hosts[router_index].egress_link_index;
   primary.is_backup = plan.is_backup;
   primary.budget_bytes = plan.budget_bytes;
+  if (plan.remote_rtt) primary.service_area_index = scenario.hosts[router_index].service_area_index;
   join_shared_link(state, plan, primary);
 
   ScenarioLink alternate = primary;
-  primary.alternate_count = router_count - 1;
+  const std::vector<size_t> alternates = list_alternates(state, plan, router_index);
+  primary.alternate_count = alternates.size();
   alternate.primary_link_index = primary_index;
-  for (size_t step = 1; step < router_count; ++step) {
-    alternate.upstream_host_index =
-        first_router_index + ((router_index - first_router_index + step) % (end - begin));
-    alternate.egress_link_index = scenario.hosts[alternate.upstream_host_index].egress_link_index;
+  for (const size_t alternate_index : alternates) {
+    const ScenarioHost& router = scenario.hosts[alternate_index];
+    alternate.upstream_host_index = alternate_index;
+    alternate.egress_link_index = router.egress_link_index;
+    alternate.remote_rtt =
+        router.service_area_index == alternate.service_area_index ? std::nullopt : plan.remote_rtt;
     scenario.links.push_back(alternate);
   }
 }

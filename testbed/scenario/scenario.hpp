@@ -47,6 +47,12 @@ struct HostGroup {
   size_t count = 0;
 };
 
+/// An interface with `discovery` lists this many of the first routers of its group.
+inline constexpr size_t kBootstrapRouterCount = 2;
+
+/// The address plans of both back ends have this many client prefixes.
+inline constexpr size_t kMaxServiceAreaCount = 800;
+
 enum class OutputKind : uint8_t { kFile, kHashSink };
 enum class ExpectedResult : uint8_t { kSuccess, kUnavailable, kSuccessOrUnavailable, kError, kCancelled };
 
@@ -65,9 +71,10 @@ struct ScenarioHost {
   /// Indexed by `interface_index`: the links on which the host is downstream, then the others. A client's
   /// interface i is its socket i. A link to an alternate router is listed only by that router.
   std::vector<size_t> link_indices;
-  std::optional<size_t> egress_link_index;  ///< In Scenario::shared_links.
-  uint64_t cache_bytes = 0;                 ///< 0: the default of the daemon.
-  FetchPlan fetch;                          ///< Clients only.
+  std::optional<size_t> egress_link_index;   ///< In Scenario::shared_links.
+  std::optional<size_t> service_area_index;  ///< Set for a router that clients can discover.
+  uint64_t cache_bytes = 0;                  ///< 0: the default of the daemon.
+  FetchPlan fetch;                           ///< Clients only.
 };
 
 /// A link that carries the traffic of several clients: the egress link of a router, or a link between that
@@ -98,6 +105,10 @@ struct ScenarioLink {
   std::optional<size_t> primary_link_index;  ///< Set in each of those links.
   bool is_backup = false;
   std::optional<uint64_t> budget_bytes;
+
+  /// Set with `discovery`. A service area is one region of one router group, and has one client prefix.
+  std::optional<size_t> service_area_index;
+  std::optional<Duration> remote_rtt;  ///< The extra RTT, if the router is outside that service area.
 
   /// Returns those of `egress_link_index` and `shared_link_index` that are set, in that order.
   [[nodiscard]] std::vector<size_t> list_shared_links() const;
@@ -209,6 +220,7 @@ struct Scenario {
   uint64_t seed = 0;
   RunSettings run;
   size_t region_count = 0;  ///< The largest `region_count` of a node group.
+  size_t service_area_count = 0;
   std::vector<std::string> link_class_names;
   std::vector<HostGroup> groups;
   std::vector<ScenarioHost> hosts;  ///< Origins and routers in file order, then clients.

@@ -89,6 +89,11 @@ Result<Node*> SimulatedDaemon::create_router() {
   RouterOptions options;
   options.faces = make_simulated_face_options(context, Role::kRouter, get_host_id(), get_start_count());
   options.cache_size_bytes = get_host().cache_bytes;
+  if (const std::optional<size_t> area_index = get_host().service_area_index) {
+    options.discovery = {
+        context.network.get_address(get_host_id()),
+        {IpPrefix::from_ipv4(get_block_address(get_address_block(*area_index)), kAddressBlockLength)}};
+  }
   if (context.scenario->run.baseline == Baseline::kFullRankOnly)
     options.faces.hooks.edit_interest = require_full_rank;
   for (const Fault& fault : context.scenario->faults) {

@@ -199,8 +199,10 @@ void Simulation::finish_record() {
   update_link_totals();
   for (ClientRecord& client : record_.clients) {
     for (const size_t index : context_.scenario->list_host_links(client.client_index)) {
-      client.bytes_offered +=
-          get_network().get_link_model(to_link_id(index), Direction::kDownlink).get_counters().bytes_sent;
+      const LinkCounters& counters =
+          get_network().get_link_model(to_link_id(index), Direction::kDownlink).get_counters();
+      add_client_traffic(context_.scenario->links[index], counters.bytes_sent, counters.bytes_delivered,
+                         client);
     }
   }
   for (size_t index = 0; index < context_.scenario->shared_links.size(); ++index)

@@ -58,6 +58,10 @@ void build_network(const Scenario& scenario, Network& network) {
     const size_t socket_index = is_client ? get_interface_index(scenario, index) : 0;
     network.add_link(to_host_id(link.downstream_host_index), to_host_id(link.upstream_host_index),
                      link.parameters, static_cast<uint16_t>(socket_index));
+    if (link.service_area_index) {
+      network.set_address_block(to_link_id(index), get_address_block(*link.service_area_index));
+      network.rebind_nat(to_link_id(index));
+    }
     if (scenario.has_shared_address(link)) nat_links[*link.shared_link_index].push_back(to_link_id(index));
   }
   for (const auto& [shared_link_index, links] : nat_links) network.share_public_address(links);

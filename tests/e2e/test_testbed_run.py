@@ -325,3 +325,11 @@ def test_link_marks_ecn_capable_datagrams(tmp_path):
             client.send(bytes(1000))
         codepoints = [server.recvmsg(1000, 64)[1][0][2][0] for _ in range(15)]
         assert codepoints[0] == ect0 and congestion_experienced in codepoints
+
+
+def test_discovery_keeps_clients_in_their_region(start_run):
+    scenario = make_scenario(*(make_clients(output, name=output, count=3) for output in OUTPUTS))
+    scenario = scenario.replace('"edge", role = "router", count = 1',
+                                '"edge", role = "router", count = 4, region_count = 4')
+    scenario = scenario.replace('router_group = "edge"', 'router_group = "edge", discovery = true')
+    assert 0 < start_run(scenario).read_report()["metrics"]["remote_byte_ratio"]["max"] < 0.5

@@ -1,0 +1,146 @@
+// Announcements, and the referrals that follow from them.
+#include <gmock/gmock.h>
+
+#include "discovery/announcement_log.hpp"
+#include "discovery/referral_service.hpp"
+
+namespace rankcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint32_t kClientIp = 0xC6336401;  // 198.51.100.1
+
+IdentityPointer make_identity(uint8_t number, Role role = Role::kRouter, const NetworkKey& network_key = {}) {
+  return Identity::parse_pem(enroll_node(network_key, fmt::format("node{}", number), role, {{number}}))
+      .value();
+}
+
+SocketAddress make_address(uint8_t number) { return {IpAddress::from_ipv4(0xC0000200 + number), 6363}; }
+
+class ReferralTest : public testing::Test {
+ public:
+  [[nodiscard]] Announcement make_announcement(uint8_t number, uint8_t prefix_length,
+                                               uint64_t sequence_number = 1) const {
+    AddressClaim claim{NodeId{number},
+                       sequence_number,
+                       make_address(number),
+                       {IpPrefix::from_ipv4(kClientIp, prefix_length)}};
+    sign_claim(claim, *make_identity(number));
+    return {claim, witness_claim(claim, *witness), kAnnouncementLifetime};
+  }
+
+  AnnouncerId add_announcement(const Announcement& announcement) {
+    log.add_announcement(now, std::make_shared<CheckedAnnouncement>(announcement, witness), std::nullopt);
+    return announcement.claim.get_announcer_id();
+  }
+
+  Referral refer_client() { return make_referral(now, router, IpAddress::from_ipv4(kClientIp), random); }
+
+  TimePoint now{1000s};
+  IdentityPointer witness = make_identity(99);
+  RouterDiscovery router{{.public_address = make_address(99)}, {2, 1e9}};
+  AnnouncementLog log{&router.referral_table};
+  Random random{1};
+};
+
+TEST_F(ReferralTest, RedirectsToTheLongestPrefixAndPutsBusyRoutersLast) {
+  add_announcement(make_announcement(1, 16));
+  log.mark_busy(add_announcement(make_announcement(2, 24)), now + 1s);
+  add_announcement(make_announcement(3, 24));
+  const Referral expected{.is_remote = true,
+                          .is_redirect = true,
+                          .routers = {{make_address(3)}, {make_address(2)}, {make_address(1), true}}};
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(refer_client(), expected);
+}
+
+TEST_F(ReferralTest, KeepsAnEqualShareOfTheClientsOfItsPrefix) {
+  router.options = {make_address(1), {IpPrefix::from_ipv4(kClientIp, 24)}};
+  for (uint8_t number = 1; number <= 4; ++number) add_announcement(make_announcement(number, 24));
+  std::map<SocketAddress, int> counts;
+  for (int count = 0; count < 2000; ++count) {
+    const Referral referral = refer_client();
+    ++counts[referral.is_redirect ? referral.routers.front().address : make_address(1)];
+  }
+  for (uint8_t number = 1; number <= 4; ++number) EXPECT_NEAR(counts[make_address(number)], 500, 70);
+}
+
+TEST_F(ReferralTest, RouterWithoutSettingsRedirectsOnlyWhenItDrains) {
+  router.options = {};
+  add_announcement(make_announcement(1, 24));
+  EXPECT_FALSE(refer_client().is_redirect);
+  router.load_meter.set_draining(true);
+  EXPECT_TRUE(refer_client().is_redirect);
+}
+
+TEST_F(ReferralTest, NeedsTheSignaturesOfTwoDaemonsOfTheNetwork) {
+  Announcement changed = make_announcement(1, 24);
+  changed.claim.address = make_address(7);
+  add_announcement(changed);
+  uint8_t number = 2;
+  for (const IdentityPointer& other :
+       {make_identity(2), make_identity(8, Role::kPublisher), make_identity(8, Role::kRouter, {{1}})}) {
+    Announcement announcement = make_announcement(number++, 24);
+    announcement.witness = witness_claim(announcement.claim, *other);
+    add_announcement(announcement);
+  }
+  EXPECT_THAT(refer_client().routers, IsEmpty());
+}
+
+TEST_F(ReferralTest, ForgedSequenceNumberNeitherBlocksNorReplacesAnAnnouncement) {
+  Announcement forged = make_announcement(1, 24);
+  forged.claim.sequence_number = 100;
+  for (const Announcement& announcement : {forged, make_announcement(1, 24), forged})
+    add_announcement(announcement);
+  EXPECT_THAT(refer_client().routers, ElementsAre(ReferredRouter{make_address(1)}));
+}
+
+TEST_F(ReferralTest, WithdrawalHoldsUntilANewerAnnouncementWhichExpires) {
+  const AnnouncerId announcer_id = add_announcement(make_announcement(1, 24));
+  log.add_withdrawal(now, {announcer_id, 1}, std::nullopt);
+  add_announcement(make_announcement(1, 24));
+  EXPECT_THAT(refer_client().routers, IsEmpty());
+  add_announcement(make_announcement(1, 24, 2));
+  log.add_withdrawal(now, {announcer_id, 1}, std::nullopt);
+  EXPECT_EQ(refer_client().routers.size(), 1);
+  log.remove_expired_entries(now + kAnnouncementLifetime);
+  EXPECT_THAT(refer_client().routers, IsEmpty());
+}
+
+TEST_F(ReferralTest, ReportsTheEgressAndCpuLimitsWithHysteresis) {
+  using enum RouterLoad;
+  router.load_meter.set_worker_load(0, {0.1, 0.5e9});
+  for (const auto& [load, expected] : std::vector<std::pair<WorkerLoad, RouterLoad>>{{{0.1, 0.35e9}, kNormal},
+                                                                                     {{0.1, 0.45e9}, kBusy},
+                                                                                     {{0.1, 0.35e9}, kBusy},
+                                                                                     {{0.1, 0}, kNormal},
+                                                                                     {{0.95, 0}, kBusy}}) {
+    router.load_meter.set_worker_load(1, load);
+    EXPECT_EQ(refer_client().load, expected);
+  }
+}
+
+TEST_F(ReferralTest, MessagesRoundTripAndRejectTruncation) {
+  const Announcement announcement = make_announcement(1, 24);
+  add_announcement(announcement);
+  for (const DiscoveryMessage& message : std::vector<DiscoveryMessage>{
+           refer_client(), announcement.claim, AddressProof{7}, announcement, Withdrawal{AnnouncerId{3}, 4},
+           BusyReport{AnnouncerId{5}}, RouterDrainRequest{}, RouterDrainStatus{6}}) {
+    Bytes bytes = encode_discovery_message(message);
+    EXPECT_EQ(parse_discovery_message(MessageChannel::kDiscovery, bytes), message);
+    bytes.pop_back();
+    EXPECT_FALSE(parse_discovery_message(MessageChannel::kDiscovery, bytes));
+  }
+}
+
+TEST(AddressScopeTest, GlobalRouterRefersOnlyToGlobalUnicastAddresses) {
+  const IpAddress global_ip = make_address(1).ip;
+  for (const uint32_t value : {0x7F000001U, 0xC0A80001U, 0xA9FE0001U, 0xE0000001U, 0xFFFFFFFFU, 0U})
+    EXPECT_FALSE(is_referable_address({IpAddress::from_ipv4(value), 1}, global_ip)) << value;
+  EXPECT_TRUE(is_referable_address(make_address(2), global_ip));
+  EXPECT_TRUE(is_referable_address({IpAddress::from_ipv4(0x0A000002), 1}, IpAddress::from_ipv4(0xC0A80001)));
+}
+
+}  // namespace
+}  // namespace rankcast
