@@ -1,5 +1,6 @@
 #include "coding/partial_generation.hpp"
 
+#include "coding/coefficients.hpp"
 #include "coding/galois_field.hpp"
 #include "coding/stripe_view.hpp"
 
@@ -9,11 +10,14 @@ namespace {
 constexpr size_t kCauchyRowCount = 256 - kGenerationSize;
 
 /// Returns a row of a 224 x 32 Cauchy matrix, restricted to `columns`. Every square submatrix is invertible.
+/// The high bits of `seed` scale the columns, so that two Interests of one requester do not get equal rows.
 Coefficients make_cauchy_row(CoefficientSeed seed, uint32_t columns) {
   const size_t row_element = kGenerationSize + (seed % kCauchyRowCount);
+  const Coefficients scales = expand_seed(kGenerationSize + (seed >> 16));
   Coefficients row{};
   for_each_bit(columns, [&](size_t column) {
-    row[column] = invert_element(static_cast<uint8_t>(row_element ^ column));
+    row[column] =
+        multiply_elements(scales[column], invert_element(static_cast<uint8_t>(row_element ^ column)));
   });
   return row;
 }

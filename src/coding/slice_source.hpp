@@ -27,7 +27,7 @@ class SliceSource {
   [[nodiscard]] virtual StripeCounts get_ranks() const = 0;
 
   /// Builds one slice of `stripe` per output. For a source that is not verified, any r out of 224 consecutive
-  /// seeds give independent slices, where r is the rank of the stripe.
+  /// seeds with equal high 16 bits give independent slices, where r is the rank of the stripe.
   virtual void encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const = 0;
 
   /// Hints that the slice with `seed` is built soon.

@@ -59,7 +59,8 @@ class CodecTest : public testing::TestWithParam<size_t> {
   /// Returns `count` out of 224 consecutive seeds.
   std::vector<CoefficientSeed> sample_recoding_seeds(size_t count) {
     std::vector<CoefficientSeed> seeds(224);
-    std::iota(seeds.begin(), seeds.end(), random_.sample_below(1'000'000));
+    const uint64_t block_start = random_.sample_below(1000) << 16;
+    std::iota(seeds.begin(), seeds.end(), block_start + random_.sample_below(65'000));
     std::ranges::shuffle(seeds, random_);
     seeds.resize(count);
     return seeds;
@@ -116,6 +117,20 @@ TEST_P(CodecTest, RecodedSlicesAreCorrectAndSpanTheReceivedSubspace) {
       }
     }
     ASSERT_EQ(receiver.get_ranks(), relay.get_ranks());
+  }
+}
+
+TEST(RecodingTest, TwoSeedRangesThatSelectTheSameRowsAreIndependent) {
+  constexpr CoefficientSeed kRank = 16;
+  Decoder relay(kGenerationBytes, PayloadMode::kOmitted);
+  for (CoefficientSeed seed = 0; seed < kRank; ++seed) relay.add_slice(0, seed, {}, 0);
+  Decoder receiver(kGenerationBytes, PayloadMode::kOmitted);
+  for (CoefficientSeed index = 0; index < kRank; ++index) {
+    Coefficients coefficients{};
+    const SliceOutput output{.seed = (index / 2) + (index % 2 * 224'000),
+                             .coefficients = coefficients.data()};
+    relay.make_partial_generation()->encode_slices(0, {&output, 1});
+    EXPECT_TRUE(receiver.add_slice(0, coefficients, {}, 0)) << index;
   }
 }
 
