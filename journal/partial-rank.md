@@ -65,9 +65,18 @@ Relaying everywhere was expected to be strictly better. It breaks the butterfly:
 each side needs 16 + 8. If it decodes from 16 + 16, each side needs only 16. Fetching twice what it passes on was the coding gain, and
 not a waste.
 
+A router whose parents are origins relays too. On 200 graphs that raised the mean from 69.8% to 70.0%, and with one console the p90 from
+69.2% to 71.1%.
+
+## Equal recoding rows
+
+Some graphs had a rank waste of up to 1.15%, and 0.95% before relaying. Nearly all of it was recoded slices. A partial result had only 224
+combinations, so two Interests of one console often drew overlapping runs of them. Scaling the columns by the high bits of the seed
+lowered the mean of the graphs' worst consoles from 0.13% to 0.02%, and the maximum to 0.23%.
+
 ## Why six consoles stay far from their min-cuts
 
-With one console, the median is 95%. With six, even graphs of one tier reach only 70 to 80%, so routers in series are not the main cause.
+With one console, the median is 94%. With six, even graphs of one tier reach only 70 to 80%, so routers in series are not the main cause.
 To reach its min-cut, each console must use everything that crosses a thin uplink during its own fetch. Consoles of different rates are
 at different generations, and each holds few decoders. A slow console that needs 57% of each generation from a router makes it top up
 generations that the fast console, which needed 38%, has left behind.

@@ -14,6 +14,10 @@ std::vector<PendingDemand> list_demands(const PitEntry& entry) {
   return {demands.begin(), demands.end()};
 }
 
+/// Relayed slices add to the rank that each parent needs, and decoded ones do not. That pays for the rest of
+/// the generation only if several parents share it, and they are not origins (journal/partial-rank.md).
+bool should_decode_for_relays(const Route& route) { return route.next_hops.size() > 1 && route.distance > 1; }
+
 }  // namespace
 
 MissPipeline::MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAgent& routing,
@@ -156,8 +160,8 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
   }
   if (entry.get_stage() == MissStage::kNew && !entry.is_hash_page() && !context_.fits_cache(*manifest))
     read_positions_.record_miss(now, key);
-  // Passing relayed slices on would add them to the rank that each parent needs. Decoding them does not.
-  if (demand.interest.is_relayed && get_route(key.content_id).next_hops.size() > 1) entry.require_full_rank();
+  if (demand.interest.is_relayed && should_decode_for_relays(get_route(key.content_id)))
+    entry.require_full_rank();
   admission_.add_demand(
       key, {demand.id.face, demand.client_address ? pit_.get_face_count(*demand.client_address) : 1});
   request_upstream(key, entry);
