@@ -3,13 +3,27 @@
 #include <utility>
 
 namespace rankcast {
+namespace {
+
+/// kHighCompressionLevel would spend seconds on data that this level cannot compress at all.
+constexpr int kProbeCompressionLevel = 5;
+
+Bytes compress_frame(ByteSpan bytes, int compression_level, const std::optional<ReleaseKey>& key) {
+  if (compression_level == kHighCompressionLevel) {
+    if (Bytes frame = encode_frame(bytes, kProbeCompressionLevel, key); frame.size() >= bytes.size())
+      return frame;
+  }
+  return encode_frame(bytes, compression_level, key);
+}
+
+}  // namespace
 
 Result<std::vector<ByteRange>> ContentWriter::write_frames(
     size_t thread_count, size_t frame_count, int compression_level,
     const std::function<Result<Bytes>(size_t)>& produce) {
   std::vector<ByteRange> ranges;
   const auto encode = [&](const Bytes& bytes) -> Result<Bytes> {
-    Bytes frame = encode_frame(bytes, compression_level, key_);
+    Bytes frame = compress_frame(bytes, compression_level, key_);
     if (std::max(bytes.size(), frame.size()) <= kMaxFrameBytes) return frame;
     return make_error(ErrorCode::kInvalidArgument, "the index has {} bytes; the limit is {}", bytes.size(),
                       kMaxFrameBytes);

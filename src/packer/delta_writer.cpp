@@ -10,7 +10,8 @@
 namespace rankcast {
 namespace {
 
-constexpr uint64_t kWindowBytes = 16 << 20;
+/// At 16 MiB, the hash table of the MatchFinder would double.
+constexpr uint64_t kWindowBytes = uint64_t{15} << 20;
 
 /// Each thread needs about 100 MiB.
 constexpr size_t kMaxDeltaThreadCount = 32;

@@ -8,7 +8,7 @@ namespace rankcast {
 namespace {
 
 /// Bounds the results that wait for a slower job.
-constexpr size_t kMaxJobsAheadPerThread = 4;
+constexpr size_t kMaxJobsAheadPerThread = 2;
 
 template <class Function>
 Result<> catch_allocation_failure(const Function& function) try {
