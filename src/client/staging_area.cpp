@@ -142,7 +142,7 @@ Result<> StagingArea::open_existing_output() {
 }
 
 Result<> StagingArea::keep_existing_output() const {
-  RANKCAST_RETURN_IF_ERROR(existing_output_->sync_data());
+  if (existing_output_) RANKCAST_RETURN_IF_ERROR(existing_output_->sync_data());
   const auto status = file_system_->get_status(output_path_);
   RANKCAST_RETURN_IF_ERROR(status);
   if (*status != existing_output_status_) {

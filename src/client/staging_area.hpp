@@ -26,10 +26,9 @@ class StagingArea {
   [[nodiscard]] File& get_data_file() const { return *data_file_; }
   [[nodiscard]] const std::filesystem::path& get_data_path() const { return data_path_; }
 
-  /// Returns the existing output, or nullptr unless it is readable and has `size_bytes`.
-  [[nodiscard]] File* find_existing_output(uint64_t size_bytes) const {
-    return existing_output_status_.size_bytes == size_bytes ? existing_output_.get() : nullptr;
-  }
+  /// Returns the existing output, or nullptr unless it is readable.
+  [[nodiscard]] File* get_existing_output() const { return existing_output_.get(); }
+  [[nodiscard]] uint64_t get_existing_size() const { return existing_output_status_.size_bytes; }
 
   /// Makes the existing output durable, and removes the staged data. Fails if the output has changed since
   /// open().

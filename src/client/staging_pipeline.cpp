@@ -52,7 +52,8 @@ void StagingPipeline::prepare_staging() {
           return;
         }
         const GenerationIndex count = layout_.get_data_generation_count();
-        scan_end_ = *staged_bytes >= manifest_.size_bytes ? count : *staged_bytes / kGenerationBytes;
+        const uint64_t local_bytes = std::max(*staged_bytes, staging_->get_existing_size());
+        scan_end_ = local_bytes >= manifest_.size_bytes ? count : local_bytes / kGenerationBytes;
         if (scan_end_ < count) missing_ranges_[scan_end_] = count;
         next_sync_time_ = now + kSyncInterval;
       });
@@ -121,13 +122,25 @@ void StagingPipeline::scan_generations(GenerationIndex begin, ByteSpan hashes) {
       [this, begin, is_valid, expected_hashes = Bytes(hashes.begin(), hashes.end())]() -> Result<> {
         Bytes buffer;
         for (size_t slot = 0; slot < is_valid->size(); ++slot) {
-          RANKCAST_RETURN_IF_ERROR(read_generation(begin + slot, buffer));
-          const ByteSpan expected = ByteSpan(expected_hashes).subspan(slot * kDigestBytes, kDigestBytes);
-          (*is_valid)[slot] = std::ranges::equal(compute_sha256(buffer), expected);
+          const Result<bool> is_staged = reuse_generation(
+              begin + slot, ByteSpan(expected_hashes).subspan(slot * kDigestBytes, kDigestBytes), buffer);
+          RANKCAST_RETURN_IF_ERROR(is_staged);
+          (*is_valid)[slot] = *is_staged;
         }
         return {};
       },
       [this, begin, is_valid](TimePoint now) { apply_scan_result(now, begin, *is_valid); });
+}
+
+Result<bool> StagingPipeline::reuse_generation(GenerationIndex index, ByteSpan expected_hash,
+                                               Bytes& buffer) const {
+  const auto has_expected_hash = [&] { return std::ranges::equal(compute_sha256(buffer), expected_hash); };
+  File& data_file = staging_->get_data_file();
+  RANKCAST_RETURN_IF_ERROR(read_generation(data_file, index, buffer));
+  if (has_expected_hash()) return true;
+  File* output = staging_->get_existing_output();
+  if (output == nullptr || !read_generation(*output, index, buffer) || !has_expected_hash()) return false;
+  return data_file.write_at(get_offset(index), buffer).map([] { return true; });
 }
 
 void StagingPipeline::apply_scan_result(TimePoint now, GenerationIndex begin,
@@ -175,7 +188,7 @@ void StagingPipeline::hash_stored_prefix() {
 /// Reads from the file, so that no generation stays in memory while it waits for an earlier one.
 Result<> StagingPipeline::hash_generations(GenerationIndex begin, GenerationIndex end) {
   for (GenerationIndex index = begin; index < end; ++index) {
-    RANKCAST_RETURN_IF_ERROR(read_generation(index, hash_buffer_));
+    RANKCAST_RETURN_IF_ERROR(read_generation(staging_->get_data_file(), index, hash_buffer_));
     content_hash_.add_bytes(hash_buffer_);
   }
   staging_->get_data_file().start_writeback(get_offset(begin), get_offset(end - begin));
@@ -184,11 +197,9 @@ Result<> StagingPipeline::hash_generations(GenerationIndex begin, GenerationInde
   return {};
 }
 
-Result<> StagingPipeline::read_generation(GenerationIndex index, Bytes& buffer) const {
+Result<> StagingPipeline::read_generation(File& file, GenerationIndex index, Bytes& buffer) const {
   buffer.resize(layout_.get_generation_size(index));
-  return staging_->get_data_file().read_at(get_offset(index), buffer).map([&](size_t size_bytes) {
-    buffer.resize(size_bytes);
-  });
+  return file.read_at(get_offset(index), buffer).map([&](size_t size_bytes) { buffer.resize(size_bytes); });
 }
 
 Result<> StagingPipeline::check_content_hash() {

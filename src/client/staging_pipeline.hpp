@@ -1,7 +1,8 @@
 // The step of a file output that fills the staging file with one content.
 //
 // Three executor queues work at once: one writes generations, one computes the content hash over the complete
-// prefix of the file, and one compares the bytes that the file already had with the signed hashes.
+// prefix of the file, and one compares the bytes that the file or the output already had with the signed
+// hashes.
 #pragma once
 
 #include <map>
@@ -35,12 +36,15 @@ class StagingPipeline {
 
   /// Compares the staged generations from `begin` with the concatenated `hashes`.
   void scan_generations(GenerationIndex begin, ByteSpan hashes);
+
+  /// Returns whether the generation is staged, if necessary as a copy from the existing output.
+  Result<bool> reuse_generation(GenerationIndex index, ByteSpan expected_hash, Bytes& buffer) const;
   void apply_scan_result(TimePoint now, GenerationIndex begin, const std::vector<bool>& is_valid);
   void request_missing_generations();
 
   void hash_stored_prefix();
   Result<> hash_generations(GenerationIndex begin, GenerationIndex end);
-  Result<> read_generation(GenerationIndex index, Bytes& buffer) const;
+  Result<> read_generation(File& file, GenerationIndex index, Bytes& buffer) const;
   Result<> check_content_hash();
 
   // Constant, so that tasks may read them.

@@ -147,8 +147,11 @@ struct Machine {
   }
 
   void expect_exact_resume(const Content& content) {
-    const char* resumed_path = disk.read_file(kOutputPath) == content.bytes ? kOutputPath : kDataPath;
-    const auto expected = content.list_missing_generations(disk.read_file(resumed_path).value_or(Bytes{}));
+    std::vector<GenerationIndex> expected;
+    std::ranges::set_intersection(
+        content.list_missing_generations(disk.read_file(kDataPath).value_or(Bytes{})),
+        content.list_missing_generations(disk.read_file(kOutputPath).value_or(Bytes{})),
+        std::back_inserter(expected));
     ASSERT_TRUE(fetch_content(content));
     EXPECT_EQ(requested_generations, expected);
     EXPECT_TRUE(disk.read_file(kOutputPath).value() == content.bytes);

@@ -76,7 +76,8 @@ def test_existing_output_is_kept_only_if_it_is_the_content(network, router, cont
 
     data = content.path.read_bytes()
     output_path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
-    assert network.fetch_content(content, [router], output_path=output_path)["resumed_bytes"] == 0
+    report = network.fetch_content(content, [router], output_path=output_path)
+    assert report["resumed_bytes"] == SIZE_BYTES - GENERATION_BYTES
 
 
 def test_staging_of_format_version_1_is_resumed(network, router):
