@@ -12,8 +12,9 @@ Result<> File::erase_range(uint64_t offset, size_t size_bytes) {
   return write_at(offset, Bytes(*read_bytes));
 }
 
-Result<> FileSystem::sync_paths(const std::vector<std::string>& paths) {
-  for (const std::string& path : paths) {
+Result<> FileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
+  for (size_t index = 0; index < path_count; ++index) {
+    const std::filesystem::path path = get_path(index);
     const auto status = get_status(path);
     RANKCAST_RETURN_IF_ERROR(status);
     if (*status && (*status)->is_directory) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/bytes.hpp"
@@ -88,6 +89,8 @@ constexpr bool is_read_only(OpenMode mode) {
 
 class FileSystem {
  public:
+  using PathGetter = std::function<std::filesystem::path(size_t index)>;
+
   virtual ~FileSystem() = default;
 
   virtual Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) = 0;
@@ -108,8 +111,8 @@ class FileSystem {
   virtual Result<std::string> read_link(const std::filesystem::path& path) = 0;
   virtual Result<> create_link(const std::filesystem::path& path, const std::string& target) = 0;
 
-  /// Returns false if permissions or a read-only mount forbid new entries in `directory`.
-  virtual bool is_writable(const std::filesystem::path& /*directory*/) { return true; }
+  /// Returns whether a file can be created beside the existing `directory`, and renamed into it.
+  virtual bool can_stage_beside(const std::filesystem::path& /*directory*/) { return true; }
 
   /// Returns the bytes that this process can still allocate in `directory`, or nullopt if that is unknown.
   virtual std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) = 0;
@@ -129,7 +132,7 @@ class FileSystem {
   virtual Result<> sync_directory(const std::filesystem::path& path) = 0;
 
   /// Syncs regular files and directories of one volume. The default implementation syncs each in turn.
-  virtual Result<> sync_paths(const std::vector<std::string>& paths);
+  virtual Result<> sync_paths(size_t path_count, const PathGetter& get_path);
 };
 
 }  // namespace rankcast

@@ -198,7 +198,12 @@ Result<> PosixFileSystem::create_link(const Path& path, const std::string& targe
   return check_system_call(::symlink(target.c_str(), path.c_str()), "create the link", path);
 }
 
-bool PosixFileSystem::is_writable(const Path& directory) { return ::access(directory.c_str(), W_OK) == 0; }
+bool PosixFileSystem::can_stage_beside(const Path& directory) {
+  struct statx status{};
+  const bool is_mount_point = ::statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
+                              (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  return !is_mount_point && ::access(directory.parent_path().c_str(), W_OK) == 0;
+}
 
 std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
   struct statfs volume{};
@@ -242,11 +247,12 @@ Result<> PosixFileSystem::sync_directory(const Path& path) {
   return check_sync_call(::fsync(descriptor.get()), "sync directory", directory, sync_support_);
 }
 
-Result<> PosixFileSystem::sync_paths(const std::vector<std::string>& paths) {
-  if (paths.size() <= kMaxIndividualSyncCount) return FileSystem::sync_paths(paths);
-  const FileDescriptor descriptor(::open(paths.front().c_str(), O_RDONLY | O_CLOEXEC));
-  if (!descriptor.is_valid()) return make_file_error("open", paths.front());
-  return check_sync_call(::syncfs(descriptor.get()), "sync the volume of", paths.front(), sync_support_);
+Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
+  if (path_count <= kMaxIndividualSyncCount) return FileSystem::sync_paths(path_count, get_path);
+  const Path path = get_path(0);
+  const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_valid()) return make_file_error("open", path);
+  return check_sync_call(::syncfs(descriptor.get()), "sync the volume of", path, sync_support_);
 }
 
 Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {

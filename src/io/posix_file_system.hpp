@@ -20,7 +20,7 @@ class PosixFileSystem final : public FileSystem {
   Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) override;
   Result<std::string> read_link(const std::filesystem::path& path) override;
   Result<> create_link(const std::filesystem::path& path, const std::string& target) override;
-  bool is_writable(const std::filesystem::path& directory) override;
+  bool can_stage_beside(const std::filesystem::path& directory) override;
   std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
   Result<> create_directories(const std::filesystem::path& path) override;
@@ -28,7 +28,7 @@ class PosixFileSystem final : public FileSystem {
                        const std::filesystem::path& destination) override;
   Result<> remove_file(const std::filesystem::path& path) override;
   Result<> sync_directory(const std::filesystem::path& path) override;
-  Result<> sync_paths(const std::vector<std::string>& paths) override;
+  Result<> sync_paths(size_t path_count, const PathGetter& get_path) override;
 
  private:
   SyncSupport sync_support_;

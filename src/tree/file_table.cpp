@@ -98,6 +98,7 @@ FileTable read_file_table(ByteReader& reader) {
   }
   if (piece_count > reader.get_remaining_size() / kShortHashBytes) reader.set_invalid();
   FileTable table;
+  table.reserve_entries(sizes.size());
   std::string_view previous_path;
   for (const uint64_t size_bytes : sizes) {
     TreeEntry entry = read_tree_entry(reader, previous_path);

@@ -58,6 +58,7 @@ class FileTable {
 
   /// Entries must be added in ascending order of their paths. The hashes of the new pieces are zero.
   void add_entry(TreeEntry entry);
+  void reserve_entries(size_t entry_count) { entries_.reserve(entry_count); }
 
   [[nodiscard]] const std::vector<TreeEntry>& get_entries() const { return entries_; }
   [[nodiscard]] uint64_t get_stream_size() const {

@@ -90,14 +90,14 @@ class DirectoryEditor {
 
   Result<> sync_dirty_paths() {
     PathInspector inspector(*file_system_, root_);
-    std::vector<std::string> paths{root_};
+    std::vector<std::string_view> paths{""};
     dirty_paths_.erase("");
     for (const std::string_view path : dirty_paths_) {
       const auto status = inspector.get_status(path);
       RANKCAST_RETURN_IF_ERROR(status);
-      if (*status && !(*status)->is_symbolic_link) paths.push_back(root_ / path);
+      if (*status && !(*status)->is_symbolic_link) paths.push_back(path);
     }
-    return file_system_->sync_paths(paths);
+    return file_system_->sync_paths(paths.size(), [&](size_t index) { return root_ / paths[index]; });
   }
 
  private:

@@ -132,16 +132,18 @@ class DirectoryInstallation final : public Installation {
   }
 
   Result<> sync_staged_files() {
-    std::vector<std::string> paths{state_->get_staging_directory()};
+    std::vector<const TreeEntry*> files;
     for (const TreeEntry* entry : changes_.changed_entries) {
       if (!is_file_type(entry->type)) continue;
-      paths.push_back(state_->get_staged_path(*entry));
+      files.push_back(entry);
       if (entry->type == EntryType::kFile && entry->range.size_bytes > 0) continue;
       const auto file = open_staged_file(*entry);
       RANKCAST_RETURN_IF_ERROR(file);
       if (entry->type == EntryType::kExecutable) RANKCAST_RETURN_IF_ERROR((*file)->set_executable(true));
     }
-    Result<> result = file_system_->sync_paths(paths);
+    Result<> result = file_system_->sync_paths(files.size() + 1, [&](size_t index) {
+      return index < files.size() ? state_->get_staged_path(*files[index]) : state_->get_staging_directory();
+    });
     // The page cache can now return bytes that are not on disk, which a resumed fetch would accept.
     if (!result) state_->remove_staged_data();
     return result;

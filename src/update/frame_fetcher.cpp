@@ -7,11 +7,11 @@
 namespace rankcast {
 namespace {
 
-/// Generations that are requested or held: 40 MiB. A slow disk therefore slows the download.
-constexpr size_t kMaxSlotCount = 160;
+/// Generations that are requested or held: 32 MiB. A slow disk therefore slows the download.
+constexpr size_t kMaxSlotCount = 128;
 
 /// Beyond this count, a generation that two distant frames share is fetched twice.
-constexpr size_t kMaxIdleSlotCount = 64;
+constexpr size_t kMaxIdleSlotCount = 48;
 
 bool is_valid_request(const FrameRequest& request) {
   return request.range.size_bytes > 0 && request.range.size_bytes <= kMaxFrameBytes &&

@@ -97,7 +97,7 @@ Result<> PreloadStore::sync_files() const {
   const std::filesystem::path parent = directory_.parent_path();
   std::vector<std::string> paths{directory_, parent, parent.parent_path()};
   for (const auto& [content_id, file] : files_) paths.push_back(get_path(content_id));
-  return file_system_->sync_paths(paths);
+  return file_system_->sync_paths(paths.size(), [&](size_t index) { return paths[index]; });
 }
 
 void PreloadStore::remove_files() {

@@ -39,9 +39,11 @@ std::filesystem::path choose_state_path(FileSystem& file_system, const std::file
   const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
   const auto output = find_status(output_path);
   const auto parent = find_status(output_path.parent_path());
-  const bool is_mount_point = output && parent && parent->file_id.first != output->file_id.first;
-  const bool is_outer_usable = find_status(outer_path) || file_system.is_writable(output_path.parent_path());
-  return output && (is_mount_point || !is_outer_usable || find_status(inner_path)) ? inner_path : outer_path;
+  if (!output || !parent) return outer_path;
+  // A subvolume has its own device number, and need not be a mount point.
+  const bool is_outer_usable =
+      parent->file_id.first == output->file_id.first && file_system.can_stage_beside(output_path);
+  return is_outer_usable && !find_status(inner_path) ? outer_path : inner_path;
 }
 
 }  // namespace

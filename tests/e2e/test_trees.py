@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness import Content, run_rankcast, wait_until
+from harness import Content, run_command, run_rankcast, wait_until
 
 MEGABYTE = 1_000_000
 
@@ -21,7 +21,9 @@ def describe_tree(root):
     def describe_entry(path):
         if path.is_symlink():
             return os.readlink(path)
-        return None if path.is_dir() else (hashlib.sha256(path.read_bytes()).digest(), path.stat().st_mode & 0o100)
+        if path.is_dir():
+            return None
+        return hashlib.sha256(path.read_bytes()).digest(), path.stat().st_mode & 0o100
     return {path.relative_to(root): describe_entry(path) for path in root.rglob("*")}
 
 
@@ -165,6 +167,25 @@ def test_killed_fetch_resumes_and_excludes_a_second_one(network, router, tmp_pat
     fetch.wait_for_exit()
     assert json.loads(fetch.read_stdout())["resumed_bytes"] >= len(expected_prefix)
     assert describe_tree(output_path) == describe_tree(content.path)
+
+
+def test_mount_point_holds_its_own_staging_and_its_space_is_checked(network, router, tmp_path):
+    command_prefix = [*network.create_namespace().command_prefix, "--mount"]
+    command_prefix.remove("--net")
+    content = create_tree(network, "/game/1")
+    publish_version(network, content)
+    output_path = tmp_path / "game"
+    output_path.mkdir()
+    run_command(*command_prefix, "mount", "-t", "tmpfs", "-o", "size=3m", "tmpfs", output_path)
+    fetch = network.start_fetch(content, [router], output_path=output_path, command_prefix=command_prefix)
+    fetch.wait_for_exit(6)
+    assert "more bytes must be free" in fetch.read_stderr()
+
+    run_command(*command_prefix, "mount", "-o", "remount,size=8m", output_path)
+    network.start_fetch(content, [router], output_path=output_path,
+                        command_prefix=command_prefix).wait_for_exit()
+    run_command(*command_prefix, "diff", "-r", "--no-dereference", "-x", ".rankcast", content.path,
+                output_path)
 
 
 def test_output_of_the_wrong_kind_is_refused(network, router):
