@@ -1,0 +1,129 @@
+#!/usr/bin/python3
+"""Measures the bytes, time and memory of directory trees and their updates. It compares every output.
+
+A DATASET is a directory with the versions 0, 1 and 2, such as those that fetch_datasets creates.
+"""
+import argparse
+import concurrent.futures
+import random
+import shutil
+from pathlib import Path
+
+from local_network import DEFAULT_PROGRAM, SLICE_BYTES, LocalNetwork
+
+
+def publish_history(network: LocalNetwork, dataset: Path, *last_arguments: str) -> None:
+    print("publish 0:", network.publish_version(dataset / "0", "/0"))
+    print("publish 1:", network.publish_version(dataset / "1", "/1", "--base=/0"))
+    print("publish 2:", network.publish_version(dataset / "2", "/2", "--base=/1", *last_arguments))
+
+
+def measure_fresh_install(network: LocalNetwork, name: str, source: Path) -> None:
+    network.publish_version(source, f"{name}-repacked")
+    runs = []
+    for fetched_name in (name, f"{name}-repacked"):
+        runs.append(network.fetch_version(fetched_name, "fresh", source))
+        network.remove_output("fresh")
+    ratio = runs[0].get_payload_bytes() / runs[1].get_payload_bytes()
+    print(f"fresh install of {name}: {runs[0]}; {ratio:.3f} times a full repack")
+
+
+def list_files(root: Path) -> list[Path]:
+    return sorted(path for path in root.rglob("*") if not path.is_symlink() and path.is_file())
+
+
+def edit_files(root: Path, edit_count: int, size_bytes: int, generator: random.Random, inserts: bool) -> None:
+    """Each byte of the tree is equally likely to be edited."""
+    paths = list_files(root)
+    for path in generator.choices(paths, [path.stat().st_size for path in paths], k=edit_count):
+        data = bytearray(path.read_bytes())
+        offset = generator.randrange(len(data))
+        data[offset:offset + (0 if inserts else size_bytes)] = generator.randbytes(size_bytes)
+        path.write_bytes(data)
+
+
+def measure_sizes(network: LocalNetwork, dataset: Path) -> None:
+    """Updates from each earlier version, a repair, a fresh install, and a 1 kB insertion."""
+    publish_history(network, dataset)
+    for version in "01":
+        network.remove_output("output")
+        network.fetch_version(f"/{version}", "output", dataset / version)
+        print(f"update from {version}:", network.fetch_version("/2", "output", dataset / "2"))
+    edit_files(network.directory / "output", 5, 4096, random.Random(1), inserts=False)
+    print("repair of 5 ranges:", network.fetch_version("/2", "output", dataset / "2"))
+    measure_fresh_install(network, "/2", dataset / "2")
+    source = shutil.copytree(dataset / "2", network.directory / "source", symlinks=True)
+    edit_files(source, 1, 1000, random.Random(2), inserts=True)
+    print("publish a 1 kB insertion:", network.publish_version(source, "/3", "--base=/2"))
+    print("update to it:", network.fetch_version("/3", "output", source))
+
+
+def measure_two_bases(network: LocalNetwork, dataset: Path) -> None:
+    """An update from version 0, with a delta from it."""
+    publish_history(network, dataset, "--base=/0")
+    network.fetch_version("/0", "output", dataset / "0")
+    print("update from 0:", network.fetch_version("/2", "output", dataset / "2"))
+
+
+def measure_history(network: LocalNetwork, dataset: Path) -> None:
+    """50 versions, each with 100 edits of 20 kB."""
+    source = shutil.copytree(dataset / "2", network.directory / "source", symlinks=True)
+    generator = random.Random(3)
+    network.publish_version(source, "/0")
+    stored_bytes = 0
+    for version in range(1, 51):
+        edit_files(source, 100, 20_000, generator, inserts=version % 4 == 0)
+        run = network.publish_version(source, f"/{version}", f"--base=/{version - 1}")
+        stored_bytes += run.report["stored_bytes"]
+        if version % 10 == 0:
+            measure_fresh_install(network, f"/{version}", source)
+    print(f"{stored_bytes / 50e6:.1f} MB stored per version; last publish: {run}")
+
+
+def measure_crowd(network: LocalNetwork, dataset: Path) -> None:
+    """100 consoles, 20 at a time, update from three versions through a cold router."""
+    publish_history(network, dataset)
+    source = shutil.copytree(dataset / "2", network.directory / "source", symlinks=True)
+    edit_files(source, 100, 20_000, random.Random(4), inserts=True)
+    network.publish_version(source, "/3", "--base=/2")
+
+    def update_console(index: int) -> int:
+        output_name = f"console-{index}"
+        shutil.copytree(dataset / str(index % 3), network.directory / output_name, symlinks=True)
+        run = network.fetch_version("/3", output_name, source)
+        network.remove_output(output_name)
+        return run.get_payload_bytes()
+
+    def measure_upstream_bytes(console_count: int, concurrency: int) -> float:
+        network.router, network.router_admin = network.start_daemon("router")
+        with concurrent.futures.ThreadPoolExecutor(concurrency) as pool:
+            console_bytes = sum(pool.map(update_console, range(console_count)))
+        upstream_bytes = network.get_router_metric("rankcast_slices_received_total") * SLICE_BYTES
+        print(f"{console_count} consoles: {console_bytes / 1e6:.1f} MB;",
+              f"router: {upstream_bytes / 1e6:.1f} MB")
+        return upstream_bytes
+
+    distinct_bytes = measure_upstream_bytes(3, 1)
+    print(f"{measure_upstream_bytes(100, 20) / distinct_bytes:.3f} copies of the distinct generations")
+
+
+CASES = {"sizes": measure_sizes, "two-bases": measure_two_bases, "history": measure_history,
+         "crowd": measure_crowd}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=CASES,
+                        help=" ".join(f"{name}: {function.__doc__}" for name, function in CASES.items()))
+    parser.add_argument("datasets", nargs="+", type=Path, metavar="DATASET")
+    parser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM)
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="on the disk to measure")
+    arguments = parser.parse_args()
+    for dataset in arguments.datasets:
+        print(f"== {dataset.name}", flush=True)
+        with LocalNetwork(arguments.program, arguments.directory) as network:
+            CASES[arguments.case](network, dataset.resolve())
+
+
+if __name__ == "__main__":
+    main()
