@@ -1,4 +1,4 @@
-// Decides which faces a fetch has open and how fast each may receive: failover between the routers of a path,
+// Decides which faces a fetch has open and how fast each may receive: stalls,
 // backup paths, byte budgets and the total rate limit. See journal/client-paths.md.
 #pragma once
 

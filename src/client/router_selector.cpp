@@ -190,7 +190,10 @@ void RouterSelector::finish_failover(TimePoint now) {
     routers_->prefer_candidate(*best_router);
   if (!best_router->is_active()) routers_->set_usage(now, *best_router, RouterUsage::kActive);
   for (Candidate* candidate : candidates) {
-    if (candidate == best_router) continue;
+    // A preferable router that has just been opened gets one window to deliver.
+    if (candidate == best_router ||
+        (candidate->usage_time == failover_time_ && candidate->get_tier() < best_router->get_tier()))
+      continue;
     if (candidate->status.is_quarantined || candidate->usage_time < best_router->usage_time) {
       close_router(now, *candidate);
     } else {
@@ -315,7 +318,8 @@ Candidate* RouterSelector::select_addition(TimePoint now, const Window& window) 
   // A random choice keeps the clients of one router from all moving to the same other one.
   std::ranges::shuffle(candidates, random_);
   return std::ranges::min(candidates, {}, [&](const Candidate* candidate) {
-    const bool is_due = now >= fallback_trial_time_ && candidate->get_tier() > active_tier;
+    const bool is_due = now >= fallback_trial_time_ && candidate->get_tier() > active_tier &&
+                        !(candidate->is_remote && is_link_full());
     return std::tuple(!is_due, candidate->get_tier(), candidate->load);
   });
 }
