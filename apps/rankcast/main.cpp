@@ -18,6 +18,7 @@ void add_commands(CLI::App& app) {
   add_verify_command(app);
   add_keygen_command(app);
   add_enroll_command(app);
+  add_revoke_command(app);
   add_origin_command(app);
   add_router_command(app);
   add_prefetch_command(app);

@@ -31,10 +31,14 @@ void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,
 }
 
 void add_origin_command_options(CLI::App& command, OriginCommandArguments& arguments) {
+  add_credential_options(command, arguments.credentials);
+  add_origin_options(command, arguments);
+}
+
+void add_origin_options(CLI::App& command, OriginCommandArguments& arguments) {
   add_repeated_option(command, "--origin", arguments.origin_addresses, "ADDRESS",
                       "An origin; repeat it for each one")
       ->required();
-  add_credential_options(command, arguments.credentials);
   add_seconds_option(command, "--timeout", arguments.timeout, "Longest time without progress");
   command.add_flag("--json", arguments.prints_json, "Print the result as one JSON object");
 }
@@ -77,6 +81,12 @@ void run_node_with_progress(Node& node, const std::function<bool()>& is_finished
     progress_bar.add_sample(now, {.label = "waiting", .note = describe_wait()});
   });
   loop.run_node(node, is_finished);
+}
+
+void run_store_request(StoreRequestNode& node) {
+  run_node_with_progress(
+      node, [&] { return node.get_result().has_value(); },
+      [&] { return describe_stalled_origin(node.get_origins().get_statuses()); });
 }
 
 nlohmann::json describe_manifest(const Manifest& manifest) {

@@ -9,6 +9,7 @@
 #include "io/system.hpp"
 #include "publisher/name_changes.hpp"
 #include "publisher/origin_endpoint.hpp"
+#include "publisher/store_request_node.hpp"
 #include "tree/tree_index.hpp"
 
 namespace rankcast {
@@ -38,6 +39,9 @@ NameChangeOutcome run_name_change(const OriginCommandArguments& arguments, const
 void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,
                              const std::string& name_description);
 void add_origin_command_options(CLI::App& command, OriginCommandArguments& arguments);
+
+/// Adds --origin, --timeout and --json.
+void add_origin_options(CLI::App& command, OriginCommandArguments& arguments);
 void add_private_key_option(CLI::App& command, std::string& path);
 
 /// A name that DNS cannot resolve is skipped with a warning, as long as `required_count` addresses remain.
@@ -51,6 +55,9 @@ void add_default_socket(EventLoop& loop);
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
                             const std::function<std::string()>& describe_wait,
                             std::span<const OriginEndpoint> tcp_endpoints = {});
+
+/// Drives `node` until it has a result.
+void run_store_request(StoreRequestNode& node);
 
 nlohmann::json describe_manifest(const Manifest& manifest);
 nlohmann::json describe_tree(const Manifest& manifest, const TreeSummary& summary);

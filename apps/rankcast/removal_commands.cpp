@@ -4,7 +4,6 @@
 #include "cli/output.hpp"
 #include "config/key_files.hpp"
 #include "config/units.hpp"
-#include "publisher/purge_node.hpp"
 
 namespace rankcast {
 namespace {
@@ -65,15 +64,13 @@ void print_purge_text(const PurgeArguments& arguments, const OriginSessions& ses
 }
 
 void run_purge(const PurgeArguments& arguments) {
-  PurgeOptions options{
-      .request = {get_or_throw(parse_name_prefix(arguments.name_prefix)), arguments.is_dry_run},
+  StoreRequestOptions options{
+      .request = PurgeRequest{get_or_throw(parse_name_prefix(arguments.name_prefix)), arguments.is_dry_run},
       .timeout = arguments.timeout};
   options.faces = load_publisher_face_options(arguments.credentials);
   options.origins = resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size());
-  PurgeNode node(std::move(options));
-  run_node_with_progress(
-      node, [&] { return node.get_result().has_value(); },
-      [&] { return describe_stalled_origin(node.get_origins().get_statuses()); });
+  StoreRequestNode node(std::move(options));
+  run_store_request(node);
   const auto report = std::make_shared<nlohmann::json>(describe_purge(arguments, node.get_origins()));
   if (!arguments.prints_json) print_purge_text(arguments, node.get_origins());
   if (const Result<>& result = *node.get_result(); !result) throw CommandError(result.error(), report);

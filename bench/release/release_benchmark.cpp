@@ -11,7 +11,7 @@
 #include "publisher/publisher_node.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
-#include "testbed/network/role_identities.hpp"
+#include "testbed/network/simulated_identity.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -104,7 +104,7 @@ class ReleaseSimulation {
   FaceTableOptions make_face_options(Role role) {
     return {.role = role,
             .node_id = NodeId{random_()},
-            .identity = identities_.get_identity(role),
+            .identity = make_simulated_identity({}, role),
             .random_seed = compute_sha256(as_byte_span(std::to_string(random_())))};
   }
 
@@ -233,7 +233,6 @@ class ReleaseSimulation {
   Arguments arguments_;
   Network network_;
   Random random_;
-  RoleIdentities identities_{NetworkKey{}};
   std::shared_ptr<TrustStore> trust_store_ = std::make_shared<TrustStore>();
   size_t core_count_ = std::max<size_t>(2, arguments_.router_count / (kEdgesPerCore + 1));
   HostId publisher_host_ = network_.add_host();

@@ -40,7 +40,7 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
 }
 
 Result<IdentityPointer> load_identity(const std::filesystem::path& path, Role role) {
-  Result<IdentityPointer> identity = load_secret_key(path, Identity::parse_pem);
+  Result<IdentityPointer> identity = load_secret_key(path, parse_identity);
   RANKCAST_RETURN_IF_ERROR(identity);
   const NodeCertificate& certificate = (*identity)->get_certificate();
   if (certificate.role == role) return identity;

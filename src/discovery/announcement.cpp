@@ -31,8 +31,8 @@ std::optional<NodeCertificate> verify_claim_signature(std::string_view label, co
                                                       const CertifiedSignature& signature,
                                                       const Identity& identity) {
   std::optional<NodeCertificate> certificate = identity.verify_certificate(signature.certificate_der);
-  if (certificate &&
-      !is_signature_valid(certificate->public_key, get_signed_claim_bytes(label, claim), signature.signature))
+  if (certificate && !identity.make_verifying_key(certificate->public_key)
+                          .has_signed(get_signed_claim_bytes(label, claim), signature.signature))
     return std::nullopt;
   return certificate;
 }

@@ -8,6 +8,8 @@
 #include "face/session_limits.hpp"
 #include "face/udp/pacer.hpp"
 #include "face/udp/probe_limiter.hpp"
+#include "identity/revocation.hpp"
+#include "wire/handshake_packet.hpp"
 
 namespace rankcast {
 
@@ -52,7 +54,18 @@ struct FaceContext {
     return info.has_had_session() || probe_limiter.has_steady_rate();
   }
 
+  /// Returns the Challenge that has carried the cookie, without its proof.
+  [[nodiscard]] Challenge make_challenge(const Confirm& confirm) const {
+    return {.initiator_token = confirm.hello.initiator_token,
+            .role = options.role,
+            .node_id = options.node_id,
+            .timestamp_echo = confirm.hello.timestamp,
+            .cookie = confirm.cookie,
+            .parameters = encode_session_parameters(get_parameters(confirm.hello.role))};
+  }
+
   FaceTableOptions options;
+  RevocationList revocations;
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
   BurstTiming burst_timing = BurstTiming::kExact;
   SecureRandom secure_random;

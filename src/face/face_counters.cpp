@@ -4,10 +4,10 @@ namespace rankcast {
 
 void FaceCounters::collect_metrics(MetricList& metrics) const {
   constexpr std::array<const char*, kFaceDropReasonCount> kReasonLabels = {
-      "malformed_packet",   "invalid_tag",        "duplicate_packet",    "unknown_session",
-      "invalid_cookie",     "invalid_proof",      "face_limit",          "credit_exceeded",
-      "interest_limit",     "protocol_violation", "client_memory_limit", "unsupported_version",
-      "unsupported_record", "backlog_limit"};
+      "malformed_packet",    "invalid_tag",        "duplicate_packet",   "unknown_session",
+      "invalid_cookie",      "invalid_proof",      "invalid_identity",   "face_limit",
+      "credit_exceeded",     "interest_limit",     "protocol_violation", "client_memory_limit",
+      "unsupported_version", "unsupported_record", "backlog_limit"};
   metrics.add_counter("rankcast_received_bytes_total", "UDP payload bytes received in sessions.",
                       bytes_received);
   metrics.add_counter("rankcast_sent_bytes_total", "UDP payload bytes sent in sessions.", bytes_sent);

@@ -14,6 +14,7 @@ enum class FaceDropReason : uint8_t {
   kUnknownSession,
   kInvalidCookie,
   kInvalidProof,
+  kInvalidIdentity,
   kFaceLimit,
   kCreditExceeded,
   kInterestLimit,

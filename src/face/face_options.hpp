@@ -31,13 +31,23 @@ struct FaceTableOptions {
 };
 
 /// Why the last handshake of an outgoing face failed.
-enum class HandshakeError : uint8_t { kNone, kWrongNetworkKey, kUnsupportedVersion, kOverloaded };
+enum class HandshakeError : uint8_t {
+  kNone,
+  kWrongNetworkKey,
+  kUnsupportedVersion,
+  kOverloaded,
+  kRevoked,
+  kPeerRevoked
+};
 
 inline std::string_view describe_handshake_error(HandshakeError error) {
   constexpr std::array kDescriptions{
-      "no response", "wrong network key",
+      "no response",
+      "wrong network key",
       "the node does not support protocol version 2 (rankcast 0.1.0 has version 1); upgrade the older side",
-      "overloaded"};
+      "overloaded",
+      "this identity is revoked",
+      "the peer's identity is revoked"};
   return kDescriptions.at(static_cast<size_t>(error));
 }
 
@@ -45,6 +55,10 @@ inline std::string_view describe_handshake_error(HandshakeError error) {
 /// share of the IP, TCP and TLS headers.
 inline size_t get_ip_header_bytes(const NetworkPath& path) {
   return (path.remote.ip.is_ipv4() ? 28 : 48) + (path.is_tcp() ? 18 : 0);
+}
+inline bool is_authentication_error(HandshakeError error) {
+  return error == HandshakeError::kWrongNetworkKey || error == HandshakeError::kRevoked ||
+         error == HandshakeError::kPeerRevoked;
 }
 
 struct FaceInfo {
@@ -54,7 +68,8 @@ struct FaceInfo {
   bool has_lost_data = false;  ///< A Data packet from the neighbor was lost in some session.
   HandshakeError handshake_error = HandshakeError::kNone;
   Role remote_role = Role::kClient;
-  NodeId remote_node_id{};
+  NodeId remote_node_id{};  ///< The neighbor chooses it, so it identifies a node only together with its name.
+  std::shared_ptr<const NodeCertificate> remote_certificate;  ///< Set unless either end is a client.
   SessionParameters remote_parameters;
   Duration smoothed_rtt{};
   Duration min_rtt{};

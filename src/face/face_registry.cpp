@@ -8,6 +8,8 @@ namespace {
 // Beyond this, the tokens of client sessions are not kept: a replayed client session has no secret to expose.
 constexpr size_t kMaxRetiredClientTokens = 65536;
 
+constexpr Duration kAbandonedHandshakeDelay = 500ms;
+
 }  // namespace
 
 Face& FaceRegistry::add_face(const FaceInfo& info) {
@@ -24,6 +26,16 @@ Face& FaceRegistry::add_face(const FaceInfo& info) {
     }
     client_faces_.add_entry(face.admitted_address, face_id);
   }
+  return face;
+}
+
+Face& FaceRegistry::add_incoming_face(const NetworkPath& path, const Confirm& confirm) {
+  Face& face = add_face({.path = path,
+                         .remote_role = confirm.hello.role,
+                         .remote_node_id = confirm.hello.node_id,
+                         .remote_parameters = get_parameters(confirm.hello)});
+  face.hello = confirm.hello;
+  assign_token(face, get_responder_token(confirm));
   return face;
 }
 
@@ -47,6 +59,13 @@ bool FaceRegistry::assign_token(Face& face, SessionToken token) {
 void FaceRegistry::release_token(Face& face) {
   if (face.local_token) faces_by_local_token_.erase(*face.local_token);
   face.local_token.reset();
+  face.tls_exchange.reset();
+}
+
+void FaceRegistry::abandon_handshake(TimePoint now, Face& face, HandshakeError error) {
+  release_token(face);
+  face.info.handshake_error = error;
+  if (error != HandshakeError::kNone) face.next_hello_time = now + kAbandonedHandshakeDelay;
 }
 
 void FaceRegistry::start_session(TimePoint now, Face& face, const TransportFactory& make_transport) {
@@ -159,6 +178,14 @@ std::vector<FaceId> FaceRegistry::list_faces() const {
   for (const auto& [face_id, face] : faces_) face_ids.push_back(face_id);
   std::ranges::sort(face_ids);
   return face_ids;
+}
+
+std::vector<Face*> FaceRegistry::list_node_faces() const {
+  std::vector<Face*> faces;
+  for (const auto& [key, face] : resettable_faces_) {
+    if (face->info.remote_certificate) faces.push_back(face);
+  }
+  return faces;
 }
 
 bool FaceRegistry::can_admit_client(const IpAddress& address) const {

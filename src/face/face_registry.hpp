@@ -7,6 +7,7 @@
 
 #include "base/address_usage_table.hpp"
 #include "face/client_memory_table.hpp"
+#include "face/secure/tls_exchange.hpp"
 #include "face/session.hpp"
 #include "face/udp/udp_transport.hpp"
 
@@ -24,6 +25,7 @@ struct Face {
   std::optional<double> receive_rate_limit_pps;
   size_t charged_bytes = 0;
   bool is_closing = false;
+  bool is_revoked = false;  ///< The next poll ends the session. An outgoing face then tries to reconnect.
   FaceInput new_input;
 
   // The handshake of an outgoing face.
@@ -31,6 +33,7 @@ struct Face {
   TimePoint first_hello_time = kNoDeadline;
   TimePoint nonce_time;
   TimePoint next_hello_time;
+  std::unique_ptr<TlsExchange> tls_exchange;  ///< While it is set, its flights replace the Hellos.
 };
 
 class FaceRegistry {
@@ -40,12 +43,18 @@ class FaceRegistry {
   /// An incoming client requires can_admit_client(). In a full table, it replaces a face of a heavier prefix.
   Face& add_face(const FaceInfo& info);
 
+  /// Adds the face of a UDP handshake, with its token.
+  Face& add_incoming_face(const NetworkPath& path, const Confirm& confirm);
+
   /// Requires that the face has no session.
   void remove_face(Face& face);
 
   /// Returns false if another face has the token.
   bool assign_token(Face& face, SessionToken token);
   void release_token(Face& face);
+
+  /// Makes an outgoing face start again with a Hello, after a delay unless `error` is kNone.
+  void abandon_handshake(TimePoint now, Face& face, HandshakeError error);
 
   /// Creates the session and notifies the listeners.
   void start_session(TimePoint now, Face& face, const TransportFactory& make_transport);
@@ -78,6 +87,9 @@ class FaceRegistry {
   /// Returns the face whose session sent the Control packet that `reset` quotes.
   [[nodiscard]] Face* find_by_reset(SessionToken remote_token, ByteSpan reset) const;
   [[nodiscard]] std::vector<FaceId> list_faces() const;
+
+  /// Returns the faces that have a session with a certified neighbor.
+  [[nodiscard]] std::vector<Face*> list_node_faces() const;
 
   /// Returns whether a session has, or within a cookie's lifetime had, this token. A replayed Confirm would
   /// otherwise start a second session with the same keys.

@@ -40,7 +40,7 @@ class FaceTable::Implementation {
     Face* face = registry.find_face(face_id);
     if (face == nullptr) return nullptr;
     registry.advance_deadline(now, *face, now);
-    return face->session.get();
+    return face->is_revoked ? nullptr : face->session.get();
   }
 
   void poll_client_face(Face& face, DatagramSink& sink) {
@@ -72,8 +72,9 @@ class FaceTable::Implementation {
     }
     Transport& transport = face.session->get_transport();
     context.poll_lateness = now - face.timer->first;
-    if (!face.is_closing) transport.poll(now, sink);
-    if (face.is_closing || transport.has_ended()) {
+    const bool must_end = face.is_closing || std::exchange(face.is_revoked, false);
+    if (!must_end) transport.poll(now, sink);
+    if (must_end || transport.has_ended()) {
       transport.send_close(now, sink);
       tcp_endpoint.release_face(face);
       registry.end_session(now, face);
@@ -190,6 +191,18 @@ void FaceTable::close_all_faces() {
 void FaceTable::set_identity(const IdentityPointer& identity) {
   implementation_->context.options.identity = identity;
 }
+
+void FaceTable::add_revocation(const NodeRevocation& revocation) {
+  implementation_->context.revocations.add_revocation(revocation);
+  for (Face* face : implementation_->registry.list_node_faces()) {
+    // A session that has outlived a rotation has a certificate of the previous root, so only the name counts.
+    if (face->info.remote_certificate->name != revocation.name) continue;
+    face->is_revoked = true;
+    implementation_->activate_session(face->id);
+  }
+}
+
+const RevocationList& FaceTable::get_revocations() const { return implementation_->context.revocations; }
 
 const FaceInfo* FaceTable::find_face(FaceId face_id) const {
   const Face* face = implementation_->registry.find_face(face_id);

@@ -9,6 +9,7 @@
 #include "coding/slice_source.hpp"
 #include "face/face_options.hpp"
 #include "face/session_limits.hpp"
+#include "identity/revocation.hpp"
 
 namespace rankcast {
 
@@ -44,6 +45,10 @@ class FaceTable final : public Node {
 
   /// Applies to later handshakes. Established sessions keep their keys.
   void set_identity(const IdentityPointer& identity);
+
+  /// The next poll() ends the sessions of the revoked node, and it gets no new one. It checks no signature.
+  void add_revocation(const NodeRevocation& revocation);
+  [[nodiscard]] const RevocationList& get_revocations() const;
 
   /// Returns nullptr if the face does not exist. The pointer is valid until the face is removed.
   [[nodiscard]] const FaceInfo* find_face(FaceId face_id) const;

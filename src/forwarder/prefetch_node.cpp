@@ -52,8 +52,9 @@ void PrefetchNode::handle_message(TimePoint now, FaceId /*face_id*/, MessageChan
 std::optional<Result<>> PrefetchNode::evaluate_progress(TimePoint now) const {
   const std::string router = options_.router_address.to_string();
   const FaceInfo& face = *faces_.find_face(face_id_);
-  if (face.handshake_error == HandshakeError::kWrongNetworkKey) {
-    return make_error(ErrorCode::kUntrusted, "{} has a different network key (--network-key)", router);
+  if (is_authentication_error(face.handshake_error)) {
+    return make_error(ErrorCode::kUntrusted, "cannot connect to {}: {} (see --identity or --network-key)",
+                      router, describe_handshake_error(face.handshake_error));
   }
   if (face.state == FaceState::kUp && face.remote_role != Role::kRouter) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a router", router);

@@ -28,7 +28,7 @@ PrefetchService::PrefetchService(FaceTable& faces, const RoutingAgent& routing, 
 void PrefetchService::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
                                      ByteSpan message) {
   const auto name = channel == MessageChannel::kPrefetch ? parse_prefetch_request(message) : std::nullopt;
-  if (!name) return;
+  if (!name || faces_->find_face(face_id)->remote_role != Role::kPublisher) return;
   const Result<ContentReference> reference = parse_content_reference(*name);
   if (!reference) {
     send_progress(face_id, {.state = PrefetchState::kInvalidName});

@@ -2,40 +2,55 @@
 // trusts. See docs/identities.md.
 #pragma once
 
-#include "identity/node_certificate.hpp"
+#include <functional>
 
-struct ssl_ctx_st;
+#include "identity/tls_handshake.hpp"
 
 namespace rankcast {
 
-class Identity;
-using IdentityPointer = std::shared_ptr<const Identity>;
+struct SigningKey {
+  PublicKey public_key;
+  std::function<Signature(ByteSpan message)> sign_message;
+};
 
-/// It never changes, so threads can share it.
+struct VerifyingKey {
+  PublicKey public_key;
+  decltype(&is_signature_valid) verify_signature = is_signature_valid;
+
+  [[nodiscard]] bool has_signed(ByteSpan message, const Signature& signature) const {
+    return verify_signature(public_key, message, signature);
+  }
+};
+
+/// All public-key cryptography between nodes goes through this interface, so that a simulation can omit its
+/// cost. An identity never changes, so threads can share it.
 class Identity {
  public:
-  /// Parses the text of an identity file. Errors are kInvalidArgument and never quote the input.
-  static Result<IdentityPointer> parse_pem(std::string_view text);
+  virtual ~Identity() = default;
 
-  [[nodiscard]] const NodeCertificate& get_certificate() const { return certificate_; }
-  [[nodiscard]] const Bytes& get_certificate_der() const { return certificate_der_; }
-  [[nodiscard]] const PublicKey& get_root_key() const { return certificate_.root_key; }
-  [[nodiscard]] ssl_ctx_st* get_tls_context() const { return tls_context_.get(); }
+  [[nodiscard]] virtual const NodeCertificate& get_certificate() const = 0;
+  [[nodiscard]] const PublicKey& get_root_key() const { return get_certificate().root_key; }
+  [[nodiscard]] virtual const Bytes& get_certificate_der() const = 0;
 
   /// `message` must start with a label that names its purpose, because TLS signs with the same key.
-  [[nodiscard]] Signature sign_message(ByteSpan message) const { return signer_.sign_message(message); }
+  [[nodiscard]] virtual Signature sign_message(ByteSpan message) const = 0;
 
   /// Returns nullopt unless the root of this identity has issued `der` to a node.
-  [[nodiscard]] std::optional<NodeCertificate> verify_certificate(ByteSpan der) const;
+  [[nodiscard]] virtual std::optional<NodeCertificate> verify_certificate(ByteSpan der) const = 0;
 
- private:
-  explicit Identity(const PrivateKey& private_key) : signer_(private_key) {}
+  /// `random_seed` must be secret, and differ for each handshake. The result may outlive the identity.
+  [[nodiscard]] virtual std::unique_ptr<TlsHandshake> start_handshake(TlsSide side,
+                                                                      const Digest& random_seed) const = 0;
 
-  Signer signer_;
-  NodeCertificate certificate_;
-  Bytes certificate_der_;
-  std::shared_ptr<ssl_ctx_st> tls_context_;
+  /// These apply the identity's signature algorithm to other keys.
+  [[nodiscard]] virtual SigningKey make_signing_key(const PrivateKey& private_key) const = 0;
+  [[nodiscard]] virtual VerifyingKey make_verifying_key(const PublicKey& public_key) const = 0;
 };
+
+using IdentityPointer = std::shared_ptr<const Identity>;
+
+/// Parses the text of an identity file. Errors are kInvalidArgument and never quote the input.
+Result<IdentityPointer> parse_identity(std::string_view text);
 
 /// Returns the text of an identity file. `name` is a result of parse_node_name().
 std::string enroll_node(const NetworkKey& network_key, std::string_view name, Role role,

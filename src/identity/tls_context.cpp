@@ -18,11 +18,11 @@ int verify_peer_certificate(X509_STORE_CTX* verification, void* /*user_data*/) {
 
 }  // namespace
 
-OpensslHandle<SSL_CTX, SSL_CTX_free> make_tls_context(X509& root, const Digest& secret_seed) {
+TlsContextHandle make_tls_context(X509& root, const Digest& secret_seed) {
   // A new context generates keys for tickets and cookies, although neither is used.
   SecureRandom random(secret_seed);
   const SeededRandomScope scope(random);
-  OpensslHandle<SSL_CTX, SSL_CTX_free> handle(SSL_CTX_new_ex(get_seeded_library(), nullptr, TLS_method()));
+  TlsContextHandle handle(SSL_CTX_new_ex(get_seeded_library(), nullptr, TLS_method()));
   SSL_CTX* context = handle.get();
   check_openssl_call(handle && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&

@@ -7,9 +7,11 @@
 
 namespace rankcast {
 
+using TlsContextHandle = OpensslHandle<SSL_CTX, SSL_CTX_free>;
+
 /// Returns a context that requires a node certificate of `root` from the peer. The application data of each
 /// connection must point to a std::optional<NodeCertificate>, which receives that certificate.
-OpensslHandle<SSL_CTX, SSL_CTX_free> make_tls_context(X509& root, const Digest& secret_seed);
+TlsContextHandle make_tls_context(X509& root, const Digest& secret_seed);
 
 void set_tls_certificate(SSL_CTX& context, X509& certificate, const PrivateKey& private_key);
 

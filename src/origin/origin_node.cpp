@@ -36,6 +36,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
         faces_(options_.faces),
         routing_(faces_, *this, options_.trust_store),
         writer_(store_, records, executor),
+        revocations_(records, faces_, routing_, writer_),
         membership_(options_.origin_count, store_, records, routing_, writer_,
                     [this] { acceptor_.adopt_pending_votes(); }),
         acceptor_(options_.faces.node_id, routing_, writer_, membership_, *this),
@@ -48,7 +49,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
                   SecureRandom(derive_seed(options_, "scrub order")).generate_integer(), store_, executor,
                   inventory_, replicator_),
         uploads_(options_, store_.get_id(), faces_, routing_.get_catalog(), inventory_, transfers_, escrow_),
-        publish_service_(store_, executor, faces_, membership_, inventory_, uploads_),
+        publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_),
         server_(faces_, executor, *this, options_.cache_size_bytes) {
     routing_.start_origin(
         {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
@@ -63,6 +64,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   void handle_record(TimePoint /*now*/, const RecordPointer& record) override { store_record(record); }
+
+  void handle_node_revoked(const NodeRevocation& revocation) override { writer_.write_record(revocation); }
 
   void handle_vote_request(const std::string& name, const VoteRequest& request,
                            const VoteResultSender& send_result) override {
@@ -127,6 +130,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   RoutingAgent routing_;
   DiscoveryAgent discovery_{faces_, nullptr};
   RecordWriter writer_;
+  RevocationStore revocations_;
   Membership membership_;
   Acceptor acceptor_;
   Inventory inventory_;

@@ -19,13 +19,15 @@ PurgeReport measure_removals(const Store& store, const std::vector<Inventory::Re
 }  // namespace
 
 PublishService::PublishService(const Store& store, Executor& executor, FaceTable& faces,
-                               const Membership& membership, Inventory& inventory, UploadService& uploads)
+                               const Membership& membership, Inventory& inventory, UploadService& uploads,
+                               RevocationStore& revocations)
     : store_(&store),
       tasks_(executor),
       faces_(&faces),
       membership_(&membership),
       inventory_(&inventory),
-      uploads_(&uploads) {
+      uploads_(&uploads),
+      revocations_(&revocations) {
   faces.add_listener(*this);
 }
 
@@ -48,6 +50,10 @@ void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChanne
     pending_purges_[face_id] = *purge;
     if (const Result<> current = membership_->check_current(); !current)
       send_publish_message(*faces_, face_id, PublishDeferral{current.error().message});
+  } else if (const auto* revocation = std::get_if<NodeRevocation>(request)) {
+    revocations_->revoke_node(*revocation, [this, face_id](const Result<>& store_result) {
+      send_store_result(*faces_, face_id, store_->get_id(), store_result);
+    });
   } else {
     ++invalid_message_count_;
     result = make_error(ErrorCode::kOther, "the message is malformed or has an unsupported version");

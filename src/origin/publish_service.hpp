@@ -1,7 +1,8 @@
-// Receives MessageChannel::kPublish on an origin. It runs purges, and passes offers on to the UploadService.
+// Receives MessageChannel::kPublish on an origin. It runs purges, and passes offers and revocations on.
 #pragma once
 
 #include "origin/membership.hpp"
+#include "origin/revocation_store.hpp"
 #include "origin/upload_service.hpp"
 
 namespace rankcast {
@@ -10,7 +11,7 @@ class PublishService final : public FaceListener {
  public:
   /// Registers itself with `faces`.
   PublishService(const Store& store, Executor& executor, FaceTable& faces, const Membership& membership,
-                 Inventory& inventory, UploadService& uploads);
+                 Inventory& inventory, UploadService& uploads, RevocationStore& revocations);
 
   /// Call it after Membership::poll().
   void start_pending_purges();
@@ -28,6 +29,7 @@ class PublishService final : public FaceListener {
   const Membership* membership_;
   Inventory* inventory_;
   UploadService* uploads_;
+  RevocationStore* revocations_;
   std::map<FaceId, PurgeRequest> pending_purges_;
   uint64_t invalid_message_count_ = 0;
 };

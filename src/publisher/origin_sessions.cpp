@@ -15,8 +15,10 @@ std::optional<PublishRejection> check_handshake(const FaceInfo& face) {
     return PublishRejection{ErrorCode::kUnavailable,
                             fmt::format("the node is a {}, not an origin", to_string(face.remote_role))};
   }
-  if (face.handshake_error == HandshakeError::kWrongNetworkKey) {
-    return PublishRejection{ErrorCode::kUntrusted, "the origin has a different network key (--network-key)"};
+  if (is_authentication_error(face.handshake_error)) {
+    return PublishRejection{
+        ErrorCode::kUntrusted,
+        fmt::format("{} (see --identity or --network-key)", describe_handshake_error(face.handshake_error))};
   }
   if (face.handshake_error == HandshakeError::kUnsupportedVersion) {
     return PublishRejection{ErrorCode::kUnavailable,

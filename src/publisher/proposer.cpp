@@ -62,7 +62,7 @@ TimePoint Proposer::poll(TimePoint now) {
 
 void Proposer::start_call(Phase phase, VoteRequest request) {
   phase_ = phase;
-  call_.emplace(routing_, options_.name, std::move(request), ++call_count_);
+  call_.emplace(routing_, options_.name, std::move(request), options_.private_key, ++call_count_);
 }
 
 void Proposer::start_ballot() {

@@ -22,8 +22,9 @@ TimePoint QuorumCall::send_requests(TimePoint now, std::span<const NodeId> origi
     const Duration interval =
         target.answer && !target.grant_query_id ? kRefusalRetryInterval : kQueryRetryInterval;
     if (target.sent_query_id != query_id_ || now >= target.send_time + interval) {
-      routing_->send_query(
-          {.origin_id = origin_id, .query_id = query_id_, .key = name_, .vote_request = request_});
+      query_.origin_id = origin_id;
+      query_.query_id = query_id_;
+      routing_->send_query(query_);
       target.sent_query_id = query_id_;
       target.send_time = now;
     }

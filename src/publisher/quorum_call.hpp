@@ -17,10 +17,11 @@ class QuorumCall {
   };
 
   /// `call_index` must differ between the calls of one node.
-  QuorumCall(RoutingAgent& routing, std::string name, VoteRequest request, uint32_t call_index)
+  QuorumCall(RoutingAgent& routing, std::string name, VoteRequest request, const PrivateKey& private_key,
+             uint32_t call_index)
       : routing_(&routing),
-        name_(std::move(name)),
-        request_(std::move(request)),
+        query_(sign_statement(CatalogQuery{.key = std::move(name), .vote_request = std::move(request)},
+                              Signer(private_key))),
         first_query_id_(uint64_t{call_index} << 32),
         query_id_(first_query_id_) {}
 
@@ -48,8 +49,7 @@ class QuorumCall {
   };
 
   RoutingAgent* routing_;
-  std::string name_;
-  VoteRequest request_;
+  CatalogQuery query_;
   uint64_t first_query_id_;
   uint64_t query_id_;  ///< Increases after each grant that completes or extends a quorum.
   std::map<NodeId, Target> targets_;

@@ -23,9 +23,11 @@ void Catalog::set_trust_store(TrustStore trust_store) {
   ++revision_;
 }
 
-LogState& Catalog::open_log(NodeId origin_id, const OriginDescription& description) {
-  LogState& state = logs_[origin_id].state;
-  state.description = description;
+LogState& Catalog::open_log(const KnownOrigin& origin) {
+  const OriginCredential& credential = origin.credentials.back();
+  LogState& state = logs_[credential.origin_id].state;
+  state.description = credential.description;
+  state.run_key = origin.run_key;
   return state;
 }
 
@@ -63,7 +65,19 @@ std::vector<NodeId> Catalog::list_logs() const {
   return {origin_ids.begin(), origin_ids.end()};
 }
 
-void Catalog::add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check) {
+bool Catalog::add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check) {
+  const Log& log = logs_.at(origin_id);
+  if (entry.version <= log.state.checkpoint.version || log.names_by_version.contains(entry.version))
+    return true;
+  if (check == SignatureCheck::kRequired && !is_statement_signed(entry, log.state.run_key)) {
+    ++counters_.invalid_signatures;
+    return false;
+  }
+  store_entry(origin_id, std::move(entry), check);
+  return true;
+}
+
+void Catalog::store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check) {
   Log& log = logs_.at(origin_id);
   const auto is_replaced = [&](const StoredEntry& other) {
     return other.origin_id == origin_id && replaces_entry(entry, other.entry);
@@ -72,7 +86,8 @@ void Catalog::add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck che
     return other.origin_id == origin_id && replaces_entry(other.entry, entry);
   };
   const std::vector<StoredEntry>& others = get_name(entry.record->get_name()).entries;
-  if (log.names_by_version.contains(entry.version) || std::ranges::any_of(others, is_replacement)) return;
+  if (std::ranges::any_of(others, is_replacement)) return;
+  log.versions.add_version(entry.version);
   if (entry_count_ >= kMaxCatalogEntries && std::ranges::none_of(others, is_replaced)) {
     ++counters_.overflows;
     return;
@@ -82,7 +97,9 @@ void Catalog::add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck che
   const auto name = names_.try_emplace(entry.record->get_name()).first;
   std::vector<StoredEntry>& entries = name->second.entries;
   for (const StoredEntry& other : entries) {
-    if (is_replaced(other)) log.names_by_version.erase(other.entry.version);
+    if (!is_replaced(other)) continue;
+    log.names_by_version.erase(other.entry.version);
+    log.versions.remove_version(other.entry.version);
   }
   entry_count_ -= std::erase_if(entries, is_replaced);
   log.names_by_version.emplace(entry.version, name);
@@ -130,17 +147,16 @@ std::vector<RecordPointer> Catalog::list_records(std::string_view after_name, si
 
 CatalogDelta Catalog::make_delta(NodeId origin_id, uint64_t after_version) const {
   const Log& log = logs_.at(origin_id);
-  CatalogDelta delta{.origin_id = origin_id,
-                     .description = log.state.description,
-                     .after_version = after_version,
-                     .through_version = std::max(after_version, log.state.version),
-                     .is_synchronized = log.state.is_synchronized,
-                     .is_origin_current = log.state.is_origin_current};
-  const auto end = log.names_by_version.upper_bound(delta.through_version);
+  CatalogDelta delta{.origin_id = origin_id, .after_version = after_version};
+  if (after_version > log.state.version) return delta;
+  // An entry ahead may have replaced an earlier one, so the delta would not match the checkpoint.
+  if (log.state.is_synchronized && log.state.checkpoint.version == log.state.version &&
+      !has_entries_ahead(origin_id))
+    delta.checkpoint = log.state.checkpoint;
+  const auto end = log.names_by_version.upper_bound(log.state.version);
   for (auto iterator = log.names_by_version.upper_bound(after_version); iterator != end; ++iterator) {
     if (delta.entries.size() == kMaxEntriesPerMessage) {
-      delta.through_version = delta.entries.back().version;
-      delta.is_synchronized = false;
+      delta.checkpoint.reset();
       break;
     }
     for (const StoredEntry& stored : iterator->second->second.entries) {

@@ -8,6 +8,7 @@
 
 #include "content/trust_store.hpp"
 #include "routing/routing_messages.hpp"
+#include "routing/version_set.hpp"
 
 namespace rankcast {
 
@@ -17,9 +18,12 @@ inline constexpr size_t kMaxCatalogEntries = 4'000'000;
 /// How much of one origin's log this node has.
 struct LogState {
   OriginDescription description;
-  uint64_t version = 0;  ///< Every current entry up to this version is present. Later ones may be.
-  bool is_synchronized = false;
-  bool is_origin_current = false;  ///< The origin had reached VoterState::kCurrent.
+  VerifyingKey run_key;
+  uint64_t version =
+      0;  ///< Deltas have brought the entries up to this version. Answers may have brought later ones.
+  LogCheckpoint
+      checkpoint;  ///< The latest that the entries have matched, so none up to its version is missing.
+  bool is_synchronized = false;  ///< The last delta has ended with that checkpoint.
 };
 
 /// A record supersedes older ones whether or not its keys are trusted, so that nodes can change their keys in
@@ -35,7 +39,7 @@ class Catalog {
   }
 
   /// Creates the log if it does not exist.
-  LogState& open_log(NodeId origin_id, const OriginDescription& description);
+  LogState& open_log(const KnownOrigin& origin);
   void remove_log(NodeId origin_id);
   [[nodiscard]] const LogState* find_log(NodeId origin_id) const;
   [[nodiscard]] bool is_log_synchronized(NodeId origin_id) const;
@@ -44,11 +48,16 @@ class Catalog {
   [[nodiscard]] bool has_entries_ahead(NodeId origin_id) const;
   [[nodiscard]] std::vector<NodeId> list_logs() const;
 
+  /// Returns the LogCheckpoint::entries_digest of the entries that an open log has now.
+  [[nodiscard]] Digest compute_entries_digest(NodeId origin_id) const {
+    return logs_.at(origin_id).versions.compute_digest();
+  }
+
   enum class SignatureCheck : uint8_t { kRequired, kDone };
 
   /// Adds an entry to an open log, and removes the entries that it replaces. A record that another entry
-  /// already has is not verified again.
-  void add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check = SignatureCheck::kRequired);
+  /// already has is not verified again. Returns false if the origin has not signed an entry of that version.
+  bool add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check = SignatureCheck::kRequired);
 
   /// Adds a committed record that no log has brought. No origin has checked it, so its key must be trusted.
   void add_unlogged_record(const NameRecord& record, SignatureCheck check = SignatureCheck::kRequired);
@@ -133,6 +142,8 @@ class Catalog {
   struct Log {
     LogState state;
     std::map<uint64_t, NameMap::iterator> names_by_version;
+    VersionSet
+        versions;  ///< Includes the entries that the origin has signed, but that this node has dropped.
   };
 
   [[nodiscard]] const NameState& get_name(std::string_view name) const;
@@ -140,6 +151,8 @@ class Catalog {
   /// Calls `visit` with each current manifest of the content, until it returns false.
   void visit_manifests(const ContentId& content_id,
                        const std::function<bool(const std::shared_ptr<const Manifest>&)>& visit) const;
+
+  void store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check);
 
   /// Replaces the record of `entry` by an equal one that is stored. Returns false if it is invalid.
   bool intern_record(CatalogEntry& entry, SignatureCheck check);

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kHandshakeCheckInterval = 1s;
 
+/// A neighbor can claim the node ID of another, but not its name.
+using NodeKey = std::pair<NodeId, std::string_view>;
+NodeKey get_node_key(const Neighbor& neighbor) { return {neighbor.node_id, neighbor.name}; }
+
 void log_neighbor_event(spdlog::level::level_enum level, const Neighbor& neighbor, std::string_view state) {
   spdlog::log(level, "{} {} is {}", to_string(neighbor.role), neighbor.address.to_string(), state);
 }
@@ -35,8 +39,10 @@ bool NeighborTable::add_face(FaceId face_id) {
   if (face == nullptr || face->remote_role == Role::kClient) return false;
   // Operators often give all nodes one peer list, which then names each node itself.
   if (face->remote_node_id == faces_->get_options().node_id) return false;
-  neighbors_[face_id] = {
-      .node_id = face->remote_node_id, .role = face->remote_role, .address = face->path.remote};
+  neighbors_[face_id] = {.node_id = face->remote_node_id,
+                         .role = face->remote_role,
+                         .address = face->path.remote,
+                         .name = face->remote_certificate->name};
   log_neighbor_event(spdlog::level::info, neighbors_[face_id], "connected");
   return true;
 }
@@ -54,27 +60,28 @@ void NeighborTable::quarantine_face(TimePoint now, FaceId face_id, TimePoint end
 TimePoint NeighborTable::update_states(TimePoint now) {
   std::erase_if(quarantines_, [now](const Quarantine& quarantine) { return quarantine.end_time <= now; });
   TimePoint deadline = kNoDeadline;
-  std::map<NodeId, std::pair<int, int>> ranks_and_ages;
+  std::map<NodeKey, std::pair<int, int>> ranks_and_ages;
   for (const auto& [face_id, report_time, end_time] : quarantines_) {
     const auto age = std::min<int64_t>((now - report_time) / kQuarantineAgeStep, kMaxQuarantineAge);
     if (age < kMaxQuarantineAge)
       deadline = std::min(deadline, report_time + ((age + 1) * kQuarantineAgeStep));
     deadline = std::min(deadline, end_time);
     if (neighbors_.contains(face_id))
-      ranks_and_ages.try_emplace(neighbors_.at(face_id).node_id, ranks_and_ages.size(), age);
+      ranks_and_ages.try_emplace(get_node_key(neighbors_.at(face_id)), ranks_and_ages.size(), age);
   }
-  std::set<NodeId> nodes_with_preferred_face;
+  std::set<NodeKey> nodes_with_preferred_face;
   for (const auto& [face_id, neighbor] : neighbors_) {
     if (is_responding(face_id) && is_opened_by_lower_node(face_id))
-      nodes_with_preferred_face.insert(neighbor.node_id);
+      nodes_with_preferred_face.insert(get_node_key(neighbor));
   }
   for (auto& [face_id, neighbor] : neighbors_) {
     if (!is_responding(face_id)) {
       set_neighbor_state(neighbor, NeighborState::kSilent);
-    } else if (!is_opened_by_lower_node(face_id) && nodes_with_preferred_face.contains(neighbor.node_id)) {
+    } else if (!is_opened_by_lower_node(face_id) &&
+               nodes_with_preferred_face.contains(get_node_key(neighbor))) {
       set_neighbor_state(neighbor, NeighborState::kDuplicate);
-    } else if (ranks_and_ages.contains(neighbor.node_id)) {
-      std::tie(neighbor.quarantine_rank, neighbor.quarantine_age) = ranks_and_ages[neighbor.node_id];
+    } else if (ranks_and_ages.contains(get_node_key(neighbor))) {
+      std::tie(neighbor.quarantine_rank, neighbor.quarantine_age) = ranks_and_ages[get_node_key(neighbor)];
       set_neighbor_state(neighbor, NeighborState::kQuarantined);
     } else {
       set_neighbor_state(neighbor, NeighborState::kUsable);

@@ -24,6 +24,7 @@ struct Neighbor {
   Role role = Role::kRouter;
   NeighborState state = NeighborState::kUsable;
   SocketAddress address;
+  std::string name;         ///< From its certificate.
   int quarantine_rank = 0;  ///< The number of quarantined neighbors whose latest wrong slice is older.
   int quarantine_age = 0;   ///< The kQuarantineAgeStep periods since its latest wrong slice.
 };

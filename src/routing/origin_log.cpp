@@ -15,13 +15,15 @@ constexpr Duration kMinWithdrawalTime = 1500ms;
 
 }  // namespace
 
-OriginLog::OriginLog(NodeId node_id, const OriginDescription& description, Catalog& catalog,
+OriginLog::OriginLog(const KnownOrigin& origin, const SigningKey& run_signer, Catalog& catalog,
                      const DistanceVector& routes)
-    : node_id_(node_id),
+    : node_id_(origin.credentials.back().origin_id),
+      run_signer_(&run_signer),
       catalog_(&catalog),
       routes_(&routes),
-      log_(&catalog.open_log(node_id, description)),
-      random_(static_cast<uint64_t>(node_id)) {
+      log_(&catalog.open_log(origin)),
+      random_(static_cast<uint64_t>(node_id_)) {
+  log_->version = 1;  // An empty log needs a checkpoint too.
   log_->is_synchronized = true;
 }
 
@@ -38,7 +40,7 @@ void OriginLog::add_vote(const Vote& vote) {
 }
 
 bool OriginLog::mark_current() {
-  if (std::exchange(log_->is_origin_current, true)) return false;
+  if (std::exchange(is_current_, true)) return false;
   ++log_->version;
   return true;
 }
@@ -71,6 +73,11 @@ TimePoint OriginLog::poll(TimePoint now) {
     }
     if (damaged.state_end_time > now) deadline = std::min(deadline, damaged.state_end_time);
   }
+  if (log_->checkpoint.version < log_->version) {
+    log_->checkpoint = sign_statement(
+        LogCheckpoint{node_id_, log_->version, is_current_, catalog_->compute_entries_digest(node_id_)},
+        *run_signer_);
+  }
   return deadline;
 }
 
@@ -80,7 +87,8 @@ void OriginLog::append_entry(CatalogEntry entry) {
     if (other == entry || (!other.ballot && supersedes(*other.record, *entry.record))) return;
   }
   entry.version = ++log_->version;
-  catalog_->add_entry(node_id_, std::move(entry), Catalog::SignatureCheck::kDone);
+  catalog_->add_entry(node_id_, sign_statement(std::move(entry), *run_signer_),
+                      Catalog::SignatureCheck::kDone);
 }
 
 void OriginLog::announce_again(const ContentId& content_id) {

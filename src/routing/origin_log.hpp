@@ -9,7 +9,7 @@ namespace rankcast {
 
 class OriginLog {
  public:
-  OriginLog(NodeId node_id, const OriginDescription& description, Catalog& catalog,
+  OriginLog(const KnownOrigin& origin, const SigningKey& run_signer, Catalog& catalog,
             const DistanceVector& routes);
 
   void add_record(const RecordPointer& record, HoldingState state);
@@ -22,7 +22,8 @@ class OriginLog {
   void end_withdrawal(TimePoint now, const ContentId& content_id);
   void mark_repaired(const ContentId& content_id);
 
-  /// Call it after any change of the catalog or the routes. Returns the next deadline.
+  /// Call it after any change of the catalog or the routes. It signs a checkpoint, and returns the next
+  /// deadline.
   TimePoint poll(TimePoint now);
 
  private:
@@ -35,9 +36,11 @@ class OriginLog {
   void announce_again(const ContentId& content_id);
 
   NodeId node_id_;
+  const SigningKey* run_signer_;
   Catalog* catalog_;
   const DistanceVector* routes_;
   LogState* log_;
+  bool is_current_ = false;
   Random random_;
   std::map<ContentId, DamagedContent> damaged_contents_;
 };

@@ -8,7 +8,16 @@ constexpr size_t kMaxRecentContentQueries = 4096;
 
 }  // namespace
 
-void QueryForwarder::send_query(const CatalogQuery& query) {
+void QueryForwarder::send_query(CatalogQuery query) {
+  query.nonce = compute_nonce(compute_query_digest(query));
+  forward_query(query);
+}
+
+uint64_t QueryForwarder::compute_nonce(const Digest& query_digest) const {
+  return load_big_endian(compute_hmac(nonce_key_, query_digest).data(), sizeof(uint64_t));
+}
+
+void QueryForwarder::forward_query(const CatalogQuery& query) {
   const std::vector<FaceId>& next_hops = routes_->get_route(query.origin_id).next_hops;
   if (next_hops.empty() || query.return_path.size() > kMaxQueryHops) {
     ++drop_count_;
@@ -31,15 +40,23 @@ void QueryForwarder::request_content_entries(const ContentId& content_id) {
 }
 
 void QueryForwarder::handle_query(FaceId face_id, CatalogQuery query) {
-  // Only the origin can tell that it has no further entry for a name.
-  const bool is_destination = routes_->get_route(query.origin_id).distance == 0;
-  if (is_destination || (std::holds_alternative<ContentId>(query.key) &&
-                         !catalog_->find_entries(query.origin_id, query.key).empty())) {
+  const bool is_for_name = std::holds_alternative<std::string>(query.key);
+  if (!is_for_name && !catalog_->find_entries(query.origin_id, query.key).empty()) {
     send_message_(face_id, make_answer(std::move(query)));
-    return;
+  } else if (routes_->get_route(query.origin_id).distance > 0) {
+    query.return_path.push_back(face_id);
+    forward_query(query);
+  } else if (is_for_name) {
+    // Only the origin can tell that it has no further entry for a name.
+    send_signed_answer(face_id, std::move(query));
   }
-  query.return_path.push_back(face_id);
-  send_query(query);
+}
+
+void QueryForwarder::send_signed_answer(FaceId face_id, CatalogQuery query,
+                                        std::optional<VoteResult> vote_result) {
+  CatalogAnswer answer = make_answer(std::move(query));
+  answer.vote_result = std::move(vote_result);
+  send_message_(face_id, sign_statement(std::move(answer), origins_->get_run_signer()));
 }
 
 std::optional<CatalogAnswer> QueryForwarder::make_local_answer(CatalogQuery query) const {
@@ -52,23 +69,37 @@ CatalogAnswer QueryForwarder::make_answer(CatalogQuery query) const {
   const LogState& log = *catalog_->find_log(query.origin_id);
   std::vector<CatalogEntry> entries = catalog_->find_entries(query.origin_id, query.key);
   entries.resize(std::min(entries.size(), kMaxEntriesPerMessage));
+  const Digest query_digest = compute_query_digest(query);
   query.vote_request.reset();
   return {.query = std::move(query),
           .description = log.description,
           .status = local_status_,
           .log_version = log.version,
-          .entries = std::move(entries)};
+          .entries = std::move(entries),
+          .query_digest = query_digest};
 }
 
 bool QueryForwarder::handle_answer(CatalogAnswer& answer) {
-  if (!routes_->has_destination(answer.query.origin_id) ||
-      routes_->get_route(answer.query.origin_id).distance == 0) {
+  const NodeId origin_id = answer.query.origin_id;
+  const KnownOrigin* origin = origins_->find_origin(origin_id);
+  if (origin == nullptr || !routes_->has_destination(origin_id) ||
+      routes_->get_route(origin_id).distance == 0) {
     ++drop_count_;
     return false;
   }
-  catalog_->open_log(answer.query.origin_id, answer.description);
-  for (const CatalogEntry& entry : answer.entries) catalog_->add_entry(answer.query.origin_id, entry);
-  if (answer.query.return_path.empty()) return true;
+  const bool is_last_hop = answer.query.return_path.empty();
+  const bool is_result = is_last_hop && std::holds_alternative<std::string>(answer.query.key);
+  if (is_result && (answer.query.nonce != compute_nonce(answer.query_digest) ||
+                    !is_statement_signed(answer, origin->run_key))) {
+    ++invalid_answer_count_;
+    return false;
+  }
+  // A synchronized log gets the entries with its next delta, and until then they would hold back its
+  // checkpoint.
+  if (!catalog_->open_log(*origin).is_synchronized || is_result) {
+    for (const CatalogEntry& entry : answer.entries) catalog_->add_entry(origin_id, entry);
+  }
+  if (is_last_hop) return is_result;
   const FaceId face_id = answer.query.return_path.back();
   answer.query.return_path.pop_back();
   send_message_(face_id, answer);

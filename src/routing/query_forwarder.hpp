@@ -1,10 +1,12 @@
 // Carries queries for catalog entries and votes to an origin, and the answers back. The return path travels
-// in the message, so forwarding needs no state. Every node on the path stores the entries of an answer.
+// in the message, so forwarding needs no state. Each node on the path whose log is loading stores the
+// entries of an answer.
 #pragma once
 
 #include "base/random.hpp"
 #include "routing/catalog.hpp"
 #include "routing/distance_vector.hpp"
+#include "routing/origin_registry.hpp"
 
 namespace rankcast {
 
@@ -13,22 +15,31 @@ inline constexpr Duration kQueryRetryInterval = 300ms;
 
 class QueryForwarder {
  public:
-  QueryForwarder(NodeId node_id, Catalog& catalog, const DistanceVector& routes,
-                 RoutingMessageSender send_message)
-      : node_id_(node_id), catalog_(&catalog), routes_(&routes), send_message_(std::move(send_message)) {}
+  QueryForwarder(const FaceTableOptions& options, Catalog& catalog, const DistanceVector& routes,
+                 const OriginRegistry& origins, RoutingMessageSender send_message)
+      : node_id_(options.node_id),
+        nonce_key_(compute_hmac(options.random_seed, as_byte_span("query nonce"))),
+        catalog_(&catalog),
+        routes_(&routes),
+        origins_(&origins),
+        send_message_(std::move(send_message)) {}
 
-  void send_query(const CatalogQuery& query);
+  /// Sets the nonce of `query`, and sends it.
+  void send_query(CatalogQuery query);
 
   /// Queries each origin that may hold the content although its partly loaded log does not say so yet.
   void request_content_entries(const ContentId& content_id);
 
   void handle_query(FaceId face_id, CatalogQuery query);
 
-  /// Returns the answer from this node's own log, or nullopt if it is not an origin.
+  /// Returns the answer from this node's own log, without a signature, or nullopt if it is not an origin.
   [[nodiscard]] std::optional<CatalogAnswer> make_local_answer(CatalogQuery query) const;
+
+  /// Answers a query for a name that has reached this origin.
+  void send_signed_answer(FaceId face_id, CatalogQuery query, std::optional<VoteResult> vote_result = {});
   void set_local_status(const VoterStatus& status) { local_status_ = status; }
 
-  /// Returns true if this node has sent the query.
+  /// Returns true if this node has sent the query, and the origin has signed the answer.
   bool handle_answer(CatalogAnswer& answer);
 
   /// Call it after any change of the catalog or the routes. Returns the next deadline.
@@ -36,20 +47,26 @@ class QueryForwarder {
 
   [[nodiscard]] bool has_loading_logs() const { return !loading_origins_.empty(); }
   [[nodiscard]] uint64_t get_drop_count() const { return drop_count_; }
+  [[nodiscard]] uint64_t get_invalid_answer_count() const { return invalid_answer_count_; }
 
  private:
   [[nodiscard]] CatalogAnswer make_answer(CatalogQuery query) const;
+  [[nodiscard]] uint64_t compute_nonce(const Digest& query_digest) const;
+  void forward_query(const CatalogQuery& query);
 
   NodeId node_id_;
+  Digest nonce_key_;
   VoterStatus local_status_;
   Catalog* catalog_;
   const DistanceVector* routes_;
+  const OriginRegistry* origins_;
   RoutingMessageSender send_message_;
   std::vector<NodeId> loading_origins_;
   std::set<std::pair<NodeId, ContentId>> recent_content_queries_;
   TimePoint recent_queries_expiry_time_ = kNoDeadline;
   Random random_{0};  ///< Varies the next hop, so that a repeated query can avoid a failed path.
   uint64_t drop_count_ = 0;
+  uint64_t invalid_answer_count_ = 0;
 };
 
 }  // namespace rankcast

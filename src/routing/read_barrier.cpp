@@ -90,8 +90,7 @@ void ReadBarrier::collect_reports(Round& round) const {
   std::erase_if(round.pending_origins, [&](const auto& item) {
     const auto& [origin_id, answer] = item;
     const LogState* log = catalog_->find_log(origin_id);
-    if (!answer || log == nullptr ||
-        (round.name.empty() && (!log->is_synchronized || log->version < answer->log_version))) {
+    if (!answer || log == nullptr || (round.name.empty() && log->checkpoint.version < answer->log_version)) {
       return !routes_->is_reachable(origin_id);
     }
     add_report(round.reports, {origin_id, answer->description, answer->status});

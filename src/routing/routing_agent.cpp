@@ -8,6 +8,7 @@
 #include "routing/origin_log.hpp"
 #include "routing/record_exchange.hpp"
 #include "routing/routing_status.hpp"
+#include "routing/trust_exchange.hpp"
 
 namespace rankcast {
 
@@ -20,11 +21,18 @@ class RoutingAgent::Implementation final : public FaceListener {
         delegate_(&delegate),
         node_id_(faces.get_options().node_id),
         neighbors_(faces),
-        routes_(neighbors_.get_neighbors(), make_sender()),
+        origins_(faces),
+        authenticator_(neighbors_.get_neighbors(), origins_, make_sender()),
+        routes_(neighbors_.get_neighbors(),
+                [this](FaceId face_id, const RoutingMessage& update) {
+                  authenticator_.send_update(face_id, std::get<RouteUpdate>(update));
+                }),
+        trust_(faces, neighbors_.get_neighbors(), origins_, authenticator_, routes_, make_sender()),
         peer_group_(faces, neighbors_.get_neighbors(), routes_, make_sender()),
         catalog_(std::move(trust_store)),
-        replicator_(node_id_, faces.get_options().role, catalog_, routes_, make_sender()),
-        queries_(node_id_, catalog_, routes_, make_sender()),
+        replicator_(node_id_, faces.get_options().role, catalog_, routes_, neighbors_.get_neighbors(),
+                    origins_, make_sender()),
+        queries_(faces.get_options(), catalog_, routes_, origins_, make_sender()),
         record_exchange_(catalog_, neighbors_.get_neighbors(), routes_, make_sender()),
         barrier_(catalog_, routes_, queries_),
         directory_(catalog_, routes_, queries_, barrier_),
@@ -38,12 +46,14 @@ class RoutingAgent::Implementation final : public FaceListener {
 
   void handle_face_up(TimePoint /*now*/, FaceId face_id) override {
     if (!neighbors_.add_face(face_id)) return;
+    trust_.send_revocations(face_id);
     invalidate_neighbors();
   }
 
   void handle_face_down(TimePoint /*now*/, FaceId face_id) override {
     if (!is_neighbor(face_id)) return;
     neighbors_.remove_face(face_id);
+    authenticator_.remove_neighbor(face_id);
     routes_.remove_neighbor(face_id);
     peer_group_.remove_neighbor(face_id);
     record_exchange_.remove_neighbor(face_id);
@@ -62,7 +72,7 @@ class RoutingAgent::Implementation final : public FaceListener {
       ++invalid_message_count_;
       return;
     }
-    dispatch_message(now, face_id, *message);
+    if (!trust_.handle_message(face_id, *message)) dispatch_message(now, face_id, *message);
     schedule_poll();
   }
 
@@ -91,7 +101,7 @@ class RoutingAgent::Implementation final : public FaceListener {
 
   void dispatch_message(TimePoint now, FaceId face_id, RoutingMessage& message) {
     if (const auto* update = std::get_if<RouteUpdate>(&message)) {
-      routes_.apply_update(face_id, *update);
+      routes_.apply_update(face_id, authenticator_.filter_update(face_id, *update));
       peer_group_.invalidate_members();
     } else if (auto* announcement = std::get_if<PeerAnnouncement>(&message)) {
       peer_group_.apply_announcement(face_id, std::move(*announcement));
@@ -101,6 +111,8 @@ class RoutingAgent::Implementation final : public FaceListener {
       record_exchange_.handle_request(face_id, *request);
     } else if (const auto* page = std::get_if<RecordPage>(&message)) {
       record_exchange_.handle_page(now, face_id, *page);
+    } else if (const auto* checkpoint = std::get_if<LogCheckpoint>(&message)) {
+      replicator_.add_checkpoint(face_id, *checkpoint);
     } else if (const auto* subscription = std::get_if<CatalogSubscription>(&message)) {
       replicator_.add_subscription(face_id, *subscription);
     } else if (const auto* delta = std::get_if<CatalogDelta>(&message)) {
@@ -111,7 +123,7 @@ class RoutingAgent::Implementation final : public FaceListener {
       if (!queries_.handle_answer(*answer)) return;
       answer->vote_result ? delegate_->handle_vote_answer(*answer) : barrier_.handle_answer(*answer);
     } else if (auto& record = std::get<NameRecord>(message);
-               has_valid_signatures(record, RecordStage::kCommitted)) {
+               catalog_.get_trust_store().verify_record(record, RecordStage::kCommitted)) {
       received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
     } else {
       ++invalid_message_count_;
@@ -123,11 +135,13 @@ class RoutingAgent::Implementation final : public FaceListener {
       queries_.handle_query(face_id, std::move(query));
       return;
     }
+    if (const auto key = get_requester_key(*query.vote_request); key && !is_statement_signed(query, {*key})) {
+      ++invalid_message_count_;
+      return;
+    }
     delegate_->handle_vote_request(std::get<std::string>(query.key), *query.vote_request,
                                    [this, face_id, query](const VoteResult& result) {
-                                     CatalogAnswer answer = *queries_.make_local_answer(query);
-                                     answer.vote_result = result;
-                                     send_message(face_id, answer);
+                                     queries_.send_signed_answer(face_id, query, result);
                                    });
   }
 
@@ -165,7 +179,8 @@ class RoutingAgent::Implementation final : public FaceListener {
   [[nodiscard]] bool is_catalog_current() const {
     return rankcast::is_catalog_synchronized(catalog_, routes_) &&
            std::ranges::any_of(catalog_.list_logs(), [&](NodeId origin_id) {
-             return routes_.is_reachable(origin_id) && catalog_.find_log(origin_id)->is_origin_current;
+             return routes_.is_reachable(origin_id) &&
+                    catalog_.find_log(origin_id)->checkpoint.is_origin_current;
            });
   }
 
@@ -176,6 +191,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   }
 
   TimePoint poll(TimePoint now) {
+    trust_.detect_identity_change();
     if (now < deadline_) return deadline_;
     if (!std::exchange(has_started_, true)) directory_.start_discovery(now);
     if (now >= neighbor_deadline_) {
@@ -195,6 +211,8 @@ class RoutingAgent::Implementation final : public FaceListener {
     if (catalog_.has_unlogged_names() && is_catalog_current()) catalog_.remove_unlogged_names();
 
     // From here on, callbacks can call schedule_poll().
+    for (const NodeRevocation& revocation : trust_.take_received_revocations())
+      delegate_->handle_node_revoked(revocation);
     report_records(now);
     const TimePoint barrier_deadline = barrier_.poll(now);
     deadline_ = std::min(deadline_, barrier_deadline);
@@ -225,6 +243,9 @@ class RoutingAgent::Implementation final : public FaceListener {
     metrics.add_gauge("rankcast_routing_group_peers",
                       "Other routers that share their uplinks and caches with this one.",
                       peer_group_.get_members().size());
+    metrics.add_gauge(
+        "rankcast_revoked_nodes", "Names that the current network key has revoked.",
+        faces_->get_revocations().list_revocations(faces_->get_options().identity->get_root_key()).size());
     metrics.add_counter("rankcast_routing_sent_messages_total", "Routing messages sent.",
                         sent_message_count_);
     metrics.add_counter("rankcast_routing_sent_bytes_total", "Bytes of routing messages sent.",
@@ -238,6 +259,11 @@ class RoutingAgent::Implementation final : public FaceListener {
     metrics.add_drop_counter("catalog_full", counters.overflows);
     metrics.add_drop_counter("catalog_query_undeliverable", queries_.get_drop_count());
     metrics.add_drop_counter("routing_invalid_message", invalid_message_count_);
+    metrics.add_drop_counter("catalog_checkpoint_mismatch", replicator_.get_mismatch_count());
+    metrics.add_drop_counter("routing_unsigned_claim", origins_.get_invalid_count() +
+                                                           trust_.get_invalid_count() +
+                                                           authenticator_.get_unsupported_count() +
+                                                           queries_.get_invalid_answer_count());
     metrics.add_drop_counter("routing_table_full", routes_.get_overflow_count());
     metrics.add_drop_counter("directory_lookup_limit", directory_.get_overload_count());
     directory_service_.collect_metrics(metrics);
@@ -247,7 +273,10 @@ class RoutingAgent::Implementation final : public FaceListener {
   RoutingDelegate* delegate_;
   NodeId node_id_;
   NeighborTable neighbors_;
+  OriginRegistry origins_;
+  RouteAuthenticator authenticator_;
   DistanceVector routes_;
+  TrustExchange trust_;
   PeerGroup peer_group_;
   Catalog catalog_;
   CatalogReplicator replicator_;
@@ -280,6 +309,11 @@ void RoutingAgent::set_peers(const std::vector<SocketAddress>& peers) {
 
 void RoutingAgent::set_trust_store(TrustStore trust_store) {
   implementation_->catalog_.set_trust_store(std::move(trust_store));
+  implementation_->schedule_poll();
+}
+
+void RoutingAgent::add_revocation(const NodeRevocation& revocation) {
+  implementation_->trust_.add_revocation(revocation);
   implementation_->schedule_poll();
 }
 
@@ -338,7 +372,10 @@ void RoutingAgent::start_origin(OriginDescription description) {
   Implementation& agent = *implementation_;
   RANKCAST_ASSERT(agent.origin_log_ == nullptr);
   description.label = sanitize_label(description.label);
-  agent.origin_log_ = std::make_unique<OriginLog>(agent.node_id_, description, agent.catalog_, agent.routes_);
+  agent.origins_.start_origin(description);
+  agent.origin_log_ =
+      std::make_unique<OriginLog>(*agent.origins_.find_origin(agent.node_id_),
+                                  agent.origins_.get_run_signer(), agent.catalog_, agent.routes_);
   agent.routes_.originate_route(agent.node_id_);
   agent.schedule_poll();
 }

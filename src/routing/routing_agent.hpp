@@ -36,6 +36,9 @@ class RoutingDelegate {
   /// An origin has answered RoutingAgent::send_query(). The catalog already has the answer's entries.
   virtual void handle_vote_answer(const CatalogAnswer& /*answer*/) {}
 
+  /// A valid revocation has arrived from a neighbor, and is applied.
+  virtual void handle_node_revoked(const NodeRevocation& /*revocation*/) {}
+
   /// The content has lost its last valid manifest, by a withdrawal or a change of trust. A router stops
   /// serving it and erases it from its caches.
   virtual void handle_content_revoked(TimePoint /*now*/, const ContentId& /*content_id*/) {}
@@ -51,6 +54,9 @@ class RoutingAgent {
   /// Opens a face to each new address and closes the faces to addresses that are no longer listed.
   void set_peers(const std::vector<SocketAddress>& peers);
   void set_trust_store(TrustStore trust_store);
+
+  /// Applies a verified revocation, and sends it to all neighbors.
+  void add_revocation(const NodeRevocation& revocation);
 
   /// Returns the distance to the nearest holder other than this node, and every closer neighbor. No route
   /// passes through an origin, so an origin never has to forward an Interest.
@@ -119,7 +125,8 @@ class RoutingAgent {
   /// Returns every reason why this node cannot serve. Health checks call it, so it must be fast.
   [[nodiscard]] std::vector<ServiceError> list_service_errors() const;
 
-  /// Returns an object with the keys "neighbors", "routes", "catalog" and "conflicts".
+  /// Returns an object with the keys "identity", "revoked_nodes", "neighbors", "routes", "catalog" and
+  /// "conflicts".
   [[nodiscard]] nlohmann::json get_status() const;
   void collect_metrics(MetricList& metrics) const;
 

@@ -28,32 +28,20 @@ SequenceRequest read_request(ByteReader& reader) {
   return {.origin_id = read_node_id(reader), .sequence_number = reader.read_varint()};
 }
 
-void write_description(ByteWriter& writer, const OriginDescription& description) {
-  writer.write_bytes(description.store_id.bytes);
-  writer.write_integer(description.origin_count);
-  writer.write_string(description.label);
-  writer.write_bytes(description.sealing_key.bytes);
-}
-
-OriginDescription read_description(ByteReader& reader) {
-  return {.store_id = {reader.read_array<kStoreIdBytes>()},
-          .origin_count = reader.read_integer<uint16_t>(),
-          .label = sanitize_label(reader.read_string()),
-          .sealing_key = {reader.read_array<kKeyBytes>()}};
-}
-
 void write_entry(ByteWriter& writer, const CatalogEntry& entry) {
   writer.write_varint(entry.version);
   write_enumerator(writer, entry.state);
   write_name_record(writer, *entry.record);
   write_optional(writer, entry.ballot, write_ballot);
+  writer.write_bytes(entry.signature);
 }
 
 CatalogEntry read_entry(ByteReader& reader) {
   return {.version = reader.read_varint(),
           .state = reader.read_enum(HoldingState::kAbsent),
           .record = std::make_shared<const NameRecord>(read_name_record(reader)),
-          .ballot = read_optional(reader, read_ballot)};
+          .ballot = read_optional(reader, read_ballot),
+          .signature = reader.read_array<kSignatureBytes>()};
 }
 
 void write_body(ByteWriter& writer, const RouteUpdate& update) {
@@ -69,33 +57,27 @@ RouteUpdate read_update(ByteReader& reader) {
 void write_body(ByteWriter& writer, const CatalogSubscription& subscription) {
   write_node_id(writer, subscription.origin_id);
   writer.write_varint(subscription.after_version);
-  write_flag(writer, subscription.is_synchronized);
+  write_flag(writer, subscription.has_checkpoint);
 }
 
 CatalogSubscription read_subscription(ByteReader& reader) {
   return {.origin_id = read_node_id(reader),
           .after_version = reader.read_varint(),
-          .is_synchronized = read_flag(reader)};
+          .has_checkpoint = read_flag(reader)};
 }
 
 void write_body(ByteWriter& writer, const CatalogDelta& delta) {
   write_node_id(writer, delta.origin_id);
-  write_description(writer, delta.description);
   writer.write_varint(delta.after_version);
-  writer.write_varint(delta.through_version);
-  write_flag(writer, delta.is_synchronized);
-  write_flag(writer, delta.is_origin_current);
   write_list(writer, delta.entries, write_entry);
+  write_optional(writer, delta.checkpoint, write_checkpoint);
 }
 
 CatalogDelta read_delta(ByteReader& reader) {
   return {.origin_id = read_node_id(reader),
-          .description = read_description(reader),
           .after_version = reader.read_varint(),
-          .through_version = reader.read_varint(),
-          .is_synchronized = read_flag(reader),
-          .is_origin_current = read_flag(reader),
-          .entries = read_list(reader, kMaxEntriesPerMessage, read_entry)};
+          .entries = read_list(reader, kMaxEntriesPerMessage, read_entry),
+          .checkpoint = read_optional(reader, read_checkpoint)};
 }
 
 void write_body(ByteWriter& writer, const CatalogQuery& query) {
@@ -109,6 +91,8 @@ void write_body(ByteWriter& writer, const CatalogQuery& query) {
     writer.write_bytes(std::get<ContentId>(query.key).bytes);
   }
   write_optional(writer, query.vote_request, write_vote_request);
+  if (query.vote_request) writer.write_bytes(query.signature);
+  writer.write_integer(query.nonce);
 }
 
 CatalogQuery read_query(ByteReader& reader) {
@@ -122,6 +106,8 @@ CatalogQuery read_query(ByteReader& reader) {
     reader.set_invalid();
   }
   query.vote_request = read_optional(reader, read_vote_request);
+  if (query.vote_request) query.signature = reader.read_array<kSignatureBytes>();
+  query.nonce = reader.read_integer<uint64_t>();
   if (query.vote_request && !std::holds_alternative<std::string>(query.key)) reader.set_invalid();
   return query;
 }
@@ -133,6 +119,8 @@ void write_body(ByteWriter& writer, const CatalogAnswer& answer) {
   writer.write_varint(answer.log_version);
   write_list(writer, answer.entries, write_entry);
   write_optional(writer, answer.vote_result, write_vote_result);
+  writer.write_bytes(answer.query_digest);
+  writer.write_bytes(answer.signature);
 }
 
 CatalogAnswer read_answer(ByteReader& reader) {
@@ -141,7 +129,9 @@ CatalogAnswer read_answer(ByteReader& reader) {
           .status = read_voter_status(reader),
           .log_version = reader.read_varint(),
           .entries = read_list(reader, kMaxEntriesPerMessage, read_entry),
-          .vote_result = read_optional(reader, read_vote_result)};
+          .vote_result = read_optional(reader, read_vote_result),
+          .query_digest = reader.read_array<kDigestBytes>(),
+          .signature = reader.read_array<kSignatureBytes>()};
 }
 
 void write_body(ByteWriter& writer, const NameRecord& record) { write_name_record(writer, record); }
@@ -167,6 +157,18 @@ void write_body(ByteWriter& writer, const RecordPage& page) {
   write_list(writer, page.records, write_name_record);
 }
 
+void write_body(ByteWriter& writer, const OriginCredential& credential) {
+  write_credential(writer, credential);
+}
+void write_body(ByteWriter& writer, const SequenceProof& proof) { write_sequence_proof(writer, proof); }
+void write_body(ByteWriter& writer, const LogCheckpoint& checkpoint) { write_checkpoint(writer, checkpoint); }
+void write_body(ByteWriter& /*writer*/, const RootChange& /*change*/) {}
+void write_body(ByteWriter& writer, const NodeRevocation& revocation) {
+  write_node_revocation(writer, revocation);
+}
+
+constexpr auto kWriteBody = [](ByteWriter& writer, const auto& body) { write_body(writer, body); };
+
 std::optional<RoutingMessage> read_message(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
     case 0:
@@ -189,12 +191,46 @@ std::optional<RoutingMessage> read_message(ByteReader& reader) {
       return RecordRequest{reader.read_string()};
     case 9:
       return RecordPage{reader.read_string(), read_list(reader, kMaxEntriesPerMessage, read_name_record)};
+    case 10:
+      return read_credential(reader);
+    case 11:
+      return read_sequence_proof(reader);
+    case 12:
+      return read_checkpoint(reader);
+    case 13:
+      return RootChange{};
+    case 14:
+      return read_node_revocation(reader);
     default:
       return std::nullopt;
   }
 }
 
 }  // namespace
+
+Bytes make_signed_bytes(const CatalogEntry& entry) {
+  return encode_for_signing("rankcast entry", entry, write_entry);
+}
+
+Bytes make_signed_bytes(const CatalogQuery& query) {
+  return encode_for_signing("rankcast vote request",
+                            CatalogQuery{.key = query.key, .vote_request = query.vote_request}, kWriteBody);
+}
+
+Bytes make_signed_bytes(const CatalogAnswer& answer) {
+  CatalogAnswer delivered_answer = answer;
+  delivered_answer.query.return_path.clear();
+  return encode_for_signing("rankcast answer", std::move(delivered_answer), kWriteBody);
+}
+
+Digest compute_query_digest(const CatalogQuery& query) {
+  return compute_sha256(encode_for_signing("rankcast query",
+                                           CatalogQuery{.origin_id = query.origin_id,
+                                                        .query_id = query.query_id,
+                                                        .key = query.key,
+                                                        .vote_request = query.vote_request},
+                                           kWriteBody));
+}
 
 Bytes encode_routing_message(const RoutingMessage& message) {
   Bytes bytes{kRoutingVersion, static_cast<uint8_t>(message.index())};

@@ -3,7 +3,8 @@
 
 #include <variant>
 
-#include "routing/publication.hpp"
+#include "identity/revocation.hpp"
+#include "routing/origin_statements.hpp"
 #include "routing/vote_messages.hpp"
 
 namespace rankcast {
@@ -44,6 +45,7 @@ struct CatalogEntry {
   HoldingState state = HoldingState::kAbsent;  ///< Of the content that a committed manifest names.
   RecordPointer record;
   std::optional<Ballot> ballot;  ///< Set for a vote, whose record is a proposal.
+  Signature signature{};         ///< By the origin's run key. Comparisons ignore it.
 
   bool operator==(const CatalogEntry& other) const {
     return std::tie(version, state, *record, ballot) ==
@@ -55,19 +57,16 @@ struct CatalogEntry {
 struct CatalogSubscription {
   NodeId origin_id{};
   uint64_t after_version = 0;
-  bool is_synchronized = false;
+  bool has_checkpoint = false;  ///< The subscriber has received the checkpoint of `after_version`.
   bool operator==(const CatalogSubscription&) const = default;
 };
 
-/// The current entries of one origin with versions in (after_version, through_version].
+/// The first current entries of one origin with versions above `after_version`.
 struct CatalogDelta {
   NodeId origin_id{};
-  OriginDescription description;
   uint64_t after_version = 0;
-  uint64_t through_version = 0;
-  bool is_synchronized = false;  ///< The sender knows of no later entry.
-  bool is_origin_current = false;
   std::vector<CatalogEntry> entries;
+  std::optional<LogCheckpoint> checkpoint;  ///< Set if the entries reach it.
   bool operator==(const CatalogDelta&) const = default;
 };
 
@@ -81,6 +80,8 @@ struct CatalogQuery {
   std::vector<FaceId> return_path;
   CatalogKey key;
   std::optional<VoteRequest> vote_request;  ///< Concerns the name in `key`.
+  Signature signature{};                    ///< Of a vote request and its name, by get_requester_key().
+  uint64_t nonce = 0;  ///< Only the sender can compute it, so nobody can obtain the answer in advance.
   bool operator==(const CatalogQuery&) const = default;
 };
 
@@ -91,6 +92,8 @@ struct CatalogAnswer {
   uint64_t log_version = 0;
   std::vector<CatalogEntry> entries;
   std::optional<VoteResult> vote_result;  ///< Replaces the query's `vote_request`.
+  Digest query_digest{};                  ///< compute_query_digest() of the query with its `vote_request`.
+  Signature signature{};                  ///< In the answer for a name, by the origin's run key.
   bool operator==(const CatalogAnswer&) const = default;
 };
 
@@ -129,12 +132,26 @@ struct RecordPage {
   bool operator==(const RecordPage&) const = default;
 };
 
+/// The sender's root has changed, so it asks again for the statements that it could not verify.
+struct RootChange {
+  bool operator==(const RootChange&) const = default;
+};
+
 /// A NameRecord by itself goes from a router to its neighboring origins if no reachable origin has it.
 /// The index of an alternative is its type on the wire.
 using RoutingMessage =
     std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery, CatalogAnswer, NameRecord,
-                 PeerAnnouncement, RecordSummary, RecordRequest, RecordPage>;
+                 PeerAnnouncement, RecordSummary, RecordRequest, RecordPage, OriginCredential, SequenceProof,
+                 LogCheckpoint, RootChange, NodeRevocation>;
 using RoutingMessageSender = std::function<void(FaceId, const RoutingMessage&)>;
+
+/// Each returns what the message's signature covers. That excludes the return path.
+Bytes make_signed_bytes(const CatalogEntry& entry);
+Bytes make_signed_bytes(const CatalogQuery& query);
+Bytes make_signed_bytes(const CatalogAnswer& answer);
+
+/// Covers the origin, the query ID, the key and the vote request.
+Digest compute_query_digest(const CatalogQuery& query);
 
 Bytes encode_routing_message(const RoutingMessage& message);
 std::optional<RoutingMessage> parse_routing_message(ByteSpan bytes);

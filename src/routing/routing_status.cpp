@@ -27,6 +27,7 @@ json describe_face(const FaceInfo& face, std::string_view state) {
   return {{"address", face.path.remote.to_string()},
           {"state", state},
           {"role", has_session ? json(to_string(face.remote_role)) : json()},
+          {"name", has_session ? json(face.remote_certificate->name) : json()},
           {"node_id", has_session ? json(format_node_id(face.remote_node_id)) : json()},
           {"rtt_ms", has_session ? json(static_cast<double>(face.smoothed_rtt / 10us) / 100) : json()},
           {"bytes_received", face.bytes_received},
@@ -63,12 +64,12 @@ json describe_routes(const FaceTable& faces, const DistanceVector& routes, const
   return rows;
 }
 
-std::vector<std::string> list_peers_with_wrong_key(const FaceTable& faces, const NeighborTable& neighbors) {
+std::vector<std::string> list_peers_with_error(const FaceTable& faces, const NeighborTable& neighbors,
+                                               HandshakeError error) {
   std::vector<std::string> addresses;
   for (const auto& [address, face_id] : neighbors.get_peers()) {
     const FaceInfo* face = faces.find_face(face_id);
-    if (face != nullptr && face->state == FaceState::kConnecting &&
-        face->handshake_error == HandshakeError::kWrongNetworkKey) {
+    if (face != nullptr && face->state == FaceState::kConnecting && face->handshake_error == error) {
       addresses.push_back(address.to_string());
     }
   }
@@ -80,12 +81,15 @@ std::vector<std::string> list_peers_with_wrong_key(const FaceTable& faces, const
 std::vector<ServiceError> list_service_errors(const FaceTable& faces, const NeighborTable& neighbors,
                                               const DistanceVector& routes, const Catalog& catalog) {
   std::vector<ServiceError> errors;
-  if (const auto addresses = list_peers_with_wrong_key(faces, neighbors);
-      !addresses.empty() && neighbors.get_neighbors().empty()) {
-    errors.push_back(
-        {"wrong_network_key", fmt::format("no neighbor is connected, and --network-key is refused by {}",
+  const auto add_refusal_error = [&](HandshakeError error, const char* reason, std::string_view credential) {
+    const auto addresses = list_peers_with_error(faces, neighbors, error);
+    if (addresses.empty() || !neighbors.get_neighbors().empty()) return;
+    errors.push_back({reason, fmt::format("no neighbor is connected, and {} is refused by {}", credential,
                                           fmt::join(addresses, ", "))});
-  }
+  };
+  add_refusal_error(HandshakeError::kWrongNetworkKey, "wrong_network_key",
+                    "the root of --identity or --network-key");
+  add_refusal_error(HandshakeError::kRevoked, "revoked_identity", "--identity");
   if (!routes.has_reachable_origin()) {
     errors.push_back(
         {"no_route", fmt::format("no route to an origin ({} peers configured, {} neighbors connected)",
@@ -109,7 +113,13 @@ json make_routing_status(const FaceTable& faces, const NeighborTable& neighbors,
     if (!content_ids.empty()) ++published_name_count;
     if (content_ids.size() > 1) conflicts.push_back({{"name", name}, {"content_ids", content_ids}});
   }
-  return {{"neighbors", describe_neighbors(faces, neighbors)},
+  const NodeCertificate& certificate = faces.get_options().identity->get_certificate();
+  json revoked_names = json::array();
+  for (const NodeRevocation& revocation : faces.get_revocations().list_revocations(certificate.root_key))
+    revoked_names.push_back(revocation.name);
+  return {{"identity", certificate.name},
+          {"revoked_nodes", revoked_names},
+          {"neighbors", describe_neighbors(faces, neighbors)},
           {"routes", describe_routes(faces, routes, catalog)},
           {"catalog",
            {{"name_count", published_name_count},

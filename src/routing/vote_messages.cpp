@@ -9,6 +9,14 @@ std::string_view to_string(VoterState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
+std::optional<PublicKey> get_requester_key(const VoteRequest& request) {
+  if (const auto* prepare = std::get_if<PrepareRequest>(&request)) return prepare->publisher_key;
+  if (const auto* accept = std::get_if<AcceptRequest>(&request))
+    return accept->vote.proposal.get_ordering_key();
+  if (const auto* commit = std::get_if<CommitRequest>(&request)) return commit->record.get_ordering_key();
+  return std::nullopt;
+}
+
 void write_node_id(ByteWriter& writer, NodeId node_id) {
   writer.write_integer(static_cast<uint64_t>(node_id));
 }

@@ -1,1 +1,1 @@
-rankcast_add_library(store rankcast_content)
+rankcast_add_library(store rankcast_content rankcast_identity)

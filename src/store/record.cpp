@@ -39,6 +39,10 @@ void write_body(ByteWriter& writer, const EscrowRecord& escrow) {
   writer.write_bytes(escrow.key.bytes);
 }
 
+void write_body(ByteWriter& writer, const NodeRevocation& revocation) {
+  write_node_revocation(writer, revocation);
+}
+
 Record read_body(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
     case 0:
@@ -56,6 +60,8 @@ Record read_body(ByteReader& reader) {
                               read_member_ids(reader)};
     case 5:
       return EscrowRecord{read_content_reference(reader), {read_digest(reader)}};
+    case 6:
+      return read_node_revocation(reader);
     default:
       reader.set_invalid();
       return {};
@@ -128,6 +134,8 @@ std::string get_record_file_name(const Record& record) {
     return make_file_name({vote->proposal.get_name()}, ".vote");
   if (const auto* escrow = std::get_if<EscrowRecord>(&record))
     return make_file_name(escrow->reference, ".key");
+  if (const auto* revocation = std::get_if<NodeRevocation>(&record))
+    return make_file_name({format_hex(revocation->root_key.bytes) + revocation->name}, ".revocation");
   return std::holds_alternative<StoreId>(record) ? "identity" : "origins.membership";
 }
 

@@ -3,6 +3,7 @@
 
 #include "content/store_id.hpp"
 #include "content/vote.hpp"
+#include "identity/revocation.hpp"
 
 namespace rankcast {
 
@@ -42,7 +43,8 @@ struct EscrowRecord {
 };
 
 /// The index of an alternative is its type byte on disk.
-using Record = std::variant<StoreId, UploadRecord, CommittedRecord, Vote, MembershipRecord, EscrowRecord>;
+using Record = std::variant<StoreId, UploadRecord, CommittedRecord, Vote, MembershipRecord, EscrowRecord,
+                            NodeRevocation>;
 
 Bytes encode_record(const Record& record);
 

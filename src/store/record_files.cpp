@@ -22,7 +22,7 @@ size_t count_usable_spare_files(const Record& record) {
 
 bool is_record_file_name(std::string_view file_name) {
   return std::ranges::any_of(
-      std::array{".publication", ".tombstone", ".channel", ".vote", ".key", ".membership"},
+      std::array{".publication", ".tombstone", ".channel", ".vote", ".key", ".membership", ".revocation"},
       [&](const char* extension) { return file_name.ends_with(extension); });
 }
 

@@ -90,6 +90,11 @@ void read_body(ByteReader& reader, KeyDeposit& deposit) {
   deposit.sealed_key = reader.read_array<kSealedKeyBytes>();
 }
 
+void write_body(ByteWriter& writer, const NodeRevocation& revocation) {
+  write_node_revocation(writer, revocation);
+}
+void read_body(ByteReader& reader, NodeRevocation& revocation) { revocation = read_node_revocation(reader); }
+
 template <size_t kIndex = 0>
 std::optional<PublishMessage> read_alternative(ByteReader& reader, size_t type_index) {
   if constexpr (kIndex < std::variant_size_v<PublishMessage>) {

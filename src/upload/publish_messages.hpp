@@ -6,6 +6,7 @@
 #include "content/manifest.hpp"
 #include "content/sealed_key.hpp"
 #include "content/store_id.hpp"
+#include "identity/revocation.hpp"
 
 namespace rankcast {
 
@@ -41,7 +42,8 @@ struct UploadReceipt {
   bool operator==(const UploadReceipt&) const = default;
 };
 
-/// Origin to publisher: the store has the content and its committed record durably, or the purge has ended.
+/// Origin to publisher: the store has the content and its committed record durably, or the purge or
+/// revocation has ended.
 struct StoreConfirmation {
   StoreId store_id;
   bool operator==(const StoreConfirmation&) const = default;
@@ -88,7 +90,7 @@ struct KeyDeposit {
 /// The index of an alternative is its type byte on the wire.
 using PublishMessage =
     std::variant<PublishOffer, PublishDeferral, UploadProgress, UploadReceipt, StoreConfirmation,
-                 PublishRejection, PurgeRequest, PurgeReport, DepositRequest, KeyDeposit>;
+                 PublishRejection, PurgeRequest, PurgeReport, DepositRequest, KeyDeposit, NodeRevocation>;
 
 Bytes encode_publish_message(const PublishMessage& message);
 

@@ -72,6 +72,19 @@ Cookie read_cookie(ByteReader& reader) {
   return {reader.read_integer<uint64_t>(), reader.read_array<kHandshakeValueBytes>()};
 }
 
+void write_flight(ByteWriter& writer, const TlsFlight& flight) {
+  writer.write_integer(flight.round_index);
+  writer.write_bytes(flight.tag);
+  writer.write_sized_bytes(flight.records);
+}
+
+TlsFlight read_flight(ByteReader& reader) {
+  TlsFlight flight{reader.read_enum(kLastTlsRoundIndex), reader.read_array<kHandshakeValueBytes>()};
+  const ByteSpan records = reader.read_bytes(reader.read_varint(kMaxTlsFlightBytes));
+  flight.records.assign(records.begin(), records.end());
+  return flight;
+}
+
 }  // namespace
 
 Bytes encode_hello(const Hello& hello) {
@@ -103,6 +116,20 @@ Bytes encode_refusal(const Refusal& refusal) {
   });
 }
 
+Bytes encode_tls_request(const TlsRequest& request) {
+  return encode_packet(PacketType::kTlsRequest, request.confirm.hello.initiator_token,
+                       [&](ByteWriter& writer) {
+                         write_hello(writer, request.confirm.hello);
+                         write_cookie(writer, request.confirm.cookie);
+                         write_flight(writer, request.flight);
+                       });
+}
+
+Bytes encode_tls_reply(const TlsReply& reply) {
+  return encode_packet(PacketType::kTlsReply, reply.initiator_token,
+                       [&](ByteWriter& writer) { write_flight(writer, reply.flight); });
+}
+
 std::optional<Hello> parse_hello(ByteSpan datagram) {
   ByteReader reader = open_packet(PacketType::kHello, datagram);
   return reader.accept_if_complete(read_hello(reader));
@@ -131,8 +158,20 @@ std::optional<Refusal> parse_refusal(ByteSpan datagram) {
   ByteReader reader = open_packet(PacketType::kRefusal, datagram);
   const Refusal refusal{
       SessionToken{reader.read_integer<uint32_t>()}, reader.read_array<kHandshakeValueBytes>(),
-      read_extensible_enum(reader, RefusalReason::kInvalidCookie, RefusalReason::kOverloaded)};
+      read_extensible_enum(reader, RefusalReason::kInvalidIdentity, RefusalReason::kOverloaded)};
   return reader.accept_if_complete(refusal);
+}
+
+std::optional<TlsRequest> parse_tls_request(ByteSpan datagram) {
+  ByteReader reader = open_packet(PacketType::kTlsRequest, datagram);
+  return reader.accept_if_complete(
+      TlsRequest{{read_hello(reader), read_cookie(reader)}, read_flight(reader)});
+}
+
+std::optional<TlsReply> parse_tls_reply(ByteSpan datagram) {
+  ByteReader reader = open_packet(PacketType::kTlsReply, datagram);
+  return reader.accept_if_complete(
+      TlsReply{SessionToken{reader.read_integer<uint32_t>()}, read_flight(reader)});
 }
 
 }  // namespace rankcast

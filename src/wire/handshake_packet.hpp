@@ -33,19 +33,42 @@ struct Challenge {
   NodeId node_id{};
   uint32_t timestamp_echo = 0;  ///< Of the Hello, which is repeated with new timestamps.
   Cookie cookie;
-  HandshakeValue proof{};  ///< Shows that the responder saw the Hello and, if required, has the network key.
+  HandshakeValue proof{};  ///< Shows that the responder saw the Hello and, if required, has the same root.
   Bytes parameters;        ///< Encoded SessionParameters.
   bool operator==(const Challenge&) const = default;
 };
 
-/// Precedes each Control packet of the initiator, in the same datagram, until the responder has replied.
+/// Precedes each Control packet of a client, in the same datagram, until the responder has replied.
 struct Confirm {
   Hello hello;
   Cookie cookie;
   bool operator==(const Confirm&) const = default;
 };
 
-enum class RefusalReason : uint8_t { kUnsupportedVersion, kOverloaded, kInvalidCookie };
+inline constexpr uint8_t kLastTlsRoundIndex = 1;
+inline constexpr size_t kMaxTlsFlightBytes = 1000;
+
+struct TlsFlight {
+  uint8_t round_index = 0;
+  HandshakeValue tag{};
+  Bytes records;
+  bool operator==(const TlsFlight&) const = default;
+};
+
+/// Replaces the Confirm for every role but kClient.
+struct TlsRequest {
+  Confirm confirm;
+  TlsFlight flight;
+  bool operator==(const TlsRequest&) const = default;
+};
+
+struct TlsReply {
+  SessionToken initiator_token{};
+  TlsFlight flight;
+  bool operator==(const TlsReply&) const = default;
+};
+
+enum class RefusalReason : uint8_t { kUnsupportedVersion, kOverloaded, kInvalidCookie, kInvalidIdentity };
 
 /// With kUnsupportedVersion, it has the same encoding in every version of the protocol.
 struct Refusal {
@@ -64,6 +87,8 @@ Bytes encode_hello(const Hello& hello);
 Bytes encode_challenge(const Challenge& challenge);
 Bytes encode_confirm(const Confirm& confirm);
 Bytes encode_refusal(const Refusal& refusal);
+Bytes encode_tls_request(const TlsRequest& request);
+Bytes encode_tls_reply(const TlsReply& reply);
 
 std::optional<Hello> parse_hello(ByteSpan datagram);
 std::optional<Challenge> parse_challenge(ByteSpan datagram);
@@ -71,5 +96,7 @@ std::optional<Challenge> parse_challenge(ByteSpan datagram);
 /// Parses the Confirm that starts `datagram`, and removes it from `datagram`.
 std::optional<Confirm> take_confirm(ByteSpan& datagram);
 std::optional<Refusal> parse_refusal(ByteSpan datagram);
+std::optional<TlsRequest> parse_tls_request(ByteSpan datagram);
+std::optional<TlsReply> parse_tls_reply(ByteSpan datagram);
 
 }  // namespace rankcast

@@ -13,6 +13,8 @@ enum class PacketType : uint8_t {
   kRefusal = 4,
   kReset = 5,
   kControl = 6,
+  kTlsRequest = 7,
+  kTlsReply = 8,
   kAddressChallenge = 9,
   kData = 0x80,  ///< The other seven bits of a Data packet's first byte are flags.
 };

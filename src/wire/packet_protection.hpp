@@ -12,7 +12,7 @@ namespace rankcast {
 
 enum class ProtectionMode : uint8_t {
   kChecksum,  ///< Keyed CRC32C, on client faces. It stops damage and off-path forgery.
-  kGmac,      ///< AES-128-GMAC, on faces between holders of the network key.
+  kGmac,      ///< AES-128-GMAC, on faces between enrolled nodes.
 };
 
 inline constexpr size_t kChecksumBytes = 4;

@@ -16,7 +16,7 @@ inline constexpr uint8_t kWireVersion = 2;
 /// 0 on authenticated faces and uniformly random on client faces.
 inline constexpr size_t kSteeringByteOffset = 1;
 
-/// Every role but kClient proves that it has the network key.
+/// Every role but kClient proves itself with a certificate.
 enum class Role : uint8_t { kClient, kRouter, kOrigin, kPublisher };
 
 struct Interest {

@@ -34,9 +34,10 @@ void RoutingNetwork::announce_record(HostId origin, const RecordPointer& record)
       record, record->get_manifest() != nullptr ? HoldingState::kHeld : HoldingState::kAbsent);
 }
 
-FaceTableOptions RoutingNetwork::make_face_options(Role role) {
-  FaceTableOptions options{
-      .role = role, .node_id = NodeId{random_()}, .identity = identities_.get_identity(role)};
+FaceTableOptions RoutingNetwork::make_face_options(Role role, std::string_view name) {
+  FaceTableOptions options{.role = role,
+                           .node_id = NodeId{random_()},
+                           .identity = make_simulated_identity(kNetworkKey, role, name)};
   store_big_endian(options.random_seed.data(), random_(), sizeof(uint64_t));
   return options;
 }
@@ -60,8 +61,9 @@ LinkId RoutingNetwork::connect_nodes(HostId downstream, HostId upstream, const L
 void RoutingNetwork::restart_node(HostId host) {
   Host& state = hosts_.at(host);
   if (state.node) stop_node(host);
-  state.node = std::make_unique<RoutingNode>(make_face_options(state.origin ? Role::kOrigin : Role::kRouter),
-                                             make_trust_store());
+  state.node = std::make_unique<RoutingNode>(
+      make_face_options(state.origin ? Role::kOrigin : Role::kRouter, get_node_name(host)),
+      make_trust_store());
   state.node->agent.set_peers(state.peers);
   if (state.origin) {
     state.node->agent.start_origin(*state.origin);

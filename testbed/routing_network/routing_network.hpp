@@ -4,7 +4,7 @@
 #include "base/random.hpp"
 #include "routing/routing_agent.hpp"
 #include "testbed/network/network.hpp"
-#include "testbed/network/role_identities.hpp"
+#include "testbed/network/simulated_identity.hpp"
 
 namespace rankcast::testbed {
 
@@ -54,7 +54,12 @@ class RoutingNetwork : public Network {
   /// Adds `record` to the log of `origin`, which holds the content of a manifest.
   void announce_record(HostId origin, const RecordPointer& record);
 
-  FaceTableOptions make_face_options(Role role);
+  FaceTableOptions make_face_options(Role role, std::string_view name = kSelfEnrolledName);
+
+  /// Returns the name in the host's certificate.
+  static std::string get_node_name(HostId host) {
+    return fmt::format("node-{}", static_cast<uint32_t>(host));
+  }
 
   HostId add_router();
 
@@ -84,7 +89,6 @@ class RoutingNetwork : public Network {
   HostId add_node(std::optional<OriginDescription> origin);
 
   Random random_;
-  RoleIdentities identities_{kNetworkKey};
   std::map<HostId, Host> hosts_;
   std::map<SocketAddress, HostId> hosts_by_address_;
 };

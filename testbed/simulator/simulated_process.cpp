@@ -51,7 +51,7 @@ FaceTableOptions make_simulated_face_options(const SimulationContext& context, R
   FaceTableOptions options;
   options.role = role;
   options.node_id = NodeId{random.generate_integer()};
-  options.identity = context.identities.get_identity(role);
+  options.identity = make_simulated_identity(context.network_key, role);
   options.random_seed = random.generate_digest();
   options.hooks.payload_mode = context.network_options.payload_mode;
   return options;

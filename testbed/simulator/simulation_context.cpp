@@ -80,7 +80,7 @@ SimulationContext::SimulationContext(const Scenario& simulated_scenario, Simulat
       options(std::move(simulation_options)),
       network_options(choose_network_options(*scenario, options)),
       network(network_options),
-      identities(NetworkKey{derive_seed("network key")}) {
+      network_key{derive_seed("network key")} {
   build_network(*scenario, network);
 
   node_trust_store.add_key(derive_public_key(get_signing_key(true)));

@@ -3,7 +3,7 @@
 
 #include "content/manifest.hpp"
 #include "testbed/network/network.hpp"
-#include "testbed/network/role_identities.hpp"
+#include "testbed/network/simulated_identity.hpp"
 #include "testbed/scenario/scenario.hpp"
 #include "testbed/simulator/simulation_options.hpp"
 
@@ -41,7 +41,7 @@ struct SimulationContext {
   SimulationOptions options;
   NetworkOptions network_options;
   Network network;
-  RoleIdentities identities;
+  NetworkKey network_key;
   std::shared_ptr<const TrustStore> client_trust_store;
   TrustStore node_trust_store;
   TimePoint time_zero = kNoDeadline;

@@ -13,8 +13,7 @@ using testing::IsEmpty;
 constexpr uint32_t kClientIp = 0xC6336401;  // 198.51.100.1
 
 IdentityPointer make_identity(uint8_t number, Role role = Role::kRouter, const NetworkKey& network_key = {}) {
-  return Identity::parse_pem(enroll_node(network_key, fmt::format("node{}", number), role, {{number}}))
-      .value();
+  return parse_identity(enroll_node(network_key, fmt::format("node{}", number), role, {{number}})).value();
 }
 
 SocketAddress make_address(uint8_t number) { return {IpAddress::from_ipv4(0xC0000200 + number), 6363}; }

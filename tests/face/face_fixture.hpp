@@ -82,7 +82,7 @@ class FaceTest : public testing::Test {
         FaceTableOptions{.role = initiator_role, .identity = enroll_self(initiator_key, initiator_role)});
     initiator_->face_id = initiator_->faces.open_face(network_.get_uplink_path(link_));
     network_.start_node(initiator_host_, initiator_->faces);
-    network_.run_until([&] { return responder_->up_count > 0; }, 3s);
+    network_.run_until([&] { return initiator_->up_count > 0 && responder_->up_count > 0; }, 3s);
   }
 
   void restart_responder() {

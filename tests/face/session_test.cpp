@@ -48,12 +48,12 @@ TEST_F(FaceTest, RefusesAPeerWithAnotherNetworkKey) {
   EXPECT_EQ(initiator_->up_count + responder_->up_count, 0);
 }
 
-TEST_F(FaceTest, RefusesAConfirmThatIsSealedWithAnotherNetworkKey) {
+TEST_F(FaceTest, RefusesATlsRequestThatIsSealedWithAnotherNetworkKey) {
   network_.schedule_action(testbed::kNetworkStartTime + 15ms,
                            [&] { responder_->faces.set_identity(enroll_self({{1}}, Role::kRouter)); });
   start_nodes(Role::kRouter);
-  EXPECT_EQ(initiator_->up_count, 1);
-  EXPECT_EQ(responder_->up_count, 0);
+  EXPECT_EQ(initiator_->get_info().handshake_error, HandshakeError::kWrongNetworkKey);
+  EXPECT_EQ(initiator_->up_count + responder_->up_count, 0);
 }
 
 TEST_F(FaceTest, EndsTheSessionOfAClientThatSendsRoutes) {

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "identity/revocation.hpp"
-#include "identity/tls_handshake.hpp"
 
 namespace rankcast {
 namespace {
@@ -14,8 +13,7 @@ constexpr NetworkKey kNetworkKey{{1}};
 constexpr NetworkKey kOtherNetworkKey{{2}};
 
 IdentityPointer make_identity(std::string_view name, Role role, const NetworkKey& network_key = kNetworkKey) {
-  return Identity::parse_pem(enroll_node(network_key, name, role, {compute_sha256(as_byte_span(name))}))
-      .value();
+  return parse_identity(enroll_node(network_key, name, role, {compute_sha256(as_byte_span(name))})).value();
 }
 
 /// Returns the node certificate, the root certificate and the private key.
@@ -42,14 +40,14 @@ TEST(IdentityTest, FileKeepsNameAndRoleAlsoAsWindowsText) {
                                  derive_public_key(derive_root_key(kNetworkKey))};
   std::string windows_text = "\xEF\xBB\xBF";
   for (const char character : text) windows_text += character == '\n' ? " \r\n" : std::string{character};
-  EXPECT_EQ(Identity::parse_pem(text).value()->get_certificate(), expected);
-  EXPECT_EQ(Identity::parse_pem(windows_text).value()->get_certificate(), expected);
+  EXPECT_EQ(parse_identity(text).value()->get_certificate(), expected);
+  EXPECT_EQ(parse_identity(windows_text).value()->get_certificate(), expected);
 }
 
 TEST(IdentityTest, MissingOrForeignPartsAreNamed) {
   const auto [node, root, key] = split_pem_blocks(enroll_node(kNetworkKey, "a", Role::kRouter, {{3}}));
   const auto other = split_pem_blocks(enroll_node(kOtherNetworkKey, "a", Role::kRouter, {{4}}));
-  const auto get_message = [](const std::string& text) { return Identity::parse_pem(text).error().message; };
+  const auto get_message = [](const std::string& text) { return parse_identity(text).error().message; };
   EXPECT_THAT(get_message(""), HasSubstr("found 0 certificates and no usable private key"));
   EXPECT_THAT(get_message(node + root), HasSubstr("no usable private key"));
   EXPECT_THAT(get_message(node + key), HasSubstr("found 1 certificates"));
@@ -95,33 +93,33 @@ TEST(IdentityTest, RevocationCoversOneNameOfOneRoot) {
 TEST(TlsHandshakeTest, BothSidesLearnTheCertificateAndExportEqualKeys) {
   const IdentityPointer router = make_identity("edge-1", Role::kRouter);
   const IdentityPointer origin = enroll_self(kNetworkKey, Role::kOrigin);
-  TlsHandshake client(*router, TlsSide::kClient, {1});
-  TlsHandshake server(*origin, TlsSide::kServer, {2});
-  ASSERT_EQ(run_handshake(client, server).size(), 3U);
-  ASSERT_THAT(client.get_peer_certificate(), testing::Pointee(origin->get_certificate()));
-  ASSERT_THAT(server.get_peer_certificate(), testing::Pointee(router->get_certificate()));
-  EXPECT_EQ(client.export_key("a", Bytes{1}), server.export_key("a", Bytes{1}));
-  EXPECT_NE(client.export_key("a", Bytes{1}), server.export_key("b", Bytes{1}));
-  EXPECT_NE(client.export_key("a", Bytes{1}), server.export_key("a", Bytes{2}));
+  const auto client = router->start_handshake(TlsSide::kClient, {1});
+  const auto server = origin->start_handshake(TlsSide::kServer, {2});
+  ASSERT_EQ(run_handshake(*client, *server).size(), 3U);
+  ASSERT_THAT(client->get_peer_certificate(), testing::Pointee(origin->get_certificate()));
+  ASSERT_THAT(server->get_peer_certificate(), testing::Pointee(router->get_certificate()));
+  EXPECT_EQ(client->export_key("a", Bytes{1}), server->export_key("a", Bytes{1}));
+  EXPECT_NE(client->export_key("a", Bytes{1}), server->export_key("b", Bytes{1}));
+  EXPECT_NE(client->export_key("a", Bytes{1}), server->export_key("a", Bytes{2}));
 }
 
 TEST(TlsHandshakeTest, FlightsDependOnlyOnTheSeeds) {
   const IdentityPointer identity = enroll_self(kNetworkKey, Role::kRouter);
   const auto list_flights = [&](uint8_t server_seed) {
-    TlsHandshake client(*identity, TlsSide::kClient, {1});
-    TlsHandshake server(*identity, TlsSide::kServer, {server_seed});
-    return run_handshake(client, server);
+    const auto client = identity->start_handshake(TlsSide::kClient, {1});
+    const auto server = identity->start_handshake(TlsSide::kServer, {server_seed});
+    return run_handshake(*client, *server);
   };
   EXPECT_EQ(list_flights(2), list_flights(2));
   EXPECT_NE(list_flights(2), list_flights(3));
 }
 
 TEST(TlsHandshakeTest, CertificateOfAnotherRootFails) {
-  TlsHandshake client(*enroll_self(kNetworkKey, Role::kRouter), TlsSide::kClient, {1});
-  TlsHandshake server(*enroll_self(kOtherNetworkKey, Role::kOrigin), TlsSide::kServer, {2});
-  EXPECT_EQ(run_handshake(client, server).size(), 2U);
-  EXPECT_EQ(client.get_peer_certificate(), nullptr);
-  EXPECT_EQ(server.get_peer_certificate(), nullptr);
+  const auto client = enroll_self(kNetworkKey, Role::kRouter)->start_handshake(TlsSide::kClient, {1});
+  const auto server = enroll_self(kOtherNetworkKey, Role::kOrigin)->start_handshake(TlsSide::kServer, {2});
+  EXPECT_EQ(run_handshake(*client, *server).size(), 2U);
+  EXPECT_EQ(client->get_peer_certificate(), nullptr);
+  EXPECT_EQ(server->get_peer_certificate(), nullptr);
 }
 
 }  // namespace

@@ -1,2 +1,2 @@
-rankcast_add_test(origin rankcast_origin rankcast_publisher rankcast_forwarder rankcast_client rankcast_network rankcast_testbed_disk rankcast_testbed_import)
+rankcast_add_test(origin rankcast_origin rankcast_publisher rankcast_forwarder rankcast_client rankcast_network rankcast_testbed_disk rankcast_testbed_import rankcast_routing_network)
 target_compile_definitions(origin_test PRIVATE RANKCAST_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")

@@ -7,7 +7,7 @@
 
 #include "client/fetch_node.hpp"
 #include "coding/generation.hpp"
-#include "testbed/network/role_identities.hpp"
+#include "testbed/network/simulated_identity.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -33,9 +33,11 @@ TrustStore make_trust_store(const PrivateKey& private_key) {
   return trust_store;
 }
 
-OriginCluster::OriginCluster(size_t origin_count, uint64_t seed, LinkParameters link)
+OriginCluster::OriginCluster(size_t origin_count, uint64_t seed, LinkParameters link,
+                             Cryptography cryptography)
     : network_({.seed = seed}),
       link_(std::move(link)),
+      cryptography_(cryptography),
       random_(compute_sha256(as_byte_span(std::to_string(seed)))) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
@@ -60,10 +62,10 @@ HostId OriginCluster::add_host(const OriginIndexes& indexes) {
 }
 
 FaceTableOptions OriginCluster::make_face_options(Role role) {
-  static const RoleIdentities kIdentities(kTestNetworkKey);
   return {.role = role,
           .node_id = NodeId{random_.generate_integer()},
-          .identity = kIdentities.get_identity(role),
+          .identity = cryptography_ == Cryptography::kReal ? enroll_self(kTestNetworkKey, role)
+                                                           : make_simulated_identity(kTestNetworkKey, role),
           .random_seed = random_.generate_digest()};
 }
 
@@ -184,7 +186,8 @@ Result<> OriginCluster::unpublish_name(const ContentReference& reference, const 
 }
 
 Result<PurgeReport> OriginCluster::purge_uploads(size_t index, const PurgeRequest& request) {
-  PurgeNode node({make_face_options(Role::kPublisher), get_endpoints({index}), request, kOperationTimeout});
+  StoreRequestNode node(
+      {make_face_options(Role::kPublisher), get_endpoints({index}), request, kOperationTimeout});
   return run_command(node, {index}).map([&] {
     return node.get_origins().get_sessions().front().replies.purge_report;
   });

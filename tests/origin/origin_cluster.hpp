@@ -10,7 +10,7 @@
 #include "origin/origin_node.hpp"
 #include "publisher/name_change_node.hpp"
 #include "publisher/publisher_node.hpp"
-#include "publisher/purge_node.hpp"
+#include "publisher/store_request_node.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
 
@@ -52,11 +52,15 @@ struct TestPublisher {
 
 using OriginIndexes = std::vector<size_t>;
 
+/// Selects the kind of the nodes' identities.
+enum class Cryptography : uint8_t { kSimulated, kReal };
+
 class OriginCluster {
  public:
   /// Starts origins that are all peers of each other.
   explicit OriginCluster(size_t origin_count, uint64_t seed = 1,
-                         LinkParameters link = make_symmetric_link(200, 4ms));
+                         LinkParameters link = make_symmetric_link(200, 4ms),
+                         Cryptography cryptography = Cryptography::kSimulated);
 
   /// Kills the origin if it runs, and starts it with its current options.
   void restart_origin(size_t index);
@@ -121,6 +125,7 @@ class OriginCluster {
 
   Network network_;
   LinkParameters link_;
+  Cryptography cryptography_;
   SecureRandom random_;
   std::deque<TestOrigin> origins_;
   std::deque<TestPublisher> publishers_;

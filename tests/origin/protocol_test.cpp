@@ -33,10 +33,11 @@ class ScriptedNeighbor final : public FaceListener, public InterestHandler, publ
   }
 
   /// Returns the outcome of `request` on the origin.
-  VoteOutcome request_vote(const VoteRequest& request) {
+  VoteOutcome request_vote(const VoteRequest& request, const PrivateKey& private_key = kTestPrivateKey) {
     const CatalogQuery query{
         .origin_id = faces.find_face(face_id)->remote_node_id, .key = kTestName, .vote_request = request};
-    faces.send_message(face_id, MessageChannel::kRouting, encode_routing_message(query));
+    faces.send_message(face_id, MessageChannel::kRouting,
+                       encode_routing_message(sign_statement(query, Signer(private_key))));
     cluster_->get_network().run_for(1s);
     return std::exchange(vote_result_, {}).value().outcome;
   }
@@ -97,7 +98,8 @@ TEST(PublishProtocolTest, EveryMessageRoundTripsAndEveryTruncationIsRefused) {
       PurgeRequest{"/a", true},
       PurgeReport{3, 400, {{"/a/b", manifest.content_id, 200}}},
       DepositRequest{{{5}}},
-      KeyDeposit{{6}}};
+      KeyDeposit{{6}},
+      make_node_revocation(kTestNetworkKey, "edge-1")};
   for (const PublishMessage& message : messages) {
     Bytes bytes = encode_publish_message(message);
     EXPECT_EQ(bytes[1], &message - messages.data());
@@ -128,10 +130,11 @@ TEST(PublishProtocolTest, ReceiptedContentIsNotServedWithoutACommittedRecord) {
   ASSERT_TRUE(publisher.exchange_messages<UploadReceipt>(PublishOffer{manifest}));
   const NameRecord proposal = sign_name_record(1, manifest, RecordStage::kProposed, kTestPrivateKey);
   EXPECT_EQ(publisher.request_vote(AcceptRequest{{{.round = 2}, proposal}}), VoteOutcome::kGranted);
-  for (const NameRecord& record : {proposal, NameRecord{.change = manifest},
-                                   sign_name_record(1, manifest, RecordStage::kCommitted, PrivateKey{{9}})}) {
+  for (const NameRecord& record : {proposal, NameRecord{.change = manifest}})
     EXPECT_EQ(publisher.request_vote(CommitRequest{record}), VoteOutcome::kUntrusted);
-  }
+  const NameRecord untrusted_record = sign_name_record(1, manifest, RecordStage::kCommitted, PrivateKey{{9}});
+  EXPECT_EQ(publisher.request_vote(CommitRequest{untrusted_record}, PrivateKey{{9}}),
+            VoteOutcome::kUntrusted);
   ScriptedNeighbor client(cluster, Role::kClient);
   client.request_generations(manifest.content_id, 0, 1);
   cluster.get_network().run_for(1s);

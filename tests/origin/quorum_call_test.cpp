@@ -9,7 +9,7 @@ TEST(QuorumCallTest, GrantCountsOnlyIfItsOriginAnswersAfterTheQuorumWasComplete)
   FaceTable faces({.role = Role::kPublisher, .identity = enroll_self(kTestNetworkKey, Role::kPublisher)});
   RoutingDelegate delegate;
   RoutingAgent routing(faces, delegate, {});
-  QuorumCall call(routing, kTestName, PrepareRequest{}, 1);
+  QuorumCall call(routing, kTestName, PrepareRequest{}, kTestPrivateKey, 1);
   const std::array origin_ids = {NodeId{1}, NodeId{2}, NodeId{3}};
   const auto has_quorum_after_grant = [&](uint8_t origin_number, uint64_t repeat_index) {
     call.send_requests(kNetworkStartTime, origin_ids, 2);

@@ -319,12 +319,13 @@ TEST_F(RoutingAgentTest, TrustStoreReloadAppliesToKnownEntries) {
 TEST_F(RoutingAgentTest, NetworkKeyOfEitherNodeCanChangeFirst) {
   run_for(1s);
   for (const HostId host : {origin, router}) {
-    get_node(host).faces.set_identity(enroll_self({{7}}, get_node(host).faces.get_options().role));
+    get_node(host).faces.set_identity(
+        make_simulated_identity({{7}}, get_node(host).faces.get_options().role));
     run_for(1s);
     EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
   }
   restart_node(router);
-  get_node(router).faces.set_identity(enroll_self({{7}}, Role::kRouter));
+  get_node(router).faces.set_identity(make_simulated_identity({{7}}, Role::kRouter));
   run_for(1s);
   EXPECT_THAT(get_next_hops(router), ElementsAre(origin));
 }

@@ -7,11 +7,11 @@ namespace {
 
 constexpr uint32_t kSteeringByteMask = 0xFF000000;
 
+}  // namespace
+
 HandshakeValue truncate_digest(const Digest& digest) {
   return ByteReader(digest).read_array<kHandshakeValueBytes>();
 }
-
-}  // namespace
 
 CookieIssuer::CookieIssuer(SecureRandom& random)
     : key_(random.generate_digest()), time_offset_ns_(random.generate_integer()) {}

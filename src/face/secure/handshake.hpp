@@ -11,6 +11,8 @@ namespace rankcast {
 
 inline constexpr Duration kCookieLifetime = 10s;
 
+HandshakeValue truncate_digest(const Digest& digest);
+
 /// Validates addresses without keeping state.
 class CookieIssuer {
  public:
@@ -39,7 +41,8 @@ struct SessionKeys {
   HandshakeValue proof{};
 };
 
-/// Ignores `challenge.proof`. `identity` is required unless the initiator is a client.
+/// Ignores `challenge.proof`. `identity` is required unless the initiator is a client. Between nodes, the
+/// result protects only the TLS exchange, which gives the keys of the session.
 SessionKeys derive_session_keys(const Hello& hello, Challenge challenge, const IdentityPointer& identity);
 
 /// Returns the responder's token: the initiator's steering byte, then the first three bytes of the cookie's

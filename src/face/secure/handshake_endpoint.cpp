@@ -14,22 +14,30 @@ void send_datagram(DatagramSink& sink, const NetworkPath& path, ByteSpan datagra
   std::ranges::copy(datagram, sink.allocate_datagrams(path, datagram.size(), 1).begin());
 }
 
+HandshakeError convert_refusal_reason(RefusalReason reason) {
+  constexpr std::array kErrors{HandshakeError::kUnsupportedVersion, HandshakeError::kOverloaded,
+                               HandshakeError::kNone, HandshakeError::kRevoked};
+  return kErrors.at(static_cast<size_t>(reason));
+}
+
 }  // namespace
 
 HandshakeEndpoint::HandshakeEndpoint(FaceContext& context, FaceRegistry& registry)
     : context_(&context),
       registry_(&registry),
       cookie_issuer_(context.secure_random),
+      authenticator_(context, registry, cookie_issuer_,
+                     std::bind_front(&HandshakeEndpoint::queue_reply, this)),
       is_accepting_(context.options.role == Role::kRouter || context.options.role == Role::kOrigin) {}
 
 void HandshakeEndpoint::handle_packet(TimePoint now, const NetworkPath& path, const PacketHeader& header,
                                       ByteSpan datagram) {
-  if (const Outcome drop_reason = dispatch_packet(now, path, header, datagram))
+  if (const HandshakeOutcome drop_reason = dispatch_packet(now, path, header, datagram))
     context_->counters.count_drop(*drop_reason);
 }
 
-HandshakeEndpoint::Outcome HandshakeEndpoint::dispatch_packet(TimePoint now, const NetworkPath& path,
-                                                              const PacketHeader& header, ByteSpan datagram) {
+HandshakeOutcome HandshakeEndpoint::dispatch_packet(TimePoint now, const NetworkPath& path,
+                                                    const PacketHeader& header, ByteSpan datagram) {
   switch (header.type) {
     case PacketType::kHello:
       return handle_hello(now, path, datagram);
@@ -41,7 +49,13 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::dispatch_packet(TimePoint now, con
       return handle_refusal(now, datagram);
     case PacketType::kReset:
       return handle_reset(now, header.token, datagram);
+    case PacketType::kTlsRequest:
+      return is_accepting_ ? authenticator_.handle_request(now, path, datagram) : FaceDropReason::kFaceLimit;
+    case PacketType::kTlsReply:
+      return authenticator_.handle_reply(now, datagram);
     case PacketType::kControl:
+      if (Face* face = registry_->find_by_local_token(header.token); face != nullptr && face->tls_exchange)
+        return authenticator_.handle_early_control_packet(now, *face, datagram);
       queue_reset(path, datagram);
       return FaceDropReason::kUnknownSession;
     case PacketType::kData:
@@ -60,27 +74,22 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
     registry_->assign_token(face, face.hello.initiator_token);
   }
   face.hello.timestamp = make_timestamp(now);
-  const Bytes datagram = encode_hello(face.hello);
-  const HelloStep step = plan_hello_step({.elapsed_time = now - face.first_hello_time,
-                                          .is_client = context_->options.role == Role::kClient,
-                                          .is_reconnection = context_->is_reconnection(face.info),
-                                          .is_refused = face.info.handshake_error != HandshakeError::kNone,
-                                          .is_path_lossy = face.info.has_lost_data},
-                                         context_->random);
+  const TlsExchange* exchange = face.tls_exchange.get();
+  const Bytes datagram = exchange == nullptr
+                             ? encode_hello(face.hello)
+                             : encode_tls_request({exchange->get_confirm(), exchange->get_sent_flight()});
+  const HelloStep step = plan_hello_step(
+      {.elapsed_time = now - face.first_hello_time,
+       .is_client = context_->options.role == Role::kClient,
+       .is_reconnection = context_->is_reconnection(face.info),
+       .is_refused = exchange == nullptr && face.info.handshake_error != HandshakeError::kNone,
+       .is_path_lossy = face.info.has_lost_data,
+       .rtt = exchange == nullptr ? 0s : exchange->get_rtt()},
+      context_->random);
   for (int copy = 0; copy < step.copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
   face.info.packets_sent += step.copy_count;
   face.next_hello_time = now + step.interval;
   return face.next_hello_time;
-}
-
-Challenge HandshakeEndpoint::make_challenge(const Confirm& confirm) const {
-  return {confirm.hello.initiator_token,
-          context_->options.role,
-          context_->options.node_id,
-          confirm.hello.timestamp,
-          confirm.cookie,
-          {},
-          encode_session_parameters(context_->get_parameters(confirm.hello.role))};
 }
 
 bool HandshakeEndpoint::check_admission(const NetworkPath& path, const Hello& hello) {
@@ -90,8 +99,7 @@ bool HandshakeEndpoint::check_admission(const NetworkPath& path, const Hello& he
   return false;
 }
 
-HandshakeEndpoint::Outcome HandshakeEndpoint::handle_hello(TimePoint now, const NetworkPath& path,
-                                                           ByteSpan datagram) {
+HandshakeOutcome HandshakeEndpoint::handle_hello(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
   const auto hello = parse_hello(datagram);
   if (!hello) return FaceDropReason::kMalformed;
   if (hello->version != kWireVersion) {
@@ -99,13 +107,14 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_hello(TimePoint now, const 
     return FaceDropReason::kUnsupportedVersion;
   }
   if (!check_admission(path, *hello)) return FaceDropReason::kFaceLimit;
-  Challenge challenge = make_challenge({*hello, cookie_issuer_.issue_cookie(now, *hello, path.remote)});
+  Challenge challenge =
+      context_->make_challenge({*hello, cookie_issuer_.issue_cookie(now, *hello, path.remote)});
   challenge.proof = derive_session_keys(*hello, challenge, context_->options.identity).proof;
   queue_reply(path, encode_challenge(challenge));
   return std::nullopt;
 }
 
-HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan datagram) {
+HandshakeOutcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan datagram) {
   const auto challenge = parse_challenge(datagram);
   if (!challenge) return FaceDropReason::kMalformed;
   Face* face = registry_->find_by_local_token(challenge->initiator_token);
@@ -114,6 +123,7 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
     face->udp_transport->handle_challenge(now, get_timestamp_age(now, challenge->timestamp_echo));
     return std::nullopt;
   }
+  if (face->tls_exchange) return std::nullopt;
   face->hello.timestamp = challenge->timestamp_echo;
   const SessionKeys keys = derive_session_keys(face->hello, *challenge, context_->options.identity);
   if (!is_equal_constant_time(keys.proof, challenge->proof)) {
@@ -123,21 +133,26 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_challenge(TimePoint now, By
   face->info.remote_role = challenge->role;
   face->info.remote_node_id = challenge->node_id;
   face->info.remote_parameters = get_parameters(*challenge);
+  if (face->hello.role != Role::kClient) {
+    authenticator_.start_exchange(now, *face, *challenge, keys);
+    return std::nullopt;
+  }
   registry_->start_udp_session(now, *face,
                                {HandshakeSide::kInitiator, {face->hello, challenge->cookie}, keys},
                                get_timestamp_age(now, challenge->timestamp_echo));
   return std::nullopt;
 }
 
-HandshakeEndpoint::Outcome HandshakeEndpoint::handle_confirm(TimePoint now, const NetworkPath& path,
-                                                             ByteSpan datagram) {
+HandshakeOutcome HandshakeEndpoint::handle_confirm(TimePoint now, const NetworkPath& path,
+                                                   ByteSpan datagram) {
   ByteSpan control_packet = datagram;
   const auto confirm = take_confirm(control_packet);
-  if (!confirm) return FaceDropReason::kMalformed;
+  if (!confirm || confirm->hello.role != Role::kClient) return FaceDropReason::kMalformed;
   const SessionToken token = get_responder_token(*confirm);
   Face* face = registry_->find_by_local_token(token);
   if (face == nullptr || face->info.is_outgoing || face->hello != confirm->hello) {
-    if (const Outcome drop_reason = accept_face(now, path, *confirm, control_packet)) return drop_reason;
+    if (const HandshakeOutcome drop_reason = accept_face(now, path, *confirm, control_packet))
+      return drop_reason;
     face = registry_->find_by_local_token(token);
   }
   face->udp_transport->handle_control_packet(now, path, control_packet);
@@ -145,8 +160,8 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_confirm(TimePoint now, cons
   return std::nullopt;
 }
 
-HandshakeEndpoint::Outcome HandshakeEndpoint::accept_face(TimePoint now, const NetworkPath& path,
-                                                          const Confirm& confirm, ByteSpan control_packet) {
+HandshakeOutcome HandshakeEndpoint::accept_face(TimePoint now, const NetworkPath& path,
+                                                const Confirm& confirm, ByteSpan control_packet) {
   const SessionToken token = get_responder_token(confirm);
   const auto cookie_age = cookie_issuer_.validate_cookie(now, confirm, path.remote);
   if (!cookie_age || registry_->is_token_used(now, token)) {
@@ -155,21 +170,16 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::accept_face(TimePoint now, const N
   }
   if (!check_admission(path, confirm.hello)) return FaceDropReason::kFaceLimit;
   const SessionKeys keys =
-      derive_session_keys(confirm.hello, make_challenge(confirm), context_->options.identity);
+      derive_session_keys(confirm.hello, context_->make_challenge(confirm), context_->options.identity);
   SecureChannel channel(HandshakeSide::kResponder, confirm, keys);
   if (!channel.is_authentic_control_packet(control_packet)) return FaceDropReason::kInvalidTag;
 
-  Face& face = registry_->add_face({.path = path,
-                                    .remote_role = confirm.hello.role,
-                                    .remote_node_id = confirm.hello.node_id,
-                                    .remote_parameters = get_parameters(confirm.hello)});
-  face.hello = confirm.hello;
-  registry_->assign_token(face, token);
-  registry_->start_udp_session(now, face, std::move(channel), *cookie_age);
+  registry_->start_udp_session(now, registry_->add_incoming_face(path, confirm), std::move(channel),
+                               *cookie_age);
   return std::nullopt;
 }
 
-HandshakeEndpoint::Outcome HandshakeEndpoint::handle_refusal(TimePoint now, ByteSpan datagram) {
+HandshakeOutcome HandshakeEndpoint::handle_refusal(TimePoint now, ByteSpan datagram) {
   const auto refusal = parse_refusal(datagram);
   if (!refusal) return FaceDropReason::kMalformed;
   Face* face = registry_->find_by_local_token(refusal->initiator_token);
@@ -177,15 +187,15 @@ HandshakeEndpoint::Outcome HandshakeEndpoint::handle_refusal(TimePoint now, Byte
       (face->udp_transport != nullptr && face->udp_transport->get_channel().is_confirmed())) {
     return FaceDropReason::kUnknownSession;
   }
-  if (refusal->reason == RefusalReason::kUnsupportedVersion)
-    face->info.handshake_error = HandshakeError::kUnsupportedVersion;
-  if (refusal->reason == RefusalReason::kOverloaded) face->info.handshake_error = HandshakeError::kOverloaded;
+  const HandshakeError error = convert_refusal_reason(refusal->reason);
+  if (error != HandshakeError::kNone) face->info.handshake_error = error;
+  if (face->tls_exchange) registry_->abandon_handshake(now, *face, error);
   if (face->session) registry_->end_session(now, *face);
   return std::nullopt;
 }
 
-HandshakeEndpoint::Outcome HandshakeEndpoint::handle_reset(TimePoint now, SessionToken remote_token,
-                                                           ByteSpan datagram) {
+HandshakeOutcome HandshakeEndpoint::handle_reset(TimePoint now, SessionToken remote_token,
+                                                 ByteSpan datagram) {
   Face* face = registry_->find_by_reset(remote_token, datagram);
   if (face == nullptr) return FaceDropReason::kUnknownSession;
   ++context_->counters.sessions_reset;

@@ -1,7 +1,7 @@
 // Handles every packet that is outside a session: both sides of the handshake, and stateless resets.
 #pragma once
 
-#include "face/face_registry.hpp"
+#include "face/secure/node_authenticator.hpp"
 
 namespace rankcast {
 
@@ -12,28 +12,26 @@ class HandshakeEndpoint {
   /// Handles a packet that is not a Data or Control packet of an existing session.
   void handle_packet(TimePoint now, const NetworkPath& path, const PacketHeader& header, ByteSpan datagram);
 
-  /// Sends a Hello for an outgoing face without a session, if one is due. Returns the time of the next.
+  /// Sends a Hello or a TLS request for an outgoing face without a session, if one is due. Returns the time
+  /// of the next.
   TimePoint poll_face(TimePoint now, Face& face, DatagramSink& sink);
 
-  /// Sends the stateless replies. Each answers one datagram and is less than twice its size.
+  /// Each reply answers one datagram. To an address without a valid cookie, it is less than twice that size.
   void send_replies(DatagramSink& sink);
 
   void stop_accepting() { is_accepting_ = false; }
 
  private:
-  // Each returns the reason for which the packet is dropped, if it is.
-  using Outcome = std::optional<FaceDropReason>;
-  Outcome dispatch_packet(TimePoint now, const NetworkPath& path, const PacketHeader& header,
-                          ByteSpan datagram);
-  Outcome handle_hello(TimePoint now, const NetworkPath& path, ByteSpan datagram);
-  Outcome handle_challenge(TimePoint now, ByteSpan datagram);
-  Outcome handle_confirm(TimePoint now, const NetworkPath& path, ByteSpan datagram);
-  Outcome accept_face(TimePoint now, const NetworkPath& path, const Confirm& confirm,
-                      ByteSpan control_packet);
-  Outcome handle_refusal(TimePoint now, ByteSpan datagram);
-  Outcome handle_reset(TimePoint now, SessionToken remote_token, ByteSpan datagram);
+  HandshakeOutcome dispatch_packet(TimePoint now, const NetworkPath& path, const PacketHeader& header,
+                                   ByteSpan datagram);
+  HandshakeOutcome handle_hello(TimePoint now, const NetworkPath& path, ByteSpan datagram);
+  HandshakeOutcome handle_challenge(TimePoint now, ByteSpan datagram);
+  HandshakeOutcome handle_confirm(TimePoint now, const NetworkPath& path, ByteSpan datagram);
+  HandshakeOutcome accept_face(TimePoint now, const NetworkPath& path, const Confirm& confirm,
+                               ByteSpan control_packet);
+  HandshakeOutcome handle_refusal(TimePoint now, ByteSpan datagram);
+  HandshakeOutcome handle_reset(TimePoint now, SessionToken remote_token, ByteSpan datagram);
 
-  [[nodiscard]] Challenge make_challenge(const Confirm& confirm) const;
   bool check_admission(const NetworkPath& path, const Hello& hello);
   void queue_refusal(const NetworkPath& path, const Hello& hello, RefusalReason reason);
   void queue_reset(const NetworkPath& path, ByteSpan control_packet);
@@ -42,6 +40,7 @@ class HandshakeEndpoint {
   FaceContext* context_;
   FaceRegistry* registry_;
   CookieIssuer cookie_issuer_;
+  NodeAuthenticator authenticator_;
   bool is_accepting_;
   std::vector<std::pair<NetworkPath, Bytes>> replies_;
 };

@@ -10,6 +10,10 @@ namespace {
 // A loss burst drops a number of packets, so copies shorten it. Clients, which are many, copy only the first.
 constexpr int kHelloCopyCount = 3;
 
+// A TLS request and its reply are ten times as large, and immediate copies would fill the queue of a slow
+// link.
+constexpr Duration kTlsCopyDelay = 100ms;
+
 // The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
 constexpr Duration kMinHelloInterval = 2ms;
 
@@ -32,7 +36,9 @@ constexpr int kRefusedHelloBackoffFactor = 10;
 HelloStep plan_hello_step(const HandshakeProgress& progress, Random& random) {
   const Duration probe_interval = sample_outage_probe_interval(random);
   const Duration elapsed_time = progress.elapsed_time;
-  const int copy_count = !progress.is_client || elapsed_time == 0s ? kHelloCopyCount : 1;
+  const bool is_copied =
+      progress.is_client ? elapsed_time == 0s : progress.rtt == 0s || elapsed_time >= kTlsCopyDelay;
+  const int copy_count = is_copied ? kHelloCopyCount : 1;
   if (progress.is_refused) return {copy_count, kRefusedHelloBackoffFactor * probe_interval};
 
   const Duration backoff_time =
@@ -44,7 +50,8 @@ HelloStep plan_hello_step(const HandshakeProgress& progress, Random& random) {
   }
   if (progress.is_client && !progress.is_reconnection && elapsed_time < kDenseHelloTime)
     return {copy_count, kDenseHelloInterval};
-  return {copy_count, std::min(kMinHelloInterval + (elapsed_time / 4), probe_interval)};
+  return {copy_count,
+          std::min(kMinHelloInterval + std::max(elapsed_time / 4, progress.rtt / 2), probe_interval)};
 }
 
 }  // namespace rankcast

@@ -12,6 +12,7 @@ struct HandshakeProgress {
   bool is_reconnection = false;  ///< The node has lost a neighbor, as many others may have at the same time.
   bool is_refused = false;
   bool is_path_lossy = false;
+  Duration rtt{};  ///< Known only for a TLS request, which is too large for the dense repeats of a Hello.
 };
 
 struct HelloStep {

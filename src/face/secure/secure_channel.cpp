@@ -18,7 +18,7 @@ SecureChannel::SecureChannel(HandshakeSide side, const Confirm& confirm, const S
   if (side == HandshakeSide::kResponder) return;
   remote_token_ = get_responder_token(confirm);
   std::swap(send_protection_, receive_protection_);
-  confirm_prefix_ = encode_confirm(confirm);
+  if (confirm.hello.role == Role::kClient) confirm_prefix_ = encode_confirm(confirm);
 }
 
 void SecureChannel::seal_control_packet(ControlPacket& packet, Bytes& datagram) {

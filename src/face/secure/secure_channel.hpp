@@ -16,7 +16,7 @@ class SecureChannel {
  public:
   SecureChannel(HandshakeSide side, const Confirm& confirm, const SessionKeys& keys);
 
-  /// Sets the token and number of `packet`, and replaces `datagram` with its sealed encoding. The initiator's
+  /// Sets the token and number of `packet`, and replaces `datagram` with its sealed encoding. A client's
   /// datagrams start with its Confirm until the channel is confirmed.
   void seal_control_packet(ControlPacket& packet, Bytes& datagram);
 

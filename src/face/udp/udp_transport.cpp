@@ -21,7 +21,7 @@ UdpTransport::UdpTransport(TimePoint now, FaceContext& context, FaceId face_id, 
   info.smoothed_rtt = state_.rtt.get_smoothed();
   info.min_rtt = state_.rtt.get_minimum();
   control_.schedule_ping(now, PacketUrgency::kRedundant);
-  if (info.is_outgoing) {
+  if (!get_channel().is_confirmed()) {
     handle_challenge(now, handshake_rtt);
   } else {
     add_rtt_sample(now, handshake_rtt);

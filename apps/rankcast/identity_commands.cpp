@@ -1,4 +1,5 @@
-#include "apps/rankcast/command.hpp"
+// rankcast enroll and rankcast revoke
+#include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
@@ -14,6 +15,10 @@ struct EnrollArguments {
   std::string output_path;
 };
 
+struct RevokeArguments : OriginCommandArguments {
+  std::string node_name;
+};
+
 void run_enroll(const EnrollArguments& arguments) {
   using std::filesystem::perms;
   if (arguments.output_path.empty()) throw CLI::ValidationError("--output", "the path is empty");
@@ -25,6 +30,23 @@ void run_enroll(const EnrollArguments& arguments) {
                                 perms::owner_read | perms::owner_write));
   print_line(fmt::format("enrolled the {} {}; copy {} to that node only, for --identity", to_string(role),
                          name, arguments.output_path));
+}
+
+void run_revoke(const RevokeArguments& arguments) {
+  const std::string name = get_or_throw(parse_node_name(arguments.node_name));
+  const NetworkKey network_key = get_or_throw(load_network_key(arguments.credentials.network_key_path));
+  StoreRequestOptions options{.request = make_node_revocation(network_key, name),
+                              .timeout = arguments.timeout};
+  options.faces = make_face_options(Role::kPublisher, enroll_self(network_key, Role::kPublisher));
+  options.origins = resolve_endpoints(arguments.origin_addresses, 1);
+  StoreRequestNode node(std::move(options));
+  run_store_request(node);
+  const std::vector<OriginStatus> origins = node.get_origins().get_statuses();
+  const auto report = std::make_shared<nlohmann::json>(
+      nlohmann::json{{"node_name", name}, {"origins", describe_origins(origins)}});
+  if (const Result<>& result = *node.get_result(); !result) throw CommandError(result.error(), report);
+  arguments.prints_json ? print_json(*report)
+                        : print_line(fmt::format("revoked {}\n{}", name, format_origins(origins)));
 }
 
 }  // namespace
@@ -42,6 +64,17 @@ void add_enroll_command(CLI::App& app) {
       ->type_name("FILE")
       ->required();
   command.callback([arguments] { run_enroll(*arguments); });
+}
+
+void add_revoke_command(CLI::App& app) {
+  const auto arguments = std::make_shared<RevokeArguments>();
+  CLI::App& command = *app.add_subcommand("revoke", "Exclude an enrolled node from the network permanently");
+  command.add_option("NODE_NAME", arguments->node_name, "The name that `rankcast enroll` was given")
+      ->type_name("")
+      ->required();
+  add_network_key_option(command, arguments->credentials.network_key_path)->required();
+  add_origin_options(command, *arguments);
+  command.callback([arguments] { run_revoke(*arguments); });
 }
 
 }  // namespace rankcast

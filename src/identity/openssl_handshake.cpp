@@ -1,15 +1,14 @@
-#include "identity/tls_handshake.hpp"
+#include "identity/openssl_handshake.hpp"
 
 #include <openssl/err.h>
-#include <openssl/ssl.h>
 
 #include "base/openssl_check.hpp"
 #include "identity/seeded_library.hpp"
 
 namespace rankcast {
 
-TlsHandshake::TlsHandshake(const Identity& identity, TlsSide side, const Digest& random_seed)
-    : random_(random_seed), connection_(SSL_new(identity.get_tls_context()), SSL_free) {
+OpensslHandshake::OpensslHandshake(SSL_CTX& context, TlsSide side, const Digest& random_seed)
+    : random_(random_seed), connection_(SSL_new(&context)) {
   SSL* connection = connection_.get();
   check_openssl_call(connection != nullptr && SSL_set_app_data(connection, &peer_certificate_) == 1);
   SSL_set_bio(connection, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -17,7 +16,7 @@ TlsHandshake::TlsHandshake(const Identity& identity, TlsSide side, const Digest&
   side == TlsSide::kClient ? SSL_set_connect_state(connection) : SSL_set_accept_state(connection);
 }
 
-std::optional<Bytes> TlsHandshake::exchange_flight(ByteSpan received_flight) {
+std::optional<Bytes> OpensslHandshake::exchange_flight(ByteSpan received_flight) {
   SSL* connection = connection_.get();
   const SeededRandomScope scope(random_);
   BIO_write(SSL_get_rbio(connection), received_flight.data(), static_cast<int>(received_flight.size()));
@@ -30,11 +29,11 @@ std::optional<Bytes> TlsHandshake::exchange_flight(ByteSpan received_flight) {
   return flight;
 }
 
-const NodeCertificate* TlsHandshake::get_peer_certificate() const {
+const NodeCertificate* OpensslHandshake::get_peer_certificate() const {
   return SSL_is_init_finished(connection_.get()) == 1 && peer_certificate_ ? &*peer_certificate_ : nullptr;
 }
 
-Digest TlsHandshake::export_key(std::string_view label, ByteSpan context) const {
+Digest OpensslHandshake::export_key(std::string_view label, ByteSpan context) const {
   Digest key{};
   check_openssl_call(SSL_export_keying_material(connection_.get(), key.data(), key.size(), label.data(),
                                                 label.size(), context.data(), context.size(), 1) == 1);

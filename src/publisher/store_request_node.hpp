@@ -1,34 +1,34 @@
-// Asks origins to remove the uploads that no record names.
+// Sends a request that needs no vote, a purge or a revocation, to each named origin.
 #pragma once
 
 #include "publisher/origin_sessions.hpp"
 
 namespace rankcast {
 
-struct PurgeOptions {
+struct StoreRequestOptions {
   FaceTableOptions faces;  ///< Needs Role::kPublisher and an identity.
   std::vector<OriginEndpoint> origins;
-  PurgeRequest request;
+  PublishMessage request;
   Duration timeout = 60s;  ///< The longest time without progress.
 };
 
-class PurgeNode final : public Node {
+class StoreRequestNode final : public Node {
  public:
-  explicit PurgeNode(PurgeOptions options);
+  explicit StoreRequestNode(StoreRequestOptions options);
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     faces_.handle_datagram(now, path, datagram);
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
-  /// Empty until the purge has ended. It succeeds when every named origin has confirmed.
+  /// Empty until the request has ended. It succeeds when every named origin has confirmed.
   [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
   [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
 
  private:
   [[nodiscard]] std::optional<Result<>> decide_result(TimePoint now) const;
 
-  PurgeOptions options_;
+  StoreRequestOptions options_;
   FaceTable faces_;
   OriginSessions origins_;
   bool has_started_ = false;

@@ -1,0 +1,57 @@
+// Spreads what nodes need to know about each other's identities: revocations, and the credentials of origins.
+#pragma once
+
+#include <utility>
+
+#include "routing/distance_vector.hpp"
+#include "routing/route_authenticator.hpp"
+
+namespace rankcast {
+
+class TrustExchange {
+ public:
+  TrustExchange(FaceTable& faces, const NeighborMap& neighbors, OriginRegistry& origins,
+                RouteAuthenticator& authenticator, DistanceVector& routes, RoutingMessageSender send_message)
+      : faces_(&faces),
+        identity_(faces.get_options().identity),
+        neighbors_(&neighbors),
+        origins_(&origins),
+        authenticator_(&authenticator),
+        routes_(&routes),
+        send_message_(std::move(send_message)) {}
+
+  /// Call it first in each session, because a restarted router remembers no revocation.
+  void send_revocations(FaceId face_id);
+
+  /// Returns false if the message is for another module.
+  bool handle_message(FaceId face_id, const RoutingMessage& message);
+
+  /// Ends the sessions and routes of the revoked node, and tells all neighbors. It checks no signature.
+  void add_revocation(const NodeRevocation& revocation);
+
+  /// Returns the revocations that neighbors have brought since the last call.
+  std::vector<NodeRevocation> take_received_revocations() { return std::exchange(received_revocations_, {}); }
+
+  /// Call it in every poll, because FaceTable::set_identity() invokes no callback.
+  void detect_identity_change() {
+    if (faces_->get_options().identity != identity_) handle_identity_change();
+  }
+
+  [[nodiscard]] uint64_t get_invalid_count() const { return invalid_count_; }
+
+ private:
+  void handle_identity_change();
+  void handle_revocation(const NodeRevocation& revocation);
+
+  FaceTable* faces_;
+  IdentityPointer identity_;
+  const NeighborMap* neighbors_;
+  OriginRegistry* origins_;
+  RouteAuthenticator* authenticator_;
+  DistanceVector* routes_;
+  RoutingMessageSender send_message_;
+  std::vector<NodeRevocation> received_revocations_;
+  uint64_t invalid_count_ = 0;
+};
+
+}  // namespace rankcast
