@@ -35,6 +35,8 @@ void fuzz_parsers(ByteSpan input) {
   check_round_trip(
       handshake_packet, [](ByteSpan datagram) { return take_confirm(datagram); }, encode_confirm);
   check_round_trip(handshake_packet, parse_refusal, encode_refusal);
+  check_round_trip(handshake_packet, parse_tls_request, encode_tls_request);
+  check_round_trip(handshake_packet, parse_tls_reply, encode_tls_reply);
 }
 
 }  // namespace

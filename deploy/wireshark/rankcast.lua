@@ -12,13 +12,16 @@ local CHECKSUM_BYTES = 4
 local GMAC_BYTES = 16
 local STREAM_WINDOW_CHUNKS = 256
 local HELLO, CHALLENGE, CONFIRM, REFUSAL, RESET, CONTROL, DATA = 1, 2, 3, 4, 5, 6, 0x80
+local TLS_REQUEST, TLS_REPLY = 7, 8
 
-local PACKET_TYPES = { "Hello", "Challenge", "Confirm", "Refusal", "Reset", "Control", [DATA] = "Data" }
+local PACKET_TYPES = {
+  "Hello", "Challenge", "Confirm", "Refusal", "Reset", "Control", "TLS request", "TLS reply", [DATA] = "Data",
+}
 local FRAME_TYPES = { [0] = "Content", "Interest", "Cancel", "Loss report", "Waiting", "Ready", "Nack" }
 local ROLES = { [0] = "client", "router", "origin", "publisher" }
 local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", "discovery", [7] = "read position" }
 local PARAMETERS = { "max_open_interests", "idle_timeout" }
-local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie" }
+local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie", "invalid identity" }
 local NACK_REASONS = { [0] = "no route", "not closer", "overloaded", "unavailable", "invalid", "cancelled" }
 
 local fields = {}
@@ -38,6 +41,8 @@ define_field(ProtoField.uint8, "role", "Role", base.DEC, ROLES)
 define_field(ProtoField.bytes, "node_id", "Node ID")
 define_field(ProtoField.bytes, "cookie", "Cookie")
 define_field(ProtoField.bytes, "proof", "Proof")
+define_field(ProtoField.uint8, "tls_round", "TLS round")
+define_field(ProtoField.bytes, "tls_records", "TLS records")
 define_field(ProtoField.uint8, "refusal_reason", "Reason", base.DEC, REFUSAL_REASONS)
 define_field(ProtoField.uint8, "stripe", "Stripe", base.DEC, nil, 0x07)
 define_field(ProtoField.bool, "explicit_coefficients", "Explicit coefficients", 8, nil, 0x08)
@@ -351,7 +356,7 @@ end
 
 local HANDSHAKE_FIELD_SIZES = {
   version = 1, nonce = 16, role = 1, node_id = 8, timestamp = 3, timestamp_echo = 3, cookie = 24, proof = 16,
-  refusal_reason = 1, checksum = CHECKSUM_BYTES,
+  refusal_reason = 1, tls_round = 1, checksum = CHECKSUM_BYTES,
 }
 
 local HANDSHAKE_LAYOUTS = {
@@ -359,6 +364,11 @@ local HANDSHAKE_LAYOUTS = {
   [CHALLENGE] = { "role", "node_id", "timestamp_echo", "cookie", "proof", "parameters", "checksum" },
   [CONFIRM] = { "version", "nonce", "role", "node_id", "timestamp", "parameters", "cookie", "checksum" },
   [REFUSAL] = { "nonce", "refusal_reason", "checksum" },
+  [TLS_REQUEST] = {
+    "version", "nonce", "role", "node_id", "timestamp", "parameters", "cookie", "tls_round", "proof", "tls_records",
+    "checksum",
+  },
+  [TLS_REPLY] = { "tls_round", "proof", "tls_records", "checksum" },
 }
 
 local function add_packet(reader, context)
@@ -379,6 +389,8 @@ local function add_packet(reader, context)
     for _, name in ipairs(HANDSHAKE_LAYOUTS[context.packet_type]) do
       if name == "parameters" then
         reader:add_extensions(reader:read_varint(), PARAMETERS)
+      elseif name == "tls_records" then
+        reader:add_field(name, reader:read_varint())
       else
         reader:add_field(name, HANDSHAKE_FIELD_SIZES[name])
       end

@@ -30,6 +30,7 @@ def test_example_config_starts_and_a_signal_gives_exit_code_0(network, role, sig
     namespace = network.create_namespace()
     config_path = network.keys.public_key.with_name(f"{role}.toml")
     config_path.write_text((SOURCE_DIRECTORY / "deploy" / "config" / config_path.name).read_text())
+    network.keys.enroll_node("identity", role)
     arguments = ["--store", network.make_path("store")] if role == "origin" else []
     daemon = network.start_daemon(role, "--config", config_path, *arguments, namespace=namespace)
     assert daemon.address == "[::]:6363"

@@ -36,7 +36,7 @@ def start_unit(network, prefix, role, settings):
     assert unit["Service"]["User"] == "rankcast"
     config_path = network.make_path("config")
     config_path.write_text(f'listen = "127.0.0.1:0"\ntrust = ["{network.keys.public_key}"]\n'
-                           f'network-key = "{network.keys.network_key}"\n{settings}\n')
+                           f'identity = "{network.keys.enroll_node(config_path.name, role)}"\n{settings}\n')
     paths = {"/usr/bin/rankcast": prefix / "bin/rankcast", f"/etc/rankcast/{role}.toml": config_path}
     command = [paths.get(word, word) for word in shlex.split(unit["Service"]["ExecStart"])]
     daemon = network.start_process(*command, process_class=Daemon)

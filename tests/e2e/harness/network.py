@@ -27,6 +27,12 @@ class Keys:
         self.public_key = directory / "publisher.pub"
         self.network_key = directory / "network.key"
 
+    def enroll_node(self, name, role):
+        """Returns the path of the new identity file."""
+        path = self.network_key.with_name(f"{name}.pem")
+        run_rankcast("enroll", name, "--role", role, "--network-key", self.network_key, "--output", path)
+        return path
+
 
 @dataclasses.dataclass
 class Content:
@@ -79,16 +85,17 @@ class Network(contextlib.ExitStack):
         daemon.wait_until_ready()
         return daemon
 
-    def _start_node(self, role, arguments, peers=None, listen=None, keys=None, namespace=None):
+    def _start_node(self, role, arguments, peers=None, listen=None, keys=None, identity=None, namespace=None):
         listen = listen or find_free_address()
         keys = keys or self.keys
+        credentials = ["--identity", identity] if identity else ["--network-key", keys.network_key]
         return self.start_daemon(
-            role, "--listen", listen, "--admin", "127.0.0.1:0", "--trust", keys.public_key, "--network-key",
-            keys.network_key, *repeat_option("--peer", self.origins if peers is None else peers), *arguments,
+            role, "--listen", listen, "--admin", "127.0.0.1:0", "--trust", keys.public_key, *credentials,
+            *repeat_option("--peer", self.origins if peers is None else peers), *arguments,
             namespace=namespace)
 
     def start_origin(self, *arguments, store_directory=None, **options):
-        """Takes the options `peers` (default: all origins), `listen`, `keys` and `namespace`."""
+        """Takes the options `peers` (default: all origins), `listen`, `keys`, `identity` and `namespace`."""
         store_directory = store_directory or self.make_path("store")
         origin = self._start_node("origin", ["--store", store_directory, *arguments], **options)
         origin.store_directory = store_directory
