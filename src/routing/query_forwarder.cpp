@@ -1,5 +1,7 @@
 #include "routing/query_forwarder.hpp"
 
+#include "routing/answer_signatures.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -48,15 +50,30 @@ void QueryForwarder::handle_query(FaceId face_id, CatalogQuery query) {
     forward_query(query);
   } else if (is_for_name) {
     // Only the origin can tell that it has no further entry for a name.
-    send_signed_answer(face_id, std::move(query));
+    queue_answer(face_id, make_answer(std::move(query)));
   }
 }
 
-void QueryForwarder::send_signed_answer(FaceId face_id, CatalogQuery query,
-                                        std::optional<VoteResult> vote_result) {
+void QueryForwarder::send_vote_answer(FaceId face_id, CatalogQuery query, const VoteResult& vote_result) {
   CatalogAnswer answer = make_answer(std::move(query));
-  answer.vote_result = std::move(vote_result);
-  send_message_(face_id, sign_statement(std::move(answer), origins_->get_run_signer()));
+  answer.vote_result = vote_result;
+  queue_answer(face_id, std::move(answer));
+  send_queued_answers();
+}
+
+void QueryForwarder::queue_answer(FaceId face_id, CatalogAnswer answer) {
+  queued_face_ids_.push_back(face_id);
+  queued_answers_.push_back(std::move(answer));
+  if (queued_answers_.size() == kMaxAnswersPerSignature) send_queued_answers();
+}
+
+void QueryForwarder::send_queued_answers() {
+  if (queued_answers_.empty()) return;
+  sign_answers(queued_answers_, origins_->get_run_signer());
+  for (size_t index = 0; index < queued_answers_.size(); ++index)
+    send_message_(queued_face_ids_[index], std::move(queued_answers_[index]));
+  queued_face_ids_.clear();
+  queued_answers_.clear();
 }
 
 std::optional<CatalogAnswer> QueryForwarder::make_local_answer(CatalogQuery query) const {
@@ -90,7 +107,7 @@ bool QueryForwarder::handle_answer(CatalogAnswer& answer) {
   const bool is_last_hop = answer.query.return_path.empty();
   const bool is_result = is_last_hop && std::holds_alternative<std::string>(answer.query.key);
   if (is_result && (answer.query.nonce != compute_nonce(answer.query_digest) ||
-                    !is_statement_signed(answer, origin->run_key))) {
+                    !is_answer_signed(answer, origin->run_key))) {
     ++invalid_answer_count_;
     return false;
   }
@@ -107,6 +124,7 @@ bool QueryForwarder::handle_answer(CatalogAnswer& answer) {
 }
 
 TimePoint QueryForwarder::poll(TimePoint now) {
+  send_queued_answers();
   loading_origins_ = routes_->list_remote_origins();
   std::erase_if(loading_origins_,
                 [this](NodeId origin_id) { return catalog_->is_log_synchronized(origin_id); });

@@ -34,9 +34,7 @@ class QueryForwarder {
 
   /// Returns the answer from this node's own log, without a signature, or nullopt if it is not an origin.
   [[nodiscard]] std::optional<CatalogAnswer> make_local_answer(CatalogQuery query) const;
-
-  /// Answers a query for a name that has reached this origin.
-  void send_signed_answer(FaceId face_id, CatalogQuery query, std::optional<VoteResult> vote_result = {});
+  void send_vote_answer(FaceId face_id, CatalogQuery query, const VoteResult& vote_result);
   void set_local_status(const VoterStatus& status) { local_status_ = status; }
 
   /// Returns true if this node has sent the query, and the origin has signed the answer.
@@ -53,6 +51,8 @@ class QueryForwarder {
   [[nodiscard]] CatalogAnswer make_answer(CatalogQuery query) const;
   [[nodiscard]] uint64_t compute_nonce(const Digest& query_digest) const;
   void forward_query(const CatalogQuery& query);
+  void queue_answer(FaceId face_id, CatalogAnswer answer);
+  void send_queued_answers();
 
   NodeId node_id_;
   Digest nonce_key_;
@@ -61,6 +61,8 @@ class QueryForwarder {
   const DistanceVector* routes_;
   const OriginRegistry* origins_;
   RoutingMessageSender send_message_;
+  std::vector<CatalogAnswer> queued_answers_;  ///< The next poll() signs them together.
+  std::vector<FaceId> queued_face_ids_;
   std::vector<NodeId> loading_origins_;
   std::set<std::pair<NodeId, ContentId>> recent_content_queries_;
   TimePoint recent_queries_expiry_time_ = kNoDeadline;

@@ -141,7 +141,7 @@ class RoutingAgent::Implementation final : public FaceListener {
     }
     delegate_->handle_vote_request(std::get<std::string>(query.key), *query.vote_request,
                                    [this, face_id, query](const VoteResult& result) {
-                                     queries_.send_signed_answer(face_id, query, result);
+                                     queries_.send_vote_answer(face_id, query, result);
                                    });
   }
 

@@ -120,18 +120,21 @@ void write_body(ByteWriter& writer, const CatalogAnswer& answer) {
   write_list(writer, answer.entries, write_entry);
   write_optional(writer, answer.vote_result, write_vote_result);
   writer.write_bytes(answer.query_digest);
+  write_list(writer, answer.tree_path, std::mem_fn(&ByteWriter::write_bytes));
   writer.write_bytes(answer.signature);
 }
 
 CatalogAnswer read_answer(ByteReader& reader) {
-  return {.query = read_query(reader),
-          .description = read_description(reader),
-          .status = read_voter_status(reader),
-          .log_version = reader.read_varint(),
-          .entries = read_list(reader, kMaxEntriesPerMessage, read_entry),
-          .vote_result = read_optional(reader, read_vote_result),
-          .query_digest = reader.read_array<kDigestBytes>(),
-          .signature = reader.read_array<kSignatureBytes>()};
+  return {
+      .query = read_query(reader),
+      .description = read_description(reader),
+      .status = read_voter_status(reader),
+      .log_version = reader.read_varint(),
+      .entries = read_list(reader, kMaxEntriesPerMessage, read_entry),
+      .vote_result = read_optional(reader, read_vote_result),
+      .query_digest = reader.read_array<kDigestBytes>(),
+      .tree_path = read_list(reader, kMaxAnswerTreeDepth, std::mem_fn(&ByteReader::read_array<kDigestBytes>)),
+      .signature = reader.read_array<kSignatureBytes>()};
 }
 
 void write_body(ByteWriter& writer, const NameRecord& record) { write_name_record(writer, record); }
@@ -217,10 +220,10 @@ Bytes make_signed_bytes(const CatalogQuery& query) {
                             CatalogQuery{.key = query.key, .vote_request = query.vote_request}, kWriteBody);
 }
 
-Bytes make_signed_bytes(const CatalogAnswer& answer) {
-  CatalogAnswer delivered_answer = answer;
-  delivered_answer.query.return_path.clear();
-  return encode_for_signing("rankcast answer", std::move(delivered_answer), kWriteBody);
+Digest compute_answer_digest(CatalogAnswer answer) {
+  answer.query.return_path.clear();
+  answer.tree_path.clear();
+  return compute_sha256(encode_for_signing("rankcast answer", std::move(answer), kWriteBody));
 }
 
 Digest compute_query_digest(const CatalogQuery& query) {

@@ -10,6 +10,7 @@
 namespace rankcast {
 
 inline constexpr size_t kMaxQueryHops = 255;
+inline constexpr size_t kMaxAnswerTreeDepth = 5;
 
 /// Keeps a message below kMaxMessageBytes, and its signature checks to a few milliseconds.
 inline constexpr size_t kMaxEntriesPerMessage = 32;
@@ -93,6 +94,7 @@ struct CatalogAnswer {
   std::vector<CatalogEntry> entries;
   std::optional<VoteResult> vote_result;  ///< Replaces the query's `vote_request`.
   Digest query_digest{};                  ///< compute_query_digest() of the query with its `vote_request`.
+  std::vector<Digest> tree_path;          ///< See sign_answers().
   Signature signature{};                  ///< In the answer for a name, by the origin's run key.
   bool operator==(const CatalogAnswer&) const = default;
 };
@@ -145,10 +147,12 @@ using RoutingMessage =
                  LogCheckpoint, RootChange, NodeRevocation>;
 using RoutingMessageSender = std::function<void(FaceId, const RoutingMessage&)>;
 
-/// Each returns what the message's signature covers. That excludes the return path.
+/// Each returns what the message's signature covers.
 Bytes make_signed_bytes(const CatalogEntry& entry);
 Bytes make_signed_bytes(const CatalogQuery& query);
-Bytes make_signed_bytes(const CatalogAnswer& answer);
+
+/// Covers everything but the return path, the tree path and the signature.
+Digest compute_answer_digest(CatalogAnswer answer);
 
 /// Covers the origin, the query ID, the key and the vote request.
 Digest compute_query_digest(const CatalogQuery& query);
