@@ -14,7 +14,9 @@ class VersionSet {
   void add_version(uint64_t version) { words_[version / kWordBits] |= get_mask(version); }
 
   void remove_version(uint64_t version) {
-    if ((words_[version / kWordBits] &= ~get_mask(version)) == 0) words_.erase(version / kWordBits);
+    uint64_t& word = words_[version / kWordBits];
+    word &= ~get_mask(version);
+    if (word == 0) words_.erase(version / kWordBits);
   }
 
   /// Returns the SHA-256 of the index and the value of each nonzero word of the bitmap.

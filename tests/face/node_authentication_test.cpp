@@ -93,6 +93,15 @@ TEST_F(NodeAuthenticationTest, InitiatorLeavesARevokedResponder) {
   expect_refusal(HandshakeError::kPeerRevoked, 1);
 }
 
+TEST_F(NodeAuthenticationTest, RevocationDuringTheLastRoundPreventsTheSession) {
+  responder_options_.identity = enroll_named_node("core", Role::kRouter);
+  network_.schedule_action(testbed::kNetworkStartTime + 50ms,
+                           [&] { initiator_->faces.add_revocation(make_node_revocation({}, "core")); });
+  connect_node(Role::kRouter, edge_identity_);
+  EXPECT_EQ(responder_->up_count, 1);
+  EXPECT_EQ(initiator_->up_count, 0);
+}
+
 TEST_F(NodeAuthenticationTest, ControlPacketReplacesTheLastReply) {
   network_.set_packet_filter([](testbed::SentPacket& packet) {
     const auto reply = parse_tls_reply(packet.datagram);

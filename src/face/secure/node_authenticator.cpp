@@ -29,15 +29,24 @@ HandshakeOutcome NodeAuthenticator::handle_reply(TimePoint now, ByteSpan datagra
   Face* face = registry_->find_by_local_token(reply->initiator_token);
   if (face == nullptr || face->is_closing) return FaceDropReason::kUnknownSession;
   if (!face->tls_exchange || !face->tls_exchange->is_next_flight(reply->flight)) return std::nullopt;
-  if (reply->flight.round_index == kLastTlsRoundIndex) {
-    start_session(now, *face, std::move(face->tls_exchange));
-  } else if (accept_flight(*face->tls_exchange, reply->flight, face->info.remote_role)) {
-    schedule_flight(now, *face);
-  } else {
-    registry_->abandon_handshake(now, *face, HandshakeError::kPeerRevoked);
-    return FaceDropReason::kInvalidIdentity;
-  }
+  if (reply->flight.round_index == kLastTlsRoundIndex) return complete_outgoing_exchange(now, *face);
+  if (!accept_flight(*face->tls_exchange, reply->flight, face->info.remote_role))
+    return reject_responder(now, *face);
+  schedule_flight(now, *face);
   return std::nullopt;
+}
+
+HandshakeOutcome NodeAuthenticator::complete_outgoing_exchange(TimePoint now, Face& face) {
+  // The revocation may have arrived after the certificate.
+  if (context_->revocations.is_revoked(*face.tls_exchange->get_peer_certificate()))
+    return reject_responder(now, face);
+  start_session(now, face, std::move(face.tls_exchange));
+  return std::nullopt;
+}
+
+FaceDropReason NodeAuthenticator::reject_responder(TimePoint now, Face& face) {
+  registry_->abandon_handshake(now, face, HandshakeError::kPeerRevoked);
+  return FaceDropReason::kInvalidIdentity;
 }
 
 HandshakeOutcome NodeAuthenticator::handle_early_control_packet(TimePoint now, Face& face,
@@ -46,7 +55,7 @@ HandshakeOutcome NodeAuthenticator::handle_early_control_packet(TimePoint now, F
       !face.tls_exchange->make_channel().is_authentic_control_packet(datagram)) {
     return FaceDropReason::kUnknownSession;
   }
-  start_session(now, face, std::move(face.tls_exchange));
+  if (const HandshakeOutcome drop_reason = complete_outgoing_exchange(now, face)) return drop_reason;
   face.udp_transport->handle_control_packet(now, face.info.path, datagram);
   return std::nullopt;
 }

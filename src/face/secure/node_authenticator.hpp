@@ -50,6 +50,8 @@ class NodeAuthenticator {
 
   /// Returns false if TLS fails, or if the certificate is revoked or has another role than `remote_role`.
   bool accept_flight(TlsExchange& exchange, const TlsFlight& flight, Role remote_role) const;
+  HandshakeOutcome complete_outgoing_exchange(TimePoint now, Face& face);
+  FaceDropReason reject_responder(TimePoint now, Face& face);
   void schedule_flight(TimePoint now, Face& face);
   void start_session(TimePoint now, Face& face, std::unique_ptr<TlsExchange> exchange);
   void send_refusal(const NetworkPath& path, const Hello& hello, RefusalReason reason);
