@@ -39,19 +39,35 @@ bool has_replication_backlog(const MetricList& metrics) {
   return sum_metric(metrics, "rankcast_origin_replication_backlog") > 0;
 }
 
+/// Returns keep_permanent_faults() for the contents that are published during the run. An origin that a
+/// corrupting router keeps from replicating them counts as down.
+Scenario keep_replicated_origins(const Observation& observation) {
+  Scenario scenario = keep_permanent_faults(observation.scenario);
+  if (std::ranges::none_of(scenario.faults, is_permanent_corruption)) return scenario;
+  for (size_t index = 0; index < observation.final_metrics.size(); ++index) {
+    if (has_replication_backlog(observation.final_metrics[index]))
+      scenario.faults.push_back({.action = FaultAction::kCrash, .host_indices = {index}});
+  }
+  return scenario;
+}
+
 class FaultRunChecker {
  public:
   explicit FaultRunChecker(const Observation& observation)
       : observation_(&observation),
         scenario_(&observation.scenario),
-        clean_fetches_(compute_ideal_fetches(keep_permanent_faults(*scenario_), observation.record)) {}
+        clean_fetches_(compute_ideal_fetches(keep_permanent_faults(*scenario_), observation.record)),
+        clean_update_fetches_(
+            compute_ideal_fetches(keep_replicated_origins(observation), observation.record)) {}
 
   std::vector<Violation> run_checks() && {
     const RunRecord& record = observation_->record;
     const std::vector<double> fair_times_s = compute_fair_schedule(*scenario_, record).fair_times_s;
     for (size_t index = 0; index < record.clients.size(); ++index) {
       check_output(record.clients[index]);
-      check_completion(record.clients[index], clean_fetches_[index].ideal_time_s, fair_times_s[index]);
+      const auto& clean_fetches =
+          find_publish(record.clients[index]) == nullptr ? clean_fetches_ : clean_update_fetches_;
+      check_completion(record.clients[index], clean_fetches[index].ideal_time_s, fair_times_s[index]);
       check_failure(record.clients[index]);
     }
     for (const PublishRecord& publish : record.publishes) check_publish(publish);
@@ -182,6 +198,7 @@ class FaultRunChecker {
   const Observation* observation_;
   const Scenario* scenario_;
   std::vector<IdealFetch> clean_fetches_;  ///< By client, over the paths that no permanent fault affects.
+  std::vector<IdealFetch> clean_update_fetches_;
   std::vector<Violation> violations_;
 };
 
