@@ -31,6 +31,8 @@ state, and the requester always has its own next hops.
   front of a 40 Mbit/s link, and a small object waited 2 s behind them. A generation without any slice now returns to its queue.
 - Request windows and decoder memory are resources that can also fill in a cycle. Generations that use only detours therefore skip the
   windows, and a stalled admission queue preempts in favor of detours. Both came from reasoning; no seed has shown either deadlock.
+- Two of about 2,000 checker seeds with degraded links found a livelock. A request was moved off a slow owner, the cancellation made the
+  owner acceptable again, and the generation went back to it, 100 times per second. A moved generation now has no owner.
 - When the butterfly fell from 1.125 to 1.33, detours were the first suspect. Turning them off gave 1.32; the cause is in
   [partial-rank.md](partial-rank.md).
 

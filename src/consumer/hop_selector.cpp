@@ -39,7 +39,8 @@ std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFe
 
   const Duration direct_time =
       estimate_delivery_time(hops, std::max<size_t>(1, fetch.content->pending.size()));
-  if (const std::optional<OwnerPath> owner = find_owner(fetch)) {
+  // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.
+  if (const std::optional<OwnerPath> owner = find_owner(fetch); owner && fetch.move_count == 0) {
     std::vector<NextHop*> owner_hops = list_detours(now, fetch, [&](NextHop* hop) {
       return hop->face_id == owner->face_id &&
              estimate_delivery_time({&hop, 1}, 1) < kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
