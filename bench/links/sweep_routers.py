@@ -79,7 +79,8 @@ class Launch:
             "links": [{"downstream": "core", "upstream": "origin", "link_class": "backbone", "degree": 2},
                       {"downstream": "edge", "upstream": "core", "link_class": "backbone", "degree": 2}],
             "content": [{"name": "patch", "size_bytes": int(self.access_mbps * 125e3 * self.duration_s)}],
-            "client_groups": [{"name": "console", "count": round(self.consoles_per_router * self.router_count),
+            "client_groups": [{"name": "console",
+                               "count": round(self.consoles_per_router * self.router_count),
                                "content": "patch", "interfaces": [interface],
                                "arrival": {"end_s": self.arrival_span_s}}],
             "faults": self.make_faults() if self.has_faults else [],
@@ -89,7 +90,8 @@ class Launch:
 def list_cases(launch: Launch) -> Iterator[tuple[str, Launch]]:
     for has_faults in (False, True):
         suffix = "-faults" if has_faults else ""
-        yield f"alternates{suffix}", replace(launch, choice="alternates", region_count=1, has_faults=has_faults)
+        yield f"alternates{suffix}", replace(launch, choice="alternates", region_count=1,
+                                             has_faults=has_faults)
         yield f"discovery{suffix}", replace(launch, has_faults=has_faults)
 
 

@@ -104,7 +104,7 @@ def measure_slowest_time(program: str, content: Content, arguments: argparse.Nam
             times_s = executor.map(run_client, LINK_NUMBERS)
             time.sleep(FAULT_TIME_S)
             topology.set_egress_rate(0, egress_mbps / 10, buffer_bytes)
-            return max(times_s)
+    return max(times_s)
 
 
 def main() -> None:
