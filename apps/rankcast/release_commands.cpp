@@ -16,15 +16,23 @@ struct ChannelSetArguments : NameChangeArguments {
   std::string channel_name;
 };
 
+std::optional<uint64_t> read_release_time(const ReleaseArguments& arguments, const ContentReference& reference, const PrivateKey& private_key) {
+  const auto manifest = run_name_change(arguments, make_lookup_request(reference.name, private_key)).records.find_manifest(reference);
+  return manifest && manifest->embargo ? manifest->embargo->release_time : std::nullopt;
+}
+
 void run_release(const ReleaseArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
   const uint64_t release_time = arguments.release_time
                                     ? get_or_throw(parse_timestamp(trim_text(*arguments.release_time)))
                                     : kImmediateRelease;
   const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
+  const bool is_scheduled = release_time != kImmediateRelease;
+  const std::optional<uint64_t> previous_time = is_scheduled ? read_release_time(arguments, reference, private_key) : std::nullopt;
   const auto [records, origins] =
       run_name_change(arguments, make_release_request(reference, release_time, private_key));
-  const bool is_scheduled = release_time != kImmediateRelease;
+  if (previous_time && *previous_time < std::min(release_time, get_unix_timestamp()))
+    spdlog::warn("the previous release time has passed, so consoles may already have the key");
   if (arguments.prints_json) {
     print_json(
         {{"name", to_string(reference)},
