@@ -11,6 +11,7 @@ namespace rankcast {
 namespace {
 
 constexpr int kRedrawIntervalMs = 100;
+constexpr int kWaitingRedrawIntervalMs = 1000;
 
 /// After this time without a verified byte, the problems of the paths replace the rates.
 constexpr Duration kStallDisplayDelay = 1s;
@@ -124,7 +125,8 @@ client::Progress fetch_with_progress(const ClientArguments& arguments, client::O
   client::Fetch fetch(std::move(fetch_options));
 
   std::array<pollfd, 2> events{{{outcome_event.get(), POLLIN}, {signals.get_descriptor(), POLLIN}}};
-  while (poll(events.data(), events.size(), kRedrawIntervalMs) <= 0) {
+  while (poll(events.data(), events.size(),
+              fetch.get_progress().release.is_waiting ? kWaitingRedrawIntervalMs : kRedrawIntervalMs) <= 0) {
     display.show_progress(get_current_time(), fetch.get_progress());
   }
   fetch.cancel_transfer();  // Has an effect only if the event is a signal.

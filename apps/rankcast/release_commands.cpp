@@ -16,8 +16,10 @@ struct ChannelSetArguments : NameChangeArguments {
   std::string channel_name;
 };
 
-std::optional<uint64_t> read_release_time(const ReleaseArguments& arguments, const ContentReference& reference, const PrivateKey& private_key) {
-  const auto manifest = run_name_change(arguments, make_lookup_request(reference.name, private_key)).records.find_manifest(reference);
+std::optional<uint64_t> read_release_time(const ReleaseArguments& arguments,
+                                          const ContentReference& reference, const PrivateKey& private_key) {
+  const auto manifest = run_name_change(arguments, make_lookup_request(reference.name, private_key))
+                            .records.find_manifest(reference);
   return manifest && manifest->embargo ? manifest->embargo->release_time : std::nullopt;
 }
 
@@ -28,7 +30,8 @@ void run_release(const ReleaseArguments& arguments) {
                                     : kImmediateRelease;
   const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
   const bool is_scheduled = release_time != kImmediateRelease;
-  const std::optional<uint64_t> previous_time = is_scheduled ? read_release_time(arguments, reference, private_key) : std::nullopt;
+  const std::optional<uint64_t> previous_time =
+      is_scheduled ? read_release_time(arguments, reference, private_key) : std::nullopt;
   const auto [records, origins] =
       run_name_change(arguments, make_release_request(reference, release_time, private_key));
   if (previous_time && *previous_time < std::min(release_time, get_unix_timestamp()))

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 NAME = "/studio/game/2.0"
+CONCURRENT_PRELOAD_COUNT = 20
 
 
 def start_process(stack: contextlib.ExitStack, command: list[Any], **options: Any) -> subprocess.Popen[str]:
@@ -46,7 +47,13 @@ def measure_release(arguments: argparse.Namespace, stack: contextlib.ExitStack) 
     subprocess.run([program, "publish", directory / "source", NAME, "--embargo", *publisher_options],
                    check=True, capture_output=True)
 
-    consoles = []
+    consoles: list[subprocess.Popen[str]] = []
+
+    def wait_for_preload(index: int) -> None:
+        log_path = directory / str(index) / "log"
+        while "waiting" not in log_path.read_text() and consoles[index].poll() is None:
+            time.sleep(0.01)
+
     for index in range(arguments.consoles):
         routers = [cluster["routers"][(index + offset) % arguments.routers] for offset in (0, 1)]
         (directory / str(index)).mkdir()
@@ -56,10 +63,10 @@ def measure_release(arguments: argparse.Namespace, stack: contextlib.ExitStack) 
                 stack, [program, "fetch", NAME, "--preload", "--wait", "--trust", keys / "publisher.pub",
                         "--output", "output", *(f"--via={router['address']}" for router in routers)],
                 cwd=log_path.parent, stdout=log, stderr=log))
-        time.sleep(0.01)
-    for index, console in enumerate(consoles):
-        while "waiting" not in (directory / str(index) / "log").read_text() and console.poll() is None:
-            time.sleep(0.1)
+        if index >= CONCURRENT_PRELOAD_COUNT:
+            wait_for_preload(index - CONCURRENT_PRELOAD_COUNT)
+    for index in range(len(consoles)):
+        wait_for_preload(index)
 
     with concurrent.futures.ThreadPoolExecutor(len(consoles)) as executor:
         exit_times = executor.map(wait_for_exit, consoles)
@@ -80,7 +87,7 @@ def main() -> None:
                         type=os.path.abspath)
     parser.add_argument("--consoles", type=int, default=2000)
     parser.add_argument("--routers", type=int, default=15)
-    parser.add_argument("--size-bytes", type=int, default=1_000_000)
+    parser.add_argument("--size-bytes", type=int, default=300_000)
     with contextlib.ExitStack() as stack:
         measure_release(parser.parse_args(), stack)
 

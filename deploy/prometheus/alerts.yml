@@ -72,6 +72,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The origin lacks published content; check its disk space."}
+      - alert: RankcastReleaseKeyMissing
+        expr: rankcast_origin_missing_release_keys > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The origin lacks the key of an embargoed name, and reaches no origin that has it."}
       - alert: RankcastCannotVote
         expr: rankcast_origin_voting == 0 or rankcast_routing_reachable_origins + 1 < rankcast_origin_majority
         for: 5m

@@ -167,7 +167,8 @@ struct Options {
 
   Mode mode = Mode::kInstall;
 
-  // The timeout does not run during either wait, but the deadline does.
+  // The timeout does not run during either wait, but the deadline does. The progress is updated once per
+  // second.
   bool waits_for_release = false;           ///< Otherwise an embargo gives Status::kUntrusted.
   std::uint64_t after_channel_version = 0;  ///< The fetch waits until a channel has a higher version.
 

@@ -11,6 +11,9 @@ namespace {
 /// A complete fetch must outlast the timeouts after which its paths fall back on the last known record.
 constexpr Duration kMinConfirmationTimeout = 10s;
 
+/// A wait can last for days, so it must rarely wake the CPU.
+constexpr Duration kWaitingPollInterval = 1s;
+
 /// Returns a text such as "4.1 of 6.0 GB".
 std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
   constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
@@ -160,13 +163,16 @@ void FetchJob::cancel_requests() {
 FetchProgress FetchJob::get_progress() const { return output_->get_progress().value_or(progress_); }
 
 TimePoint FetchJob::poll_transfer(TimePoint now) {
-  const bool is_idle = paths_->is_paused() || output_->is_backlogged() ||
-                       (resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path());
+  const bool expects_only_record =
+      resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
+  const bool is_idle = paths_->is_paused() || output_->is_backlogged() || expects_only_record;
   if (std::exchange(was_waiting_, resolver_->is_waiting()) || was_waiting_) last_progress_time_ = now;
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
   if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
   apply_back_pressure();
-  const TimePoint deadline = std::min({paths_->poll(now), resolver_->poll(now), consumer_->poll(now)});
+  const TimePoint path_deadline =
+      std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));
+  const TimePoint deadline = std::min({path_deadline, resolver_->poll(now), consumer_->poll(now)});
   if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
   if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {
     // An alternate router or a backup path may reach the origins, and know a newer record.

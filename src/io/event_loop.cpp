@@ -108,9 +108,8 @@ class EventLoop::Implementation final : private DatagramSink {
     watch_tasks_.push_back(std::move(task));
   }
 
-  void add_periodic_task(Duration interval, Task task) {
-    periodic_tasks_.push_back(
-        {.interval = interval, .deadline = get_current_time() + interval, .task = std::move(task)});
+  void add_recurring_task(Duration first_delay, RecurringTask task) {
+    periodic_tasks_.push_back({.deadline = get_current_time() + first_delay, .task = std::move(task)});
   }
 
   void post_task(Task task) { task_queue_.push_task(std::move(task)); }
@@ -160,9 +159,8 @@ class EventLoop::Implementation final : private DatagramSink {
   };
 
   struct PeriodicTask {
-    Duration interval;
     TimePoint deadline;
-    Task task;
+    RecurringTask task;
   };
 
   static void add_traffic_metrics(MetricList& metrics, const std::string& direction, const auto& counters) {
@@ -266,8 +264,7 @@ class EventLoop::Implementation final : private DatagramSink {
     for (PeriodicTask& periodic : periodic_tasks_) {
       const TimePoint now = get_current_time();
       if (now < periodic.deadline) continue;
-      periodic.deadline = now + periodic.interval;
-      periodic.task(now);
+      periodic.deadline = now + periodic.task(now);
     }
   }
 
@@ -309,7 +306,14 @@ void EventLoop::watch_descriptor(int descriptor, Task task) {
 }
 
 void EventLoop::add_periodic_task(Duration interval, Task task) {
-  implementation_->add_periodic_task(interval, std::move(task));
+  add_recurring_task(interval, [interval, task = std::move(task)](TimePoint now) {
+    task(now);
+    return interval;
+  });
+}
+
+void EventLoop::add_recurring_task(Duration first_delay, RecurringTask task) {
+  implementation_->add_recurring_task(first_delay, std::move(task));
 }
 
 void EventLoop::run_node(Node& node, const std::function<bool()>& is_finished) {

@@ -50,6 +50,10 @@ class EventLoop {
   /// Runs `task` on the loop's thread once per `interval`.
   void add_periodic_task(Duration interval, Task task);
 
+  /// Returns the delay until its next run.
+  using RecurringTask = std::function<Duration(TimePoint)>;
+  void add_recurring_task(Duration first_delay, RecurringTask task);
+
   /// Thread-safe. Makes run_node() return after the tasks that were posted earlier.
   void request_stop();
 

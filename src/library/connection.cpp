@@ -6,12 +6,14 @@ namespace rankcast::client {
 namespace {
 
 constexpr Duration kProgressInterval = 100ms;
+constexpr Duration kWaitingProgressInterval = 1s;
 
 }  // namespace
 
 Connection::Connection(std::vector<Path> paths) : paths_(std::move(paths)) {
-  loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) {
+  loop_.add_recurring_task(kProgressInterval, [this](TimePoint /*now*/) {
     if (report_progress_) report_progress_();
+    return node_->get_resolution().is_waiting ? kWaitingProgressInterval : kProgressInterval;
   });
 }
 

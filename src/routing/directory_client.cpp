@@ -203,7 +203,9 @@ std::string DirectoryClient::get_path_status(FaceId face_id) const {
     return std::string(describe_handshake_error(face->handshake_error));
   }
   const auto path = paths_.find(face_id);
-  if (path == paths_.end() || path->second.result) return "no response";
+  if (path == paths_.end()) return "no response";
+  if (path->second.result)
+    return face->state == FaceState::kUp && path->second.request_time == kNoDeadline ? "" : "no response";
   const Error& error = path->second.result.error();
   return face->state == FaceState::kUp || error.code != ErrorCode::kUnavailable ? error.message
                                                                                 : "no response";
