@@ -47,7 +47,7 @@ nlohmann::json make_report(const std::string& name, const std::filesystem::path&
           {"size_bytes", *progress.size_bytes},
           {"resumed_bytes", progress.resumed_bytes},
           {"output", output_path.string()},
-          {"elapsed_s", progress.elapsed_time.count()},
+          {"elapsed_s", (progress.elapsed_time - progress.release.wait_time).count()},
           {"slices_received", progress.slices_received},
           {"slices_non_innovative", progress.slices_non_innovative},
           {"slices_corrupt", progress.slices_corrupt},
@@ -66,7 +66,7 @@ void print_summary(const std::string& subject, const client::Progress& progress)
     print_line(fmt::format("{}: all {} were already on disk", subject, format_size(progress.resumed_bytes)));
     return;
   }
-  const double elapsed_s = progress.elapsed_time.count();
+  const double elapsed_s = (progress.elapsed_time - progress.release.wait_time).count();
   uint64_t received_bytes = 0;
   for (const client::PathProgress& path : progress.paths) received_bytes += path.bytes_received;
   // Compression and deltas produce more bytes than they receive.

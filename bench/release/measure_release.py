@@ -1,10 +1,9 @@
 #!/usr/bin/python3
 """Runs one `rankcast fetch --preload --wait` process per console, and times them from a scheduled release.
 
-Each time ends with the exit of the process, so it includes the installation.
+The time of the key is that of the JSON report, less the duration of the installation: an upper bound.
 """
 import argparse
-import concurrent.futures
 import contextlib
 import datetime
 import json
@@ -25,10 +24,11 @@ def start_process(stack: contextlib.ExitStack, command: list[Any], **options: An
     return process
 
 
-def wait_for_exit(process: subprocess.Popen[str]) -> float:
-    if process.wait() != 0:
-        raise RuntimeError(f"a fetch exited with code {process.returncode}")
-    return time.time()
+def print_delays(event: str, delays_s: list[float]) -> None:
+    delays_s = sorted(delays_s)
+    print(f"{event} after the release time: first {delays_s[0]:.2f} s, "
+          f"median {delays_s[len(delays_s) // 2]:.2f} s, p99 {delays_s[len(delays_s) * 99 // 100]:.2f} s, "
+          f"last {delays_s[-1]:.2f} s")
 
 
 def measure_release(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
@@ -61,24 +61,27 @@ def measure_release(arguments: argparse.Namespace, stack: contextlib.ExitStack) 
         with log_path.open("w") as log:
             consoles.append(start_process(
                 stack, [program, "fetch", NAME, "--preload", "--wait", "--trust", keys / "publisher.pub",
-                        "--output", "output", *(f"--via={router['address']}" for router in routers)],
+                        "--json", "--output", "output",
+                        *(f"--via={router['address']}" for router in routers)],
                 cwd=log_path.parent, stdout=log, stderr=log))
         if index >= CONCURRENT_PRELOAD_COUNT:
             wait_for_preload(index - CONCURRENT_PRELOAD_COUNT)
     for index in range(len(consoles)):
         wait_for_preload(index)
 
-    with concurrent.futures.ThreadPoolExecutor(len(consoles)) as executor:
-        exit_times = executor.map(wait_for_exit, consoles)
-        release_time = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=5)
-        subprocess.run([program, "release", NAME, "--at", release_time.isoformat(), *publisher_options],
-                       check=True, capture_output=True)
-        delays_s = sorted(exit_time - release_time.timestamp() for exit_time in exit_times)
-    if any((directory / str(index) / "output").read_bytes() != content for index in range(len(consoles))):
-        raise RuntimeError("an output differs from the source")
-    print(f"{len(consoles)} consoles installed after the release time: first {delays_s[0]:.2f} s, "
-          f"median {delays_s[len(consoles) // 2]:.2f} s, p99 {delays_s[len(consoles) * 99 // 100]:.2f} s, "
-          f"last {delays_s[-1]:.2f} s")
+    release_time = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=5)
+    subprocess.run([program, "release", NAME, "--at", release_time.isoformat(), *publisher_options],
+                   check=True, capture_output=True)
+    key_delays_s, installation_delays_s = [], []
+    for index, console in enumerate(consoles):
+        log_path = directory / str(index) / "log"
+        if console.wait() != 0 or log_path.with_name("output").read_bytes() != content:
+            raise RuntimeError(f"console {index} has no correct output: {log_path.read_text()}")
+        installation_delays_s.append(log_path.stat().st_mtime - release_time.timestamp())
+        report = json.loads(log_path.read_text().splitlines()[-1])
+        key_delays_s.append(installation_delays_s[-1] - report["elapsed_s"])
+    print_delays("key", key_delays_s)
+    print_delays("installed", installation_delays_s)
 
 
 def main() -> None:

@@ -107,6 +107,7 @@ struct Release {
   bool is_embargoed = false;
   std::optional<std::uint64_t> release_time_us;  ///< Since the Unix epoch, if a release was scheduled.
   bool is_waiting = false;  ///< For the end of the embargo, or for a later version of the channel.
+  std::chrono::duration<double> wait_time{};  ///< The part of Progress::elapsed_time until that wait ended.
 };
 
 struct Progress {

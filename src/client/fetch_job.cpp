@@ -166,7 +166,6 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const bool expects_only_record =
       resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
   const bool is_idle = paths_->is_paused() || output_->is_backlogged() || expects_only_record;
-  if (std::exchange(was_waiting_, resolver_->is_waiting()) || was_waiting_) last_progress_time_ = now;
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
   if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
   apply_back_pressure();
@@ -174,6 +173,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));
   const TimePoint deadline = std::min({path_deadline, resolver_->poll(now), consumer_->poll(now)});
   if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
+  last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);
   if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {
     // An alternate router or a backup path may reach the origins, and know a newer record.
     if (!resolver_->is_confirmed_by_origins() && !std::exchange(has_probed_routers_, true)) {

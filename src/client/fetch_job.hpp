@@ -79,7 +79,6 @@ class FetchJob final : private FetchOutputListener {
   std::optional<TimePoint> start_time_;
   TimePoint last_progress_time_;
   bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
-  bool was_waiting_ = false;
   bool has_probed_routers_ = false;
   bool is_cancelled_ = false;
 };

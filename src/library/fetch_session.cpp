@@ -156,8 +156,10 @@ Progress FetchSession::get_progress() const {
     progress.content_id = to_string(node.get_manifest()->content_id);
     progress.sha256 = format_hex(transfer.content_hash);
   }
-  const auto [manifest, channel_version, is_waiting] = node.get_resolution();
-  progress.release = {.channel_version = channel_version, .is_waiting = is_waiting};
+  const auto [manifest, channel_version, is_waiting, wait_end_time] = node.get_resolution();
+  progress.release = {.channel_version = channel_version,
+                      .is_waiting = is_waiting,
+                      .wait_time = std::max(wait_end_time, start_time_) - start_time_};
   if (manifest) {
     progress.release.name = manifest->name;
     progress.release.is_embargoed = manifest->is_embargoed();

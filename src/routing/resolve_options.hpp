@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/time.hpp"
 #include "content/name_record.hpp"
 
 namespace rankcast {
@@ -31,6 +32,7 @@ struct Resolution {
   std::shared_ptr<const Manifest> manifest;  ///< The newest, which need not have been delivered.
   uint64_t channel_version = 0;              ///< The sequence number of the channel's record, or 0.
   bool is_waiting = false;
+  TimePoint wait_end_time;  ///< The last time at which the operation has waited.
 };
 
 }  // namespace rankcast

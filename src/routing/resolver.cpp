@@ -49,7 +49,7 @@ void Resolver::start_operation(DirectoryOperation operation, const ContentRefere
   outranking_record_.reset();
   newest_manifest_ = delivered_manifest_ = nullptr;
   error_time_ = kNoDeadline;
-  is_record_confirmed_ = false;
+  is_record_confirmed_ = was_waiting_ = false;
 }
 
 Result<> Resolver::accept_rows(const DirectoryReply& reply) {
@@ -107,6 +107,7 @@ Result<> Resolver::check_channel_version(const DirectoryReply& reply) const {
 
 TimePoint Resolver::report_result(TimePoint now) {
   update_outranking_record();
+  if (std::exchange(was_waiting_, is_waiting()) || was_waiting_) wait_end_time_ = now;
   if (is_waiting()) repeat_unconfirmed_requests(now);
   const TimePoint answer_deadline = get_answer_deadline();
   const bool have_paths_answered = now >= answer_deadline;
@@ -143,7 +144,8 @@ bool Resolver::is_waiting() const {
 
 Resolution Resolver::get_resolution() const {
   const RecordPointer channel_record = records_.find_channel_record();
-  return {newest_manifest_, channel_record ? channel_record->sequence_number : 0, is_waiting()};
+  return {newest_manifest_, channel_record ? channel_record->sequence_number : 0, is_waiting(),
+          wait_end_time_};
 }
 
 Result<> Resolver::save_channel_record() {

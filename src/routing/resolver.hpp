@@ -64,6 +64,8 @@ class Resolver final : public DirectoryClient {
   std::optional<OutrankingRecord> outranking_record_;  ///< It holds until a path confirms the trusted one.
   uint64_t saved_sequence_number_ = 0;                 ///< Above 0 if the name is, or has been, a channel.
   TimePoint error_time_ = kNoDeadline;
+  TimePoint wait_end_time_;
+  bool was_waiting_ = false;
   bool is_record_confirmed_ = false;
 };
 
