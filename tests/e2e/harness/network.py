@@ -13,6 +13,7 @@ from .namespace import Namespace
 from .ports import find_free_address
 from .processes import RANKCAST, Daemon, Process, run_rankcast, wait_until
 from .relay import Relay
+from .tcp_relay import TcpRelay
 
 
 def repeat_option(option, targets):
@@ -111,6 +112,10 @@ class Network(contextlib.ExitStack):
 
     def start_relay(self, target, **options):
         return self.enter_context(contextlib.closing(Relay(target.address, **options)))
+
+    def start_tcp_relay(self, target, **options):
+        relay = TcpRelay(find_free_address(), target.address, **options)
+        return self.enter_context(contextlib.closing(relay))
 
     def create_namespace(self):
         return self.enter_context(contextlib.closing(Namespace()))

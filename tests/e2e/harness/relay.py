@@ -14,7 +14,8 @@ class Relay:
     After every `rebind_interval_bytes` downstream, the relay changes its source port toward the target.
     """
 
-    def __init__(self, target, loss_rate=0.0, byte_limit=math.inf, rebind_interval_bytes=math.inf):
+    def __init__(self, target, loss_rate=0.0, byte_limit=math.inf, rebind_interval_bytes=math.inf,
+                 address="127.0.0.1:0"):
         host, _, port = target.rpartition(":")
         self.byte_limit = byte_limit
         self.downstream_bytes = 0
@@ -25,7 +26,7 @@ class Relay:
         self._rebind_interval_bytes = rebind_interval_bytes
         self._random = random.Random(1)
         self._selector = selectors.DefaultSelector()
-        self._listen_socket = self._open_socket(client_address=None)
+        self._listen_socket = self._open_socket(client_address=None, port=int(address.split(":")[1]))
         self._upstream_sockets = {}
         self._blocked_clients = set()
         self.address = "{}:{}".format(*self._listen_socket.getsockname())
@@ -50,10 +51,10 @@ class Relay:
         self._listen_socket.close()
         self._selector.close()
 
-    def _open_socket(self, client_address):
+    def _open_socket(self, client_address, port=0):
         new_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         new_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-        new_socket.bind(("127.0.0.1", 0))
+        new_socket.bind(("127.0.0.1", port))
         self._selector.register(new_socket, selectors.EVENT_READ, client_address)
         return new_socket
 
