@@ -16,9 +16,9 @@ namespace rankcast::testbed {
 namespace {
 
 constexpr size_t kSeedsPerProgressLine = 500;
-constexpr std::array kFaultScenarios{std::pair("faults", NetworkKind::kPrivate),
-                                     std::pair("shared", NetworkKind::kShared),
-                                     std::pair("degraded", NetworkKind::kDegraded)};
+constexpr std::array kFaultScenarios{
+    std::pair("faults", NetworkKind::kPrivate), std::pair("shared", NetworkKind::kShared),
+    std::pair("degraded", NetworkKind::kDegraded), std::pair("udp-blocked", NetworkKind::kUdpBlocked)};
 
 struct CheckArguments {
   uint64_t first_seed = 0;
@@ -124,7 +124,7 @@ void add_check_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 256))
       ->type_name("N");
   command.add_option("--print", arguments->printed_scenario, "Only print this scenario of the first seed")
-      ->check(CLI::IsMember({"faults", "shared", "degraded", "loss", "loss-free"}))
+      ->check(CLI::IsMember({"faults", "shared", "degraded", "udp-blocked", "loss", "loss-free"}))
       ->type_name("SCENARIO");
   command.callback([arguments, &exit_code] {
     exit_code = arguments->printed_scenario.empty()

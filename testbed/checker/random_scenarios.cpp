@@ -193,7 +193,10 @@ class FaultScenarioGenerator {
 }  // namespace
 
 std::string generate_fault_scenario(uint64_t seed, NetworkKind kind) {
-  return FaultScenarioGenerator(seed, kind).get_text();
+  if (kind != NetworkKind::kUdpBlocked) return FaultScenarioGenerator(seed, kind).get_text();
+  std::string text = FaultScenarioGenerator(Random(~seed)(), NetworkKind::kShared).get_text();
+  const std::string_view header = seed % 2 == 0 ? "[link_classes.access]\n" : "[link_classes.shared]\n";
+  return text.insert(text.find(header) + header.size(), "udp = 'blocked'\n");
 }
 
 std::string generate_loss_scenario(uint64_t seed, PacketLoss loss) {

@@ -10,9 +10,10 @@ namespace rankcast::testbed {
 
 enum class NetworkKind : uint8_t {
   kPrivate,
-  kShared,    ///< Random routers have a link of the class "egress", and random interfaces one of "shared".
-  kDegraded,  ///< Random links between nodes have the class "degraded", and most caches hold part of a
-              ///< content.
+  kShared,      ///< Random routers have a link of the class "egress", and random interfaces one of "shared".
+  kDegraded,    ///< Random links between nodes have the class "degraded", and most caches hold part of a
+                ///< content.
+  kUdpBlocked,  ///< kShared, without UDP on the access links or, for odd seeds, on the shared links.
 };
 
 /// The size of a random network. Router i is the only member of the node group "routerI".

@@ -38,6 +38,9 @@ TEST_P(NetworkKindSeedTest, KeepsAllPromises) {
 INSTANTIATE_TEST_SUITE_P(Shared, NetworkKindSeedTest,
                          testing::Combine(testing::Range<uint64_t>(0, 25),
                                           testing::Values(NetworkKind::kShared)));
+INSTANTIATE_TEST_SUITE_P(UdpBlocked, NetworkKindSeedTest,
+                         testing::Combine(testing::Range<uint64_t>(0, 8),
+                                          testing::Values(NetworkKind::kUdpBlocked)));
 INSTANTIATE_TEST_SUITE_P(Degraded, NetworkKindSeedTest,
                          testing::Combine(testing::Range<uint64_t>(0, 15),
                                           testing::Values(NetworkKind::kDegraded)));

@@ -1,0 +1,59 @@
+# TCP where UDP is blocked
+
+## Problem
+
+A console whose network drops UDP never got the patch, so the p99 stretch of any real launch was infinite. The same held
+for a path that silently drops packets of 1,220 bytes. The fallback has to pass middleboxes that expect TLS on port 443, keep
+the protocol logic free of I/O, and be no slower than aria2c with BBR on the reference console.
+
+## The boundary between nodes and drivers
+
+| Option | Consequence |
+|---|---|
+| Byte streams, with new `Node` callbacks | Thirteen `Node` classes would forward three more calls. Byte budgets, the testbed's meters and payload omission would each need a second implementation, because a byte stream has no packet to count or to pad |
+| UDP packets tunnelled unchanged | Two congestion controllers and two loss repairs in series, and 23 bytes of header per slice |
+| **Datagrams over a connection, with their own format** | They use `handle_datagram` and `DatagramSink` as before. `ConnectionDriver` adds four calls, which only `FaceTable` uses. 9 bytes of header per slice |
+
+Only the third was built. With TLS and TCP headers, a slice takes 1,224 IP bytes, against 1,220 over UDP.
+
+OpenSSL writes into a buffer, not into the socket. Its socket BIO raises SIGPIPE, which a library must not, and makes one system
+call per record. The client does not verify the certificate: referred routers have no names, and the manifest already protects
+the content from the router itself.
+
+## Bounds on the router
+
+A fixed quota per address cannot both serve 5,000 consoles behind one NAT and keep four addresses from filling the table. A full
+listener therefore evicts from the heaviest prefix. Handshakes have their own, smaller table, because OpenSSL accepts a
+ClientHello of 128 KiB. `TCP_NOTSENT_LOWAT` keeps demand, not payload, in the queue: a client that does not read costs
+about 100 KiB, and an urgent Interest or a Cancel waits behind no more than that.
+
+## The request window
+
+The consumer sizes its window from a rate and an RTT, which over TCP only the router's kernel knows. The client measures
+arrivals instead. Two properties of TCP matter:
+
+- A loss pauses the arrivals for one or more RTTs while the link stays busy. The window covers the longest recent pause.
+- A ping waits behind the window's own slices in any proxy with a large buffer. A window of 1.5 RTT would then grow without
+  limit, so the reported RTT is capped at twice the minimum plus 50 ms.
+
+## Paths that drop large packets
+
+TCP does not cure these by itself: its segments are larger than our datagrams, and `tcp_mtu_probing` is a system-wide setting
+that is off by default. A client can lower the router's segment size with `TCP_MAXSEG`, at 9% of headers instead of 3.5%. The
+router pads its Hello beyond one segment, and the client races small-segment connections behind normal ones, so no state or
+timeout is needed to find out which kind works.
+
+## Wrong guesses
+
+- **The TCP port of `--listen` is free.** Our own testbed gave `--admin` the same number, and 23 end-to-end tests failed. Released
+  configurations can do the same, so a router whose TCP port is taken logs an error and serves UDP only.
+- **The first benchmark was slow because of fsync.** 100 MB took 9.2 s without loss (87 Mbit/s, against 102 for aria2c), and just
+  as long on tmpfs. A trace showed both links full for 7.1 s. The fetch then waited 2 s for its UDP faces to connect and confirm
+  the name. A face without a session is no longer waited for if the other transport reaches the same router.
+
+## The testbed's model
+
+A stream at the link's rate and delay would bypass shared queues, loss, MTU faults and NAT rebinding. The model instead sends
+segments through the same links, with time-based retransmission and a BBR-like rate, in about 400 lines. A marker byte tells
+segments from datagrams, so queues, hops and shard tunnels needed no change. The emulator joins each modelled connection to a real
+TLS connection at both ends. `bench/peers` measures the kernel's TCP.
