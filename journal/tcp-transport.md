@@ -43,6 +43,32 @@ that is off by default. A client can lower the router's segment size with `TCP_M
 router pads its Hello beyond one segment, and the client races small-segment connections behind normal ones, so no state or
 timeout is needed to find out which kind works.
 
+## Choosing between UDP and TCP
+
+Blocked UDP is a failover like any other. A router that answers over UDP and loses nothing is waiting for its upstream, so its
+clients do not add TLS handshakes to its load. Throttling is harder:
+
+- Goodput alone cannot decide. On a shared link, BBR takes more than our delay-based controller, and under `--egress-limit` a second
+  face gets a second share. Every console would move to TCP. A probe therefore needs evidence that the bottleneck is not a shared queue:
+  loss without a queue, or a goodput equal to the packet-pair rate. It must also gain more than a factor of 2.
+- A shaper for UDP cannot be told from a slow link, so healthy links get probes too, and their cost matters.
+
+Simulated with `bench/links/sweep_links.py classes`, 20 seeds, on links that do not throttle UDP. Each cell is the median stretch,
+and the 90th percentile of the p95 queueing delay.
+
+| Option | loss-free | policer | long-rtt |
+|---|---|---|---|
+| No probe | 1.036, 37 ms | 1.034, 3 ms | 1.082, 41 ms |
+| The selector's ordinary trial after 10 s: 62% of the rate, or 375% at a policer | 1.044, 107 ms | 1.059, 3 ms | 1.110, 138 ms |
+| A ramp from 12%, ended when UDP is displaced | 1.038, 51 ms | 1.037, 3 ms | 1.115, 111 ms |
+| **The ramp, later on fast links and with long windows** | 1.037, 41 ms | 1.036, 3 ms | 1.093, 62 ms |
+
+The price of the last row is a late fallback. With real processes and UDP shaped to 1, 5 and 20 Mbit/s, it came after 25, 12 and 61 s.
+
+The return first used the selector's stepwise removal. It never finished: the UDP face had learned the policer's rate, and did
+not grow within three windows. Each attempt also cut the goodput, to 14.6 to 16.7 of 20 Mbit/s on average. A path now stays with TCP
+for a fixed time, then starts a new UDP face, and closes TCP as soon as that delivers.
+
 ## Wrong guesses
 
 - **The TCP port of `--listen` is free.** Our own testbed gave `--admin` the same number, and 23 end-to-end tests failed. Released

@@ -37,6 +37,7 @@ nlohmann::json make_report(const std::string& name, const std::filesystem::path&
   for (const client::PathProgress& path : progress.paths) {
     paths.push_back({{"via", path.label},
                      {"router", path.router},
+                     {"transport", path.uses_tcp ? "tcp" : "udp"},
                      {"bytes_received", path.bytes_received},
                      {"bytes_sent", path.bytes_sent}});
   }

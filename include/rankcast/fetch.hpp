@@ -94,9 +94,10 @@ enum class PathState {
 struct PathProgress {
   std::string label;
   PathState state = PathState::kConnecting;
-  std::string router;   ///< The numeric address of the router in use. Empty until it is resolved.
-  std::string problem;  ///< Why the path delivers nothing, such as "no response". Empty if it works.
-  std::uint64_t bytes_received = 0;  ///< UDP payload.
+  bool uses_tcp = false;  ///< The path has fallen back from UDP.
+  std::string router;     ///< The numeric address of the router in use. Empty until it is resolved.
+  std::string problem;    ///< Why the path delivers nothing, such as "no response". Empty if it works.
+  std::uint64_t bytes_received = 0;  ///< UDP or TLS payload.
   std::uint64_t bytes_sent = 0;
 };
 

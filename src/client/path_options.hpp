@@ -37,8 +37,9 @@ enum class PathState : uint8_t {
 struct PathStatistics {
   std::string label;
   PathState state = PathState::kConnecting;
-  SocketAddress router;         ///< The router in use.
-  uint64_t bytes_received = 0;  ///< UDP payload.
+  SocketAddress router;  ///< The router in use.
+  bool uses_tcp = false;
+  uint64_t bytes_received = 0;  ///< UDP or TLS payload.
   uint64_t bytes_sent = 0;
   bool is_stalled = false;  ///< The fetch needs the path, but receives no innovative slices from it.
 };

@@ -34,6 +34,9 @@ constexpr uint64_t kMinReportedPacketCount = 4;
 /// Covers the initial window of a face, and the packets in flight when the path is closed.
 constexpr uint64_t kBudgetReserveBytes = 64'000;
 
+/// Stands for the retransmissions and acknowledgements of TCP, which a client cannot count.
+constexpr size_t kTcpBudgetMarginPercent = 20;
+
 /// A path may spend its remaining budget in no less than this time plus four round trips, so that the packets
 /// in flight never exceed it.
 constexpr Duration kBudgetHorizon = 4 * kUpdateInterval;
@@ -174,6 +177,7 @@ void PathSet::count_received_datagram(const NetworkPath& network_path, ByteSpan 
   }
   path->bytes_received += size_bytes;
   path->ip_bytes += size_bytes + get_ip_header_bytes(network_path);
+  if (network_path.is_tcp()) path->ip_bytes += size_bytes * kTcpBudgetMarginPercent / 100;
   if (path->is_budget_exhausted()) path->routers.close_faces();
 }
 
@@ -334,6 +338,7 @@ PathStatistics PathSet::get_statistics(PathIndex index) const {
   PathStatistics statistics{.label = path.options.label,
                             .state = router != nullptr ? PathState::kStandby : PathState::kConnecting,
                             .router = router != nullptr ? router->network_path.remote : SocketAddress{},
+                            .uses_tcp = router != nullptr && router->network_path.is_tcp(),
                             .bytes_received = path.bytes_received,
                             .bytes_sent = path.bytes_sent,
                             .is_stalled = path.stall.has_value()};

@@ -79,19 +79,25 @@ std::vector<Candidate*> RouterSelector::list_candidates(
 }
 
 void RouterSelector::fail_over(TimePoint now) {
-  const std::vector<Candidate*> candidates = list_candidates(
-      [&](const Candidate& candidate) { return !candidate.is_active() && may_open_face(now, candidate); });
+  const std::vector<Candidate*> candidates = list_candidates([&](const Candidate& candidate) {
+    return !candidate.is_active() && may_open_face(now, candidate) &&
+           tcp_fallback_.allows_failover(now, candidate);
+  });
   if (candidates.empty()) return;
   // If one more router has not helped, its whole tier may be unreachable.
   const bool opens_each_tier = phase_ == Phase::kFailover && routers_->has_faces();
   const Candidate* previous = nullptr;
+  bool has_opened_tcp = false;
   for (Candidate* candidate : candidates) {
-    if (previous == nullptr || (opens_each_tier && candidate->get_tier() != previous->get_tier()))
+    const bool is_first_tcp = candidate->network_path.is_tcp() && !std::exchange(has_opened_tcp, true);
+    if (previous == nullptr || is_first_tcp ||
+        (opens_each_tier && candidate->get_tier() != previous->get_tier()))
       routers_->set_usage(now, *candidate, RouterUsage::kActive);
     previous = candidate;
   }
   set_phase(Phase::kFailover);
-  failover_time_ = now;
+  // An outage is more likely than blocked UDP, so TCP does not postpone remote routers and backup paths.
+  if (!candidates.front()->network_path.is_tcp()) failover_time_ = now;
 }
 
 void RouterSelector::handle_referral(TimePoint now, Candidate& sender, const Referral& referral) {
@@ -102,8 +108,7 @@ void RouterSelector::handle_referral(TimePoint now, Candidate& sender, const Ref
       candidate.is_remote |= candidate.is_listed && candidate.usage_time == TimePoint::min();
   }
   if (referral.load == RouterLoad::kDraining) schedule_.restart_schedule(now, random_);
-  sender.load = referral.load;
-  sender.is_remote = referral.is_remote;
+  routers_->set_router_state(sender, referral.load, referral.is_remote);
   routers_->add_referred_routers(sender.network_path, referral.routers);
   if (sender.is_draining() && phase_ == Phase::kAdding && sender.network_path == subject_path_)
     close_router(now, sender);
@@ -167,14 +172,19 @@ void RouterSelector::update_selection(TimePoint now, double limit_pps) {
   Candidate* subject = routers_->find_candidate(subject_path_);
   if (window.active_routers.empty()) {
     fail_over(now);
+  } else if (phase_ != Phase::kProbingTcp && tcp_fallback_.return_to_udp(now)) {
+    finish_trial(now, TrialResult::kKept);
   } else if (phase_ == Phase::kSteady) {
     handle_steady_window(now, window);
   } else if (subject == nullptr || !subject->is_open()) {
     finish_trial(now, TrialResult::kUndone);
   } else if (phase_ == Phase::kAdding) {
     handle_adding_window(now, window, *subject);
-  } else {
+  } else if (phase_ == Phase::kRemoving) {
     handle_removing_window(now, window, *subject);
+  } else if (const auto result =
+                 tcp_fallback_.update_probe(now, *subject, now - window_start_time_, window.goodput_pps)) {
+    finish_trial(now, *result);
   }
   restart_window(now);
 }
@@ -228,6 +238,11 @@ void RouterSelector::handle_steady_window(TimePoint now, const Window& window) {
     }
   }
   schedule_.add_window(now - window_start_time_, window.goodput_pps / std::max(capacity_pps_, 1.0));
+  if (Candidate* endpoint = tcp_fallback_.select_probe(now - window_start_time_, peak_pps_)) {
+    start_trial(now, Phase::kProbingTcp, *endpoint);
+    tcp_fallback_.start_probe(*endpoint, baseline_pps_);
+    return;
+  }
   const Candidate* preferred =
       &*std::ranges::min_element(routers_->get_candidates(), {}, &Candidate::get_tier);
   const bool is_selection_ideal =
@@ -310,6 +325,7 @@ Candidate* RouterSelector::select_addition(TimePoint now, const Window& window) 
       now >= fallback_trial_time_ || window.goodput_pps < kStarvedFraction * peak_pps_;
   std::vector<Candidate*> candidates = list_candidates([&](const Candidate& candidate) {
     return !candidate.is_open() && now >= candidate.trial_time && may_open_face(now, candidate) &&
+           tcp_fallback_.allows_trial(now, candidate) &&
            (allows_fallback || candidate.get_tier() <= active_tier);
   });
   if (candidates.empty()) return nullptr;
@@ -360,7 +376,7 @@ void RouterSelector::start_trial(TimePoint now, Phase phase, Candidate& subject)
   set_phase(phase);
   subject_path_ = subject.network_path;
   consolidation_time_ = now + kConsolidationDelay;
-  if (phase == Phase::kAdding) {
+  if (phase != Phase::kRemoving) {
     routers_->set_usage(now, subject, RouterUsage::kActive);
   } else {
     lower_trial_rate(now, subject);

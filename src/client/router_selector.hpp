@@ -4,6 +4,7 @@
 
 #include "base/random.hpp"
 #include "client/router_set.hpp"
+#include "client/tcp_fallback.hpp"
 #include "client/trial_schedule.hpp"
 
 namespace rankcast {
@@ -32,8 +33,9 @@ class RouterSelector {
   enum class Phase : uint8_t {
     kFailover,  ///< No router has delivered since fail_over().
     kSteady,
-    kAdding,    ///< The subject has a limited rate, and stays if the goodput rises.
-    kRemoving,  ///< The rate of the subject falls in steps, unless the goodput falls too.
+    kAdding,      ///< The subject has a limited rate, and stays if the goodput rises.
+    kRemoving,    ///< The rate of the subject falls in steps, unless the goodput falls too.
+    kProbingTcp,  ///< The subject is a TCP endpoint, which stays if UDP proves to be throttled.
   };
 
   /// The measurements of one window, over the active routers.
@@ -63,6 +65,7 @@ class RouterSelector {
 
   RouterSet* routers_;
   Random random_;
+  TcpFallback tcp_fallback_{*routers_};
   Phase phase_ = Phase::kFailover;
   TrialSchedule schedule_;
   NetworkPath subject_path_;

@@ -11,10 +11,10 @@ namespace {
 /// A router that repeats one combination still sends one innovative slice per stripe, which is not progress.
 constexpr uint64_t kMaxDependentSlicesPerInnovative = 2;
 
-constexpr ptrdiff_t kMaxReferredCandidates = 32;
-
 /// Each one that has gone delays the start by one stall timeout.
 constexpr size_t kMaxRememberedRouters = 4;
+constexpr std::array kTransportProtocols{TransportProtocol::kUdp, TransportProtocol::kTcp};
+constexpr ptrdiff_t kMaxReferredCandidates = 32 * kTransportProtocols.size();
 constexpr double kGoodputSmoothingSeconds = 0.07;
 
 /// Bounds the Hellos to a referred address at which no router listens.
@@ -24,36 +24,58 @@ constexpr Duration kReferredConnectTimeout = 1500ms;
 
 void RouterSet::set_listed_routers(const std::vector<NetworkPath>& network_paths) {
   const auto is_removed = [&](const Candidate& candidate) {
-    return candidate.is_listed && std::ranges::count(network_paths, candidate.network_path) == 0;
+    return candidate.is_listed && std::ranges::count(network_paths, candidate.network_path.copy_with_protocol(
+                                                                        TransportProtocol::kUdp)) == 0;
   };
   remove_candidates(is_removed);
   for (const NetworkPath& network_path : network_paths) {
-    if (find_candidate(network_path) == nullptr) candidates_.push_back({.network_path = network_path});
-    find_candidate(network_path)->is_listed = true;
+    if (find_candidate(network_path) == nullptr) add_router({.network_path = network_path});
+    for (const TransportProtocol protocol : kTransportProtocols)
+      find_candidate(network_path.copy_with_protocol(protocol))->is_listed = true;
+  }
+}
+
+void RouterSet::add_router(Candidate candidate) {
+  for (const TransportProtocol protocol : kTransportProtocols) {
+    candidate.network_path.protocol = protocol;
+    candidates_.push_back(candidate);
+  }
+}
+
+void RouterSet::set_router_state(const Candidate& candidate, RouterLoad load, bool is_remote) {
+  for (const TransportProtocol protocol : kTransportProtocols) {
+    Candidate& endpoint = get_endpoint(candidate, protocol);
+    endpoint.load = load;
+    endpoint.is_remote = is_remote;
   }
 }
 
 void RouterSet::add_referred_routers(const NetworkPath& network_path,
                                      const std::vector<ReferredRouter>& routers) {
+  const auto is_router_open = [this](const Candidate& candidate) {
+    return std::ranges::any_of(kTransportProtocols, [&](TransportProtocol protocol) {
+      return get_endpoint(candidate, protocol).is_open();
+    });
+  };
   for (const auto& [address, is_remote] : routers) {
     if (!is_referable_address(address, network_path.remote.ip)) continue;
     const NetworkPath referred_path{address, network_path.local, network_path.socket_index};
-    if (Candidate* candidate = find_candidate(referred_path)) {
+    if (const Candidate* candidate = find_candidate(referred_path)) {
       // An open router describes itself. Nobody refers to a draining one.
-      if (candidate->is_open()) continue;
-      candidate->is_remote = is_remote;
-      candidate->load = RouterLoad::kNormal;
+      if (!is_router_open(*candidate)) set_router_state(*candidate, RouterLoad::kNormal, is_remote);
       continue;
     }
     if (std::ranges::count(candidates_, false, &Candidate::is_listed) >= kMaxReferredCandidates) {
       const auto replaced = std::ranges::find_if(candidates_, [&](const Candidate& candidate) {
-        return !candidate.is_listed && !candidate.is_open() &&
+        return !candidate.is_listed && !is_router_open(candidate) &&
                (candidate.is_remote || candidate.unanswered_count > 1);
       });
       if (replaced == candidates_.end()) return;
-      candidates_.erase(replaced);
+      remove_candidates([remote = replaced->network_path.remote](const Candidate& candidate) {
+        return candidate.network_path.remote == remote;
+      });
     }
-    candidates_.push_back({.network_path = referred_path, .is_remote = is_remote});
+    add_router({.network_path = referred_path, .is_remote = is_remote});
   }
 }
 
@@ -70,6 +92,7 @@ std::vector<SocketAddress> RouterSet::list_good_routers() const {
   std::ranges::stable_sort(routers, std::greater{}, &Candidate::progress_time);
   std::vector<SocketAddress> addresses;
   for (const Candidate& router : routers) {
+    if (router.network_path.is_tcp() && router.progress_time == TimePoint::min()) continue;
     const bool is_good = !router.is_remote && !router.is_draining() && router.unanswered_count == 0;
     if (is_good && addresses.size() < kMaxRememberedRouters &&
         std::ranges::count(addresses, router.network_path.remote) == 0)
@@ -152,8 +175,12 @@ uint64_t RouterSet::collect_face_deliveries(Duration interval, Candidate& candid
     candidate.progress_time = std::max(candidate.progress_time, candidate.status.last_innovative_slice_time);
     progress_time_ = std::max(progress_time_, candidate.progress_time);
   }
+  const LinkEstimate estimate = faces_->get_link_estimate(candidate.face_id);
+  candidate.is_policed = estimate.is_policed;
   // The loss count restarts with each session.
-  const uint64_t lost_count = faces_->get_link_estimate(candidate.face_id).lost_packet_count;
+  const uint64_t lost_count = estimate.lost_packet_count;
+  candidate.is_losing_all_data =
+      slice_count == 0 && (candidate.is_losing_all_data || lost_count > candidate.lost_packet_count);
   return lost_count - std::min(lost_count, std::exchange(candidate.lost_packet_count, lost_count));
 }
 

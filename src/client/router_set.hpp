@@ -14,7 +14,7 @@ enum class RouterUsage : uint8_t {
   kSuspended,  ///< The face gets no new requests.
 };
 
-/// One endpoint of a router.
+/// The UDP or the TCP endpoint of a router. A set has both or neither.
 struct Candidate {
   NetworkPath network_path;
   bool is_listed = false;  ///< The caller has named it. Otherwise a router has.
@@ -35,6 +35,8 @@ struct Candidate {
   // Of the face, at the last RouterSet::collect_deliveries().
   NextHopStatus status;
   uint64_t lost_packet_count = 0;
+  bool is_losing_all_data = false;  ///< Packets were lost, and none has arrived since.
+  bool is_policed = false;
 
   [[nodiscard]] bool is_open() const { return usage != RouterUsage::kClosed; }
   [[nodiscard]] bool is_active() const { return usage == RouterUsage::kActive; }
@@ -59,6 +61,9 @@ class RouterSet {
   void set_remembered_routers(uint16_t socket_index, const std::vector<SocketAddress>& addresses);
   [[nodiscard]] std::vector<SocketAddress> list_good_routers() const;
 
+  /// Applies to both endpoints of the router.
+  void set_router_state(const Candidate& candidate, RouterLoad load, bool is_remote);
+
   /// Makes `candidate` the first in the order of preference.
   void prefer_candidate(const Candidate& candidate);
 
@@ -77,6 +82,11 @@ class RouterSet {
   [[nodiscard]] std::list<Candidate>& get_candidates() { return candidates_; }
   [[nodiscard]] const std::list<Candidate>& get_candidates() const { return candidates_; }
   [[nodiscard]] Candidate* find_candidate(const NetworkPath& network_path);
+
+  /// Returns an endpoint of the same router as `candidate`.
+  [[nodiscard]] Candidate& get_endpoint(const Candidate& candidate, TransportProtocol protocol) {
+    return *find_candidate(candidate.network_path.copy_with_protocol(protocol));
+  }
   [[nodiscard]] bool has_faces() const;
 
   /// Returns the candidate that represents the path, or nullptr if the set is empty.
@@ -92,6 +102,7 @@ class RouterSet {
 
  private:
   void remove_candidates(const std::function<bool(const Candidate&)>& is_removed);
+  void add_router(Candidate candidate);
   void close_face(Candidate& candidate);
   uint64_t collect_face_deliveries(Duration interval, Candidate& candidate);
   [[nodiscard]] bool has_expired(TimePoint now, const Candidate& candidate) const;

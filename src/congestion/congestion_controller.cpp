@@ -106,6 +106,7 @@ class DrainController final : public CongestionController {
     return model_.rate_pps * (1 - get_loss_rate());
   }
   [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
+  [[nodiscard]] bool is_policed() const override { return model_.is_loss_limited && model_.is_queue_empty(); }
   [[nodiscard]] bool is_in_startup() const override { return state_ == ControlState::kStartup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
 

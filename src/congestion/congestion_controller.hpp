@@ -66,6 +66,9 @@ class CongestionController {
   /// Returns the rate of the slowest link of the path, or 0 if it is unknown.
   [[nodiscard]] virtual double get_link_rate_pps() const { return 0; }
 
+  /// Returns whether loss limits the rate although no queue forms.
+  [[nodiscard]] virtual bool is_policed() const { return false; }
+
   /// Returns whether the capacity has not been reached yet, so that the delivery rate is only a lower bound.
   [[nodiscard]] virtual bool is_in_startup() const = 0;
 

@@ -168,6 +168,7 @@ Progress FetchSession::get_progress() const {
   for (const PathStatistics& path : node.get_path_statistics()) {
     progress.paths.push_back({.label = path.label,
                               .state = static_cast<PathState>(path.state),
+                              .uses_tcp = path.uses_tcp,
                               .router = path.router.port == 0 ? "" : path.router.to_string(),
                               .problem = node.describe_path_error(progress.paths.size()),
                               .bytes_received = path.bytes_received,

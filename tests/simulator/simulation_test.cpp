@@ -101,7 +101,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "action = 'pause', group = 'edge'",
                     "action = 'partition', group = 'origin', direction = 'outbound'",
                     "action = 'link_down', group = 'console', interface_index = 0, direction = 'uplink'",
-                    "action = 'set_mtu', group = 'console', interface_index = 0, mtu_bytes = 1000"));
+                    "action = 'set_mtu', group = 'console', interface_index = 0, mtu_bytes = 500"));
 
 TEST(SimulationTest, StartRestartsAFileClientThatThenResumes) {
   const SimulatedRun run = simulate_release(

@@ -96,8 +96,11 @@ std::optional<Feedback> DataReceiver::take_feedback(TimePoint now) {
 
 LinkEstimate DataReceiver::get_link_estimate() const {
   return {std::min(controller_->get_delivery_rate_pps(), rate_limit_pps_.value_or(kMaxPacingRatePps)),
-          controller_->get_loss_rate(), controller_->is_in_startup() && !is_rate_limited_, lost_packet_count_,
-          controller_->get_link_rate_pps()};
+          controller_->get_loss_rate(),
+          controller_->is_in_startup() && !is_rate_limited_,
+          lost_packet_count_,
+          controller_->get_link_rate_pps(),
+          controller_->is_policed()};
 }
 
 }  // namespace rankcast

@@ -1,0 +1,124 @@
+#include "client/tcp_fallback.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A UDP session that has delivered nothing for this long may be losing its large Control packets.
+constexpr Duration kUnproductiveSessionTimeout = 3s;
+
+/// The weighted time with evidence of throttling before the first probe. It grows fourfold with each probe.
+constexpr Duration kFirstProbeTime = 60s;
+
+/// How long a path stays with TCP before it tests UDP again. It doubles with each probe that is kept.
+constexpr Duration kFirstUdpRetryDelay = 20s;
+constexpr int kMaxDoublingCount = 5;
+
+// A shaper looks like a full link, and is more likely if that link is slow. A policer, or a link that has
+// become much slower, is stronger evidence.
+constexpr double kShapedLinkFraction = 0.8;
+constexpr double kSlowLinkPps = 1000;
+constexpr int kSlowLinkWeight = 6;
+constexpr double kSlowedLinkFraction = 0.15;
+constexpr int kStrongEvidenceWeight = 40;
+
+/// Long windows mean a slow or distant link, on which a probe costs the most.
+constexpr Duration kMaxEvidenceWindow = 500ms;
+
+/// On a link that is really full, a probe at this fraction of the goodput builds only a short queue.
+constexpr double kInitialProbeFraction = 0.12;
+constexpr double kMinProbeScore = -0.12;
+constexpr int kMaxProbeWindowCount = 12;
+
+/// A second face alone can double a path's share of a bottleneck.
+constexpr double kMinTcpGain = 2.2;
+
+int weigh_throttling_evidence(const Candidate& udp, double capacity_pps, double peak_goodput_pps) {
+  if (udp.is_policed && kMinTcpGain * udp.goodput_pps < capacity_pps) return kStrongEvidenceWeight;
+  if (capacity_pps == 0 || udp.goodput_pps < kShapedLinkFraction * capacity_pps) return -kSlowLinkWeight;
+  if (udp.goodput_pps < kSlowedLinkFraction * peak_goodput_pps) return kStrongEvidenceWeight;
+  return udp.goodput_pps < kSlowLinkPps ? kSlowLinkWeight : 1;
+}
+
+Duration apply_doublings(Duration duration, int count) {
+  return duration * (1 << std::min(count, kMaxDoublingCount));
+}
+
+}  // namespace
+
+bool TcpFallback::is_in_use() const {
+  return std::ranges::any_of(routers_->get_candidates(), [](const Candidate& candidate) {
+    return candidate.is_open() && candidate.network_path.is_tcp();
+  });
+}
+
+bool TcpFallback::allows_failover(TimePoint now, const Candidate& candidate) const {
+  if (!candidate.network_path.is_tcp()) return true;
+  const Candidate& udp = routers_->get_endpoint(candidate, TransportProtocol::kUdp);
+  if (!udp.is_open()) return is_in_use();
+  // A router that responds and loses nothing waits for its upstream, over any transport.
+  return !udp.status.is_quarantined &&
+         (routers_->get_face(udp).state != FaceState::kUp || udp.is_losing_all_data ||
+          (!udp.has_delivered() && now >= udp.usage_time + kUnproductiveSessionTimeout));
+}
+
+bool TcpFallback::allows_trial(TimePoint now, const Candidate& candidate) const {
+  return candidate.network_path.is_tcp() ? is_in_use() : !is_in_use() || now >= udp_retry_time_;
+}
+
+Candidate* TcpFallback::select_probe(Duration window_duration, double peak_goodput_pps) {
+  if (is_in_use()) return nullptr;
+  const Candidate& udp = *routers_->find_main_candidate();
+  const int weight = weigh_throttling_evidence(udp, routers_->get_capacity_pps(udp), peak_goodput_pps);
+  throttled_time_ = std::max(0ns, throttled_time_ + (weight * std::min(window_duration, kMaxEvidenceWindow)));
+  if (throttled_time_ < apply_doublings(kFirstProbeTime, 2 * probe_count_)) return nullptr;
+  throttled_time_ = {};
+  ++probe_count_;
+  return &routers_->get_endpoint(udp, TransportProtocol::kTcp);
+}
+
+void TcpFallback::start_probe(Candidate& endpoint, double baseline_pps) {
+  probe_ = {.baseline_pps = std::max(baseline_pps, 1.0)};
+  endpoint.trial_rate_pps = kInitialProbeFraction * probe_.baseline_pps;
+}
+
+std::optional<TrialResult> TcpFallback::update_probe(TimePoint now, Candidate& endpoint,
+                                                     Duration window_duration, double goodput_pps) {
+  const double gain = goodput_pps / probe_.baseline_pps;
+  const double tcp_share =
+      static_cast<double>(endpoint.window_slice_count) / to_seconds(window_duration) / probe_.baseline_pps;
+  if (tcp_share > 0) {
+    // A rise of UDP's own goodput is not counted.
+    const double added_share = std::min(gain - 1, tcp_share);
+    if (1 + added_share >= kMinTcpGain) {
+      udp_retry_time_ = now + apply_doublings(kFirstUdpRetryDelay, kept_probe_count_++);
+      probe_count_ = 0;
+      close_endpoints(now, TransportProtocol::kUdp);
+      return TrialResult::kKept;
+    }
+    probe_.score += added_share - (tcp_share / 2);
+    if (probe_.score > 0)
+      endpoint.trial_rate_pps =
+          std::clamp(3 * added_share, kInitialProbeFraction, kMinTcpGain) * probe_.baseline_pps;
+  }
+  if (probe_.score >= kMinProbeScore && ++probe_.window_count < kMaxProbeWindowCount) return std::nullopt;
+  close_endpoints(now, TransportProtocol::kTcp);
+  return TrialResult::kUndone;
+}
+
+bool TcpFallback::return_to_udp(TimePoint now) {
+  const auto is_delivering_udp = [](const Candidate& candidate) {
+    return !candidate.network_path.is_tcp() && candidate.is_active() && candidate.has_delivered();
+  };
+  if (!is_in_use() || std::ranges::none_of(routers_->get_candidates(), is_delivering_udp)) return false;
+  close_endpoints(now, TransportProtocol::kTcp);
+  return true;
+}
+
+void TcpFallback::close_endpoints(TimePoint now, TransportProtocol protocol) {
+  for (Candidate& candidate : routers_->get_candidates()) {
+    if (candidate.network_path.protocol == protocol && candidate.is_open())
+      routers_->set_usage(now, candidate, RouterUsage::kClosed);
+  }
+}
+
+}  // namespace rankcast

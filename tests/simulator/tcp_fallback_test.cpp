@@ -1,0 +1,130 @@
+// A client's choice between UDP and TCP.
+#include <gtest/gtest.h>
+
+#include "testbed/simulator/simulation.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// IP Mbit/s that pass the filter towards the clients.
+struct TransportRates {
+  double udp_mbps = 0;
+  double tcp_mbps = 0;
+};
+
+class TcpFallbackTest : public testing::Test {
+ protected:
+  /// `interfaces` is the content of a TOML array.
+  void start_fetch(std::string_view interfaces = "{router_group = 'edge', link_class = 'open'}",
+                   size_t client_count = 1) {
+    scenario_ = parse_scenario(fmt::format(R"(schema_version = 1
+node_groups = [{{name = "origin", role = "origin", count = 1}}, {{name = "edge", role = "router", count = 8}}]
+links = [{{downstream = "edge", upstream = "origin", link_class = "backbone"}}]
+content = [{{name = "patch", size_bytes = 1_000_000_000}}]
+client_groups = [{{name = "console", content = "patch", count = {}, interfaces = [{}]}}]
+[link_classes]
+backbone = {{downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 4}}
+open = {{downlink_mbps = 20, uplink_mbps = 5, rtt_ms = 20, loss_rate = 0.02}}
+blocked = {{downlink_mbps = 20, uplink_mbps = 5, rtt_ms = 20, loss_rate = 0.02, udp = "blocked"}}
+cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
+)",
+                                           client_count, interfaces))
+                    .value();
+    simulation_.emplace(scenario_, SimulationOptions{.payload_mode = PayloadMode::kOmitted});
+    ASSERT_TRUE(simulation_->run_setup());
+    simulation_->get_network().set_packet_filter(std::bind_front(&TcpFallbackTest::filter_packet, this));
+  }
+
+  TransportRates measure_rates(Duration duration) {
+    megabits_ = {};
+    simulation_->get_network().run_for(duration);
+    return {megabits_.udp_mbps / to_seconds(duration), megabits_.tcp_mbps / to_seconds(duration)};
+  }
+
+  /// Only the drops of `parameters` apply, not its delays.
+  void impair_udp(const DirectionParameters& parameters) { udp_filter_.set_parameters(parameters); }
+
+ private:
+  bool filter_packet(const SentPacket& packet) {
+    if (scenario_.hosts[static_cast<size_t>(packet.destination)].role != HostRole::kClient) return true;
+    const size_t size_bytes = get_ip_size(PayloadMode::kOmitted, packet.datagram);
+    const bool is_tcp = is_tcp_segment(packet.datagram);
+    if (!is_tcp && udp_filter_.transmit_packet(packet.time, size_bytes).drop != LinkDrop::kNone) return false;
+    (is_tcp ? megabits_.tcp_mbps : megabits_.udp_mbps) += 8e-6 * static_cast<double>(size_bytes);
+    return true;
+  }
+
+  Scenario scenario_;
+  std::optional<Simulation> simulation_;
+  LinkModel udp_filter_{{}, 1};
+  TransportRates megabits_;
+};
+
+TEST_F(TcpFallbackTest, ReceivesDataWithinOneSecondWithoutUdp) {
+  start_fetch("{router_group = 'edge', link_class = 'blocked', router_count = 8}");
+  EXPECT_GT(measure_rates(1s).tcp_mbps, 1);
+  EXPECT_GT(measure_rates(10s).tcp_mbps, 18);
+}
+
+TEST_F(TcpFallbackTest, MixesBothTransports) {
+  start_fetch(
+      "{router_group = 'edge', link_class = 'blocked'}, {router_group = 'edge', link_class = 'open'}");
+  measure_rates(2s);
+  const TransportRates rates = measure_rates(4s);
+  EXPECT_GT(rates.udp_mbps, 18);
+  EXPECT_GT(rates.tcp_mbps, 18);
+}
+
+TEST_F(TcpFallbackTest, KeepsTheByteBudget) {
+  start_fetch("{router_group = 'edge', link_class = 'blocked', budget_bytes = 5_000_000}");
+  const double sent_bytes = measure_rates(10s).tcp_mbps * 10 / 8e-6;
+  EXPECT_LT(sent_bytes, 5e6);
+  EXPECT_GT(sent_bytes, 3.8e6);
+}
+
+TEST_F(TcpFallbackTest, StaysWithUdpOnAFullLink) {
+  start_fetch();
+  EXPECT_LT(measure_rates(30s).tcp_mbps, 0.3);
+}
+
+TEST_F(TcpFallbackTest, StaysWithUdpOnASharedLink) {
+  start_fetch(
+      "{router_group = 'edge', zipf_exponent = 100, link_class = 'open', shared_link_class = 'cell', "
+      "clients_per_shared_link = 8}",
+      8);
+  EXPECT_LT(measure_rates(40s).tcp_mbps, 0.1);
+}
+
+class ImpairedUdpTest : public TcpFallbackTest, public testing::WithParamInterface<int> {
+ protected:
+  static DirectionParameters get_impairment() {
+    return std::array<DirectionParameters, 4>{
+        {{.loss_rate = 1}, {.mtu_bytes = 1000}, {.mtu_bytes = 200}, {.policer_rate_bps = 2e6}}}
+        .at(GetParam());
+  }
+};
+
+TEST_P(ImpairedUdpTest, FallsBackAtTheStart) {
+  impair_udp(get_impairment());
+  start_fetch();
+  measure_rates(7s);
+  EXPECT_GT(measure_rates(5s).tcp_mbps, 17);
+}
+
+TEST_P(ImpairedUdpTest, FallsBackDuringAFetchAndReturns) {
+  start_fetch();
+  EXPECT_EQ(measure_rates(3s).tcp_mbps, 0);
+  impair_udp(get_impairment());
+  measure_rates(4s);
+  EXPECT_GT(measure_rates(10s).tcp_mbps, 17);
+  impair_udp({});
+  measure_rates(17s);
+  const TransportRates rates = measure_rates(3s);
+  EXPECT_GT(rates.udp_mbps, 18);
+  EXPECT_LT(rates.tcp_mbps, 0.5);  // One short trial.
+}
+
+INSTANTIATE_TEST_SUITE_P(Impairments, ImpairedUdpTest, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace rankcast::testbed
