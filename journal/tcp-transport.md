@@ -72,7 +72,9 @@ for a fixed time, then starts a new UDP face, and closes TCP as soon as that del
 ## Wrong guesses
 
 - **The TCP port of `--listen` is free.** Our own testbed gave `--admin` the same number, and 23 end-to-end tests failed. Released
-  configurations can do the same, so a router whose TCP port is taken logs an error and serves UDP only.
+  configurations can do the same, so a router looks at the first byte, and passes connections without TLS to the admin endpoint.
+- **A handshake costs 0.3 ms.** 5,000 Python clients cost the router 4 to 5 ms each, because the client chooses the curve. With only
+  X25519 and P-256 allowed, it was 1.3 ms under a profiler. The accept rate fell from 1,000 to 500 per second and worker.
 - **The first benchmark was slow because of fsync.** 100 MB took 9.2 s without loss (87 Mbit/s, against 102 for aria2c), and just
   as long on tmpfs. A trace showed both links full for 7.1 s. The fetch then waited 2 s for its UDP faces to connect and confirm
   the name. A face without a session is no longer waited for if the other transport reaches the same router.

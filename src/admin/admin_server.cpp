@@ -6,12 +6,14 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/connection_injector.hpp"
 #include "admin/connection_limiter.hpp"
 #include "admin/libevent_handles.hpp"
 #include "admin/prometheus_format.hpp"
 #include "cli/output.hpp"
 #include "io/file_descriptor.hpp"
 #include "io/native_address.hpp"
+#include "io/tcp_socket.hpp"
 
 namespace rankcast {
 namespace {
@@ -19,6 +21,8 @@ namespace {
 constexpr int kIdleTimeoutSeconds = 10;
 constexpr ssize_t kMaxRequestPartBytes = 8192;
 constexpr const char* kPlainTextType = "text/plain; charset=utf-8";
+
+constexpr NativeAddress kAutomaticUnixAddress{{.sin6_family = AF_UNIX}, sizeof(sa_family_t)};
 
 struct Response {
   int status_code = HTTP_OK;
@@ -73,19 +77,20 @@ struct AdminServer::State {
   LibeventHandle<event> stop_event = adopt_libevent_object(
       event_new(base.get(), stop_descriptor.get(), EV_READ, handle_stop_event, base.get()), event_free);
   std::unique_ptr<ConnectionLimiter> limiter;
+  std::shared_ptr<ConnectionInjector> injector;
   std::jthread thread;
 };
 
-Result<std::unique_ptr<AdminServer>> AdminServer::start_server(const SocketAddress& address,
+Result<std::unique_ptr<AdminServer>> AdminServer::start_server(const std::optional<SocketAddress>& address,
                                                                AdminSource& source) {
   auto state = std::make_unique<State>();
-  NativeAddress native = to_native_address(address);
+  NativeAddress native = address ? to_native_address(*address) : kAutomaticUnixAddress;
   evconnlistener* listener = evconnlistener_new_bind(
       state->base.get(), nullptr, nullptr, LEV_OPT_CLOSE_ON_FREE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_REUSEABLE,
       SOMAXCONN, native.get(), static_cast<int>(native.size_bytes));
   if (listener == nullptr) {
-    return make_error(ErrorCode::kIo, "cannot bind the admin endpoint to {}: {}", address.to_string(),
-                      describe_errno());
+    return make_error(ErrorCode::kIo, "cannot bind the admin endpoint to {}: {}",
+                      address ? address->to_string() : "a Unix socket", describe_errno());
   }
   evhttp* http = state->http.get();
   evhttp_bind_listener(http, listener);
@@ -95,16 +100,24 @@ Result<std::unique_ptr<AdminServer>> AdminServer::start_server(const SocketAddre
   evhttp_set_max_body_size(http, kMaxRequestPartBytes);
   evhttp_set_gencb(http, handle_request, &source);
   event_add(state->stop_event.get(), nullptr);
-  ::getsockname(evconnlistener_get_fd(listener), native.get(), &native.size_bytes);
-  return std::unique_ptr<AdminServer>(new AdminServer(std::move(state), to_socket_address(native)));
+  const int descriptor = evconnlistener_get_fd(listener);
+  if (!address) state->injector = std::make_shared<ConnectionInjector>(descriptor);
+  return std::unique_ptr<AdminServer>(
+      new AdminServer(std::move(state), address ? get_bound_address(descriptor) : SocketAddress{}));
 }
 
 AdminServer::AdminServer(std::unique_ptr<State> state, const SocketAddress& address)
     : state_(std::move(state)), address_(address) {
-  state_->thread = std::jthread([base = state_->base.get(), limiter = state_->limiter.get()] {
-    while (event_base_loop(base, EVLOOP_ONCE) == 0 && event_base_got_break(base) == 0)
-      limiter->enforce_limit();
+  state_->thread = std::jthread([base = state_->base.get(), state = state_.get()] {
+    while (event_base_loop(base, EVLOOP_ONCE) == 0 && event_base_got_break(base) == 0) {
+      bufferevent* connection = state->limiter->enforce_limit();
+      if (connection != nullptr && state->injector) state->injector->replace_placeholder(*connection);
+    }
   });
+}
+
+std::function<void(FileDescriptor)> AdminServer::make_connection_handler() const {
+  return std::bind_front(&ConnectionInjector::inject_connection, state_->injector);
 }
 
 AdminServer::~AdminServer() { ::eventfd_write(state_->stop_descriptor.get(), 1); }

@@ -2,12 +2,15 @@
 // changes state, so none is authenticated.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 
 #include "base/address.hpp"
 #include "base/metric.hpp"
 #include "base/result.hpp"
+#include "io/file_descriptor.hpp"
 
 namespace rankcast {
 
@@ -28,12 +31,17 @@ class AdminSource {
 
 class AdminServer {
  public:
-  /// `source` must outlive the server. The process must ignore SIGPIPE.
-  static Result<std::unique_ptr<AdminServer>> start_server(const SocketAddress& address, AdminSource& source);
+  /// `source` must outlive the server. The process must ignore SIGPIPE. Without `address`, the server gets
+  /// its connections from make_connection_handler().
+  static Result<std::unique_ptr<AdminServer>> start_server(const std::optional<SocketAddress>& address,
+                                                           AdminSource& source);
   ~AdminServer();
 
   /// Returns the bound address, with the port that the kernel has assigned.
   [[nodiscard]] SocketAddress get_address() const { return address_; }
+
+  /// Requires a server without an address. The handler is thread-safe, and may outlive the server.
+  [[nodiscard]] std::function<void(FileDescriptor)> make_connection_handler() const;
 
  private:
   struct State;

@@ -60,15 +60,16 @@ bufferevent* ConnectionLimiter::add_connection(event_base* base) {
   return connections_.back().get();
 }
 
-void ConnectionLimiter::enforce_limit() {
+bufferevent* ConnectionLimiter::enforce_limit() {
   std::erase_if(connections_, is_released_by_server);
-  if (!std::exchange(has_new_connection_, false)) return;
+  if (!std::exchange(has_new_connection_, false)) return nullptr;
   const int limit =
       std::clamp(::getdtablesize() / kDescriptorsPerConnection, kMinConnectionLimit, kMaxConnectionLimit);
   for (; std::ssize(connections_) > limit; connections_.pop_front()) {
     bufferevent_trigger_event(connections_.front().get(), BEV_EVENT_READING | BEV_EVENT_TIMEOUT, 0);
   }
   evconnlistener_enable(listener_);
+  return connections_.back().get();
 }
 
 }  // namespace rankcast

@@ -19,7 +19,8 @@ class ConnectionLimiter {
   ConnectionLimiter& operator=(const ConnectionLimiter&) = delete;
 
   /// Call it after each iteration of the event loop. The server accepts one connection between two calls.
-  void enforce_limit();
+  /// Returns that connection, or nullptr.
+  bufferevent* enforce_limit();
 
  private:
   bufferevent* add_connection(event_base* base);

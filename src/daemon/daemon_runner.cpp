@@ -15,6 +15,7 @@
 #include "io/posix_file_system.hpp"
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"
+#include "io/tcp_connections.hpp"
 #include "io/thread_pool_executor.hpp"
 
 namespace rankcast {
@@ -29,6 +30,8 @@ class Daemon final : private AdminSource {
       : role_(role),
         initial_config_(std::move(config)),
         listen_address_(sockets.udp_sockets.front().get_local_address()),
+        has_shared_admin_port_(!sockets.tcp_listeners.empty() &&
+                               initial_config_.admin_address == listen_address_),
         workers_(std::move(sockets), initial_config_.tls_context) {}
 
   Daemon(const Daemon&) = delete;
@@ -56,11 +59,9 @@ class Daemon final : private AdminSource {
     service_ = std::move(*service);
     std::string announcement = "listening on " + listen_address_.to_string();
     if (initial_config_.admin_address) {
-      Result<std::unique_ptr<AdminServer>> admin_server =
-          AdminServer::start_server(*initial_config_.admin_address, *this);
-      RANKCAST_RETURN_IF_ERROR(admin_server);
-      admin_server_ = std::move(*admin_server);
-      announcement += "\nadmin on " + admin_server_->get_address().to_string();
+      const Result<SocketAddress> admin_address = start_admin_server();
+      RANKCAST_RETURN_IF_ERROR(admin_address);
+      announcement += "\nadmin on " + admin_address->to_string();
     }
     peer_resolver_.set_peers(initial_config_.peers);
     workers_.start_threads([this](size_t worker_index) -> Node& { return service_->get_node(worker_index); });
@@ -94,6 +95,21 @@ class Daemon final : private AdminSource {
   }
 
  private:
+  Result<SocketAddress> start_admin_server() {
+    auto server = AdminServer::start_server(
+        has_shared_admin_port_ ? std::nullopt : initial_config_.admin_address, *this);
+    RANKCAST_RETURN_IF_ERROR(server);
+    admin_server_ = std::move(*server);
+    if (!has_shared_admin_port_) return admin_server_->get_address();
+    spdlog::warn(
+        "--admin has the address of --listen, so every client that can use TCP can also read the admin "
+        "endpoint");
+    for (size_t index = 0; index < workers_.get_worker_count(); ++index)
+      workers_.get_loop(index).get_tcp_connections().set_plaintext_handler(
+          admin_server_->make_connection_handler());
+    return listen_address_;
+  }
+
   void post_peers(const std::vector<SocketAddress>& peers) {
     workers_.get_loop(0).post_task([this, peers](TimePoint /*now*/) { service_->set_peers(peers); });
   }
@@ -173,6 +189,7 @@ class Daemon final : private AdminSource {
   const Role role_;
   const DaemonConfig initial_config_;
   const SocketAddress listen_address_;
+  const bool has_shared_admin_port_;
   const TimePoint start_time_ = get_current_time();
   std::atomic<bool> is_last_reload_successful_ = true;
   WorkerGroup workers_;

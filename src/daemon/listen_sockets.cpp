@@ -40,9 +40,12 @@ std::vector<TcpListener> make_tcp_listeners(std::vector<FileDescriptor> descript
 Result<std::vector<FileDescriptor>> open_tcp_sockets(const SocketAddress& address,
                                                      const DaemonConfig& config) {
   const std::optional<SocketAddress>& admin = config.admin_address;
-  if (admin && admin->port == address.port &&
-      (admin->ip == address.ip || is_wildcard(admin->ip) || is_wildcard(address.ip)))
-    return make_error(ErrorCode::kIo, "--admin occupies TCP port {} of --listen", address.port);
+  if (admin && admin->port == address.port && admin->ip != address.ip &&
+      (is_wildcard(admin->ip) || is_wildcard(address.ip)))
+    return make_error(
+        ErrorCode::kIo,
+        "--admin occupies TCP port {} of --listen; give it another port, or exactly the same address",
+        address.port);
   return open_tcp_listeners(address, config.router.worker_count);
 }
 

@@ -1,5 +1,6 @@
 #include "io/tcp_connections.hpp"
 
+#include <fcntl.h>
 #include <sys/epoll.h>
 
 #include "io/address_resolution.hpp"
@@ -119,10 +120,7 @@ std::optional<TcpConnections::CloseReason> TcpConnections::read_connection(
   std::array<uint8_t, TlsStream::kMaxRecordBytes> record;  // NOLINT(*-member-init): read_record() fills it.
   for (size_t count = 0; count < max_record_count; ++count) {
     const auto size_bytes = connection.stream.read_record(record);
-    if (!size_bytes) {
-      return size_bytes.error() == TlsStream::Failure::kProtocolError ? CloseReason::kProtocolError
-                                                                      : CloseReason::kDisconnected;
-    }
+    if (!size_bytes) return handle_read_failure(connection, size_bytes.error());
     if (*size_bytes == 0) break;
     bytes_received_ += *size_bytes;
     const bool is_valid =
@@ -134,6 +132,15 @@ std::optional<TcpConnections::CloseReason> TcpConnections::read_connection(
     if (!is_valid) return CloseReason::kProtocolError;
   }
   return std::nullopt;
+}
+
+TcpConnections::CloseReason TcpConnections::handle_read_failure(const Connection& connection,
+                                                                TlsStream::Failure failure) {
+  if (failure == TlsStream::Failure::kDisconnected) return CloseReason::kDisconnected;
+  if (failure != TlsStream::Failure::kOtherProtocol || !plaintext_handler_)
+    return CloseReason::kProtocolError;
+  plaintext_handler_(FileDescriptor(::fcntl(connection.stream.get_descriptor(), F_DUPFD_CLOEXEC, 0)));
+  return CloseReason::kLocal;
 }
 
 size_t TcpConnections::get_writable_bytes(ConnectionId connection_id) {

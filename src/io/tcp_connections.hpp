@@ -35,6 +35,11 @@ class TcpConnections final : public DatagramSink, public ConnectionDriver {
   /// Applies to the connections that are accepted later.
   void set_server_context(TlsContext context) { server_context_ = std::move(context); }
 
+  /// If set, `handler` gets the accepted connections that do not start with TLS, unread.
+  void set_plaintext_handler(std::function<void(FileDescriptor)> handler) {
+    plaintext_handler_ = std::move(handler);
+  }
+
   /// Accepts and reads a bounded amount. Call flush() afterwards.
   void handle_ready_sockets(TimePoint now, const DatagramHandler& handle_datagram);
 
@@ -83,6 +88,7 @@ class TcpConnections final : public DatagramSink, public ConnectionDriver {
   TimePoint poll_listener(TimePoint now);
   std::optional<CloseReason> read_connection(Connection& connection, size_t max_record_count,
                                              const DatagramHandler& handle_datagram);
+  CloseReason handle_read_failure(const Connection& connection, TlsStream::Failure failure);
   std::optional<CloseReason> write_connection(Connection& connection);
   void frame_allocated_datagrams();
 
@@ -92,6 +98,7 @@ class TcpConnections final : public DatagramSink, public ConnectionDriver {
   TlsContext client_context_;  ///< Created on first use, because that takes a millisecond.
   TlsContext server_context_;
   std::optional<TcpListener> listener_;
+  std::function<void(FileDescriptor)> plaintext_handler_;
   bool is_listener_watched_ = true;
   std::unordered_map<ConnectionId, Connection> connections_;
   uint64_t connection_count_ = 0;

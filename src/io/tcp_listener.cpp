@@ -7,9 +7,9 @@
 namespace rankcast {
 namespace {
 
-/// Keeps TLS handshakes below about a third of a worker's time.
-constexpr Duration kAcceptInterval = 1ms;
-constexpr int kMaxAcceptBurst = 32;
+/// Keeps TLS handshakes below about half of a worker's time.
+constexpr Duration kAcceptInterval = 2ms;
+constexpr int kMaxAcceptBurst = 16;
 
 /// Without a free descriptor, the connection stays queued, and an immediate retry would be a busy loop.
 constexpr Duration kAcceptErrorDelay = 100ms;

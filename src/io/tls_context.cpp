@@ -19,7 +19,9 @@ TlsContext make_tls_context(const SSL_METHOD* method) {
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // With the default groups, a client could choose a key exchange that costs 100 times as much.
+  SSL_CTX_set1_groups_list(context.get(), "X25519:P-256");
   // Otherwise one SSL_read() lasts as long as the neighbor sends records without data.
   SSL_CTX_clear_mode(context.get(), SSL_MODE_AUTO_RETRY);
   SSL_CTX_set_ciphersuites(context.get(),

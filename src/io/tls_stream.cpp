@@ -47,6 +47,12 @@ TlsStream::TlsStream(FileDescriptor descriptor, const TlsContext& context, const
 }
 
 tl::expected<size_t, TlsStream::Failure> TlsStream::read_record(std::span<uint8_t, kMaxRecordBytes> buffer) {
+  if (SSL_in_before(ssl_.get()) == 1) {
+    uint8_t first_byte = 0;
+    const ssize_t count = ::recv(descriptor_.get(), &first_byte, 1, MSG_PEEK);
+    if (count < 0 && errno == EAGAIN) return 0;
+    if (count == 1 && first_byte != SSL3_RT_HANDSHAKE) return tl::unexpected(Failure::kOtherProtocol);
+  }
   ERR_clear_error();
   const int result = SSL_read(ssl_.get(), buffer.data(), buffer.size());
   if (result > 0) return static_cast<size_t>(result);

@@ -13,7 +13,12 @@ class TlsStream {
  public:
   static constexpr size_t kMaxRecordBytes = 16'384;
 
-  enum class Failure : uint8_t { kDisconnected, kProtocolError };
+  enum class Failure : uint8_t {
+    kDisconnected,
+    kProtocolError,
+    kOtherProtocol,  ///< The first byte does not start a TLS handshake. Nothing has been read from the
+                     ///< socket.
+  };
 
   /// The kind of `context` decides which side starts the handshake. A client sends `server_name` unless it is
   /// empty.

@@ -74,9 +74,23 @@ def test_idle_connections_do_not_exclude_another_address(network):
         assert router.get_metric("rankcast_tcp_connections_closed_total", reason="connection_limit") >= 32
 
 
-def test_router_serves_udp_if_the_admin_endpoint_has_its_port(network):
+def test_admin_endpoint_shares_the_port_with_clients(network):
+    origins = network.start_origins()
+    content = network.publish_content(1_000_000)
     address = find_free_address()
-    router = network.start_daemon("router", "--listen", address, "--admin", address, "--trust",
-                                  network.keys.public_key, "--network-key", network.keys.network_key)
-    assert "--admin occupies TCP port" in router.read_stderr()
+    router = network.start_daemon(
+        "router", "--listen", address, "--admin", address, "--threads", 2, "--peer", origins[0].address,
+        "--trust", network.keys.public_key, "--network-key", network.keys.network_key)
+    assert router.admin_address == address
+    network.fetch_content(content, [network.start_tcp_relay(router)])
+    for _ in range(100):
+        assert router.get_metric("rankcast_tcp_bytes_total", direction="sent") > 1_000_000
+    router.terminate()
+
+
+def test_router_serves_udp_if_its_tcp_port_is_in_use(network):
+    address = find_free_address()
+    with socket.create_server(("127.0.0.1", int(address.split(":")[1]))):
+        router = network.start_router(listen=address)
+    assert "cannot listen on TCP" in router.read_stderr()
     assert router.get_metric("rankcast_tcp_listeners") == 0
