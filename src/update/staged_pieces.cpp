@@ -87,7 +87,7 @@ Result<> StagedPieces::store_range(DataOrigin origin, uint64_t stream_offset, By
 Result<> StagedPieces::store_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes) {
   const auto file = write_part(index, stream_offset, bytes);
   RANKCAST_RETURN_IF_ERROR(file);
-  if ((states_[index].missing_bytes -= bytes.size()) > 0) return {};
+  if (states_[index].missing_bytes.fetch_sub(bytes.size()) > bytes.size()) return {};
   const TreeEntry& entry = files_->get_piece_entry(index);
   const ByteRange range = get_file_piece_range(entry.range.size_bytes, index - entry.first_piece_index);
   EntryReader reader([&](const TreeEntry& /*entry*/) { return *file; });

@@ -35,7 +35,7 @@ std::filesystem::path choose_state_path(FileSystem& file_system, const std::file
   const auto find_status = [&](const std::filesystem::path& path) {
     return file_system.get_status(path).value_or(std::nullopt);
   };
-  const std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
+  std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
   const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
   const auto output = find_status(output_path);
   const auto parent = find_status(output_path.parent_path());
