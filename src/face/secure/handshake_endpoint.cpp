@@ -58,6 +58,7 @@ HandshakeOutcome HandshakeEndpoint::dispatch_packet(TimePoint now, const Network
         return authenticator_.handle_early_control_packet(now, *face, datagram);
       queue_reset(path, datagram);
       return FaceDropReason::kUnknownSession;
+    case PacketType::kAddressChallenge:
     case PacketType::kData:
       return FaceDropReason::kUnknownSession;
   }
