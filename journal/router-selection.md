@@ -39,6 +39,9 @@ one crash and one router at a tenth of its rate.
 - **Fewer faces are worth a trial.** The remaining face needs several round trips to take over each step. At a round trip of 1 s, that cost 13% over 30 s.
 - **The baseline holds during a trial.** A router that slowed in the middle of a window left a baseline that no addition could beat, and the
   fast router was closed. The baseline now follows such a fall.
+- **A window should cover the longest round trip.** A face that opens behind a slow router's full queue has a minimum RTT of 0.5 s, so one trial of a crashed
+  router took 8 s, and the preferred one was tried first each time. With the shortest round trip, a random choice while the link is not full, and an early end
+  for a router that is down, the slowest of 80 consoles under faults went from 1.30-1.34 to 1.21-1.24 (three seeds; the three changes were measured together).
 
 A drain still costs a console at 4 Mbit/s up to 0.63 s of 33 s. Lowering the draining router's rate in steps cost 0.88 s. Handing the closed face's rate
 to the remaining controller should remove most of that; it was not tried.

@@ -145,7 +145,8 @@ Duration RouterSelector::get_window_duration() const {
   // The queue of a slow router must not delay the decision to leave it.
   Duration rtt{};
   for (const Candidate& candidate : routers_->get_candidates()) {
-    if (candidate.is_active()) rtt = std::max(rtt, routers_->get_face(candidate).min_rtt);
+    const Duration face_rtt = candidate.is_active() ? routers_->get_face(candidate).min_rtt : 0s;
+    if (face_rtt > 0s && (rtt == 0s || face_rtt < rtt)) rtt = face_rtt;
   }
   const Duration duration = peak_pps_ > 0 ? from_seconds(kWindowSlices / std::max(peak_pps_, 1.0)) : 0s;
   return std::max(std::clamp(duration, kMinWindowDuration, kMaxWindowDuration), kWindowRoundTrips * rtt);
@@ -286,6 +287,13 @@ void RouterSelector::handle_adding_window(TimePoint now, const Window& window, C
     finish_trial(now, TrialResult::kKept);
     return;
   }
+  if (window_count_ > 0 && !is_link_full() && !subject.network_path.is_tcp() &&
+      !routers_->get_face(subject).has_had_session()) {
+    // A router that is down says nothing about the others, so the next trial stays due.
+    close_router(now, subject);
+    set_phase(Phase::kSteady);
+    return;
+  }
   if (++window_count_ < (subject.has_delivered() ? 1 : 2) * kTrialWindowCount) return;
   if (Candidate& router = find_least_preferred(window, &subject);
       subject.has_delivered() && &router != &subject) {
@@ -329,7 +337,7 @@ Candidate* RouterSelector::select_addition(TimePoint now, const Window& window) 
            (allows_fallback || candidate.get_tier() <= active_tier);
   });
   if (candidates.empty()) return nullptr;
-  if (candidates.front() == &routers_->get_candidates().front()) return candidates.front();
+  if (is_link_full() && candidates.front() == &routers_->get_candidates().front()) return candidates.front();
 
   // A random choice keeps the clients of one router from all moving to the same other one.
   std::ranges::shuffle(candidates, random_);
