@@ -129,6 +129,21 @@ def divide_into_links(crowd: Crowd) -> None:
     crowd.share_mbps = max(1, min(crowd.share_mbps, MAX_LINK_MBPS / (crowd.count * crowd.link_count)))
 
 
+def divide_into_unequal_links(crowd: Crowd) -> None:
+    divide_into_links(crowd)
+    crowd.link_count = crowd.sampler.random.randint(2, 8)
+    crowd.count = round(crowd.sampler.sample_range(2, max(2, crowd.max_count / crowd.link_count)))
+    crowd.share_mbps = max(2, min(crowd.share_mbps, MAX_LINK_MBPS / (crowd.count * crowd.link_count)))
+    crowd.bottleneck["downlink_mbps"] = [crowd.link_mbps / 2, 3 * crowd.link_mbps]
+
+
+def police_each_console(crowd: Crowd) -> None:
+    """No link is shared, but each console uses only a part of its link rate, as behind a bottleneck."""
+    crowd.access |= {"downlink_mbps": 10 * crowd.share_mbps, "policer_burst_bytes": 60_000,
+                     "policer_mbps": [crowd.share_mbps / 3, 3 * crowd.share_mbps]}
+    crowd.bottleneck["downlink_mbps"] = 20 * crowd.link_mbps
+
+
 def reduce_shares(crowd: Crowd) -> None:
     crowd.count = max(crowd.count, 10)
     crowd.share_mbps = crowd.sampler.sample_range(0.1, 1)
@@ -167,6 +182,8 @@ CASES = {
     "capacity-steps": Case(ADVERSE_GOALS, add_capacity_steps),
     "two-routers": Case(ADVERSE_GOALS, add_second_router),
     "many-links": Case(ADVERSE_GOALS | {"outside slowdown": 1.02}, divide_into_links),
+    "unequal-links": Case(ADVERSE_GOALS | {"outside slowdown": 1.02}, divide_into_unequal_links),
+    "private-policers": Case(ADVERSE_GOALS, police_each_console),
     "small-shares": Case(OVERLOAD_GOALS, reduce_shares),
     "same-second": Case(OVERLOAD_GOALS, start_together),
 }

@@ -65,9 +65,16 @@ define_field(ProtoField.uint8, "drain_pause", "Drain pause (256 us)")
 define_field(ProtoField.uint8, "drain_depth", "Drain depth (1/512)")
 define_field(ProtoField.uint8, "drain_refill", "Drain refill (256 us)")
 define_field(ProtoField.uint8, "excess_loss", "Excess loss (1/256, plus 128)")
-define_field(ProtoField.uint64, "shared_rate", "Shared rate (packets/s)")
+define_field(ProtoField.uint8, "link_use", "Link use")
+define_field(ProtoField.uint8, "agreement", "Agreement (1/255)")
+define_field(ProtoField.uint8, "face_weight", "Weight (1/32)")
+define_field(ProtoField.uint64, "goodput", "Goodput (packets/s)")
 define_field(ProtoField.uint8, "mean_excess_loss", "Mean excess loss (1/512)")
-define_field(ProtoField.uint64, "mean_shared_rate", "Mean shared rate (packets/s)")
+define_field(ProtoField.uint64, "fair_rate", "Fair rate (packets/s)")
+define_field(ProtoField.uint8, "mean_weight", "Mean weight (1/32)")
+define_field(ProtoField.uint8, "mean_agreement", "Mean agreement (1/255)")
+define_field(ProtoField.uint8, "shared_fraction", "Shared fraction (1/255)")
+define_field(ProtoField.uint8, "mean_refill", "Mean refill (256 us)")
 define_field(ProtoField.bytes, "path_challenge", "Path challenge")
 define_field(ProtoField.bytes, "path_response", "Path response")
 define_field(ProtoField.uint64, "ack_number", "First missing chunk")
@@ -322,12 +329,16 @@ local function add_control(reader, context)
       for _, name in ipairs({ "drain_pause", "drain_depth", "drain_refill", "excess_loss" }) do
         reader:add_field(name, 1)
       end
-      reader:add_varint("shared_rate")
+      for _, name in ipairs({ "link_use", "agreement", "face_weight" }) do reader:add_field(name, 1) end
+      reader:add_varint("goodput")
     end
   end
   if has_flag(flags, 0x2000) then
     reader:add_field("mean_excess_loss", 1)
-    reader:add_varint("mean_shared_rate")
+    reader:add_varint("fair_rate")
+    for _, name in ipairs({ "mean_weight", "mean_agreement", "shared_fraction", "mean_refill" }) do
+      reader:add_field(name, 1)
+    end
   end
   if has_flag(flags, 0x200) then reader:add_field("path_challenge", 8) end
   if has_flag(flags, 0x400) then reader:add_field("path_response", 8) end

@@ -44,7 +44,10 @@ void CompetitionDetector::add_drain(const DrainResult& drain, double residual_de
 }
 
 double CompetitionDetector::get_min_rate_pps(const PathModel& model) const {
-  return std::min({min_rate_pps_, kCompetingShare * model.link_rate_pps, kMaxShareGain * model.rate_pps});
+  // A competitor delays a whole crowd. One flow that alone detects it has a wrong base delay.
+  const double share_pps =
+      std::lerp(model.rate_pps, std::min(model.rate_pps, model.get_fair_rate_pps()), model.crowd_confidence);
+  return std::min({min_rate_pps_, kCompetingShare * model.link_rate_pps, kMaxShareGain * share_pps});
 }
 
 }  // namespace rankcast

@@ -11,6 +11,7 @@
 #include "congestion/queue_estimator.hpp"
 #include "congestion/rate_laws.hpp"
 #include "congestion/send_allowance.hpp"
+#include "congestion/share_tracker.hpp"
 
 namespace rankcast {
 namespace {
@@ -25,16 +26,6 @@ constexpr double kMaxStartupGain = 6;
 constexpr double kBusyStartupGain = 3;
 constexpr double kStartupJitterMargin = 2;
 
-/// The delay of an idle path varies by less than this.
-constexpr double kIdleNoiseSeconds = 0.0002;
-
-/// The part of the fair rate that a joining flow takes. The summary lags behind a growing crowd.
-constexpr double kJoiningFraction = 0.5;
-
-/// A flow whose start-up reaches this part of the link rate is alone there. Only a busy path shows that a
-/// later fair rate applies to it.
-constexpr double kSoleFlowLinkShare = 0.75;
-
 // How far the pacing rate may exceed the link rate, with a queue and without one.
 constexpr double kLinkRateMargin = 0.01;
 constexpr double kIdleLinkRateMargin = 0.1;
@@ -42,6 +33,7 @@ constexpr double kIdleLinkRateMargin = 0.1;
 /// The time constant of the arrival rate, in loop delays.
 constexpr double kRateSmoothingLoops = 0.45;
 constexpr double kPeakRateSeconds = 5;
+constexpr double kPeakLinkRateSeconds = 20;
 constexpr double kRttIncreaseSmoothing = 0.03;
 
 /// A flow that starts beside others takes their queue for base delay, and pauses this much longer to find it.
@@ -49,6 +41,9 @@ constexpr double kHiddenQueueSeconds = 0.008;
 
 /// A buffer that holds this much more than the target gives the delay law an early signal.
 constexpr double kDeepQueueSeconds = 0.03;
+
+/// A face whose sender is idle for more of the time says nothing about the fair rate.
+constexpr double kMaxIdleFraction = 0.2;
 
 /// Feedback is immediate when the relative rate change times the packets since the last one exceeds this.
 constexpr double kUrgentRateErrorPackets = 0.7;
@@ -89,14 +84,7 @@ class DrainController final : public CongestionController {
 
   SendAllowance update_allowance(TimePoint now) override {
     packets_since_feedback_ = 0;
-    CongestionReport report{.drain_plan = is_drain_running(now)
-                                              ? allowance_.report.drain_plan
-                                              : compute_drain_plan(model_, state_, hidden_queue_s_)};
-    if (state_ != ControlState::kStartup && model_.get_link_share() * (1 - model_.congestion_loss) < 0.9) {
-      report.excess_loss = loss_.get_excess_loss();
-      report.shared_rate_pps = static_cast<uint32_t>(
-          model_.get_goodput_pps() * (1 - std::max(model_.get_unexpected_loss(), model_.congestion_loss)));
-    }
+    const CongestionReport report = make_report(now);
     allowance_ = compute_send_allowance(model_, state_, pacing_rate_pps_);
     allowance_.report = report;
     return allowance_;
@@ -111,13 +99,34 @@ class DrainController final : public CongestionController {
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
 
  private:
-  void handle_sample(const PathSample& sample) {
-    update_baselines(sample);
-    if (state_ == ControlState::kJoining) {
-      // The packets of a very slow flow can miss every drain.
-      joining_time_s_ += sample.duration_s;
-      if (joining_time_s_ > to_seconds(3 * kDrainPeriod)) state_ = ControlState::kSteady;
+  [[nodiscard]] CongestionReport make_report(TimePoint now) const {
+    CongestionReport report{.drain_plan = is_drain_running(now)
+                                              ? allowance_.report.drain_plan
+                                              : compute_drain_plan(model_, state_, hidden_queue_s_),
+                            .agreement = share_.get_agreement(),
+                            .weight = share_.get_weight()};
+    // The reports of the other faces still include the rate that a new face has taken from them.
+    const double reported_fraction = std::min(1.0, age_s_ / (2 * model_.get_loop_delay_s()));
+    // New faces alone would form a crowd whose fair rate is too low.
+    if (state_ != ControlState::kStartup && (reported_fraction == 1 || model_.congestion_loss > 0)) {
+      const bool is_shared = model_.get_peak_link_share() * (1 - model_.congestion_loss) < 0.9 &&
+                             idle_fraction_ < kMaxIdleFraction;
+      report.link_use = is_shared ? LinkUse::kShared : LinkUse::kPrivate;
+      if (is_shared) report.excess_loss = loss_.get_excess_loss();
     }
+    const double loss = std::min(1.0, std::max(model_.get_unexpected_loss(), model_.congestion_loss));
+    report.goodput_pps =
+        static_cast<uint32_t>(std::lround(reported_fraction * model_.get_goodput_pps() * (1 - loss)));
+    return report;
+  }
+
+  void handle_sample(const PathSample& sample) {
+    age_s_ += sample.duration_s;
+    update_baselines(sample);
+    if (model_.sample_duration_s > 0) update_share(sample);
+    // The packets of a very slow flow can miss every drain.
+    if (state_ == ControlState::kJoining && age_s_ > to_seconds(3 * kDrainPeriod) + (10 * model_.base_rtt_s))
+      state_ = ControlState::kSteady;
     if (sample.active_duration_s <= 0 || sample.includes_pause) return;
     if (is_distorted_by_drain(sample)) {
       // The last correction of the rate must not continue for the whole drain.
@@ -130,8 +139,6 @@ class DrainController final : public CongestionController {
     update_model(sample);
     if (state_ == ControlState::kStartup && is_startup_complete()) {
       state_ = ControlState::kJoining;
-      has_started_alone_ = model_.summary.shared_rate_pps == 0 && model_.link_rate_pps > 0 &&
-                           model_.rate_pps > kSoleFlowLinkShare * model_.link_rate_pps;
       model_.rate_pps = std::clamp(sample.get_active_rate_pps(), kMinRatePps, model_.rate_pps);
       delay_law_.record_congestion(model_);
       loss_law_.finish_startup(model_);
@@ -144,7 +151,10 @@ class DrainController final : public CongestionController {
     model_.link_rate_pps = sampler_.get_link_rate().get_rate_pps();
     model_.max_link_rate_pps = sampler_.get_link_rate().get_max_rate_pps();
     model_.jitter_s = sampler_.get_jitter_s();
-    max_jitter_s_ = std::max(max_jitter_s_, model_.jitter_s);
+    max_jitter_s_ = std::max(max_jitter_s_, model_.get_link_jitter_s());
+    model_.peak_link_rate_pps =
+        std::max(model_.is_dispersion_regular() ? model_.link_rate_pps : 0,
+                 model_.peak_link_rate_pps * std::exp(-sample.duration_s / kPeakLinkRateSeconds));
     queue_.add_sample(sample, model_);
     if (const auto drain = drain_meter_.add_sample(sample, allowance_.report.drain_plan))
       handle_drain(*drain);
@@ -156,23 +166,43 @@ class DrainController final : public CongestionController {
     loss_.add_sample(sample, model_);
   }
 
+  void update_share(const PathSample& sample) {
+    share_.add_sample(sample, model_, state_);
+    model_.crowd_confidence = share_.get_confidence(model_.summary);
+    model_.crowd_loss = share_.get_crowd_loss(model_.summary);
+    min_crowd_delay_ = std::min(min_crowd_delay_, model_.summary.queue_delay);
+    model_.relative_weight = share_.get_weight() / model_.summary.mean_weight;
+    if (sample.duration_s > 0 && !sample.includes_pause) {
+      idle_fraction_ = std::lerp(idle_fraction_, 1 - (sample.active_duration_s / sample.duration_s),
+                                 std::min(1.0, sample.duration_s / to_seconds(kMaxFeedbackInterval)));
+    }
+  }
+
   void handle_drain(const DrainResult& drain) {
     queue_.add_drain(drain, model_);
     if (state_ == ControlState::kStartup) return;
-    const double decrease_s = drain.delay_before_s - drain.delay_after_s;
-    if (state_ == ControlState::kJoining && may_share_bottleneck_ && model_.summary.excess_loss == 0 &&
-        model_.is_queue_empty() && !model_.is_loss_limited && drain.pause_s > 0 &&
-        std::max(decrease_s - (2 * model_.jitter_s), std::abs(drain.delay_before_s - drain.mean_delay_s)) <
-            model_.get_target_delay_s() / 8) {
-      // The other faces have drained no queue on this path.
-      may_share_bottleneck_ = false;
+    if (is_outside_crowd(drain)) {
+      share_.clear_agreement();
       state_ = ControlState::kStartup;
       return;
     }
+    const double decrease_s = drain.delay_before_s - drain.delay_after_s;
     const bool may_hide_queue = hidden_queue_s_ > 0 || model_.is_loss_limited;
     hidden_queue_s_ = may_hide_queue && decrease_s > 0.85 * drain.pause_s ? kHiddenQueueSeconds : 0;
     competition_.add_drain(drain, queue_.get_queue_delay_s(drain.mean_delay_s), model_);
     state_ = competition_.has_competitor() ? ControlState::kCompeting : ControlState::kSteady;
+  }
+
+  /// Returns whether a new flow that the fair rate limits has seen nothing of the queue that the crowd
+  /// drained.
+  [[nodiscard]] bool is_outside_crowd(const DrainResult& drain) const {
+    // A flow that began during the drain has no delay from before it.
+    if (age_s_ < to_seconds(kMaxFeedbackInterval) || age_s_ > to_seconds(3 * kDrainPeriod)) return false;
+    const double change_s = std::max(drain.delay_before_s - drain.delay_after_s,
+                                     std::abs(drain.delay_before_s - drain.mean_delay_s));
+    return std::isfinite(get_joining_limit_pps()) && model_.may_be_in_crowd() && model_.is_queue_empty() &&
+           model_.get_unexpected_loss() == 0 &&
+           change_s + model_.jitter_s + kIdleNoiseSeconds < 0.3 * to_seconds(min_crowd_delay_);
   }
 
   /// A longer queue and a faster link need a reaction even during a drain.
@@ -194,8 +224,8 @@ class DrainController final : public CongestionController {
     if (model_.sample_duration_s == 0) {
       // The sender has limited the first rate to the fair rate.
       if (!sample.was_sender_idle()) model_.rate_pps = std::max(kMinRatePps, sample.get_sustained_rate_pps());
-      if (model_.summary.shared_rate_pps > 0)
-        model_.rate_pps = std::clamp<double>(model_.summary.shared_rate_pps, kMinRatePps, model_.rate_pps);
+      if (is_crowd_dominant(model_.summary))
+        model_.rate_pps = std::clamp<double>(model_.summary.fair_rate_pps, kMinRatePps, model_.rate_pps);
     }
     model_.sample_duration_s = sample.active_duration_s;
     model_.queue_delay_s = queue_.get_queue_delay_s(sample.mean_delay_s);
@@ -255,7 +285,8 @@ class DrainController final : public CongestionController {
 
     const double rate_pps = std::min(delay_law_.update_rate(sample, model_), loss_rate_limit_pps);
     if (state_ == ControlState::kCompeting) return std::max(rate_pps, competition_.get_min_rate_pps(model_));
-    if (state_ == ControlState::kJoining && model_.is_link_shared() && rate_pps > get_joining_limit_pps()) {
+    if (state_ == ControlState::kJoining && !model_.is_own_link_congested() &&
+        rate_pps > get_joining_limit_pps()) {
       delay_law_ = {};
       delay_law_.record_congestion(model_);
       return get_joining_limit_pps();
@@ -264,13 +295,19 @@ class DrainController final : public CongestionController {
   }
 
   [[nodiscard]] bool is_path_busy() const {
-    return model_.jitter_s + model_.queue_delay_s > kIdleNoiseSeconds || model_.summary.excess_loss > 0;
+    // A crowd without a queue causes no jitter.
+    const bool may_hide_crowd = model_.crowd_confidence > 0 && is_crowd_dominant(model_.summary) &&
+                                model_.summary.queue_delay < kMinCrowdQueueDelay;
+    return model_.jitter_s + model_.queue_delay_s > kIdleNoiseSeconds || may_hide_crowd;
   }
 
   [[nodiscard]] double get_joining_limit_pps() const {
-    const bool has_limit = may_share_bottleneck_ && model_.summary.shared_rate_pps > 0 &&
-                           (is_path_busy() || (!is_in_startup() && !has_started_alone_));
-    return has_limit ? kJoiningFraction * model_.summary.shared_rate_pps : INFINITY;
+    const bool has_limit = share_.get_agreement() > kMinCrowdAgreement / 2 &&
+                           is_crowd_dominant(model_.summary) && (is_path_busy() || !is_in_startup());
+    // A face that replaces another must not wait until that one has released its rate.
+    const double fair_rate_pps = model_.get_fair_rate_pps() / model_.get_own_fraction();
+    if (!has_limit) return INFINITY;
+    return (model_.is_crowd_congested() ? 1 : kUncongestedFairRateGain) * fair_rate_pps;
   }
 
   /// Without a queue, the flow is below the link rate whatever its estimate is.
@@ -286,16 +323,17 @@ class DrainController final : public CongestionController {
   QueueEstimator queue_;
   LossEstimator loss_;
   CompetitionDetector competition_;
+  ShareTracker share_;
   PathModel model_;
   DelayLaw delay_law_;
   LossLaw loss_law_;
 
   ControlState state_ = ControlState::kStartup;
-  bool may_share_bottleneck_ = true;  ///< With the faces that the summary describes.
-  bool has_started_alone_ = false;
   double hidden_queue_s_ = kHiddenQueueSeconds;
-  double joining_time_s_ = 0;
+  double idle_fraction_ = 0;
   double max_jitter_s_ = 0;
+  double age_s_ = 0;
+  Duration min_crowd_delay_ = kMaxDrainPause;
   double pacing_rate_pps_ = 0;
   SendAllowance allowance_;  ///< Of the last feedback.
   double packets_since_feedback_ = 0;

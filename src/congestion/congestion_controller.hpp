@@ -21,6 +21,17 @@ inline constexpr double kClientInitialWindowPackets = 32;
 /// that of each node behind it.
 inline constexpr double kPeerInitialWindowPackets = 256;
 
+/// Below this CongestionSummary::agreement, the faces are on different bottlenecks and have no fair rate.
+inline constexpr double kMinCrowdAgreement = 0.5;
+
+/// Jitter makes many private links look shared.
+inline constexpr double kMinSharedFraction = 0.59;
+
+/// Returns whether so many faces share one bottleneck that a new face probably does too.
+inline bool is_crowd_dominant(const CongestionSummary& summary) {
+  return summary.shared_fraction > kMinSharedFraction && summary.agreement > kMinCrowdAgreement;
+}
+
 /// The arrival of one Data packet that is not a duplicate.
 struct DataArrival {
   uint64_t sequence_number = 0;  ///< Consecutive from 0 at the sender, so gaps are losses or reordering.

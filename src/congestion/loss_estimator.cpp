@@ -47,7 +47,7 @@ double compute_gap_margin(const PacketCounts& first, const PacketCounts& second)
 }  // namespace
 
 void LossEstimator::add_sample(const PathSample& sample, const PathModel& model) {
-  if (total_.sent < kClientInitialWindowPackets && model.summary.shared_rate_pps == 0) {
+  if (total_.sent < kClientInitialWindowPackets && !is_crowd_dominant(model.summary)) {
     // The first packets are sent slowly, so only other flows could have caused congestion.
     baseline_.add_counts(sample.counts);
   } else {
@@ -64,7 +64,8 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
 
   // Drains remove no loss if many senders with different clocks share the link. A crowd therefore accepts
   // only the supported random loss, except for its slow faces.
-  const bool is_in_crowd = model.is_link_shared() && model.summary.shared_rate_pps > kMinCrowdRatePps &&
+  const bool is_in_crowd = model.may_be_in_crowd() && model.summary.shared_fraction > kMinSharedFraction &&
+                           model.summary.fair_rate_pps > kMinCrowdRatePps &&
                            model.get_fair_rate_ratio() < 1.25;
   const double supported_gap_rate = kSupportedLoss + std::sqrt(kSupportedLoss / (baseline_.received + 1));
   max_random_gap_rate_ = is_in_crowd ? std::min(supported_gap_rate, kMaxRandomLoss) : kMaxRandomLoss;
@@ -82,10 +83,12 @@ void LossEstimator::finish_drain() {
 double LossEstimator::get_congestion_loss(const PathModel& model) const {
   const double excess_loss = get_excess_loss().value_or(0);
   const double margin = compute_gap_margin(recent_, baseline_);
+  // A path that has lost almost nothing for a long time contradicts the crowd's loss too.
+  const double crowd_loss = std::min({model.crowd_loss - kSummaryLossUnit, excess_loss + margin,
+                                      2 * std::max(get_lost_fraction(total_), get_recent_loss())});
   // The gap rate alone misses a full queue that drops the whole tail of each burst.
   return std::max({get_certain_congestion_loss(model),
-                   remove_noise(excess_loss, get_margin_factor(model) * margin),
-                   std::min(model.summary.excess_loss - kSummaryLossUnit, excess_loss + margin)});
+                   remove_noise(excess_loss, get_margin_factor(model) * margin), crowd_loss});
 }
 
 double LossEstimator::get_certain_congestion_loss(const PathModel& model) const {

@@ -10,15 +10,22 @@ namespace {
 // 5 Mbit/s the target delay is below CoDel's, so that CoDel does not drop the packets of other flows.
 constexpr double kReferenceDelaySeconds = 0.0025;
 constexpr double kDelayExponent = 0.55;
-constexpr double kReferenceLoss = 0.0065;
+constexpr double kReferenceLoss = 0.005;
 constexpr double kLossExponent = 0.25;
+
+/// The rates of a crowd move together, so it keeps the link busy with a shorter queue.
+constexpr double kCrowdDelayReduction = 0.2;
 
 /// Covers the scheduling delays of the hosts.
 constexpr double kMinTargetDelaySeconds = 0.0012;
 constexpr double kTargetDelayPerJitter = 1.8;
 
 /// Without it, the flows with the shortest RTT on a shared link would absorb every disturbance.
-constexpr double kSharedLoopMarginSeconds = 0.02;
+constexpr double kSharedLoopMarginSeconds = 0.016;
+
+// How far the signals of a flow can exceed those of its crowd by chance. The first is in target delays.
+constexpr double kCrowdDelayMargin = 2.5;
+constexpr double kCrowdLossMargin = 0.03;
 
 constexpr double kLossWindowPackets = 250;
 constexpr double kMaxLossWindowSeconds = 0.3;
@@ -31,21 +38,43 @@ constexpr double kPacketsPerFeedback = 24;
 
 double PathModel::get_target_delay_s() const {
   // A steeper slope around the fair rate lowers the effect of an error in the base delay.
+  const double exponent = kDelayExponent * (1 - (crowd_confidence / 2));
   const double fairness_factor =
-      is_link_shared() ? std::clamp(std::pow(get_fair_rate_ratio(), kDelayExponent), 0.5, 2.0) : 1;
+      is_link_shared() ? std::clamp(std::pow(get_fair_rate_ratio(), exponent), 0.5, 2.0) : 1;
   const double delay_s =
-      kMinTargetDelaySeconds + (kReferenceDelaySeconds * std::pow(1000 / get_goodput_pps(), kDelayExponent));
+      kMinTargetDelaySeconds + (kReferenceDelaySeconds * (1 - (crowd_confidence * kCrowdDelayReduction)) *
+                                std::pow(1000 * relative_weight / get_goodput_pps(), kDelayExponent));
   // The bursts of other flows cause some jitter, and most for the fastest flow.
   return (fairness_factor * delay_s) +
          std::max(0.0, (kTargetDelayPerJitter * jitter_s) - kMinTargetDelaySeconds);
 }
 
+double PathModel::get_signal_support(double ratio) const {
+  const double target_delay_s = get_target_delay_s();
+  if (ratio < 1)
+    return std::min(1.0, std::max(4 * std::max(queue_delay_s, mean_queue_delay_s) / target_delay_s,
+                                  congestion_loss / get_target_loss()));
+  const double delay_support =
+      kCrowdDelayMargin - ((queue_delay_s - to_seconds(summary.queue_delay)) / target_delay_s);
+  const double loss_support = 2 - ((congestion_loss - summary.excess_loss) / kCrowdLossMargin);
+  return std::clamp(std::min(delay_support, loss_support), 0.0, 1.0);
+}
+
+double PathModel::get_link_jitter_s() const {
+  return is_dispersion_regular() ? std::min(jitter_s, kMinTargetDelaySeconds / 2) : jitter_s;
+}
+
+double PathModel::get_peak_link_share() const {
+  return std::min(get_link_share(),
+                  get_goodput_pps() / (1 - random_loss) / std::max(peak_link_rate_pps, 1.0));
+}
+
 double PathModel::get_target_loss() const {
-  return kReferenceLoss * std::pow(1000 / get_goodput_pps(), kLossExponent);
+  return kReferenceLoss * std::pow(1000 * relative_weight / get_goodput_pps(), kLossExponent);
 }
 
 double PathModel::get_fair_rate_ratio() const {
-  if (summary.shared_rate_pps > 0) return summary.shared_rate_pps / get_goodput_pps();
+  if (summary.fair_rate_pps > 0) return relative_weight * summary.fair_rate_pps / get_goodput_pps();
   return is_link_shared() ? std::clamp((1 / get_link_share()) - 1, 0.5, 1.0) : 1;
 }
 

@@ -14,8 +14,24 @@ inline constexpr double kSupportedLoss = 0.1;
 /// Any loss above this is treated as congestion.
 inline constexpr double kMaxRandomLoss = 0.35;
 
+/// The delay of an idle path varies by less than this.
+inline constexpr double kIdleNoiseSeconds = 0.0002;
+
+/// A crowd with a shorter queue than this is limited by policers, if at all.
+inline constexpr Duration kMinCrowdQueueDelay = 1500us;
+
+/// While a crowd has no congestion, a new flow assumes this multiple of the fair rate.
+inline constexpr double kUncongestedFairRateGain = 1.65;
+
 /// A sample ends at the first burst after this time, however few packets it has.
 inline constexpr double kMaxSampleSeconds = 0.038;
+
+enum class ControlState : uint8_t {
+  kStartup,  ///< No congestion yet. The rate rises to the link rate, or on a busy link towards the fair rate.
+  kJoining,  ///< The base delay can include a queue until a drain, so the rate stays below the fair rate.
+  kSteady,   ///< The rate laws decide.
+  kCompeting,  ///< Other traffic keeps the queue above the target, so the rate has a lower bound.
+};
 
 /// Rates count lost packets too.
 struct PathModel {
@@ -26,6 +42,9 @@ struct PathModel {
   double peak_rate_pps = 0;  ///< Follows `rate_pps` downwards only slowly.
   double link_rate_pps = 0;  ///< See LinkRateEstimator.
   double max_link_rate_pps = 0;
+
+  /// Behind fair queueing, `link_rate_pps` is the share of this flow except while the queue is empty.
+  double peak_link_rate_pps = 0;
 
   double queue_delay_s = 0;
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
@@ -44,9 +63,17 @@ struct PathModel {
 
   CongestionSummary summary;  ///< From the sender.
 
+  /// From 0 to 1: how certain it is that this flow shares one bottleneck with the faces of `summary`.
+  double crowd_confidence = 0;
+  double crowd_loss = 0;       ///< Their congestion loss, as far as it applies to this flow.
+  double relative_weight = 1;  ///< The weight of this flow divided by their mean weight.
+
   [[nodiscard]] double get_goodput_pps() const {
     return (rate_pps * (1 - random_loss)) + coupled_goodput_pps;
   }
+
+  /// Returns this face's part of get_goodput_pps().
+  [[nodiscard]] double get_own_fraction() const { return rate_pps * (1 - random_loss) / get_goodput_pps(); }
 
   /// Returns whether the buffer gives the delay law a signal long before it overflows.
   [[nodiscard]] bool is_buffer_deep() const { return time_since_deep_queue_s < 3 * get_loss_window_s(); }
@@ -56,9 +83,26 @@ struct PathModel {
   [[nodiscard]] double get_target_delay_s() const;
   [[nodiscard]] double get_target_loss() const;
 
-  /// Returns the mean rate of the sender's faces on shared links divided by this flow's rate. Without
-  /// that mean, a flow that has most of a shared link compares itself with the other traffic.
+  /// Returns the weighted fair rate divided by this flow's goodput. Without a fair rate, a flow that has most
+  /// of a shared link compares itself with the other traffic.
   [[nodiscard]] double get_fair_rate_ratio() const;
+  [[nodiscard]] double get_fair_rate_pps() const { return rate_pps * get_fair_rate_ratio(); }
+
+  /// Returns from 0 to 1 how far this flow's own delay and loss support multiplying its rate by `ratio`. An
+  /// increase needs signals near those of the crowd, and a decrease needs some congestion.
+  [[nodiscard]] double get_signal_support(double ratio) const;
+
+  /// Without congestion, the fair rate is only a lower bound.
+  [[nodiscard]] bool is_crowd_congested() const {
+    return summary.excess_loss > kSummaryLossUnit ||
+           to_seconds(summary.queue_delay) > get_target_delay_s() / 4;
+  }
+
+  /// A link's jitter spreads the packets of a burst, and waiting behind the bursts of other flows does not.
+  [[nodiscard]] bool is_dispersion_regular() const { return max_link_rate_pps < 1.15 * link_rate_pps; }
+
+  /// Returns the part of the jitter that can occur without a queue.
+  [[nodiscard]] double get_link_jitter_s() const;
 
   [[nodiscard]] double get_unexpected_loss() const { return std::max(0.0, recent_loss - kSupportedLoss); }
 
@@ -73,6 +117,14 @@ struct PathModel {
   /// Returns the fraction of the slowest link that this flow uses.
   [[nodiscard]] double get_link_share() const;
   [[nodiscard]] bool is_link_shared() const { return get_link_share() < 0.95; }
+  [[nodiscard]] double get_peak_link_share() const;
+  [[nodiscard]] bool may_be_in_crowd() const { return get_peak_link_share() < 0.95; }
+
+  /// Returns whether a queue is probably at the flow's own link, which it has filled a moment ago.
+  [[nodiscard]] bool is_own_link_congested() const {
+    return peak_rate_pps > 0.9 * std::max(link_rate_pps, peak_link_rate_pps) &&
+           (summary.shared_fraction < 0.7 || jitter_s < kIdleNoiseSeconds);
+  }
   [[nodiscard]] bool is_queue_empty() const { return queue_delay_s < get_target_delay_s() / 4; }
 };
 

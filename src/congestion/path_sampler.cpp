@@ -37,7 +37,10 @@ double PathSample::get_sustained_rate_pps() const {
 std::optional<PathSample> PathSampler::add_arrival(TimePoint now, const DataArrival& arrival,
                                                    const SendAllowance& allowance, double min_interval_s) {
   if (newest_arrival_ && arrival.sequence_number <= newest_arrival_->sequence_number) {
-    count_packets(arrival.send_time, {.received = 1, .gaps = -1});
+    // A run of late packets has been counted as one gap.
+    const bool continues_run =
+        arrival.sequence_number == std::exchange(late_run_end_, arrival.sequence_number + 1);
+    count_packets(arrival.send_time, {.received = 1, .gaps = continues_run ? 0.0 : -1.0});
     return std::nullopt;
   }
   Duration send_spacing{};

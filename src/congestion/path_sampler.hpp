@@ -69,6 +69,7 @@ class PathSampler {
 
   std::optional<DataArrival> newest_arrival_;
   TimePoint newest_arrival_time_;
+  uint64_t late_run_end_ = 0;  ///< The sequence number after that of the last reordered packet.
   bool is_next_gap_ignored_ = false;
   PathSample sample_;
   LinkRateEstimator link_rate_;

@@ -19,7 +19,7 @@ bool can_control_queue(const PathModel& model) {
 
 void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model) {
   jitter_s_ = model.jitter_s;
-  max_jitter_s_ = std::max(max_jitter_s_, jitter_s_);
+  max_jitter_s_ = std::max(max_jitter_s_, model.get_link_jitter_s());
   if (std::isinf(get_base_delay_s())) min_sample_delay_s_ = sample.first_delay_s;
   if (sample.phase != DrainPhase::kPause)
     min_sample_delay_s_ = std::min(min_sample_delay_s_, sample.mean_delay_s);

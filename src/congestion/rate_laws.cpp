@@ -10,18 +10,13 @@ namespace {
 /// The fraction of the delay error that one loop delay removes. The loop oscillates from about 0.7.
 constexpr double kDelayGain = 0.55;
 
+/// The fair rate is a mean over many flows, so it follows the reductions of one flow much less.
+constexpr double kCrowdDelayGain = 1.15;
+
 // A step is the relative change of the rate in one loop delay, or in one loss window.
 constexpr double kMaxStep = 0.33;
 constexpr double kMaxBoostedStep = 0.03;
 constexpr double kMaxLossStep = 0.2;
-
-/// The step of a flow that has half of the fair rate. The steps of the flows of one bottleneck cancel.
-constexpr double kFairnessStep = 0.065;
-
-// In overload, the flows above the fair rate yield faster: per target delay of excess queue, and per unit of
-// loss.
-constexpr double kFairnessPerQueue = 1.5;
-constexpr double kFairnessPerLoss = 6;
 
 // The time per doubling of a boost. It is one loop delay while the queue is empty.
 constexpr double kBoostLoops = 3;
@@ -30,8 +25,26 @@ constexpr double kMaxBoost = 1024;
 
 constexpr double kMaxLinkRateGain = 3.5;
 
-double compute_fairness_step(const PathModel& model) {
-  return model.is_link_shared() ? kFairnessStep * std::min(1.0, model.get_fair_rate_ratio() - 1) : 0;
+/// In overload, a flow approaches the fair rate at least this fast, whatever the confidence is.
+constexpr double kOverloadExponent = 0.16;
+constexpr double kMaxFairRateGain = 2.2;
+
+/// Returns the rate that a law multiplies by its gain: the fair rate in a crowd, and otherwise
+/// `own_rate_pps`.
+double compute_base_rate_pps(const PathModel& model, double own_rate_pps) {
+  const double ratio =
+      std::clamp(model.get_fair_rate_pps() / own_rate_pps, 1 / kMaxFairRateGain, kMaxFairRateGain);
+  // A flow that fills its link with the help of other routers leaves a congested one to its crowd.
+  if (!model.may_be_in_crowd() && model.is_crowd_congested())
+    return own_rate_pps * std::pow(model.get_own_fraction(), kOverloadExponent * model.crowd_confidence);
+  if (!model.may_be_in_crowd() || (ratio < 1 && model.is_own_link_congested())) return own_rate_pps;
+  // The delay does not show whether a fair rate applies, but without one, it shows other traffic.
+  const bool is_overloaded =
+      model.congestion_loss > 0 ||
+      (model.summary.fair_rate_pps > 0 ? model.get_unexpected_loss() > 0
+                                       : model.mean_queue_delay_s > model.get_target_delay_s());
+  return own_rate_pps * std::pow(ratio, std::max(model.crowd_confidence * model.get_signal_support(ratio),
+                                                 is_overloaded ? kOverloadExponent : 0));
 }
 
 }  // namespace
@@ -63,14 +76,13 @@ double DelayLaw::update_rate(const PathSample& sample, const PathModel& model) {
   const bool is_probing = std::max(model.queue_delay_s, model.mean_queue_delay_s) < target_delay_s / 4;
   const double loop_count = sample.was_sender_idle() ? 0 : sample.duration_s / loop_delay_s;
   boost_.update_factor(mean_error_s, is_probing ? loop_count : loop_count / kBoostLoops);
-  double step = kDelayGain * error_s / loop_delay_s;
+  // A flow near its link rate builds a queue of its own.
+  const double crowd_fraction = model.crowd_confidence * std::min(1.0, 2 * (1 - model.get_peak_link_share()));
+  double step = std::lerp(kDelayGain, kCrowdDelayGain, crowd_fraction) * error_s / loop_delay_s;
   if (error_s * mean_error_s > 0) step = boost_.amplify_step(step, is_probing ? kMaxStep : kMaxBoostedStep);
 
-  // The fair rate can be that of another bottleneck, so it counts only if the delay agrees.
-  const double excess_queue = std::clamp(-mean_error_s / target_delay_s, 0.0, 3.0);
-  const double fairness_step = compute_fairness_step(model) * (1 + (kFairnessPerQueue * excess_queue));
-  if (fairness_step * mean_error_s > 0) step += fairness_step;
-  const double rate_pps = model.rate_pps * (1 + std::clamp(step, -kMaxStep, kMaxStep));
+  const double rate_pps =
+      compute_base_rate_pps(model, model.rate_pps) * (1 + std::clamp(step, -kMaxStep, kMaxStep));
 
   if (!model.is_queue_empty()) return rate_pps;
   return std::max(rate_pps, std::min(get_previous_share_pps(model), kMaxLinkRateGain * model.rate_pps));
@@ -83,7 +95,9 @@ void DelayLaw::record_congestion(const PathModel& model) {
 
 double DelayLaw::get_previous_share_pps(const PathModel& model) const {
   // In a crowd behind fair queueing, the spacing of a burst depends on the other flows.
-  if (model.summary.shared_rate_pps > 0 && model.get_fair_rate_ratio() < 1.5) return congested_rate_pps_;
+  if (is_crowd_dominant(model.summary) && model.get_fair_rate_ratio() < 1.5)
+    return std::lerp(congested_rate_pps_, std::min(congested_rate_pps_, model.get_fair_rate_pps()),
+                     model.crowd_confidence);
   const double rate_pps = congested_rate_pps_ * model.link_rate_pps / congested_link_rate_pps_;
   return std::isfinite(rate_pps) ? rate_pps : 0;
 }
@@ -104,16 +118,11 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
 
   const double step = boost_.amplify_step(error, error > 0 ? kMaxLossStep : kMaxBoostedStep);
   if (step >= kMaxLossStep) return INFINITY;
-  const double fairness_step =
-      model.summary.excess_loss + model.congestion_loss > 0 ? compute_fairness_step(model) : 0;
-  const double fairness_factor =
-      std::pow(std::min(model.get_fair_rate_ratio(), 2.0),
-               kFairnessPerLoss * std::min(model.summary.excess_loss, model.congestion_loss));
-  return mean_rate_pps_ * (1 + step) * (1 + fairness_step) * fairness_factor;
+  return compute_base_rate_pps(model, mean_rate_pps_) * (1 + step);
 }
 
 void LossLaw::finish_startup(const PathModel& model) {
-  if (model.summary.excess_loss > 0) boost_ = {};
+  if (model.crowd_loss > 0) boost_ = {};
   if (model.congestion_loss < kSupportedLoss) mean_rate_pps_ = model.rate_pps;
 }
 

@@ -1,5 +1,6 @@
-// The two control laws. Each multiplies the arrival rate by a gain, and the lower result is the pacing rate.
-// The arrival rates of all flows add up to the capacity, so the loop gain does not depend on their number.
+// The two control laws. Each multiplies the arrival rate, or in a crowd the fair rate, by a gain, and the
+// lower result is the pacing rate. Those rates add up to the capacity, so the loop gain does not depend on
+// the number of flows.
 #pragma once
 
 #include "congestion/path_model.hpp"

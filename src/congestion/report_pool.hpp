@@ -1,50 +1,69 @@
 // The sender's part in congestion control: it summarizes the reports of its faces.
 #pragma once
 
+#include <array>
+
 #include "wire/congestion_report.hpp"
 
 namespace rankcast {
 
-/// A slow face receives too few packets to tell a few percent of congestion loss from its random loss, and a
-/// new face does not know its fair rate. The means over all faces give both. One false report creates no
-/// summary, and moves the mean rate by about one face's share at most.
+/// Sums over the latest report of each face.
+struct ReportSums {
+  double face_count = 0;    ///< Past start-up.
+  double shared_count = 0;  ///< Past start-up, and on a shared link.
+  double agreement = 0;     ///< Of the faces in `shared_count`.
+  double queue_delay_s = 0;
+
+  // Each face counts in proportion to its agreement.
+  double member_count = 0;
+  double goodput_pps = 0;
+  double weight = 0;
+
+  double loss_count = 0;
+  double loss = 0;
+  double squared_loss = 0;
+
+  void add_sums(const ReportSums& sums, double factor);
+};
+
+/// A slow face receives too few packets to tell a few percent of congestion loss from its random loss, and no
+/// face knows how many others share its bottleneck. The means over all faces give both. One false report
+/// creates no summary, and moves the fair rate by about two faces' shares at most.
 class ReportPool {
  public:
-  /// Each face keeps one, so that it counts once per interval.
-  struct Reporter {
-    bool is_new = true;
-    uint32_t face_interval = 0;
-    uint32_t loss_interval = 0;
-    uint32_t rate_interval = 0;
-  };
+  /// The entry of one face. The pool outlives it.
+  class Reporter {
+   public:
+    explicit Reporter(ReportPool& pool) : pool_(&pool) {}
+    Reporter(const Reporter&) = delete;
+    Reporter& operator=(const Reporter&) = delete;
+    Reporter(Reporter&&) = delete;
+    Reporter& operator=(Reporter&&) = delete;
+    ~Reporter();
 
-  void add_report(TimePoint now, Reporter& reporter, const CongestionReport& report);
-  [[nodiscard]] const CongestionSummary& get_summary() const { return summary_; }
+    /// Replaces the previous report of this face.
+    void submit_report(TimePoint now, const CongestionReport& report);
+    [[nodiscard]] CongestionSummary get_summary() const { return pool_->compute_summary(); }
+
+   private:
+    /// Returns false if the report has expired.
+    bool remove_report();
+
+    ReportPool* pool_;
+    ReportSums sums_;
+    int64_t epoch_ = 0;
+  };
 
  private:
-  struct Interval {
-    double new_face_count = 0;
-    double face_count = 0;  ///< Past start-up.
-    double loss_count = 0;
-    double loss_sum = 0;
-    double squared_loss_sum = 0;
-    double rate_count = 0;
-    double rate_sum_pps = 0;
-    double max_rate_pps = 0;
+  void advance_time(TimePoint now);
+  [[nodiscard]] ReportSums compute_sums() const;
+  [[nodiscard]] CongestionSummary compute_summary() const;
 
-    /// Returns a lower confidence bound on the mean, at least 0.
-    [[nodiscard]] double get_excess_loss() const;
-    [[nodiscard]] uint32_t get_shared_rate_pps() const;
-  };
-
-  void start_interval(TimePoint now);
-
-  Interval interval_;
-  uint32_t interval_number_ = 0;
-  TimePoint interval_end_time_ = TimePoint::min();
-  double previous_rate_count_ = 0;
+  std::array<ReportSums, 2> epoch_sums_;  ///< The index is the age in epochs. Older reports have expired.
+  int64_t epoch_ = 0;
+  TimePoint update_time_;
+  double released_rate_pps_ = 0;  ///< Of closed faces, until the other faces report it as theirs.
   TimePoint loss_expiry_time_ = TimePoint::min();
-  CongestionSummary summary_;
 };
 
 }  // namespace rankcast

@@ -9,6 +9,7 @@ namespace {
 // the packets of other flows, and occupies the slowest link for a shorter time.
 constexpr double kMaxBurstSeconds = 0.014;
 constexpr double kSharedBurstSeconds = 0.001;
+constexpr double kBurstJitterSeconds = 0.0003;
 constexpr double kMaxBurstPackets = 48;
 constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported queue.
 constexpr double kOverflowMemorySeconds = 10;
@@ -22,7 +23,7 @@ constexpr double kMaxWindowMarginSeconds = 2;
 constexpr double kPauseMargin = 0.25;
 
 /// With congestion loss, the pause and the depth each withhold this many times the overload.
-constexpr double kDrainPerLoss = 1.7;
+constexpr double kDrainPerLoss = 2;
 
 /// While the delay is far below its target, this much of the loss may be overload that no drain has shown
 /// yet.
@@ -32,15 +33,25 @@ double compute_burst_packets(const PathModel& model, ControlState state) {
   const double max_packets = std::min(kMaxBurstSeconds * model.rate_pps, kMaxBurstPackets);
   // Pairs measure the link rate.
   if (max_packets < 1 && model.is_link_shared() && !model.is_queue_empty()) return 1;
-  if (max_packets < 2 || (state == ControlState::kCompeting && model.is_loss_limited)) return 2;
+  // A full buffer drops most from the flow with the longest bursts.
+  const bool is_buffer_full = model.congestion_loss > 0.02 && !model.is_buffer_deep();
+  if (max_packets < 2 || is_buffer_full || (state == ControlState::kCompeting && model.is_loss_limited))
+    return 2;
 
   // After an overflow, the present queue is the only evidence that the buffer holds a burst.
   const double buffer_packets = std::max(kSafeBurstPackets, 1.5 * model.mean_queue_delay_s * model.rate_pps);
-  if (model.peak_rate_pps < 0.9 * model.link_rate_pps)
-    return std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);
   const bool may_fill_buffer = state != ControlState::kStartup &&
                                model.time_since_overflow_s > kOverflowMemorySeconds &&
                                model.mean_queue_delay_s > model.get_target_delay_s() / 2;
+  if (model.peak_rate_pps < 0.9 * model.link_rate_pps) {
+    const double short_packets =
+        std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);
+    // In a crowd, the slowest link is often not the shared one. The jitter shows how much bursts delay
+    // others.
+    const double headroom = std::clamp(2 - (model.jitter_s / kBurstJitterSeconds), 0.0, 1.0);
+    return std::lerp(short_packets, max_packets,
+                     may_fill_buffer && !model.is_loss_limited ? model.crowd_confidence * headroom : 0);
+  }
   return may_fill_buffer ? max_packets : std::min(buffer_packets, max_packets);
 }
 
@@ -69,7 +80,7 @@ SendAllowance compute_send_allowance(const PathModel& model, ControlState state,
 
 DrainPlan compute_drain_plan(const PathModel& model, ControlState state, double hidden_queue_s) {
   // Overload that persists through a drain would be learned as random loss.
-  double loss = std::max(model.congestion_loss, model.is_link_shared() ? model.get_unexpected_loss() : 0);
+  double loss = std::max(model.congestion_loss, model.may_be_in_crowd() ? model.get_unexpected_loss() : 0);
   if (state != ControlState::kStartup && model.mean_queue_delay_s < model.get_target_delay_s() / 2)
     loss = std::max(loss, std::min(model.recent_loss, kMaxSuspectedLoss));
   const double depth = std::min(kDrainPerLoss * loss, kMaxDrainDepth);

@@ -64,6 +64,11 @@ struct FaceContext {
             .parameters = encode_session_parameters(get_parameters(confirm.hello.role))};
   }
 
+  /// A face to a peer serves many clients, so the fair rate of one client must not limit it.
+  ReportPool& get_report_pool(Role remote_role) {
+    return remote_role == Role::kClient ? client_report_pool : peer_report_pool;
+  }
+
   FaceTableOptions options;
   RevocationList revocations;
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
@@ -72,7 +77,8 @@ struct FaceContext {
   Random random;
   FaceCounters counters;
   ProbeLimiter probe_limiter;  ///< Limits nothing unless the role is kClient.
-  ReportPool report_pool;
+  ReportPool client_report_pool;
+  ReportPool peer_report_pool;
   std::vector<FaceListener*> listeners;
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;

@@ -7,13 +7,20 @@
 
 namespace rankcast {
 
+enum class LinkUse : uint8_t {
+  kUnknown,  ///< The face is in start-up.
+  kPrivate,  ///< The face fills its slowest link, or its sender is idle.
+  kShared,   ///< Other traffic or a policer limits the face.
+};
+
 /// Encoding rounds the values and limits their range.
 struct CongestionReport {
   DrainPlan drain_plan;
   std::optional<double> excess_loss;  ///< The loss rate outside drains minus the loss rate inside them.
-
-  /// The rate at which packets arrive, if other traffic or a policer limits it. Otherwise 0.
-  uint32_t shared_rate_pps = 0;
+  LinkUse link_use = LinkUse::kUnknown;
+  double agreement = 0;  ///< From 0 to 1: how close the rate, the delay and the loss are to the summary.
+  double weight = 1;     ///< The face's claim on a shared link, relative to that of other faces.
+  uint32_t goodput_pps = 0;
 
   bool operator==(const CongestionReport&) const = default;
 };
@@ -21,10 +28,14 @@ struct CongestionReport {
 /// The resolution of CongestionSummary::excess_loss.
 inline constexpr double kSummaryLossUnit = 1.0 / 512;
 
-/// The means of the recent reports to one sender. A value of 0 means that there is no evidence.
+/// Describes the faces of one sender that report LinkUse::kShared. With fewer than two, it is the default.
 struct CongestionSummary {
-  double excess_loss = 0;
-  uint32_t shared_rate_pps = 0;
+  double excess_loss = 0;      ///< A lower confidence bound on their mean.
+  uint32_t fair_rate_pps = 0;  ///< Their total goodput, divided among them and the faces in start-up.
+  double mean_weight = 1;
+  double agreement = 0;        ///< Their mean. It is near 1 if they share one bottleneck.
+  double shared_fraction = 0;  ///< Their part of all faces past start-up.
+  Duration queue_delay{};      ///< The mean of their DrainPlan::refill.
 
   bool operator==(const CongestionSummary&) const = default;
 };

@@ -59,7 +59,7 @@ TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
 // Loss bursts slow two faces on private links, which then report their rates as shared.
 TEST(LossScenarioTest, FalseFairRateDoesNotLimitAFlowThatStartedAlone) {
   spdlog::set_level(spdlog::level::critical);
-  for (const uint64_t seed : {300459U, 301381U}) {
+  for (const uint64_t seed : {300459U, 301381U, 400838U}) {
     for (const Violation& violation : check_seed(seed).violations) ADD_FAILURE() << violation.message;
   }
 }

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/random.hpp"
+#include "congestion/path_sampler.hpp"
 
 namespace rankcast {
 namespace {
@@ -44,6 +45,20 @@ TEST(CongestionControllerTest, MarksLowerTheRate) { EXPECT_LT(run_with_marks(20)
 
 TEST(CongestionControllerTest, PathThatMarksEveryPacketKeepsItsRate) { EXPECT_GE(run_with_marks(1), 9000); }
 
+TEST(PathSamplerTest, ReorderedRunLeavesNoGap) {
+  PathSampler sampler;
+  const SendAllowance allowance{.pacing_rate_pps = 1000};
+  const TimePoint start_time{kDrainRefillEnd};
+  std::optional<PathSample> sample;
+  for (const uint64_t number : {0U, 4U, 1U, 2U, 3U, 5U}) {
+    const TimePoint time = start_time + (number == 5 ? 10ms : 0ms);
+    sample = sampler.add_arrival(time, {number, time.time_since_epoch()}, allowance, 0.005);
+  }
+  const PacketCounts counts = sample.value_or(PathSample{}).counts;
+  EXPECT_EQ(counts.received, 5);
+  EXPECT_EQ(counts.gaps, 0);
+}
+
 void expect_usable_outputs(CongestionController& controller, TimePoint now) {
   const SendAllowance allowance = controller.update_allowance(now);
   ASSERT_TRUE(std::isfinite(allowance.pacing_rate_pps));
@@ -73,8 +88,11 @@ TEST(CongestionControllerTest, ArbitraryTimestampsAndSequenceNumbersGiveUsableAl
       arrival.is_application_limited = random.sample_below(8) == 0;
       arrival.is_congestion_marked = random.sample_below(16) == 0;
       controller->handle_data(now, arrival);
-      controller->handle_summary({static_cast<double>(sample_magnitude(9)) * kSummaryLossUnit,
-                                  static_cast<uint32_t>(sample_magnitude(32))});
+      controller->handle_summary(
+          {static_cast<double>(sample_magnitude(9)) * kSummaryLossUnit,
+           static_cast<uint32_t>(sample_magnitude(32)), static_cast<double>(1 + sample_magnitude(9)) / 64,
+           static_cast<double>(random.sample_below(256)) / 255,
+           static_cast<double>(random.sample_below(256)) / 255, Duration(sample_magnitude(26))});
       controller->handle_rtt_sample(now, Duration(sample_magnitude(33)));
       ASSERT_NO_FATAL_FAILURE(expect_usable_outputs(*controller, now))
           << "seed " << seed << ", step " << step;

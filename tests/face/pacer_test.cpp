@@ -38,5 +38,22 @@ TEST(PacerTest, BurstSizeDoesNotMoveTheNextSendTime) {
   }
 }
 
+TEST(PacerTest, LastingLatenessLengthensBurstsUntilItEnds) {
+  TimePoint now{100s};
+  Pacer pacer;
+  const auto send_for = [&](Duration duration, Duration lateness) {
+    size_t burst_packets = 0;
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      pacer.set_rate(now, 2000, 4);
+      now = pacer.get_send_time(100, BurstTiming::kExact) + lateness;
+      burst_packets = pacer.take_tokens(now, 100, lateness);
+    }
+    return burst_packets;
+  };
+  EXPECT_LE(send_for(20ms, 2ms), 8);
+  EXPECT_GE(send_for(1s, 2ms), 20);
+  EXPECT_EQ(send_for(3s, 0ms), 4);
+}
+
 }  // namespace
 }  // namespace rankcast

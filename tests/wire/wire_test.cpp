@@ -70,7 +70,7 @@ TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
   const Bytes bytes(200, 7);
   const StreamSection section{StreamAck{kLarge, std::bitset<kStreamWindowChunks>().set(3).set(255)},
                               {{kLarge, bytes}}};
-  const CongestionReport report{{2560us, 0.25, 512us}, -0.0625, UINT32_MAX};
+  const CongestionReport report{{2560us, 0.25, 512us}, -0.0625, LinkUse::kShared, 1, 2.5, UINT32_MAX};
   const ControlPacket packet{SessionToken{1},
                              kLarge,
                              5,

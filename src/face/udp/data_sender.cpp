@@ -9,18 +9,22 @@ namespace {
 // Bounds the memory for a receiver that grants credit and never reports packets.
 constexpr size_t kMaxRunsInFlight = 16384;
 
+// The part of the fair rate that a new face gets while the other faces still reduce their rates.
+constexpr double kJoiningFraction = 0.75;
+
 }  // namespace
 
 void DataSender::handle_feedback(TimePoint now, const Feedback& feedback) {
   sequence_limit_ = feedback.sequence_limit;
   const CongestionReport report = feedback.congestion_report.value_or(CongestionReport{});
   has_congestion_report_ = feedback.congestion_report.has_value();
-  output_->context->report_pool.add_report(now, reporter_, report);
+  reporter_.submit_report(now, report);
 
   // The receiver chooses its first rate before it has seen a summary.
-  const uint32_t first_rate_pps = has_loss_report_ ? 0 : get_congestion_summary().shared_rate_pps;
-  const uint32_t rate_pps =
-      first_rate_pps > 0 ? std::min(feedback.pacing_rate_pps, first_rate_pps) : feedback.pacing_rate_pps;
+  uint32_t rate_pps = feedback.pacing_rate_pps;
+  if (const CongestionSummary summary = get_congestion_summary();
+      !has_loss_report_ && is_crowd_dominant(summary))
+    rate_pps = std::min(rate_pps, static_cast<uint32_t>(kJoiningFraction * summary.fair_rate_pps));
   pacer_.set_rate(now, rate_pps, feedback.burst_packets, report.drain_plan);
 }
 
@@ -101,9 +105,10 @@ size_t DataSender::send_run(TimePoint now, DatagramSink& sink, size_t max_count)
                     .request_id = run.request_id,
                     .stripe = run.stripe,
                     .has_explicit_coefficients = batch.has_explicit_coefficients};
+  // The receiver would take the idle time for a low rate if it lost the only packet with this flag.
+  header.is_application_limited = batch.follows_empty_queue;
   for (size_t index = 0; index < run.count; ++index) {
     header.truncated_sequence_number = (next_sequence_number_ + index) & kTruncatedMask;
-    header.is_application_limited = index == 0 && batch.follows_empty_queue;
     write_data_header(header, &packets[index * stride_bytes]);
   }
   batch.write_slices(&packets[kDataHeaderBytes], stride_bytes, [&](size_t index) {

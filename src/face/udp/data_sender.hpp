@@ -42,7 +42,7 @@ class DataSender {
 
   /// Returns an empty summary if the receiver sends no reports.
   [[nodiscard]] CongestionSummary get_congestion_summary() const {
-    return has_congestion_report_ ? output_->context->report_pool.get_summary() : CongestionSummary{};
+    return has_congestion_report_ ? reporter_.get_summary() : CongestionSummary{};
   }
   [[nodiscard]] bool has_queued_slices() const { return listener_->get_queued_slice_count() > 0; }
   [[nodiscard]] bool has_packets_in_flight() const { return !runs_in_flight_.empty(); }
@@ -62,7 +62,7 @@ class DataSender {
   EcnValidator ecn_validator_;
   std::deque<SliceRun> runs_in_flight_;  // Sent, and not covered by a loss report.
   Pacer pacer_{output_->context->options.wall_clock_offset};
-  ReportPool::Reporter reporter_;
+  ReportPool::Reporter reporter_{output_->context->get_report_pool(output_->info->remote_role)};
   bool has_congestion_report_ = false;
   bool has_loss_report_ = false;
   uint64_t next_sequence_number_ = 0;

@@ -26,6 +26,10 @@ class Pacer {
     const bool is_first_rate = rate_pps_ == 0;
     rate_pps_ = std::max(rate_pps, 1.0);
 
+    if (now < overload_end_time_)
+      burst_packets =
+          std::max(burst_packets, static_cast<size_t>(rate_pps_ * to_seconds(kOverloadBurstDuration)));
+
     // The next burst keeps its time. Waiting for the tokens of a longer one would leave the link idle.
     tokens_ -= static_cast<double>(burst_packets_);
     burst_packets_ = std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams);
@@ -54,7 +58,13 @@ class Pacer {
     // Two late turns in a row mean overload. Larger bursts then cost less CPU per packet; without them the
     // receivers lower their rates and bursts, and goodput collapses (journal/router-speed.md).
     const Duration overload_delay = std::min(lateness, std::exchange(last_lateness_, lateness));
-    tokens_ = std::max(tokens_, std::min<double>(kMaxBurstDatagrams, rate_pps_ * to_seconds(overload_delay)));
+    if (overload_delay > kMaxLateness) {
+      const double due_packets =
+          static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(overload_delay));
+      tokens_ = std::max(tokens_, std::min<double>(kMaxBurstDatagrams, due_packets));
+    }
+    mean_lateness_ += (std::min(lateness, kMaxLateness) - mean_lateness_) / kLatenessHistoryBursts;
+    if (mean_lateness_ > kMaxLateness / 2) overload_end_time_ = now + kOverloadMemory;
     const size_t count = std::min(max_count, static_cast<size_t>(tokens_));
     tokens_ -= static_cast<double>(count);
     return count;
@@ -63,6 +73,12 @@ class Pacer {
  private:
   // Without this allowance, every late wake-up of the event loop would lower the rate.
   static constexpr Duration kMaxLateness = 3ms;
+
+  // A saturated sender builds no queue, so its receivers keep the short bursts that saturate it. It uses
+  // longer ones until they have had the time to fill their links.
+  static constexpr Duration kOverloadBurstDuration = 10ms;
+  static constexpr Duration kOverloadMemory = 2s;
+  static constexpr int kLatenessHistoryBursts = 32;
 
   // Tokens accumulate until the tick, so this limits the growth of a burst, which a shallow buffer must hold.
   static constexpr int kMinTicksPerBurst = 8;
@@ -91,6 +107,8 @@ class Pacer {
   int64_t tick_interval_ns_ = 1;  // A power of two, so that the ticks of different intervals coincide.
   TimePoint update_time_;
   Duration last_lateness_{};
+  Duration mean_lateness_{};
+  TimePoint overload_end_time_ = TimePoint::min();
 };
 
 }  // namespace rankcast
