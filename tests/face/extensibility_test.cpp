@@ -130,6 +130,12 @@ TEST_P(LaterPeerTest, ObservesTheAnnouncedInterestLimit) {
   EXPECT_EQ(request_count, 5);
 }
 
+TEST_F(FaceTest, NodesAnnounceTheirParametersInBothDirections) {
+  start_nodes(Role::kRouter);
+  EXPECT_EQ(initiator_->get_info().remote_parameters, kAuthenticatedParameters);
+  EXPECT_EQ(responder_->get_info().remote_parameters, kAuthenticatedParameters);
+}
+
 TEST_F(FaceTest, AnIdleClientPingsAsRarelyAsTheRouterAllows) {
   responder_options_.client_parameters.idle_timeout = 50s;
   start_nodes(Role::kClient);

@@ -71,6 +71,7 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   if (now >= face.nonce_time + kNonceLifetime) registry_->release_token(face);
   while (!face.local_token) {
     face.hello = make_hello(context_->options.role, context_->options.node_id, context_->secure_random);
+    face.hello.parameters = encode_session_parameters(context_->get_parameters(Role::kRouter));
     face.nonce_time = now;
     registry_->assign_token(face, face.hello.initiator_token);
   }
