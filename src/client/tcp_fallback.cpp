@@ -107,7 +107,7 @@ std::optional<TrialResult> TcpFallback::update_probe(TimePoint now, Candidate& e
 
 bool TcpFallback::return_to_udp(TimePoint now) {
   const auto is_delivering_udp = [](const Candidate& candidate) {
-    return !candidate.network_path.is_tcp() && candidate.is_active() && candidate.has_delivered();
+    return !candidate.network_path.is_tcp() && candidate.is_active() && candidate.window_slice_count > 0;
   };
   if (!is_in_use() || std::ranges::none_of(routers_->get_candidates(), is_delivering_udp)) return false;
   close_endpoints(now, TransportProtocol::kTcp);

@@ -29,7 +29,7 @@ class TcpFallback {
   std::optional<TrialResult> update_probe(TimePoint now, Candidate& endpoint, Duration window_duration,
                                           double goodput_pps);
 
-  /// Closes the TCP endpoints if a UDP endpoint delivers beside them. Returns whether it has.
+  /// Closes the TCP endpoints if a UDP endpoint has delivered in this window. Returns whether it did.
   bool return_to_udp(TimePoint now);
 
  private:
