@@ -16,13 +16,13 @@ constexpr size_t kMaxPausedDatagrams = 4096;
 
 }  // namespace
 
-SinkClient::Process::Process(const ContentObject& object, ClientRecord& record, FetchOptions options,
+SinkClient::Process::Process(const ContentObject& object, ClientRecord& record, const FetchOptions& options,
                              size_t start_count)
     : checker(object),
       output([this, &record](GenerationIndex index, const Generation& generation) {
         if (!checker.check_generation(index, generation.get_bytes())) record.has_corrupt_output = true;
       }),
-      node(std::move(options), output),
+      node(options, output),
       network_stack(node, start_count) {}
 
 SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
@@ -129,7 +129,7 @@ void SinkClient::start_process() {
                        .trust_store = options_.trust_store,
                        .timeout = options_.scenario->run.unavailable_timeout};
   options.paths = paths_;
-  process_ = std::make_unique<Process>(object, *options_.record, std::move(options), start_count_++);
+  process_ = std::make_unique<Process>(object, *options_.record, options, start_count_++);
 }
 
 TimePoint SinkClient::poll_node(TimePoint now) {

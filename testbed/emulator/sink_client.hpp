@@ -41,7 +41,8 @@ class SinkClient final : private DatagramSink {
  private:
   /// What a crash destroys.
   struct Process {
-    Process(const ContentObject& object, ClientRecord& record, FetchOptions options, size_t start_count);
+    Process(const ContentObject& object, ClientRecord& record, const FetchOptions& options,
+            size_t start_count);
 
     OutputChecker checker;
     CallbackOutput output;
