@@ -32,7 +32,7 @@ def print_delays(event: str, delays_s: list[float]) -> None:
 
 
 def measure_release(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
-    program = arguments.program
+    program = arguments.program.resolve()
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     cluster_process = start_process(
         stack, [program, "cluster", "--origins", "4", "--routers", str(arguments.routers), "--json"],
@@ -40,7 +40,7 @@ def measure_release(arguments: argparse.Namespace, stack: contextlib.ExitStack) 
     assert cluster_process.stdout
     cluster = json.loads(cluster_process.stdout.readline())
     keys = Path(cluster["directory"])
-    publisher_options = ["--key", keys / "publisher.key", "--network-key", keys / "network.key",
+    publisher_options = [f"--key={keys}/publisher.key", f"--network-key={keys}/network.key",
                          *(f"--origin={origin['address']}" for origin in cluster["origins"])]
     content = os.urandom(arguments.size_bytes)
     (directory / "source").write_bytes(content)
@@ -87,7 +87,7 @@ def measure_release(arguments: argparse.Namespace, stack: contextlib.ExitStack) 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", default=Path(__file__).resolve().parents[2] / "build/bin/rankcast",
-                        type=os.path.abspath)
+                        type=Path)
     parser.add_argument("--consoles", type=int, default=2000)
     parser.add_argument("--routers", type=int, default=15)
     parser.add_argument("--size-bytes", type=int, default=300_000)

@@ -27,13 +27,13 @@ struct Arguments {
   size_t router_count = 600;
   size_t thread_count = 6;
   uint64_t seed = 1;
-  double wait_s = 15;
+  double wait_s = 2;
   bool has_faults = false;
 };
 
 class Console final : public Node {
  public:
-  explicit Console(FetchOptions options) : node_(std::move(options), output_) {}
+  explicit Console(const FetchOptions& options) : node_(options, output_) {}
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     node_.handle_datagram(now, path, datagram);
@@ -192,7 +192,7 @@ class ReleaseSimulation {
         options.paths.push_back({.routers = {network_.get_uplink_path(
                                      network_.add_link(host, router_host, link, socket_index))}});
       }
-      network_.start_node(host, consoles_.emplace_back(std::move(options)));
+      network_.start_node(host, consoles_.emplace_back(options));
     }
   }
 

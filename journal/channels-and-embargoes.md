@@ -1,0 +1,49 @@
+# Channels and embargoes
+
+## What a channel is
+
+| Option | Result |
+|---|---|
+| A copy of the target's manifest under the channel's name | Needs no client change, but keeps serving a withdrawn build, and a release would have to update every channel. Rejected |
+| A pointer that the client follows with a second request | One more round trip, and two subscriptions per session. Rejected |
+| A pointer that the server follows, as DNS does for a CNAME | Chosen |
+
+The pointer has the target's sequence number. Without it, a router that has the new pointer and an old tombstone of the target would end a running fetch.
+
+The console's saved record is beside the output, not under `$HOME`: a service has no home, and a staging and a production network with one key
+would block each other. Each record has its own file, so concurrent fetches need no lock.
+
+## Who holds the key
+
+| Option | Result |
+|---|---|
+| Only the publisher, which derives it again | No scheduled release without a running publisher, and a lost publisher key loses the content. Rejected |
+| Secret shares, two of n origins | With two origins, one lost disk loses the key, and each replacement needs a new sharing. Rejected |
+| Every origin, encrypted to its X25519 key in transit | Chosen. Origins are trusted with it; routers are not |
+
+Two clocks are not enough by themselves: an origin that is cut off before a postponement has valid clock samples, and would release at the old
+time. The release therefore also needs a read quorum, from a read that started after the release time.
+
+The first version failed every release test, because the record's signature covered the key that an origin adds later.
+
+## Preloading
+
+The index is encrypted, so a client cannot compare its files with it. Loading every referenced content would make an update larger than a first
+installation. An unencrypted plan lists each base's delta and the ranges of a first installation instead. A console with a version that is not a base
+preloads the latter.
+
+## The cost of waiting
+
+The first run of 2,000 real processes did not reach its release in 300 s, at a load average above 1,000. A waiting process woke 46 times per second,
+for path selection, progress and the display, and used 0.47% of a core. It now uses 0.1%.
+
+| Run, on 32 cores shared with builds | p99 until installed |
+|---|---|
+| 300 processes, 300 kB | 0.58 s |
+| 2,000, 300 kB, on one disk, load average about 50 before the run | 12.4 s |
+| 2,000, 300 kB, on tmpfs | 7.5 s |
+| 2,000, 300 kB, on tmpfs, load average about 115 | Stopped after 90 s |
+| 2,000, 10 kB, on tmpfs, load average about 115 | 34 s; 33 s until the key |
+
+In the last run all processes together got 3.8 cores, and used 140 ms per console, against 19 ms for a start and a preload. Starved clients probably take
+their routers for silent and reconnect, but that is not proven. The last two runs also had a later build, with router selection. The measurement needs an idle machine.
