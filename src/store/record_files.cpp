@@ -10,6 +10,9 @@ namespace {
 /// Each spare file occupies the inode and the block of one copy of a record.
 constexpr size_t kSpareFileCount = 64;
 
+/// It is created as the replacement of an existing file, so only its owner can read the release key.
+constexpr const char* kTemporaryKeyFileName = "key.tmp";
+
 /// A record gets the larger share the more an unpublish depends on it, so that a full disk can be freed.
 size_t count_usable_spare_files(const Record& record) {
   if (std::holds_alternative<UploadRecord>(record)) return 0;
@@ -155,7 +158,8 @@ Result<Record> RecordFiles::read_record(const Path& path) const {
 }
 
 Result<> RecordFiles::replace_file(const Path& path, ByteSpan bytes, size_t usable_spare_count) const {
-  const Path temporary_path = path.parent_path() / "record.tmp";
+  const Path temporary_path =
+      path.parent_path() / (path.extension() == ".key" ? kTemporaryKeyFileName : "record.tmp");
   const auto write_and_rename = [&] {
     return create_file(temporary_path, bytes)
         .and_then([](const std::shared_ptr<File>& file) { return file->sync_data(); })
@@ -175,7 +179,10 @@ Result<> RecordFiles::replace_file(const Path& path, ByteSpan bytes, size_t usab
 
 Result<std::shared_ptr<File>> RecordFiles::create_file(const Path& path, ByteSpan bytes) const {
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(path));
-  auto file = file_system_->open_file(path, OpenMode::kReadWriteOrCreate);
+  auto file =
+      path.filename() == kTemporaryKeyFileName
+          ? file_system_->open_replacement_file(path, OpenMode::kReadWriteOrCreate, get_identity_path())
+          : file_system_->open_file(path, OpenMode::kReadWriteOrCreate);
   RANKCAST_RETURN_IF_ERROR(file);
   RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, bytes));
   return file;

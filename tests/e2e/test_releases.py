@@ -63,6 +63,8 @@ def test_preloaded_update_reveals_nothing_and_installs_at_the_release_time(studi
     first, second = studio.publish_two_trees("--embargo")
     studio.change_name("channel", "set", "/game/next", second.name)
     assert studio.list_names() == [first.name]
+    key_paths = studio.network.origins[0].store_directory.rglob("*.key")
+    assert [path.stat().st_mode & 0o777 for path in key_paths] == [0o600, 0o600]
     assert "under embargo" in studio.run_fetch(second.name, expected_code=5)["error"]
     prefetch = run_rankcast("prefetch", "/game/next", "--router", studio.router.address, "--network-key",
                             studio.network.keys.network_key, "--json")
