@@ -17,6 +17,6 @@ struct SeedResult {
 SeedResult check_seed(uint64_t seed, const SimulationOptions& options = {});
 
 /// Checks only the seed's fault scenario. check_seed() includes that with private links.
-SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, const SimulationOptions& options = {});
+SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, SimulationOptions options = {});
 
 }  // namespace rankcast::testbed

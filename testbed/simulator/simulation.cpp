@@ -7,8 +7,6 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr Duration kDrainTime = 10s;
-
 /// Every scheduled action ends a window of the network, so clients are launched in batches and wait for their
 /// arrival times. See journal/simulator.md.
 constexpr Duration kLaunchInterval = 100ms;
@@ -61,7 +59,7 @@ const RunRecord& Simulation::run_to_end() {
   get_network().run_until([this] { return is_workload_finished(); },
                           std::max(end_time - get_network().get_time(), Duration()));
   finish_record();
-  get_network().run_for(kDrainTime);
+  get_network().run_for(context_.options.drain_time);
   for (NodeRecord& node : record_.nodes) {
     node.residual_pending_entries =
         static_cast<uint64_t>(sum_metric(daemons_[node.node_index].get_metrics(), "rankcast_pit_entries"));

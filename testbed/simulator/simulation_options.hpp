@@ -10,6 +10,8 @@
 namespace rankcast::testbed {
 
 struct SimulationOptions {
+  Duration drain_time = 10s;  ///< From the last fetch to the final metrics.
+
   /// The default omits payload bytes from a large run, unless one of its faults needs them.
   std::optional<PayloadMode> payload_mode;
 
