@@ -12,6 +12,9 @@ constexpr int kMaxOwnerSlowdown = 4;
 // Smaller differences between two estimates are noise.
 constexpr Duration kEstimateMargin = 50ms;
 
+// Doubles with each move of a generation, up to 8 times this.
+constexpr Duration kMinDetourMoveInterval = 1s;
+
 // Returns when `hops` would together have delivered `generation_count` more generations.
 Duration estimate_delivery_time(std::span<NextHop* const> hops, size_t generation_count) {
   Duration start_time = Duration::max();
@@ -47,6 +50,7 @@ std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFe
     });
     if (!owner_hops.empty()) return owner_hops;
   }
+  if (has_moved_recently(now, fetch)) return hops;
   const auto is_faster = [&](NextHop* hop) {
     return now >= hop->detour_backoff.end_time &&
            (kMinDetourSpeedup * estimate_delivery_time({&hop, 1}, 1)) + kEstimateMargin < direct_time;
@@ -66,6 +70,14 @@ std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationF
       detours.push_back(hop);
   }
   return detours;
+}
+
+// A detour can lead to the same bottleneck, where each move discards the generation's turn and its slices.
+bool HopSelector::has_moved_recently(TimePoint now, const GenerationFetch& fetch) {
+  if (fetch.move_count == 0 || fetch.request_tags.empty()) return false;
+  const TimePoint send_time = tables_->requests.get_request(fetch.request_tags.front()).send_time;
+  return !fetch.moved_from &&
+         now - send_time < kMinDetourMoveInterval * (1U << std::min(fetch.move_count - 1, 3U));
 }
 
 std::optional<OwnerPath> HopSelector::find_owner(const GenerationFetch& fetch) const {

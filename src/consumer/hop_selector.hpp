@@ -22,6 +22,7 @@ class HopSelector {
  private:
   std::vector<NextHop*> list_detours(TimePoint now, const GenerationFetch& fetch,
                                      const std::function<bool(NextHop*)>& is_useful);
+  bool has_moved_recently(TimePoint now, const GenerationFetch& fetch);
   [[nodiscard]] std::optional<OwnerPath> find_owner(const GenerationFetch& fetch) const;
 
   ConsumerTables* tables_;

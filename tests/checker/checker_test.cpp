@@ -45,9 +45,9 @@ INSTANTIATE_TEST_SUITE_P(Degraded, NetworkKindSeedTest,
                          testing::Combine(testing::Range<uint64_t>(0, 15),
                                           testing::Values(NetworkKind::kDegraded)));
 
-// A request moves off a slow owner, whose queue is short enough again once it is cancelled.
-INSTANTIATE_TEST_SUITE_P(SlowOwner, NetworkKindSeedTest,
-                         testing::Combine(testing::Values<uint64_t>(140098, 540436),
+// Requests must not keep moving off and back to a slow owner, or between paths with one bottleneck.
+INSTANTIATE_TEST_SUITE_P(RepeatedMoves, NetworkKindSeedTest,
+                         testing::Combine(testing::Values<uint64_t>(140098, 540436, 550170, 550176),
                                           testing::Values(NetworkKind::kDegraded)));
 
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
