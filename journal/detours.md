@@ -34,7 +34,8 @@ state, and the requester always has its own next hops.
 - Two of about 2,000 checker seeds with degraded links found a livelock. A request was moved off a slow owner, the cancellation made the
   owner acceptable again, and the generation went back to it, 100 times per second. A moved generation now has no owner.
 - Two of the next 450 seeds moved requests once per second between a parent and a detour to the same saturated link, and each move
-  discarded the progress there. A further move to a detour now waits 1 s, doubling up to 8 s.
+  discarded the progress there. A further move to a detour now waits 1 s, doubling up to 8 s. That alone was not enough: one of the seeds failed again
+  with another trace. An entry whose last Interest is cancelled now also keeps its decoder.
 - When the butterfly fell from 1.125 to 1.33, detours were the first suspect. Turning them off gave 1.32; the cause is in
   [partial-rank.md](partial-rank.md).
 

@@ -59,14 +59,8 @@ void MissPipeline::add_demand(TimePoint now, const Demand& demand) {
 }
 
 void MissPipeline::cancel_demand(TimePoint now, const DemandId& id) {
-  const std::optional<GenerationKey> key = pit_.remove_demand(id, DemandOutcome::kWithdrawn);
-  if (!key) return;
-  const PitEntry& entry = *pit_.find_entry(*key);
-  if (entry.get_partial_source()) {
-    suspend_entry_if_unused(now, *key);
-  } else if (entry.get_demands().empty() && entry.get_stage() != MissStage::kReadingDisk) {
-    remove_entry(*key);  // The requester has moved on, so the upstream capacity goes to other entries.
-  }
+  // The decoder stays, because a demand that has moved can return over another path.
+  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) suspend_entry_if_unused(now, *key);
 }
 
 void MissPipeline::verify_partial_result(const GenerationKey& key) {
@@ -223,7 +217,7 @@ void MissPipeline::answer_demand(DemandId id, std::shared_ptr<const SliceSource>
 
 void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
   send_reply({.id = id, .nack = nack});
-  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) suspend_entry_if_unused(now, *key);
+  cancel_demand(now, id);
 }
 
 // An idle entry that kept requesting would renew its parent's entry, so the lifetimes on a path would add up.
