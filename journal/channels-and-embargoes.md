@@ -44,6 +44,7 @@ for path selection, progress and the display, and used 0.47% of a core. It now u
 | 2,000, 300 kB, on tmpfs | 7.5 s |
 | 2,000, 300 kB, on tmpfs, load average about 115 | Stopped after 90 s |
 | 2,000, 10 kB, on tmpfs, load average about 115 | 34 s; 33 s until the key |
+| 2,000, 300 kB, on tmpfs, load average 45 | 4.1 s; 4.0 s until the key |
 
-In the last run all processes together got 3.8 cores, and used 140 ms per console, against 19 ms for a start and a preload. Starved clients probably take
-their routers for silent and reconnect, but that is not proven. The last two runs also had a later build, with router selection. The measurement needs an idle machine.
+In the 34 s run all processes together got 3.8 cores, and used 140 ms per console, against 19 ms for a start and a preload. Starved clients probably take
+their routers for silent and reconnect, but that is not proven. The last three runs had later builds, with router selection. The measurement needs an idle machine.
