@@ -66,3 +66,23 @@ kept bursts of 4 packets, which kept it short of CPU time. Machines differ betwe
 | Before | 77 and 78% | 5.0 and 5.1 |
 | A late face keeps all its tokens | 78, 94 and 96% | 5.3 to 8.8 |
 | ... and a lasting lateness sets bursts of 10 ms for 2 s (chosen) | 95.5 to 95.8% in 6 runs | 7.3 to 8.2 |
+
+## Faults that other tests found
+
+| Fault | Change |
+|---|---|
+| Fetches that were killed within 0.6 s formed a crowd, and held their successors at 40% of the link | A face counts as shared only after two loop delays, or at congestion loss |
+| Five consoles that just filled a router oscillated, because the crowd's gain acted on their own queues. One finished 1.7 s late | The gain falls to that of a lone flow near the link rate |
+| Trials of a full router, by consoles whose links were already full, delayed its consoles by over 1 s in 3 of 14 seeds | Such a face yields: 1 of 14 |
+| Behind a policer, one face stayed at 69% of the mean rate for 20 s | A surplus counts for at most 2.6 s |
+
+## Open problems
+
+- The slowest of 120 consoles arrives in the first 0.25 s on a path of over 100 ms. Its fair time is a few seconds, and the fair rate is too low
+  while start-ups leave the link idle. Neighbors on short paths finish up to 90% early.
+- The sum of 20 consoles behind a 500 Mbit/s `tbf` ranges from 83 to 93% of the link between virtual machines (measured). The cause is not isolated.
+- Under fq_codel, a few consoles get half of a share. Two flows in one of the 1,024 queues would explain it; that is not confirmed.
+- Two routers equalize their crowds only through the slope of the target delay, and can stay at 2:1 for many seconds.
+- Unequal links under one router have no fair rate. Grouping faces by bottleneck was not built.
+- Small links exceed 30 ms of queueing while their first consoles start.
+- With four unsynchronized senders, the slowest face got under 40% of the mean for 3 of 16 clock offsets.

@@ -101,13 +101,7 @@ Commits `3ec4c8e` (earlier design) and `3122f1e`, measured alternately on an idl
 
 ## Open problems
 
-- The worst `fair_stretch` belongs to the first arrivals of a large crowd. Their fair time assumes a large share for a second or
-  two, which a long path spends on its handshake and start-up. Counting new faces in the fair rate and a stronger pull
-  in overload helped; a higher joining rate cost more in queueing than it gained.
-- Policers drop about 5%. A drain must exceed the overload to show it, so the baseline includes some congestion loss.
-- Under fq_codel, dispersion shows the flow's own share, so faces do not know that they share a link.
-- A console outside the bottleneck gets its first window at the crowd's fair rate.
+[fair-rate.md](fair-rate.md) replaces this design's fair rate, and lists the problems of crowds.
+
+- Policers drop several percent. A drain must exceed the overload to show it, so the baseline includes some congestion loss.
 - A window-limited TCP flow whose queue stood before the fetch began can leave it under 25% (measured at 300 Mbit/s).
-- The tail on private links is worse than in 0.1.0. `flash-crowd.toml` has a p99 stretch of 1.10 instead of 1.03 (simulated at `012db1a`, one seed).
-  Real processes gave 1.14 and 1.65 against 1.06, but emulator lag made all three runs invalid. The cause is not isolated.
-- There are 81 named constants instead of 119, and some literal thresholds. The aim was 40.
