@@ -86,3 +86,6 @@ kept bursts of 4 packets, which kept it short of CPU time. Machines differ betwe
 - Unequal links under one router have no fair rate. Grouping faces by bottleneck was not built.
 - Small links exceed 30 ms of queueing while their first consoles start.
 - With four unsynchronized senders, the slowest face got under 40% of the mean for 3 of 16 clock offsets.
+- `flash-crowd.toml` still has a p99 stretch of 1.10, against 1.03 in version 0.1.0. Private faces that followed a false fair rate were one cause
+  in a smaller version of it, but exempting them did not move the full-size figure.
+- There are 101 named constants, and some literal thresholds. The aim was 40.
