@@ -17,7 +17,7 @@ TimePoint TcpModelNode::poll(TimePoint now, DatagramSink& sink) {
   const TimePoint deadline = node_->poll(now, *this);
   send_allocated_datagrams();
   return std::min(deadline, model_.flush(now, [&sink](const NetworkPath& path, ByteSpan segment) {
-    sink.send_datagram(path, segment);
+    sink.send_datagram(path.copy_with_protocol(TransportProtocol::kUdp), segment);
   }));
 }
 

@@ -1,10 +1,31 @@
 """Clients whose network passes TCP, but little or no UDP."""
 import contextlib
+import json
 import socket
 import ssl
 
-from harness import run_command, run_rankcast, wait_until
+import pytest
+
+from harness import BUILD_DIRECTORY, run_command, run_rankcast, wait_until
 from harness.ports import find_free_address
+
+BLOCKED_UDP_SCENARIO = """
+schema_version = 1
+run = {timeout_s = 60}
+node_groups = [{name = "origin", role = "origin", count = 2}, {name = "edge", role = "router", count = 1}]
+links = [{downstream = "edge", upstream = "origin", link_class = "backbone", degree = 2}]
+content = [{name = "patch", size_bytes = 1_000_000}]
+[link_classes]
+backbone = {downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 10}
+access = {downlink_mbps = 20, uplink_mbps = 5, rtt_ms = 20, loss_rate = 0.02, udp = "blocked"}
+""" + "".join(f"""
+[[client_groups]]
+name = "{output}"
+content = "patch"
+count = 1
+output = "{output}"
+interfaces = [{{router_group = "edge", link_class = "access"}}]
+""" for output in ("file", "hash_sink"))
 
 
 def write_certificate(path):
@@ -94,3 +115,15 @@ def test_router_serves_udp_if_its_tcp_port_is_in_use(network):
         router = network.start_router(listen=address)
     assert "cannot listen on TCP" in router.read_stderr()
     assert router.get_metric("rankcast_tcp_listeners") == 0
+
+
+@pytest.mark.parametrize("back_end", ["run", "simulate"])
+def test_testbed_clients_fetch_with_udp_blocked(network, tmp_path, back_end):
+    scenario_path, report_path = tmp_path / "scenario.toml", tmp_path / "report.json"
+    scenario_path.write_text(BLOCKED_UDP_SCENARIO)
+    testbed = network.start_process(BUILD_DIRECTORY / "bin/rankcast-testbed", back_end, scenario_path,
+                                    "--report", report_path)
+    wait_until(lambda: not testbed.is_running(), "the end of the run")
+    report = json.loads(report_path.read_text())
+    assert [client["outcome"] for client in report["clients"]] == ["success", "success"]
+    assert any("TCP is modelled" in note for note in report["notes"])
