@@ -4,6 +4,7 @@
 
 #include "testbed/simulator/simulated_run.hpp"
 #include "testbed/simulator/simulation.hpp"
+#include "testbed/tcp_model/segment.hpp"
 #include "wire/packet_header.hpp"
 
 namespace rankcast::testbed {
@@ -34,12 +35,13 @@ double measure_recovery_time_s(PacketFilter filter) {
 
 TEST(RestartStorm, ClientsRecoverWithinOneSecond) { EXPECT_LE(measure_recovery_time_s(nullptr), 1); }
 
-// The baseline: neighbors of a restarted router keep their stale sessions until these expire.
+// The baseline: neighbors of a restarted router keep their stale sessions until these expire. The filter also
+// drops TCP, because a fallback connection starts a new session without a reset.
 TEST(RestartStorm, StaleSessionsDelayRecoveryWithoutStatelessResets) {
-  const auto is_not_reset = [](const SentPacket& packet) {
-    return PacketType{packet.datagram.at(0)} != PacketType::kReset;
+  const auto is_neither_reset_nor_tcp = [](const SentPacket& packet) {
+    return PacketType{packet.datagram.at(0)} != PacketType::kReset && !is_tcp_segment(packet.datagram);
   };
-  EXPECT_GT(measure_recovery_time_s(is_not_reset), 5);
+  EXPECT_GT(measure_recovery_time_s(is_neither_reset_nor_tcp), 5);
 }
 
 }  // namespace
