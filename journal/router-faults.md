@@ -76,10 +76,14 @@ link of cost 128, so the near one stayed shorter, 129 against 130. The rule that
 the neighbors of one router. The cost now halves every 2 s without a wrong slice, which orders the quarantined links of the whole
 network by their latest evidence.
 
-## Open seeds
+## Progress after a mismatch
 
-Of `rankcast-testbed check --first-seed 400001 --seeds 5000` at `9d8473f`, one still fails.
+Seed 600342 timed out at `23cdb83` although slices arrived throughout. A corrupting router had put wrong slices into all 16 open decoders, and the
+clean path ran at 80 packets/s. No slice counted as progress after a mismatch until a generation verified, and the clean path needed more than
+the timeout to complete the damaged generations and then a correct one. The next commits passed the seed only because the timing had changed.
 
-| Seed | Violation | In 0.1.0 | What is known |
-|---|---|---|---|
-| 400838 | P4: 3.68 s with loss against 1.72 s | Passes | Not traced |
+Now only the slices of a node that has sent a wrong slice are excluded. With that change alone, the seed passes at `23cdb83`. We rejected two
+other rules on paper. Excluding faces instead of nodes would never time out, because a stalled path opens new faces. Undoing the progress at the next
+mismatch fails on this seed, which has seven in a row.
+
+The rate itself is a fault of the controller, and is not explained: the path had at least 3 Mbit/s, behind a shared CoDel queue and after four partitions.

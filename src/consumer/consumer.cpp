@@ -135,7 +135,7 @@ void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetc
     receiver_.record_verification(now);
     deliver_generation(now, fetch, fetch.attempt->decoded);
   } else {
-    receiver_.record_mismatch();
+    for (const NextHop* hop : outcome.blamed_hops) receiver_.record_mismatch(*hop);
     tables_.fetches.queue_update(fetch);
   }
   for (const NextHop* hop : outcome.quarantined_hops) {

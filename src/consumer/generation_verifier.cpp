@@ -59,6 +59,7 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   ++counters_->slices_corrupt;
   NextHop* hop = hops_->find_or_add_hop(source.face_id);
   if (hop == nullptr) return;
+  outcome.blamed_hops.push_back(hop);
   // An honest router can recode a wrong slice that it has had no way to check.
   hop->verified_only_end_time = now + kQuarantineDuration;
   if (!source.is_verified || now < hop->next_corruption_report_time) return;

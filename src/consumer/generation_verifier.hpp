@@ -10,6 +10,7 @@ class GenerationVerifier {
  public:
   struct Outcome {
     bool is_correct = false;
+    std::vector<const NextHop*> blamed_hops;  ///< They have sent wrong slices.
     std::vector<const NextHop*> quarantined_hops;
   };
 

@@ -114,7 +114,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   } else {
     ++hop.innovative_slice_count;
     hop.last_innovative_slice_time = now;
-    if (!has_unresolved_mismatch_) progress_time_ = now;
+    if (!corrupting_node_ids_.contains(hop.node_id)) progress_time_ = now;
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.

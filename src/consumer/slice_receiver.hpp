@@ -1,6 +1,8 @@
 // The consumer's face callbacks. They decode slices and record events, but decide nothing.
 #pragma once
 
+#include <set>
+
 #include "consumer/consumer_tables.hpp"
 
 namespace rankcast {
@@ -13,10 +15,12 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   /// Gives `fetch` a decoder that holds the subspace of `partial_source`.
   void restore_decoder(GenerationFetch& fetch, const SliceSource& partial_source);
 
-  /// After a mismatch, slices are not progress until a generation verifies again.
-  void record_mismatch() { has_unresolved_mismatch_ = true; }
+  /// `hop` has sent a wrong slice. The slices of its node are not progress until a generation
+  /// verifies again. Those of other nodes are, because a slow path can need longer than the fetch's timeout
+  /// to replace the generations that hold wrong slices.
+  void record_mismatch(const NextHop& hop) { corrupting_node_ids_.insert(hop.node_id); }
   void record_verification(TimePoint now) {
-    has_unresolved_mismatch_ = false;
+    corrupting_node_ids_.clear();
     progress_time_ = now;
   }
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
@@ -37,7 +41,7 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
 
   ConsumerTables* tables_;
   TimePoint progress_time_;
-  bool has_unresolved_mismatch_ = false;
+  std::set<NodeId> corrupting_node_ids_;
 };
 
 }  // namespace rankcast

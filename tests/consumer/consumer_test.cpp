@@ -207,5 +207,16 @@ TEST_F(ConsumerTest, DoesNotCountWrongSlicesAsProgress) {
   EXPECT_LT(consumer_.get_last_progress_time(), testbed::kNetworkStartTime + 1s);
 }
 
+TEST_F(ConsumerTest, SlicesOfASlowCleanPathAreProgressAfterAMismatch) {
+  add_server(20, 20ms).corruption.probability = 0.1;
+  add_server(0.3, 20ms);
+  request_content(8 * kGenerationBytes);
+  network_.run_for(1s);
+  for (int second = 1; !wait_for_content(1s); ++second) {
+    ASSERT_LT(second, 200);
+    ASSERT_LT(network_.get_time() - consumer_.get_last_progress_time(), 3s) << second;
+  }
+}
+
 }  // namespace
 }  // namespace rankcast
