@@ -53,3 +53,9 @@ The worst console's share of its min-cut on 30 graphs of `bench/baselines/random
 
 The last row gains nothing and lets a subspace return to its sender, so detours are `verified_only`. A required speed-up of 1
 instead of 2 changed the mean of 24 graphs from 71.3% to 71.0%. Detours cost the butterfly 0.01 of stretch.
+
+## Open seed
+
+Seed 550176 with `degraded` links violates P3: a fetch makes no progress for 12 s. Several consoles share slow links behind caches of 2 and
+4 MiB, and an origin's copy is damaged. It passed or failed with each small change of the trace, so the changes above do not remove its
+cause. An untested guess is that a generation waits that long for one of the few decoders.

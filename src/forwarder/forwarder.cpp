@@ -42,7 +42,7 @@ TimePoint Forwarder::poll(TimePoint now) {
 void Forwarder::handle_worker_message(TimePoint now, Demand demand) { misses_.add_demand(now, demand); }
 
 void Forwarder::handle_worker_message(TimePoint now, const DemandCancellation& cancellation) {
-  misses_.cancel_demand(now, cancellation.id);
+  misses_.cancel_demand(now, cancellation);
 }
 
 void Forwarder::handle_worker_message(TimePoint now, const DirectoryMessage& request) {

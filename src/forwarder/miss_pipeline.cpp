@@ -58,9 +58,15 @@ void MissPipeline::add_demand(TimePoint now, const Demand& demand) {
   retire_entry_if_unused(now, key);
 }
 
-void MissPipeline::cancel_demand(TimePoint now, const DemandId& id) {
-  // The decoder stays, because a demand that has moved can return over another path.
-  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) suspend_entry_if_unused(now, *key);
+void MissPipeline::cancel_demand(TimePoint now, const DemandCancellation& cancellation) {
+  const std::optional<GenerationKey> key = pit_.remove_demand(cancellation.id, DemandOutcome::kWithdrawn);
+  if (!key) return;
+  const PitEntry& entry = *pit_.find_entry(*key);
+  if (cancellation.may_return || entry.get_partial_source()) {
+    suspend_entry_if_unused(now, *key);
+  } else if (entry.get_demands().empty() && entry.get_stage() != MissStage::kReadingDisk) {
+    remove_entry(*key);
+  }
 }
 
 void MissPipeline::verify_partial_result(const GenerationKey& key) {
@@ -125,7 +131,7 @@ std::optional<Nack> MissPipeline::check_demand(TimePoint now, const Demand& dema
   if (const std::optional<DemandId> victim = filter_.select_overflow_victim(demand)) {
     if (*victim == demand.id) return kOverloadNack;
     send_reply({.id = *victim, .nack = kOverloadNack});
-    cancel_demand(now, *victim);
+    cancel_demand(now, {*victim});
   }
   return std::nullopt;
 }
@@ -217,7 +223,7 @@ void MissPipeline::answer_demand(DemandId id, std::shared_ptr<const SliceSource>
 
 void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
   send_reply({.id = id, .nack = nack});
-  cancel_demand(now, id);
+  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) suspend_entry_if_unused(now, *key);
 }
 
 // An idle entry that kept requesting would renew its parent's entry, so the lifetimes on a path would add up.

@@ -15,7 +15,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
                LocalFetcher& local_fetcher, ContentStore& store, DiskCache* disk_cache);
 
   void add_demand(TimePoint now, const Demand& demand);
-  void cancel_demand(TimePoint now, const DemandId& id);
+  void cancel_demand(TimePoint now, const DemandCancellation& cancellation);
 
   /// Drops a cached partial result, or completes a recent one, which identifies the sender of any wrong
   /// slice.

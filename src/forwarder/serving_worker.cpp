@@ -90,8 +90,11 @@ void ServingWorker::handle_cancel(TimePoint /*now*/, FaceId face_id, RequestId r
                                   const GenerationKey& /*key*/) {
   const auto waiting = waiting_serial_numbers_.extract({face_id, request_id});
   if (waiting.empty()) return;
-  channels_->send_to_forwarder(worker_index_,
-                               DemandCancellation{{{worker_index_, face_id}, waiting.mapped(), request_id}});
+  const FaceInfo* face = faces_.find_face(face_id);
+  const bool may_return = face != nullptr && face->state == FaceState::kUp;
+  channels_->send_to_forwarder(
+      worker_index_,
+      DemandCancellation{{{worker_index_, face_id}, waiting.mapped(), request_id}, may_return});
 }
 
 void ServingWorker::handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) { channels_->add_face(); }

@@ -13,6 +13,7 @@ namespace rankcast {
 
 struct DemandCancellation {
   DemandId id;
+  bool may_return = false;  ///< The requester still responds, so it has probably only moved the demand.
 };
 
 struct DirectoryMessage {
