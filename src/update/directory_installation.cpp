@@ -50,6 +50,7 @@ class DirectoryInstallation final : public Installation {
   Result<> commit_update(const LocalTree& local) override {
     const FileTable& files = local.get_index().files;
     RANKCAST_RETURN_IF_ERROR(sync_staged_files());
+    RANKCAST_RETURN_IF_ERROR(local.check_kept_entries());
     // After an interruption, a fetch of any version can remove the files of both.
     std::vector<std::string_view> paths(changes_.obsolete_paths.begin(), changes_.obsolete_paths.end());
     for (const TreeEntry& entry : files.get_entries()) paths.emplace_back(entry.path);

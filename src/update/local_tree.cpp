@@ -1,6 +1,17 @@
 #include "update/local_tree.hpp"
 
 namespace rankcast {
+namespace {
+
+/// Ignores the inode number, which FAT and FUSE can reassign while a file is closed, and the change time of a
+/// directory, which an unlisted file also updates.
+bool is_entry_unchanged(const LocalEntry& local, const FileStatus& status) {
+  if (get_entry_type(status) != local.type) return false;
+  if (status.is_regular_file && status.size_bytes != local.size_bytes) return false;
+  return status.is_directory || status.change_time_ns == local.change_time_ns;
+}
+
+}  // namespace
 
 Result<std::optional<FileStatus>> PathInspector::get_status(std::string_view path) {
   if (const std::string_view parent = get_parent_path(path);
@@ -41,6 +52,7 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
     if (!*status) continue;
     LocalEntry& local = entries_[path.path_index];
     local.type = get_entry_type(**status);
+    local.change_time_ns = (*status)->change_time_ns;
     local.inode_number = (*status)->file_id.second;
     if (is_file_type(local.type)) {
       local.size_bytes = (*status)->size_bytes;
@@ -93,6 +105,20 @@ void LocalTree::compare_files() {
       }
     }
   }
+}
+
+Result<> LocalTree::check_kept_entries() const {
+  PathInspector inspector(*file_system_, root_);
+  for (const TreeEntry& entry : index_->files.get_entries()) {
+    const LocalEntry& local = entries_[index_->files.get_entry_index(entry)];
+    if (!local.has_same_content) continue;
+    const auto status = inspector.get_status(entry.path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status || !is_entry_unchanged(local, **status)) {
+      return make_error(ErrorCode::kIo, "{} has changed during the fetch", (root_ / entry.path).string());
+    }
+  }
+  return {};
 }
 
 EntryReader LocalTree::make_reader() const {

@@ -33,6 +33,7 @@ struct LocalEntry {
   std::optional<EntryType> type;  ///< No value if the path is missing.
   bool has_same_content = false;  ///< It equals the index's entry, except for the executable bit.
   uint64_t size_bytes = 0;        ///< 0 unless it is a file.
+  int64_t change_time_ns = 0;
   uint64_t inode_number = 0;
   size_t first_piece_index = 0;
 };
@@ -52,6 +53,10 @@ class LocalTree {
   /// Reads every file, and reports the pieces of TreeIndex::files that are at their positions. An unreadable
   /// piece counts as damaged.
   void scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
+
+  /// Fails if an entry of TreeIndex::files with `has_same_content` has changed since scan_entries(). The root
+  /// must be a directory.
+  [[nodiscard]] Result<> check_kept_entries() const;
 
   [[nodiscard]] const TreeIndex& get_index() const { return *index_; }
   [[nodiscard]] const LocalEntry& get_entry(size_t path_index) const { return entries_[path_index]; }

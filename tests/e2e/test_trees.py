@@ -169,6 +169,21 @@ def test_killed_fetch_resumes_and_excludes_a_second_one(network, router, tmp_pat
     assert describe_tree(output_path) == describe_tree(content.path)
 
 
+@pytest.mark.parametrize("written_path, expected_code", [("bin/game", 6), ("bin/save", 0)])
+def test_concurrent_write_fails_an_update_only_for_a_kept_file(network, router, tmp_path, written_path,
+                                                               expected_code):
+    content = create_tree(network, "/game/1")
+    publish_version(network, content)
+    output_path = shutil.copytree(content.path, tmp_path / "game", symlinks=True)
+    (output_path / "data/assets.pak").unlink()
+    fetch = network.start_fetch(content, [router], "--rate-limit", "12Mbit/s", output_path=output_path)
+    wait_until((tmp_path / "game.rankcast/staging").exists, "the end of the scan")
+    (output_path / written_path).write_bytes(bytes((content.path / "bin/game").stat().st_size))
+    fetch.wait_for_exit(expected_code)
+    (output_path / "bin/save").unlink(missing_ok=True)
+    assert fetch_tree(network, content, router, output_path) < 3 * MEGABYTE
+
+
 def test_mount_point_holds_its_own_staging_and_its_space_is_checked(network, router, tmp_path):
     command_prefix = [*network.create_namespace().command_prefix, "--mount"]
     command_prefix.remove("--net")

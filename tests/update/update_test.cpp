@@ -228,6 +228,25 @@ TEST_F(TreeUpdateTest, NewerRecordReplacesTheContentAtAnyStep) {
   }
 }
 
+TEST_F(TreeUpdateTest, KeptEntryThatChangesAfterTheScanFailsTheCommit) {
+  const Snapshot tree = make_game(1000);
+  const Snapshot packed_file{{"", {EntryType::kFile, "original"}}};
+  for (const auto& [snapshot, path] :
+       {std::pair(tree, "/games/output/data/pak"), std::pair(packed_file, "/games/output")}) {
+    const Version version = publish_tree(snapshot);
+    disk = {};
+    write_snapshot(disk, snapshot);
+    MemoryFetch fetch(contents);
+    const auto output = open_output(disk, fetch.executor, kOutputPath).value();
+    fetch.begin_content(*output, version);
+    EXPECT_FALSE(fetch.run_fetch([&] { return fetch.is_verified; }));
+    ASSERT_TRUE(disk.write_file(path, as_byte_span("overwritten")));
+    const Result<> result = fetch.run_fetch();
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().message, fmt::format("{} has changed during the fetch", path));
+  }
+}
+
 TEST_F(TreeUpdateTest, ReadsFormat1) {
   const auto read_fixture = [](const char* name) {
     const std::string text =
