@@ -107,6 +107,17 @@ void LocalTree::compare_files() {
   }
 }
 
+void LocalTree::invalidate_hard_linked_files() {
+  if (index_->file_hash) return;  // A single file keeps its mode.
+  for (const TreeEntry& entry : index_->files.get_entries()) {
+    LocalEntry& local = entries_[index_->files.get_entry_index(entry)];
+    if (!local.has_same_content || local.type == entry.type) continue;
+    std::error_code error;
+    const uintmax_t link_count = std::filesystem::hard_link_count(root_ / entry.path, error);
+    if (!error && link_count > 1) local.has_same_content = false;
+  }
+}
+
 Result<> LocalTree::check_kept_entries() const {
   PathInspector inspector(*file_system_, root_);
   for (const TreeEntry& entry : index_->files.get_entries()) {

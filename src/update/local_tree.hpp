@@ -54,6 +54,10 @@ class LocalTree {
   /// piece counts as damaged.
   void scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
 
+  /// Clears `has_same_content` of each file that has the wrong mode and several hard links, so that an update
+  /// replaces it. A mode change in place would apply to all of its links.
+  void invalidate_hard_linked_files();
+
   /// Fails if an entry of TreeIndex::files with `has_same_content` has changed since scan_entries(). The root
   /// must be a directory.
   [[nodiscard]] Result<> check_kept_entries() const;

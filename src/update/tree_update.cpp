@@ -32,6 +32,7 @@ void TreeUpdate::scan_output() {
 
 void TreeUpdate::prepare_staging() {
   const auto prepare_files = [this]() -> Result<> {
+    local_->invalidate_hard_linked_files();
     const std::vector<TreeEntry>& entries = remote_->get_index().files.get_entries();
     for (size_t index = 0; index < entries.size(); ++index) {
       if (!local_->get_entry(index).has_same_content) staged_.add_file(entries[index]);

@@ -109,6 +109,21 @@ def test_verify_finds_damage_and_fetch_repairs_it(network, router, tmp_path):
     assert fetch_tree(network, content, router, output_path) < 3 * MEGABYTE
 
 
+def test_mode_change_does_not_affect_other_hard_links(network, router, tmp_path):
+    content = create_tree(network, "/game/1")
+    shutil.copyfile(content.path / "bin/game", content.path / "data/game")
+    publish_version(network, content)
+    output_path = shutil.copytree(content.path, tmp_path / "game", symlinks=True)
+    (output_path / "data/game").unlink()
+    os.link(output_path / "bin/game", output_path / "data/game")
+    for path in ("data/assets.pak", "data/empty"):
+        (output_path / path).chmod(0o755)
+    backup_path = shutil.copytree(output_path, tmp_path / "backup", symlinks=True, copy_function=os.link)
+    expected_backup = describe_tree(backup_path)
+    assert fetch_tree(network, content, router, output_path) < MEGABYTE
+    assert describe_tree(backup_path) == expected_backup
+
+
 def test_update_does_not_follow_links(network, router, tmp_path):
     outside_path = tmp_path / "outside"
     first = create_tree(network, "/game/1")
