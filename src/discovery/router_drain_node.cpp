@@ -50,7 +50,7 @@ std::optional<Result<>> RouterDrainNode::find_result(TimePoint now) const {
   const std::string router = options_.router_address.to_string();
   const FaceInfo& face = *faces_.find_face(face_id_);
   if (min_client_count_ && (options_.is_cancellation || *min_client_count_ == 0)) return Result<>{};
-  if (face.handshake_error == HandshakeError::kWrongNetworkKey)
+  if (is_authentication_error(face.handshake_error))
     return make_error(ErrorCode::kUntrusted, "{}: {}", router, describe_progress());
   if (face.state == FaceState::kUp && face.remote_role != Role::kRouter)
     return make_error(ErrorCode::kInvalidArgument, "{} is not a router", router);

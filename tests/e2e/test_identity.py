@@ -52,7 +52,8 @@ def test_revocation_excludes_nodes_and_survives_a_restart_of_all(network):
     core = network.start_router("--threads", 2, identity=enroll_node("core", "router"))
     edge = network.start_router(peers=[core], identity=enroll_node("edge", "router"))
     content = network.create_content(300_000)
-    publisher_arguments = [*repeat_option("--origin", origins), "--identity", enroll_node("ci", "publisher")]
+    publisher_identity = enroll_node("ci", "publisher")
+    publisher_arguments = [*repeat_option("--origin", origins), "--identity", publisher_identity]
     run_rankcast("publish", content.path, content.name, "--key", network.keys.private_key,
                  *publisher_arguments)
     network.fetch_content(content, [edge])
@@ -71,6 +72,8 @@ def test_revocation_excludes_nodes_and_survives_a_restart_of_all(network):
         daemon.restart()
     wait_until(lambda: "revoked_identity" in list_error_reasons(edge), "the edge to be refused again")
     assert core.get_status()["revoked_nodes"] == ["ci", "edge"]
+    drain_arguments = ["--router", core.address, "--identity", publisher_identity, "--timeout", 20]
+    assert "revoked" in run_rankcast("drain", *drain_arguments, expected_code=5).stderr
     network.fetch_content(content, [core])
 
     enroll_node("edge-2", "router").replace(network.keys.network_key.with_name("edge.pem"))
