@@ -30,6 +30,24 @@ restarted their schedule.
 - `scenarios/router-outage.toml`, whose paths have three routers each, went from 3.68 to 1.19 on seed 1001.
 - The limit starts after 2 s of Data, so small fetches keep their dense Hellos and repeats.
 
+## TCP attempts
+
+The TCP fallback is outside the budget, because a kernel sends its packets. In an outage, each path raced up to five connections to
+each of its routers, and all handshakes ran when the routers returned. Simulated, `scenarios/router-outage.toml` with 32 consoles,
+on seeds 1 to 8 unless stated. Each row includes the previous ones.
+
+| Design | `uplink_burst_ratio` |
+|---|---|
+| No limit | 2.51 (seed 1) |
+| One router at a time per path | 1.66 to 1.80 (5 seeds) |
+| No racing while UDP is silent | 1.39 to 1.67 |
+| A random connect timeout | 1.53 to 1.89 |
+| A new UDP session ends the attempts, and time without a session is not unproductive time (chosen) | 1.29 to 1.70; 1.42 on seed 1 |
+
+- A face that had been connecting for 3 s counted as an unproductive session as soon as its router returned, which opened TCP.
+- Two guesses gained nothing: clearing the loss evidence of an ended session, and keeping the UDP face of a router whose TCP won.
+- The limits end after 10 s, because only a racing connection has the small segments that some paths need.
+
 ## Hello backoff
 
 Backing off conflicts with recovery under burst loss: a burst of mean 4 needs about 10 packets to end with 99% probability,

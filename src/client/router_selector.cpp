@@ -79,10 +79,11 @@ std::vector<Candidate*> RouterSelector::list_candidates(
 }
 
 void RouterSelector::fail_over(TimePoint now) {
-  const std::vector<Candidate*> candidates = list_candidates([&](const Candidate& candidate) {
+  std::vector<Candidate*> candidates = list_candidates([&](const Candidate& candidate) {
     return !candidate.is_active() && may_open_face(now, candidate) &&
            tcp_fallback_.allows_failover(now, candidate);
   });
+  tcp_fallback_.limit_connection_attempts(now, candidates, random_);
   if (candidates.empty()) return;
   // If one more router has not helped, its whole tier may be unreachable.
   const bool opens_each_tier = phase_ == Phase::kFailover && routers_->has_faces();

@@ -156,6 +156,7 @@ uint64_t RouterSet::collect_deliveries(TimePoint now) {
   for (Candidate& candidate : candidates_) {
     if (!candidate.is_open()) continue;
     lost_packet_count += collect_face_deliveries(interval, candidate);
+    if (get_face(candidate).state == FaceState::kConnecting) candidate.connecting_time = now;
     if (has_expired(now, candidate)) set_usage(now, candidate, RouterUsage::kClosed);
   }
   return lost_packet_count;

@@ -37,6 +37,7 @@ struct Candidate {
   uint64_t lost_packet_count = 0;
   bool is_losing_all_data = false;  ///< Packets were lost, and none has arrived since.
   bool is_policed = false;
+  TimePoint connecting_time;  ///< The latest time at which it had no session.
 
   [[nodiscard]] bool is_open() const { return usage != RouterUsage::kClosed; }
   [[nodiscard]] bool is_active() const { return usage == RouterUsage::kActive; }

@@ -1,10 +1,20 @@
 #include "client/tcp_fallback.hpp"
 
+#include <cmath>
+
 namespace rankcast {
 namespace {
 
 /// A UDP session that has delivered nothing for this long may be losing its large Control packets.
 constexpr Duration kUnproductiveSessionTimeout = 3s;
+
+/// A path that has had no progress for this long connects to all of its routers.
+constexpr Duration kMaxOutageDuration = 10s;
+
+// A connect timeout is a random time plus these round trips, so that clients do not retry simultaneously.
+constexpr double kMinConnectSeconds = 1;
+constexpr double kMaxConnectSeconds = 3;
+constexpr int kConnectRoundTrips = 4;
 
 /// The weighted time with evidence of throttling before the first probe. It grows fourfold with each probe.
 constexpr Duration kFirstProbeTime = 60s;
@@ -39,6 +49,12 @@ int weigh_throttling_evidence(const Candidate& udp, double capacity_pps, double 
   return udp.goodput_pps < kSlowLinkPps ? kSlowLinkWeight : 1;
 }
 
+bool is_session_impaired(TimePoint now, const Candidate& udp) {
+  return udp.is_losing_all_data ||
+         (!udp.has_delivered() &&
+          now >= std::max(udp.usage_time, udp.connecting_time) + kUnproductiveSessionTimeout);
+}
+
 Duration apply_doublings(Duration duration, int count) {
   return duration * (1 << std::min(count, kMaxDoublingCount));
 }
@@ -57,8 +73,51 @@ bool TcpFallback::allows_failover(TimePoint now, const Candidate& candidate) con
   if (!udp.is_open()) return is_in_use();
   // A router that responds and loses nothing waits for its upstream, over any transport.
   return !udp.status.is_quarantined &&
-         (routers_->get_face(udp).state != FaceState::kUp || udp.is_losing_all_data ||
-          (!udp.has_delivered() && now >= udp.usage_time + kUnproductiveSessionTimeout));
+         (routers_->get_face(udp).state != FaceState::kUp || is_session_impaired(now, udp));
+}
+
+bool TcpFallback::is_udp_responding(const Candidate& candidate) const {
+  return !candidate.network_path.is_tcp() && candidate.is_open() && !candidate.status.is_quarantined &&
+         routers_->get_face(candidate).state == FaceState::kUp;
+}
+
+bool TcpFallback::is_outage_likely(TimePoint now) const {
+  if (now >= routers_->get_progress_time() + kMaxOutageDuration || routers_->get_candidates().empty())
+    return false;
+  const Candidate& last_source =
+      *std::ranges::max_element(routers_->get_candidates(), {}, &Candidate::progress_time);
+  return !last_source.network_path.is_tcp() &&
+         std::ranges::none_of(routers_->get_candidates(), [&](const Candidate& candidate) {
+           return is_udp_responding(candidate) && is_session_impaired(now, candidate);
+         });
+}
+
+void TcpFallback::limit_connection_attempts(TimePoint now, std::vector<Candidate*>& candidates,
+                                            Random& random) {
+  if (!is_outage_likely(now)) return;
+  const auto has_new_udp_session = [this](const Candidate& candidate) {
+    return is_udp_responding(candidate) && candidate.connecting_time > routers_->get_progress_time();
+  };
+  const auto is_connecting_tcp = [this](const Candidate& candidate) {
+    return candidate.network_path.is_tcp() && candidate.is_open() &&
+           !routers_->get_face(candidate).has_had_session();
+  };
+  const bool has_outage_ended = std::ranges::any_of(routers_->get_candidates(), has_new_udp_session);
+  for (Candidate& endpoint : routers_->get_candidates()) {
+    if (is_connecting_tcp(endpoint) && (has_outage_ended || now >= connect_deadline_))
+      routers_->set_usage(now, endpoint, RouterUsage::kClosed);
+  }
+
+  const auto tcp_endpoints = std::ranges::stable_partition(
+      candidates, [](const Candidate* candidate) { return !candidate->network_path.is_tcp(); });
+  if (tcp_endpoints.empty()) return;
+  Candidate* next_endpoint = std::ranges::min(tcp_endpoints, {}, &Candidate::unanswered_count);
+  candidates.erase(tcp_endpoints.begin(), tcp_endpoints.end());
+  if (has_outage_ended || std::ranges::any_of(routers_->get_candidates(), is_connecting_tcp)) return;
+  candidates.push_back(next_endpoint);
+  connect_deadline_ =
+      now + (kConnectRoundTrips * routers_->get_max_rtt()) +
+      from_seconds(std::lerp(kMinConnectSeconds, kMaxConnectSeconds, random.sample_uniform()));
 }
 
 bool TcpFallback::allows_trial(TimePoint now, const Candidate& candidate) const {

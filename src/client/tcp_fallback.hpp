@@ -16,6 +16,10 @@ class TcpFallback {
   /// Returns whether a path without progress may open `candidate`.
   [[nodiscard]] bool allows_failover(TimePoint now, const Candidate& candidate) const;
 
+  /// During a likely outage, a path connects to one router at a time, until UDP has a new session. Removes
+  /// the other TCP endpoints from the failover's `candidates`, and closes a timed-out or obsolete attempt.
+  void limit_connection_attempts(TimePoint now, std::vector<Candidate*>& candidates, Random& random);
+
   /// Returns whether a path with progress may try `candidate`.
   [[nodiscard]] bool allows_trial(TimePoint now, const Candidate& candidate) const;
 
@@ -40,9 +44,14 @@ class TcpFallback {
   };
 
   [[nodiscard]] bool is_in_use() const;
+  [[nodiscard]] bool is_udp_responding(const Candidate& candidate) const;
+
+  /// Returns whether the last progress was recent and over UDP, and no responding UDP session is impaired.
+  [[nodiscard]] bool is_outage_likely(TimePoint now) const;
   void close_endpoints(TimePoint now, TransportProtocol protocol);
 
   RouterSet* routers_;
+  TimePoint connect_deadline_;  ///< Of the endpoint that limit_connection_attempts() has selected last.
   Duration throttled_time_{};
   int probe_count_ = 0;  ///< Since the last one that was kept.
   Probe probe_;

@@ -116,6 +116,7 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
     table.tcp_endpoint.handle_datagram(now, path, datagram);
     return;
   }
+  table.tcp_endpoint.record_udp_arrival(now);
   const auto header = parse_packet_header(datagram);
   if (!header || datagram.size() > kMaxDatagramBytes) {
     table.context.counters.count_drop(FaceDropReason::kMalformed);

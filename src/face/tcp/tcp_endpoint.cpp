@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kShortAttemptInterval = 250ms;
 constexpr Duration kLongAttemptInterval = 1500ms;
 
+/// If UDP has worked and now all routers are silent, they are probably down. Racing connections would all
+/// complete their handshakes when the routers return, so they start only after this much silence.
+constexpr Duration kOutageRacingDelay = 10s;
+
 /// The oldest attempt ends after about 7 s.
 constexpr size_t kMaxOpenAttemptCount = 8;
 
@@ -23,6 +27,7 @@ TcpHello make_tcp_hello(const FaceTableOptions& options) {
 }  // namespace
 
 void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+  udp_arrival_time_.reset();
   const auto entry = connections_.find(path.connection_id);
   const auto [face, transport] = entry == connections_.end() ? Connection{} : entry->second;
   if (transport != nullptr) {
@@ -112,6 +117,10 @@ TimePoint TcpEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) 
     attempts.next_time =
         now + from_seconds(to_seconds(kShortAttemptInterval) * context_->random.sample_uniform());
   if (now < attempts.next_time) return attempts.next_time;
+  if (!attempts.start_times.empty() && udp_arrival_time_ && context_->probe_limiter.has_steady_rate()) {
+    const bool is_udp_silent = *udp_arrival_time_ < attempts.start_times.rbegin()->second;
+    if (is_udp_silent && now < *udp_arrival_time_ + kOutageRacingDelay) return now + kLongAttemptInterval;
+  }
 
   if (attempts.start_times.size() == kMaxOpenAttemptCount)
     discard_connection(attempts.start_times.extract(attempts.start_times.begin()).key());
