@@ -20,19 +20,34 @@ void run_concurrently(const std::vector<Manifest>& manifests,
   for (std::future<void>& call : calls) call.get();
 }
 
-std::vector<Manifest> list_aliases(const OriginCommandArguments& arguments, const std::string& name) {
-  std::vector<Manifest> aliases;
-  if (!validate_name(get_alias_prefix(name))) return aliases;
-  ListingNode node({.faces = make_face_options(Role::kClient),
+/// Lists as a publisher, so the result includes aliases and names under embargo.
+std::vector<Manifest> list_manifests(const OriginCommandArguments& arguments,
+                                     const std::string& name_prefix) {
+  ListingNode node({.faces = load_publisher_face_options(arguments.credentials),
                     .endpoints = resolve_endpoints(arguments.origin_addresses, 1),
-                    .query = get_alias_prefix(name),
+                    .query = name_prefix,
                     .timeout = arguments.timeout});
   run_node_with_progress(
-      node, [&] { return node.get_result().has_value(); },
-      [] { return "listing the earlier contents that it keeps"; });
-  std::ranges::transform(get_or_throw(*node.get_result()), std::back_inserter(aliases),
-                         &PublicationInfo::manifest);
-  return aliases;
+      node, [&] { return node.get_result().has_value(); }, [&] { return "listing " + name_prefix; });
+  std::vector<Manifest> manifests;
+  for (const PublicationInfo& publication : get_or_throw(*node.get_result())) {
+    if (!publication.channel) manifests.push_back(publication.manifest);
+  }
+  if (!node.is_confirmed_by_origins()) {
+    throw CommandError(
+        {ErrorCode::kUnavailable,
+         fmt::format("no read quorum of the origins has confirmed the listing of {}", name_prefix)});
+  }
+  return manifests;
+}
+
+std::vector<Manifest> list_aliases(const OriginCommandArguments& arguments, const std::string& name) {
+  if (!validate_name(get_alias_prefix(name))) return {};
+  return list_manifests(arguments, get_alias_prefix(name));
+}
+
+bool has_content_id(const std::vector<Manifest>& manifests, const ContentId& content_id) {
+  return std::ranges::find(manifests, content_id, &Manifest::content_id) != manifests.end();
 }
 
 }  // namespace
@@ -69,6 +84,18 @@ void unpublish_aliases(const OriginCommandArguments& arguments, const std::strin
   run_concurrently(aliases, [&](const Manifest& alias) {
     run_name_change(arguments, make_alias_removal_request(alias, get_unix_timestamp(), private_key));
   });
+}
+
+std::vector<std::string> list_embargoed_bases(const OriginCommandArguments& arguments,
+                                              const std::string& name) {
+  const std::vector<Manifest> aliases = list_aliases(arguments, name);
+  if (aliases.empty()) return {};
+  std::vector<std::string> base_names;
+  for (const Manifest& manifest : list_manifests(arguments, "/")) {
+    if (manifest.is_embargoed() && has_content_id(aliases, manifest.content_id) && manifest.name != name)
+      base_names.push_back(manifest.name);
+  }
+  return base_names;
 }
 
 }  // namespace rankcast

@@ -1,5 +1,5 @@
 // A version keeps each earlier content that it refers to under the alias NAME/.rankcast/CONTENT_ID, so that
-// the origins serve that content after its own name is unpublished. Both functions throw CommandError.
+// the origins serve that content after its own name is unpublished. The functions throw CommandError.
 #pragma once
 
 #include "apps/rankcast/publisher_support.hpp"
@@ -15,5 +15,9 @@ void publish_aliases(const OriginCommandArguments& arguments, const PublisherOpt
 /// Does nothing if `name` is published.
 void unpublish_aliases(const OriginCommandArguments& arguments, const std::string& name,
                        const PrivateKey& private_key);
+
+/// Returns the names under embargo whose data `name` uses. The content of `name` has their release keys.
+std::vector<std::string> list_embargoed_bases(const OriginCommandArguments& arguments,
+                                              const std::string& name);
 
 }  // namespace rankcast

@@ -1,6 +1,8 @@
 // rankcast release and rankcast channel set
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "apps/rankcast/content_aliases.hpp"
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
 #include "config/key_files.hpp"
@@ -16,11 +18,13 @@ struct ChannelSetArguments : NameChangeArguments {
   std::string channel_name;
 };
 
-std::optional<uint64_t> read_release_time(const ReleaseArguments& arguments,
-                                          const ContentReference& reference, const PrivateKey& private_key) {
-  const auto manifest = run_name_change(arguments, make_lookup_request(reference.name, private_key))
-                            .records.find_manifest(reference);
-  return manifest && manifest->embargo ? manifest->embargo->release_time : std::nullopt;
+void check_bases_released(const ReleaseArguments& arguments, const std::string& name) {
+  const std::vector<std::string> base_names = list_embargoed_bases(arguments, name);
+  if (base_names.empty()) return;
+  throw CommandError(
+      {ErrorCode::kInvalidArgument,
+       fmt::format("cannot release {}: it would reveal the key of a base under embargo; release {} first",
+                   name, fmt::join(base_names, " and "))});
 }
 
 void run_release(const ReleaseArguments& arguments) {
@@ -30,11 +34,15 @@ void run_release(const ReleaseArguments& arguments) {
                                     : kImmediateRelease;
   const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
   const bool is_scheduled = release_time != kImmediateRelease;
-  const std::optional<uint64_t> previous_time =
-      is_scheduled ? read_release_time(arguments, reference, private_key) : std::nullopt;
+  const auto manifest = run_name_change(arguments, make_lookup_request(reference.name, private_key))
+                            .records.find_manifest(reference);
+  if (manifest && manifest->is_embargoed()) check_bases_released(arguments, reference.name);
+  const uint64_t previous_time = is_scheduled && manifest && manifest->embargo
+                                     ? manifest->embargo->release_time.value_or(UINT64_MAX)
+                                     : UINT64_MAX;
   const auto [records, origins] =
       run_name_change(arguments, make_release_request(reference, release_time, private_key));
-  if (previous_time && *previous_time < std::min(release_time, get_unix_timestamp()))
+  if (previous_time < std::min(release_time, get_unix_timestamp()))
     spdlog::warn("the previous release time has passed, so consoles may already have the key");
   if (arguments.prints_json) {
     print_json(

@@ -34,7 +34,8 @@ TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
   TimePoint deadline = start_time_ + options_.timeout;
   if (now < start_time_ + kTcpFallbackDelay) {
     deadline = std::min(deadline, start_time_ + kTcpFallbackDelay);
-  } else if (face_ids_.size() == options_.endpoints.size()) {
+  } else if (options_.faces.role == Role::kClient && face_ids_.size() == options_.endpoints.size()) {
+    // A TCP session is anonymous, so it would give a publisher an incomplete listing.
     open_faces(TransportProtocol::kTcp);
   }
   const TimePoint client_deadline = client_->poll(now);

@@ -1,4 +1,4 @@
-// An anonymous client that asks routers or origins one question about the catalog.
+// A client or publisher that asks routers or origins one question about the catalog.
 #pragma once
 
 #include <variant>

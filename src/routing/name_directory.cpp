@@ -10,7 +10,7 @@ constexpr size_t kMaxPendingReads = 131'072;
 }  // namespace
 
 void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, DirectoryRequest request,
-                                   ReplySender send_reply) {
+                                   ReplySender send_reply, bool is_from_publisher) {
   remove_requester(requester_id);
   if (pending_read_count_ >= kMaxPendingReads) {
     ++overload_count_;
@@ -19,7 +19,7 @@ void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, Dire
     return;
   }
   const auto& open = requests_[requester_id] = std::make_shared<OpenRequest>(
-      OpenRequest{requester_id, std::move(request), std::move(send_reply), now});
+      OpenRequest{requester_id, std::move(request), std::move(send_reply), now, is_from_publisher});
   const std::string& name = open->request.reference.name;
   if (open->request.operation == DirectoryOperation::kResolve) {
     watchers_.emplace(name, requester_id);
@@ -71,7 +71,7 @@ void NameDirectory::handle_routes_changed(TimePoint now) {
 }
 
 void NameDirectory::send_known_records(const OpenRequest& open) const {
-  DirectoryReply reply = make_reply(open.request, {});
+  DirectoryReply reply = make_reply(open, {});
   reply.freshness = open.freshness;
   open.send_reply(encode_directory_reply(reply));
 }
@@ -98,7 +98,7 @@ void NameDirectory::start_read(TimePoint now, const std::shared_ptr<OpenRequest>
 
 bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,
                                    std::span<const OriginReport> reports, bool is_last) {
-  const DirectoryReply reply = make_reply(open->request, reports);
+  const DirectoryReply reply = make_reply(*open, reports);
   if (reply.freshness != Freshness::kConfirmed || reply.status == DirectoryStatus::kUnconfirmed) {
     if (!is_last) return false;
     // A node that has just started may be about to reach the origins that have a newer record, and a running
@@ -138,17 +138,18 @@ DirectoryReply NameDirectory::count_confirmations(const DirectoryRequest& reques
   return reply;
 }
 
-DirectoryReply NameDirectory::make_reply(const DirectoryRequest& request,
+DirectoryReply NameDirectory::make_reply(const OpenRequest& open,
                                          std::span<const OriginReport> reports) const {
+  const DirectoryRequest& request = open.request;
   const std::string& name = request.reference.name;
   DirectoryReply reply = count_confirmations(request, reports);
   const bool is_confirmed = reply.freshness == Freshness::kConfirmed;
   if (request.operation == DirectoryOperation::kList) {
     const bool can_list = reply.confirmation_count > 0 || (!reports.empty() && reply.origin_count == 0);
     reply.status = can_list ? DirectoryStatus::kOk : DirectoryStatus::kUnconfirmed;
-    if (can_list) add_listing_page(request, reply);
+    if (can_list) add_listing_page(open, reply);
   } else {
-    reply.rows = find_rows(name, request.operation);
+    reply.rows = find_rows(name, open);
     // No signature supports the denial of a name without a record, so that needs more evidence.
     const auto has_configured_count = [](const OriginReport& report) {
       return report.description.origin_count > 0;
@@ -178,12 +179,14 @@ DirectoryStatus NameDirectory::get_name_status(const ContentReference& reference
   return status;
 }
 
-void NameDirectory::add_listing_page(const DirectoryRequest& request, DirectoryReply& reply) const {
+void NameDirectory::add_listing_page(const OpenRequest& open, DirectoryReply& reply) const {
+  const DirectoryRequest& request = open.request;
   size_t size_bytes = 0;
   for (const std::string* name = catalog_->find_next_name(request.name_prefix, request.after_name);
        name != nullptr; name = catalog_->find_next_name(request.name_prefix, *name)) {
-    if (is_internal_name(*name) && !is_internal_name(request.name_prefix)) continue;
-    std::vector<DirectoryRow> rows = find_rows(*name, request.operation);
+    if (!open.is_from_publisher && is_internal_name(*name) && !is_internal_name(request.name_prefix))
+      continue;
+    std::vector<DirectoryRow> rows = find_rows(*name, open);
     if (rows.empty()) continue;
     size_bytes += get_encoded_size(rows);
     reply.has_next_page = size_bytes > kMaxReplyRowBytes;
@@ -197,13 +200,12 @@ bool NameDirectory::is_untrusted_channel(const std::string& name) const {
   return pointer != nullptr && !catalog_->get_trust_store().is_key_trusted(pointer->publisher_key, name);
 }
 
-std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name,
-                                                   DirectoryOperation operation) const {
+std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name, const OpenRequest& open) const {
   const RecordSet& records = catalog_->get_records(name);
   const ChannelPointer* pointer = records.find_channel_pointer();
-  if (pointer == nullptr) return find_own_rows(name, operation);
-  std::vector<DirectoryRow> rows = find_own_rows(pointer->target.name, operation);
-  if (operation == DirectoryOperation::kList) {
+  if (pointer == nullptr) return find_own_rows(name, open);
+  std::vector<DirectoryRow> rows = find_own_rows(pointer->target.name, open);
+  if (open.request.operation == DirectoryOperation::kList) {
     std::erase_if(rows,
                   [&](const DirectoryRow& row) { return row.record.get_reference() != pointer->target; });
     if (rows.empty() || is_untrusted_channel(name)) return {};
@@ -213,16 +215,17 @@ std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name,
 }
 
 std::vector<DirectoryRow> NameDirectory::find_own_rows(const std::string& name,
-                                                       DirectoryOperation operation) const {
+                                                       const OpenRequest& open) const {
   std::vector<DirectoryRow> rows;
   for (const RecordPointer& record : catalog_->get_records(name).get_records()) {
     if (rows.size() == kMaxRowsPerName) break;
     const Manifest* manifest = record->get_manifest();
-    if (operation == DirectoryOperation::kList &&
-        (manifest == nullptr || manifest->is_embargoed() || !catalog_->is_trusted(*manifest)))
+    if (open.request.operation == DirectoryOperation::kList &&
+        (manifest == nullptr || (manifest->is_embargoed() && !open.is_from_publisher) ||
+         !catalog_->is_trusted(*manifest)))
       continue;
     rows.push_back({.record = *record});
-    if (manifest != nullptr && operation != DirectoryOperation::kResolve)
+    if (manifest != nullptr && open.request.operation != DirectoryOperation::kResolve)
       rows.back().holders = describe_holders(*manifest);
   }
   return rows;

@@ -16,9 +16,10 @@ class NameDirectory {
                 ReadBarrier& barrier)
       : catalog_(&catalog), routes_(&routes), queries_(&queries), barrier_(&barrier) {}
 
-  /// A request replaces the requester's previous one, whether that is pending or watching.
+  /// A request replaces the requester's previous one, whether that is pending or watching. A listing for
+  /// a publisher includes aliases and names under embargo.
   void answer_request(TimePoint now, RequesterId requester_id, DirectoryRequest request,
-                      ReplySender send_reply);
+                      ReplySender send_reply, bool is_from_publisher);
   void remove_requester(RequesterId requester_id);
   void handle_name_changed(TimePoint now, const std::string& name);
 
@@ -36,6 +37,7 @@ class NameDirectory {
     DirectoryRequest request;
     ReplySender send_reply;
     TimePoint arrival_time;
+    bool is_from_publisher = false;
     Freshness freshness = Freshness::kProvisional;  ///< Of the last read.
     std::string target_name;  ///< The second name that the watcher of a channel watches.
   };
@@ -46,7 +48,7 @@ class NameDirectory {
   /// Returns true if the request needs no further report of this read.
   bool handle_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,
                       std::span<const OriginReport> reports, bool is_last);
-  [[nodiscard]] DirectoryReply make_reply(const DirectoryRequest& request,
+  [[nodiscard]] DirectoryReply make_reply(const OpenRequest& open,
                                           std::span<const OriginReport> reports) const;
 
   /// Returns a reply that has only its ID, its counts and its freshness.
@@ -55,13 +57,12 @@ class NameDirectory {
   [[nodiscard]] bool has_pending_vote(const ContentReference& reference, NodeId origin_id) const;
   [[nodiscard]] bool is_untrusted_channel(const std::string& name) const;
   [[nodiscard]] DirectoryStatus get_name_status(const ContentReference& reference, bool can_deny) const;
-  void add_listing_page(const DirectoryRequest& request, DirectoryReply& reply) const;
+  void add_listing_page(const OpenRequest& open, DirectoryReply& reply) const;
 
   /// The rows of a channel are its record, followed by those of its target.
-  [[nodiscard]] std::vector<DirectoryRow> find_rows(const std::string& name,
-                                                    DirectoryOperation operation) const;
+  [[nodiscard]] std::vector<DirectoryRow> find_rows(const std::string& name, const OpenRequest& open) const;
   [[nodiscard]] std::vector<DirectoryRow> find_own_rows(const std::string& name,
-                                                        DirectoryOperation operation) const;
+                                                        const OpenRequest& open) const;
   [[nodiscard]] std::vector<HolderInfo> describe_holders(const Manifest& manifest) const;
 
   /// Sends what the catalog has, without asking the origins.

@@ -37,9 +37,11 @@ class RoutingAgent::Implementation final : public FaceListener {
         barrier_(catalog_, routes_, queries_),
         directory_(catalog_, routes_, queries_, barrier_),
         directory_service_(faces, [this](TimePoint now, FaceId face_id, const Bytes& request) {
+          const FaceInfo* face = faces_->find_face(face_id);
           answer_directory_request(
               now, {faces_->get_options().worker_index, face_id}, request,
-              [this, face_id](const Bytes& reply) { directory_service_.send_reply(face_id, reply); });
+              [this, face_id](const Bytes& reply) { directory_service_.send_reply(face_id, reply); },
+              face != nullptr && face->remote_role == Role::kPublisher);
         }) {
     faces.add_listener(*this);
   }
@@ -146,9 +148,10 @@ class RoutingAgent::Implementation final : public FaceListener {
   }
 
   void answer_directory_request(TimePoint now, RequesterId requester_id, ByteSpan bytes,
-                                NameDirectory::ReplySender send_reply) {
+                                NameDirectory::ReplySender send_reply, bool is_from_publisher = false) {
     if (std::optional<DirectoryRequest> request = parse_directory_request(bytes)) {
-      directory_.answer_request(now, requester_id, std::move(*request), std::move(send_reply));
+      directory_.answer_request(now, requester_id, std::move(*request), std::move(send_reply),
+                                is_from_publisher);
       schedule_poll();
     } else {
       directory_.remove_requester(requester_id);

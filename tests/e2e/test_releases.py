@@ -143,3 +143,21 @@ def test_version_keeps_its_base_until_both_are_unpublished(studio):
     studio.network.run_unpublish(second)
     for origin in studio.network.origins:
         assert not list((origin.store_directory / "content").iterdir())
+
+
+def test_release_is_refused_while_a_base_is_under_embargo(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    third, fourth = (Content(name, second.path) for name in ("/game/3", "/other/4"))
+    studio.network.start_publish(third, "--base", second.name, "--embargo").wait_for_exit()
+    studio.network.start_publish(fourth, "--base", third.name, "--embargo").wait_for_exit()
+    for arguments in ([third.name], [third.name, "--at", "2020-01-01T00:00:00Z"], [fourth.name]):
+        result = studio.change_name("release", *arguments, expected_code=2)
+        assert f"release {second.name} first" in result.stderr
+        studio.run_fetch(arguments[0], expected_code=5)
+    listing = json.loads(run_rankcast("list", "--via", studio.network.origins[0].address, "--json").stdout)
+    assert [row["name"] for row in listing["publications"]] == [first.name]
+
+    studio.change_name("release", second.name)
+    studio.change_name("release", third.name)
+    studio.run_fetch(third.name, "--wait")
+    studio.assert_installed(third)
