@@ -1,7 +1,10 @@
 #include "apps/rankcast/content_aliases.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
+#include "apps/rankcast/output_fetcher.hpp"
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/thread_pool_executor.hpp"
@@ -9,6 +12,14 @@
 
 namespace rankcast {
 namespace {
+
+/// For the steps that do not affect the exit code of a command.
+constexpr Duration kOptionalStepTimeout = 5s;
+
+OriginCommandArguments limit_timeout(OriginCommandArguments arguments) {
+  arguments.timeout = std::min(arguments.timeout, kOptionalStepTimeout);
+  return arguments;
+}
 
 /// Each call takes several round trips and disk writes.
 void run_concurrently(const std::vector<Manifest>& manifests,
@@ -50,10 +61,30 @@ bool has_content_id(const std::vector<Manifest>& manifests, const ContentId& con
   return std::ranges::find(manifests, content_id, &Manifest::content_id) != manifests.end();
 }
 
+void remove_aliases(const OriginCommandArguments& arguments, const std::vector<Manifest>& aliases,
+                    const PrivateKey& private_key) {
+  run_concurrently(aliases, [&](const Manifest& alias) {
+    run_name_change(arguments, make_alias_removal_request(alias, get_unix_timestamp(), private_key));
+  });
+}
+
+/// Returns an empty list if `options.name` is not published.
+std::vector<Manifest> fetch_referenced_contents(const OriginCommandArguments& arguments,
+                                                const PublisherOptions& options) {
+  const auto manifest = run_name_change(arguments, make_lookup_request(options.name, options.private_key))
+                            .records.find_manifest({options.name});
+  if (!manifest) return {};
+  const auto trust_store = std::make_shared<TrustStore>();
+  trust_store->add_key(manifest->publisher_key);
+  const OutputFetcher fetcher{options.origins, trust_store, arguments.timeout,
+                              [](TimePoint /*now*/, FetchNode& /*node*/) {}};
+  return get_or_throw(fetcher.fetch_footer(*manifest)).referenced_contents;
+}
+
 }  // namespace
 
 void publish_aliases(const OriginCommandArguments& arguments, const PublisherOptions& options,
-                     const std::vector<Manifest>& contents) {
+                     const std::vector<Manifest>& contents, uint64_t timestamp) {
   run_concurrently(contents, [&](const Manifest& content) {
     EventLoop loop;
     add_default_socket(loop);
@@ -63,7 +94,7 @@ void publish_aliases(const OriginCommandArguments& arguments, const PublisherOpt
                         .origins = options.origins,
                         .name = get_or_throw(
                             parse_name(get_alias_prefix(options.name) + "/" + to_string(content.content_id))),
-                        .timestamp = get_unix_timestamp(),
+                        .timestamp = timestamp,
                         .private_key = options.private_key,
                         .timeout = options.timeout,
                         .precomputed_manifest = content,
@@ -74,6 +105,32 @@ void publish_aliases(const OriginCommandArguments& arguments, const PublisherOpt
   });
 }
 
+AliasRollback::AliasRollback(const OriginCommandArguments& arguments, const PublisherOptions& options)
+    : arguments_(limit_timeout(arguments)), options_(&options) {
+  try {
+    previous_aliases_ = list_aliases(arguments_, options.name);
+  } catch (const CommandError& error) {
+    spdlog::debug("cannot list the aliases of {}: {}", options.name, error.what());
+  }
+}
+
+void AliasRollback::remove_unused_aliases(bool is_conflict) const {
+  try {
+    std::vector<Manifest> aliases = list_aliases(arguments_, options_->name);
+    std::erase_if(aliases, [&](const Manifest& alias) {
+      const bool is_new = previous_aliases_ && !has_content_id(*previous_aliases_, alias.content_id);
+      return alias.timestamp != options_->timestamp || (!is_conflict && !is_new);
+    });
+    if (aliases.empty()) return;
+    const std::vector<Manifest> contents = fetch_referenced_contents(arguments_, *options_);
+    std::erase_if(aliases, [&](const Manifest& alias) { return has_content_id(contents, alias.content_id); });
+    remove_aliases(arguments_, aliases, options_->private_key);
+  } catch (const CommandError& error) {
+    spdlog::warn("the data of --base may stay fetchable under {} until `rankcast unpublish {}`: {}",
+                 get_alias_prefix(options_->name), options_->name, error.what());
+  }
+}
+
 void unpublish_aliases(const OriginCommandArguments& arguments, const std::string& name,
                        const PrivateKey& private_key) {
   const std::vector<Manifest> aliases = list_aliases(arguments, name);
@@ -81,9 +138,7 @@ void unpublish_aliases(const OriginCommandArguments& arguments, const std::strin
   if (aliases.empty() ||
       run_name_change(arguments, make_lookup_request(name, private_key)).records.find_manifest({name}))
     return;
-  run_concurrently(aliases, [&](const Manifest& alias) {
-    run_name_change(arguments, make_alias_removal_request(alias, get_unix_timestamp(), private_key));
-  });
+  remove_aliases(arguments, aliases, private_key);
 }
 
 std::vector<std::string> list_embargoed_bases(const OriginCommandArguments& arguments,

@@ -25,6 +25,12 @@ struct PublishArguments : OriginCommandArguments {
   bool is_quiet = false;
 };
 
+struct PublishOutcome {
+  Manifest manifest;
+  std::optional<PackedSource> tree;
+  std::vector<OriginStatus> origins;
+};
+
 /// The bar follows the second most advanced origin, because that one decides when the name is published.
 ProgressSample make_progress_sample(const PublishProgress& progress) {
   if (progress.phase == PublishPhase::kHashing) {
@@ -49,9 +55,8 @@ ProgressSample make_progress_sample(const PublishProgress& progress) {
   return sample;
 }
 
-void print_result(const PublishArguments& arguments, const Manifest& manifest,
-                  const std::optional<PackedSource>& tree, const std::vector<OriginStatus>& origins,
-                  Duration elapsed_time) {
+void print_result(const PublishArguments& arguments, const PublishOutcome& outcome, Duration elapsed_time) {
+  const auto& [manifest, tree, origins] = outcome;
   nlohmann::json result = tree ? describe_tree(manifest, tree->summary) : describe_manifest(manifest);
   std::string sizes = format_size(result["size_bytes"]);
   if (tree) sizes += fmt::format(", {} stored", format_size(manifest.size_bytes));
@@ -68,6 +73,41 @@ void print_result(const PublishArguments& arguments, const Manifest& manifest,
   print_line(fmt::format("published {} ({}) in {}\n  content ID {}\n  SHA-256    {}\n{}", manifest.name,
                          sizes, format_duration(elapsed_time), to_string(manifest.content_id),
                          result["sha256"].get<std::string>(), format_origins(origins)));
+}
+
+PublishOutcome publish_version(const PublishArguments& arguments, const PublisherOptions& options,
+                               const std::optional<PackedSource>& tree, const SignalReceiver& signals,
+                               ProgressBar& progress_bar) {
+  EventLoop loop;
+  add_default_socket(loop);
+  PosixFileSystem file_system;
+  ThreadPoolExecutor executor(loop, kPublisherQueueCount);
+  PublisherNode publisher(options, file_system, executor);
+  loop.watch_descriptor(signals.get_descriptor(), [&](TimePoint /*now*/) {
+    std::ignore = signals.wait_for_signal();
+    publisher.cancel_publish();
+  });
+  loop.add_periodic_task(100ms, [&](TimePoint now) {
+    progress_bar.add_sample(now, make_progress_sample(publisher.get_progress()));
+  });
+  const auto contents = tree ? tree->footer.referenced_contents : std::vector<Manifest>();
+  std::optional<AliasRollback> rollback;
+  if (!contents.empty()) rollback.emplace(arguments, options);
+  try {
+    publish_aliases(arguments, options, contents, options.timestamp);
+    loop.run_node(publisher, [&] { return publisher.get_result().has_value(); });
+    executor.stop_threads();
+    progress_bar.clear_line();
+    get_or_throw(*publisher.get_result());
+  } catch (const CommandError& error) {
+    executor.stop_threads();
+    const bool is_conflict = error.get_code() == ErrorCode::kConflict;
+    if (rollback && (is_conflict || publisher.get_progress().phase < PublishPhase::kVoting))
+      rollback->remove_unused_aliases(is_conflict);
+    throw;
+  }
+  publish_aliases(arguments, options, contents, get_unix_timestamp());
+  return {**publisher.get_result(), tree, publisher.get_progress().origins};
 }
 
 void run_publish(const PublishArguments& arguments) {
@@ -89,25 +129,8 @@ void run_publish(const PublishArguments& arguments) {
     tree =
         pack_source(arguments.tree, temporary_directory.emplace().get_path(), signals, progress_bar, options);
   }
-  if (tree) publish_aliases(arguments, options, tree->footer.referenced_contents);
-  EventLoop loop;
-  add_default_socket(loop);
-  PosixFileSystem file_system;
-  ThreadPoolExecutor executor(loop, kPublisherQueueCount);
-  PublisherNode publisher(options, file_system, executor);
-  loop.watch_descriptor(signals.get_descriptor(), [&](TimePoint /*now*/) {
-    std::ignore = signals.wait_for_signal();
-    publisher.cancel_publish();
-  });
-  loop.add_periodic_task(100ms, [&](TimePoint now) {
-    progress_bar.add_sample(now, make_progress_sample(publisher.get_progress()));
-  });
-  loop.run_node(publisher, [&] { return publisher.get_result().has_value(); });
-  executor.stop_threads();
-  progress_bar.clear_line();
-  if (tree && *publisher.get_result()) publish_aliases(arguments, options, tree->footer.referenced_contents);
-  print_result(arguments, get_or_throw(*publisher.get_result()), tree, publisher.get_progress().origins,
-               get_current_time() - start_time);
+  const PublishOutcome outcome = publish_version(arguments, options, tree, signals, progress_bar);
+  print_result(arguments, outcome, get_current_time() - start_time);
 }
 
 }  // namespace

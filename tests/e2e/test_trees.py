@@ -240,3 +240,23 @@ def test_publish_refuses_paths_that_a_client_cannot_install(network, path, expec
     publish = network.start_publish(content, origins=network.start_origins())
     publish.wait_for_exit(2)
     assert expected_message in publish.read_stdout()
+
+
+def list_aliased_content_ids(router, content):
+    listing = run_rankcast("list", f"{content.name}/.rankcast", "--via", router.address, "--json")
+    return [row["content_id"] for row in json.loads(listing.stdout)["publications"]]
+
+
+def test_refused_publish_removes_only_unused_aliases(network, router, tmp_path):
+    first, other = (create_tree(network, name) for name in ("/game/1", "/other"))
+    second = derive_tree(network, first, "/game/2")
+    first_content_id = publish_version(network, first)["content_id"]
+    publish_version(network, other)
+    publish_version(network, second, "--base", first.name)
+    plain_file = network.publish_content(1000)
+    for target, base, expected_ids in [(second, other, [first_content_id]),
+                                       (second, first, [first_content_id]), (plain_file, other, [])]:
+        network.start_publish(derive_tree(network, base, target.name), "--base", base.name).wait_for_exit(7)
+        assert list_aliased_content_ids(router, target) == expected_ids
+    network.run_unpublish(first)
+    fetch_tree(network, second, router, tmp_path / "game")
