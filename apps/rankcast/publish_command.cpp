@@ -1,4 +1,6 @@
 // rankcast publish
+#include <spdlog/spdlog.h>
+
 #include "apps/rankcast/content_aliases.hpp"
 #include "apps/rankcast/publisher_support.hpp"
 #include "apps/rankcast/tree_packing.hpp"
@@ -110,6 +112,26 @@ PublishOutcome publish_version(const PublishArguments& arguments, const Publishe
   return {**publisher.get_result(), tree, publisher.get_progress().origins};
 }
 
+PublishOutcome publish_tree(const PublishArguments& arguments, PublisherOptions options,
+                            const SignalReceiver& signals, ProgressBar& progress_bar) {
+  try {
+    const TemporaryDirectory temporary_directory;
+    PublisherOptions packed_options = options;
+    const PackedSource tree =
+        pack_source(arguments.tree, temporary_directory.get_path(), signals, progress_bar, packed_options);
+    return publish_version(arguments, packed_options, tree, signals, progress_bar);
+  } catch (const CommandError& error) {
+    // Without the original bases, the packer cannot reproduce a published content from the same files.
+    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kConflict) throw;
+    const auto tree = reuse_published_tree(arguments.tree, signals, progress_bar, options);
+    if (!tree) throw;
+    spdlog::warn(
+        "{} already has these files, so it keeps its content; --base and --compression-level have no effect",
+        options.name);
+    return publish_version(arguments, options, tree, signals, progress_bar);
+  }
+}
+
 void run_publish(const PublishArguments& arguments) {
   const TimePoint start_time = get_current_time();
   PublisherOptions options;
@@ -123,13 +145,10 @@ void run_publish(const PublishArguments& arguments) {
 
   const SignalReceiver signals{SIGINT, SIGTERM};
   ProgressBar progress_bar(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style());
-  std::optional<TemporaryDirectory> temporary_directory;
-  std::optional<PackedSource> tree;
-  if (needs_packing(arguments.tree, options.source_path)) {
-    tree =
-        pack_source(arguments.tree, temporary_directory.emplace().get_path(), signals, progress_bar, options);
-  }
-  const PublishOutcome outcome = publish_version(arguments, options, tree, signals, progress_bar);
+  const PublishOutcome outcome =
+      needs_packing(arguments.tree, options.source_path)
+          ? publish_tree(arguments, options, signals, progress_bar)
+          : publish_version(arguments, options, std::nullopt, signals, progress_bar);
   print_result(arguments, outcome, get_current_time() - start_time);
 }
 

@@ -1,6 +1,7 @@
 #include "apps/rankcast/tree_packing.hpp"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 
@@ -11,6 +12,8 @@
 
 namespace rankcast {
 namespace {
+
+size_t get_pack_thread_count() { return std::max(std::thread::hardware_concurrency(), 1U); }
 
 OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
                                 PackProgress& progress) {
@@ -48,7 +51,7 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   }
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   PosixFileSystem file_system(SyncSupport::kOptional);
-  PackOptions pack_options{.thread_count = std::max(std::thread::hardware_concurrency(), 1U)};
+  PackOptions pack_options{.thread_count = get_pack_thread_count()};
   pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
   std::vector<BaseVersion> bases;
   for (const std::string& name : arguments.base_names) {
@@ -76,6 +79,53 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
           get_or_throw(pack_tree(source, bases, pack_options, *file, progress))};
 }
 
+std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, PackProgress& progress,
+                                                 PublisherOptions& options) {
+  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
+  const Result<BaseOptions> published = resolve_base(fetcher, options.name, options.private_key);
+  if (!published) {
+    if (published.error().code == ErrorCode::kUntrusted)
+      spdlog::warn(
+          "another key has signed {}; to sign the same files again, end any embargo and add --trust with "
+          "that key",
+          options.name);
+    return std::nullopt;
+  }
+  const Manifest& manifest = *published->pack.content;
+  const bool is_embargo_compatible =
+      arguments.is_embargoed ? manifest.embargo.has_value() : !manifest.is_embargoed();
+  if (manifest.name != options.name || manifest.format != ContentFormat::kTree || !is_embargo_compatible)
+    return std::nullopt;
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  const TreeIndex index =
+      get_or_throw(BaseVersion::fetch(file_system, *published, get_pack_thread_count(), progress)).index;
+  const SourceTree source =
+      get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress));
+  if (source.file_hash != index.file_hash ||
+      (!source.file_hash && encode_tree_index({source.files}) != encode_tree_index({index.files})))
+    return std::nullopt;
+  options.format = ContentFormat::kTree;
+  options.precomputed_manifest = manifest;
+  options.is_alias = true;
+  return PackedSource{summarize_tree(source.files, source.file_hash),
+                      get_or_throw(fetcher.fetch_footer(manifest))};
+}
+
+template <class Function>
+auto run_with_pack_progress(const SignalReceiver& signals, ProgressBar& progress_bar,
+                            const Function& function) {
+  PackProgress progress;
+  auto result = std::async(std::launch::async, [&] { return function(progress); });
+  while (result.wait_for(100ms) != std::future_status::ready) {
+    // The signal stays pending, so it also ends the upload if the packer has already succeeded.
+    if (pollfd signal{signals.get_descriptor(), POLLIN}; poll(&signal, 1, 0) > 0)
+      progress.is_cancelled = true;
+    progress_bar.add_sample(get_current_time(),
+                            {progress.label.load(), progress.completed_bytes, progress.total_bytes});
+  }
+  return result.get();
+}
+
 }  // namespace
 
 void add_tree_options(CLI::App& command, TreeArguments& arguments) {
@@ -99,17 +149,17 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const SignalReceiver& signals, ProgressBar& progress_bar,
                          PublisherOptions& options) {
-  PackProgress progress;
-  auto result = std::async(std::launch::async,
-                           [&] { return run_packer(arguments, temporary_directory, progress, options); });
-  while (result.wait_for(100ms) != std::future_status::ready) {
-    // The signal stays pending, so it also ends the upload if the packer has already succeeded.
-    if (pollfd signal{signals.get_descriptor(), POLLIN}; poll(&signal, 1, 0) > 0)
-      progress.is_cancelled = true;
-    progress_bar.add_sample(get_current_time(),
-                            {progress.label.load(), progress.completed_bytes, progress.total_bytes});
-  }
-  return result.get();
+  return run_with_pack_progress(signals, progress_bar, [&](PackProgress& progress) {
+    return run_packer(arguments, temporary_directory, progress, options);
+  });
+}
+
+std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+                                                 const SignalReceiver& signals, ProgressBar& progress_bar,
+                                                 PublisherOptions& options) {
+  return run_with_pack_progress(signals, progress_bar, [&](PackProgress& progress) {
+    return match_published_tree(arguments, progress, options);
+  });
 }
 
 }  // namespace rankcast

@@ -28,4 +28,10 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const SignalReceiver& signals, ProgressBar& progress_bar, PublisherOptions& options);
 
+/// If `options.name` is published as a tree with the files of `options.source_path`, makes `options` sign
+/// that content again without an upload. Otherwise it returns no value.
+std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+                                                 const SignalReceiver& signals, ProgressBar& progress_bar,
+                                                 PublisherOptions& options);
+
 }  // namespace rankcast

@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from harness import Content, run_command, run_rankcast, wait_until
+from harness.network import Keys
 
 MEGABYTE = 1_000_000
 
@@ -260,3 +261,24 @@ def test_refused_publish_removes_only_unused_aliases(network, router, tmp_path):
         assert list_aliased_content_ids(router, target) == expected_ids
     network.run_unpublish(first)
     fetch_tree(network, second, router, tmp_path / "game")
+
+
+def test_version_moves_to_a_new_key_after_its_base_is_unpublished(network, tmp_path):
+    new_keys = Keys(tmp_path / "new-keys")
+    new_keys.network_key = network.keys.network_key
+    network.start_origins(2, "--trust", new_keys.public_key)
+    first = create_tree(network, "/game/1")
+    second = derive_tree(network, first, "/game/2")
+    publish_version(network, first)
+    content_id = publish_version(network, second, "--base", first.name)["content_id"]
+    network.run_unpublish(first)
+    modified = derive_tree(network, second, second.name)
+    for arguments, error_code in [(["--base", first.name], 4), ([], 7), (["--base", second.name], 7)]:
+        assert publish_version(network, second, *arguments)["content_id"] == content_id
+        network.start_publish(modified, *arguments).wait_for_exit(error_code)
+    network.start_publish(second, "--embargo").wait_for_exit(7)
+    network.start_publish(second, keys=new_keys).wait_for_exit(7)
+
+    network.start_publish(second, "--trust", network.keys.public_key, keys=new_keys).wait_for_exit()
+    network.keys = new_keys
+    fetch_tree(network, second, network.start_router(), tmp_path / "game")
