@@ -1,5 +1,6 @@
 #include "apps/rankcast/content_aliases.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -19,6 +20,10 @@ constexpr Duration kOptionalStepTimeout = 5s;
 OriginCommandArguments limit_timeout(OriginCommandArguments arguments) {
   arguments.timeout = std::min(arguments.timeout, kOptionalStepTimeout);
   return arguments;
+}
+
+std::string get_alias_name(const std::string& name, const ContentId& content_id) {
+  return get_alias_prefix(name) + "/" + to_string(content_id);
 }
 
 /// Each call takes several round trips and disk writes.
@@ -92,8 +97,7 @@ void publish_aliases(const OriginCommandArguments& arguments, const PublisherOpt
     ThreadPoolExecutor executor(loop, 1);  // An alias has no source to read.
     PublisherNode node({.faces = load_publisher_face_options(arguments.credentials),
                         .origins = options.origins,
-                        .name = get_or_throw(
-                            parse_name(get_alias_prefix(options.name) + "/" + to_string(content.content_id))),
+                        .name = get_or_throw(parse_name(get_alias_name(options.name, content.content_id))),
                         .timestamp = timestamp,
                         .private_key = options.private_key,
                         .timeout = options.timeout,
@@ -151,6 +155,23 @@ std::vector<std::string> list_embargoed_bases(const OriginCommandArguments& argu
       base_names.push_back(manifest.name);
   }
   return base_names;
+}
+
+void warn_about_dependent_versions(const OriginCommandArguments& arguments, const Manifest& content) {
+  const std::string suffix = get_alias_name("", content.content_id);
+  std::vector<std::string> names;
+  try {
+    for (const Manifest& manifest : list_manifests(limit_timeout(arguments), "/")) {
+      if (manifest.name.ends_with(suffix))
+        names.push_back(manifest.name.substr(0, manifest.name.size() - suffix.size()));
+    }
+  } catch (const CommandError& error) {
+    spdlog::warn("cannot check whether other versions keep the data of {} fetchable: {}", content.name,
+                 error.what());
+  }
+  if (names.empty()) return;
+  spdlog::warn("all stored data of {} stays fetchable until these versions are unpublished: {}", content.name,
+               fmt::join(names, ", "));
 }
 
 }  // namespace rankcast

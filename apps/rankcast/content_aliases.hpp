@@ -36,4 +36,7 @@ void unpublish_aliases(const OriginCommandArguments& arguments, const std::strin
 std::vector<std::string> list_embargoed_bases(const OriginCommandArguments& arguments,
                                               const std::string& name);
 
+/// Logs the versions whose aliases keep the unpublished `content` fetchable. A failure is only a warning.
+void warn_about_dependent_versions(const OriginCommandArguments& arguments, const Manifest& content);
+
 }  // namespace rankcast

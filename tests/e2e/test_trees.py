@@ -263,6 +263,18 @@ def test_refused_publish_removes_only_unused_aliases(network, router, tmp_path):
     fetch_tree(network, second, router, tmp_path / "game")
 
 
+def test_unpublish_names_the_versions_that_keep_the_data_fetchable(network, router):
+    first = create_tree(network, "/game/1")
+    second = derive_tree(network, first, "/game/2")
+    third = derive_tree(network, second, "/other/3")
+    publish_version(network, first)
+    publish_version(network, second, "--base", first.name)
+    publish_version(network, third, "--base", second.name, "--embargo")
+    assert "are unpublished: /game/2, /other/3" in network.run_unpublish(first).stderr
+    assert "fetchable" not in network.run_unpublish(third).stderr
+    assert list_aliased_content_ids(router, third) == []
+
+
 def test_version_moves_to_a_new_key_after_its_base_is_unpublished(network, tmp_path):
     new_keys = Keys(tmp_path / "new-keys")
     new_keys.network_key = network.keys.network_key
