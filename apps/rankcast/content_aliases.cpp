@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <future>
 
 #include "apps/rankcast/output_fetcher.hpp"
@@ -37,29 +38,54 @@ void run_concurrently(const std::vector<Manifest>& manifests,
 }
 
 /// Lists as a publisher, so the result includes aliases and names under embargo.
-std::vector<Manifest> list_manifests(const OriginCommandArguments& arguments,
-                                     const std::string& name_prefix) {
-  ListingNode node({.faces = load_publisher_face_options(arguments.credentials),
-                    .endpoints = resolve_endpoints(arguments.origin_addresses, 1),
-                    .query = name_prefix,
-                    .timeout = arguments.timeout});
-  run_node_with_progress(
-      node, [&] { return node.get_result().has_value(); }, [&] { return "listing " + name_prefix; });
+Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& options, Freshness freshness,
+                                                    const std::atomic<bool>& is_cancelled) {
+  EventLoop loop;
+  add_default_socket(loop);
+  loop.add_periodic_task(20ms, [](TimePoint /*now*/) {});  // Wakes the loop to check `is_cancelled`.
+  ListingNode node(options);
+  loop.run_node(node, [&] { return node.get_result() || is_cancelled; });
+  if (!node.get_result()) return make_error(ErrorCode::kOther, "cancelled");
+  RANKCAST_RETURN_IF_ERROR(*node.get_result());
+  if (freshness == Freshness::kConfirmed && !node.is_confirmed_by_origins())
+    return make_error(ErrorCode::kUnavailable,
+                      "no read quorum of the origins has confirmed the list of names");
   std::vector<Manifest> manifests;
-  for (const PublicationInfo& publication : get_or_throw(*node.get_result())) {
+  for (const PublicationInfo& publication : **node.get_result()) {
     if (!publication.channel) manifests.push_back(publication.manifest);
-  }
-  if (!node.is_confirmed_by_origins()) {
-    throw CommandError(
-        {ErrorCode::kUnavailable,
-         fmt::format("no read quorum of the origins has confirmed the listing of {}", name_prefix)});
   }
   return manifests;
 }
 
-std::vector<Manifest> list_aliases(const OriginCommandArguments& arguments, const std::string& name) {
+/// Asks each origin separately, so that an isolated one cannot supply a page of a confirmed listing.
+std::vector<Manifest> list_manifests(const OriginCommandArguments& arguments, const std::string& name_prefix,
+                                     Freshness freshness) {
+  std::atomic<bool> has_listing = false;
+  std::vector<std::future<Result<std::vector<Manifest>>>> calls;
+  for (const OriginEndpoint& endpoint : resolve_endpoints(arguments.origin_addresses, 1)) {
+    const ListingOptions options{.faces = load_publisher_face_options(arguments.credentials),
+                                 .endpoints = {endpoint},
+                                 .query = name_prefix,
+                                 .timeout = arguments.timeout};
+    calls.push_back(std::async(std::launch::async, [&, options] {
+      auto listing = list_origin_manifests(options, freshness, has_listing);
+      if (listing) has_listing = true;
+      return listing;
+    }));
+  }
+  Error error;
+  for (auto& call : calls) {
+    auto listing = call.get();
+    if (listing) return std::move(*listing);
+    error = listing.error();
+  }
+  throw CommandError(error);
+}
+
+std::vector<Manifest> list_aliases(const OriginCommandArguments& arguments, const std::string& name,
+                                   Freshness freshness = Freshness::kLastKnown) {
   if (!validate_name(get_alias_prefix(name))) return {};
-  return list_manifests(arguments, get_alias_prefix(name));
+  return list_manifests(arguments, get_alias_prefix(name), freshness);
 }
 
 bool has_content_id(const std::vector<Manifest>& manifests, const ContentId& content_id) {
@@ -147,10 +173,10 @@ void unpublish_aliases(const OriginCommandArguments& arguments, const std::strin
 
 std::vector<std::string> list_embargoed_bases(const OriginCommandArguments& arguments,
                                               const std::string& name) {
-  const std::vector<Manifest> aliases = list_aliases(arguments, name);
+  const std::vector<Manifest> aliases = list_aliases(arguments, name, Freshness::kConfirmed);
   if (aliases.empty()) return {};
   std::vector<std::string> base_names;
-  for (const Manifest& manifest : list_manifests(arguments, "/")) {
+  for (const Manifest& manifest : list_manifests(arguments, "/", Freshness::kConfirmed)) {
     if (manifest.is_embargoed() && has_content_id(aliases, manifest.content_id) && manifest.name != name)
       base_names.push_back(manifest.name);
   }
@@ -161,7 +187,7 @@ void warn_about_dependent_versions(const OriginCommandArguments& arguments, cons
   const std::string suffix = get_alias_name("", content.content_id);
   std::vector<std::string> names;
   try {
-    for (const Manifest& manifest : list_manifests(limit_timeout(arguments), "/")) {
+    for (const Manifest& manifest : list_manifests(limit_timeout(arguments), "/", Freshness::kLastKnown)) {
       if (manifest.name.ends_with(suffix))
         names.push_back(manifest.name.substr(0, manifest.name.size() - suffix.size()));
     }
