@@ -8,15 +8,15 @@ import time
 import pytest
 
 from harness import RANKCAST, Content, run_command, run_rankcast, wait_until
-from harness.network import repeat_option
+from harness.network import Keys, repeat_option
 
 CHANNEL = "/game/stable"
 
 
 class Studio:
-    def __init__(self, network):
+    def __init__(self, network, *origin_arguments):
         self.network = network
-        network.start_origins()
+        network.start_origins(2, *origin_arguments)
         self.cache_directory = network.make_path("cache")
         self.router = network.start_router("--disk-cache", self.cache_directory, "--disk-cache-size", "64MiB")
         self.output_path = network.make_path("console") / "game"
@@ -161,3 +161,17 @@ def test_release_is_refused_while_a_base_is_under_embargo(studio):
     studio.change_name("release", third.name)
     studio.run_fetch(third.name, "--wait")
     studio.assert_installed(third)
+
+
+def test_released_version_moves_to_a_new_key(network):
+    new_keys = Keys(network.make_path("keys"))
+    new_keys.network_key = network.keys.network_key
+    studio = Studio(network, "--trust", new_keys.public_key)
+    _, second = studio.publish_two_trees("--embargo")
+    arguments = ("--trust", network.keys.public_key)
+    network.start_publish(second, *arguments, keys=new_keys).wait_for_exit(7)
+    studio.change_name("release", second.name)
+    network.start_publish(second, *arguments, keys=new_keys).wait_for_exit()
+    network.keys = new_keys
+    studio.run_fetch(second.name, router=network.start_router())
+    studio.assert_installed(second)
