@@ -69,6 +69,29 @@ The return first used the selector's stepwise removal. It never finished: the UD
 not grow within three windows. Each attempt also cut the goodput, to 14.6 to 16.7 of 20 Mbit/s on average. A path now stays with TCP
 for a fixed time, then starts a new UDP face, and closes TCP as soon as that delivers.
 
+## Long loss bursts
+
+In the `udp-blocked` scenario of seed 600088, with 5 to 10% burst loss, a client of a healthy router made no progress for 12 s.
+Traces showed two causes:
+
+- A Gilbert burst lasts for a number of packets. Once the kernel backs off, only handshakes cross the link. With two connections per
+  1.75 s, about three packets per second reached the downlink, so a burst of 30 more packets outlasted the fetch's timeout.
+- A Pong waits for the retransmission of every earlier segment. Such samples raised the reply timeout to seconds, and a
+  connection that delivered nothing for 6 s was not declared silent.
+
+Simulated with `simulate --seed N --payload omitted` on that scenario, with 10 fetches per run:
+
+| Option | Runs with a failed fetch |
+|---|---|
+| Neither change | 16 of 1,000 |
+| The reply timeout has the cap of the reported RTT | 12 of 1,000 |
+| Also four connections per second, without end | 0 of 543 |
+| **The same for 10 s, or until a connection is refused or closed** | 0 of 1,000, and 0 of 1,000 other seeds |
+
+The mean completion time stayed at 13.8 s. The limits of the last row protect a router that restarts or is full. A full accept queue
+looks like loss, so such a router gets up to 3.5 times as many connections for 10 s. That cost was not measured. The model does not
+repeat a SYN-ACK, as a kernel does, so it probably overstates all these failure rates.
+
 ## Wrong guesses
 
 - **The TCP port of `--listen` is free.** Our own testbed gave `--admin` the same number, and 23 end-to-end tests failed. Released

@@ -126,6 +126,46 @@ TEST_F(TcpTransportTest, ReconnectsAfterARestartAndAfterAnOutage) {
   EXPECT_TRUE(network_.run_until([&] { return initiator_->up_count == 3; }, 2s));
 }
 
+TEST_F(TcpTransportTest, DetectsSilenceInTimeAfterDelayedPongs) {
+  ASSERT_TRUE(connect_client());
+  request_generations(100);
+  network_.run_for(300ms);
+  network_.block_link(link_);
+  network_.run_for(1s);
+  network_.unblock_link(link_);
+  ASSERT_TRUE(network_.run_until([&] { return initiator_->get_info().smoothed_rtt > 85ms; }, 2s));
+  network_.block_link(link_);
+  EXPECT_TRUE(network_.run_until([&] { return initiator_->get_info().state == FaceState::kSilent; }, 1s));
+}
+
+TEST_F(TcpTransportTest, ReconnectsDuringALongLossBurst) {
+  ASSERT_TRUE(connect_client());
+  network_.set_packet_filter([this, packet_count = 0](const testbed::SentPacket& packet) mutable {
+    return packet.destination != initiator_host_ || (initiator_->down_count > 0 && ++packet_count > 45);
+  });
+  request_generations(1);
+  EXPECT_TRUE(network_.run_until([&] { return initiator_->up_count == 2; }, 10s));
+}
+
+TEST_F(TcpTransportTest, FinishesAHandshakeOfSeveralSeconds) {
+  EXPECT_TRUE(connect_client(make_symmetric_link(50, 1500ms)));
+}
+
+TEST_F(TcpTransportTest, BacksOffAfterARefusal) {
+  responder_options_.max_client_faces = 0;
+  ASSERT_FALSE(connect_client());
+  size_t syn_count = 0;
+  network_.set_packet_filter([&](const testbed::SentPacket& packet) {
+    const auto segment = testbed::parse_segment(packet.datagram);
+    if (segment && segment->kind == testbed::Segment::Kind::kHandshake && segment->packet_number == 0)
+      ++syn_count;
+    return true;
+  });
+  network_.run_for(3500ms);
+  network_.set_packet_filter({});
+  EXPECT_EQ(syn_count, 4);
+}
+
 TEST_F(TcpTransportTest, ReportsAFullFaceTable) {
   responder_options_.max_client_faces = 0;
   EXPECT_FALSE(connect_client());

@@ -4,15 +4,28 @@ namespace rankcast {
 namespace {
 
 /// The kernel repeats a lost SYN only after 1 s, and then backs off, so further connections race the first.
-constexpr Duration kShortAttemptInterval = 250ms;
-constexpr Duration kLongAttemptInterval = 1500ms;
+constexpr Duration kAttemptInterval = 250ms;
 
 /// If UDP has worked and now all routers are silent, they are probably down. Racing connections would all
 /// complete their handshakes when the routers return, so they start only after this much silence.
 constexpr Duration kOutageRacingDelay = 10s;
+constexpr Duration kOutageCheckInterval = 1500ms;
 
-/// The oldest attempt ends after about 7 s.
-constexpr size_t kMaxOpenAttemptCount = 8;
+/// A loss burst lasts for a number of packets, so a face that gets no response opens a connection in each of
+/// this many intervals.
+constexpr size_t kFastIntervalCount = 40;
+
+/// Otherwise it opens two connections per cycle of intervals. The one with small segments closely follows a
+/// normal one, so it rarely wins where both work.
+constexpr size_t kIntervalsPerCycle = 7;
+constexpr size_t kDefaultSegmentIndex = 1;
+constexpr size_t kSmallSegmentIndex = 2;
+
+constexpr Duration kAttemptTimeout = 7s;
+constexpr size_t kMaxOpenAttemptCount = 16;
+
+/// kMaxOpenAttemptCount does not evict this many oldest attempts, so that a slow handshake can finish.
+constexpr int kRetainedAttemptCount = 3;
 
 /// The handshakes of TCP and TLS, and the Hello.
 constexpr int kHandshakeRoundTrips = 3;
@@ -95,9 +108,14 @@ void TcpEndpoint::begin_poll(TimePoint now, DatagramSink& sink) {
     sink.send_datagram(path, encode_tcp_packet(packet));
   for (const ConnectionEvent& event : driver->take_events()) {
     const auto entry = connections_.find(event.connection_id);
-    if (entry == connections_.end() || entry->second.transport == nullptr) continue;
-    entry->second.transport->handle_event(event.kind);
-    registry_->advance_deadline(now, *entry->second.face, now);
+    if (entry == connections_.end()) continue;
+    const auto [face, transport] = entry->second;
+    if (transport != nullptr) {
+      transport->handle_event(event.kind);
+      registry_->advance_deadline(now, *face, now);
+    } else if (event.kind == ConnectionEvent::Kind::kClosed) {
+      attempts_.at(face->id).has_response = true;
+    }
   }
 }
 
@@ -114,27 +132,35 @@ TimePoint TcpEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) 
   Attempts& attempts = entry->second;
   // The clients of a router that has restarted do not return at once.
   if (is_new && face.info.has_had_session())
-    attempts.next_time =
-        now + from_seconds(to_seconds(kShortAttemptInterval) * context_->random.sample_uniform());
+    attempts.next_time = now + from_seconds(to_seconds(kAttemptInterval) * context_->random.sample_uniform());
   if (now < attempts.next_time) return attempts.next_time;
   if (!attempts.start_times.empty() && udp_arrival_time_ && context_->probe_limiter.has_steady_rate()) {
     const bool is_udp_silent = *udp_arrival_time_ < attempts.start_times.rbegin()->second;
-    if (is_udp_silent && now < *udp_arrival_time_ + kOutageRacingDelay) return now + kLongAttemptInterval;
+    if (is_udp_silent && now < *udp_arrival_time_ + kOutageRacingDelay) return now + kOutageCheckInterval;
   }
 
-  if (attempts.start_times.size() == kMaxOpenAttemptCount)
-    discard_connection(attempts.start_times.extract(attempts.start_times.begin()).key());
-  // An attempt with small segments closely follows a normal one, so it rarely wins where both work.
-  const bool has_small_segments = attempts.count > 0 && attempts.count % 2 == 0;
+  attempts.next_time = now + kAttemptInterval;
+  const bool is_fast = !attempts.has_response && attempts.interval_count < kFastIntervalCount;
+  const size_t cycle_index = attempts.interval_count++ % kIntervalsPerCycle;
+  const bool has_small_segments = cycle_index == kSmallSegmentIndex;
+  if (!is_fast && !has_small_segments && cycle_index != kDefaultSegmentIndex) return attempts.next_time;
+
+  evict_attempts(now, attempts);
   NetworkPath path = face.info.path;
   path.connection_id =
       driver->open_connection(path, has_small_segments ? SegmentSize::kMinimum : SegmentSize::kDefault);
   sink.send_datagram(path, encode_tcp_packet(make_tcp_hello(context_->options)));
   connections_[path.connection_id] = {&face};
   attempts.start_times[path.connection_id] = now;
-  ++attempts.count;
-  attempts.next_time = now + (has_small_segments ? kLongAttemptInterval : kShortAttemptInterval);
   return attempts.next_time;
+}
+
+void TcpEndpoint::evict_attempts(TimePoint now, Attempts& attempts) {
+  auto& start_times = attempts.start_times;
+  while (!start_times.empty() && now >= start_times.begin()->second + kAttemptTimeout)
+    discard_connection(start_times.extract(start_times.begin()).key());
+  if (start_times.size() == kMaxOpenAttemptCount)
+    discard_connection(start_times.extract(std::next(start_times.begin(), kRetainedAttemptCount)).key());
 }
 
 void TcpEndpoint::release_face(const Face& face) {

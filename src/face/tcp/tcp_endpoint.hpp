@@ -35,8 +35,9 @@ class TcpEndpoint {
   /// The connections of a face race each other until a router answers on one.
   struct Attempts {
     std::map<ConnectionId, TimePoint> start_times;
-    size_t count = 0;
+    size_t interval_count = 0;
     TimePoint next_time;
+    bool has_response = false;  ///< A connection was refused or closed, so packet loss is not the cause.
   };
 
   struct Connection {
@@ -47,6 +48,7 @@ class TcpEndpoint {
   void accept_face(TimePoint now, const NetworkPath& path, const TcpHello& hello);
   void finish_attempts(TimePoint now, Face& face, ConnectionId connection_id, const TcpHello& hello);
   void start_session(TimePoint now, Face& face, const TcpHello& hello, Duration rtt);
+  void evict_attempts(TimePoint now, Attempts& attempts);
   void discard_attempts(FaceId face_id);
   void discard_connection(ConnectionId connection_id);
 

@@ -13,8 +13,12 @@ LivenessPolicy make_tcp_liveness(Duration idle_timeout) {
 /// timeout.
 constexpr Duration kTcpPingInterval = 50ms;
 
-/// The request window grows with the RTT, and fills the buffers of proxies, which raises the RTT again.
-constexpr Duration kMaxReportedQueueDelay = 50ms;
+/// The request window grows with the RTT, and fills the buffers of proxies, which raises the RTT again. A
+/// Pong also waits for the retransmission of every earlier segment, which can take seconds.
+Duration limit_queue_delay(Duration rtt, Duration min_rtt) {
+  constexpr Duration kMaxQueueDelay = 50ms;
+  return std::clamp(rtt, min_rtt, (2 * min_rtt) + kMaxQueueDelay);
+}
 
 }  // namespace
 
@@ -76,7 +80,7 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
   if (!info_->is_outgoing || now - rtt < liveness_.get_resume_time()) return true;
   rtt_.add_sample(rtt);
   info_->min_rtt = rtt_.get_minimum();
-  info_->smoothed_rtt = std::min(rtt_.get_smoothed(), (2 * info_->min_rtt) + kMaxReportedQueueDelay);
+  info_->smoothed_rtt = limit_queue_delay(rtt_.get_smoothed(), info_->min_rtt);
   return true;
 }
 
@@ -158,7 +162,8 @@ void TcpTransport::poll(TimePoint now, DatagramSink& sink) {
 void TcpTransport::poll_liveness(TimePoint now) {
   using enum LivenessMonitor::Action;
   liveness_.set_has_open_requests(listener_->has_open_requests());
-  const auto action = liveness_.poll(now, std::max(rtt_.get_timeout(), info_->min_rtt), context_->random);
+  const auto action =
+      liveness_.poll(now, limit_queue_delay(rtt_.get_timeout(), info_->min_rtt), context_->random);
   if (action == kProbe || get_ping_time() <= now) send_ping(now);
   if (action == kDeclareSilent) context_->set_liveness(now, face_id_, *info_, FaceState::kSilent);
   if (action == kExpire) has_ended_ = true;
