@@ -20,6 +20,7 @@ struct FileStatus {
   bool is_executable = false;  ///< By the owner.
   std::pair<uint64_t, uint64_t>
       file_id;  ///< Device and inode. Unique among the files that exist or are open.
+  uint32_t link_count = 1;
   bool operator==(const FileStatus&) const = default;
 };
 

@@ -46,7 +46,8 @@ FileStatus to_file_status(const struct stat& status) {
           .is_directory = S_ISDIR(status.st_mode),
           .is_symbolic_link = S_ISLNK(status.st_mode),
           .is_executable = (status.st_mode & S_IXUSR) != 0,
-          .file_id = {status.st_dev, status.st_ino}};
+          .file_id = {status.st_dev, status.st_ino},
+          .link_count = static_cast<uint32_t>(status.st_nlink)};
 }
 
 class PosixFile final : public File {

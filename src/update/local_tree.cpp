@@ -56,6 +56,7 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
     local.inode_number = (*status)->file_id.second;
     if (is_file_type(local.type)) {
       local.size_bytes = (*status)->size_bytes;
+      local.has_other_links = (*status)->link_count > 1;
     } else if (local.type == entry.type) {
       local.has_same_content = entry.type == EntryType::kDirectory ||
                                file_system_->read_link(root_ / entry.path) == entry.link_target;
@@ -111,10 +112,7 @@ void LocalTree::invalidate_hard_linked_files() {
   if (index_->file_hash) return;  // A single file keeps its mode.
   for (const TreeEntry& entry : index_->files.get_entries()) {
     LocalEntry& local = entries_[index_->files.get_entry_index(entry)];
-    if (!local.has_same_content || local.type == entry.type) continue;
-    std::error_code error;
-    const uintmax_t link_count = std::filesystem::hard_link_count(root_ / entry.path, error);
-    if (!error && link_count > 1) local.has_same_content = false;
+    if (local.has_other_links && local.type != entry.type) local.has_same_content = false;
   }
 }
 
