@@ -151,7 +151,7 @@ class Checker:
             yield f"ran for {elapsed_s:.1f} s with --deadline {operation.deadline_s}"
 
     def check_resume(self, operation: Operation) -> Iterator[str]:
-        """A fetch reuses its staged data or a correct output. Without either, it downloads everything."""
+        """A fetch reuses its staged data and the correct generations of its output, and nothing else."""
         if operation.exit_code != 0:
             return
         resumed_bytes = operation.report["resumed_bytes"]
@@ -159,7 +159,7 @@ class Checker:
             yield f"resumed {resumed_bytes} of {operation.staged_bytes} staged bytes"
         if not operation.has_staged_data:
             was_correct = operation.previous_sha256 == operation.report["sha256"]
-            expected_bytes = operation.report["size_bytes"] if was_correct else 0
+            expected_bytes = operation.report["size_bytes"] if was_correct else operation.reusable_bytes
             if resumed_bytes != expected_bytes:
                 yield f"resumed {resumed_bytes} bytes without staged data, expected {expected_bytes}"
 

@@ -43,11 +43,10 @@ def get_file_version(path: Path) -> tuple[int, int, int] | None:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
-def count_correct_bytes(staging_path: Path, source_path: Path) -> int:
-    """Returns the total size of the generations of `source_path` that `staging_path` has."""
-    staged, source = staging_path.read_bytes(), source_path.read_bytes()
+def count_correct_bytes(data: bytes, source: bytes) -> int:
+    """Returns the total size of the generations of `source` that `data` has at the same offsets."""
     ranges = (slice(offset, offset + GENERATION_BYTES) for offset in range(0, len(source), GENERATION_BYTES))
-    return sum(len(source[byte_range]) for byte_range in ranges if staged[byte_range] == source[byte_range])
+    return sum(len(source[byte_range]) for byte_range in ranges if data[byte_range] == source[byte_range])
 
 
 class OutputMonitor:
@@ -179,9 +178,12 @@ def run_fetch(deployment: Deployment, fetch: Operation, output_path: Path, sourc
     fetch.previous_sha256 = hash_file(output_path)
     fetch.has_staged_data = monitor.staging_path.exists() and monitor.staging_path.stat().st_size > 0
     if source_path and fetch.has_staged_data:
-        fetch.staged_bytes = count_correct_bytes(monitor.staging_path, source_path)
+        fetch.staged_bytes = count_correct_bytes(monitor.staging_path.read_bytes(), source_path.read_bytes())
+    previous_output = output_path.read_bytes() if fetch.previous_sha256 else b""
     run_command(fetch, interruption, monitor.poll_files)
     fetch.sha256 = hash_file(output_path)
+    if previous_output and fetch.sha256:
+        fetch.reusable_bytes = count_correct_bytes(previous_output, output_path.read_bytes())
     fetch.other_files = [name for name in os.listdir(output_path.parent) if name != output_path.name]
     deployment.history.operations.append(fetch)
     return fetch

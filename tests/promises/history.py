@@ -48,6 +48,7 @@ class Operation:
     longest_poll_interval_s: float = 0  # Shows an overloaded machine. It excuses no violation.
     has_staged_data: bool = False  # Whether a nonempty staging file existed at the start.
     staged_bytes: int = 0  # The size of the correct generations in the staging file at the start.
+    reusable_bytes: int = 0  # The same for the previous output.
     other_files: list[str] = field(default_factory=list)  # Beside the output after the exit.
 
 
