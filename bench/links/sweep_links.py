@@ -48,6 +48,20 @@ def make_long_path_case(seed: int, size_bytes: int, rate_mbps: int, rtt_ms: int,
     return FetchCase(seed, size_bytes, [access] * path_count, backbone)
 
 
+def make_random_path_case(seed: int, loss_rate: float) -> FetchCase:
+    """Samples the size, the rate, both round-trip times, one or two paths, and two or three hops."""
+    random = Random(seed)
+    size_mb, rate_mbps, rtt_ms, backbone_rtt_ms = (
+        round(math.exp(random.uniform(math.log(minimum), math.log(maximum))), 1)
+        for minimum, maximum in ((1, 100), (20, 1000), (5, 300), (2, 300)))
+    access, backbone = (
+        {"downlink_mbps": mbps, "uplink_mbps": mbps, "rtt_ms": delay_ms, "buffer_ms": max(delay_ms, 20)}
+        | make_loss(loss_rate)
+        for mbps, delay_ms in ((rate_mbps, rtt_ms), (max(400, 2 * rate_mbps), backbone_rtt_ms)))
+    return FetchCase(seed, int(size_mb * 1e6), [access] * random.choice([1, 1, 2]), backbone,
+                     has_core_router=random.random() < 0.4)
+
+
 @dataclass
 class Sweep:
     testbed: Testbed
@@ -129,6 +143,15 @@ class Sweep:
                     (result.completion_time_s / baseline.completion_time_s for result in results), 2)
             yield row
 
+    def sweep_random_paths(self) -> Iterator[Row]:
+        """As sweep_long_paths, with a random path for each seed."""
+        baselines, results = (self.run_fetches(make_random_path_case(seed, loss_rate) for seed in self.seeds)
+                              for loss_rate in (0.0, 0.1))
+        ratios = [result.completion_time_s / baseline.completion_time_s
+                  for result, baseline in zip(results, baselines)]
+        yield {**self.summarize_ratios("slowdown", ratios),
+               "runs above 2": f"{sum(ratio > 2 for ratio in ratios)} of {len(ratios)}"}
+
     def sweep_reference(self) -> Iterator[Row]:
         """The reference console: 100 Mbit/s with 20 ms, and 30 Mbit/s with 60 ms."""
         for size_bytes in self.sizes_bytes or [10**8, 10**9]:
@@ -147,7 +170,8 @@ class Sweep:
 
 
 SWEEPS = {"classes": Sweep.sweep_classes, "paths": Sweep.sweep_paths, "loss": Sweep.sweep_loss,
-          "long-paths": Sweep.sweep_long_paths, "reference": Sweep.sweep_reference}
+          "long-paths": Sweep.sweep_long_paths, "random-paths": Sweep.sweep_random_paths,
+          "reference": Sweep.sweep_reference}
 
 
 def main() -> None:
