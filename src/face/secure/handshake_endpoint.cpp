@@ -76,7 +76,7 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
     registry_->assign_token(face, face.hello.initiator_token);
   }
   face.hello.timestamp = make_timestamp(now);
-  const TlsExchange* exchange = face.tls_exchange.get();
+  TlsExchange* exchange = face.tls_exchange.get();
   const Bytes datagram = exchange == nullptr
                              ? encode_hello(face.hello)
                              : encode_tls_request({exchange->get_confirm(), exchange->get_sent_flight()});
@@ -86,7 +86,8 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
        .is_reconnection = context_->is_reconnection(face.info),
        .is_refused = exchange == nullptr && face.info.handshake_error != HandshakeError::kNone,
        .is_path_lossy = face.info.has_lost_data,
-       .rtt = exchange == nullptr ? 0s : exchange->get_rtt()},
+       .rtt = exchange == nullptr ? 0s : exchange->get_rtt(),
+       .uplink_packet_time = exchange == nullptr ? 0s : exchange->get_uplink_estimator().get_packet_time()},
       context_->random);
   for (int copy = 0; copy < step.copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
   face.info.packets_sent += step.copy_count;
@@ -125,7 +126,11 @@ HandshakeOutcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan dat
     face->udp_transport->handle_challenge(now, get_timestamp_age(now, challenge->timestamp_echo));
     return std::nullopt;
   }
-  if (face->tls_exchange) return std::nullopt;
+  if (face->tls_exchange) {
+    face->tls_exchange->get_uplink_estimator().add_challenge(
+        now, get_timestamp_age(now, challenge->timestamp_echo));
+    return std::nullopt;
+  }
   face->hello.timestamp = challenge->timestamp_echo;
   const SessionKeys keys = derive_session_keys(face->hello, *challenge, context_->options.identity);
   if (!is_equal_constant_time(keys.proof, challenge->proof)) {

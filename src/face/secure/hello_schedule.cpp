@@ -14,6 +14,9 @@ constexpr int kHelloCopyCount = 3;
 // link.
 constexpr Duration kTlsCopyDelay = 100ms;
 
+// TLS requests may use half of a slow uplink.
+constexpr int kUplinkPacketTimesPerTlsRequest = 20;
+
 // The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
 constexpr Duration kMinHelloInterval = 2ms;
 
@@ -50,8 +53,11 @@ HelloStep plan_hello_step(const HandshakeProgress& progress, Random& random) {
   }
   if (progress.is_client && !progress.is_reconnection && elapsed_time < kDenseHelloTime)
     return {copy_count, kDenseHelloInterval};
-  return {copy_count,
-          std::min(kMinHelloInterval + std::max(elapsed_time / 4, progress.rtt / 2), probe_interval)};
+  const Duration interval =
+      std::min(kMinHelloInterval + std::max(elapsed_time / 4, progress.rtt / 2), probe_interval);
+  const Duration spacing = kUplinkPacketTimesPerTlsRequest * progress.uplink_packet_time;
+  if (copy_count * spacing > interval) return {1, std::min(spacing, kMaxHelloBackoffFactor * probe_interval)};
+  return {copy_count, interval};
 }
 
 }  // namespace rankcast

@@ -13,6 +13,7 @@ struct HandshakeProgress {
   bool is_refused = false;
   bool is_path_lossy = false;
   Duration rtt{};  ///< Known only for a TLS request, which is too large for the dense repeats of a Hello.
+  Duration uplink_packet_time{};  ///< Of a Hello. Known only for a TLS request on a slow link.
 };
 
 struct HelloStep {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "face/secure/secure_channel.hpp"
+#include "face/udp/uplink_estimator.hpp"
 
 namespace rankcast {
 
@@ -27,6 +28,9 @@ class TlsExchange {
   [[nodiscard]] const Confirm& get_confirm() const { return confirm_; }
   [[nodiscard]] Duration get_rtt() const { return rtt_; }
 
+  /// Takes the Challenges that arrive during the exchange. The session continues with its estimate.
+  UplinkEstimator& get_uplink_estimator() { return uplink_estimator_; }
+
   /// Returns nullptr until TLS has authenticated the neighbor.
   [[nodiscard]] const NodeCertificate* get_peer_certificate() const { return tls_->get_peer_certificate(); }
 
@@ -38,6 +42,7 @@ class TlsExchange {
   Confirm confirm_;
   SessionKeys keys_;
   Duration rtt_;
+  UplinkEstimator uplink_estimator_;
   std::unique_ptr<TlsHandshake> tls_;
   TlsFlight sent_flight_;
   uint8_t next_round_index_ = 0;

@@ -19,6 +19,7 @@ class UdpTransport final : public Transport {
 
   /// Handles the reply to one of the session's Hellos.
   void handle_challenge(TimePoint now, Duration rtt);
+  void set_uplink_estimator(const UplinkEstimator& estimator) { state_.uplink = estimator; }
   SecureChannel& get_channel() { return state_.output.channel; }
 
   void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) override;
