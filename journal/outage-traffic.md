@@ -42,9 +42,12 @@ on seeds 1 to 8 unless stated. Each row includes the previous ones.
 | One router at a time per path | 1.66 to 1.80 (5 seeds) |
 | No racing while UDP is silent | 1.39 to 1.67 |
 | A random connect timeout | 1.53 to 1.89 |
-| A new UDP session ends the attempts, and time without a session is not unproductive time (chosen) | 1.29 to 1.70; 1.42 on seed 1 |
+| A new UDP session ends the attempts, and time without a session is not unproductive time | 1.29 to 1.70 |
+| Each path delays its throttling probes by a random factor of up to 2 (chosen) | 1.23 to 1.48 |
 
 - A face that had been connecting for 3 s counted as an unproductive session as soon as its router returned, which opened TCP.
+- Consoles that started together also probed together. Without any probe, the ratio is 1.23 to 1.44. The random factor moves some
+  probes past the end of this scenario, but with 60 MB instead of 24 MB, six seeds still have 1.24 to 1.42.
 - Two guesses gained nothing: clearing the loss evidence of an ended session, and keeping the UDP face of a router whose TCP won.
 - The limits end after 10 s, because only a racing connection has the small segments that some paths need.
 

@@ -12,7 +12,8 @@ namespace rankcast {
 class RouterSelector {
  public:
   /// `routers` outlives the selector.
-  RouterSelector(RouterSet& routers, uint64_t seed) : routers_(&routers), random_(seed) {}
+  RouterSelector(RouterSet& routers, uint64_t seed)
+      : routers_(&routers), random_(seed), tcp_fallback_(routers, seed) {}
 
   /// Activates more routers, because the path has none or makes no progress.
   void fail_over(TimePoint now);
@@ -65,7 +66,7 @@ class RouterSelector {
 
   RouterSet* routers_;
   Random random_;
-  TcpFallback tcp_fallback_{*routers_};
+  TcpFallback tcp_fallback_;
   Phase phase_ = Phase::kFailover;
   TrialSchedule schedule_;
   NetworkPath subject_path_;

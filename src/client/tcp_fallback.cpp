@@ -31,6 +31,9 @@ constexpr int kSlowLinkWeight = 6;
 constexpr double kSlowedLinkFraction = 0.15;
 constexpr int kStrongEvidenceWeight = 40;
 
+/// Each path scales weaker evidence randomly, so that clients that start together do not probe together.
+constexpr double kMinWeakEvidenceScale = 0.5;
+
 /// Long windows mean a slow or distant link, on which a probe costs the most.
 constexpr Duration kMaxEvidenceWindow = 500ms;
 
@@ -60,6 +63,10 @@ Duration apply_doublings(Duration duration, int count) {
 }
 
 }  // namespace
+
+TcpFallback::TcpFallback(RouterSet& routers, uint64_t seed)
+    : routers_(&routers),
+      weak_evidence_scale_(std::lerp(kMinWeakEvidenceScale, 1.0, Random(seed).sample_uniform())) {}
 
 bool TcpFallback::is_in_use() const {
   return std::ranges::any_of(routers_->get_candidates(), [](const Candidate& candidate) {
@@ -128,7 +135,9 @@ Candidate* TcpFallback::select_probe(Duration window_duration, double peak_goodp
   if (is_in_use()) return nullptr;
   const Candidate& udp = *routers_->find_main_candidate();
   const int weight = weigh_throttling_evidence(udp, routers_->get_capacity_pps(udp), peak_goodput_pps);
-  throttled_time_ = std::max(0ns, throttled_time_ + (weight * std::min(window_duration, kMaxEvidenceWindow)));
+  const double scale = weight == kStrongEvidenceWeight ? 1 : weak_evidence_scale_;
+  const double evidence_s = scale * weight * to_seconds(std::min(window_duration, kMaxEvidenceWindow));
+  throttled_time_ = std::max(0ns, throttled_time_ + from_seconds(evidence_s));
   if (throttled_time_ < apply_doublings(kFirstProbeTime, 2 * probe_count_)) return nullptr;
   throttled_time_ = {};
   ++probe_count_;

@@ -11,7 +11,7 @@ namespace rankcast {
 class TcpFallback {
  public:
   /// `routers` outlives the object.
-  explicit TcpFallback(RouterSet& routers) : routers_(&routers) {}
+  TcpFallback(RouterSet& routers, uint64_t seed);
 
   /// Returns whether a path without progress may open `candidate`.
   [[nodiscard]] bool allows_failover(TimePoint now, const Candidate& candidate) const;
@@ -51,6 +51,7 @@ class TcpFallback {
   void close_endpoints(TimePoint now, TransportProtocol protocol);
 
   RouterSet* routers_;
+  double weak_evidence_scale_;
   TimePoint connect_deadline_;  ///< Of the endpoint that limit_connection_attempts() has selected last.
   Duration throttled_time_{};
   int probe_count_ = 0;  ///< Since the last one that was kept.
