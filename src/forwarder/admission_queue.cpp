@@ -39,8 +39,9 @@ void AdmissionQueue::add_demand(const GenerationKey& key, const AdmissionFlow& f
   const Round round = assign_round(flow);
   if (entry.get_stage() == MissStage::kNew || round < admission.round) {
     queue_entry(key, round);
+    admission.flow = flow;
   } else {
-    last_rounds_[flow.face] -= flow.round_stride;  // Joining an earlier entry uses no turn.
+    refund_turn(flow);  // Joining an earlier entry uses no turn.
   }
 }
 
@@ -62,6 +63,14 @@ AdmissionQueue::Round AdmissionQueue::assign_round(const AdmissionFlow& flow) {
   return last_round;
 }
 
+// Routers cancel and repeat Interests whenever they move or preempt them. If each used a turn, the face's
+// round would grow faster than `current_round_`, and its entries would wait for the whole backlog of all
+// other faces.
+void AdmissionQueue::refund_turn(const AdmissionFlow& flow) {
+  if (const auto position = last_rounds_.find(flow.face); position != last_rounds_.end())
+    position->second -= std::min<Round>(position->second, flow.round_stride);
+}
+
 void AdmissionQueue::mark_idle(TimePoint now, const GenerationKey& key) {
   PitEntry& entry = *pit_->find_entry(key);
   entry.set_stage(MissStage::kIdle);
@@ -75,6 +84,7 @@ void AdmissionQueue::remove_entry(const GenerationKey& key) {
   const Admission admission = std::exchange(entry.get_admission(), {});
   PriorityClass& priority_class = get_priority_class(entry);
   if (entry.is_admitted()) --priority_class.admitted_count;
+  if (admission.flow) refund_turn(*admission.flow);
   priority_class.queue.erase({admission.round, key});
   idle_entries_.erase({admission.expiry_time, key});
   entry.set_stage(MissStage::kNew);

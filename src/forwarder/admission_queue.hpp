@@ -30,12 +30,6 @@ class AdmissionDelegate {
   virtual void handle_memory_pressure(bool is_stalled) = 0;
 };
 
-/// The requester on whose turn an entry is admitted.
-struct AdmissionFlow {
-  WorkerFaceId face;
-  size_t round_stride = 1;  ///< The number of faces that share the turns of one address.
-};
-
 class AdmissionQueue {
  public:
   /// Hash pages are admitted ahead of data and beyond the memory limit, because data entries wait on them.
@@ -52,7 +46,7 @@ class AdmissionQueue {
   /// Starts the idle lifetime of an admitted entry. It expires earlier if a queued entry needs its memory.
   void mark_idle(TimePoint now, const GenerationKey& key);
 
-  /// Releases the entry's memory without a callback.
+  /// Releases the entry's memory without a callback. A queued entry's turn is refunded to its requester.
   void remove_entry(const GenerationKey& key);
 
   /// Evicts cached generations, then idle entries, until `size_bytes` fit. Returns nullptr if they do not.
@@ -80,6 +74,7 @@ class AdmissionQueue {
   PriorityClass& get_priority_class(const PitEntry& entry) { return entry.is_hash_page() ? pages_ : data_; }
   [[nodiscard]] uint64_t get_footprint(const GenerationKey& key) const;
   Round assign_round(const AdmissionFlow& flow);
+  void refund_turn(const AdmissionFlow& flow);
   void queue_entry(const GenerationKey& key, Round round);
   void admit_pages(TimePoint now);
   void admit_data(TimePoint now);

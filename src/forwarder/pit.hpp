@@ -27,9 +27,16 @@ enum class MissStage : uint8_t {
   kIdle,  ///< Has no demand, but keeps its decoder for a requester that lags or retries.
 };
 
+/// The requester on whose turn an entry is admitted.
+struct AdmissionFlow {
+  WorkerFaceId face;
+  size_t round_stride = 1;  ///< The number of faces that share the turns of one address.
+};
+
 /// The AdmissionQueue's record of an entry.
 struct Admission {
   uint64_t round = 0;
+  std::optional<AdmissionFlow> flow;  ///< The requester that was charged for `round`.
   MemoryBudget::Charge charge;
   TimePoint time;
   TimePoint expiry_time;

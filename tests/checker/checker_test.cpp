@@ -47,7 +47,7 @@ INSTANTIATE_TEST_SUITE_P(Degraded, NetworkKindSeedTest,
 
 // Requests must not keep moving off and back to a slow owner, or between paths with one bottleneck.
 INSTANTIATE_TEST_SUITE_P(RepeatedMoves, NetworkKindSeedTest,
-                         testing::Combine(testing::Values<uint64_t>(140098, 540436, 550170, 560042),
+                         testing::Combine(testing::Values<uint64_t>(140098, 540436, 550170, 550176, 560042),
                                           testing::Values(NetworkKind::kDegraded)));
 
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.

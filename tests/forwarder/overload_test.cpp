@@ -69,6 +69,25 @@ TEST_F(OverloadTest, QueuedEntriesOfOneFaceDoNotDelayAnother) {
   EXPECT_GT(router.get_metric("rankcast_pit_queued_entries"), 50);
 }
 
+TEST_F(OverloadTest, WithdrawnInterestsDoNotUseAdmissionTurns) {
+  const TestRouter& router =
+      add_router({{add_origin(100), kAccessLink}}, {.cache_size_bytes = kSmallCacheBytes});
+  ProbeNode& greedy_probe = add_probe(router);
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 99; ++index) greedy_probe.send_interest({get_key(index)});
+  network.run_for(100ms);
+  for (int count = 0; count < 60; ++count) {
+    const ProbeNode::Request& cancelled_request = probe.send_interest({get_key(99)});
+    network.run_for(5ms);
+    probe.cancel_request(cancelled_request);
+    network.run_for(5ms);
+  }
+  const ProbeNode::Request& request = probe.send_interest({get_key(99)});
+  network.run_for(1s);
+  EXPECT_EQ(request.verified_slice_count, kGenerationSize * kStripeCount);
+  EXPECT_GT(router.get_metric("rankcast_pit_queued_entries"), 40);
+}
+
 TEST_F(OverloadTest, FirstMissOfEachFacePrecedesLaterMisses) {
   const TestRouter& router = add_router({{add_origin(100), kAccessLink}});
   const std::array probes{&add_probe(router), &add_probe(router), &add_probe(router)};
