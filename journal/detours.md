@@ -54,8 +54,36 @@ The worst console's share of its min-cut on 30 graphs of `bench/baselines/random
 The last row gains nothing and lets a subspace return to its sender, so detours are `verified_only`. A required speed-up of 1
 instead of 2 changed the mean of 24 graphs from 71.3% to 71.0%. Detours cost the butterfly 0.01 of stretch.
 
-## Open seed
+## Starvation in admission queues
 
-Seed 550176 with `degraded` links violates P3: a fetch makes no progress for 12 s. Several consoles share slow links behind caches of 2 and
-4 MiB, and an origin's copy is damaged. It passed or failed with each small change of the trace, so the changes above do not remove its
-cause. An untested guess is that a generation waits that long for one of the few decoders.
+Seed 550176 with `degraded` links violated P3: a fetch made no progress for 12 s. One origin link delivers about one generation per
+second to four consoles, through routers with 4 or 8 decoders. It was no deadlock. The link stayed busy, but its router admitted one
+console's whole backlog before generations that the other routers had requested repeatedly.
+
+Routers cancel and repeat an Interest at each move and preemption. Each repeat advanced their face's round in the parent's admission
+queue, while the console that never cancelled kept its rounds. A withdrawn entry now refunds its turn
+(`OverloadTest.WithdrawnInterestsDoNotUseAdmissionTurns`).
+
+The seed passes with the refund, but unrelated timing changes also make it pass. A better test is its scenario
+(`check --first-seed 550176 --seeds 1 --print degraded`) with the `degraded` rates narrowed to `[2, 3]`, under `simulate --seed 1` to
+`--seed 36`. **It shows that the refund does not end such timeouts.** Over 60 seeds, 37 runs fail without it and 30 with it,
+a difference that could be noise.
+
+| Variant, with the refund unless noted | Runs of 36 with a timeout |
+|---|---|
+| No refund | 20 |
+| **Only the refund** | 17 |
+| No preemption for detours while slices arrive | 17 |
+| No preemption at all while slices arrive | 22 |
+| A withdrawn entry keeps its round for 5 s | 15 |
+| Consoles do not reconnect during a stall | 13 |
+| A router with queued entries rejects detours that need a decoder | 13 |
+| No detours for speed | 12 |
+| Routers do not move requests | 9 |
+| No detours for speed, and no owners | 8 |
+| Kept rounds instead of the refund; a waiting request stays on a hop that sent a slice within 3 s | 8 |
+| Kept rounds instead of the refund; no moves at routers, and no reconnects | 5 |
+
+Preemption was the first suspect, and limiting it gained nothing. Moves and reconnects matter more, probably because each discards a
+request's position in every upstream queue. No variant ends the timeouts, and their cost in other scenarios is unmeasured, so only the
+refund was kept. An untested option is to keep the old Interest until the new neighbor answers.
