@@ -116,3 +116,7 @@ spent on slow consoles, and a limit on the generation index misses resumed fetch
 | 10% loss, after | 1.312 | 1.255 | 1.199 | 1.182 | 1.194 | 1.190 |
 
 Not built, because no longer needed: passing source segments on before their generation is complete, and read-ahead by the router.
+
+The remaining outliers had two other causes. A face with an idle sender reported its low rate as a fair rate, which slowed the origin's other faces
+([fair-rate.md](fair-rate.md)). And a console moved a request that had waited through two backbone repairs to its other cold router, which started
+again. A move now counts the target's mean wait twice instead of 1.5 times. Of 2,000 random paths, that lowered the worst slowdown from 2.07 to 1.98.
