@@ -81,7 +81,7 @@ TEST_P(PlantedHistoryBugTest, FailsTheLinearizabilityCheck) {
 
 INSTANTIATE_TEST_SUITE_P(EveryBug, PlantedHistoryBugTest,
                          testing::Values(PlantedBug{HistoryBug::kTwoOfFourDecide, 3},
-                                         PlantedBug{HistoryBug::kUnsyncedRecords, 87},
+                                         PlantedBug{HistoryBug::kUnsyncedRecords, 242},
                                          PlantedBug{HistoryBug::kUndetectedRollbacks, 11}));
 
 }  // namespace
