@@ -142,7 +142,7 @@ def test_link_faults_affect_one_interface(start_run):
     report = start_run(make_scenario(
         make_clients("hash_sink", count=2),
         make_fault("link_down", "console", at_s=0, indices=[0], interface_index=0, direction="uplink"),
-        make_fault("set_mtu", "console", at_s=0, indices=[1], interface_index=0, mtu_bytes=1000),
+        make_fault("set_mtu", "console", at_s=0, indices=[1], interface_index=0, mtu_bytes=500),
         make_fault("nat_rebind", "console", at_s=1, interface_index=1))).read_report()
     for client in report["clients"]:
         assert client["interfaces"][1]["bytes_received"] > 4 * client["interfaces"][0]["bytes_received"]
