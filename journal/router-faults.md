@@ -87,3 +87,18 @@ other rules on paper. Excluding faces instead of nodes would never time out, bec
 mismatch fails on this seed, which has seven in a row.
 
 The rate itself is a fault of the controller, and is not explained: the path had at least 3 Mbit/s, behind a shared CoDel queue and after four partitions.
+
+## Open seeds
+
+`rankcast-testbed check --first-seed 3000001 --seeds 10016` fails 19 seeds at the commit "Do not move a request that waits only for upstream repairs".
+A change of timing moves such failures to other seeds, so diagnose each at that commit.
+
+| Violation | Seeds | What is known |
+|---|---|---|
+| PIT entries remain 10 s after the last fetch | 3000649, 3000735, 3002771, 3003511, 3004041, 3007596, 3008179, 3008800, 3009241, 3009502 | The three that we read have a corrupting router. So has seed 920135, whose entries are gone after 16 s. A guess: detours renew the entries of a neighbor |
+| A fetch has not ended after 120 s | 3006438, 3007267, 3008954 | In each, a router corrupts 1.1% of its slices, so about 8% of the attempts verify. The fetch probably progresses, too slowly for the checker. The rule for progress above may contribute |
+| P3: a fetch times out | 3002528 (`udp-blocked`), 3009362 (`degraded`) | Not traced; see [detours.md](detours.md) for `degraded` |
+| Liveness, with `degraded` links | 3003542, 3006787, 3009162 | Not traced |
+| The error of an isolated client is late, with `udp-blocked` | 3009763 | Not traced |
+
+Seed 30500 of `sweep_links.py random-paths` has a slowdown of 2.16, and is not traced either.
