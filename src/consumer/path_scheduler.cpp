@@ -166,9 +166,8 @@ std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable:
         continue;
       // The wait counts twice, because upstream repairs alone can double it, and a move between equally slow
       // hops starts it again.
-      const Duration start_time =
-          std::max(target->get_transfer_time(target->outstanding_slices),
-                   source.smoothed_rtt + target->get_latency() + target->mean_wait);
+      const Duration start_time = std::max(target->get_transfer_time(target->outstanding_slices),
+                                           source.smoothed_rtt + target->get_latency() + target->mean_wait);
       if (start_time + target->get_transfer_time(moving_slices + request.remaining_total) + min_gain >
           finish_time)
         continue;
