@@ -32,7 +32,7 @@ class DirectoryInstallation final : public Installation {
   }
 
   Result<std::vector<LocalRange>> prepare_update(const LocalTree& local) override {
-    auto changes = state_->read_installed_paths().and_then([&](std::vector<std::string> paths) {
+    auto changes = state_->read_installed_paths(output_path_).and_then([&](std::vector<std::string> paths) {
       return find_directory_changes(*file_system_, root_, local, std::move(paths));
     });
     RANKCAST_RETURN_IF_ERROR(changes);

@@ -91,8 +91,15 @@ std::string StateDirectory::get_staged_name(const TreeEntry& entry) {
       fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.path))));
 }
 
-Result<std::vector<std::string>> StateDirectory::read_installed_paths() const {
-  return read_state_file(*file_system_, path_ / kPathListName).map(parse_path_list);
+Result<std::vector<std::string>> StateDirectory::read_installed_paths(
+    const std::filesystem::path& output_path) const {
+  Result<Bytes> bytes = read_state_file(*file_system_, path_ / kPathListName);
+  // The state directory moves into the output when its parent becomes read-only.
+  if (bytes && bytes->empty()) {
+    const std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
+    bytes = read_state_file(*file_system_, outer_path / kPathListName).value_or(Bytes());
+  }
+  return bytes.map(parse_path_list);
 }
 
 Result<> StateDirectory::write_installed_paths(std::span<const std::string_view> paths) const {

@@ -32,7 +32,8 @@ class StateDirectory {
   }
 
   /// The list has each path that a release may have created in the output.
-  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths() const;
+  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths(
+      const std::filesystem::path& output_path) const;
   [[nodiscard]] Result<> write_installed_paths(std::span<const std::string_view> paths) const;
 
   /// The encoded index of the installed version is only a cache. Reading it needs no lock.

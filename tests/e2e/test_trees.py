@@ -294,3 +294,17 @@ def test_version_moves_to_a_new_key_after_its_base_is_unpublished(network, tmp_p
     network.start_publish(second, "--trust", network.keys.public_key, keys=new_keys).wait_for_exit()
     network.keys = new_keys
     fetch_tree(network, second, network.start_router(), tmp_path / "game")
+
+
+def test_rollback_removes_new_files_after_the_state_directory_moves_into_the_output(
+        network, router, tmp_path):
+    first = create_tree(network, "/game/1")
+    second = derive_tree(network, first, "/game/2")
+    publish_version(network, first)
+    publish_version(network, second, "--base", first.name)
+    output_path = tmp_path / "game"
+    fetch_tree(network, second, router, output_path)
+    (output_path / ".rankcast").mkdir()
+    network.start_fetch(first, [router], output_path=output_path).wait_for_exit()
+    shutil.rmtree(output_path / ".rankcast")
+    assert describe_tree(output_path) == describe_tree(first.path)
