@@ -117,7 +117,7 @@ def test_cluster_names_an_unusable_temporary_directory(tmp_path):
 
 
 @skip_with_sanitizer
-def test_cluster_starts_without_proc_and_with_an_invalid_locale(network):
+def test_local_network_runs_without_proc_and_with_an_invalid_locale(network):
     cluster = network.start_process(
         "unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /proc && LC_ALL=invalid exec "$@"', "sh",
         RANKCAST, "cluster", "--json", namespace=network.create_namespace())
