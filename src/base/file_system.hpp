@@ -112,8 +112,11 @@ class FileSystem {
   virtual Result<std::string> read_link(const std::filesystem::path& path) = 0;
   virtual Result<> create_link(const std::filesystem::path& path, const std::string& target) = 0;
 
-  /// Returns whether a file can be created beside the existing `directory`, and renamed into it.
-  virtual bool can_stage_beside(const std::filesystem::path& /*directory*/) { return true; }
+  /// Returns whether `path` is the root of a mount or a subvolume. No rename crosses such a boundary.
+  virtual bool is_mount_point(const std::filesystem::path& /*path*/) { return false; }
+
+  /// Returns whether this process can create and remove entries in the existing `directory`.
+  virtual bool is_directory_writable(const std::filesystem::path& /*directory*/) { return true; }
 
   /// Returns the bytes that this process can still allocate in `directory`, or nullopt if that is unknown.
   virtual std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) = 0;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <array>
@@ -199,11 +200,18 @@ Result<> PosixFileSystem::create_link(const Path& path, const std::string& targe
   return check_system_call(::symlink(target.c_str(), path.c_str()), "create the link", path);
 }
 
-bool PosixFileSystem::can_stage_beside(const Path& directory) {
+bool PosixFileSystem::is_mount_point(const Path& path) {
   struct statx status{};
-  const bool is_mount_point = ::statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
-                              (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-  return !is_mount_point && ::access(directory.parent_path().c_str(), W_OK) == 0;
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &status) != 0) return false;
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;
+  // A subvolume has its own device number, and need not be mounted.
+  struct stat parent{};
+  return S_ISDIR(status.stx_mode) && ::stat((path / "..").c_str(), &parent) == 0 &&
+         parent.st_dev != makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+bool PosixFileSystem::is_directory_writable(const Path& directory) {
+  return ::faccessat(AT_FDCWD, get_directory_path(directory).c_str(), W_OK, AT_EACCESS) == 0;
 }
 
 std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {

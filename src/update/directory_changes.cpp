@@ -1,7 +1,6 @@
 #include "update/directory_changes.hpp"
 
-#include <set>
-#include <utility>
+#include <map>
 
 namespace rankcast {
 namespace {
@@ -28,83 +27,153 @@ Result<> check_removable(FileSystem& file_system, const std::filesystem::path& r
   return {};
 }
 
-/// Changes the entries of a directory tree, and remembers what it has to sync.
-class DirectoryEditor {
+/// Compares paths with the names in their directories. They can differ on a file system that ignores case.
+class SpellingChecker {
  public:
-  DirectoryEditor(FileSystem& file_system, std::filesystem::path root)
+  SpellingChecker(FileSystem& file_system, std::filesystem::path root)
       : file_system_(&file_system), root_(std::move(root)) {}
 
-  /// Keeps a directory that is not empty afterwards.
-  Result<> remove_paths(const std::vector<std::string>& sorted_paths) {
-    PathInspector inspector(*file_system_, root_);
-    for (size_t count = sorted_paths.size(); count > 0; --count) {
-      const std::string& path = sorted_paths[count - 1];
-      const auto status = inspector.get_status(path);
-      RANKCAST_RETURN_IF_ERROR(status);
-      if (!*status) continue;
-      if ((*status)->is_directory) {
-        const auto names = file_system_->list_directory(root_ / path);
-        RANKCAST_RETURN_IF_ERROR(names);
-        if (!names->empty()) continue;
-      }
-      RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(root_ / path));
-      add_dirty_path(get_parent_path(path));
-    }
-    return {};
-  }
-
-  /// The parent of `entry` must be a directory.
-  Result<> replace_entry(const TreeEntry& entry, const StateDirectory& state) {
-    const std::filesystem::path path = root_ / entry.path;
-    add_dirty_path(get_parent_path(entry.path));
-    if (is_file_type(entry.type) && file_system_->rename_file(state.get_staged_path(entry), path)) return {};
-    const auto status = file_system_->get_link_status(path);
-    RANKCAST_RETURN_IF_ERROR(status);
-    const bool is_directory = *status && (*status)->is_directory;
-    if (entry.type == EntryType::kDirectory && is_directory) return {};
-    if (is_directory || !is_file_type(entry.type)) RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(path));
-    if (entry.type == EntryType::kDirectory) return file_system_->create_directories(path);
-    if (entry.type == EntryType::kLink) return file_system_->create_link(path, entry.link_target);
-    return file_system_->rename_file(state.get_staged_path(entry), path);
-  }
-
-  Result<> change_mode(const TreeEntry& entry) {
-    add_dirty_path(entry.path);
-    const auto file = file_system_->open_replacement_file(root_ / entry.path, OpenMode::kRead, {});
-    RANKCAST_RETURN_IF_ERROR(file);
-    return (*file)->set_executable(entry.type == EntryType::kExecutable);
-  }
-
-  /// Fails if the parent of `entry` is not a directory under the root. Another program can have replaced it
-  /// with a link, and so can a link whose path differs only in case.
-  Result<> check_parent(const TreeEntry& entry) {
-    const std::string_view parent = get_parent_path(entry.path);
-    if (std::exchange(checked_parent_, parent) == parent || parent.empty()) return {};
-    const auto status = PathInspector(*file_system_, root_).get_status(parent);
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (*status && (*status)->is_directory) return {};
-    return make_error(ErrorCode::kIo, "{} has changed during the fetch", (root_ / parent).string());
-  }
-
-  void add_dirty_path(std::string_view path) { dirty_paths_.insert(path); }
-
-  Result<> sync_dirty_paths() {
-    PathInspector inspector(*file_system_, root_);
-    std::vector<std::string_view> paths{""};
-    dirty_paths_.erase("");
-    for (const std::string_view path : dirty_paths_) {
-      const auto status = inspector.get_status(path);
-      RANKCAST_RETURN_IF_ERROR(status);
-      if (*status && !(*status)->is_symbolic_link) paths.push_back(path);
-    }
-    return file_system_->sync_paths(paths.size(), [&](size_t index) { return root_ / paths[index]; });
+  /// `path` must exist.
+  Result<bool> is_spelled_exactly(std::string_view path) {
+    if (path.empty()) return true;
+    const std::string_view parent = get_parent_path(path);
+    if (!listings_.contains(parent)) listings_.emplace(parent, file_system_->list_directory(root_ / parent));
+    const auto& names = listings_.find(parent)->second;
+    RANKCAST_RETURN_IF_ERROR(names);
+    if (!std::ranges::binary_search(*names, path.substr(path.rfind('/') + 1))) return false;
+    return is_spelled_exactly(parent);
   }
 
  private:
   FileSystem* file_system_;
   std::filesystem::path root_;
-  std::string_view checked_parent_;
-  std::set<std::string_view> dirty_paths_;
+  std::map<std::string, Result<std::vector<std::string>>, std::less<>> listings_;
+};
+
+class ChangeFinder {
+ public:
+  ChangeFinder(FileSystem& file_system, std::filesystem::path root, const LocalTree& local)
+      : file_system_(&file_system),
+        root_(std::move(root)),
+        local_(&local),
+        files_(&local.get_index().files) {}
+
+  void compare_entries() {
+    for (const TreeEntry& entry : files_->get_entries()) {
+      const LocalEntry& local_entry = get_local_entry(entry);
+      if (!local_entry.has_same_content) {
+        changes.changed_entries.push_back(&entry);
+      } else if (local_entry.type != entry.type) {
+        changes.mode_changes.push_back(&entry);
+      } else if (entry.type == EntryType::kDirectory && is_mount_point(entry.path, entry.type)) {
+        changes.mount_points.add_path(entry.path);
+      }
+    }
+  }
+
+  Result<> find_obsolete_paths(std::vector<std::string> paths) {
+    const TreeIndex& index = local_->get_index();
+    for (size_t path_index = files_->get_entries().size(); path_index < index.get_path_count();
+         ++path_index) {
+      if (local_->get_entry(path_index).has_same_content)
+        paths.push_back(index.get_path_entry(path_index).path);
+    }
+    std::erase_if(paths, [&](const std::string& path) { return files_->find_entry(path).has_value(); });
+    std::ranges::sort(paths);
+    paths.erase(std::ranges::unique(paths).begin(), paths.end());
+    PathsByInode paths_by_inode;
+    PathInspector inspector(*file_system_, root_);
+    for (const std::string& path : paths) {
+      const auto status = inspector.get_status(path);
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (!*status) continue;
+      paths_by_inode[(*status)->file_id.second].push_back(path);
+      changed_directories_.emplace(get_parent_path(path));
+      if (is_mount_point(path, get_entry_type(**status))) changes.mount_points.add_path(path);
+    }
+    const auto kept_paths = find_respelled_paths(paths_by_inode);
+    RANKCAST_RETURN_IF_ERROR(kept_paths);
+    std::ranges::copy_if(paths, std::back_inserter(changes.obsolete_paths),
+                         [&](const std::string& path) { return !kept_paths->contains(path); });
+    return {};
+  }
+
+  /// Finds what would otherwise stop the update after its first change.
+  Result<> check_changes() {
+    for (const TreeEntry* entry : changes.changed_entries) {
+      const std::optional<EntryType> local_type = get_local_entry(*entry).type;
+      if (local_type && is_mount_point(entry->path, *local_type))
+        return make_refusal(entry->path, "it is a mount point, and the release replaces it");
+      if (local_type == EntryType::kDirectory)
+        RANKCAST_RETURN_IF_ERROR(check_removable(*file_system_, root_, entry->path, changes.obsolete_paths));
+      changed_directories_.emplace(get_parent_path(entry->path));
+    }
+    for (const TreeEntry* entry : changes.mode_changes)
+      changed_directories_.emplace(get_parent_path(entry->path));
+    for (const std::string& volume : changes.mount_points.get_volumes()) {
+      if (files_->find_entry(fmt::format("{}/{}", volume, kVolumeStagingName)))
+        return make_refusal(volume,
+                            "it is a mount point, and the release uses the name of its staging directory");
+    }
+    return check_directories_writable();
+  }
+
+  DirectoryChanges changes;
+
+ private:
+  using PathsByInode = std::map<uint64_t, std::vector<std::string_view>>;
+
+  [[nodiscard]] const LocalEntry& get_local_entry(const TreeEntry& entry) const {
+    return local_->get_entry(files_->get_entry_index(entry));
+  }
+
+  [[nodiscard]] bool is_mount_point(const std::string& path, EntryType local_type) const {
+    return local_type != EntryType::kLink && file_system_->is_mount_point(root_ / path);
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_refusal(const std::string& path, std::string_view reason) const {
+    return make_error(ErrorCode::kIo, "cannot update {}: {}", (root_ / path).string(), reason);
+  }
+
+  /// Returns the old paths that name a kept entry on a file system that ignores case. A hard link has the
+  /// inode of the kept entry too, but the directories then list both paths.
+  [[nodiscard]] Result<std::set<std::string_view>> find_respelled_paths(const PathsByInode& old_paths) const {
+    SpellingChecker checker(*file_system_, root_);
+    std::map<uint64_t, bool> has_respelled_entry;
+    for (const TreeEntry& entry : files_->get_entries()) {
+      const LocalEntry& local_entry = get_local_entry(entry);
+      if (!local_entry.has_same_content || !old_paths.contains(local_entry.inode_number)) continue;
+      const Result<bool> is_exact = checker.is_spelled_exactly(entry.path);
+      RANKCAST_RETURN_IF_ERROR(is_exact);
+      has_respelled_entry[local_entry.inode_number] |= !*is_exact;
+    }
+    std::set<std::string_view> respelled_paths;
+    for (const auto& [inode_number, is_entry_respelled] : has_respelled_entry) {
+      for (const std::string_view path : old_paths.at(inode_number)) {
+        const Result<bool> is_exact = checker.is_spelled_exactly(path);
+        RANKCAST_RETURN_IF_ERROR(is_exact);
+        if (is_entry_respelled || !*is_exact) respelled_paths.insert(path);
+      }
+    }
+    return respelled_paths;
+  }
+
+  [[nodiscard]] Result<> check_directories_writable() const {
+    PathInspector inspector(*file_system_, root_);
+    for (const std::string& directory : changed_directories_) {
+      if (file_system_->is_directory_writable(root_ / directory)) continue;
+      const auto status = inspector.get_status(directory);
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (*status && (*status)->is_directory) return make_refusal(directory, "the directory is not writable");
+    }
+    return {};
+  }
+
+  FileSystem* file_system_;
+  std::filesystem::path root_;
+  const LocalTree* local_;
+  const FileTable* files_;
+  std::set<std::string> changed_directories_;
 };
 
 }  // namespace
@@ -112,74 +181,11 @@ class DirectoryEditor {
 Result<DirectoryChanges> find_directory_changes(FileSystem& file_system, const std::filesystem::path& root,
                                                 const LocalTree& local,
                                                 std::vector<std::string> installed_paths) {
-  const TreeIndex& index = local.get_index();
-  DirectoryChanges changes;
-  std::vector<uint64_t> kept_inodes;
-  std::vector<const TreeEntry*> replaced_directories;
-  for (size_t path_index = 0; path_index < index.get_path_count(); ++path_index) {
-    const TreeEntry& entry = index.get_path_entry(path_index);
-    const LocalEntry& local_entry = local.get_entry(path_index);
-    if (path_index >= index.files.get_entries().size()) {
-      if (local_entry.has_same_content) installed_paths.push_back(entry.path);
-    } else if (local_entry.has_same_content) {
-      kept_inodes.push_back(local_entry.inode_number);
-      if (local_entry.type != entry.type) changes.mode_changes.push_back(&entry);
-    } else {
-      changes.changed_entries.push_back(&entry);
-      if (local_entry.type == EntryType::kDirectory) replaced_directories.push_back(&entry);
-    }
-  }
-
-  std::ranges::sort(kept_inodes);
-  std::ranges::sort(installed_paths);
-  installed_paths.erase(std::ranges::unique(installed_paths).begin(), installed_paths.end());
-  PathInspector inspector(file_system, root);
-  for (const std::string& path : installed_paths) {
-    if (index.files.find_entry(path)) continue;
-    const auto status = inspector.get_status(path);
-    RANKCAST_RETURN_IF_ERROR(status);
-    // On a file system that ignores case, an old path can name an entry of the new version.
-    if (!*status || !std::ranges::binary_search(kept_inodes, (*status)->file_id.second)) {
-      changes.obsolete_paths.push_back(path);
-    }
-  }
-  for (const TreeEntry* entry : replaced_directories) {
-    RANKCAST_RETURN_IF_ERROR(check_removable(file_system, root, entry->path, changes.obsolete_paths));
-  }
-  return changes;
-}
-
-Result<> apply_directory_changes(FileSystem& file_system, const std::filesystem::path& root,
-                                 const StateDirectory& state, const FileTable& files,
-                                 const DirectoryChanges& changes) {
-  const std::filesystem::path marker_path = root / kUpdateMarkerName;
-  const auto marker = file_system.get_link_status(marker_path);
-  RANKCAST_RETURN_IF_ERROR(marker);
-  DirectoryEditor editor(file_system, root);
-  if (*marker) {
-    // A killed fetch can have left changes anywhere that are not durable.
-    for (const std::string& path : changes.obsolete_paths) editor.add_dirty_path(get_parent_path(path));
-    for (const TreeEntry& entry : files.get_entries()) editor.add_dirty_path(entry.path);
-  } else if (changes.obsolete_paths.empty() && changes.changed_entries.empty() &&
-             changes.mode_changes.empty()) {
-    return file_system.sync_directory(root);
-  } else {
-    RANKCAST_RETURN_IF_ERROR(file_system.open_file(marker_path, OpenMode::kReadWriteOrCreate));
-  }
-  RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(root));
-
-  RANKCAST_RETURN_IF_ERROR(editor.remove_paths(changes.obsolete_paths));
-  for (const TreeEntry* entry : changes.changed_entries) {
-    RANKCAST_RETURN_IF_ERROR(editor.check_parent(*entry));
-    RANKCAST_RETURN_IF_ERROR(editor.replace_entry(*entry, state));
-  }
-  for (const TreeEntry* entry : changes.mode_changes) {
-    RANKCAST_RETURN_IF_ERROR(editor.check_parent(*entry));
-    RANKCAST_RETURN_IF_ERROR(editor.change_mode(*entry));
-  }
-  RANKCAST_RETURN_IF_ERROR(editor.sync_dirty_paths());
-  RANKCAST_RETURN_IF_ERROR(file_system.remove_file(marker_path));
-  return file_system.sync_directory(root);
+  ChangeFinder finder(file_system, root, local);
+  finder.compare_entries();
+  RANKCAST_RETURN_IF_ERROR(finder.find_obsolete_paths(std::move(installed_paths)));
+  RANKCAST_RETURN_IF_ERROR(finder.check_changes());
+  return std::move(finder.changes);
 }
 
 }  // namespace rankcast

@@ -1,4 +1,4 @@
-// The differences between a directory and a version, and their application. Every function blocks.
+// The differences between a directory and a version.
 #pragma once
 
 #include "update/local_tree.hpp"
@@ -10,17 +10,13 @@ struct DirectoryChanges {
   std::vector<std::string> obsolete_paths;  ///< Sorted. Earlier versions have listed them.
   std::vector<const TreeEntry*> changed_entries;
   std::vector<const TreeEntry*> mode_changes;  ///< Files that differ only in their executable bits.
+  MountPoints mount_points;
 };
 
-/// Fails if the version cannot be installed without removing a file that no version has listed.
+/// It blocks. Fails if a change would remove a file that no version has listed, replace a mount point, or
+/// write to a read-only directory.
 Result<DirectoryChanges> find_directory_changes(FileSystem& file_system, const std::filesystem::path& root,
                                                 const LocalTree& local,
                                                 std::vector<std::string> installed_paths);
-
-/// Moves the staged files, which must be durable, into `root`. The update marker exists from before the first
-/// change until all changes are durable.
-Result<> apply_directory_changes(FileSystem& file_system, const std::filesystem::path& root,
-                                 const StateDirectory& state, const FileTable& files,
-                                 const DirectoryChanges& changes);
 
 }  // namespace rankcast

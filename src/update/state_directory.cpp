@@ -37,12 +37,9 @@ std::filesystem::path choose_state_path(FileSystem& file_system, const std::file
   };
   std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
   const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
-  const auto output = find_status(output_path);
-  const auto parent = find_status(output_path.parent_path());
-  if (!output || !parent) return outer_path;
-  // A subvolume has its own device number, and need not be a mount point.
-  const bool is_outer_usable =
-      parent->file_id.first == output->file_id.first && file_system.can_stage_beside(output_path);
+  if (!find_status(output_path)) return outer_path;
+  const bool is_outer_usable = !file_system.is_mount_point(output_path) &&
+                               file_system.is_directory_writable(output_path.parent_path());
   return is_outer_usable && !find_status(inner_path) ? outer_path : inner_path;
 }
 
@@ -83,7 +80,11 @@ Result<StateDirectory> StateDirectory::open(FileSystem& file_system,
           (*file)->get_status().value_or(FileStatus())) {
     return make_busy_output_error(output_path);
   }
-  return StateDirectory(file_system, path, *file);
+  return StateDirectory(file_system, output_path, path, *file);
+}
+
+std::filesystem::path StateDirectory::get_staging_directory(std::string_view volume) const {
+  return volume.empty() ? path_ / "staging" : output_path_ / volume / kVolumeStagingName;
 }
 
 std::string StateDirectory::get_staged_name(const TreeEntry& entry) {
@@ -91,12 +92,11 @@ std::string StateDirectory::get_staged_name(const TreeEntry& entry) {
       fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.path))));
 }
 
-Result<std::vector<std::string>> StateDirectory::read_installed_paths(
-    const std::filesystem::path& output_path) const {
+Result<std::vector<std::string>> StateDirectory::read_installed_paths() const {
   Result<Bytes> bytes = read_state_file(*file_system_, path_ / kPathListName);
   // The state directory moves into the output when its parent becomes read-only.
   if (bytes && bytes->empty()) {
-    const std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
+    const std::filesystem::path outer_path = make_staging_path(output_path_, kReservedPathPrefix);
     bytes = read_state_file(*file_system_, outer_path / kPathListName).value_or(Bytes());
   }
   return bytes.map(parse_path_list);
@@ -145,13 +145,15 @@ std::filesystem::path StateDirectory::get_channel_directory(FileSystem& file_sys
       .concat("-channels");
 }
 
-void StateDirectory::remove_staged_data() const {
-  remove_recursively(get_staging_directory());
+void StateDirectory::remove_staged_data(const MountPoints& mount_points) const {
+  for (const std::string& volume : mount_points.get_volumes())
+    remove_recursively(get_staging_directory(volume));
   remove_recursively(get_provisional_root());
 }
 
-void StateDirectory::remove_if_empty() const {
-  std::ignore = file_system_->remove_file(get_staging_directory());
+void StateDirectory::remove_if_empty(const MountPoints& mount_points) const {
+  for (const std::string& volume : mount_points.get_volumes())
+    std::ignore = file_system_->remove_file(get_staging_directory(volume));
   if (const auto names = file_system_->list_directory(path_); names && names->size() == 1) {
     remove_recursively(path_);
   }

@@ -2,9 +2,12 @@
 // Every method that is not inline blocks.
 #pragma once
 
-#include "tree/file_table.hpp"
+#include "update/mount_points.hpp"
 
 namespace rankcast {
+
+/// The staging directory in each mount point under the output.
+inline constexpr std::string_view kVolumeStagingName = ".rankcast-staging";
 
 Bytes encode_path_list(std::span<const std::string_view> paths);
 
@@ -23,17 +26,17 @@ class StateDirectory {
 
   /// A first installation is built here, and then renamed to the output.
   [[nodiscard]] std::filesystem::path get_provisional_root() const { return path_ / "root"; }
-  [[nodiscard]] std::filesystem::path get_staging_directory() const { return path_ / "staging"; }
+  [[nodiscard]] std::filesystem::path get_staging_directory(std::string_view volume) const;
 
   /// The name depends on the entry's path, size and type.
   [[nodiscard]] static std::string get_staged_name(const TreeEntry& entry);
-  [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry) const {
-    return get_staging_directory() / get_staged_name(entry);
+  [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry,
+                                                      const MountPoints& mount_points) const {
+    return get_staging_directory(mount_points.find_volume(entry.path)) / get_staged_name(entry);
   }
 
   /// The list has each path that a release may have created in the output.
-  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths(
-      const std::filesystem::path& output_path) const;
+  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths() const;
   [[nodiscard]] Result<> write_installed_paths(std::span<const std::string_view> paths) const;
 
   /// The encoded index of the installed version is only a cache. Reading it needs no lock.
@@ -47,18 +50,23 @@ class StateDirectory {
   static std::filesystem::path get_channel_directory(FileSystem& file_system,
                                                      const std::filesystem::path& output_path);
 
-  void remove_staged_data() const;
+  void remove_staged_data(const MountPoints& mount_points) const;
 
   /// Removes the directory unless it has staged data or installed paths.
-  void remove_if_empty() const;
+  void remove_if_empty(const MountPoints& mount_points) const;
 
  private:
-  StateDirectory(FileSystem& file_system, std::filesystem::path path, std::shared_ptr<File> lock_file)
-      : file_system_(&file_system), path_(std::move(path)), lock_file_(std::move(lock_file)) {}
+  StateDirectory(FileSystem& file_system, std::filesystem::path output_path, std::filesystem::path path,
+                 std::shared_ptr<File> lock_file)
+      : file_system_(&file_system),
+        output_path_(std::move(output_path)),
+        path_(std::move(path)),
+        lock_file_(std::move(lock_file)) {}
 
   void remove_recursively(const std::filesystem::path& path) const;
 
   FileSystem* file_system_;
+  std::filesystem::path output_path_;
   std::filesystem::path path_;
   std::shared_ptr<File> lock_file_;
 };

@@ -200,9 +200,15 @@ def test_concurrent_write_fails_an_update_only_for_a_kept_file(network, router, 
     assert fetch_tree(network, content, router, output_path) < 3 * MEGABYTE
 
 
-def test_mount_point_holds_its_own_staging_and_its_space_is_checked(network, router, tmp_path):
+def create_mount_namespace(network):
+    """Returns the prefix of the commands that run in it."""
     command_prefix = [*network.create_namespace().command_prefix, "--mount"]
     command_prefix.remove("--net")
+    return command_prefix
+
+
+def test_mount_point_holds_its_own_staging_and_its_space_is_checked(network, router, tmp_path):
+    command_prefix = create_mount_namespace(network)
     content = create_tree(network, "/game/1")
     publish_version(network, content)
     output_path = tmp_path / "game"
@@ -217,6 +223,54 @@ def test_mount_point_holds_its_own_staging_and_its_space_is_checked(network, rou
                         command_prefix=command_prefix).wait_for_exit()
     run_command(*command_prefix, "diff", "-r", "--no-dereference", "-x", ".rankcast", content.path,
                 output_path)
+
+
+def test_update_crosses_mount_points_or_fails_before_its_first_change(network, router, tmp_path):
+    command_prefix = create_mount_namespace(network)
+    first = create_tree(network, "/game/1")
+    second = derive_tree(network, first, "/game/2")
+    insert_bytes(second.path / "bin/game", 100, 100)
+    shutil.rmtree(second.path / "empty")
+    publish_version(network, first)
+    publish_version(network, second, "--base", first.name)
+    output_path = tmp_path / "game"
+
+    def run_script(script):
+        run_command(*command_prefix, "sh", "-ec", f'cd "$0"; {script}', output_path)
+
+    def fetch_version(content, expected_content, expected_code=0):
+        fetch = network.start_fetch(content, [router], output_path=output_path, command_prefix=command_prefix)
+        fetch.wait_for_exit(expected_code)
+        run_command(*command_prefix, "diff", "-r", "--no-dereference", "-x", "empty", expected_content.path,
+                    output_path)
+        return fetch.read_stderr()
+
+    output_path.mkdir()
+    run_script("mkdir bin data empty; mount --bind bin bin; mount -t tmpfs tmpfs empty; "
+               "mount -t tmpfs -o size=8m tmpfs data; mkdir data/maps; mount -t tmpfs tmpfs data/maps")
+    fetch_version(first, first)
+    for script, expected_message in [
+            ("true", "more bytes must be free"),
+            ("mount -o remount,size=16m data; mount -o remount,ro data/maps", "maps: the directory is not"),
+            ("mount -o remount,rw data/maps; mount --bind bin/game bin/game", "game: it is a mount point")]:
+        run_script(script)
+        assert expected_message in fetch_version(second, first, 6)
+    run_script("umount bin/game")
+    fetch_version(second, second)
+    run_script("test ! -e empty/nested")
+
+
+def test_obsolete_hard_link_to_a_kept_file_is_removed(network, router, tmp_path):
+    first = create_tree(network, "/game/1")
+    shutil.copyfile(first.path / "data/maps/old.map", first.path / "data/maps/kept.map")
+    second = derive_tree(network, first, "/game/2")
+    publish_version(network, first)
+    publish_version(network, second, "--base", first.name)
+    output_path = tmp_path / "game"
+    fetch_tree(network, first, router, output_path)
+    (output_path / "data/maps/old.map").unlink()
+    os.link(output_path / "data/maps/kept.map", output_path / "data/maps/old.map")
+    fetch_tree(network, second, router, output_path)
 
 
 def test_output_of_the_wrong_kind_is_refused(network, router):
