@@ -1,5 +1,7 @@
 #include "forwarder/serving_worker.hpp"
 
+#include <ranges>
+
 #include "forwarder/forwarder.hpp"
 #include "wire/key_message.hpp"
 
@@ -34,11 +36,12 @@ void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, Byte
 }
 
 TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
+  if (now >= get_silence_check_time()) reject_silent_faces(now);
   const TimePoint deadline = forwarder_ == nullptr ? kNoDeadline : forwarder_->poll(now);
   for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
-  return std::min({deadline, referral_service_.poll(now),
+  return std::min({deadline, get_silence_check_time(), referral_service_.poll(now),
                    discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline,
                    faces_.poll(now, sink)});
 }
@@ -49,6 +52,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   metrics.add_drop_counter("forwarder_backlog", backlog_drop_count_);
   metrics.add_drop_counter("pinned_memory", pin_limit_drop_count_);
   metrics.add_drop_counter("content_revoked", revocation_drop_count_);
+  metrics.add_drop_counter("silent_requester", silence_drop_count_);
   faces_.collect_metrics(metrics);
   if (discovery_agent_) discovery_agent_->collect_metrics(metrics);
   if (directory_service_) directory_service_->collect_metrics(metrics);
@@ -150,12 +154,7 @@ void ServingWorker::handle_forwarder_message(TimePoint now, const ShedRequest& r
     const size_t open_count = faces_.get_open_interest_count(face_id);
     faces_.shed_answers(face_id, retained_count, kOverloadNack);
     // The face's waiting Interests would pin the released memory again.
-    auto waiting = waiting_serial_numbers_.lower_bound({face_id, RequestId{0}});
-    while (waiting != waiting_serial_numbers_.end() && waiting->first.first == face_id) {
-      const RequestId request_id = (waiting++)->first.second;
-      handle_cancel(now, face_id, request_id, {});
-      faces_.reject_interest(face_id, request_id, kOverloadNack);
-    }
+    reject_waiting_interests(now, face_id, kOverloadNack);
     pin_limit_drop_count_ += open_count - faces_.get_open_interest_count(face_id);
   }
 }
@@ -169,6 +168,29 @@ void ServingWorker::handle_forwarder_message(TimePoint now, const RevocationNoti
       faces_.reject_interest(face_id, request_id, {NackReason::kNoRoute, kNoRouteRetryDelay});
     }
   }
+}
+
+size_t ServingWorker::reject_waiting_interests(TimePoint now, FaceId face_id, const Nack& nack) {
+  const size_t previous_count = waiting_serial_numbers_.size();
+  auto waiting = waiting_serial_numbers_.lower_bound({face_id, RequestId{0}});
+  while (waiting != waiting_serial_numbers_.end() && waiting->first.first == face_id) {
+    const RequestId request_id = (waiting++)->first.second;
+    handle_cancel(now, face_id, request_id, {});
+    faces_.reject_interest(face_id, request_id, nack);
+  }
+  return previous_count - waiting_serial_numbers_.size();
+}
+
+TimePoint ServingWorker::get_silence_check_time() const {
+  return waiting_serial_numbers_.empty() ? kNoDeadline : silence_detector_.get_next_check_time();
+}
+
+void ServingWorker::reject_silent_faces(TimePoint now) {
+  std::vector<FaceId> face_ids;
+  std::ranges::unique_copy(waiting_serial_numbers_ | std::views::keys | std::views::keys,
+                           std::back_inserter(face_ids));
+  for (const FaceId face_id : silence_detector_.find_silent_faces(now, face_ids))
+    silence_drop_count_ += reject_waiting_interests(now, face_id, {NackReason::kCancelled, {}});
 }
 
 bool ServingWorker::forward_request(ForwarderMessage message) {

@@ -7,6 +7,7 @@
 #include "forwarder/content_store.hpp"
 #include "forwarder/pin_limiter.hpp"
 #include "forwarder/router.hpp"
+#include "forwarder/silence_detector.hpp"
 #include "forwarder/worker_channels.hpp"
 #include "routing/directory_service.hpp"
 
@@ -45,6 +46,11 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   void handle_forwarder_message(TimePoint now, const DirectoryMessage& reply);
   void handle_forwarder_message(TimePoint now, const ShedRequest& request);
   void handle_forwarder_message(TimePoint now, const RevocationNotice& notice);
+
+  /// Returns their number.
+  size_t reject_waiting_interests(TimePoint now, FaceId face_id, const Nack& nack);
+  [[nodiscard]] TimePoint get_silence_check_time() const;
+  void reject_silent_faces(TimePoint now);
   void handle_forwarder_message(TimePoint now, const ReadPositionMessage& reply);
 
   /// Returns false, and counts a drop, if the forwarder's mailbox is full.
@@ -61,11 +67,13 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.
   std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;
   PinLimiter pin_limiter_;
+  SilenceDetector silence_detector_{faces_};
   uint64_t hit_count_ = 0;
   uint64_t miss_count_ = 0;
   uint64_t backlog_drop_count_ = 0;
   uint64_t pin_limit_drop_count_ = 0;
   uint64_t revocation_drop_count_ = 0;
+  uint64_t silence_drop_count_ = 0;
 };
 
 }  // namespace rankcast

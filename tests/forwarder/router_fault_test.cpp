@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coding/generation.hpp"
+#include "forwarder/admission_queue.hpp"
 #include "forwarder/reverifier.hpp"
 #include "testbed/workload/corrupting_source.hpp"
 #include "tests/forwarder/router_network.hpp"
@@ -13,7 +14,7 @@ using RouterFaultTest = RouterNetworkTest;
 
 RouterOptions make_corrupting_options() {
   const auto control = std::make_shared<testbed::CorruptionControl>();
-  control->probability = 0.1;
+  control->probability = 1;
   RouterOptions options;
   options.faces.hooks.wrap_source = [control](std::shared_ptr<const SliceSource> source) {
     return testbed::make_corrupting_source(std::move(source), *control);
@@ -126,6 +127,27 @@ TEST_F(RouterFaultTest, RejectedEntryKeepsItsSlicesButRequestsNoMore) {
   network.run_for(2s);
   EXPECT_EQ(retry.verified_slice_count, kGenerationSize * kStripeCount);
   EXPECT_LT(router.get_metric("rankcast_slices_received_total"), (kGenerationSize * kStripeCount) + 30);
+}
+
+TEST_F(RouterFaultTest, DemandOfSilentClientEndsLongBeforeItsSession) {
+  const TestRouter& parent = add_router({{add_origin(1), testbed::make_symmetric_link(0.1, 20ms)}});
+  RouterOptions options;
+  options.faces.client_parameters.idle_timeout = 60s;
+  const TestRouter& edge = add_router({{parent.host}}, options);
+  const TestClient& client = add_client({{edge.host, kAccessLink}});
+  network.run_for(8s);
+  ASSERT_EQ(edge.get_metric("rankcast_pit_waiting_interests"), 1);
+  ASSERT_EQ(edge.get_drop_count("silent_requester") + parent.get_drop_count("silent_requester"), 0);
+
+  network.block_link(client.links[0]);
+  network.run_for(3100ms);
+  EXPECT_EQ(edge.get_drop_count("silent_requester"), 1);
+  EXPECT_EQ(parent.get_metric("rankcast_pit_waiting_interests"), 0);
+  network.run_for(AdmissionQueue::kIdleLifetime);
+  EXPECT_EQ(edge.get_metric("rankcast_pit_entries") + parent.get_metric("rankcast_pit_entries"), 0);
+
+  network.unblock_link(client.links[0]);
+  complete_fetches();
 }
 
 TEST_F(RouterFaultTest, CorruptCachedGenerationIsReplacedAfterMismatchReport) {
