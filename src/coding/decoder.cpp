@@ -1,7 +1,6 @@
 #include "coding/decoder.hpp"
 
 #include <cassert>
-#include <functional>
 
 #include "coding/coefficients.hpp"
 #include "coding/stripe_view.hpp"
@@ -64,31 +63,46 @@ std::shared_ptr<const PartialGeneration> Decoder::make_partial_generation() cons
   return std::make_shared<PartialGeneration>(tableaus_, buffer_);
 }
 
+// Payloads are not kept, but every recorded slice is a slice of `decoded`.
+std::vector<StoredSlice> Decoder::list_slices(const Generation& decoded) const {
+  return encode_records(decoded, decoded_padding_);
+}
+
 std::vector<uint16_t> Decoder::find_corrupt_slices(const Generation& decoded,
                                                    const Generation& correct) const {
+  const std::vector<StoredSlice> slices = list_slices(decoded);
+  const std::vector<StoredSlice> correct_slices = encode_records(correct, {});
+  std::vector<uint16_t> source_tags;
+  for (size_t index = 0; index < slices.size(); ++index) {
+    if (slices[index].payload != correct_slices[index].payload) {
+      source_tags.push_back(slices[index].source_tag);
+    }
+  }
+  return source_tags;
+}
+
+std::vector<StoredSlice> Decoder::encode_records(const Generation& generation, ByteSpan padding) const {
   if (records_.empty()) {
     return {};
   }
-  assert(decoded.get_bytes().size() == size_bytes_ && correct.get_bytes().size() == size_bytes_);
+  assert(generation.get_bytes().size() == size_bytes_);
+  const CodingBuffer buffer(get_padded_size(size_bytes_));
+  std::ranges::copy(generation.get_bytes(), buffer.get_bytes().begin());
+  const MutableByteSpan buffer_padding = buffer.get_bytes().subspan(size_bytes_);
+  std::ranges::fill(buffer_padding, 0);
+  std::ranges::copy(padding, buffer_padding.begin());
 
-  // Every recorded slice is a slice of `decoded`, so its error is the same combination of the difference.
-  const CodingBuffer difference(get_padded_size(size_bytes_));
-  const auto padding = std::ranges::transform(decoded.get_bytes(), correct.get_bytes(),
-                                              difference.get_bytes().begin(), std::bit_xor<uint8_t>());
-  std::ranges::copy(decoded_padding_, padding.out);
-
-  std::vector<uint16_t> source_tags;
+  std::vector<StoredSlice> slices;
+  slices.reserve(records_.size());
   auto next_coefficients = explicit_coefficients_.begin();
   for (const SliceRecord& record : records_) {
     const Coefficients row =
         record.has_explicit_coefficients ? *next_coefficients++ : expand_seed(record.seed);
-    std::array<uint8_t, kSliceBytes> error{};
-    StripeView(difference.get_bytes(), record.stripe).combine_slots({&row, 1}, std::array{error.data()});
-    if (error != decltype(error){}) {
-      source_tags.push_back(record.source_tag);
-    }
+    slices.push_back({record.stripe, record.source_tag, row});
+    StripeView(buffer.get_bytes(), record.stripe)
+        .combine_slots({&row, 1}, std::array{slices.back().payload.data()});
   }
-  return source_tags;
+  return slices;
 }
 
 bool Decoder::can_accept_slice(StripeIndex stripe, ByteSpan payload) const {

@@ -9,6 +9,14 @@
 
 namespace rankcast {
 
+/// A copy of a received slice.
+struct StoredSlice {
+  StripeIndex stripe = 0;
+  uint16_t source_tag = 0;
+  Coefficients coefficients{};
+  std::array<uint8_t, kSliceBytes> payload{};
+};
+
 /// Stores each payload in the buffer of the future Generation, which the first innovative slice allocates.
 /// When a stripe reaches full rank, one matrix product computes only the segments that did not arrive
 /// uncoded.
@@ -33,8 +41,11 @@ class Decoder {
   /// Returns a copy of the received subspace. Call it before finish_generation().
   [[nodiscard]] std::shared_ptr<const PartialGeneration> make_partial_generation() const;
 
-  /// Returns the source tag of each innovative slice that is not a slice of `correct`, in the order of
-  /// arrival. `decoded` is the result of finish_generation(). With PayloadMode::kOmitted the result is empty.
+  /// Returns the innovative slices in the order of arrival. `decoded` is the result of finish_generation().
+  /// With PayloadMode::kOmitted the result is empty.
+  [[nodiscard]] std::vector<StoredSlice> list_slices(const Generation& decoded) const;
+
+  /// Returns the source tag of each slice of list_slices() that is not a slice of `correct`.
   [[nodiscard]] std::vector<uint16_t> find_corrupt_slices(const Generation& decoded,
                                                           const Generation& correct) const;
 
@@ -46,6 +57,7 @@ class Decoder {
     bool has_explicit_coefficients = false;  ///< They are the next element of explicit_coefficients_.
   };
 
+  [[nodiscard]] std::vector<StoredSlice> encode_records(const Generation& generation, ByteSpan padding) const;
   [[nodiscard]] bool can_accept_slice(StripeIndex stripe, ByteSpan payload) const;
   void store_payload(const SliceRecord& record, size_t slot, size_t displacement_slot, ByteSpan payload);
   void increment_rank(StripeIndex stripe);
@@ -61,7 +73,7 @@ class Decoder {
   std::vector<Coefficients> explicit_coefficients_;
 
   /// What the padding of the last segment decoded to. Corrupt slices can make it nonzero, and
-  /// find_corrupt_slices() would report correct slices without it.
+  /// list_slices() would alter correct slices without it.
   Bytes decoded_padding_;
 };
 

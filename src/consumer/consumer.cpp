@@ -129,7 +129,6 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
 void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetch) {
   if (!fetch.expected_hash) return;
   const Digest expected_hash = *fetch.expected_hash;
-  fetch.attempt->decoded = fetch.attempt->decoder.finish_generation();
   const GenerationVerifier::Outcome outcome = verifier_.verify_generation(now, fetch, expected_hash);
   if (outcome.is_correct) {
     receiver_.record_verification(now);

@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "coding/decoder.hpp"
+#include "coding/error_locator.hpp"
 #include "consumer/forwarding_context.hpp"
 #include "content/layout.hpp"
 #include "content/manifest.hpp"
@@ -63,6 +63,7 @@ struct NextHop {
   TimePoint quarantine_end_time;
   TimePoint next_corruption_report_time;
   int quarantine_count = 0;
+  int correction_penalty = 0;  ///< In this quarantine: 2 per failed correction, -1 per verified generation.
   TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
 
   [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }
@@ -107,7 +108,12 @@ struct DecodeAttempt {
 
   DecodeAttempt(size_t size_bytes, PayloadMode mode) : decoder(size_bytes, mode) {}
 
+  [[nodiscard]] StripeCounts get_ranks() const {
+    return locator ? locator->get_ranks() : decoder.get_ranks();
+  }
+
   Decoder decoder;
+  std::unique_ptr<ErrorLocator> locator;      ///< If set, `decoder` has failed, and slices go here instead.
   std::vector<Source> sources;                ///< Indexed by the decoder's source tags.
   std::shared_ptr<const Generation> decoded;  ///< Set at full rank, before verification.
 };
@@ -156,9 +162,7 @@ struct GenerationFetch {
   /// Also finds a rejection of the whole content.
   [[nodiscard]] const RejectionList::Rejection* find_rejection(TimePoint now, FaceId face_id) const;
 
-  [[nodiscard]] StripeCounts get_ranks() const {
-    return attempt ? attempt->decoder.get_ranks() : StripeCounts{};
-  }
+  [[nodiscard]] StripeCounts get_ranks() const { return attempt ? attempt->get_ranks() : StripeCounts{}; }
 
   /// Returns the time from an Interest to its first slice. A hop that has supplied slices of this generation
   /// does not wait for its upstream again.

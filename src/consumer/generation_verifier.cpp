@@ -1,5 +1,7 @@
 #include "consumer/generation_verifier.hpp"
 
+#include <utility>
+
 #include "wire/key_message.hpp"
 
 namespace rankcast {
@@ -7,6 +9,10 @@ namespace {
 
 // Each kept attempt holds a generation's memory, and one is enough to identify a face.
 constexpr size_t kMaxFailedAttempts = 16;
+
+// A hop reaches it if over a third of its corrections fail, which ends them. Rare successes would otherwise
+// keep a fetch from timing out while it downloads many times the content's size.
+constexpr int kMaxCorrectionPenalty = 16;
 
 // Doubles with each quarantine of the same face, up to 16 times this.
 constexpr Duration kQuarantineDuration = 30s;
@@ -19,37 +25,76 @@ Duration get_retry_delay(uint32_t failure_count) {
   return failure_count <= 2 ? Duration{} : 10ms * (1U << std::min(failure_count, 7U));
 }
 
+void start_correction(GenerationFetch& fetch) {
+  DecodeAttempt& attempt = *fetch.attempt;
+  const std::shared_ptr<const Generation> decoded = std::move(attempt.decoded);
+  attempt.locator =
+      std::make_unique<ErrorLocator>(decoded->get_size(), attempt.decoder.list_slices(*decoded));
+  fetch.target_ranks = fetch.full_ranks;
+}
+
 }  // namespace
 
 GenerationVerifier::Outcome GenerationVerifier::verify_generation(TimePoint now, GenerationFetch& fetch,
                                                                   const Digest& expected_hash) {
-  const Generation& decoded = *fetch.attempt->decoded;
+  DecodeAttempt& attempt = *fetch.attempt;
+  const bool is_correction = attempt.locator != nullptr;
+  if (is_correction) attempt.decoder = std::exchange(attempt.locator, nullptr)->make_decoder();
+  attempt.decoded = attempt.decoder.finish_generation();
   Outcome outcome;
   outcome.is_correct = faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted ||
-                       compute_sha256(decoded.get_bytes()) == expected_hash;
-  if (!outcome.is_correct) {
-    handle_mismatch(now, fetch, outcome);
+                       compute_sha256(attempt.decoded->get_bytes()) == expected_hash;
+  if (NextHop* hop = find_last_source(attempt); hop != nullptr && (is_correction || outcome.is_correct))
+    hop->correction_penalty =
+        std::clamp(hop->correction_penalty + (outcome.is_correct ? -1 : 2), 0, kMaxCorrectionPenalty);
+  if (outcome.is_correct) {
+    handle_match(now, fetch, outcome);
     return outcome;
   }
-  ++counters_->generations_verified;
-  if (const DecodeAttempt* failed = fetch.failed_attempt.get()) {
-    for (const uint16_t source_tag : failed->decoder.find_corrupt_slices(*failed->decoded, decoded)) {
-      blame_source(now, failed->sources[source_tag], outcome);
-    }
+  report_mismatch(now, fetch, outcome);
+  if (!is_correction) fetch.retry_time = now + get_retry_delay(++fetch.failure_count);
+  if (!is_correction && should_correct_attempt(now, fetch)) {
+    start_correction(fetch);
+  } else {
+    discard_attempt(fetch);
   }
   return outcome;
 }
 
-void GenerationVerifier::handle_mismatch(TimePoint now, GenerationFetch& fetch, Outcome& outcome) {
+void GenerationVerifier::handle_match(TimePoint now, const GenerationFetch& fetch, Outcome& outcome) {
+  ++counters_->generations_verified;
+  const DecodeAttempt* failed = fetch.failed_attempt.get();
+  if (failed == nullptr) return;
+  for (const uint16_t source_tag :
+       failed->decoder.find_corrupt_slices(*failed->decoded, *fetch.attempt->decoded))
+    blame_source(now, failed->sources[source_tag], outcome);
+}
+
+void GenerationVerifier::report_mismatch(TimePoint now, const GenerationFetch& fetch, Outcome& outcome) {
   ++counters_->verification_failures;
-  fetch.retry_time = now + get_retry_delay(++fetch.failure_count);
-  std::unique_ptr<DecodeAttempt> attempt = std::move(fetch.attempt);
-  for (const DecodeAttempt::Source& source : attempt->sources) {
+  const std::vector<DecodeAttempt::Source>& sources = fetch.attempt->sources;
+  for (const DecodeAttempt::Source& source : sources) {
     faces_->send_message(source.face_id, MessageChannel::kIntegrity, encode_key_message(fetch.key));
   }
-  if (attempt->sources.size() == 1) {
-    blame_source(now, attempt->sources.front(), outcome);
-  } else if (!fetch.failed_attempt && failed_attempt_count_ < kMaxFailedAttempts) {
+  if (sources.size() == 1) blame_source(now, sources.front(), outcome);
+}
+
+// A quarantined hop is usable only if no other works. If 1% of its slices are wrong, so are 9 of 10 attempts.
+bool GenerationVerifier::should_correct_attempt(TimePoint now, const GenerationFetch& fetch) {
+  const NextHop* source = find_last_source(*fetch.attempt);
+  return source != nullptr && source->correction_penalty < kMaxCorrectionPenalty &&
+         std::ranges::any_of(
+             hops_->list_usable_hops(now, *fetch.content),
+             [now](const NextHop* hop) { return now < hop->quarantine_end_time; });
+}
+
+NextHop* GenerationVerifier::find_last_source(const DecodeAttempt& attempt) {
+  return hops_->find_or_add_hop(attempt.sources.back().face_id);
+}
+
+void GenerationVerifier::discard_attempt(GenerationFetch& fetch) {
+  std::unique_ptr<DecodeAttempt> attempt = std::move(fetch.attempt);
+  if (attempt->sources.size() > 1 && !fetch.failed_attempt && failed_attempt_count_ < kMaxFailedAttempts) {
     fetch.failed_attempt = std::move(attempt);
     ++failed_attempt_count_;
   }
@@ -68,6 +113,7 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   if (now < hop->quarantine_end_time) return;
   hop->quarantine_end_time = now + (kQuarantineDuration * (1 << std::min(hop->quarantine_count, 4)));
   ++hop->quarantine_count;
+  hop->correction_penalty = 0;
   ++counters_->quarantines;
 }
 

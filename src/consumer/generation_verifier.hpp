@@ -17,14 +17,19 @@ class GenerationVerifier {
   GenerationVerifier(FaceTable& faces, NextHopTable& hops, ConsumerCounters& counters)
       : faces_(&faces), hops_(&hops), counters_(&counters) {}
 
-  /// Verifies `fetch.attempt->decoded`. After a mismatch the fetch has no attempt and starts again.
+  /// Sets and verifies `fetch.attempt->decoded`. After a mismatch the fetch needs slices again: check slices
+  /// that correct the attempt, or a whole new attempt.
   Outcome verify_generation(TimePoint now, GenerationFetch& fetch, const Digest& expected_hash);
 
   /// Call it before `fetch` is destroyed.
   void release_failed_attempt(GenerationFetch& fetch);
 
  private:
-  void handle_mismatch(TimePoint now, GenerationFetch& fetch, Outcome& outcome);
+  void handle_match(TimePoint now, const GenerationFetch& fetch, Outcome& outcome);
+  void report_mismatch(TimePoint now, const GenerationFetch& fetch, Outcome& outcome);
+  bool should_correct_attempt(TimePoint now, const GenerationFetch& fetch);
+  NextHop* find_last_source(const DecodeAttempt& attempt);
+  void discard_attempt(GenerationFetch& fetch);
   void blame_source(TimePoint now, const DecodeAttempt::Source& source, Outcome& outcome);
 
   FaceTable* faces_;

@@ -1,5 +1,7 @@
 #include "consumer/slice_receiver.hpp"
 
+#include "coding/coefficients.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -21,15 +23,23 @@ void mark_answered(TimePoint now, OutstandingRequest& request) {
   mean_wait += (wait - mean_wait) / (wait > mean_wait ? 2 : 16);
 }
 
+Coefficients get_coefficients(const ReceivedSlice& slice) {
+  return slice.coefficients.empty() ? expand_seed(slice.seed)
+                                    : ByteReader(slice.coefficients).read_array<kGenerationSize>();
+}
+
+bool add_tagged_slice(DecodeAttempt& attempt, uint16_t source_tag, const ReceivedSlice& slice) {
+  if (attempt.locator)
+    return attempt.locator->add_slice(slice.stripe, get_coefficients(slice), slice.payload, source_tag);
+  return slice.coefficients.empty()
+             ? attempt.decoder.add_slice(slice.stripe, slice.seed, slice.payload, source_tag)
+             : attempt.decoder.add_slice(slice.stripe, get_coefficients(slice), slice.payload, source_tag);
+}
+
 bool add_slice(DecodeAttempt& attempt, const DecodeAttempt::Source& source, const ReceivedSlice& slice) {
   const auto source_tag =
       static_cast<uint16_t>(std::ranges::find(attempt.sources, source) - attempt.sources.begin());
-  const bool is_innovative =
-      slice.coefficients.empty()
-          ? attempt.decoder.add_slice(slice.stripe, slice.seed, slice.payload, source_tag)
-          : attempt.decoder.add_slice(slice.stripe,
-                                      ByteReader(slice.coefficients).read_array<kGenerationSize>(),
-                                      slice.payload, source_tag);
+  const bool is_innovative = add_tagged_slice(attempt, source_tag, slice);
   if (is_innovative && source_tag == attempt.sources.size()) attempt.sources.push_back(source);
   return is_innovative;
 }
@@ -118,7 +128,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.
-  if (fetch.request_tags.empty() || fetch.attempt->decoder.is_complete() ||
+  if (fetch.request_tags.empty() || fetch.get_ranks() == fetch.full_ranks ||
       (!is_innovative && fetch.non_innovative_count <= kMaxChanceDependencies))
     tables_->fetches.queue_update(fetch);
   if (hop.outstanding_slices + 1 == hop.window_slices) tables_->needs_scheduling = true;

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "coding/coefficients.hpp"
-#include "coding/decoder.hpp"
+#include "coding/error_locator.hpp"
 #include "tests/coding/reference_codec.hpp"
 
 namespace rankcast {
@@ -152,6 +152,28 @@ TEST_P(CodecTest, FindsExactlyTheCorruptSlices) {
   }
 }
 
+TEST_P(CodecTest, ErrorLocatorRemovesWrongSlicesAndWrongCheckSlices) {
+  for (const size_t error_interval : {5, 40}) {
+    size_t slice_count = 0;
+    const auto corrupt_slice = [&](Slice slice) {
+      if (slice_count++ % error_interval == 0)
+        slice.payload = reference::make_random_bytes(kSliceBytes, random_);
+      return slice;
+    };
+    Decoder decoder(content_.size());
+    while (!decoder.is_complete()) add_slice(decoder, corrupt_slice(sample_slice(0.5)));
+    ErrorLocator locator(content_.size(), decoder.list_slices(*decoder.finish_generation()));
+    const auto source = Generation::copy_from(content_);
+    for (StripeIndex stripe = 0; stripe < kStripeCount; ++stripe) {
+      for (CoefficientSeed seed = 100; locator.get_ranks()[stripe] < source->get_ranks()[stripe]; ++seed) {
+        const Slice slice = corrupt_slice(encode_slices(*source, stripe, {seed})[0]);
+        ASSERT_TRUE(locator.add_slice(stripe, expand_seed(seed), slice.payload, 0));
+      }
+    }
+    EXPECT_TRUE(std::ranges::equal(locator.make_decoder().finish_generation()->get_bytes(), content_));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sizes, CodecTest,
                          testing::Values(1, 31, 1170, 1171, 1172, 7027, 8191, 8192, 8193, 20'000, 100'001,
                                          253'953, 262'143, 262'144));
@@ -163,6 +185,18 @@ TEST(CoefficientsTest, SeedExpansionMatchesTestVectors) {
   for (CoefficientSeed seed = kGenerationSize; seed < 1000; ++seed) {
     ASSERT_THAT(expand_seed(seed), testing::Each(testing::Ne(0)));
   }
+}
+
+TEST(ErrorLocatorTest, AcceptsALimitedNumberOfWellFormedSlices) {
+  Random random(1);
+  ErrorLocator locator(100, std::array{StoredSlice{.coefficients = {1}}});
+  EXPECT_FALSE(locator.add_slice(0, {1}, Bytes(100), 0));
+  EXPECT_FALSE(locator.add_slice(1, {1}, Bytes(kSliceBytes), 0));
+  EXPECT_FALSE(locator.add_slice(kStripeCount, {1}, Bytes(kSliceBytes), 0));
+  size_t slice_count = 0;
+  while (locator.add_slice(0, {1}, reference::make_random_bytes(kSliceBytes, random), 0)) ++slice_count;
+  EXPECT_EQ(slice_count, ErrorLocator::kMaxCheckSlices);
+  EXPECT_TRUE(locator.make_decoder().is_complete());
 }
 
 TEST(DecoderTest, EmptyGenerationIsComplete) {

@@ -158,11 +158,30 @@ TEST_P(CorruptionTest, QuarantinesOnlyTheCorruptFace) {
   EXPECT_GT(consumer_.get_counters().slices_corrupt, 0);
 }
 
-TEST_F(ConsumerTest, CompletesOverTheOnlyPathIfItIsRarelyCorrupt) {
-  add_server(100, 20ms).corruption.probability = 0.001;
+/// The parameters are the fraction of wrong slices, and the limit of received bytes per content byte.
+class CorrectionTest : public ConsumerTest, public testing::WithParamInterface<std::pair<double, double>> {};
+INSTANTIATE_TEST_SUITE_P(Rates, CorrectionTest,
+                         testing::Values(std::pair(0.001, 1.1), std::pair(0.011, 1.25), std::pair(0.1, 1.6)));
+
+TEST_P(CorrectionTest, CompletesOverTheOnlyPathWithFewAdditionalSlices) {
+  const auto [probability, max_overhead] = GetParam();
+  add_server(100, 20ms).corruption.probability = probability;
   request_content(kContentBytes);
   EXPECT_TRUE(wait_for_content(10s));
   EXPECT_GT(consumer_.get_counters().verification_failures, 0);
+  EXPECT_LT(consumer_.get_counters().slices_received * kSliceBytes, max_overhead * kContentBytes);
+}
+
+TEST_F(ConsumerTest, StopsCorrectingIfMostCorrectionsFail) {
+  MemoryServer& server = add_server(50, 20ms);
+  server.corruption.probability = 0.26;
+  request_content(32 * kGenerationBytes);
+  network_.run_for(5s);
+  const size_t delivered_count = delivered_indexes_.size();
+  EXPECT_FALSE(wait_for_content(5s));
+  EXPECT_EQ(delivered_indexes_.size(), delivered_count);
+  server.corruption.probability = 0.005;
+  EXPECT_TRUE(wait_for_content(10s));
 }
 
 TEST_F(ConsumerTest, UsesQuarantinedFaceIfTheOtherNeverAnswers) {
