@@ -56,8 +56,8 @@ constexpr Duration kUnansweredRetryDelay = 2s;
 
 bool may_open_face(TimePoint now, const Candidate& candidate) {
   return candidate.is_listed || candidate.unanswered_count == 0 ||
-         now >= candidate.usage_time +
-                    (kUnansweredRetryDelay * (1 << std::min(candidate.unanswered_count - 1, 8)));
+         now >=
+             candidate.usage_time + apply_doublings(kUnansweredRetryDelay, candidate.unanswered_count - 1, 8);
 }
 
 double get_min_gain(const Candidate& subject, const Candidate& best_router) {

@@ -58,10 +58,6 @@ bool is_session_impaired(TimePoint now, const Candidate& udp) {
           now >= std::max(udp.usage_time, udp.connecting_time) + kUnproductiveSessionTimeout);
 }
 
-Duration apply_doublings(Duration duration, int count) {
-  return duration * (1 << std::min(count, kMaxDoublingCount));
-}
-
 }  // namespace
 
 TcpFallback::TcpFallback(RouterSet& routers, uint64_t seed)
@@ -138,7 +134,8 @@ Candidate* TcpFallback::select_probe(Duration window_duration, double peak_goodp
   const double scale = weight == kStrongEvidenceWeight ? 1 : weak_evidence_scale_;
   const double evidence_s = scale * weight * to_seconds(std::min(window_duration, kMaxEvidenceWindow));
   throttled_time_ = std::max(0ns, throttled_time_ + from_seconds(evidence_s));
-  if (throttled_time_ < apply_doublings(kFirstProbeTime, 2 * probe_count_)) return nullptr;
+  if (throttled_time_ < apply_doublings(kFirstProbeTime, int64_t{2} * probe_count_, kMaxDoublingCount))
+    return nullptr;
   throttled_time_ = {};
   ++probe_count_;
   return &routers_->get_endpoint(udp, TransportProtocol::kTcp);
@@ -158,7 +155,7 @@ std::optional<TrialResult> TcpFallback::update_probe(TimePoint now, Candidate& e
     // A rise of UDP's own goodput is not counted.
     const double added_share = std::min(gain - 1, tcp_share);
     if (1 + added_share >= kMinTcpGain) {
-      udp_retry_time_ = now + apply_doublings(kFirstUdpRetryDelay, kept_probe_count_++);
+      udp_retry_time_ = now + apply_doublings(kFirstUdpRetryDelay, kept_probe_count_++, kMaxDoublingCount);
       probe_count_ = 0;
       close_endpoints(now, TransportProtocol::kUdp);
       return TrialResult::kKept;

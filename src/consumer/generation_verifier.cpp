@@ -22,7 +22,7 @@ constexpr Duration kCorruptionReportInterval = 1s;
 
 // The first retries try other faces at once. Later ones slow down, because every face is evidently faulty.
 Duration get_retry_delay(uint32_t failure_count) {
-  return failure_count <= 2 ? Duration{} : 10ms * (1U << std::min(failure_count, 7U));
+  return failure_count <= 2 ? Duration{} : apply_doublings(10ms, failure_count, 7);
 }
 
 void start_correction(GenerationFetch& fetch) {
@@ -111,7 +111,7 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   hop->next_corruption_report_time = now + kCorruptionReportInterval;
   outcome.quarantined_hops.push_back(hop);
   if (now < hop->quarantine_end_time) return;
-  hop->quarantine_end_time = now + (kQuarantineDuration * (1 << std::min(hop->quarantine_count, 4)));
+  hop->quarantine_end_time = now + apply_doublings(kQuarantineDuration, hop->quarantine_count, 4);
   ++hop->quarantine_count;
   hop->correction_penalty = 0;
   ++counters_->quarantines;

@@ -77,7 +77,7 @@ bool HopSelector::has_moved_recently(TimePoint now, const GenerationFetch& fetch
   if (fetch.move_count == 0 || fetch.request_tags.empty()) return false;
   const TimePoint send_time = tables_->requests.get_request(fetch.request_tags.front()).send_time;
   return !fetch.moved_from &&
-         now - send_time < kMinDetourMoveInterval * (1U << std::min(fetch.move_count - 1, 3U));
+         now - send_time < apply_doublings(kMinDetourMoveInterval, fetch.move_count - 1, 3);
 }
 
 std::optional<OwnerPath> HopSelector::find_owner(const GenerationFetch& fetch) const {

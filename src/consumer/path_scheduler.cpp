@@ -157,7 +157,7 @@ std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable:
     if (request.is_cancelled) continue;
     // A request that has waited for some time is expected to wait as long again.
     const Duration finish_time = source.get_transfer_time(queued_slices) + request.get_delay(now);
-    const Duration min_gain = kMinMoveGain * (1U << std::min(request.fetch->move_count, 6U));
+    const Duration min_gain = apply_doublings(kMinMoveGain, request.fetch->move_count, 6);
     if (finish_time < source.smoothed_rtt + min_gain) continue;
 
     for (const NextHop* target : list_hops(*request.fetch)) {

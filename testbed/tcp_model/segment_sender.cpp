@@ -99,7 +99,7 @@ TimePoint SegmentSender::get_loss_time() const {
   if (packet_number < highest_acknowledged_number_)
     return oldest.send_time + latest_rtt_ + (std::min(min_rtt_, latest_rtt_) / 4);
   return last_send_time_ +
-         (((2 * latest_rtt_) + kTimeoutMargin) * (1 << std::min(timeout_count_, kMaxBackoffExponent)));
+         apply_doublings((2 * latest_rtt_) + kTimeoutMargin, timeout_count_, kMaxBackoffExponent);
 }
 
 const Segment* SegmentSender::take_fragment(TimePoint now) {
