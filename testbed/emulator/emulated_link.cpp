@@ -76,7 +76,7 @@ void EmulatedLink::set_route(size_t link_index, QueuedLink::PacketReceiver forwa
 
 void EmulatedLink::receive_routed_packet(const LinkPacket& packet) {
   const Direction direction = get_direction(packet.flow_id);
-  get_model(direction).count_delivery(packet.ip_size_bytes, packet.queue_delay);
+  if (!get_model(direction).deliver_packet(packet.ip_size_bytes, packet.queue_delay)) return;
   get_line(direction).insert_packet({packet.time, packet.datagram, packet.ecn});
   schedule_arrival(direction, packet.time, packet.queue_delay);
 }

@@ -71,6 +71,15 @@ Transmission LinkModel::propagate_packet(TimePoint departure_time) {
   return transmission;
 }
 
+bool LinkModel::deliver_packet(size_t ip_size_bytes, Duration queue_delay) {
+  if (is_blocked()) {
+    drop_packet(LinkDrop::kBlocked);
+    return false;
+  }
+  count_delivery(ip_size_bytes, queue_delay);
+  return true;
+}
+
 void LinkModel::count_delivery(size_t ip_size_bytes, Duration queue_delay) {
   ++counters_.packets_delivered;
   counters_.bytes_delivered += ip_size_bytes;

@@ -50,7 +50,10 @@ class LinkModel {
 
   /// Applies the loss, the delay and the damage to a packet whose last bit is sent at `departure_time`.
   Transmission propagate_packet(TimePoint departure_time);
-  void count_delivery(size_t ip_size_bytes, Duration queue_delay);
+
+  /// Counts a packet that has left the last hop of its route. Returns false if a block has started since
+  /// admit_packet(), which drops it.
+  bool deliver_packet(size_t ip_size_bytes, Duration queue_delay);
 
   /// Applies the corruption and truncation of `transmission` to the UDP payload, and returns its new size.
   size_t damage_datagram(const Transmission& transmission, MutableByteSpan datagram);
@@ -79,6 +82,7 @@ class LinkModel {
 
  private:
   Transmission drop_packet(LinkDrop drop);
+  void count_delivery(size_t ip_size_bytes, Duration queue_delay);
   void drain_queue(TimePoint now);
   TimePoint compute_arrival_time(TimePoint departure_time);
   bool sample_loss();

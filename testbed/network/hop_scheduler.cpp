@@ -110,7 +110,7 @@ void HopScheduler::run_hop(uint32_t directed_hop_index, TimePoint end_time, Outb
       return;
     }
     Channel& channel = topology_->channels[packet.flow_id];
-    channel.model->count_delivery(packet.ip_size_bytes, packet.queue_delay);
+    if (!channel.model->deliver_packet(packet.ip_size_bytes, packet.queue_delay)) return;
     outbox.push_packet(channel, PacketRoute::from_link_packet(packet), std::max(packet.time, end_time),
                        packet.datagram);
   };

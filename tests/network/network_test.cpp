@@ -120,6 +120,19 @@ TEST_F(NetworkTest, TheLinksOfAHopShareItsQueueAndKeepTheirCodepoints) {
   EXPECT_EQ(client_node.last_path.ecn, EcnCodepoint::kNotEct);
 }
 
+TEST_F(NetworkTest, ABlockedLinkDropsThePacketsThatAStalledHopReleases) {
+  network.set_hop_plan({.hops = {{make_symmetric_link(1, 10ms)}}, .routes = {{0}}});
+  network.set_hop_rate_factor(0, 0);
+  send_request();
+  network.block_link(link);
+  network.set_hop_rate_factor(0, 1);
+  network.run_for(1s);
+  EXPECT_THAT(server_node.arrival_times, testing::IsEmpty());
+  network.unblock_link(link);
+  send_request();
+  EXPECT_EQ(server_node.arrival_times.size(), 1);
+}
+
 TEST_F(NetworkTest, ASharedPublicAddressOutlastsARebinding) {
   network.share_public_address({{link}});
   send_request();
