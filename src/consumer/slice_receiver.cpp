@@ -65,6 +65,12 @@ void SliceReceiver::restore_decoder(GenerationFetch& fetch, const SliceSource& p
   }
 }
 
+void SliceReceiver::record_mismatch(TimePoint now, const NextHop& hop, TimePoint request_time) {
+  CorruptionPeriod& period =
+      corruption_periods_.try_emplace(hop.node_id, CorruptionPeriod{now}).first->second;
+  period.duration = std::max(period.duration, request_time - period.start_time);
+}
+
 void SliceReceiver::create_decoder(GenerationFetch& fetch) {
   fetch.attempt = std::make_unique<DecodeAttempt>(fetch.content->layout.get_generation_size(fetch.key.index),
                                                   tables_->faces->get_options().hooks.payload_mode);
@@ -124,7 +130,9 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   } else {
     ++hop.innovative_slice_count;
     hop.last_innovative_slice_time = now;
-    if (!corrupting_node_ids_.contains(hop.node_id)) progress_time_ = now;
+    const auto period = corruption_periods_.find(hop.node_id);
+    progress_time_ =
+        std::max(progress_time_, period == corruption_periods_.end() ? now : now - period->second.duration);
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.

@@ -1,7 +1,7 @@
 // The consumer's face callbacks. They decode slices and record events, but decide nothing.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "consumer/consumer_tables.hpp"
 
@@ -15,17 +15,23 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   /// Gives `fetch` a decoder that holds the subspace of `partial_source`.
   void restore_decoder(GenerationFetch& fetch, const SliceSource& partial_source);
 
-  /// `hop` has sent a wrong slice. The slices of its node are not progress until a generation
-  /// verifies again. Those of other nodes are, because a slow path can need longer than the fetch's timeout
-  /// to replace the generations that hold wrong slices.
-  void record_mismatch(const NextHop& hop) { corrupting_node_ids_.insert(hop.node_id); }
+  /// `hop` has sent a wrong slice between `request_time` and `now`. Until a generation verifies again, the
+  /// slices of its node count as progress that lies as far back as the node is proven to have kept
+  /// corrupting. A fault shorter than the fetch's timeout thus ends no fetch, however long its path needs for
+  /// a generation.
+  void record_mismatch(TimePoint now, const NextHop& hop, TimePoint request_time);
   void record_verification(TimePoint now) {
-    corrupting_node_ids_.clear();
+    corruption_periods_.clear();
     progress_time_ = now;
   }
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
  private:
+  struct CorruptionPeriod {
+    TimePoint start_time;
+    Duration duration{};
+  };
+
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
@@ -41,7 +47,7 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
 
   ConsumerTables* tables_;
   TimePoint progress_time_;
-  std::set<NodeId> corrupting_node_ids_;
+  std::map<NodeId, CorruptionPeriod> corruption_periods_;
 };
 
 }  // namespace rankcast

@@ -226,6 +226,19 @@ TEST_F(ConsumerTest, DoesNotCountWrongSlicesAsProgress) {
   EXPECT_LT(consumer_.get_last_progress_time(), testbed::kNetworkStartTime + 1s);
 }
 
+TEST_F(ConsumerTest, ShortCorruptionDoesNotEndTheProgressOfASlowPath) {
+  MemoryServer& server = add_server(0.2, 20ms);
+  server.corruption.probability = 1;
+  request_content(kGenerationBytes);
+  network_.run_for(2s);
+  server.corruption.probability = 0;
+  for (int second = 2; !wait_for_content(1s); ++second) {
+    ASSERT_LT(second, 60);
+    ASSERT_LT(network_.get_time() - consumer_.get_last_progress_time(), 3s) << second;
+  }
+  EXPECT_GT(consumer_.get_counters().verification_failures, 0);
+}
+
 TEST_F(ConsumerTest, SlicesOfASlowCleanPathAreProgressAfterAMismatch) {
   add_server(20, 20ms).corruption.probability = 0.1;
   add_server(0.3, 20ms);
