@@ -207,6 +207,8 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
                         kMaxClientPrefixes);
     return parse_ip_prefix(value.text).map([&](const IpPrefix& prefix) { prefixes.push_back(prefix); });
   });
+  const std::string state_key = reader.has_key("state-directory") ? "state-directory" : "disk-cache";
+  if (reader.has_key(state_key)) reader.read_path(state_key, options.state_directory.emplace().directory);
   if (!reader.has_key("disk-cache") && !reader.has_key("disk-cache-size")) return;
   reader.require_keys({"disk-cache", "disk-cache-size"});
   DiskCacheOptions& disk_cache = options.disk_cache.emplace();

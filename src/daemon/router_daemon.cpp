@@ -79,6 +79,10 @@ RouterOptions make_router_options(const DaemonContext& context) {
     options.disk_cache->file_system = &context.file_system;
     options.disk_cache->executor = &context.executor;
   }
+  if (options.state_directory) {
+    options.state_directory->file_system = &context.file_system;
+    options.state_directory->executor = &context.executor;
+  }
   return options;
 }
 

@@ -15,6 +15,7 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       prefetch_service_(faces, routing_, local_fetcher_, store.get_budget(), disk_cache),
       revocations_(routing_, store, disk_cache) {
   if (options.disk_cache) record_file_.emplace(*options.disk_cache, routing_);
+  if (options.state_directory) revoked_node_writer_.emplace(*options.state_directory);
   const ReplicaPredicate is_replica = [this](const GenerationKey& key) {
     return routing_.get_peer_group().find_owner(key) != nullptr;
   };
@@ -29,6 +30,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   cancel_transfers(now, revocations_.erase_revoked_contents(now));
   if (disk_cache_ != nullptr) disk_cache_->erase_next_slot();
   if (record_file_) deadline = std::min(deadline, record_file_->poll(now));
+  if (revoked_node_writer_) deadline = std::min(deadline, revoked_node_writer_->poll(now));
   local_fetcher_.dispatch_replies(now);
   deadline = std::min(deadline, prefetch_service_.poll(now));
   for (const ForwarderMessage& message : channels_->take_forwarder_messages()) {
@@ -73,6 +75,10 @@ void Forwarder::handle_routes_changed(TimePoint now) {
   revocations_.schedule_scan(now);
   if (record_file_) record_file_->schedule_write(now);
   misses_.handle_routes_changed(now);
+}
+
+void Forwarder::handle_node_revoked(const NodeRevocation& revocation) {
+  if (revoked_node_writer_) revoked_node_writer_->add_revocation(revocation);
 }
 
 void Forwarder::handle_content_revoked(TimePoint /*now*/, const ContentId& content_id) {

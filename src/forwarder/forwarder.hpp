@@ -7,6 +7,7 @@
 #include "forwarder/record_file.hpp"
 #include "forwarder/reverifier.hpp"
 #include "forwarder/revocation_tracker.hpp"
+#include "forwarder/revoked_node_files.hpp"
 
 namespace rankcast {
 
@@ -34,6 +35,7 @@ class Forwarder final : private RoutingDelegate {
   void cancel_transfers(TimePoint now, ContentSet content_ids);
 
   void handle_routes_changed(TimePoint now) override;
+  void handle_node_revoked(const NodeRevocation& revocation) override;
   void handle_content_revoked(TimePoint now, const ContentId& content_id) override;
 
   FaceTable* faces_;
@@ -47,6 +49,7 @@ class Forwarder final : private RoutingDelegate {
   PrefetchService prefetch_service_;
   RevocationTracker revocations_;
   std::optional<RecordFile> record_file_;
+  std::optional<RevokedNodeWriter> revoked_node_writer_;
   bool has_started_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/whole_files.hpp"
 #include "forwarder/disk_cache_format.hpp"
 
 namespace rankcast {
@@ -10,27 +11,11 @@ namespace {
 /// Each write replaces the whole file, so a series of publishes must not cause one each.
 constexpr Duration kMinWriteInterval = 1s;
 
-Result<> write_records(FileSystem& file_system, const std::filesystem::path& path,
-                       const std::vector<RecordPointer>& records) {
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  const auto file = file_system.open_file(temporary_path, OpenMode::kReadWriteOrCreate);
-  RANKCAST_RETURN_IF_ERROR(file);
-  RANKCAST_RETURN_IF_ERROR((*file)->set_size(0));
-  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, encode_record_file(records)));
-  RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
-  RANKCAST_RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
-  return file_system.sync_directory(path.parent_path());
-}
-
 Result<std::vector<NameRecord>> read_records(FileSystem& file_system, const std::filesystem::path& path) {
-  const auto status = file_system.get_status(path);
-  RANKCAST_RETURN_IF_ERROR(status);
-  Bytes bytes(status->value_or(FileStatus{}).size_bytes);
-  if (bytes.empty()) return {};
-  const auto file = file_system.open_file(path, OpenMode::kRead);
-  RANKCAST_RETURN_IF_ERROR(file);
-  RANKCAST_RETURN_IF_ERROR((*file)->read_at(0, bytes));
-  std::optional<std::vector<NameRecord>> records = parse_record_file(bytes);
+  const Result<Bytes> bytes = read_whole_file(file_system, path);
+  RANKCAST_RETURN_IF_ERROR(bytes);
+  if (bytes->empty()) return {};
+  std::optional<std::vector<NameRecord>> records = parse_record_file(*bytes);
   if (!records) return make_error(ErrorCode::kIo, "{} is damaged or has another version", path.string());
   std::erase_if(*records, [](const NameRecord& record) {
     return !has_valid_signatures(record, RecordStage::kCommitted);
@@ -75,7 +60,7 @@ void RecordFile::start_write(TimePoint now) {
   executor_->submit_task(
       0,
       [this, records = routing_->get_catalog().list_records()] {
-        const Result<> result = write_records(*file_system_, path_, records);
+        const Result<> result = replace_whole_file(*file_system_, path_, encode_record_file(records));
         if (result) return;
         // The previous file could have the manifest of a withdrawn content.
         const bool is_removed = file_system_->remove_file(path_).has_value();

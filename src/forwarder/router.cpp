@@ -73,6 +73,12 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
   state->forwarder = std::make_unique<Forwarder>(options, trust_store, first_worker.get_faces(),
                                                  state->channels, state->store, state->disk_cache.get());
   first_worker.attach_forwarder(*state->forwarder);
+  if (options.state_directory) {
+    const auto revocations = load_revoked_nodes(*options.state_directory);
+    RANKCAST_RETURN_IF_ERROR(revocations);
+    for (const NodeRevocation& revocation : *revocations)
+      state->forwarder->get_routing_agent().add_revocation(revocation);
+  }
   return std::unique_ptr<Router>(new Router(std::move(state)));
 }
 

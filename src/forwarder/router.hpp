@@ -31,7 +31,7 @@ class RouterWorker : public Node {
 /// Except for get_worker() and get_worker_count(), only the thread of worker 0 calls a running router.
 class Router {
  public:
-  /// Fails if an option is out of range or the disk cache cannot be opened. It blocks on that disk.
+  /// Fails if an option is out of range or a directory cannot be opened. It blocks on the disk.
   static Result<std::unique_ptr<Router>> create(const RouterOptions& options, const TrustStore& trust_store);
   ~Router();
 

@@ -19,6 +19,13 @@ struct DiskCacheOptions {
   uint64_t capacity_bytes = 0;
 };
 
+/// Where a router keeps what must survive a restart. The pointers are as in DiskCacheOptions.
+struct StateDirectoryOptions {
+  FileSystem* file_system = nullptr;
+  Executor* executor = nullptr;
+  std::filesystem::path directory;
+};
+
 /// Limits on the Interests that wait in the PIT. Each occupies about 400 bytes.
 struct PitLimits {
   size_t max_demands = 65'536;
@@ -35,6 +42,7 @@ struct RouterOptions {
   /// Covers cached generations, generations that faces still send from, and decoders.
   uint64_t cache_size_bytes = uint64_t{8} << 30;
   std::optional<DiskCacheOptions> disk_cache;
+  std::optional<StateDirectoryOptions> state_directory;
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
   DiscoveryOptions discovery;

@@ -20,7 +20,7 @@ class TrustExchange {
         routes_(&routes),
         send_message_(std::move(send_message)) {}
 
-  /// Call it first in each session, because a restarted router remembers no revocation.
+  /// Call it first in each session, because the neighbor may have missed any revocation.
   void send_revocations(FaceId face_id);
 
   /// Returns false if the message is for another module.

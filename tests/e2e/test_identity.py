@@ -45,6 +45,23 @@ def test_identity_outside_its_role_gives_exit_code_2(network, role, command):
     assert f"has the role {role}" in result.stderr
 
 
+@pytest.mark.parametrize("options", [["--state-directory"], ["--disk-cache-size", "8MiB", "--disk-cache"]])
+def test_router_that_restarts_beside_only_the_revoked_node_refuses_it(network, options):
+    origin = network.start_origin()
+    core = network.start_router(*options, network.make_path("state"))
+    edge = network.start_router(peers=[core], identity=network.keys.enroll_node("edge", "router"))
+    run_revoke(network, "edge")
+    wait_until(lambda: list(network.directory.glob("*/revoked-nodes/*-edge.revocation")),
+               "the core to store the revocation")
+
+    for daemon in [origin, core, edge]:
+        daemon.kill()
+    core.restart()
+    assert core.get_status()["revoked_nodes"] == ["edge"]
+    edge.restart()
+    wait_until(lambda: "revoked_identity" in list_error_reasons(edge), "the edge to be refused")
+
+
 def test_revocation_excludes_nodes_and_survives_a_restart_of_all(network):
     enroll_node = network.keys.enroll_node
     origins = [network.start_origin("--origin-count", 2, identity=enroll_node(name, "origin"))
