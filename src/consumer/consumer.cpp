@@ -135,7 +135,10 @@ void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetc
     receiver_.record_verification(now);
     deliver_generation(now, fetch, fetch.attempt->decoded);
   } else {
-    for (const NextHop* hop : outcome.blamed_hops) receiver_.record_mismatch(now, *hop, request_time);
+    // The wait before the next attempt is no progress either.
+    const Duration retry_delay = std::max(fetch.retry_time - now, Duration{});
+    for (const NextHop* hop : outcome.blamed_hops)
+      receiver_.record_mismatch(now, *hop, request_time + retry_delay);
     tables_.fetches.queue_update(fetch);
   }
   for (const NextHop* hop : outcome.quarantined_hops) {

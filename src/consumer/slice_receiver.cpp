@@ -65,10 +65,10 @@ void SliceReceiver::restore_decoder(GenerationFetch& fetch, const SliceSource& p
   }
 }
 
-void SliceReceiver::record_mismatch(TimePoint now, const NextHop& hop, TimePoint request_time) {
+void SliceReceiver::record_mismatch(TimePoint now, const NextHop& hop, TimePoint end_time) {
   CorruptionPeriod& period =
       corruption_periods_.try_emplace(hop.node_id, CorruptionPeriod{now}).first->second;
-  period.duration = std::max(period.duration, request_time - period.start_time);
+  period.duration = std::max(period.duration, end_time - period.start_time);
 }
 
 void SliceReceiver::create_decoder(GenerationFetch& fetch) {

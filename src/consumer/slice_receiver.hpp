@@ -15,11 +15,10 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   /// Gives `fetch` a decoder that holds the subspace of `partial_source`.
   void restore_decoder(GenerationFetch& fetch, const SliceSource& partial_source);
 
-  /// `hop` has sent a wrong slice between `request_time` and `now`. Until a generation verifies again, the
-  /// slices of its node count as progress that lies as far back as the node is proven to have kept
-  /// corrupting. A fault shorter than the fetch's timeout thus ends no fetch, however long its path needs for
-  /// a generation.
-  void record_mismatch(TimePoint now, const NextHop& hop, TimePoint request_time);
+  /// `hop` has sent a wrong slice, and counts as corrupting up to `end_time`. Until a generation verifies
+  /// again, the slices of its node count as progress minus the length of that period. A fault shorter than
+  /// the fetch's timeout thus ends no fetch, however long its path needs for a generation.
+  void record_mismatch(TimePoint now, const NextHop& hop, TimePoint end_time);
   void record_verification(TimePoint now) {
     corruption_periods_.clear();
     progress_time_ = now;
