@@ -1,12 +1,18 @@
 // Composite field encodings that messages and stored records share.
 #pragma once
 
+#include "base/identifiers.hpp"
 #include "base/serialization.hpp"
 
 namespace rankcast {
 
 inline void write_flag(ByteWriter& writer, bool value) { writer.write_varint(value ? 1 : 0); }
 inline bool read_flag(ByteReader& reader) { return reader.read_varint(1) != 0; }
+
+inline void write_node_id(ByteWriter& writer, NodeId node_id) {
+  writer.write_integer(static_cast<uint64_t>(node_id));
+}
+inline NodeId read_node_id(ByteReader& reader) { return NodeId{reader.read_integer<uint64_t>()}; }
 
 template <class Enumeration>
 void write_enumerator(ByteWriter& writer, Enumeration value) {

@@ -47,11 +47,11 @@ inline std::vector<MemberId> read_member_ids(ByteReader& reader) {
 
 inline void write_ballot(ByteWriter& writer, const Ballot& ballot) {
   writer.write_varint(ballot.round);
-  writer.write_integer(static_cast<uint64_t>(ballot.proposer_id));
+  write_node_id(writer, ballot.proposer_id);
 }
 
 inline Ballot read_ballot(ByteReader& reader) {
-  return {.round = reader.read_varint(INT64_MAX), .proposer_id = NodeId{reader.read_integer<uint64_t>()}};
+  return {.round = reader.read_varint(INT64_MAX), .proposer_id = read_node_id(reader)};
 }
 
 inline void write_vote(ByteWriter& writer, const Vote& vote) {

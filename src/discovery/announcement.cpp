@@ -9,7 +9,7 @@ constexpr std::string_view kClaimLabel = "rankcast address claim 1";
 constexpr std::string_view kWitnessLabel = "rankcast address witness 1";
 
 void write_claim_fields(ByteWriter& writer, const AddressClaim& claim) {
-  writer.write_integer(static_cast<uint64_t>(claim.node_id));
+  write_node_id(writer, claim.node_id);
   writer.write_varint(claim.sequence_number);
   write_socket_address(writer, claim.address);
   write_list(writer, claim.client_prefixes, [](ByteWriter& output, const IpPrefix& prefix) {
@@ -25,16 +25,6 @@ Bytes get_signed_claim_bytes(std::string_view label, const AddressClaim& claim) 
   write_claim_fields(writer, claim);
   writer.write_sized_bytes(claim.signer.certificate_der);
   return bytes;
-}
-
-std::optional<NodeCertificate> verify_claim_signature(std::string_view label, const AddressClaim& claim,
-                                                      const CertifiedSignature& signature,
-                                                      const Identity& identity) {
-  std::optional<NodeCertificate> certificate = identity.verify_certificate(signature.certificate_der);
-  if (certificate && !identity.make_verifying_key(certificate->public_key)
-                          .has_signed(get_signed_claim_bytes(label, claim), signature.signature))
-    return std::nullopt;
-  return certificate;
 }
 
 }  // namespace
@@ -57,9 +47,11 @@ CertifiedSignature witness_claim(const AddressClaim& claim, const Identity& iden
 
 bool verify_announcement(const Announcement& announcement, const Identity& identity) {
   const AddressClaim& claim = announcement.claim;
-  const auto router = verify_claim_signature(kClaimLabel, claim, claim.signer, identity);
+  const auto router =
+      verify_certified_signature(claim.signer, get_signed_claim_bytes(kClaimLabel, claim), identity);
   if (!router || router->role != Role::kRouter) return false;
-  const auto witness = verify_claim_signature(kWitnessLabel, claim, announcement.witness, identity);
+  const auto witness = verify_certified_signature(announcement.witness,
+                                                  get_signed_claim_bytes(kWitnessLabel, claim), identity);
   // Self-enrolled nodes share one name, and each of them has the root key.
   return witness && witness->role != Role::kPublisher &&
          (witness->name != router->name || router->name == kSelfEnrolledName);
@@ -74,16 +66,6 @@ SocketAddress read_socket_address(ByteReader& reader) {
   return {{reader.read_array<sizeof(IpAddress)>()}, reader.read_integer<uint16_t>()};
 }
 
-void write_certified_signature(ByteWriter& writer, const CertifiedSignature& signature) {
-  writer.write_sized_bytes(signature.certificate_der);
-  writer.write_bytes(signature.signature);
-}
-
-CertifiedSignature read_certified_signature(ByteReader& reader) {
-  const ByteSpan der = reader.read_bytes(reader.read_varint(kMaxCertificateBytes));
-  return {Bytes(der.begin(), der.end()), reader.read_array<kSignatureBytes>()};
-}
-
 void write_claim(ByteWriter& writer, const AddressClaim& claim) {
   write_claim_fields(writer, claim);
   write_certified_signature(writer, claim.signer);
@@ -94,7 +76,7 @@ AddressClaim read_claim(ByteReader& reader) {
     const IpAddress address{input.read_array<sizeof(IpAddress)>()};
     return IpPrefix::from_address(address, input.read_varint<uint8_t>(kMaxIpPrefixLength));
   };
-  return {NodeId{reader.read_integer<uint64_t>()}, reader.read_varint(), read_socket_address(reader),
+  return {read_node_id(reader), reader.read_varint(), read_socket_address(reader),
           read_list(reader, kMaxClientPrefixes, read_prefix), read_certified_signature(reader)};
 }
 

@@ -4,7 +4,7 @@
 
 #include "base/serialization.hpp"
 #include "discovery/ip_prefix.hpp"
-#include "identity/identity.hpp"
+#include "identity/certified_signature.hpp"
 
 namespace rankcast {
 
@@ -12,13 +12,6 @@ inline constexpr size_t kMaxClientPrefixes = 1024;
 
 /// Identifies one run of one router. It is a hash, so that a node cannot take that of another.
 enum class AnnouncerId : uint64_t {};
-
-struct CertifiedSignature {
-  Bytes certificate_der;
-  Signature signature{};
-
-  bool operator==(const CertifiedSignature&) const = default;
-};
 
 struct AddressClaim {
   NodeId node_id{};
@@ -48,8 +41,6 @@ bool verify_announcement(const Announcement& announcement, const Identity& ident
 
 void write_socket_address(ByteWriter& writer, const SocketAddress& address);
 SocketAddress read_socket_address(ByteReader& reader);
-void write_certified_signature(ByteWriter& writer, const CertifiedSignature& signature);
-CertifiedSignature read_certified_signature(ByteReader& reader);
 void write_claim(ByteWriter& writer, const AddressClaim& claim);
 AddressClaim read_claim(ByteReader& reader);
 

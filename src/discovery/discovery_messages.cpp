@@ -102,8 +102,7 @@ std::optional<AddressChallenge> parse_address_challenge(ByteSpan datagram) {
   const std::optional<PacketHeader> header = parse_packet_header(datagram);
   if (!header || header->type != PacketType::kAddressChallenge) return std::nullopt;
   ByteReader reader(datagram.subspan(kPacketHeaderBytes));
-  return reader.accept_if_complete(
-      AddressChallenge{NodeId{reader.read_integer<uint64_t>()}, reader.read_integer<uint64_t>()});
+  return reader.accept_if_complete(AddressChallenge{read_node_id(reader), reader.read_integer<uint64_t>()});
 }
 
 }  // namespace rankcast

@@ -22,12 +22,22 @@ struct VerifyingKey {
   }
 };
 
+/// Verifies what the nodes of one network sign.
+class RootOfTrust {
+ public:
+  virtual ~RootOfTrust() = default;
+
+  /// Returns nullopt unless the root has issued `der` to a node.
+  [[nodiscard]] virtual std::optional<NodeCertificate> verify_certificate(ByteSpan der) const = 0;
+  [[nodiscard]] virtual VerifyingKey make_verifying_key(const PublicKey& public_key) const {
+    return {public_key};
+  }
+};
+
 /// All public-key cryptography between nodes goes through this interface, so that a simulation can omit its
 /// cost. An identity never changes, so threads can share it.
-class Identity {
+class Identity : public RootOfTrust {
  public:
-  virtual ~Identity() = default;
-
   [[nodiscard]] virtual const NodeCertificate& get_certificate() const = 0;
   [[nodiscard]] const PublicKey& get_root_key() const { return get_certificate().root_key; }
   [[nodiscard]] virtual const Bytes& get_certificate_der() const = 0;
@@ -35,16 +45,12 @@ class Identity {
   /// `message` must start with a label that names its purpose, because TLS signs with the same key.
   [[nodiscard]] virtual Signature sign_message(ByteSpan message) const = 0;
 
-  /// Returns nullopt unless the root of this identity has issued `der` to a node.
-  [[nodiscard]] virtual std::optional<NodeCertificate> verify_certificate(ByteSpan der) const = 0;
-
   /// `random_seed` must be secret, and differ for each handshake. The result may outlive the identity.
   [[nodiscard]] virtual std::unique_ptr<TlsHandshake> start_handshake(TlsSide side,
                                                                       const Digest& random_seed) const = 0;
 
-  /// These apply the identity's signature algorithm to other keys.
+  /// Applies the identity's signature algorithm to another key.
   [[nodiscard]] virtual SigningKey make_signing_key(const PrivateKey& private_key) const = 0;
-  [[nodiscard]] virtual VerifyingKey make_verifying_key(const PublicKey& public_key) const = 0;
 };
 
 using IdentityPointer = std::shared_ptr<const Identity>;

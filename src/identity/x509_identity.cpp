@@ -36,9 +36,6 @@ class X509Identity final : public Identity {
     const Signer signer(private_key);
     return {signer.get_public_key(), std::bind_front(&Signer::sign_message, signer)};
   }
-  [[nodiscard]] VerifyingKey make_verifying_key(const PublicKey& public_key) const override {
-    return {public_key};
-  }
 
  private:
   Signer signer_;

@@ -36,8 +36,8 @@ void OriginRegistry::append_credential(const OriginCredential& credential,
 void OriginRegistry::issue_credential(OriginCredential credential) {
   const Identity& identity = *faces_->get_options().identity;
   ++credential.revision;
-  credential.certificate_der = identity.get_certificate_der();
-  credential.identity_signature = identity.sign_message(make_signed_bytes(credential));
+  credential.identity_signature.certificate_der = identity.get_certificate_der();
+  credential.identity_signature.signature = identity.sign_message(make_signed_bytes(credential));
   append_credential(sign_statement(credential, run_signer_), identity.get_certificate());
 }
 
@@ -51,7 +51,8 @@ void OriginRegistry::issue_sequence_number(NodeId origin_id, uint64_t sequence_n
 bool OriginRegistry::add_credential(const OriginCredential& credential) {
   const KnownOrigin* known = find_origin(credential.origin_id);
   if (known != nullptr && credential.revision <= known->credentials.back().revision) return false;
-  std::optional<NodeCertificate> certificate = verify_certificate(credential);
+  std::optional<NodeCertificate> certificate =
+      verify_credential_identity(credential, *faces_->get_options().identity);
   // A later revision may have another root, so only the run key can show that it is worth relaying.
   if (!certificate && known != nullptr) certificate = known->certificate;
   if (!certificate || faces_->get_revocations().is_revoked(*certificate) ||
@@ -63,15 +64,6 @@ bool OriginRegistry::add_credential(const OriginCredential& credential) {
   }
   append_credential(credential, *certificate);
   return true;
-}
-
-std::optional<NodeCertificate> OriginRegistry::verify_certificate(const OriginCredential& credential) const {
-  const Identity& identity = *faces_->get_options().identity;
-  std::optional<NodeCertificate> certificate = identity.verify_certificate(credential.certificate_der);
-  const bool is_valid = certificate && certificate->role == Role::kOrigin &&
-                        identity.make_verifying_key(certificate->public_key)
-                            .has_signed(make_signed_bytes(credential), credential.identity_signature);
-  return is_valid ? certificate : std::nullopt;
 }
 
 std::vector<NodeId> OriginRegistry::remove_origins(const std::string& name) {

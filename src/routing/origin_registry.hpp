@@ -40,9 +40,6 @@ class OriginRegistry {
   void issue_credential(OriginCredential credential);
   void append_credential(const OriginCredential& credential, const NodeCertificate& certificate);
 
-  /// Returns the certificate if it belongs to an origin of this node's root, and has signed the credential.
-  [[nodiscard]] std::optional<NodeCertificate> verify_certificate(const OriginCredential& credential) const;
-
   const FaceTable* faces_;
   bool is_origin_ = false;
   SigningKey run_signer_;

@@ -1,13 +1,12 @@
 #include "routing/origin_statements.hpp"
 
 #include "base/message_fields.hpp"
-#include "routing/vote_messages.hpp"
 
 namespace rankcast {
 
 Bytes make_signed_bytes(const OriginCredential& credential) {
   OriginCredential unsigned_credential = credential;
-  unsigned_credential.identity_signature = {};
+  unsigned_credential.identity_signature.signature = {};
   return encode_for_signing("rankcast credential", std::move(unsigned_credential), write_credential);
 }
 
@@ -17,6 +16,13 @@ Bytes make_signed_bytes(const SequenceProof& proof) {
 
 Bytes make_signed_bytes(const LogCheckpoint& checkpoint) {
   return encode_for_signing("rankcast checkpoint", checkpoint, write_checkpoint);
+}
+
+std::optional<NodeCertificate> verify_credential_identity(const OriginCredential& credential,
+                                                          const RootOfTrust& root) {
+  const auto certificate =
+      verify_certified_signature(credential.identity_signature, make_signed_bytes(credential), root);
+  return certificate && certificate->role == Role::kOrigin ? certificate : std::nullopt;
 }
 
 void write_description(ByteWriter& writer, const OriginDescription& description) {
@@ -38,19 +44,17 @@ void write_credential(ByteWriter& writer, const OriginCredential& credential) {
   writer.write_varint(credential.revision);
   writer.write_bytes(credential.run_key.bytes);
   write_description(writer, credential.description);
-  writer.write_sized_bytes(credential.certificate_der);
-  writer.write_bytes(credential.identity_signature);
+  write_certified_signature(writer, credential.identity_signature);
   writer.write_bytes(credential.signature);
 }
 
 OriginCredential read_credential(ByteReader& reader) {
-  OriginCredential credential{
-      read_node_id(reader), reader.read_varint(), {reader.read_array<kKeyBytes>()}, read_description(reader)};
-  const ByteSpan der = reader.read_bytes(reader.read_varint(kMaxCertificateBytes));
-  credential.certificate_der.assign(der.begin(), der.end());
-  credential.identity_signature = reader.read_array<kSignatureBytes>();
-  credential.signature = reader.read_array<kSignatureBytes>();
-  return credential;
+  return {read_node_id(reader),
+          reader.read_varint(),
+          {reader.read_array<kKeyBytes>()},
+          read_description(reader),
+          read_certified_signature(reader),
+          reader.read_array<kSignatureBytes>()};
 }
 
 void write_sequence_proof(ByteWriter& writer, const SequenceProof& proof) {

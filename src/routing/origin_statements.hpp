@@ -1,7 +1,7 @@
 // What an origin signs about itself, so that the routers that relay it need not be trusted.
 #pragma once
 
-#include "identity/identity.hpp"
+#include "identity/certified_signature.hpp"
 #include "routing/publication.hpp"
 
 namespace rankcast {
@@ -13,8 +13,7 @@ struct OriginCredential {
   uint64_t revision = 0;
   PublicKey run_key;
   OriginDescription description;
-  Bytes certificate_der;
-  Signature identity_signature{};  ///< By the key of the certificate.
+  CertifiedSignature identity_signature;
   Signature signature{};
   bool operator==(const OriginCredential&) const = default;
 };
@@ -72,6 +71,10 @@ Statement sign_statement(Statement statement, const auto& signer) {
 bool is_statement_signed(const auto& statement, const VerifyingKey& key) {
   return key.has_signed(make_signed_bytes(statement), statement.signature);
 }
+
+/// Returns the certificate if it belongs to an origin of `root`, and has signed the credential.
+std::optional<NodeCertificate> verify_credential_identity(const OriginCredential& credential,
+                                                          const RootOfTrust& root);
 
 void write_description(ByteWriter& writer, const OriginDescription& description);
 OriginDescription read_description(ByteReader& reader);

@@ -17,11 +17,6 @@ std::optional<PublicKey> get_requester_key(const VoteRequest& request) {
   return std::nullopt;
 }
 
-void write_node_id(ByteWriter& writer, NodeId node_id) {
-  writer.write_integer(static_cast<uint64_t>(node_id));
-}
-NodeId read_node_id(ByteReader& reader) { return NodeId{reader.read_integer<uint64_t>()}; }
-
 void write_voter_status(ByteWriter& writer, const VoterStatus& status) {
   write_enumerator(writer, status.state);
   write_flag(writer, status.is_discovering);

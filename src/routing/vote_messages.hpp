@@ -84,8 +84,6 @@ std::string_view to_string(VoterState state);
 /// Returns the publisher key that must have signed `request`, and that the origin must trust.
 std::optional<PublicKey> get_requester_key(const VoteRequest& request);
 
-void write_node_id(ByteWriter& writer, NodeId node_id);
-NodeId read_node_id(ByteReader& reader);
 void write_voter_status(ByteWriter& writer, const VoterStatus& status);
 VoterStatus read_voter_status(ByteReader& reader);
 void write_vote_request(ByteWriter& writer, const VoteRequest& request);

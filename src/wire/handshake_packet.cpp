@@ -1,6 +1,7 @@
 #include "wire/handshake_packet.hpp"
 
 #include "base/extension_fields.hpp"
+#include "base/message_fields.hpp"
 #include "wire/packet_protection.hpp"
 
 namespace rankcast {
@@ -32,7 +33,7 @@ ByteReader open_packet(PacketType type, ByteSpan packet) {
 
 void write_identity(ByteWriter& writer, Role role, NodeId node_id) {
   writer.write_integer(static_cast<uint8_t>(role));
-  writer.write_integer(static_cast<uint64_t>(node_id));
+  write_node_id(writer, node_id);
 }
 
 void write_hello(ByteWriter& writer, const Hello& hello) {
@@ -57,7 +58,7 @@ Hello read_hello(ByteReader& reader) {
     return hello;
   }
   hello.role = reader.read_enum(Role::kPublisher);
-  hello.node_id = NodeId{reader.read_integer<uint64_t>()};
+  hello.node_id = read_node_id(reader);
   hello.timestamp = read_timestamp(reader);
   hello.parameters = read_parameters(reader);
   return hello;
@@ -139,7 +140,7 @@ std::optional<Challenge> parse_challenge(ByteSpan datagram) {
   ByteReader reader = open_packet(PacketType::kChallenge, datagram);
   return reader.accept_if_complete(
       Challenge{SessionToken{reader.read_integer<uint32_t>()}, reader.read_enum(Role::kPublisher),
-                NodeId{reader.read_integer<uint64_t>()}, read_timestamp(reader), read_cookie(reader),
+                read_node_id(reader), read_timestamp(reader), read_cookie(reader),
                 reader.read_array<kHandshakeValueBytes>(), read_parameters(reader)});
 }
 

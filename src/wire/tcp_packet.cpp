@@ -1,5 +1,6 @@
 #include "wire/tcp_packet.hpp"
 
+#include "base/message_fields.hpp"
 #include "base/node.hpp"
 #include "base/result.hpp"
 #include "wire/data_packet.hpp"
@@ -24,7 +25,7 @@ struct TcpFieldWriter {
   void operator()(const TcpPadding& /*padding*/) { writer.write_bytes(Bytes(kMaxDatagramBytes - 1)); }
   void operator()(const TcpHello& hello) {
     writer.write_integer(hello.version);
-    writer.write_integer(static_cast<uint64_t>(hello.node_id));
+    write_node_id(writer, hello.node_id);
     writer.write_bytes(encode_session_parameters(hello.parameters));
   }
   void operator()(const TcpRefusal& refusal) { writer.write_integer(static_cast<uint8_t>(refusal.reason)); }

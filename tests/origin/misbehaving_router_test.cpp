@@ -69,7 +69,7 @@ class MisbehavingRouterTest : public testing::Test {
 
   OriginCredential forge_credential(OriginCredential credential) const {
     credential.run_key = forger.get_public_key();
-    credential.identity_signature = forger.sign_message(make_signed_bytes(credential));
+    credential.identity_signature.signature = forger.sign_message(make_signed_bytes(credential));
     return sign_statement(credential, forger);
   }
 
@@ -89,7 +89,8 @@ TEST_F(MisbehavingRouterTest, CannotActAsAnOrigin) {
   OriginCredential credential = attacker.credentials.at(first_origin_id);
   credential.origin_id = attacker.faces.get_options().node_id;
   send_to_both_neighbors(forge_credential(credential));
-  credential.certificate_der = attacker.faces.get_options().identity->get_certificate_der();
+  credential.identity_signature.certificate_der =
+      attacker.faces.get_options().identity->get_certificate_der();
   send_to_both_neighbors(forge_credential(credential));
   for (const Distance distance : {0, 1}) {
     send_to_both_neighbors(RouteUpdate{.advertisements = {{credential.origin_id, 0, distance}}});
