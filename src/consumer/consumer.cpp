@@ -129,16 +129,12 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
 void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetch) {
   if (!fetch.expected_hash) return;
   const Digest expected_hash = *fetch.expected_hash;
-  const TimePoint request_time = fetch.retry_time;
   const GenerationVerifier::Outcome outcome = verifier_.verify_generation(now, fetch, expected_hash);
   if (outcome.is_correct) {
     receiver_.record_verification(now);
     deliver_generation(now, fetch, fetch.attempt->decoded);
   } else {
-    // The wait before the next attempt is no progress either.
-    const Duration retry_delay = std::max(fetch.retry_time - now, Duration{});
-    for (const NextHop* hop : outcome.blamed_hops)
-      receiver_.record_mismatch(now, *hop, request_time + retry_delay);
+    for (const NextHop* hop : outcome.blamed_hops) receiver_.record_mismatch(now, *hop);
     tables_.fetches.queue_update(fetch);
   }
   for (const NextHop* hop : outcome.quarantined_hops) {

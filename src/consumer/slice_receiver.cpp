@@ -1,5 +1,7 @@
 #include "consumer/slice_receiver.hpp"
 
+#include <utility>
+
 #include "coding/coefficients.hpp"
 
 namespace rankcast {
@@ -65,10 +67,23 @@ void SliceReceiver::restore_decoder(GenerationFetch& fetch, const SliceSource& p
   }
 }
 
-void SliceReceiver::record_mismatch(TimePoint now, const NextHop& hop, TimePoint end_time) {
+void SliceReceiver::record_mismatch(TimePoint now, const NextHop& hop) {
   CorruptionPeriod& period =
       corruption_periods_.try_emplace(hop.node_id, CorruptionPeriod{now}).first->second;
-  period.duration = std::max(period.duration, end_time - period.start_time);
+  const TimePoint attempt_start_time = std::min(now, std::exchange(period.attempt_start_time, kNoDeadline));
+  period.max_attempt_duration = std::max(period.max_attempt_duration, now - attempt_start_time);
+}
+
+void SliceReceiver::record_progress(TimePoint now, NodeId node_id) {
+  const auto entry = corruption_periods_.find(node_id);
+  if (entry == corruption_periods_.end()) {
+    progress_time_ = now;
+    return;
+  }
+  CorruptionPeriod& period = entry->second;
+  period.attempt_start_time = std::min(period.attempt_start_time, now);
+  progress_time_ = std::max(
+      progress_time_, period.start_time + period.max_attempt_duration + (now - period.attempt_start_time));
 }
 
 void SliceReceiver::create_decoder(GenerationFetch& fetch) {
@@ -130,9 +145,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   } else {
     ++hop.innovative_slice_count;
     hop.last_innovative_slice_time = now;
-    const auto period = corruption_periods_.find(hop.node_id);
-    progress_time_ =
-        std::max(progress_time_, period == corruption_periods_.end() ? now : now - period->second.duration);
+    record_progress(now, hop.node_id);
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.

@@ -15,10 +15,10 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   /// Gives `fetch` a decoder that holds the subspace of `partial_source`.
   void restore_decoder(GenerationFetch& fetch, const SliceSource& partial_source);
 
-  /// `hop` has sent a wrong slice, and counts as corrupting up to `end_time`. Until a generation verifies
-  /// again, the slices of its node count as progress minus the length of that period. A fault shorter than
-  /// the fetch's timeout thus ends no fetch, however long its path needs for a generation.
-  void record_mismatch(TimePoint now, const NextHop& hop, TimePoint end_time);
+  /// `hop` has sent a wrong slice. Until a generation verifies again, only the current attempt and the
+  /// longest failed attempt of its node count as progress. Lasting corruption thus ends a fetch, but a short
+  /// one does not, even on a path that needs longer than the fetch's timeout for a generation.
+  void record_mismatch(TimePoint now, const NextHop& hop);
   void record_verification(TimePoint now) {
     corruption_periods_.clear();
     progress_time_ = now;
@@ -28,7 +28,8 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
  private:
   struct CorruptionPeriod {
     TimePoint start_time;
-    Duration duration{};
+    Duration max_attempt_duration{};
+    TimePoint attempt_start_time = kNoDeadline;  ///< Of the first slice after the last mismatch.
   };
 
   void handle_face_up(TimePoint now, FaceId face_id) override;
@@ -41,6 +42,7 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
   void handle_request_ready(TimePoint now, uint64_t tag) override;
   void handle_nack(TimePoint now, uint64_t tag, const Nack& nack) override;
 
+  void record_progress(TimePoint now, NodeId node_id);
   void create_decoder(GenerationFetch& fetch);
   void abandon_requests(FaceId face_id);
 
