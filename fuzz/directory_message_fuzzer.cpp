@@ -1,4 +1,6 @@
-// Parses the input as a directory request and as a directory reply. Accepted messages must round-trip.
+// Parses the input as a directory request, a directory reply and a denial proof. Accepted messages must
+// round-trip.
+#include "routing/denial_proof.hpp"
 #include "routing/directory_messages.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -7,6 +9,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   if (const auto reply = rankcast::parse_directory_reply({data, size})) {
     RANKCAST_ASSERT(rankcast::parse_directory_reply(encode_directory_reply(*reply)) == reply);
+  }
+  if (const auto proof = rankcast::parse_denial_proof({data, size})) {
+    std::ignore = is_absence_confirmed({"/a"}, proof->answers);
+    RANKCAST_ASSERT(!verify_denial_proof(*proof, {"/a"}, 0,
+                                         *rankcast::make_root_of_trust(rankcast::derive_public_key({}))));
   }
   return 0;
 }

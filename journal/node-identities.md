@@ -70,9 +70,18 @@ simulation, and the power-loss tests took 28 to 35 s instead of 13 to 16 s. A ca
 which never repeat. Simulations now use an `Identity` with checksums of the real sizes. The face, router, misbehavior and end-to-end tests keep
 OpenSSL. 80 checker seeds take 104 s of CPU time instead of 94 s, in one run each.
 
+## Revocations across a restart
+
+A router first relied on its neighbors to repeat every revocation. If the revoked node was the only one that it reached, nobody did.
+
+| Option | Verdict |
+|---|---|
+| Accept no session until an origin has confirmed the list | A router without origins could not serve its cache, and the confirmation would pass through the revoked node |
+| One file with all revocations | One damaged byte, or two routers in one directory, would lose them all |
+| A file per revocation (chosen) | Each proves itself by its signature. The router reads them before it opens a session |
+
 ## Left open
 
 - Distances are not signed, so a router can claim distance 1 and drop what it attracts. A hash chain per sequence number would
   limit the lie to one hop.
-- A client has no root key, so it cannot check a denial by its own router.
 - A revocation names a node for good. Revoking only the certificates before some time would depend on clocks.

@@ -24,6 +24,7 @@ void add_info_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_enroll_command(CLI::App& app);
+void add_export_key_command(CLI::App& app);
 void add_revoke_command(CLI::App& app);
 void add_origin_command(CLI::App& app);
 void add_router_command(CLI::App& app);

@@ -1,4 +1,4 @@
-// rankcast enroll and rankcast revoke
+// rankcast export-key, rankcast enroll and rankcast revoke
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
 #include "config/key_files.hpp"
@@ -50,6 +50,17 @@ void run_revoke(const RevokeArguments& arguments) {
 }
 
 }  // namespace
+
+void add_export_key_command(CLI::App& app) {
+  const auto network_key_path = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand(
+      "export-key", "Print the network's public key, with which clients verify \"not found\"");
+  add_network_key_option(command, *network_key_path)->required();
+  command.callback([network_key_path] {
+    const PrivateKey root_key = derive_root_key(get_or_throw(load_network_key(*network_key_path)));
+    print_line(trim_text(format_root_key_pem(derive_public_key(root_key))));
+  });
+}
 
 void add_enroll_command(CLI::App& app) {
   const auto arguments = std::make_shared<EnrollArguments>();

@@ -78,7 +78,7 @@ struct Path {
 Path parse_path(std::string_view text);
 
 struct TrustedKey {
-  std::string pem;                ///< An Ed25519 public key.
+  std::string pem;                ///< A publisher's Ed25519 public key, the output of `export-key`, or both.
   std::string name_prefix = "/";  ///< The key is trusted only for the names under this prefix.
 };
 

@@ -139,7 +139,10 @@ void FetchJob::resolve_name(ResolveOptions options) {
 void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest) {
   if (result_ || phase_ == Phase::kCommitting) return;
   if (!manifest) {
-    if (manifest_ && manifest.error().code == ErrorCode::kNotFound) output_->discard_content(now);
+    // Only a trusted record may cost the verified data, not a router's denial.
+    const bool is_withdrawn =
+        manifest.error().code == ErrorCode::kNotFound && !resolver_->get_resolution().manifest;
+    if (manifest_ && is_withdrawn) output_->discard_content(now);
     result_ = tl::unexpected(std::move(manifest.error()));
     return;
   }
@@ -168,6 +171,8 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const bool is_idle = paths_->is_paused() || output_->is_backlogged() || expects_only_record;
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
   if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
+  // An alternate router or a backup path may refute a denial or an untrusted manifest.
+  if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable && !resolver_->is_waiting()) paths_->probe_all_routers(now);
   apply_back_pressure();
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));

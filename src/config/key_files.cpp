@@ -9,11 +9,11 @@
 namespace rankcast {
 namespace {
 
-template <class Key>
-Result<Key> load_key(const std::filesystem::path& path, Result<Key> (*parse_key)(std::string_view)) {
+template <class Parser>
+std::invoke_result_t<Parser, std::string_view> load_key(const std::filesystem::path& path, Parser parse_key) {
   const Result<std::string> text = read_text_file(path);
   if (!text) return make_error(ErrorCode::kInvalidArgument, "{}", text.error().message);
-  Result<Key> key = parse_key(*text);
+  auto key = parse_key(*text);
   if (!key) return make_error(ErrorCode::kInvalidArgument, "{}: {}", path.native(), key.error().message);
   return key;
 }
@@ -60,8 +60,8 @@ Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification
   const Result<std::string> name_prefix = parse_name_prefix(
       separator_index == std::string_view::npos ? "/" : specification.substr(separator_index + 1));
   RANKCAST_RETURN_IF_ERROR(name_prefix);
-  return load_key(base_directory / specification.substr(0, separator_index), parse_public_key_pem)
-      .map([&](const PublicKey& key) { trust_store.add_key(key, *name_prefix); });
+  return load_key(base_directory / specification.substr(0, separator_index),
+                  [&](std::string_view text) { return trust_store.add_keys_pem(text, *name_prefix); });
 }
 
 Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications) {

@@ -16,6 +16,7 @@ namespace {
 using ContextHandle = OpensslHandle<EVP_MD_CTX, EVP_MD_CTX_free>;
 
 constexpr size_t kMaxPemBytes = size_t{64} * 1024;
+constexpr const char* kRootKeyLabel = "RANKCAST NETWORK PUBLIC KEY";
 
 template <class Key>
 Result<Key> export_key(const EVP_PKEY* handle, decltype(&EVP_PKEY_get_raw_public_key) get_raw_key) {
@@ -119,8 +120,7 @@ std::string format_public_key_pem(const PublicKey& public_key) {
 }
 
 Result<PublicKey> parse_public_key_pem(std::string_view text) {
-  constexpr std::string_view kHeader = "-----BEGIN PUBLIC KEY";
-  if (text.find(kHeader) != text.rfind(kHeader)) {
+  if (text.find(kPublicKeyPemHeader) != text.rfind(kPublicKeyPemHeader)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "found several public keys; give each key in its own file");
   }
@@ -129,6 +129,33 @@ Result<PublicKey> parse_public_key_pem(std::string_view text) {
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a PEM public key (BEGIN PUBLIC KEY), such as publisher.pub");
+}
+
+std::string format_root_key_pem(const PublicKey& root_key) {
+  return write_pem([&](BIO* buffer) {
+    return PEM_write_bio(buffer, kRootKeyLabel, "", root_key.bytes.data(), kKeyBytes) > 0 ? 1 : 0;
+  });
+}
+
+Result<std::vector<PublicKey>> parse_root_keys_pem(std::string_view text) {
+  const std::string header = fmt::format("-----BEGIN {}", kRootKeyLabel);
+  std::vector<PublicKey> root_keys;
+  for (size_t offset = text.find(header); offset != std::string_view::npos;
+       offset = text.find(header, offset + 1)) {
+    uint8_t* bytes = nullptr;
+    long size_bytes = 0;  // NOLINT(google-runtime-int)
+    const bool is_valid =
+        PEM_bytes_read_bio(&bytes, &size_bytes, nullptr, kRootKeyLabel,
+                           open_pem_text(text.substr(offset)).get(), refuse_passphrase, nullptr) == 1 &&
+        size_bytes == kKeyBytes;
+    if (is_valid) std::copy_n(bytes, kKeyBytes, root_keys.emplace_back().bytes.begin());
+    OPENSSL_free(bytes);
+    ERR_clear_error();
+    if (!is_valid)
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the network's public key is damaged; write it again with `rankcast export-key`");
+  }
+  return root_keys;
 }
 
 std::string format_network_key(const NetworkKey& network_key) { return format_hex(network_key.bytes) + '\n'; }

@@ -44,9 +44,17 @@ bool is_signature_valid(const PublicKey& public_key, ByteSpan message, const Sig
 std::string format_private_key_pem(const PrivateKey& private_key);
 Result<PrivateKey> parse_private_key_pem(std::string_view text);
 
+inline constexpr std::string_view kPublicKeyPemHeader = "-----BEGIN PUBLIC KEY";
+
 /// SubjectPublicKeyInfo, as `openssl pkey -pubout` writes it.
 std::string format_public_key_pem(const PublicKey& public_key);
 Result<PublicKey> parse_public_key_pem(std::string_view text);
+
+/// The public key of a network's root has its own PEM label, so that it is never taken for a publisher's.
+std::string format_root_key_pem(const PublicKey& root_key);
+
+/// Returns all such keys, and skips other PEM blocks.
+Result<std::vector<PublicKey>> parse_root_keys_pem(std::string_view text);
 
 /// One line of 64 hexadecimal digits, as `openssl rand -hex 32` writes it.
 std::string format_network_key(const NetworkKey& network_key);

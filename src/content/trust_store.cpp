@@ -9,6 +9,22 @@ void TrustStore::add_key(const PublicKey& public_key, std::string name_prefix) {
   entries_.push_back({.public_key = public_key, .name_prefix = std::move(name_prefix)});
 }
 
+Result<> TrustStore::add_keys_pem(std::string_view text, const std::string& name_prefix) {
+  const Result<std::vector<PublicKey>> root_keys = parse_root_keys_pem(text);
+  RANKCAST_RETURN_IF_ERROR(root_keys);
+  for (const PublicKey& root_key : *root_keys) root_entries_.push_back({root_key, name_prefix});
+  if (!root_keys->empty() && text.find(kPublicKeyPemHeader) == std::string_view::npos) return {};
+  return parse_public_key_pem(text).map([&](const PublicKey& key) { add_key(key, name_prefix); });
+}
+
+std::vector<PublicKey> TrustStore::list_root_keys(std::string_view name) const {
+  std::vector<PublicKey> root_keys;
+  for (const Entry& entry : root_entries_) {
+    if (has_name_prefix(name, entry.name_prefix)) root_keys.push_back(entry.public_key);
+  }
+  return root_keys;
+}
+
 bool TrustStore::is_key_trusted(const PublicKey& public_key, std::string_view name) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.public_key == public_key && has_name_prefix(name, entry.name_prefix);

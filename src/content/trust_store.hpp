@@ -1,4 +1,5 @@
-// The publisher keys that a node accepts, each for one name prefix.
+// The publisher keys that a node accepts, and the networks whose denials a client accepts, each for one name
+// prefix.
 #pragma once
 
 #include "content/name_record.hpp"
@@ -10,6 +11,13 @@ class TrustStore {
   /// `name_prefix` is a result of parse_name_prefix(). A key may be added with several prefixes.
   void add_key(const PublicKey& public_key, std::string name_prefix = "/");
 
+  /// Adds the keys of a PEM text: a publisher's public key, public keys of networks, or both.
+  Result<> add_keys_pem(std::string_view text, const std::string& name_prefix = "/");
+
+  /// Returns the networks of which one must prove that `name` is not published. Without any, none has to.
+  [[nodiscard]] std::vector<PublicKey> list_root_keys(std::string_view name) const;
+
+  /// Returns whether there is no publisher key.
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;
 
@@ -25,6 +33,7 @@ class TrustStore {
   };
 
   std::vector<Entry> entries_;
+  std::vector<Entry> root_entries_;
 };
 
 }  // namespace rankcast

@@ -34,6 +34,9 @@ class RootOfTrust {
   }
 };
 
+/// Returns the root of a process that has only the network's public key.
+std::unique_ptr<RootOfTrust> make_root_of_trust(const PublicKey& root_key);
+
 /// All public-key cryptography between nodes goes through this interface, so that a simulation can omit its
 /// cost. An identity never changes, so threads can share it.
 class Identity : public RootOfTrust {
@@ -41,6 +44,9 @@ class Identity : public RootOfTrust {
   [[nodiscard]] virtual const NodeCertificate& get_certificate() const = 0;
   [[nodiscard]] const PublicKey& get_root_key() const { return get_certificate().root_key; }
   [[nodiscard]] virtual const Bytes& get_certificate_der() const = 0;
+
+  /// Returns the secret that all nodes of the network share. Nobody else can start a handshake with a node.
+  [[nodiscard]] virtual const Digest& get_handshake_key() const = 0;
 
   /// `message` must start with a label that names its purpose, because TLS signs with the same key.
   [[nodiscard]] virtual Signature sign_message(ByteSpan message) const = 0;

@@ -50,6 +50,15 @@ X509Handle sign_certificate(X509Handle certificate, const PrivateKey& root_key) 
   return certificate;
 }
 
+std::optional<NodeCertificate> read_node_fields(const X509& certificate, const PublicKey& root_key) {
+  const std::string name(get_subject_attribute(certificate, NID_commonName));
+  const Result<Role> role = parse_node_role(get_subject_attribute(certificate, NID_organizationalUnitName));
+  const Result<PublicKey> public_key = export_public_key(X509_get0_pubkey(&certificate));
+  if (!role || !public_key || (name != kSelfEnrolledName && parse_node_name(name) != name))
+    return std::nullopt;
+  return NodeCertificate{name, *role, *public_key, root_key};
+}
+
 }  // namespace
 
 X509Handle issue_root_certificate(const PrivateKey& root_key) {
@@ -74,14 +83,14 @@ std::optional<NodeCertificate> verify_node_certificate(X509_STORE& roots, X509& 
   ERR_clear_error();
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
   if (!is_valid || sk_X509_num(chain) != 2) return std::nullopt;
-
-  const std::string name(get_subject_attribute(certificate, NID_commonName));
-  const Result<Role> role = parse_node_role(get_subject_attribute(certificate, NID_organizationalUnitName));
-  const Result<PublicKey> public_key = export_public_key(X509_get0_pubkey(&certificate));
   const Result<PublicKey> root_key = export_public_key(X509_get0_pubkey(sk_X509_value(chain, 1)));
-  if (!role || !public_key || !root_key || (name != kSelfEnrolledName && parse_node_name(name) != name))
-    return std::nullopt;
-  return NodeCertificate{name, *role, *public_key, *root_key};
+  return root_key ? read_node_fields(certificate, *root_key) : std::nullopt;
+}
+
+std::optional<NodeCertificate> verify_node_certificate(const PublicKey& root_key, X509& certificate) {
+  const bool is_valid = X509_verify(&certificate, import_key(root_key).get()) == 1;
+  ERR_clear_error();
+  return is_valid ? read_node_fields(certificate, root_key) : std::nullopt;
 }
 
 Bytes encode_certificate(const X509& certificate) {

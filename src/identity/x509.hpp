@@ -15,8 +15,9 @@ X509Handle issue_root_certificate(const PrivateKey& root_key);
 X509Handle issue_node_certificate(const PrivateKey& root_key, std::string_view name, Role role,
                                   const PublicKey& public_key);
 
-/// Returns nullopt unless the root in `roots` has issued `certificate` to a node. It reads no clock.
+/// Each returns nullopt unless the root has issued `certificate` to a node. Neither reads a clock.
 std::optional<NodeCertificate> verify_node_certificate(X509_STORE& roots, X509& certificate);
+std::optional<NodeCertificate> verify_node_certificate(const PublicKey& root_key, X509& certificate);
 
 Bytes encode_certificate(const X509& certificate);
 

@@ -10,17 +10,32 @@ std::optional<NodeCertificate> verify_der_certificate(const SSL_CTX& tls_context
   return verify_node_certificate(*SSL_CTX_get_cert_store(&tls_context), *certificate);
 }
 
+class X509Root final : public RootOfTrust {
+ public:
+  explicit X509Root(const PublicKey& root_key) : root_key_(root_key) {}
+
+  [[nodiscard]] std::optional<NodeCertificate> verify_certificate(ByteSpan der) const override {
+    const X509Handle certificate = parse_certificate(der);
+    return certificate ? verify_node_certificate(root_key_, *certificate) : std::nullopt;
+  }
+
+ private:
+  PublicKey root_key_;
+};
+
 class X509Identity final : public Identity {
  public:
   X509Identity(const PrivateKey& private_key, NodeCertificate certificate, Bytes certificate_der,
-               TlsContextHandle tls_context)
+               const Digest& handshake_key, TlsContextHandle tls_context)
       : signer_(private_key),
         certificate_(std::move(certificate)),
         certificate_der_(std::move(certificate_der)),
+        handshake_key_(handshake_key),
         tls_context_(std::move(tls_context)) {}
 
   [[nodiscard]] const NodeCertificate& get_certificate() const override { return certificate_; }
   [[nodiscard]] const Bytes& get_certificate_der() const override { return certificate_der_; }
+  [[nodiscard]] const Digest& get_handshake_key() const override { return handshake_key_; }
   [[nodiscard]] Signature sign_message(ByteSpan message) const override {
     return signer_.sign_message(message);
   }
@@ -41,10 +56,15 @@ class X509Identity final : public Identity {
   Signer signer_;
   NodeCertificate certificate_;
   Bytes certificate_der_;
+  Digest handshake_key_;
   TlsContextHandle tls_context_;
 };
 
 }  // namespace
+
+std::unique_ptr<RootOfTrust> make_root_of_trust(const PublicKey& root_key) {
+  return std::make_unique<X509Root>(root_key);
+}
 
 Result<IdentityPointer> parse_identity(std::string_view text) {
   const std::vector<X509Handle> chain = parse_certificates_pem(text);
@@ -66,7 +86,10 @@ Result<IdentityPointer> parse_identity(std::string_view text) {
                       certificate ? "private key" : "root certificate");
   }
   set_tls_certificate(*tls_context, *chain.front(), *private_key);
-  return std::make_shared<X509Identity>(*private_key, *certificate, std::move(der), std::move(tls_context));
+  // No message carries the root certificate, and the public key does not reveal its signature.
+  const Digest handshake_key = compute_sha256(encode_certificate(*chain.back()));
+  return std::make_shared<X509Identity>(*private_key, *certificate, std::move(der), handshake_key,
+                                        std::move(tls_context));
 }
 
 std::string enroll_node(const NetworkKey& network_key, std::string_view name, Role role,

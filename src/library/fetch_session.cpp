@@ -29,8 +29,7 @@ TrustStore load_trusted_keys(const Options& options) {
                  "a fetch needs at least one trusted key");
   TrustStore trust_store = unwrap_result(load_trust_store(options.trusted_key_files));
   for (const TrustedKey& key : options.trusted_keys) {
-    trust_store.add_key(unwrap_result(parse_public_key_pem(key.pem)),
-                        unwrap_result(parse_name_prefix(key.name_prefix)));
+    unwrap_result(trust_store.add_keys_pem(key.pem, unwrap_result(parse_name_prefix(key.name_prefix))));
   }
   return trust_store;
 }

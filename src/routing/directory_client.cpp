@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "routing/denial_proof.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -71,12 +73,17 @@ std::vector<FaceId> list_queried_faces(const FaceTable& faces) {
 }  // namespace
 
 DirectoryClient::DirectoryClient(FaceTable& faces, TrustStore trust_store)
-    : faces_(&faces), trust_store_(std::move(trust_store)) {
+    : faces_(&faces),
+      trust_store_(std::move(trust_store)),
+      nonce_random_(compute_hmac(faces.get_options().random_seed, as_byte_span("denial nonce"))) {
   faces.add_listener(*this);
 }
 
 void DirectoryClient::start_request(DirectoryRequest request) {
   request.request_id = request_.request_id + 1;
+  if (request.operation != DirectoryOperation::kList &&
+      !trust_store_.list_root_keys(request.reference.name).empty())
+    request.denial_nonce = nonce_random_.generate_integer() | kProofQueryFlag;
   request_ = std::move(request);
   paths_.clear();
   is_running_ = true;
@@ -121,6 +128,11 @@ void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<Dire
     const Result<> row_result = accept_rows(*reply);
     result = check_status(request_, *reply);
     if (result) result = row_result;
+    if (reply->status == DirectoryStatus::kNotFound && requires_denial_proof() && !has_valid_proof(*reply)) {
+      result = make_error(
+          ErrorCode::kUnavailable,
+          "the server denies the name, but without a proof by the origins of the trusted network (--trust)");
+    }
     is_confirmed_by_origins_ |= row_result && reply->freshness == Freshness::kConfirmed;
   }
   const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
@@ -143,6 +155,15 @@ void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<Dire
   } else if (path.request_id == request_.request_id) {
     path.request_time = kNoDeadline;  // The server sends any later record by itself.
   }
+}
+
+bool DirectoryClient::has_valid_proof(const DirectoryReply& reply) const {
+  const std::optional<DenialProof> proof = parse_denial_proof(reply.denial_proof);
+  return proof && std::ranges::any_of(
+                      trust_store_.list_root_keys(request_.reference.name), [&](const PublicKey& root_key) {
+                        return verify_denial_proof(*proof, request_.reference, request_.denial_nonce,
+                                                   *make_root_of_trust(root_key));
+                      });
 }
 
 void DirectoryClient::schedule_retry(TimePoint now, Path& path) {
@@ -185,7 +206,7 @@ TimePoint DirectoryClient::get_answer_deadline() const {
   for (const auto& [face_id, path] : paths_) {
     const bool is_up = faces_->find_face(face_id)->state == FaceState::kUp;
     // A confirmation is not signed, so it does not replace the answers of the other responding paths.
-    if (is_confirmed_by_origins_ ? is_up && !path.reply : !path.has_final_reply)
+    if (is_confirmed_by_origins_ && !has_denial() ? is_up && !path.reply : !path.has_final_reply)
       deadline = std::max(deadline, path.start_time + (is_up ? kReplyTimeout : kConnectionTimeout));
   }
   return deadline;
@@ -215,6 +236,11 @@ bool DirectoryClient::has_refused_name(FaceId face_id) const {
   const auto path = paths_.find(face_id);
   return path != paths_.end() && path->second.reply &&
          path->second.reply->status == DirectoryStatus::kUntrusted;
+}
+
+bool DirectoryClient::has_denial() const {
+  return std::ranges::any_of(paths_,
+                             [](const auto& item) { return item.second.denial_deadline != kNoDeadline; });
 }
 
 bool DirectoryClient::has_current_path() const {

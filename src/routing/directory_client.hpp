@@ -4,13 +4,14 @@
 
 #include <map>
 
+#include "base/random.hpp"
 #include "content/trust_store.hpp"
 #include "face/face_table.hpp"
 #include "routing/directory_messages.hpp"
 
 namespace rankcast {
 
-/// A denial is not signed, so the other paths have this long to refute it.
+/// A denial need not be signed, so the other paths have this long to refute it.
 inline constexpr Duration kDenialConfirmationTime = 5s;
 
 /// An operation retries until it has a definite result, so the caller owns the timeout. Its handler runs
@@ -69,6 +70,9 @@ class DirectoryClient : public FaceListener {
   void repeat_unconfirmed_requests(TimePoint now);
   void end_request() { is_running_ = false; }
 
+  /// Returns whether a path says that the name is not found, with a proof if that is required.
+  [[nodiscard]] bool has_denial() const;
+
   /// Returns the error that no path can refute any more, if there is one.
   [[nodiscard]] std::optional<Error> find_definite_error(TimePoint now) const;
 
@@ -80,6 +84,7 @@ class DirectoryClient : public FaceListener {
 
   /// With an empty trust store, every operation but kResolve accepts any key.
   [[nodiscard]] Result<> verify_key(const PublicKey& public_key, const std::string& name) const;
+  [[nodiscard]] bool requires_denial_proof() const { return request_.denial_nonce != 0; }
   [[nodiscard]] const DirectoryRequest& get_request() const { return request_; }
   [[nodiscard]] const std::map<FaceId, Path>& get_paths() const { return paths_; }
 
@@ -92,6 +97,7 @@ class DirectoryClient : public FaceListener {
 
   /// `reply` is empty if it was malformed.
   void handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply);
+  [[nodiscard]] bool has_valid_proof(const DirectoryReply& reply) const;
   static void schedule_retry(TimePoint now, Path& path);
   void update_paths(TimePoint now);
   TimePoint send_requests(TimePoint now);
@@ -99,6 +105,7 @@ class DirectoryClient : public FaceListener {
 
   FaceTable* faces_;
   TrustStore trust_store_;
+  SecureRandom nonce_random_;
   DirectoryRequest request_;
   std::map<FaceId, Path> paths_;
   bool is_running_ = false;

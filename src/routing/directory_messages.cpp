@@ -10,6 +10,10 @@ constexpr uint8_t kDirectoryVersion = 2;
 constexpr uint8_t kReplyType = 3;  ///< The lower types are the values of DirectoryOperation.
 constexpr size_t kMaxRowsPerReply = 256;
 
+// The extension fields of a request and of a reply.
+constexpr uint64_t kDenialNonceField = 1;
+constexpr uint64_t kDenialProofField = 1;
+
 void write_holder(ByteWriter& writer, const HolderInfo& holder) {
   writer.write_bytes(holder.store_id.bytes);
   writer.write_string(holder.label);
@@ -43,6 +47,7 @@ Bytes encode_directory_request(const DirectoryRequest& request) {
   } else {
     write_content_reference(writer, request.reference);
   }
+  if (request.denial_nonce != 0) write_varint_extension(writer, kDenialNonceField, request.denial_nonce);
   return bytes;
 }
 
@@ -58,7 +63,9 @@ std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes) {
   } else {
     request.reference = read_content_reference(reader);
   }
-  skip_extensions(reader);
+  read_extensions(reader, [&](uint64_t type, ByteReader& field) {
+    if (type == kDenialNonceField) request.denial_nonce = field.read_varint();
+  });
   return reader.accept_if_complete(std::move(request));
 }
 
@@ -72,6 +79,10 @@ Bytes encode_directory_reply(const DirectoryReply& reply) {
   writer.write_varint(reply.origin_count);
   write_flag(writer, reply.has_next_page);
   write_list(writer, reply.rows, write_row);
+  if (!reply.denial_proof.empty()) {
+    writer.write_varint(kDenialProofField);
+    writer.write_sized_bytes(reply.denial_proof);
+  }
   return bytes;
 }
 
@@ -90,7 +101,10 @@ std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes) {
       .origin_count = reader.read_varint<uint16_t>(),
       .has_next_page = read_flag(reader),
       .rows = read_list(reader, kMaxRowsPerReply, read_row)};
-  skip_extensions(reader);
+  read_extensions(reader, [&](uint64_t type, ByteReader& field) {
+    const ByteSpan value = field.read_bytes(field.get_remaining_size());
+    if (type == kDenialProofField) reply.denial_proof.assign(value.begin(), value.end());
+  });
   return reader.accept_if_complete(std::move(reply));
 }
 

@@ -23,6 +23,7 @@ struct DirectoryRequest {
   ContentReference reference;  ///< kResolve and kDescribe only.
   std::string name_prefix;     ///< kList only.
   std::string after_name;      ///< kList only: the last name of the previous page, or empty.
+  uint64_t denial_nonce = 0;   ///< Unless it is 0, DirectoryStatus::kNotFound needs a proof for this nonce.
   bool operator==(const DirectoryRequest&) const = default;
 };
 
@@ -57,6 +58,7 @@ struct DirectoryReply {
   uint16_t origin_count = 0;  ///< 0 if unknown.
   bool has_next_page = false;
   std::vector<DirectoryRow> rows;
+  Bytes denial_proof;  ///< Empty, or a result of encode_denial_proof().
   bool operator==(const DirectoryReply&) const = default;
 };
 

@@ -113,7 +113,11 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
     }
   }
   open->freshness = reply.freshness;
-  open->send_reply(encode_directory_reply(reply));
+  if (reply.status == DirectoryStatus::kNotFound && open->request.denial_nonce != 0) {
+    prover_->prove_denial(now, open->request, reply, open->send_reply);
+  } else {
+    open->send_reply(encode_directory_reply(reply));
+  }
   if (open->request.operation != DirectoryOperation::kResolve) remove_requester(open->requester_id);
   return true;
 }

@@ -2,19 +2,18 @@
 // to the clients that watch a name.
 #pragma once
 
-#include "routing/directory_messages.hpp"
-#include "routing/rate_limiter.hpp"
+#include "routing/denial_prover.hpp"
 #include "routing/read_barrier.hpp"
 
 namespace rankcast {
 
 class NameDirectory {
  public:
-  using ReplySender = std::function<void(Bytes)>;
+  using ReplySender = DenialProver::ReplySender;
 
   NameDirectory(const Catalog& catalog, const DistanceVector& routes, const QueryForwarder& queries,
-                ReadBarrier& barrier)
-      : catalog_(&catalog), routes_(&routes), queries_(&queries), barrier_(&barrier) {}
+                ReadBarrier& barrier, DenialProver& prover)
+      : catalog_(&catalog), routes_(&routes), queries_(&queries), barrier_(&barrier), prover_(&prover) {}
 
   /// A request replaces the requester's previous one, whether that is pending or watching. A listing for
   /// a publisher includes aliases and names under embargo.
@@ -72,6 +71,7 @@ class NameDirectory {
   const DistanceVector* routes_;
   const QueryForwarder* queries_;
   ReadBarrier* barrier_;
+  DenialProver* prover_;
   std::map<RequesterId, std::shared_ptr<OpenRequest>> requests_;
   std::set<std::pair<std::string_view, RequesterId>> watchers_;  ///< The views are names in `requests_`.
   RateLimiter name_read_limiter_;

@@ -162,9 +162,9 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
   if (const Result<> result = save_channel_record(); !result) return result.error();
   // A launcher that waits for the next version must also see the rollback that follows a withdrawal.
   if (is_waiting() && !newest_manifest_) return std::nullopt;
-  const auto is_denial = [](const auto& item) { return item.second.denial_deadline != kNoDeadline; };
-  if (!newest_manifest_ && have_paths_answered &&
-      (delivered_manifest_ || std::ranges::any_of(get_paths(), is_denial))) {
+  // A router can replay both a manifest and its withdrawal, although the name has been published again.
+  const bool is_withdrawal_accepted = has_denial() || (delivered_manifest_ && !requires_denial_proof());
+  if (!newest_manifest_ && have_paths_answered && is_withdrawal_accepted) {
     if (const std::optional<std::string> reason = records_.find_withdrawal_reason())
       return describe_error({ErrorCode::kNotFound, *reason});
   }

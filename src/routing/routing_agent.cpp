@@ -35,7 +35,8 @@ class RoutingAgent::Implementation final : public FaceListener {
         queries_(faces.get_options(), catalog_, routes_, origins_, make_sender()),
         record_exchange_(catalog_, neighbors_.get_neighbors(), routes_, make_sender()),
         barrier_(catalog_, routes_, queries_),
-        directory_(catalog_, routes_, queries_, barrier_),
+        prover_(routes_, origins_, queries_),
+        directory_(catalog_, routes_, queries_, barrier_, prover_),
         directory_service_(faces, [this](TimePoint now, FaceId face_id, const Bytes& request) {
           const FaceInfo* face = faces_->find_face(face_id);
           answer_directory_request(
@@ -122,13 +123,22 @@ class RoutingAgent::Implementation final : public FaceListener {
     } else if (auto* query = std::get_if<CatalogQuery>(&message)) {
       handle_query(face_id, std::move(*query));
     } else if (auto* answer = std::get_if<CatalogAnswer>(&message)) {
-      if (!queries_.handle_answer(*answer)) return;
-      answer->vote_result ? delegate_->handle_vote_answer(*answer) : barrier_.handle_answer(*answer);
+      if (queries_.handle_answer(*answer)) dispatch_answer(*answer);
     } else if (auto& record = std::get<NameRecord>(message);
                catalog_.get_trust_store().verify_record(record, RecordStage::kCommitted)) {
       received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
     } else {
       ++invalid_message_count_;
+    }
+  }
+
+  void dispatch_answer(const CatalogAnswer& answer) {
+    if (answer.vote_result) {
+      delegate_->handle_vote_answer(answer);
+    } else if ((answer.query.query_id & kProofQueryFlag) != 0) {
+      prover_.handle_answer(answer);
+    } else {
+      barrier_.handle_answer(answer);
     }
   }
 
@@ -218,7 +228,7 @@ class RoutingAgent::Implementation final : public FaceListener {
       delegate_->handle_node_revoked(revocation);
     report_records(now);
     const TimePoint barrier_deadline = barrier_.poll(now);
-    deadline_ = std::min(deadline_, barrier_deadline);
+    deadline_ = std::min({deadline_, barrier_deadline, prover_.poll(now)});
     for (const ContentId& content_id : catalog_.take_revoked_contents())
       delegate_->handle_content_revoked(now, content_id);
     const std::pair catalog_state(catalog_.get_revision(), queries_.has_loading_logs());
@@ -269,6 +279,7 @@ class RoutingAgent::Implementation final : public FaceListener {
                                                            queries_.get_invalid_answer_count());
     metrics.add_drop_counter("routing_table_full", routes_.get_overflow_count());
     metrics.add_drop_counter("directory_lookup_limit", directory_.get_overload_count());
+    metrics.add_drop_counter("directory_proof_limit", prover_.get_overload_count());
     directory_service_.collect_metrics(metrics);
   }
 
@@ -286,6 +297,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   QueryForwarder queries_;
   RecordExchange record_exchange_;
   ReadBarrier barrier_;
+  DenialProver prover_;
   NameDirectory directory_;
   DirectoryService directory_service_;
   std::unique_ptr<OriginLog> origin_log_;

@@ -95,6 +95,7 @@ class SimulatedIdentity final : public Identity {
 
   [[nodiscard]] const NodeCertificate& get_certificate() const override { return certificate_; }
   [[nodiscard]] const Bytes& get_certificate_der() const override { return certificate_der_; }
+  [[nodiscard]] const Digest& get_handshake_key() const override { return certificate_.root_key.bytes; }
 
   [[nodiscard]] Signature sign_message(ByteSpan message) const override {
     return compute_checksum(certificate_.public_key, message);

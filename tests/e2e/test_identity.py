@@ -45,6 +45,41 @@ def test_identity_outside_its_role_gives_exit_code_2(network, role, command):
     assert f"has the role {role}" in result.stderr
 
 
+def export_key(network, keys):
+    path = network.make_path("network.pub")
+    path.write_text(run_rankcast("export-key", "--network-key", keys.network_key).stdout)
+    return path
+
+
+def test_client_with_the_public_key_of_a_network_accepts_only_its_denials(network):
+    origins = [network.start_origin("--origin-count", 2) for _ in range(2)]
+    router = network.start_router("--threads", 2)
+    content = network.create_content(1000)
+    publisher_arguments = [*repeat_option("--origin", origins), "--key", network.keys.private_key,
+                           "--network-key", network.keys.network_key]
+    run_rankcast("publish", content.path, content.name, *publisher_arguments)
+    run_rankcast("channel", "set", "/stable", content.name, *publisher_arguments)
+    trust_path = export_key(network, network.keys)
+    trust_path.write_text(trust_path.read_text() + network.keys.public_key.read_text())
+
+    def run_fetch(name, server, *arguments, **options):
+        return run_rankcast("fetch", name, "--via", server.address, "--output", network.make_path("output"),
+                            "--state-directory", network.make_path("state"), *arguments, **options)
+
+    run_fetch("/stable", router, "--trust", trust_path)
+    run_fetch(f"{content.name}@{'1' * 64}", router, "--trust", trust_path, expected_code=4)
+    run_rankcast("unpublish", content.name, *publisher_arguments)
+    for server in [router, origins[0]]:
+        for name in ["/missing", content.name, "/stable"]:
+            run_fetch(name, server, "--trust", trust_path, expected_code=4)
+            run_rankcast("info", name, "--via", server.address, "--trust", trust_path, expected_code=4)
+
+    other_path = export_key(network, Keys(network.make_path("keys")))
+    arguments = ["--trust", network.keys.public_key, "--trust"]
+    run_fetch("/missing", router, "--timeout", 1, *arguments, other_path, expected_code=3)
+    run_fetch("/missing", router, *arguments, f"{other_path}=/other", expected_code=4)
+
+
 @pytest.mark.parametrize("options", [["--state-directory"], ["--disk-cache-size", "8MiB", "--disk-cache"]])
 def test_router_that_restarts_beside_only_the_revoked_node_refuses_it(network, options):
     origin = network.start_origin()

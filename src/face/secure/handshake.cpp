@@ -47,14 +47,14 @@ HandshakeValue CookieIssuer::compute_mac(uint64_t issue_time, const Hello& hello
 SessionKeys derive_session_keys(const Hello& hello, Challenge challenge, const IdentityPointer& identity) {
   const bool is_anonymous = hello.role == Role::kClient;
   RANKCAST_ASSERT(is_anonymous || identity);
-  const PublicKey key = is_anonymous ? PublicKey{} : identity->get_root_key();
+  const Digest key = is_anonymous ? Digest{} : identity->get_handshake_key();
   challenge.proof = {};
   Bytes transcript;
   ByteWriter writer(transcript);
   writer.write_bytes(as_byte_span("rankcast session"));
   writer.write_bytes(encode_hello(hello));
   writer.write_bytes(encode_challenge(challenge));
-  const Digest secret = compute_hmac(key.bytes, transcript);
+  const Digest secret = compute_hmac(key, transcript);
   return {is_anonymous ? ProtectionMode::kChecksum : ProtectionMode::kGmac,
           compute_hmac(secret, as_byte_span("initiator")), compute_hmac(secret, as_byte_span("responder")),
           truncate_digest(compute_hmac(secret, as_byte_span("proof")))};

@@ -1,0 +1,55 @@
+// Adds a DenialProof to each "not found" reply whose request asks for one.
+#pragma once
+
+#include <list>
+
+#include "routing/denial_proof.hpp"
+#include "routing/directory_messages.hpp"
+#include "routing/query_forwarder.hpp"
+#include "routing/rate_limiter.hpp"
+
+namespace rankcast {
+
+class DenialProver {
+ public:
+  using ReplySender = std::function<void(Bytes)>;
+
+  DenialProver(const DistanceVector& routes, const OriginRegistry& origins, QueryForwarder& queries)
+      : routes_(&routes), origins_(&origins), queries_(&queries) {}
+
+  /// Sends `reply` once the origins have answered for the nonce of `request`. After a timeout, it sends the
+  /// reply without a proof, so that the client repeats its request.
+  void prove_denial(TimePoint now, const DirectoryRequest& request, DirectoryReply reply,
+                    ReplySender send_reply);
+
+  /// Takes a verified answer whose query ID has kProofQueryFlag.
+  void handle_answer(const CatalogAnswer& answer);
+
+  /// Returns the next deadline.
+  TimePoint poll(TimePoint now);
+  [[nodiscard]] uint64_t get_overload_count() const { return overload_count_; }
+
+ private:
+  struct PendingDenial {
+    uint64_t query_id = 0;
+    ContentReference reference;
+    DirectoryReply reply;
+    ReplySender send_reply;
+    TimePoint end_time;
+    DenialProof proof;
+  };
+
+  void query_origins(uint64_t query_id, const std::string& name);
+
+  /// Returns whether the answer has completed the proof, and the reply is sent.
+  bool add_answer(PendingDenial& denial, const CatalogAnswer& answer) const;
+
+  const DistanceVector* routes_;
+  const OriginRegistry* origins_;
+  QueryForwarder* queries_;
+  std::list<PendingDenial> pending_denials_;  ///< By ascending `end_time`.
+  RateLimiter rate_limiter_;
+  uint64_t overload_count_ = 0;
+};
+
+}  // namespace rankcast

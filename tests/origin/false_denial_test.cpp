@@ -1,0 +1,176 @@
+// A router that tells its own client that a published name is not found. All signatures are real.
+#include "client/fetch_node.hpp"
+#include "routing/answer_signatures.hpp"
+#include "routing/denial_proof.hpp"
+#include "routing/directory_messages.hpp"
+#include "routing/directory_service.hpp"
+#include "testbed/routing_network/routing_network.hpp"
+#include "tests/origin/origin_cluster.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// The client's router passes each request to an honest router, and can alter both it and the reply.
+class FalseDenialTest : public testing::Test {
+ protected:
+  FalseDenialTest() {
+    std::vector<SocketAddress> peers;
+    for (const OriginEndpoint& endpoint : cluster.get_endpoints(origins)) peers.push_back(endpoint.address);
+    honest_router.agent.set_peers(peers);
+    network.start_node(honest_host, honest_router);
+    network.start_node(faulty_host, faulty_faces);
+    network.run_for(3s);
+    EXPECT_THAT(
+        trust_store->add_keys_pem(format_root_key_pem(derive_public_key(derive_root_key(kTestNetworkKey)))),
+        is_success());
+  }
+
+  void relay_request(TimePoint now, FaceId face_id, const Bytes& bytes) {
+    std::optional<DirectoryRequest> request = parse_directory_request(bytes);
+    if (!request) return;
+    alter_request(*request);
+    honest_router.agent.answer_directory_request(
+        now, {0, face_id}, encode_directory_request(*request), [this, face_id](const Bytes& reply_bytes) {
+          DirectoryReply reply = parse_directory_reply(reply_bytes).value();
+          if (reply.freshness == Freshness::kProvisional) return;
+          alter_reply(reply);
+          faulty_service.send_reply(face_id, encode_directory_reply(reply));
+        });
+  }
+
+  NetworkPath add_client_link(HostId server) {
+    return network.get_uplink_path(network.add_link(client_host, server, make_symmetric_link(100, 20ms)));
+  }
+
+  Result<> fetch_name() {
+    CallbackOutput output([](GenerationIndex /*index*/, const Generation& /*generation*/) {});
+    FetchNode client({.faces = cluster.make_face_options(Role::kClient),
+                      .name = kTestName,
+                      .trust_store = trust_store,
+                      .paths = paths,
+                      .timeout = 2s},
+                     output);
+    network.start_node(client_host, client);
+    // Each run polls both routers, which call each other directly.
+    while (!client.get_result()) network.run_for(10ms);
+    network.stop_node(client_host);
+    return *client.get_result();
+  }
+
+  void publish_name() { ASSERT_THAT(cluster.publish_content(make_content(1000), {0, 1}), is_success()); }
+
+  /// Expects a true denial, and answers all later requests with it.
+  void replay_next_denial() {
+    const auto denial = std::make_shared<DirectoryReply>();
+    alter_reply = [denial](const DirectoryReply& reply) { *denial = reply; };
+    ASSERT_THAT(fetch_name(), has_error(ErrorCode::kNotFound, ""));
+    alter_reply = [denial](DirectoryReply& reply) { reply = *denial; };
+  }
+
+  void request_another_name() {
+    alter_request = [](DirectoryRequest& request) { request.reference.name = "/other"; };
+  }
+
+  /// Turns the proof for another name into one for the requested name, and passes it to `alter_proof`.
+  void forge_proofs(const std::function<void(DenialProof&)>& alter_proof) {
+    request_another_name();
+    alter_reply = [alter_proof](DirectoryReply& reply) {
+      DenialProof proof = parse_denial_proof(reply.denial_proof).value();
+      for (CatalogAnswer& answer : proof.answers) answer.query.key = kTestName;
+      EXPECT_TRUE(is_absence_confirmed({kTestName}, proof.answers));
+      alter_proof(proof);
+      reply.denial_proof = encode_denial_proof(proof);
+    };
+  }
+
+  static auto is_refused() { return has_error(ErrorCode::kUnavailable, "without a proof"); }
+
+  OriginIndexes origins{0, 1, 2, 3};
+  OriginCluster cluster{origins.size(), 1, make_symmetric_link(200, 4ms), Cryptography::kReal};
+  Network& network = cluster.get_network();
+  HostId honest_host = cluster.add_host(origins);
+  HostId faulty_host = network.add_host();
+  HostId client_host = network.add_host();
+  RoutingNode honest_router{cluster.make_face_options(Role::kRouter), make_trust_store()};
+  FaceTable faulty_faces{cluster.make_face_options(Role::kRouter)};
+  DirectoryService faulty_service{faulty_faces, std::bind_front(&FalseDenialTest::relay_request, this)};
+  std::function<void(DirectoryRequest&)> alter_request = [](DirectoryRequest& /*request*/) {};
+  std::function<void(DirectoryReply&)> alter_reply = [](DirectoryReply& /*reply*/) {};
+  std::shared_ptr<TrustStore> trust_store = std::make_shared<TrustStore>(make_trust_store());
+  std::vector<PathOptions> paths{{.routers = {add_client_link(faulty_host)}}};
+};
+
+TEST_F(FalseDenialTest, DenialWithoutAProofIsRefused) {
+  alter_request = [](DirectoryRequest& request) { request.denial_nonce = 0; };
+  EXPECT_THAT(fetch_name(), is_refused());
+}
+
+TEST_F(FalseDenialTest, ProofFromBeforeThePublishIsRefused) {
+  replay_next_denial();
+  publish_name();
+  EXPECT_THAT(fetch_name(), is_refused());
+}
+
+TEST_F(FalseDenialTest, TombstoneOfANameThatIsPublishedAgainIsRefused) {
+  publish_name();
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
+  replay_next_denial();
+  publish_name();
+  EXPECT_THAT(fetch_name(), is_refused());
+
+  *trust_store = make_trust_store();
+  paths[0].routers.push_back(add_client_link(cluster.get_origin(0).host));
+  EXPECT_THAT(fetch_name(), is_success());
+}
+
+TEST_F(FalseDenialTest, ProofForAnotherNameIsRefused) {
+  request_another_name();
+  EXPECT_THAT(fetch_name(), is_refused());
+  forge_proofs([](DenialProof& /*proof*/) {});
+  EXPECT_THAT(fetch_name(), is_refused());
+}
+
+TEST_F(FalseDenialTest, ProofByTheIdentityOfARouterIsRefused) {
+  for (const Role role : {Role::kRouter, Role::kOrigin}) {
+    forge_proofs([identity = enroll_self(kTestNetworkKey, role)](DenialProof& proof) {
+      const SigningKey run_key = identity->make_signing_key({{66}});
+      for (OriginCredential& credential : proof.credentials) {
+        credential.run_key = run_key.public_key;
+        credential.identity_signature.certificate_der = identity->get_certificate_der();
+        credential.identity_signature.signature = identity->sign_message(make_signed_bytes(credential));
+      }
+      for (CatalogAnswer& answer : proof.answers) answer.tree_path.clear();
+      sign_answers(proof.answers, run_key);
+    });
+    EXPECT_THAT(fetch_name(),
+                has_error(role == Role::kRouter ? ErrorCode::kUnavailable : ErrorCode::kNotFound, ""));
+  }
+}
+
+TEST_F(FalseDenialTest, ProofByLessThanAMajorityIsRefused) {
+  alter_reply = [](DirectoryReply& reply) {
+    DenialProof proof = parse_denial_proof(reply.denial_proof).value();
+    ASSERT_EQ(proof.answers.size(), 3U);
+    proof.answers[2] = proof.answers[0];
+    reply.denial_proof = encode_denial_proof(proof);
+    EXPECT_LT(reply.denial_proof.size(), 3000U);
+  };
+  EXPECT_THAT(fetch_name(), is_refused());
+}
+
+TEST_F(FalseDenialTest, ClientWithOnlyAPublisherKeyAsksItsAlternateRoutersAndBackupPaths) {
+  *trust_store = make_trust_store();
+  publish_name();
+  request_another_name();
+  EXPECT_THAT(fetch_name(), has_error(ErrorCode::kNotFound, ""));
+
+  const NetworkPath honest_path = add_client_link(cluster.get_origin(0).host);
+  paths.push_back({.routers = {honest_path}, .is_backup = true});
+  EXPECT_THAT(fetch_name(), is_success());
+  paths.pop_back();
+  paths[0].routers.push_back(honest_path);
+  EXPECT_THAT(fetch_name(), is_success());
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
