@@ -7,6 +7,5 @@ target_link_libraries(
           rankcast_cli
           rankcast_library
           rankcast_daemon
-          rankcast_packer
-          rankcast_publisher
+          rankcast_publishing
 )

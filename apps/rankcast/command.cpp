@@ -54,10 +54,7 @@ FaceTableOptions load_publisher_face_options(const CredentialPaths& paths) {
   if (paths.identity_path.empty() && paths.network_key_path.empty())
     throw CLI::RequiredError("--identity or --network-key");
   return make_face_options(
-      Role::kPublisher,
-      get_or_throw(paths.identity_path.empty()
-                       ? load_self_enrolled_identity(paths.network_key_path, Role::kPublisher)
-                       : load_identity(paths.identity_path, Role::kPublisher)));
+      Role::kPublisher, get_or_throw(load_publisher_identity(paths.identity_path, paths.network_key_path)));
 }
 
 }  // namespace rankcast

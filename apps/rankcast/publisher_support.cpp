@@ -2,25 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-
-#include "cli/address_probe.hpp"
 #include "cli/output.hpp"
-#include "cli/progress_bar.hpp"
+#include "config/key_files.hpp"
 #include "io/tcp_connections.hpp"
-#include "publisher/name_change_node.hpp"
 
 namespace rankcast {
+namespace {
 
-NameChangeOutcome run_name_change(const OriginCommandArguments& arguments, const NameChangeRequest& request) {
-  NameChangeOptions options{.request = request, .timeout = arguments.timeout};
-  options.faces = load_publisher_face_options(arguments.credentials);
-  options.origins = resolve_endpoints(arguments.origin_addresses, 1);
-  NameChangeNode node(std::move(options));
-  run_node_with_progress(
-      node, [&] { return node.get_result().has_value(); },
-      [&] { return describe_stalled_origin(node.get_origins().get_statuses()); });
-  return {get_or_throw(*node.get_result()), node.get_origins().get_statuses()};
+void log_warning(const std::string& message) { spdlog::warn("{}", message); }
+
+}  // namespace
+
+PublisherContext load_publisher_context(const NameChangeArguments& arguments, size_t required_origin_count) {
+  return {.identity = load_publisher_face_options(arguments.credentials).identity,
+          .private_key = get_or_throw(load_private_key(arguments.private_key_path)),
+          .origins = resolve_endpoints(arguments.origin_addresses, required_origin_count),
+          .timeout = arguments.timeout,
+          .handle_warning = log_warning,
+          .handle_progress = [progress_bar = std::make_shared<ProgressBar>(detect_progress_style())](
+                                 const ProgressSample& sample) {
+            progress_bar->add_sample(get_current_time(), sample);
+            return true;
+          }};
 }
 
 void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,
@@ -49,25 +52,8 @@ void add_private_key_option(CLI::App& command, std::string& path) {
 
 std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
                                               size_t required_count) {
-  std::vector<OriginEndpoint> endpoints;
-  size_t remaining_count = addresses.size();
-  // The lookups run concurrently, because each daemon that is down can take a probe timeout.
-  std::vector<std::pair<std::string_view, std::future<Result<SocketAddress>>>> lookups;
-  lookups.reserve(addresses.size());
-  for (const std::string& text : addresses)
-    lookups.emplace_back(text, std::async(resolve_daemon_address, text));
-  for (auto& [text, lookup] : lookups) {
-    Result<SocketAddress> address = lookup.get();
-    if (!address && address.error().code == ErrorCode::kUnavailable && --remaining_count >= required_count) {
-      spdlog::warn("{}", address.error().message);
-      continue;
-    }
-    endpoints.push_back({get_or_throw(std::move(address)), std::string(trim_text(text))});
-  }
-  return endpoints;
+  return resolve_endpoints(addresses, required_count, log_warning);
 }
-
-void add_default_socket(EventLoop& loop) { loop.add_socket(get_or_throw(UdpSocket::open({}))); }
 
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
                             const std::function<std::string()>& describe_wait,
@@ -121,11 +107,6 @@ nlohmann::json describe_origins(const std::vector<OriginStatus>& origins) {
          {"bytes_sent", origin.sent_bytes}});
   }
   return descriptions;
-}
-
-std::string describe_stalled_origin(const std::vector<OriginStatus>& origins) {
-  const auto origin = std::ranges::find(origins, true, &OriginStatus::is_stalled);
-  return origin == origins.end() ? "" : fmt::format("origin {}: {}", origin->label, origin->description);
 }
 
 std::string format_origins(const std::vector<OriginStatus>& origins) {

@@ -1,9 +1,8 @@
 // rankcast unpublish and rankcast purge
-#include "apps/rankcast/content_aliases.hpp"
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
-#include "config/key_files.hpp"
 #include "config/units.hpp"
+#include "publishing/name_operations.hpp"
 
 namespace rankcast {
 namespace {
@@ -15,24 +14,8 @@ struct PurgeArguments : OriginCommandArguments {
 
 void run_unpublish(const NameChangeArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
-  const PrivateKey private_key = get_or_throw(load_private_key(arguments.private_key_path));
-  std::vector<OriginStatus> origins;
-  NameChangeRequest request = make_unpublish_request(reference, get_unix_timestamp(), private_key);
-  std::shared_ptr<const Manifest> withdrawn_manifest;
-  request.proposer_options.choose_change =
-      [&, choose_change = request.proposer_options.choose_change](const RecordSet& records) {
-        if (auto manifest = records.find_manifest(reference)) withdrawn_manifest = std::move(manifest);
-        return choose_change(records);
-      };
-  try {
-    origins = run_name_change(arguments, request).origins;
-  } catch (const CommandError& error) {
-    // A failed publish can have left aliases.
-    if (error.get_code() == ErrorCode::kNotFound) unpublish_aliases(arguments, reference.name, private_key);
-    throw;
-  }
-  unpublish_aliases(arguments, reference.name, private_key);
-  if (withdrawn_manifest) warn_about_dependent_versions(arguments, *withdrawn_manifest);
+  const std::vector<OriginStatus> origins =
+      unpublish_name(load_publisher_context(arguments), reference).origins;
   if (arguments.prints_json) {
     print_json({{"name", to_string(reference)}, {"origins", describe_origins(origins)}});
   } else {

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/rankcast/output_fetcher.hpp"
+#include "publishing/output_fetcher.hpp"
 
 namespace rankcast {
 

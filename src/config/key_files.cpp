@@ -54,6 +54,12 @@ Result<IdentityPointer> load_self_enrolled_identity(const std::filesystem::path&
   return load_network_key(path).map([role](const NetworkKey& key) { return enroll_self(key, role); });
 }
 
+Result<IdentityPointer> load_publisher_identity(const std::filesystem::path& identity_path,
+                                                const std::filesystem::path& network_key_path) {
+  return identity_path.empty() ? load_self_enrolled_identity(network_key_path, Role::kPublisher)
+                               : load_identity(identity_path, Role::kPublisher);
+}
+
 Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification,
                          const std::filesystem::path& base_directory) {
   const size_t separator_index = specification.find("=/");

@@ -18,6 +18,10 @@ Result<IdentityPointer> load_identity(const std::filesystem::path& path, Role ro
 /// Loads a value of --network-key, and enrolls this process with it.
 Result<IdentityPointer> load_self_enrolled_identity(const std::filesystem::path& path, Role role);
 
+/// Loads `identity_path` or, if that is empty, `network_key_path`.
+Result<IdentityPointer> load_publisher_identity(const std::filesystem::path& identity_path,
+                                                const std::filesystem::path& network_key_path);
+
 /// Each specification is a value of --trust: FILE, or FILE=/PREFIX for a key that is limited to a name
 /// prefix.
 Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications);

@@ -22,6 +22,7 @@ struct HashLocation {
 struct GenerationRange {
   GenerationIndex begin = 0;
   GenerationIndex end = 0;
+  bool operator==(const GenerationRange&) const = default;
 };
 
 /// Data generations come first, then each level of hash pages, from the leaves to the root page. Empty

@@ -7,8 +7,10 @@
 namespace rankcast {
 namespace {
 
-/// Version 1 has no format and no embargo. It remains the encoding of an unencrypted file.
+/// Version 1 has no format and no embargo. It remains the encoding of an unencrypted file. Version 3 is an
+/// alias.
 uint8_t get_version(const Manifest& manifest) {
+  if (manifest.is_alias()) return 3;
   return manifest.format == ContentFormat::kFile && !manifest.embargo ? 1 : 2;
 }
 
@@ -38,6 +40,7 @@ void write_signed_fields(ByteWriter& writer, const Manifest& manifest) {
   if (get_version(manifest) == 1) return;
   write_enumerator(writer, manifest.format);
   write_optional(writer, manifest.embargo, write_embargo);
+  if (manifest.is_alias()) write_generation_set(writer, *manifest.alias_generations);
 }
 
 Bytes encode_signed_message(const Manifest& manifest) {
@@ -49,6 +52,15 @@ Bytes encode_signed_message(const Manifest& manifest) {
 }
 
 }  // namespace
+
+GenerationSet Manifest::get_generations() const {
+  return alias_generations.value_or(
+      GenerationSet{{0, ContentLayout(size_bytes).get_data_generation_count()}});
+}
+
+bool Manifest::omits_generation(GenerationIndex index) const {
+  return is_alias() && !alias_generations->contains(index) && !ContentLayout(size_bytes).is_hash_page(index);
+}
 
 std::string describe_embargo(const Embargo& embargo) {
   if (embargo.release_time <= kImmediateRelease) return "under embargo";
@@ -113,6 +125,7 @@ Bytes encode_manifest(const Manifest& manifest) {
 }
 
 Manifest read_manifest(ByteReader& reader) {
+  const size_t available_bytes = reader.get_remaining_size();
   const auto version = reader.read_integer<uint8_t>();
   Manifest manifest{.name = reader.read_string(),
                     .timestamp = reader.read_integer<uint64_t>(),
@@ -124,12 +137,17 @@ Manifest read_manifest(ByteReader& reader) {
     manifest.format = reader.read_enum(ContentFormat::kTree);
     manifest.embargo = read_optional(reader, read_embargo);
   }
+  if (version > 2 && manifest.size_bytes <= kMaxContentBytes) {
+    manifest.alias_generations =
+        read_generation_set(reader, ContentLayout(manifest.size_bytes).get_data_generation_count());
+  }
   manifest.signature = reader.read_array<kSignatureBytes>();
   if (manifest.embargo && read_flag(reader)) {
     manifest.embargo->key = ReleaseKey{reader.read_array<kDigestBytes>()};
     if (!manifest.has_key_digest_of(*manifest.embargo->key)) reader.set_invalid();
   }
-  if (version != get_version(manifest)) reader.set_invalid();
+  if (version != get_version(manifest) || available_bytes - reader.get_remaining_size() > kMaxManifestBytes)
+    reader.set_invalid();
   if (!validate_name(manifest.name) || manifest.size_bytes > kMaxContentBytes) reader.set_invalid();
   if (!reader.is_valid()) return {};
   manifest.content_id = compute_content_id(manifest.size_bytes, manifest.content_hash, manifest.tree_root);

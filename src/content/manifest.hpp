@@ -3,10 +3,13 @@
 
 #include "base/serialization.hpp"
 #include "content/embargo.hpp"
+#include "content/generation_set.hpp"
 #include "content/keys.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
+
+inline constexpr size_t kMaxManifestBytes = 800;
 
 /// Tells a client how to interpret the bytes. Routers and origins ignore it.
 enum class ContentFormat : uint8_t { kFile, kTree };
@@ -43,6 +46,15 @@ struct Manifest {
   ContentFormat format = ContentFormat::kFile;
   std::optional<Embargo> embargo;  ///< Set if the content is encrypted, also after its release.
 
+  /// Set in an *alias*, by which a version keeps these generations of an earlier content. An alias does not
+  /// resolve, and nodes store and serve no other data for it.
+  std::optional<GenerationSet> alias_generations;
+
+  [[nodiscard]] bool is_alias() const { return alias_generations.has_value(); }
+
+  /// Returns the data generations that the manifest publishes. Every manifest also publishes the hash pages.
+  [[nodiscard]] GenerationSet get_generations() const;
+  [[nodiscard]] bool omits_generation(GenerationIndex index) const;
   [[nodiscard]] bool is_embargoed() const { return embargo && !embargo->key; }
   [[nodiscard]] bool has_key_digest_of(const ReleaseKey& key) const {
     return embargo && embargo->key_digest == compute_key_digest(key);
@@ -77,7 +89,7 @@ inline ContentReference get_reference(const Manifest& manifest) {
   return {manifest.name, manifest.content_id};
 }
 
-/// The encoding is self-delimiting and at most 800 bytes.
+/// The encoding is self-delimiting and at most kMaxManifestBytes.
 void write_manifest(ByteWriter& writer, const Manifest& manifest);
 Bytes encode_manifest(const Manifest& manifest);
 

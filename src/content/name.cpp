@@ -8,6 +8,8 @@
 namespace rankcast {
 namespace {
 
+constexpr std::string_view kAliasSeparator = "/.rankcast/";
+
 bool is_printable_utf8(std::string_view text) {
   for (ByteSpan bytes = as_byte_span(text); !bytes.empty();) {
     unsigned long code_point = 0;  // NOLINT(google-runtime-int): the type that OpenSSL requires
@@ -91,11 +93,21 @@ bool has_name_prefix(std::string_view name, std::string_view prefix) {
          (prefix.ends_with('/') || name.size() == prefix.size() || name[prefix.size()] == '/');
 }
 
-std::string get_alias_prefix(std::string_view name) { return fmt::format("{}/.rankcast", name); }
+std::string get_alias_prefix(std::string_view name, const ContentId& content_id) {
+  return fmt::format("{}{}{}", name, kAliasSeparator, to_string(content_id));
+}
+
+Result<ContentReference> parse_alias_owner(std::string_view alias_name) {
+  const size_t offset = alias_name.rfind(kAliasSeparator);
+  if (offset == std::string_view::npos)
+    return make_error(ErrorCode::kInvalidArgument, "{} is not the name of an alias", alias_name);
+  return parse_content_reference(
+      fmt::format("{}@{}", alias_name.substr(0, offset),
+                  alias_name.substr(offset + kAliasSeparator.size(), 2 * kDigestBytes)));
+}
 
 bool is_internal_name(std::string_view name) {
-  const std::string component = get_alias_prefix("");
-  return name.ends_with(component) || name.find(component + '/') != std::string_view::npos;
+  return (std::string(name) + '/').find(kAliasSeparator) != std::string::npos;
 }
 
 std::string to_string(const ContentId& content_id) { return format_hex(content_id.bytes); }

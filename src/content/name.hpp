@@ -31,10 +31,13 @@ Result<ContentReference> parse_content_reference(std::string_view text);
 /// Compares whole components: "/a" is a prefix of "/a" and "/a/b", but not of "/ab".
 bool has_name_prefix(std::string_view name, std::string_view prefix);
 
-/// Returns NAME/.rankcast, under which a version keeps the earlier contents that it refers to.
-std::string get_alias_prefix(std::string_view name);
+/// Returns NAME/.rankcast/CONTENT_ID, under which a version keeps the earlier contents that it refers to.
+std::string get_alias_prefix(std::string_view name, const ContentId& content_id);
 
-/// Returns whether `name` is, or is under, an alias prefix. No other prefix lists such a name.
+/// Returns the version that has the alias `alias_name`.
+Result<ContentReference> parse_alias_owner(std::string_view alias_name);
+
+/// Returns whether `name` has the component .rankcast. Only a prefix with that component lists such a name.
 bool is_internal_name(std::string_view name);
 
 /// Returns 64 hexadecimal digits.

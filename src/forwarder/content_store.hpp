@@ -47,6 +47,9 @@ class ContentStore {
   /// Evicts a quarter of the generations, pinned or not. Their memory returns when the faces release them.
   void evict_pinned_generations();
   void remove_contents(const ContentSet& content_ids);
+  [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentSet& content_ids) const {
+    return index_.list_keys(content_ids);
+  }
   [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
   [[nodiscard]] bool has_content(const ContentId& content_id) const { return index_.has_content(content_id); }
   void set_replica_predicate(ReplicaPredicate is_replica) {

@@ -33,6 +33,10 @@ class DiskCache {
 
   /// The generations are absent at once. Later calls of erase_next_slot() erase their bytes.
   void remove_contents(const ContentSet& content_ids);
+  void remove_generation(const GenerationKey& key);
+  [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentSet& content_ids) const {
+    return index_.list_keys(content_ids);
+  }
   [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
   [[nodiscard]] bool has_content(const ContentId& content_id) const { return index_.has_content(content_id); }
   void set_replica_predicate(ReplicaPredicate is_replica) {
@@ -60,7 +64,6 @@ class DiskCache {
   Result<> open_files(const DiskCacheOptions& options);
   Result<> load_index();
   SlotIndex allocate_slot();
-  void remove_generation(const GenerationKey& key);
   [[nodiscard]] size_t get_pending_erasure_count() const {
     return unerased_slots_.size() + (is_erasing_ ? 1 : 0);
   }

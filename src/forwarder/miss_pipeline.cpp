@@ -118,7 +118,8 @@ std::optional<Route> MissPipeline::find_route(const ContentId& content_id) {
 
 std::optional<Nack> MissPipeline::check_demand(TimePoint now, const Demand& demand,
                                                const Manifest* manifest) {
-  if (manifest == nullptr) return filter_.check_route(now, demand, std::nullopt);
+  if (manifest == nullptr || routing_->get_catalog().is_generation_withdrawn(demand.interest.key))
+    return filter_.check_route(now, demand, std::nullopt);
   if (auto nack = filter_.check_index(demand, *manifest)) return nack;
   const GenerationKey& key = demand.interest.key;
   if (!context_.is_on_disk(key)) {

@@ -80,16 +80,19 @@ void PrefetchService::resolve_name(Job& job) const {
   const Catalog& catalog = routing_->get_catalog();
   const ContentReference target = catalog.get_records(job.reference.name).follow_channel(job.reference);
   const auto manifest = catalog.get_records(target.name).find_manifest(target);
-  if (!manifest || !catalog.is_trusted(*manifest)) return;
-  const std::string prefix = get_alias_prefix(target.name);
+  if (!manifest || manifest->is_alias() || !catalog.is_trusted(*manifest)) return;
+  const std::string prefix = get_alias_prefix(target.name, manifest->content_id);
   for (const std::string* name = catalog.find_next_name(prefix, ""); name != nullptr;
        name = catalog.find_next_name(prefix, *name))
     std::ranges::copy(catalog.get_records(*name).list_manifests(), std::back_inserter(job.manifests));
   job.manifests.push_back(manifest);
   size_t generation_count = 0;
   for (const auto& content : job.manifests) {
-    generation_count += ContentLayout(content->size_bytes).get_generation_count();
-    job.progress.size_bytes += content->size_bytes;
+    const ContentLayout layout(content->size_bytes);
+    const uint64_t size_bytes = content->get_generations().count_bytes(content->size_bytes);
+    const size_t page_count = layout.get_generation_count() - layout.get_data_generation_count();
+    generation_count += ContentLayout(size_bytes).get_data_generation_count() + page_count;
+    job.progress.size_bytes += size_bytes;
   }
   job.progress.state =
       generation_count <= capacity_generations_ ? PrefetchState::kFetching : PrefetchState::kTooLarge;
@@ -109,7 +112,8 @@ void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job
     } else if (job->next_manifest_index < job->manifests.size()) {
       const Manifest& manifest = *job->manifests[job->next_manifest_index];
       if (job->next_index < ContentLayout(manifest.size_bytes).get_generation_count()) {
-        request_generation(job, manifest, job->next_index++);
+        const GenerationIndex index = job->next_index++;
+        if (!manifest.omits_generation(index)) request_generation(job, manifest, index);
       } else {
         ++job->next_manifest_index;
         job->next_index = 0;

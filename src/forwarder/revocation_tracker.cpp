@@ -27,12 +27,36 @@ void RevocationTracker::scan_caches(TimePoint now) {
     return;
   }
   earliest_scan_time_ = now + kMinScanInterval;
-  scan_time_ = kNoDeadline;
   ContentSet content_ids = store_->list_contents();
   if (disk_cache_ != nullptr) content_ids.merge(disk_cache_->list_contents());
+  PartialContents partial_contents;
   for (const ContentId& content_id : content_ids) {
-    if (!routing_->find_manifest(content_id)) revoked_contents_.insert(content_id);
+    if (const auto manifest = routing_->find_manifest(content_id)) {
+      GenerationSet generations = routing_->get_catalog().get_published_generations(content_id);
+      if (generations.count_bytes(manifest->size_bytes) < manifest->size_bytes)
+        partial_contents.emplace(content_id, std::move(generations));
+    } else {
+      revoked_contents_.insert(content_id);
+    }
   }
+  erase_withdrawn_generations(std::move(partial_contents));
+  scan_time_ = narrowed_contents_.empty() ? kNoDeadline : earliest_scan_time_;
+}
+
+void RevocationTracker::erase_withdrawn_generations(PartialContents partial_contents) {
+  ContentSet content_ids = std::exchange(narrowed_contents_, {});
+  for (const auto& [content_id, generations] : partial_contents) {
+    if (partial_contents_[content_id] != generations) narrowed_contents_.insert(content_id);
+  }
+  partial_contents_ = std::move(partial_contents);
+  content_ids.insert(narrowed_contents_.begin(), narrowed_contents_.end());
+  const auto erase_from_cache = [&](auto& cache) {
+    for (const GenerationKey& key : cache.list_keys(content_ids)) {
+      if (routing_->get_catalog().is_generation_withdrawn(key)) cache.remove_generation(key);
+    }
+  };
+  erase_from_cache(*store_);
+  if (disk_cache_ != nullptr) erase_from_cache(*disk_cache_);
 }
 
 }  // namespace rankcast

@@ -23,12 +23,19 @@ class RevocationTracker {
   [[nodiscard]] TimePoint get_deadline() const { return scan_time_; }
 
  private:
+  using PartialContents = std::map<ContentId, GenerationSet>;
+
   void scan_caches(TimePoint now);
+  void erase_withdrawn_generations(PartialContents partial_contents);
 
   RoutingAgent* routing_;
   ContentStore* store_;
   DiskCache* disk_cache_;
   ContentSet revoked_contents_;
+  PartialContents partial_contents_;  ///< The cached contents of which aliases keep only a part.
+
+  /// The next scan erases these again, because generations in flight can have arrived since.
+  ContentSet narrowed_contents_;
   TimePoint scan_time_ = kNoDeadline;
   TimePoint earliest_scan_time_ = TimePoint::min();
 };

@@ -50,7 +50,7 @@ void Inventory::add_upload(const std::shared_ptr<const Manifest>& manifest) {
 
 void Inventory::add_alias(const std::shared_ptr<const Manifest>& manifest) {
   Entry& entry = open_entry(manifest);
-  entry.is_complete = std::ranges::any_of(list_entries(manifest->content_id), &Entry::is_complete);
+  entry.is_complete = has_generations(*entry.manifest, &Entry::is_complete);
   if (!entry.record) write_upload_record(entry);
 }
 
@@ -63,9 +63,10 @@ void Inventory::add_record(const RecordPointer& record) {
     return *other == *record || supersedes(*other, *record);
   };
   if (std::ranges::any_of(list_records(record->get_name()), covers_record)) return;
-  Entry* entry = insert_record(record);
-  if (entry != nullptr) {
-    entry->is_complete = std::ranges::any_of(list_entries(entry->manifest->content_id), &Entry::is_complete);
+  const bool is_complete =
+      record->get_manifest() != nullptr && has_generations(*record->get_manifest(), &Entry::is_complete);
+  if (Entry* entry = insert_record(record)) {
+    entry->is_complete = is_complete;
   } else if (is_trusted(*record) && record->sequence_number > 0) {
     // An upload can be a copy of the withdrawn content whose own record this origin has missed.
     std::vector<Entry*> uploads = list_entries(record->get_name());
@@ -74,12 +75,14 @@ void Inventory::add_record(const RecordPointer& record) {
     });
     apply_removals(plan_removals(uploads));
   }
-  write_record(record, entry != nullptr && entry->is_complete);
+  write_record(record, is_complete);
 }
 
-void Inventory::mark_complete(const ContentId& content_id) {
+void Inventory::mark_complete(const ContentId& content_id, const GenerationSet& generations) {
   mark_repaired(content_id);
+  erase_unused_generations(content_id);  // A write can have been queued during a removal.
   for (Entry* entry : list_entries(content_id)) {
+    if (!generations.contains_set(entry->manifest->get_generations())) continue;
     entry->is_complete = true;
     entry->record ? write_record(entry->record, true) : write_upload_record(*entry);
   }
@@ -182,9 +185,26 @@ void Inventory::apply_removals(const std::vector<Removal>& removals,
     auto indexed = entries_by_content_.lower_bound(manifest->content_id);
     while (indexed->second != node.mapped().get()) ++indexed;
     entries_by_content_.erase(indexed);
+    if (!has_generations(*manifest)) erase_unused_generations(manifest->content_id);
     writer_->remove_record(UploadRecord{*manifest});
     delegate_->handle_removed_entry(get_reference(*manifest));
   }
+}
+
+void Inventory::erase_unused_generations(const ContentId& content_id) {
+  const auto indexed = entries_by_content_.find(content_id);
+  if (indexed == entries_by_content_.end() || !has_files(content_id)) return;
+  const std::shared_ptr<const Manifest>& manifest = indexed->second->manifest;
+  const GenerationSet generations = get_generations(content_id, accept_entry);
+  if (generations.count_bytes(manifest->size_bytes) == manifest->size_bytes) return;
+  tasks_.submit_task(
+      kMetadataQueue,
+      [store = store_, manifest, generations] {
+        return store->open_content(*manifest, OpenMode::kReadWrite).and_then([&](const ContentFiles& files) {
+          return files.erase_other_generations(generations);
+        });
+      },
+      [](TimePoint /*now*/, const Result<>& result) { log_store_error(result); });
 }
 
 void Inventory::update_announcements() {
@@ -255,9 +275,30 @@ std::vector<ContentId> Inventory::list_stored_contents(const std::string& name) 
   return content_ids;
 }
 
-std::shared_ptr<const Manifest> Inventory::find_served_manifest(const ContentId& content_id) const {
+GenerationSet Inventory::get_generations(const ContentId& content_id, const EntryFilter& filter) const {
+  GenerationSet generations;
+  for (const Entry* entry : list_entries(content_id)) {
+    if (filter(*entry)) generations.add_ranges(entry->manifest->get_generations().get_ranges());
+  }
+  return generations;
+}
+
+GenerationSet Inventory::get_served_generations(const ContentId& content_id) const {
+  return get_generations(content_id, std::bind_front(&Inventory::is_served, this));
+}
+
+bool Inventory::has_generations(const Manifest& manifest, const EntryFilter& filter) const {
+  // An empty content has no generation, but needs its files.
+  return std::ranges::any_of(list_entries(manifest.content_id),
+                             [&](const Entry* entry) { return filter(*entry); }) &&
+         get_generations(manifest.content_id, filter).contains_set(manifest.get_generations());
+}
+
+std::shared_ptr<const Manifest> Inventory::find_served_manifest(const ContentId& content_id,
+                                                                std::optional<GenerationIndex> index) const {
   for (auto [indexed, end] = entries_by_content_.equal_range(content_id); indexed != end; ++indexed) {
-    if (is_served(*indexed->second)) return indexed->second->manifest;
+    const Entry& entry = *indexed->second;
+    if (is_served(entry) && (!index || !entry.manifest->omits_generation(*index))) return entry.manifest;
   }
   return nullptr;
 }
@@ -281,7 +322,8 @@ InventorySummary Inventory::get_summary() const {
     if (!entry->record) ++summary.upload_count;
   }
   for (const ContentId& content_id : list_served_contents())
-    summary.content_bytes += find_served_manifest(content_id)->size_bytes;
+    summary.content_bytes +=
+        get_served_generations(content_id).count_bytes(find_served_manifest(content_id)->size_bytes);
   return summary;
 }
 

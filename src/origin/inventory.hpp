@@ -31,9 +31,11 @@ class Inventory {
     std::shared_ptr<const Manifest> manifest;
     RecordPointer record;       ///< Null for an upload.
     RecordPointer held_record;  ///< The latest record that the disk has as complete.
-    bool is_complete = false;   ///< The content files are verified and synced.
+    bool is_complete = false;   ///< The generations of `manifest` are verified and synced.
     bool was_complete = false;  ///< An earlier run of the origin has completed the upload.
   };
+
+  using EntryFilter = std::function<bool(const Entry&)>;
 
   /// Files to delete for one removed entry, or for content files that have no entry.
   struct Removal {
@@ -58,8 +60,8 @@ class Inventory {
   /// Stores a committed record with valid signatures, unless the store has it or a newer one.
   void add_record(const RecordPointer& record);
 
-  /// Records that a transfer has verified and synced the content files.
-  void mark_complete(const ContentId& content_id);
+  /// Records that a transfer has verified and synced `generations`.
+  void mark_complete(const ContentId& content_id, const GenerationSet& generations);
 
   /// Frees the space of a transfer that a disk error has ended, unless its files may be needed as a copy.
   void discard_incomplete_content(const ContentId& content_id);
@@ -81,6 +83,14 @@ class Inventory {
 
   /// The pointer expires when the entry is removed, even if the same publication is added again.
   [[nodiscard]] std::shared_ptr<const Entry> find_entry(const ContentReference& reference) const;
+
+  /// Returns the data generations of the content's entries that match `filter`.
+  [[nodiscard]] GenerationSet get_generations(const ContentId& content_id, const EntryFilter& filter) const;
+  [[nodiscard]] GenerationSet get_served_generations(const ContentId& content_id) const;
+
+  /// Returns whether the entries that match `filter` have all generations of `manifest`.
+  [[nodiscard]] bool has_generations(const Manifest& manifest,
+                                     const EntryFilter& filter = accept_entry) const;
   [[nodiscard]] bool has_entry(const ContentId& content_id) const {
     return entries_by_content_.contains(content_id);
   }
@@ -91,12 +101,14 @@ class Inventory {
   /// Returns the contents under `name` that have a complete copy or a committed record.
   [[nodiscard]] std::vector<ContentId> list_stored_contents(const std::string& name) const;
 
-  /// Returns a committed and trusted manifest of a held content, or nullptr.
-  [[nodiscard]] std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) const;
+  /// Returns a committed and trusted manifest of a held content that does not omit `index`, or nullptr.
+  [[nodiscard]] std::shared_ptr<const Manifest> find_served_manifest(
+      const ContentId& content_id, std::optional<GenerationIndex> index = std::nullopt) const;
   [[nodiscard]] std::vector<ContentId> list_served_contents() const;
   [[nodiscard]] InventorySummary get_summary() const;
 
  private:
+  static bool accept_entry(const Entry& /*entry*/) { return true; }
   Entry& open_entry(const std::shared_ptr<const Manifest>& manifest);
 
   /// Returns nullptr for a record without a manifest.
@@ -105,6 +117,9 @@ class Inventory {
   void write_record(const RecordPointer& record, bool is_complete);
   void handle_durable_record(const RecordPointer& record, bool is_complete);
   void remove_superseded(const NameRecord& record);
+
+  /// Deallocates the generations that no entry of the content has.
+  void erase_unused_generations(const ContentId& content_id);
   void mark_repaired(const ContentId& content_id);
   [[nodiscard]] bool is_served(const Entry& entry) const;
   [[nodiscard]] bool is_trusted(const NameRecord& record) const;

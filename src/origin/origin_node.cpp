@@ -94,14 +94,17 @@ class OriginNode::Implementation final : public RoutingDelegate,
 
   void handle_durable_record(const NameRecord& record) override { acceptor_.handle_durable_record(record); }
 
-  void handle_removed_entry(const ContentReference& reference) override { escrow_.remove_key(reference); }
+  void handle_removed_entry(const ContentReference& reference) override {
+    escrow_.remove_key(reference);
+    transfers_.update_generations(*reference.content_id);
+  }
 
   [[nodiscard]] bool is_content_reserved(const Manifest& manifest) const override {
     return uploads_.is_content_in_use(manifest.content_id) || acceptor_.is_content_proposed(manifest);
   }
 
-  std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) override {
-    return inventory_.find_served_manifest(content_id);
+  std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) override {
+    return inventory_.find_served_manifest(key.content_id, key.index);
   }
 
   ReadFunction make_read_function(const std::shared_ptr<const Manifest>& manifest,
@@ -118,7 +121,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   void handle_read_failure(const GenerationKey& key, const Error& error) override {
-    replicator_.handle_damage(key, error);
+    if (find_served_manifest(key)) replicator_.handle_damage(key, error);
   }
 
  private:

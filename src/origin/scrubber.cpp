@@ -10,24 +10,6 @@ namespace {
 constexpr Duration kFirstPassDelay = 10min;
 constexpr GenerationIndex kScrubBatchGenerationCount = 16;
 
-struct ScrubFailure {
-  GenerationIndex index = 0;
-  Error error;
-};
-
-/// Each data generation is verified through its hash pages, so the data generations cover all pages.
-std::optional<ScrubFailure> verify_generations(const Store& store, const Manifest& manifest,
-                                               GenerationIndex begin, GenerationIndex end) {
-  Result<ContentFiles> files = store.open_content(manifest, OpenMode::kReadUncached);
-  if (!files) return ScrubFailure{begin, files.error()};
-  Bytes buffer(kGenerationBytes);
-  for (GenerationIndex index = begin; index < end; ++index) {
-    if (const Result<> result = files->read_generation(index, buffer); !result)
-      return ScrubFailure{index, result.error()};
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 void Scrubber::load_damage_markers() {
@@ -74,23 +56,37 @@ void Scrubber::start_pass(TimePoint now) {
 }
 
 void Scrubber::verify_batch(TimePoint now, const std::shared_ptr<const Manifest>& manifest) {
-  const GenerationIndex data_count = ContentLayout(manifest->size_bytes).get_data_generation_count();
+  const ContentLayout layout(manifest->size_bytes);
+  const GenerationIndex data_count = layout.get_data_generation_count();
   const GenerationIndex begin = next_index_;
   const GenerationIndex end = next_index_ = std::min(begin + kScrubBatchGenerationCount, data_count);
-  const uint64_t size_bytes =
-      std::min(end * kGenerationBytes, manifest->size_bytes) - (begin * kGenerationBytes);
+  const auto list_indexes = [this, manifest, begin, end] {
+    return inventory_->get_served_generations(manifest->content_id).list_indexes({begin, end});
+  };
+  const std::vector<GenerationIndex> indexes = list_indexes();
+  uint64_t size_bytes = 0;
+  for (const GenerationIndex index : indexes) size_bytes += layout.get_generation_size(index);
   const TimePoint next_time =
       now + from_seconds(static_cast<double>(size_bytes) / static_cast<double>(options_.bytes_per_second));
   verified_bytes_ += size_bytes;
   next_batch_time_ = kNoDeadline;
   tasks_.submit_task(
       kScrubQueue,
-      [store = store_, manifest, begin, end] { return verify_generations(*store, *manifest, begin, end); },
-      [this, next_time, is_last_batch = end == data_count](TimePoint /*now*/,
-                                                           const std::optional<ScrubFailure>& failure) {
+      // Each data generation is verified through its hash pages, so the data generations cover all used
+      // pages.
+      [store = store_, manifest, indexes] {
+        return store->open_content(*manifest, OpenMode::kReadUncached).and_then([&](ContentFiles files) {
+          return files.verify_generations(indexes);
+        });
+      },
+      [=, this](TimePoint /*now*/, const Result<>& result) {
         next_batch_time_ = next_time;
-        if (failure) replicator_->handle_damage({remaining_contents_.back(), failure->index}, failure->error);
-        if (failure || is_last_batch) finish_content();
+        // An unpublish can have erased generations during the batch.
+        if (!result && indexes == list_indexes()) {
+          for (const GenerationIndex index : indexes)
+            replicator_->handle_damage({manifest->content_id, index}, result.error());
+        }
+        if (end == data_count) finish_content();
       });
 }
 

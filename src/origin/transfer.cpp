@@ -23,9 +23,10 @@ constexpr size_t kMaxPendingWrites = 64;
 }  // namespace
 
 Transfer::Transfer(const TransferContext& context, std::shared_ptr<const Manifest> manifest,
-                   size_t queue_group)
+                   GenerationSet generations, size_t queue_group)
     : context_(context),
       manifest_(std::move(manifest)),
+      generations_(std::move(generations)),
       layout_(manifest_->size_bytes),
       first_queue_index_(kFirstTransferQueue + (queue_group * kQueuesPerTransferGroup)),
       tasks_(*context.executor) {
@@ -50,12 +51,26 @@ void Transfer::submit_step(size_t queue_index, Work work, Completion completion)
   });
 }
 
+void Transfer::set_generations(GenerationSet generations) {
+  if ((result_ && !*result_) || generations == generations_) return;
+  result_.reset();
+  generations_ = std::move(generations);
+  tasks_.discard_completions();
+  pending_task_count_ = pending_write_count_ = 0;
+  context_.consumer->cancel_content(manifest_->content_id);
+  start_transfer();
+}
+
 void Transfer::start_transfer() {
   const GenerationIndex data_count = layout_.get_data_generation_count();
   attempt_ = {.is_received = std::vector<bool>(layout_.get_generation_count()),
               .is_stored = std::vector<bool>(layout_.get_generation_count()),
               .missing_page_count = layout_.get_generation_count() - data_count};
   stored_bytes_ = 0;
+  for (GenerationIndex index = 0; index < data_count; ++index) {
+    if (!generations_.contains(index)) mark_stored(index);
+  }
+  attempt_.is_partial = stored_bytes_ > 0;
   if (context_.payload_mode == PayloadMode::kOmitted) {
     attempt_.scanned_count = data_count;
     request_missing(0, data_count);
@@ -106,13 +121,15 @@ void Transfer::scan_range(GenerationIndex begin, GenerationIndex end) {
   attempt_.is_scanning = true;
   submit_step(
       first_queue_index_ + kScanQueueOffset,
-      [files = *attempt_.files, begin, end]() mutable -> Result<std::vector<GenerationIndex>> {
+      [files = *attempt_.files, generations = generations_, begin,
+       end]() mutable -> Result<std::vector<GenerationIndex>> {
         std::vector<GenerationIndex> valid_indexes;
         Bytes buffer(kGenerationBytes);
         for (GenerationIndex offset = 0; offset < end - begin; ++offset) {
           // A page is verified through its parent, which has a higher index.
           const GenerationIndex index =
               files.get_layout().is_hash_page(begin) ? end - 1 - offset : begin + offset;
+          if (!files.get_layout().is_hash_page(index) && !generations.contains(index)) continue;
           const Result<bool> is_intact = files.verify_or_restore_generation(index, buffer);
           RANKCAST_RETURN_IF_ERROR(is_intact);
           if (*is_intact) valid_indexes.push_back(index);
@@ -202,21 +219,35 @@ void Transfer::write_back_stored_prefix() {
 }
 
 void Transfer::hash_stored_prefix() {
+  if (attempt_.is_partial && attempt_.missing_page_count > 0) return;
   while (attempt_.pending_hash_count < kMaxPendingHashTasks &&
          attempt_.hashed_count < attempt_.readable_count) {
     const GenerationIndex begin = attempt_.hashed_count;
     const GenerationIndex end = std::min(begin + kHashBatchGenerationCount, attempt_.readable_count);
     attempt_.hashed_count = end;
     ++attempt_.pending_hash_count;
-    auto& free_buffers = attempt_.free_hash_buffers;
-    if (free_buffers.empty()) free_buffers.push_back(std::make_shared<Bytes>());
-    const std::shared_ptr<Bytes> bytes = free_buffers.back();
-    free_buffers.pop_back();
-    submit_step(
-        first_queue_index_ + kScanQueueOffset,
-        [files = attempt_.files, begin, end, bytes] { return files->read_range(begin, end, *bytes); },
-        [this, bytes] { hash_batch(bytes); });
+    attempt_.is_partial ? verify_batch(begin, end) : read_batch(begin, end);
   }
+}
+
+void Transfer::verify_batch(GenerationIndex begin, GenerationIndex end) {
+  submit_step(
+      first_queue_index_ + kScanQueueOffset,
+      [files = *attempt_.files, indexes = generations_.list_indexes({begin, end})]() mutable {
+        return files.verify_generations(indexes);
+      },
+      [this] { --attempt_.pending_hash_count; });
+}
+
+void Transfer::read_batch(GenerationIndex begin, GenerationIndex end) {
+  auto& free_buffers = attempt_.free_hash_buffers;
+  if (free_buffers.empty()) free_buffers.push_back(std::make_shared<Bytes>());
+  const std::shared_ptr<Bytes> bytes = free_buffers.back();
+  free_buffers.pop_back();
+  submit_step(
+      first_queue_index_ + kScanQueueOffset,
+      [files = attempt_.files, begin, end, bytes] { return files->read_range(begin, end, *bytes); },
+      [this, bytes] { hash_batch(bytes); });
 }
 
 void Transfer::hash_batch(const std::shared_ptr<Bytes>& bytes) {
@@ -234,7 +265,7 @@ void Transfer::hash_batch(const std::shared_ptr<Bytes>& bytes) {
 
 void Transfer::sync_content() {
   if (const Digest actual_hash = attempt_.content_hash->finish_digest();
-      actual_hash != manifest_->content_hash) {
+      !attempt_.is_partial && actual_hash != manifest_->content_hash) {
     finish_transfer(make_error(ErrorCode::kIo,
                                "the stored content has SHA-256 {}, but its manifest states {}: the manifest "
                                "contradicts its hash tree, or the disk has altered the data",

@@ -5,6 +5,7 @@
 //   2. Verify the data generations on disk, and fetch the others.
 //   3. Meanwhile, read the complete prefix back and compute its SHA-256.
 //   4. Compare that with the manifest, and sync the files.
+// For a content of which aliases keep only a part, step 3 verifies each of those generations instead.
 // All reads bypass the page cache, so an earlier failed sync cannot make a generation appear stored.
 #pragma once
 
@@ -26,12 +27,17 @@ struct TransferContext {
 class Transfer {
  public:
   /// `queue_group` is below kTransferGroupCount. At most one unfinished transfer may exist per content.
-  Transfer(const TransferContext& context, std::shared_ptr<const Manifest> manifest, size_t queue_group);
+  Transfer(const TransferContext& context, std::shared_ptr<const Manifest> manifest,
+           GenerationSet generations, size_t queue_group);
   Transfer(const Transfer&) = delete;
   Transfer& operator=(const Transfer&) = delete;
 
   /// Cancels the transfer. What it has written stays on disk for the next one.
   ~Transfer();
+
+  /// Restarts the transfer if its data generations differ, unless it has failed.
+  void set_generations(GenerationSet generations);
+  [[nodiscard]] const GenerationSet& get_generations() const { return generations_; }
 
   void handle_generation(GenerationIndex index, const std::shared_ptr<const Generation>& generation);
 
@@ -65,6 +71,8 @@ class Transfer {
   void mark_stored(GenerationIndex index);
   void write_back_stored_prefix();
   void hash_stored_prefix();
+  void read_batch(GenerationIndex begin, GenerationIndex end);
+  void verify_batch(GenerationIndex begin, GenerationIndex end);
   void hash_batch(const std::shared_ptr<Bytes>& bytes);
   void sync_content();
   void finish_transfer(const Result<>& result);
@@ -84,6 +92,7 @@ class Transfer {
     GenerationIndex hashed_count = 0;
     std::shared_ptr<Sha256> content_hash = std::make_shared<Sha256>();
     std::vector<std::shared_ptr<Bytes>> free_hash_buffers;  ///< A new buffer costs 512 page faults.
+    bool is_partial = false;
     bool are_pages_scanned = false;
     bool is_scanning = true;
     bool is_rebuilding = false;
@@ -93,6 +102,7 @@ class Transfer {
 
   TransferContext context_;
   std::shared_ptr<const Manifest> manifest_;
+  GenerationSet generations_;
   ContentLayout layout_;
   size_t first_queue_index_;
   TaskScope tasks_;

@@ -35,18 +35,36 @@ std::shared_ptr<TransferHandle> TransferManager::start_transfer(
   inventory_->add_upload(manifest);
   update_damage_marker(manifest->content_id, create_damage_marker);
   RunningTransfer& running = transfers_[manifest->content_id];
+  const auto entry = inventory_->find_entry(get_reference(*manifest));
+  std::erase_if(running.entries, [&](const auto& other) { return other.expired() || other.lock() == entry; });
+  running.entries.push_back(entry);
+  update_generations(manifest->content_id);
   auto handle = std::make_shared<TransferHandle>(TransferHandle{running.transfer.lock(), publisher_face_id});
   if (!handle->transfer) {
-    handle->transfer = std::make_shared<Transfer>(context_, manifest, started_count_++ % kTransferGroupCount);
+    handle->transfer =
+        std::make_shared<Transfer>(context_, manifest, get_required_generations(manifest->content_id),
+                                   started_count_++ % kTransferGroupCount);
     running.transfer = handle->transfer;
   }
   std::erase_if(running.handles, kIsExpired);
   running.handles.push_back(handle);
-  const auto entry = inventory_->find_entry(get_reference(*manifest));
-  std::erase_if(running.entries, [&](const auto& other) { return other.expired() || other.lock() == entry; });
-  running.entries.push_back(entry);
   handle_routes_changed();
   return handle;
+}
+
+void TransferManager::update_generations(const ContentId& content_id) {
+  const std::shared_ptr<Transfer> transfer = find_transfer(content_id);
+  // Otherwise collect_results() aborts the transfer, and a restart would create its files again.
+  if (transfer && !std::ranges::all_of(transfers_.at(content_id).entries, kIsExpired))
+    transfer->set_generations(get_required_generations(content_id));
+}
+
+GenerationSet TransferManager::get_required_generations(const ContentId& content_id) const {
+  return inventory_->get_generations(content_id, [&](const Inventory::Entry& entry) {
+    return entry.is_complete || (entry.record && routing_->get_catalog().is_trusted(*entry.manifest)) ||
+           std::ranges::any_of(transfers_.at(content_id).entries,
+                               [&](const auto& other) { return other.lock().get() == &entry; });
+  });
 }
 
 std::shared_ptr<Transfer> TransferManager::find_transfer(const ContentId& content_id) const {
@@ -66,7 +84,7 @@ void TransferManager::collect_results() {
     if (!result) return false;
     if (*result) {
       update_damage_marker(content_id, remove_damage_marker);
-      inventory_->mark_complete(content_id);
+      inventory_->mark_complete(content_id, transfer->get_generations());
     } else if (result->error().code == ErrorCode::kIo) {
       inventory_->discard_incomplete_content(content_id);
     }

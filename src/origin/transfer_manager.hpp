@@ -22,6 +22,9 @@ class TransferManager final : public ConsumerDelegate {
   std::shared_ptr<TransferHandle> start_transfer(const std::shared_ptr<const Manifest>& manifest,
                                                  std::optional<FaceId> publisher_face_id);
 
+  /// Adapts a running transfer of the content to the entries of the inventory.
+  void update_generations(const ContentId& content_id);
+
   /// Returns the unfinished transfer of the content, or nullptr.
   [[nodiscard]] std::shared_ptr<Transfer> find_transfer(const ContentId& content_id) const;
 
@@ -53,6 +56,9 @@ class TransferManager final : public ConsumerDelegate {
   };
 
   using MarkerUpdate = Result<> (*)(const Store& store, const ContentId& content_id);
+
+  /// Omits what only an abandoned upload has, because it may have no source.
+  [[nodiscard]] GenerationSet get_required_generations(const ContentId& content_id) const;
 
   /// Does nothing unless the inventory has the content as damaged.
   void update_damage_marker(const ContentId& content_id, MarkerUpdate update);

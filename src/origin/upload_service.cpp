@@ -42,7 +42,7 @@ Result<> UploadService::handle_offer(TimePoint now, FaceId face_id, const Publis
     return make_error(ErrorCode::kUnavailable, "the origin has reached its limit of {} concurrent publishes",
                       kMaxSessions);
   }
-  if (offer.is_alias && !inventory_->has_entry(manifest.content_id))
+  if (offer.is_alias && !inventory_->has_generations(manifest))
     return make_error(ErrorCode::kUnavailable, "the origin does not have the content {}",
                       to_string(manifest.content_id));
   sessions_[face_id] = {.manifest = std::make_shared<const Manifest>(manifest),

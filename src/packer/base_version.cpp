@@ -64,6 +64,7 @@ Result<> BaseVersion::fetch_tree() {
     all_chunks.insert(all_chunks.end(), page.begin(), page.end());
   };
   const auto fetch_tables = [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
+    footer = tree.get_footer();
     index = tree.get_index();
     layout = tree.get_layout();
     tree.fetch_chunks(std::array{ByteRange{0, index.files.get_stream_size()}}, add_page, completion);

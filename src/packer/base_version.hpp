@@ -29,6 +29,7 @@ class BaseVersion {
   /// Returns a file that holds `ranges` of the stream, which are sorted and disjoint, at their offsets.
   [[nodiscard]] Result<std::shared_ptr<File>> fetch_ranges(std::span<const ByteRange> ranges) const;
 
+  TreeFooter footer;
   TreeIndex index;
   PackLayout layout;  ///< It has no extents if the content is not worth referencing.
   ChunkTable chunks;

@@ -14,9 +14,27 @@ struct ChunkLocation {
 
 using ChunkLocations = std::vector<std::optional<ChunkLocation>>;
 
+/// Returns, for each pack of `base`, the generations with data of the files that `source` has deleted. The
+/// new version refers to none of them, so an unpublish of the base erases those files entirely.
+std::vector<GenerationSet> find_deleted_generations(const SourceTree& source, const BaseVersion& base) {
+  std::vector<GenerationSet> generations(base.layout.packs.size());
+  const FileTable& files = base.index.files;
+  for (const Extent& extent : base.layout.extents) {
+    const auto is_deleted = [&](const Chunk& chunk) {
+      return !source.chunks.find_chunk(chunk.hash) &&
+             !source.files.find_entry(files.get_piece_entry(files.find_piece(chunk.range.offset)).path);
+    };
+    const PackFrame& frame = base.layout.frames[extent.frame_index];
+    if (std::ranges::any_of(base.chunks.find_chunks(extent.range), is_deleted))
+      generations[frame.pack_index].add_range(get_generation_range(frame.range));
+  }
+  return generations;
+}
+
 /// Returns where `base` holds the first occurrence of each chunk, and which of its frames are kept.
-std::pair<ChunkLocations, std::vector<bool>> locate_base_chunks(const ChunkTable& chunks,
+std::pair<ChunkLocations, std::vector<bool>> locate_base_chunks(const SourceTree& source,
                                                                 const BaseVersion& base) {
+  const ChunkTable& chunks = source.chunks;
   ChunkLocations locations(chunks.get_chunks().size());
   std::vector<uint64_t> live_bytes(base.layout.frames.size());
   for (const Extent& extent : base.layout.extents) {
@@ -27,6 +45,12 @@ std::pair<ChunkLocations, std::vector<bool>> locate_base_chunks(const ChunkTable
       locations[*index] = {part.frame_index, part.frame_offset};
       live_bytes[part.frame_index] += chunk.range.size_bytes;
     }
+  }
+  const std::vector<GenerationSet> deleted_generations = find_deleted_generations(source, base);
+  for (size_t index = 0; index < live_bytes.size(); ++index) {
+    const PackFrame& frame = base.layout.frames[index];
+    if (!deleted_generations[frame.pack_index].list_indexes(get_generation_range(frame.range)).empty())
+      live_bytes[index] = 0;
   }
   return {std::move(locations), select_kept_frames(base.layout, live_bytes)};
 }
@@ -91,10 +115,11 @@ class PlanBuilder {
 
 }  // namespace
 
-PackPlan plan_pack(const ChunkTable& chunks, const BaseVersion* base) {
+PackPlan plan_pack(const SourceTree& source, const BaseVersion* base) {
+  const ChunkTable& chunks = source.chunks;
   ChunkLocations locations(chunks.get_chunks().size());
   std::vector<bool> is_kept;
-  if (base != nullptr) std::tie(locations, is_kept) = locate_base_chunks(chunks, *base);
+  if (base != nullptr) std::tie(locations, is_kept) = locate_base_chunks(source, *base);
   PlanBuilder builder;
   for (size_t index = 0; index < locations.size(); ++index) {
     const Chunk& chunk = chunks.get_chunks()[index];

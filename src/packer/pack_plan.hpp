@@ -16,6 +16,6 @@ struct PackPlan {
 };
 
 /// `base` can be null.
-PackPlan plan_pack(const ChunkTable& chunks, const BaseVersion* base);
+PackPlan plan_pack(const SourceTree& source, const BaseVersion* base);
 
 }  // namespace rankcast

@@ -153,20 +153,13 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
 Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
                              const PackOptions& options, File& output, PackProgress& progress) {
   ContentWriter writer(output, options.key);
-  PackPlan plan = plan_pack(source.chunks, bases.empty() ? nullptr : &bases.front());
+  PackPlan plan = plan_pack(source, bases.empty() ? nullptr : &bases.front());
   RANKCAST_RETURN_IF_ERROR(write_pack(source, plan, options, writer, progress));
   RANKCAST_RETURN_IF_ERROR(
       write_chunk_pages(source.chunks.get_chunks(), plan.layout, options.thread_count, writer));
   const Result<ByteRange> layout_frame = writer.write_frame(encode_pack_layout(plan.layout));
   RANKCAST_RETURN_IF_ERROR(layout_frame);
-  TreeFooter footer;
-  for (const Pack& pack : std::span(plan.layout.packs).subspan(1)) {
-    const Manifest& content = *pack.content;
-    footer.referenced_contents.push_back({.size_bytes = content.size_bytes,
-                                          .content_hash = content.content_hash,
-                                          .tree_root = content.tree_root,
-                                          .content_id = content.content_id});
-  }
+  TreeFooter footer{.referenced_contents = list_referenced_contents(plan.layout)};
   RANKCAST_RETURN_IF_ERROR(write_update(source, bases, plan.layout, *layout_frame, options.thread_count,
                                         writer, footer, progress));
   return footer;

@@ -30,7 +30,8 @@ Result<NameChange> choose_withdrawal(const ContentReference& reference, uint64_t
 }
 
 Result<Manifest> find_published_manifest(const ContentReference& reference, const RecordSet& records) {
-  if (const auto manifest = records.find_manifest(reference)) return *manifest;
+  if (const auto manifest = records.find_manifest(reference); manifest && !manifest->is_alias())
+    return *manifest;
   if (const ChannelPointer* pointer = records.find_channel_pointer()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is a channel; name a published content, such as its target {}", reference.name,
@@ -76,6 +77,14 @@ NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t tim
   };
   return {"unpublish " + alias.name,
           {.name = alias.name, .private_key = private_key, .choose_change = choose_change}};
+}
+
+NameChangeRequest make_fence_request(const std::string& name, const PrivateKey& private_key) {
+  return {"cancel the unfinished publish of " + name,
+          {.name = name,
+           .private_key = private_key,
+           .choose_change = std::bind_front(make_neutral_change, name, private_key),
+           .is_withdrawal = true}};
 }
 
 NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key) {

@@ -23,6 +23,10 @@ NameChangeRequest make_unpublish_request(const ContentReference& reference, uint
 NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t timestamp,
                                              const PrivateKey& private_key);
 
+/// Repeats the current record with the next sequence number. That cancels each unfinished publish of the name
+/// whose aliases exist; see PublisherNode::allow_vote().
+NameChangeRequest make_fence_request(const std::string& name, const PrivateKey& private_key);
+
 /// Changes nothing. Its result has the records that a majority of the origins shows.
 NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key);
 

@@ -22,4 +22,10 @@ struct OriginStatus {
   std::string description;    ///< Such as "no response", "confirmed" or the origin's error message.
 };
 
+/// Returns why the first stalled origin makes no progress, or an empty string.
+inline std::string describe_stalled_origin(const std::vector<OriginStatus>& origins) {
+  const auto origin = std::ranges::find(origins, true, &OriginStatus::is_stalled);
+  return origin == origins.end() ? "" : fmt::format("origin {}: {}", origin->label, origin->description);
+}
+
 }  // namespace rankcast

@@ -35,6 +35,12 @@ bool is_in_effect(const NameChange& change, const RecordSet& records) {
 
 }  // namespace
 
+NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
+                               const RecordSet& records) {
+  if (records.get_records().empty()) return make_tombstone({name, kNoContentId}, 0, private_key);
+  return records.get_records().front()->change;
+}
+
 Proposer::Proposer(FaceTable& faces, ProposerOptions options)
     : options_(std::move(options)),
       routing_(faces, *this, {}),
@@ -200,10 +206,8 @@ bool Proposer::has_vote_without_content() const {
 }
 
 NameRecord Proposer::make_cancellation(const Vote& vote) const {
-  const auto records = get_records().get_records();
   return {vote.proposal.sequence_number,
-          records.empty() ? make_tombstone({options_.name, kNoContentId}, 0, options_.private_key)
-                          : records.front()->change};
+          make_neutral_change(options_.name, options_.private_key, get_records())};
 }
 
 bool Proposer::requires_all_origins() const {

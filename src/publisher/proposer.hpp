@@ -26,6 +26,10 @@ struct ProposerOptions {
   bool is_withdrawal = false;
 };
 
+/// Returns a change that leaves the name as `records` have it.
+NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
+                               const RecordSet& records);
+
 class Proposer final : private RoutingDelegate {
  public:
   Proposer(FaceTable& faces, ProposerOptions options);

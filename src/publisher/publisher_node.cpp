@@ -34,8 +34,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
     }
   }
 
-  std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) override {
-    return manifest_ && !options_.is_alias && manifest_->content_id == content_id ? manifest_ : nullptr;
+  std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) override {
+    return manifest_ && !options_.is_alias && manifest_->content_id == key.content_id ? manifest_ : nullptr;
   }
 
   ReadFunction make_read_function(const std::shared_ptr<const Manifest>& /*manifest*/,
@@ -109,6 +109,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       if (replies.has_receipt && replies.store_id) holders[*replies.store_id] = session.face.remote_node_id;
       has_deferral |= !replies.store_id && !replies.deferral_reason.empty();
     }
+    is_vote_deferred_ = options_.defers_vote && holders.size() >= kRequiredStoreCount;
+    if (options_.defers_vote) holders.clear();
     const auto holder_ids = std::views::values(holders);
     proposer_.set_holders({holder_ids.begin(), holder_ids.end()});
     proposer_.set_enabled(manifest_ && !local_error_ &&
@@ -120,6 +122,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       return make_error(ErrorCode::kConflict,
                         "it is a channel; publish under another name, then run `rankcast channel set`");
     const auto published = records.find_manifest({.name = options_.name});
+    if (!published && records.get_sequence_number() > max_sequence_number_)
+      return make_error(ErrorCode::kUnavailable, "a concurrent unpublish has cancelled it");
     if (!published) return *manifest_;
     if (const auto same = records.find_manifest(get_reference(*manifest_))) {
       // A repeated publish must neither cancel a scheduled release nor restore an embargo.
@@ -148,8 +152,9 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       return Error{ErrorCode::kUntrusted, "not authorized"};
     }
     if (is_impossible) return Error{ErrorCode::kUnavailable, "fewer than 2 distinct stores can confirm it"};
-    const TimePoint progress_time = std::max(origins_.get_progress_time(), proposer_.get_progress_time());
-    if (!manifest_ || now < progress_time + options_.timeout) return std::nullopt;
+    const TimePoint progress_time =
+        std::max({origins_.get_progress_time(), proposer_.get_progress_time(), vote_start_time_});
+    if (!manifest_ || is_vote_deferred_ || now < progress_time + options_.timeout) return std::nullopt;
     const bool is_voting = proposer_.has_started() && !is_committed();
     return Error{ErrorCode::kUnavailable,
                  fmt::format("no progress for {:g} s (--timeout): {}", to_seconds(options_.timeout),
@@ -194,6 +199,9 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   std::unique_ptr<SourceHasher> hasher_;  ///< Null with PayloadMode::kOmitted.
   std::shared_ptr<const HashedSource> source_;
   std::shared_ptr<const Manifest> manifest_;
+  bool is_vote_deferred_ = false;
+  TimePoint vote_start_time_ = TimePoint::min();
+  uint64_t max_sequence_number_ = UINT64_MAX;
   std::optional<Error> local_error_;
   std::optional<Result<Manifest>> result_;
 };
@@ -212,11 +220,21 @@ TimePoint PublisherNode::poll(TimePoint now, DatagramSink& sink) {
   return std::min(deadline, implementation_->faces_.poll(now, sink));
 }
 
+bool PublisherNode::is_vote_deferred() const { return implementation_->is_vote_deferred_ && !get_result(); }
+
+void PublisherNode::allow_vote(TimePoint now, uint64_t sequence_number) {
+  implementation_->options_.defers_vote = implementation_->is_vote_deferred_ = false;
+  implementation_->vote_start_time_ = now;
+  implementation_->max_sequence_number_ = sequence_number;
+}
+
 void PublisherNode::cancel_publish() {
   implementation_->local_error_ = Error{ErrorCode::kOther, "interrupted"};
 }
 
 const std::optional<Result<Manifest>>& PublisherNode::get_result() const { return implementation_->result_; }
+
+const Manifest* PublisherNode::get_manifest() const { return implementation_->manifest_.get(); }
 
 PublishProgress PublisherNode::get_progress() const {
   const Implementation& node = *implementation_;

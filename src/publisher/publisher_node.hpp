@@ -29,6 +29,9 @@ struct PublisherOptions {
 
   /// The origins hold the content of `precomputed_manifest` under another name, so there is no upload.
   bool is_alias = false;
+
+  /// After the upload, the node waits for allow_vote().
+  bool defers_vote = false;
 };
 
 enum class PublishPhase : uint8_t { kHashing, kUploading, kVoting, kCommitted };
@@ -49,6 +52,12 @@ class PublisherNode final : public Node {
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
+  /// Returns whether two stores have the content, and only allow_vote() is missing.
+  [[nodiscard]] bool is_vote_deferred() const;
+
+  /// The publish fails if it finds the name unpublished by a record after `sequence_number`.
+  void allow_vote(TimePoint now, uint64_t sequence_number);
+
   /// Ends the publish at the next poll(). It still succeeds if the record is committed and two stores have
   /// confirmed.
   void cancel_publish();
@@ -57,6 +66,9 @@ class PublisherNode final : public Node {
   /// and that two distinct stores have synced it and the content. The node also waits for further origins
   /// while they respond and make progress.
   [[nodiscard]] const std::optional<Result<Manifest>>& get_result() const;
+
+  /// Null until the source is hashed.
+  [[nodiscard]] const Manifest* get_manifest() const;
   [[nodiscard]] PublishProgress get_progress() const;
   void collect_metrics(MetricList& metrics) const;
 

@@ -233,6 +233,25 @@ std::shared_ptr<const Manifest> Catalog::find_manifest(const ContentId& content_
   return trusted_manifest;
 }
 
+bool Catalog::is_generation_withdrawn(const GenerationKey& key) const {
+  bool is_withdrawn = false;
+  visit_manifests(key.content_id, [&](const auto& manifest) {
+    if (!is_trusted(*manifest)) return true;
+    is_withdrawn = manifest->omits_generation(key.index);
+    return is_withdrawn;
+  });
+  return is_withdrawn;
+}
+
+GenerationSet Catalog::get_published_generations(const ContentId& content_id) const {
+  GenerationSet generations;
+  visit_manifests(content_id, [&](const auto& manifest) {
+    if (is_trusted(*manifest)) generations.add_ranges(manifest->get_generations().get_ranges());
+    return true;
+  });
+  return generations;
+}
+
 std::vector<NodeId> Catalog::find_holders(const ContentId& content_id) const {
   std::vector<NodeId> holders;
   visit_manifests(content_id, [&](const auto& manifest) {

@@ -102,6 +102,13 @@ class Catalog {
   /// Returns a current, trusted manifest of the content, or nullptr.
   [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id) const;
 
+  /// Returns whether the content has only aliases as its trusted manifests, and all of them omit the
+  /// generation.
+  [[nodiscard]] bool is_generation_withdrawn(const GenerationKey& key) const;
+
+  /// Returns the data generations of all trusted manifests of the content.
+  [[nodiscard]] GenerationSet get_published_generations(const ContentId& content_id) const;
+
   /// Returns the origins that hold the content intact, under any name for which it is current and trusted.
   [[nodiscard]] std::vector<NodeId> find_holders(const ContentId& content_id) const;
 

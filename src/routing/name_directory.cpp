@@ -176,7 +176,7 @@ DirectoryStatus NameDirectory::get_name_status(const ContentReference& reference
   if (is_untrusted_channel(reference.name)) return DirectoryStatus::kUntrusted;
   const ContentReference target = catalog_->get_records(reference.name).follow_channel(reference);
   for (const auto& manifest : catalog_->get_records(target.name).list_manifests()) {
-    if (!matches_reference(*manifest, target)) continue;
+    if (!matches_reference(*manifest, target) || manifest->is_alias()) continue;
     if (catalog_->is_trusted(*manifest)) return DirectoryStatus::kOk;
     status = DirectoryStatus::kUntrusted;
   }
@@ -227,6 +227,8 @@ std::vector<DirectoryRow> NameDirectory::find_own_rows(const std::string& name,
     if (open.request.operation == DirectoryOperation::kList &&
         (manifest == nullptr || (manifest->is_embargoed() && !open.is_from_publisher) ||
          !catalog_->is_trusted(*manifest)))
+      continue;
+    if (open.request.operation != DirectoryOperation::kList && manifest != nullptr && manifest->is_alias())
       continue;
     rows.push_back({.record = *record});
     if (manifest != nullptr && open.request.operation != DirectoryOperation::kResolve)

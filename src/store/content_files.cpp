@@ -34,6 +34,20 @@ Result<> ContentFiles::read_generation(GenerationIndex index, MutableByteSpan de
   return make_error(ErrorCode::kIo, "{}: generation {} does not match its hash", get_path(index), index);
 }
 
+Result<> ContentFiles::verify_generations(std::span<const GenerationIndex> indexes) {
+  Bytes buffer(kGenerationBytes);
+  for (const GenerationIndex index : indexes) RANKCAST_RETURN_IF_ERROR(read_generation(index, buffer));
+  return {};
+}
+
+Result<> ContentFiles::erase_other_generations(const GenerationSet& kept_generations) const {
+  for (GenerationIndex index = 0; index < layout_.get_data_generation_count(); ++index) {
+    if (!kept_generations.contains(index))
+      RANKCAST_RETURN_IF_ERROR(payload_file_->erase_range(locate_generation(index).second, kGenerationBytes));
+  }
+  return payload_file_->sync_data();
+}
+
 Result<Digest> ContentFiles::get_expected_hash(GenerationIndex index) {
   const std::optional<HashLocation> location = layout_.get_hash_location(index);
   if (!location) return tree_root_;

@@ -19,6 +19,12 @@ class ContentFiles {
   /// tree root through the stored hash pages.
   Result<> read_generation(GenerationIndex index, MutableByteSpan destination);
 
+  /// Like read_generation(), but discards the bytes. It stops at the first error.
+  Result<> verify_generations(std::span<const GenerationIndex> indexes);
+
+  /// Durably deallocates each data generation that is not in `kept_generations`.
+  [[nodiscard]] Result<> erase_other_generations(const GenerationSet& kept_generations) const;
+
   /// Returns the generation's hash from its verified hash page, or the tree root.
   Result<Digest> get_expected_hash(GenerationIndex index);
 

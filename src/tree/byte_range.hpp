@@ -59,4 +59,10 @@ inline ByteRange read_byte_range(ByteReader& reader) {
   return {reader.read_varint(kMaxContentBytes), reader.read_varint(kMaxContentBytes)};
 }
 
+/// Returns the generations that overlap `range`.
+inline GenerationRange get_generation_range(ByteRange range) {
+  return {static_cast<GenerationIndex>(range.offset / kGenerationBytes),
+          static_cast<GenerationIndex>((range.get_end() + kGenerationBytes - 1) / kGenerationBytes)};
+}
+
 }  // namespace rankcast

@@ -55,10 +55,9 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
 std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) const {
   const auto& [pack, range] = requests_[request_index];
   std::vector<GenerationKey> keys;
-  for (uint64_t index = range.offset / kGenerationBytes; index * kGenerationBytes < range.get_end();
-       ++index) {
-    keys.push_back({pack->content->content_id, static_cast<GenerationIndex>(index)});
-  }
+  const auto [begin, end] = get_generation_range(range);
+  for (GenerationIndex index = begin; index < end; ++index)
+    keys.push_back({pack->content->content_id, index});
   return keys;
 }
 

@@ -37,6 +37,7 @@ class RemoteTree {
   [[nodiscard]] Digest get_version_hash() const {
     return index_.file_hash.value_or(pack_.content->content_hash);
   }
+  [[nodiscard]] const TreeFooter& get_footer() const { return footer_; }
   [[nodiscard]] const TreeIndex& get_index() const { return index_; }
   [[nodiscard]] const PackLayout& get_layout() const { return layout_; }
 

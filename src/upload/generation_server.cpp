@@ -74,7 +74,7 @@ void GenerationServer::handle_message(TimePoint now, FaceId /*face_id*/, Message
 }
 
 bool GenerationServer::serve_without_read(const Request& request) {
-  const auto manifest = delegate_->find_served_manifest(request.key.content_id);
+  const auto manifest = delegate_->find_served_manifest(request.key);
   if (!manifest || request.key.index >= ContentLayout(manifest->size_bytes).get_generation_count()) {
     ++counters_.unknown_generation_drops;
     faces_->reject_interest(request.face_id, request.request_id,
@@ -115,7 +115,7 @@ TimePoint GenerationServer::poll(TimePoint now) {
 
 void GenerationServer::start_read(const Request& request) {
   const GenerationKey key = request.key;
-  const auto manifest = delegate_->find_served_manifest(key.content_id);
+  const auto manifest = delegate_->find_served_manifest(key);
   const auto queue_offset =
       static_cast<size_t>(std::ranges::min_element(reads_per_queue_) - reads_per_queue_.begin());
   ++reads_per_queue_[queue_offset];

@@ -25,8 +25,8 @@ class GenerationServerDelegate {
 
   virtual ~GenerationServerDelegate() = default;
 
-  /// Returns nullptr if the content is not served.
-  virtual std::shared_ptr<const Manifest> find_served_manifest(const ContentId& content_id) = 0;
+  /// Returns nullptr if the content is not served, or only without that generation.
+  virtual std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) = 0;
   virtual ReadFunction make_read_function(const std::shared_ptr<const Manifest>& manifest,
                                           GenerationIndex index) = 0;
   virtual void handle_read_failure(const GenerationKey& key, const Error& error) = 0;

@@ -81,8 +81,11 @@ def test_update_and_rollback_reuse_the_output_and_keep_saves(network, router, tm
     first = create_tree(network, "/game/1")
     second = derive_tree(network, first, "/game/2")
     publish_version(network, first)
+    without_deletion = derive_tree(network, first, "/game/without-deletion")
+    shutil.copy(first.path / "data/maps/old.map", without_deletion.path / "data/maps")
+    assert publish_version(network, without_deletion, "--base", first.name)["stored_bytes"] < MEGABYTE
     report = publish_version(network, second, "--base", first.name)
-    assert report["stored_bytes"] < MEGABYTE
+    assert report["stored_bytes"] < 3 * MEGABYTE  # It packs the two frames around the deleted file anew.
     assert publish_version(network, second, "--base", first.name)["content_id"] == report["content_id"]
 
     output_path = tmp_path / "console/game"
@@ -297,9 +300,9 @@ def test_publish_refuses_paths_that_a_client_cannot_install(network, path, expec
     assert expected_message in publish.read_stdout()
 
 
-def list_aliased_content_ids(router, content):
+def list_aliases(router, content):
     listing = run_rankcast("list", f"{content.name}/.rankcast", "--via", router.address, "--json")
-    return [row["content_id"] for row in json.loads(listing.stdout)["publications"]]
+    return json.loads(listing.stdout)["publications"]
 
 
 def test_refused_publish_removes_only_unused_aliases(network, router, tmp_path):
@@ -312,21 +315,51 @@ def test_refused_publish_removes_only_unused_aliases(network, router, tmp_path):
     for target, base, expected_ids in [(second, other, [first_content_id]),
                                        (second, first, [first_content_id]), (plain_file, other, [])]:
         network.start_publish(derive_tree(network, base, target.name), "--base", base.name).wait_for_exit(7)
-        assert list_aliased_content_ids(router, target) == expected_ids
+        assert [alias["content_id"] for alias in list_aliases(router, target)] == expected_ids
     network.run_unpublish(first)
     fetch_tree(network, second, router, tmp_path / "game")
 
 
-def test_unpublish_names_the_versions_that_keep_the_data_fetchable(network, router):
+def test_unpublished_base_keeps_only_what_a_later_version_reads(network, tmp_path):
+    origins = network.start_origins()
+    cache_directory = network.make_path("cache")
+    router = network.start_router("--disk-cache", cache_directory, "--disk-cache-size", "32MiB")
     first = create_tree(network, "/game/1")
     second = derive_tree(network, first, "/game/2")
-    third = derive_tree(network, second, "/other/3")
+    secret = os.urandom(200_000)
+    (first.path / "bin/game.pdb").write_bytes(secret)
     publish_version(network, first)
     publish_version(network, second, "--base", first.name)
-    publish_version(network, third, "--base", second.name, "--embargo")
-    assert "are unpublished: /game/2, /other/3" in network.run_unpublish(first).stderr
-    assert "fetchable" not in network.run_unpublish(third).stderr
-    assert list_aliased_content_ids(router, third) == []
+    fetch_tree(network, first, router, tmp_path / "old")
+
+    def count_secret_copies():
+        paths = [cache_directory / "rankcast-cache.data"]
+        paths += [path for origin in origins for path in origin.store_directory.glob("content/*.data")]
+        return sum(secret[100_000:100_032] in path.read_bytes() for path in paths)
+
+    wait_until(lambda: count_secret_copies() == 3, "the disk write")
+    network.run_unpublish(first)
+    wait_until(lambda: count_secret_copies() == 0, "the erasure")
+    alias, = list_aliases(router, second)
+    network.start_fetch(Content(alias["name"], first.path), [router]).wait_for_exit(4)
+    run_rankcast("prefetch", second.name, "--router", router.address, "--network-key", network.keys.network_key)
+    fetch_tree(network, second, router, tmp_path / "new")
+    fetch_tree(network, second, network.start_router(), tmp_path / "cold")
+    network.run_unpublish(second)
+    assert not os.listdir(origins[0].store_directory / "content")
+
+
+def test_publish_that_is_killed_during_its_upload_leaves_no_alias(network):
+    origins = network.start_origins()
+    first = create_tree(network, "/game/1")
+    second = derive_tree(network, first, "/game/2")
+    (second.path / "data/new.pak").write_bytes(os.urandom(2 * MEGABYTE))
+    publish_version(network, first)
+    relay = network.start_relay(origins[1], byte_limit=0)
+    publish = network.start_publish(second, "--base", first.name, origins=[origins[0], relay])
+    wait_until(lambda: len(list(origins[0].store_directory.glob("content/*.data"))) == 2, "the upload")
+    publish.kill()
+    assert list_aliases(network.start_router(), second) == []
 
 
 def test_version_moves_to_a_new_key_after_its_base_is_unpublished(network, tmp_path):

@@ -18,9 +18,6 @@ struct OutputFetcher {
   /// Blocks until the fetch has ended, and returns the manifest of `name`.
   [[nodiscard]] Result<std::shared_ptr<const Manifest>> fetch_content(const std::string& name,
                                                                       const OutputFactory& make_output) const;
-
-  /// Needs no release key. The footer of a plain file is empty.
-  [[nodiscard]] Result<TreeFooter> fetch_footer(const Manifest& manifest) const;
 };
 
 }  // namespace rankcast

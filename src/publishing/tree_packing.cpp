@@ -1,14 +1,11 @@
-#include "apps/rankcast/tree_packing.hpp"
-
-#include <poll.h>
-#include <spdlog/spdlog.h>
+#include "publishing/tree_packing.hpp"
 
 #include <future>
 
-#include "apps/rankcast/output_fetcher.hpp"
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
-#include "io/system.hpp"
+#include "publishing/output_fetcher.hpp"
+#include "tree/preload_plan.hpp"
 
 namespace rankcast {
 namespace {
@@ -79,13 +76,13 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
           get_or_throw(pack_tree(source, bases, pack_options, *file, progress))};
 }
 
-std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, PackProgress& progress,
-                                                 PublisherOptions& options) {
+std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, std::string& warning,
+                                                 PackProgress& progress, PublisherOptions& options) {
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   const Result<BaseOptions> published = resolve_base(fetcher, options.name, options.private_key);
   if (!published) {
     if (published.error().code == ErrorCode::kUntrusted)
-      spdlog::warn(
+      warning = fmt::format(
           "another key has signed {}; to sign the same files again, end any embargo and add --trust with "
           "that key",
           options.name);
@@ -97,8 +94,9 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   if (manifest.name != options.name || manifest.format != ContentFormat::kTree || !is_embargo_compatible)
     return std::nullopt;
   PosixFileSystem file_system(SyncSupport::kOptional);
-  const TreeIndex index =
-      get_or_throw(BaseVersion::fetch(file_system, *published, get_pack_thread_count(), progress)).index;
+  BaseVersion version =
+      get_or_throw(BaseVersion::fetch(file_system, *published, get_pack_thread_count(), progress));
+  const TreeIndex& index = version.index;
   const SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress));
   if (source.file_hash != index.file_hash ||
@@ -107,38 +105,22 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
   options.is_alias = true;
-  return PackedSource{summarize_tree(source.files, source.file_hash),
-                      get_or_throw(fetcher.fetch_footer(manifest))};
+  version.footer.referenced_contents = list_referenced_contents(version.layout);
+  return PackedSource{summarize_tree(source.files, source.file_hash), version.footer};
 }
 
 template <class Function>
-auto run_with_pack_progress(const SignalReceiver& signals, ProgressBar& progress_bar,
-                            const Function& function) {
+auto run_with_pack_progress(const PublisherContext& context, const Function& function) {
   PackProgress progress;
   auto result = std::async(std::launch::async, [&] { return function(progress); });
   while (result.wait_for(100ms) != std::future_status::ready) {
-    // The signal stays pending, so it also ends the upload if the packer has already succeeded.
-    if (pollfd signal{signals.get_descriptor(), POLLIN}; poll(&signal, 1, 0) > 0)
+    if (!context.handle_progress({progress.label.load(), progress.completed_bytes, progress.total_bytes}))
       progress.is_cancelled = true;
-    progress_bar.add_sample(get_current_time(),
-                            {progress.label.load(), progress.completed_bytes, progress.total_bytes});
   }
   return result.get();
 }
 
 }  // namespace
-
-void add_tree_options(CLI::App& command, TreeArguments& arguments) {
-  add_repeated_option(command, "--base", arguments.base_names, "NAME",
-                      "The previous version; repeat it for deltas from older ones too");
-  add_trust_option(command, arguments.trust_specifications)
-      ->required(false)
-      ->description("Public key that has signed a --base, if --key has not");
-  command.add_option("--compression-level", arguments.compression_level, "The zstd level; default 9")
-      ->type_name("LEVEL")
-      ->check(CLI::Range(1, 19));
-  command.add_flag("--embargo", arguments.is_embargoed, "Encrypt the content until `rankcast release`");
-}
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path) {
   std::error_code error;
@@ -147,19 +129,20 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 }
 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                         const SignalReceiver& signals, ProgressBar& progress_bar,
-                         PublisherOptions& options) {
-  return run_with_pack_progress(signals, progress_bar, [&](PackProgress& progress) {
+                         const PublisherContext& context, PublisherOptions& options) {
+  return run_with_pack_progress(context, [&](PackProgress& progress) {
     return run_packer(arguments, temporary_directory, progress, options);
   });
 }
 
 std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
-                                                 const SignalReceiver& signals, ProgressBar& progress_bar,
-                                                 PublisherOptions& options) {
-  return run_with_pack_progress(signals, progress_bar, [&](PackProgress& progress) {
-    return match_published_tree(arguments, progress, options);
+                                                 const PublisherContext& context, PublisherOptions& options) {
+  std::string warning;
+  auto tree = run_with_pack_progress(context, [&](PackProgress& progress) {
+    return match_published_tree(arguments, warning, progress, options);
   });
+  if (!warning.empty()) context.handle_warning(warning);
+  return tree;
 }
 
 }  // namespace rankcast

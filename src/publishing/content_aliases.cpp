@@ -1,0 +1,116 @@
+#include "publishing/content_aliases.hpp"
+
+#include <future>
+
+#include "base/timestamp.hpp"
+#include "config/key_files.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/system.hpp"
+#include "io/thread_pool_executor.hpp"
+#include "publisher/publisher_node.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxConcurrentVotes = 32;
+
+/// Each call takes several round trips and disk writes.
+void run_concurrently(std::span<const Manifest> aliases,
+                      const std::function<void(const Manifest&)>& function) {
+  std::deque<std::future<void>> calls;
+  for (const Manifest& alias : aliases) {
+    calls.push_back(std::async(std::launch::async, function, alias));
+    if (calls.size() < kMaxConcurrentVotes) continue;
+    calls.front().get();
+    calls.pop_front();
+  }
+  for (std::future<void>& call : calls) call.get();
+}
+
+void publish_alias(const PublisherContext& context, const Manifest& alias) {
+  EventLoop loop;
+  add_default_socket(loop);
+  PosixFileSystem file_system;
+  ThreadPoolExecutor executor(loop, 1);  // An alias has no source to read.
+  PublisherNode node({.faces = make_face_options(Role::kPublisher, context.identity),
+                      .origins = context.origins,
+                      .name = alias.name,
+                      .timestamp = get_unix_timestamp(),
+                      .private_key = context.private_key,
+                      .timeout = context.timeout,
+                      .precomputed_manifest = alias,
+                      .is_alias = true},
+                     file_system, executor);
+  loop.run_node(node, [&] { return node.get_result().has_value(); });
+  get_or_throw(*node.get_result());
+}
+
+/// All of `aliases` belong to versions of `name`.
+void remove_unused_name_aliases(const PublisherContext& context, const std::string& name,
+                                std::vector<Manifest> aliases) {
+  RecordSet records = look_up_name(context, name);
+  // An occupied name needs no fence: a publish of other content can only follow a new tombstone.
+  if (records.list_manifests().empty() && records.find_channel_pointer() == nullptr)
+    records = run_name_change(context, make_fence_request(name, context.private_key)).records;
+  std::erase_if(aliases, [&](const Manifest& alias) {
+    return records.find_manifest(*parse_alias_owner(alias.name)) != nullptr;
+  });
+  // A publish that has started after the fence renews its aliases, so they no longer equal the listed ones.
+  run_concurrently(aliases, [&](const Manifest& alias) {
+    run_name_change(context.copy_without_handlers(),
+                    make_alias_removal_request(alias, get_unix_timestamp(), context.private_key));
+  });
+}
+
+}  // namespace
+
+std::vector<Manifest> make_aliases(const ContentReference& version, std::span<const Manifest> contents) {
+  std::vector<Manifest> aliases;
+  const auto add_alias = [&](Manifest content) {
+    content.name = get_or_throw(parse_name(
+        fmt::format("{}/{}", get_alias_prefix(version.name, *version.content_id), aliases.size())));
+    content.alias_generations.emplace();
+    aliases.push_back(std::move(content));
+  };
+  for (const Manifest& content : contents) {
+    add_alias(content);
+    for (const GenerationRange& range : content.alias_generations->get_ranges()) {
+      if (encode_manifest(aliases.back()).size() + kMaxEncodedRangeBytes > kMaxManifestBytes)
+        add_alias(content);
+      aliases.back().alias_generations->add_range(range);
+    }
+  }
+  return aliases;
+}
+
+uint64_t publish_aliases(const PublisherContext& context, const ContentReference& version,
+                         std::span<const Manifest> contents) {
+  const uint64_t sequence_number = look_up_name(context, version.name).get_sequence_number();
+  run_concurrently(make_aliases(version, contents), std::bind_front(publish_alias, std::cref(context)));
+  return sequence_number;
+}
+
+void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases) {
+  std::map<std::string, std::vector<Manifest>> aliases_by_name;
+  for (const Manifest& alias : aliases) {
+    if (const auto version = parse_alias_owner(alias.name)) aliases_by_name[version->name].push_back(alias);
+  }
+  for (auto& [name, name_aliases] : aliases_by_name) {
+    try {
+      remove_unused_name_aliases(context, name, std::move(name_aliases));
+    } catch (const CommandError& error) {
+      if (error.get_code() != ErrorCode::kUntrusted) throw;
+      context.handle_warning(
+          fmt::format("an interrupted command keeps withdrawn data for {}; unpublish that name with a key "
+                      "that is trusted for it",
+                      name));
+    }
+  }
+}
+
+std::vector<Manifest> list_aliases(const PublisherContext& context, const ContentReference& version) {
+  const std::string prefix = get_alias_prefix(version.name, *version.content_id);
+  return validate_name(prefix) ? list_manifests(context, prefix) : std::vector<Manifest>();
+}
+
+}  // namespace rankcast

@@ -1,0 +1,92 @@
+#include "publishing/name_operations.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/timestamp.hpp"
+#include "io/system.hpp"
+#include "publishing/content_aliases.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Removes the aliases of `unpublished_name`, and those with which an interrupted command keeps withdrawn
+/// data. The aliases of a running publish stay while its base is published.
+void collect_aliases(const PublisherContext& context, const std::string& unpublished_name) {
+  std::vector<Manifest> manifests = list_manifests(context, "/");
+  std::set<ContentReference> versions;
+  std::set<ContentId> named_contents;
+  for (const Manifest& manifest : manifests) {
+    if (manifest.is_alias()) continue;
+    versions.insert(get_reference(manifest));
+    named_contents.insert(manifest.content_id);
+  }
+  std::erase_if(manifests, [&](const Manifest& manifest) {
+    const Result<ContentReference> version = parse_alias_owner(manifest.name);
+    if (!manifest.is_alias() || !version || versions.contains(*version)) return true;
+    return version->name != unpublished_name && named_contents.contains(manifest.content_id);
+  });
+  remove_unused_aliases(context, manifests);
+}
+
+/// The content of `version` has the release keys of the contents that it uses.
+void check_bases_released(const PublisherContext& context, const Manifest& version) {
+  const std::vector<Manifest> aliases = list_aliases(context, get_reference(version));
+  if (aliases.empty()) return;
+  std::vector<std::string> base_names;
+  for (const Manifest& manifest : list_manifests(context, "/")) {
+    if (manifest.is_embargoed() &&
+        std::ranges::count(aliases, manifest.content_id, &Manifest::content_id) > 0)
+      base_names.push_back(manifest.name);
+  }
+  if (base_names.empty()) return;
+  throw CommandError(
+      {ErrorCode::kInvalidArgument,
+       fmt::format("cannot release {}: it would reveal the key of a base under embargo; release {} first",
+                   version.name, fmt::join(base_names, " and "))});
+}
+
+}  // namespace
+
+NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference) {
+  NameChangeOutcome outcome;
+  try {
+    outcome = run_name_change(context,
+                              make_unpublish_request(reference, get_unix_timestamp(), context.private_key));
+  } catch (const CommandError& error) {
+    // A killed publish can have left aliases.
+    if (error.get_code() == ErrorCode::kNotFound) collect_aliases(context, reference.name);
+    throw;
+  }
+  collect_aliases(context, reference.name);
+  return outcome;
+}
+
+NameChangeOutcome release_name(const PublisherContext& context, const ContentReference& reference,
+                               uint64_t release_time) {
+  const auto manifest = look_up_name(context, reference.name).find_manifest(reference);
+  if (manifest && manifest->is_embargoed()) check_bases_released(context, *manifest);
+  NameChangeOutcome outcome =
+      run_name_change(context, make_release_request(reference, release_time, context.private_key));
+  if (manifest && manifest->embargo &&
+      manifest->embargo->release_time.value_or(UINT64_MAX) < std::min(release_time, get_unix_timestamp()))
+    context.handle_warning("the previous release time has passed, so consoles may already have the key");
+  return outcome;
+}
+
+ChannelOutcome set_channel(const PublisherContext& context, const std::string& channel_name,
+                           const ContentReference& target) {
+  const RecordSet target_records =
+      run_name_change(context, make_target_lookup_request(target, context.private_key)).records;
+  const auto [records, origins] = run_name_change(
+      context,
+      make_channel_request(channel_name, target, target_records, get_unix_timestamp(), context.private_key));
+  const auto manifest = target_records.find_manifest(target);
+  if (manifest->is_embargoed()) {
+    context.handle_warning(fmt::format(
+        "{} is under embargo: the channel shows its name, and can only be preloaded until the release",
+        target.name));
+  }
+  return {records.get_sequence_number(), manifest->content_id, origins};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,125 @@
+// After its own name is unpublished, a content keeps only the generations of its aliases.
+#include "store/store_paths.hpp"
+#include "tests/origin/origin_cluster.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr GenerationIndex kAliasedGenerationCount = 6;
+
+class AliasCluster : public OriginCluster {
+ public:
+  AliasCluster() : OriginCluster(3) {}
+
+  Result<Manifest> publish_alias(const std::string& name, const GenerationSet& generations) {
+    TestPublisher& publisher = add_publisher({}, {0, 1, 2}, name);
+    publisher.options.precomputed_manifest = manifest;
+    publisher.options.precomputed_manifest->alias_generations = generations;
+    publisher.options.is_alias = true;
+    return finish_publish(publisher);
+  }
+
+  /// Waits until the origin has `generations`, and zeros in the place of the others.
+  bool wait_for_generations(size_t origin_index, const GenerationSet& generations) {
+    Bytes expected(content.size());
+    for (const GenerationIndex index : generations.list_indexes({0, kAliasedGenerationCount}))
+      std::copy_n(&content[index * kGenerationBytes], kGenerationBytes, &expected[index * kGenerationBytes]);
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      get_network().run_for(3s);
+      Bytes stored = get_origin(origin_index).disk.read_file(payload_path).value_or(Bytes());
+      stored.resize(content.size());
+      if (stored == expected && get_metric(origin_index, "rankcast_origin_replication_backlog") == 0)
+        return true;
+    }
+    return false;
+  }
+
+  Bytes content = make_content(kAliasedGenerationCount * kGenerationBytes);
+  Manifest manifest = publish_content(content, {0, 1, 2}).value();
+  std::filesystem::path payload_path = get_payload_path(kStoreDirectory, manifest.content_id);
+  GenerationSet kept{{1, 3}, {4, 5}};
+  Manifest alias = publish_alias("/alias", kept).value();
+};
+
+class AliasTest : public testing::Test, public AliasCluster {};
+
+TEST_F(AliasTest, EachUnpublishErasesWhatNoOtherNameHas) {
+  ASSERT_THAT(publish_alias("/second", {{2, 4}}), is_success());
+  EXPECT_THAT(fetch_content({0}, alias.name), has_error(ErrorCode::kNotFound, ""));
+  ASSERT_THAT(unpublish_name({kTestName}, {0}), is_success());
+  EXPECT_TRUE(wait_for_generations(2, {{1, 5}}));
+  EXPECT_EQ(get_metric(2, "rankcast_store_content_bytes"), 4 * kGenerationBytes);
+  EXPECT_THAT(publish_alias("/third", {{0, 2}}), has_error(ErrorCode::kUnavailable, "does not have"));
+  ASSERT_THAT(unpublish_name({alias.name}, {0}), is_success());
+  EXPECT_TRUE(wait_for_generations(2, {{2, 4}}));
+  ASSERT_THAT(unpublish_name({"/second"}, {0}), is_success());
+  EXPECT_FALSE(get_origin(0).disk.read_file(payload_path));
+}
+
+TEST_F(AliasTest, PartialContentIsReplicatedScrubbedAndRepaired) {
+  ASSERT_THAT(unpublish_name({kTestName}, {0}), is_success());
+  get_origin(2).options.scrub.interval = 2s;
+  wipe_origin(2);
+  EXPECT_TRUE(wait_for_generations(2, kept));
+  get_network().run_for(5s);
+  EXPECT_GT(get_metric(2, "rankcast_origin_scrub_passes_total"), 0);
+  EXPECT_EQ(get_metric(2, "rankcast_origin_repairs_total"), 0);
+  corrupt_file(2, payload_path, 4 * kGenerationBytes);
+  corrupt_file(2, get_hash_pages_path(kStoreDirectory, manifest.content_id), 0);
+  EXPECT_TRUE(wait_for_generations(2, kept));
+  EXPECT_EQ(get_metric(2, "rankcast_origin_repairs_total"), 1);
+}
+
+TEST_F(AliasTest, PublishingTheContentAgainRestoresIt) {
+  ASSERT_THAT(unpublish_name({kTestName}, {0}), is_success());
+  ASSERT_THAT(publish_content(content, {0, 1}), is_success());
+  EXPECT_TRUE(wait_for_generations(2, manifest.get_generations()));
+  isolate_origins();
+  for (const size_t index : {0, 2}) EXPECT_TRUE(serves_content({index}, content));
+}
+
+TEST_F(AliasTest, UnpublishDuringAReplicationNarrowsIt) {
+  wipe_origin(2);
+  get_network().set_packet_filter([&](const SentPacket& packet) {
+    return packet.source != get_origin(2).host || get_origin(2).disk.get_used_bytes() < 2 * kGenerationBytes;
+  });
+  ASSERT_TRUE(wait_until([&] { return get_origin(2).disk.get_used_bytes() >= 2 * kGenerationBytes; }));
+  ASSERT_THAT(unpublish_name({kTestName}, {0}), is_success());
+  ASSERT_EQ(get_metric(2, "rankcast_origin_transfers"), 1);
+  get_network().set_packet_filter({});
+  EXPECT_TRUE(wait_for_generations(2, kept));
+  EXPECT_TRUE(get_origin(2).node->holds_content(manifest.content_id));
+}
+
+TEST_F(AliasTest, FenceCancelsAPublishThatWaitsForItsVote) {
+  TestPublisher& publisher = add_publisher(Bytes(5), {0, 1}, "/next");
+  publisher.options.defers_vote = true;
+  start_publisher(publisher);
+  get_network().run_for(2 * publisher.options.timeout);
+  ASSERT_TRUE(publisher.node->is_vote_deferred());
+  ASSERT_THAT(change_name(make_fence_request("/next", kTestPrivateKey), {0}), is_success());
+  publisher.node->allow_vote(get_network().get_time(), 0);
+  EXPECT_THAT(finish_publish(publisher), has_error(ErrorCode::kUnavailable, "concurrent unpublish"));
+}
+
+TEST(AliasPowerLossTest, ErasureCompletesAfterAPowerLossAtAnyOperationOnTheContent) {
+  for (size_t fault_index = 0;; ++fault_index) {
+    AliasCluster cluster;
+    SimulatedFileSystem& disk = cluster.get_origin(2).disk;
+    size_t operation_count = 0;
+    disk.set_fault_injector([&](DiskOperation operation, const std::filesystem::path& path) {
+      if (operation != DiskOperation::kRead && path == cluster.payload_path) ++operation_count;
+      return operation_count > fault_index ? DiskFault::kIoError : DiskFault::kNone;
+    });
+    ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1, 2}), is_success());
+    cluster.stop_origin(2);
+    disk.set_fault_injector({});
+    disk.cut_power();
+    cluster.restart_origin(2);
+    ASSERT_TRUE(cluster.wait_for_generations(2, cluster.kept)) << fault_index;
+    if (operation_count <= fault_index) break;
+  }
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
