@@ -2,8 +2,7 @@
 #include <cstring>
 
 #include "content/name.hpp"
-#include "library/exception.hpp"
-#include "rankcast/rankcast.h"
+#include "library/c_boundary.hpp"
 
 struct rankcast_client : rankcast::client::Client {};
 
@@ -13,34 +12,6 @@ struct rankcast_fetch : rankcast::client::Fetch {
 
 namespace rankcast::client {
 namespace {
-
-thread_local std::string last_error_message;
-
-template <class Function>
-rankcast_status catch_errors(const Function& function) {
-  try {
-    function();
-    return RANKCAST_OK;
-  } catch (const Exception& error) {
-    last_error_message = error.what();
-    return static_cast<rankcast_status>(error.get_status());
-  } catch (const std::exception& error) {
-    last_error_message = error.what();
-    return RANKCAST_OTHER_ERROR;
-  }
-}
-
-template <class Value>
-Value* check_pointer(Value* pointer, const char* parameter_name) {
-  check_argument(pointer != nullptr, "{} is NULL", parameter_name);
-  return pointer;
-}
-
-std::vector<std::string> convert_list(const char* const* list) {
-  std::vector<std::string> strings;
-  for (; list != nullptr && *list != nullptr; ++list) strings.emplace_back(*list);
-  return strings;
-}
 
 std::optional<double> convert_rate_limit(double rate_limit_bps) {
   return rate_limit_bps == 0 ? std::nullopt : std::optional(rate_limit_bps);
@@ -80,7 +51,7 @@ Options convert_options(const rankcast_options* given_options) {
                     .mode = static_cast<Mode>(options.mode),
                     .waits_for_release = options.waits_for_release,
                     .after_channel_version = options.after_channel_version,
-                    .state_directory = options.state_directory != nullptr ? options.state_directory : ""};
+                    .state_directory = convert_optional_text(options.state_directory)};
   for (const std::string& path : convert_list(options.paths)) converted.paths.push_back(parse_path(path));
   for (const std::string& pem : convert_list(options.trusted_key_pems))
     converted.trusted_keys.push_back({pem});

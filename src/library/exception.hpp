@@ -1,7 +1,8 @@
-// Converts internal errors to those of the public API.
+// Checks the arguments of the public APIs, and converts internal errors to theirs.
 #pragma once
 
 #include "base/result.hpp"
+#include "base/time.hpp"
 #include "rankcast/fetch.hpp"
 
 namespace rankcast::client {
@@ -19,6 +20,15 @@ template <class... Arguments>
 void check_argument(bool is_valid, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   if (is_valid) return;
   throw Exception(Status::kInvalidArgument, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+inline Duration convert_duration(const char* option_name, std::chrono::duration<double> duration) {
+  // Keeps sums of times far from the overflow of Duration.
+  constexpr double kMaxSeconds = 1e9;
+  check_argument(duration.count() > 0 && duration.count() <= kMaxSeconds,
+                 "the {} is {:g} s, but must be above 0 and at most {:g} s", option_name, duration.count(),
+                 kMaxSeconds);
+  return from_seconds(duration.count());
 }
 
 }  // namespace rankcast::client

@@ -14,16 +14,6 @@ namespace {
 /// Below ten packets per second, a working path cannot be distinguished from a stalled one.
 constexpr double kMinRateLimitBps = 100'000;
 
-/// Keeps sums of times far from the overflow of Duration.
-constexpr double kMaxSeconds = 1e9;
-
-Duration convert_duration(const char* option_name, std::chrono::duration<double> duration) {
-  check_argument(duration.count() > 0 && duration.count() <= kMaxSeconds,
-                 "the {} is {:g} s, but must be above 0 and at most {:g} s", option_name, duration.count(),
-                 kMaxSeconds);
-  return from_seconds(duration.count());
-}
-
 TrustStore load_trusted_keys(const Options& options) {
   check_argument(!options.trusted_keys.empty() || !options.trusted_key_files.empty(),
                  "a fetch needs at least one trusted key");

@@ -2,6 +2,7 @@
 import configparser
 import os
 import shlex
+import time
 
 import pytest
 
@@ -44,16 +45,16 @@ def start_unit(network, prefix, role, settings):
     return daemon.address
 
 
-def build_launchers(prefix, directory):
-    """Builds the installed example with CMake and with pkg-config."""
-    example_directory = prefix / "share/doc/rankcast/examples/launcher"
+def build_example(prefix, example, program, library, directory):
+    """Builds an installed example: in C++ and C with CMake, and in C with pkg-config."""
+    example_directory = prefix / "share/doc/rankcast/examples" / example
     run_command("cmake", "-GNinja", "-S", example_directory, "-B", directory, f"-DCMAKE_PREFIX_PATH={prefix}")
     run_command("cmake", "--build", directory)
-    flags = run_command("pkg-config", "--cflags", "--libs", "rankcast",
+    flags = run_command("pkg-config", "--cflags", "--libs", library,
                         env=os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}).stdout
-    run_command("cc", "-std=c99", "-Wall", "-Wextra", "-Werror", example_directory / "launcher.c",
-                *shlex.split(flags), f"-Wl,-rpath,{prefix}/lib", "-o", directory / "launcher_pkg_config")
-    return [directory / name for name in ("launcher", "launcher_c", "launcher_pkg_config")]
+    run_command("cc", "-std=c99", "-Wall", "-Wextra", "-Werror", example_directory / f"{program}.c",
+                *shlex.split(flags), f"-Wl,-rpath,{prefix}/lib", "-o", directory / "pkg_config")
+    return [directory / name for name in (program, f"{program}_c", "pkg_config")]
 
 
 def test_installed_product_publishes_and_fetches(network, prefix):
@@ -66,8 +67,8 @@ def test_installed_product_publishes_and_fetches(network, prefix):
     output_path = network.directory / "output"
     commands = [[prefix / "bin/rankcast", "fetch", content.name, "--via", router, "--trust", keys.public_key,
                  "--output", output_path]]
-    commands += [[launcher, content.name, output_path, keys.public_key, router]
-                 for launcher in build_launchers(prefix, network.make_path("launcher"))]
+    launchers = build_example(prefix, "launcher", "launcher", "rankcast", network.make_path("launcher"))
+    commands += [[launcher, content.name, output_path, keys.public_key, router] for launcher in launchers]
     for command in commands:
         run_command(*command, cwd=network.directory)
         assert output_path.read_bytes() == content.path.read_bytes()
@@ -75,14 +76,31 @@ def test_installed_product_publishes_and_fetches(network, prefix):
 
 
 @pytest.mark.parametrize("prefix", ["tarball"], indirect=True)
+def test_installed_publish_library_ships_two_versions(network, prefix):
+    origins = [origin.address for origin in network.start_origins()]
+    router = network.start_router()
+    ship_update, _, schedule_version = build_example(prefix, "studio", "ship_build", "rankcast-publish",
+                                                     network.make_path("studio"))
+    channel = network.create_content(2_000_000)
+    arguments = [channel.name, network.keys.private_key, network.keys.enroll_node("ci", "publisher"), *origins]
+    run_command(schedule_version, str(int(time.time())), channel.path, "/game/1", *arguments)
+    network.fetch_content(channel, [router], "--wait")
+    channel.path.write_bytes(channel.path.read_bytes() + b"update")
+    run_command(ship_update, channel.path, "/game/2", *arguments)
+    network.fetch_content(channel, [router])
+
+
+@pytest.mark.parametrize("prefix", ["tarball"], indirect=True)
 def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix):
-    for path in ["bin/rankcast", "bin/rankcast-testbed", "lib/librankcast.so"]:
+    namespaces = {"lib/librankcast.so": "rankcast::client::", "lib/librankcast-publish.so": "rankcast::studio::"}
+    for path in ["bin/rankcast", "bin/rankcast-testbed", *namespaces]:
         lines = run_command("ldd", prefix / path).stdout.splitlines()
         system_libraries = {line.split()[0] for line in lines if "=>" in line and str(prefix) not in line}
         assert system_libraries <= {"libc.so.6", "libm.so.6", "libgcc_s.so.1", "libstdc++.so.6"}
-    symbols = run_command("nm", "-DCj", "--defined-only", prefix / "lib/librankcast.so").stdout.splitlines()
-    assert [name for name in symbols if "rankcast::client::" not in name and not name.startswith("rankcast_")
-            ] == ["RANKCAST_0"]
+    for path, namespace in namespaces.items():
+        symbols = run_command("nm", "-DCj", "--defined-only", prefix / path).stdout.splitlines()
+        assert [name for name in symbols if namespace not in name and not name.startswith("rankcast_")
+                and "for rankcast::client::Exception" not in name] == ["RANKCAST_0"]
 
 
 def test_demo_fetches_an_identical_file():

@@ -10,10 +10,9 @@
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 #include "io/temporary_directory.hpp"
-#include "io/thread_pool_executor.hpp"
-#include "origin/origin_node.hpp"
 #include "rankcast/rankcast.h"
 #include "testbed/import/store_import.hpp"
+#include "tests/library/loopback_origin.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -21,8 +20,6 @@ namespace {
 using testing::HasSubstr;
 
 constexpr const char* kName = "/test/patch";
-constexpr PrivateKey kPrivateKey{{1}};
-constexpr NetworkKey kNetworkKey{{2}};
 
 void wait_until(const std::function<bool()>& condition) {
   const TimePoint deadline = get_current_time() + 60s;
@@ -43,12 +40,6 @@ class LibraryTest : public testing::Test {
                .trusted_keys = {{format_public_key_pem(derive_public_key(kPrivateKey))}}};
   }
 
-  ~LibraryTest() override {
-    loop_.request_stop();
-    thread_.join();
-    executor_.stop_threads();
-  }
-
   [[nodiscard]] bool is_output_correct() const {
     return read_text_file(options.output_path, content.size()).value_or("") == content;
   }
@@ -61,17 +52,7 @@ class LibraryTest : public testing::Test {
     return fetch;
   }
 
-  double count_origin_sessions() {
-    const auto promise = std::make_shared<std::promise<double>>();
-    std::future<double> count = promise->get_future();
-    loop_.post_task([this, promise](TimePoint /*now*/) {
-      MetricList list;
-      origin_->collect_metrics(list);
-      promise->set_value(
-          std::ranges::find(list.metrics, "rankcast_sessions_started_total", &Metric::name)->value);
-    });
-    return count.get();
-  }
+  double count_origin_sessions() { return origin_->get_metric("rankcast_sessions_started_total"); }
 
   /// Returns the last progress of a fetch, which must succeed, into a new file.
   Progress fetch_again(const Client& client) {
@@ -96,23 +77,11 @@ class LibraryTest : public testing::Test {
                                 }};
     const ImportTarget target{&file_system_, directory / "store"};
     EXPECT_TRUE(import_contents({&request, 1}, {&target, 1}, kPrivateKey));
-    OriginOptions origin_options{
-        .faces = make_face_options(Role::kOrigin, enroll_self(kNetworkKey, Role::kOrigin)),
-        .store_directory = target.store_directory,
-        .origin_count = 1};
-    origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
-    origin_ = OriginNode::open(origin_options, file_system_, executor_).value();
-    UdpSocket socket = UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
-    address = socket.get_local_address().to_string();
-    loop_.add_socket(std::move(socket));
-    thread_ = std::thread([this] { loop_.run_node(*origin_); });
+    address = origin_.emplace(target.store_directory, 1).get_address().to_string();
   }
 
   PosixFileSystem file_system_;
-  EventLoop loop_;
-  ThreadPoolExecutor executor_{loop_, kOriginQueueCount};
-  std::unique_ptr<OriginNode> origin_;
-  std::thread thread_;
+  std::optional<LoopbackOrigin> origin_;
 };
 
 TEST_F(LibraryTest, VerifyModeReportsDamageAndWritesNothing) {

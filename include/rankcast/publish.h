@@ -1,0 +1,91 @@
+/* The C API of librankcast-publish: publishes versions, and changes their names.
+ * It mirrors publish.hpp, whose comments apply. It shares only rankcast_status with librankcast. */
+#ifndef RANKCAST_PUBLISH_H
+#define RANKCAST_PUBLISH_H
+
+#include <rankcast/rankcast.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+/* The name has other content, or is of another kind. */
+#define RANKCAST_CONFLICT RANKCAST_MISMATCH
+
+typedef struct rankcast_publish_progress {
+  const char* phase;
+  uint64_t completed_bytes;
+  uint64_t total_bytes;
+  const char* stall_reason;
+} rankcast_publish_progress;
+
+/* Initialize it with RANKCAST_PUBLISHER_OPTIONS_INITIALIZER. A zero field selects the default. */
+typedef struct rankcast_publisher_options {
+  size_t struct_size;
+  const char* const* origins; /* Ends with NULL. */
+  const char* private_key_path;
+  const char* identity_path;
+  const char* network_key_path;
+  double timeout_s; /* Default: 60. */
+
+  /* The pointer arguments are valid only during the call. */
+  bool (*on_progress)(void* user_data, const rankcast_publish_progress* progress);
+  void (*on_warning)(void* user_data, const char* message);
+  void* user_data;
+} rankcast_publisher_options;
+
+#define RANKCAST_PUBLISHER_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_publisher_options)}
+
+/* Initialize it with RANKCAST_PUBLISH_REQUEST_INITIALIZER. Each list is NULL, or ends with NULL. */
+typedef struct rankcast_publish_request {
+  size_t struct_size;
+  const char* source_path;
+  const char* name;
+  const char* const* base_names;
+  bool is_embargoed;
+  int compression_level; /* 0 selects the default. */
+  const char* const* trusted_key_files;
+} rankcast_publish_request;
+
+#define RANKCAST_PUBLISH_REQUEST_INITIALIZER {.struct_size = sizeof(rankcast_publish_request)}
+
+typedef struct rankcast_publication {
+  char content_id[65];
+  uint64_t size_bytes;
+  uint64_t stored_bytes;
+  uint64_t update_bytes;
+} rankcast_publication;
+
+typedef struct rankcast_publisher rankcast_publisher;
+
+/* Returns the message of the calling thread's last error in this library. It is valid until that thread's
+ * next call. */
+const char* rankcast_get_publisher_error_message(void);
+
+/* Sets *publisher to NULL on an error. */
+rankcast_status rankcast_create_publisher(const rankcast_publisher_options* options,
+                                          rankcast_publisher** publisher);
+
+/* No call on the publisher may be running. NULL is ignored. */
+void rankcast_destroy_publisher(rankcast_publisher* publisher);
+
+/* publication may be NULL. */
+rankcast_status rankcast_publish_version(const rankcast_publisher* publisher,
+                                         const rankcast_publish_request* request,
+                                         rankcast_publication* publication);
+rankcast_status rankcast_unpublish_name(const rankcast_publisher* publisher, const char* name);
+
+/* release_time_us counts from the Unix epoch. 0 releases now. */
+rankcast_status rankcast_release_name(const rankcast_publisher* publisher, const char* name,
+                                      uint64_t release_time_us);
+
+/* channel_version may be NULL. */
+rankcast_status rankcast_set_channel(const rankcast_publisher* publisher, const char* channel,
+                                     const char* name, uint64_t* channel_version);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

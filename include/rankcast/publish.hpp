@@ -1,0 +1,88 @@
+// The C++ API of librankcast-publish: publishes versions, and changes their names. It needs C++17.
+//
+//   rankcast::studio::Options options;
+//   options.origins = {"192.0.2.1:6363", "192.0.2.2:6363"};
+//   options.private_key_path = "publisher.key";
+//   options.identity_path = "build-server.identity";
+//   const rankcast::studio::Publisher publisher(options);
+//   publisher.publish_version({"build", "/cilverne/starfall/1.2", {"/cilverne/starfall/1.1"}});
+//   publisher.set_channel("/cilverne/starfall/stable", "/cilverne/starfall/1.2");
+#pragma once
+
+#include <rankcast/fetch.hpp>
+
+#pragma GCC visibility push(default)
+namespace rankcast::studio {
+
+// Both are defined in their header, so a program needs no librankcast for them. Status::kMismatch means
+// that a name has other content, or is of another kind.
+using client::Exception;
+using client::Status;
+
+struct Progress {
+  std::string phase;  ///< For display, such as "compressing". Each phase has its own byte counts.
+  std::uint64_t completed_bytes = 0;
+  std::uint64_t total_bytes = 0;  ///< 0 if unknown.
+  std::string stall_reason;       ///< Empty unless the operation waits for an origin.
+};
+
+struct Options {
+  std::vector<std::string> origins;  ///< HOST:PORT each. A publish needs two, and the other operations one.
+  std::filesystem::path private_key_path;
+
+  // Exactly one of these is required.
+  std::filesystem::path identity_path;
+  std::filesystem::path network_key_path;
+
+  std::chrono::duration<double> timeout = std::chrono::seconds(60);  ///< The longest time without progress.
+
+  // The callbacks run on the thread that has called the operation, and must not throw.
+  std::function<bool(const Progress&)> on_progress;  ///< Up to ten times per second. False cancels the call.
+  std::function<void(const std::string& message)> on_warning;
+};
+
+struct Request {
+  std::filesystem::path source_path;  ///< A file or a directory.
+  std::string name;
+  std::vector<std::string> base_names{};  ///< The previous version, and then older ones that get a delta.
+  bool is_embargoed = false;
+  std::optional<int> compression_level{};        ///< From 1 to 19; default 9.
+  std::vector<std::string> trusted_key_files{};  ///< Public keys of bases that another key has signed.
+};
+
+struct Publication {
+  std::string content_id;        ///< Hexadecimal.
+  std::uint64_t size_bytes = 0;  ///< Of the files.
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t update_bytes = 0;  ///< The index and all deltas, or 0 without a base.
+};
+
+/// The methods block until a majority of the origins has committed the change, and throw Exception otherwise.
+/// They are thread-safe. A call that has failed can still take effect, and is safe to repeat.
+class Publisher {
+ public:
+  /// Reads the keys, and resolves the addresses of the origins. Throws Exception.
+  explicit Publisher(const Options& options);
+
+  Publication publish_version(const Request& request) const;
+
+  // Each `name` below is NAME or NAME@CONTENT_ID.
+
+  /// Withdraws a published name or a channel.
+  void unpublish_name(const std::string& name) const;
+
+  /// Ends an embargo now or, with `release_time`, has the origins end it then. That replaces an earlier
+  /// schedule.
+  void release_name(const std::string& name,
+                    std::optional<std::chrono::system_clock::time_point> release_time = std::nullopt) const;
+
+  /// Returns the new version of the channel. An older `name` is a rollback.
+  std::uint64_t set_channel(const std::string& channel, const std::string& name) const;
+
+ private:
+  struct __attribute__((visibility("hidden"))) Context;
+  std::shared_ptr<const Context> context_;
+};
+
+}  // namespace rankcast::studio
+#pragma GCC visibility pop

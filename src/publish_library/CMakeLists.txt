@@ -1,0 +1,1 @@
+rankcast_add_public_library(publish_library rankcast-publish publish rankcast_publishing)

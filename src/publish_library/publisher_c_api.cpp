@@ -1,0 +1,118 @@
+// The C API, as a wrapper of the C++ API. No exception leaves this file.
+#include "library/c_boundary.hpp"
+#include "rankcast/publish.h"
+#include "rankcast/publish.hpp"
+
+namespace studio = rankcast::studio;
+using rankcast::client::catch_errors;
+using rankcast::client::check_argument;
+using rankcast::client::check_pointer;
+using rankcast::client::convert_list;
+using rankcast::client::convert_optional_text;
+
+struct rankcast_publisher : studio::Publisher {
+  using Publisher::Publisher;
+};
+
+namespace {
+
+template <class Struct>
+const Struct& check_struct(const Struct* pointer, const char* parameter_name) {
+  const size_t size_bytes = check_pointer(pointer, parameter_name)->struct_size;
+  check_argument(size_bytes == sizeof(Struct),
+                 "{}->struct_size is {}, but this library expects {}; use the initializer macro",
+                 parameter_name, size_bytes, sizeof(Struct));
+  return *pointer;
+}
+
+studio::Options convert_publisher_options(const rankcast_publisher_options& options) {
+  studio::Options converted{.origins = convert_list(options.origins),
+                            .private_key_path = check_pointer(options.private_key_path, "private_key_path"),
+                            .identity_path = convert_optional_text(options.identity_path),
+                            .network_key_path = convert_optional_text(options.network_key_path)};
+  if (options.timeout_s != 0) converted.timeout = std::chrono::duration<double>(options.timeout_s);
+  if (options.on_progress != nullptr) {
+    converted.on_progress = [options](const studio::Progress& progress) {
+      const rankcast_publish_progress converted_progress{progress.phase.c_str(), progress.completed_bytes,
+                                                         progress.total_bytes, progress.stall_reason.c_str()};
+      return options.on_progress(options.user_data, &converted_progress);
+    };
+  }
+  if (options.on_warning != nullptr) {
+    converted.on_warning = [options](const std::string& message) {
+      options.on_warning(options.user_data, message.c_str());
+    };
+  }
+  return converted;
+}
+
+studio::Request convert_request(const rankcast_publish_request& request) {
+  return {.source_path = check_pointer(request.source_path, "source_path"),
+          .name = check_pointer(request.name, "name"),
+          .base_names = convert_list(request.base_names),
+          .is_embargoed = request.is_embargoed,
+          .compression_level =
+              request.compression_level == 0 ? std::nullopt : std::optional(request.compression_level),
+          .trusted_key_files = convert_list(request.trusted_key_files)};
+}
+
+std::optional<std::chrono::system_clock::time_point> convert_release_time(uint64_t release_time_us) {
+  using Clock = std::chrono::system_clock;
+  constexpr uint64_t kMaxTimeUs = Clock::duration::max() / std::chrono::microseconds(1);
+  check_argument(release_time_us <= kMaxTimeUs, "release_time_us is {}, but must be at most {}",
+                 release_time_us, kMaxTimeUs);
+  if (release_time_us == 0) return std::nullopt;
+  return Clock::time_point(std::chrono::microseconds(release_time_us));
+}
+
+}  // namespace
+
+const char* rankcast_get_publisher_error_message() { return rankcast::client::last_error_message.c_str(); }
+
+rankcast_status rankcast_create_publisher(const rankcast_publisher_options* options,
+                                          rankcast_publisher** publisher) {
+  return catch_errors([&] {
+    *check_pointer(publisher, "publisher") = nullptr;
+    *publisher = new rankcast_publisher(convert_publisher_options(check_struct(options, "options")));
+  });
+}
+
+void rankcast_destroy_publisher(rankcast_publisher* publisher) { delete publisher; }
+
+rankcast_status rankcast_publish_version(const rankcast_publisher* publisher,
+                                         const rankcast_publish_request* request,
+                                         rankcast_publication* publication) {
+  return catch_errors([&] {
+    const studio::Publication result =
+        check_pointer(publisher, "publisher")
+            ->publish_version(convert_request(check_struct(request, "request")));
+    if (publication == nullptr) return;
+    *publication = {.size_bytes = result.size_bytes,
+                    .stored_bytes = result.stored_bytes,
+                    .update_bytes = result.update_bytes};
+    result.content_id.copy(publication->content_id, sizeof publication->content_id - 1);
+  });
+}
+
+rankcast_status rankcast_unpublish_name(const rankcast_publisher* publisher, const char* name) {
+  return catch_errors(
+      [&] { check_pointer(publisher, "publisher")->unpublish_name(check_pointer(name, "name")); });
+}
+
+rankcast_status rankcast_release_name(const rankcast_publisher* publisher, const char* name,
+                                      uint64_t release_time_us) {
+  return catch_errors([&] {
+    check_pointer(publisher, "publisher")
+        ->release_name(check_pointer(name, "name"), convert_release_time(release_time_us));
+  });
+}
+
+rankcast_status rankcast_set_channel(const rankcast_publisher* publisher, const char* channel,
+                                     const char* name, uint64_t* channel_version) {
+  return catch_errors([&] {
+    const uint64_t version =
+        check_pointer(publisher, "publisher")
+            ->set_channel(check_pointer(channel, "channel"), check_pointer(name, "name"));
+    if (channel_version != nullptr) *channel_version = version;
+  });
+}

@@ -1,0 +1,169 @@
+// librankcast-publish, and the operations that it shares with the commands.
+#include "rankcast/publish.hpp"
+
+#include <gmock/gmock.h>
+
+#include "io/temporary_directory.hpp"
+#include "publishing/content_aliases.hpp"
+#include "rankcast/publish.h"
+#include "tests/library/loopback_origin.hpp"
+
+namespace rankcast::studio {
+namespace {
+
+Status get_call_status(const std::function<void()>& call) {
+  try {
+    call();
+    return Status::kOk;
+  } catch (const Exception& error) {
+    return error.get_status();
+  }
+}
+
+class PublishLibraryTest : public testing::Test {
+ public:
+  [[nodiscard]] std::filesystem::path write_file(const std::string& name, std::string_view file_text) const {
+    std::filesystem::create_directories((directory / name).parent_path());
+    EXPECT_TRUE(create_text_file(directory / name, file_text, std::filesystem::perms::owner_read));
+    return directory / name;
+  }
+
+  /// The versions differ only in the file "version".
+  [[nodiscard]] std::filesystem::path write_version(const std::string& version) const {
+    std::ignore = write_file(version + "/data", std::string(100'000, 'x'));
+    return write_file(version + "/version", version).parent_path();
+  }
+
+  /// Returns the installed version, or the exit code.
+  [[nodiscard]] std::string fetch_version(const std::string& name) const {
+    const client::Fetch fetch({.name = name,
+                               .output_path = directory / "output",
+                               .paths = {client::parse_path(options.origins[0])},
+                               .trusted_keys = {{format_public_key_pem(derive_public_key(kPrivateKey))}}});
+    const Status status = fetch.wait_for_outcome().status;
+    return status == Status::kOk ? read_text_file(directory / "output/version").value()
+                                 : fmt::format("exit {}", static_cast<int>(status));
+  }
+
+  TemporaryDirectory temporary_directory{"rankcast-publish"};
+  std::filesystem::path directory = temporary_directory.get_path();
+  LoopbackOrigin first_origin{directory / "store1", 2};
+  LoopbackOrigin second_origin{directory / "store2", 2, {first_origin.get_address()}};
+  Options options{
+      .origins = {first_origin.get_address().to_string(), second_origin.get_address().to_string()},
+      .private_key_path = write_file("publisher.key", format_private_key_pem(kPrivateKey)),
+      .network_key_path = write_file("network.key", format_hex(kNetworkKey.bytes))};
+  Publisher publisher{options};
+};
+
+TEST_F(PublishLibraryTest, ShipsAnUpdateUnderEmbargoAndRollsItBack) {
+  EXPECT_EQ(publisher.publish_version({write_version("one"), "/game/1"}).size_bytes, 100'003);
+  const uint64_t first_version = publisher.set_channel("/game/stable", "/game/1");
+  EXPECT_GT(publisher.publish_version({write_version("two"), "/game/2", {"/game/stable"}, true}).update_bytes,
+            0);
+  publisher.release_name("/game/2", std::chrono::system_clock::now() + 24h);
+  EXPECT_EQ(fetch_version("/game/2"), "exit 5");
+  publisher.release_name("/game/2");
+  EXPECT_GT(publisher.set_channel("/game/stable", "/game/2"), first_version);
+  EXPECT_EQ(fetch_version("/game/stable"), "two");
+  publisher.set_channel("/game/stable", "/game/1");
+  publisher.unpublish_name("/game/2");
+  EXPECT_EQ(fetch_version("/game/stable"), "one");
+  EXPECT_EQ(fetch_version("/game/2"), "exit 4");
+}
+
+TEST_F(PublishLibraryTest, ErrorsHaveTheExitCodesOfTheCommands) {
+  publisher.publish_version({write_file("plain", "text"), "/file"});
+  EXPECT_EQ(get_call_status([&] { publisher.publish_version({write_file("other", "other"), "/file"}); }),
+            Status::kMismatch);
+  EXPECT_EQ(get_call_status([&] { publisher.publish_version({directory / "missing", "/new"}); }),
+            Status::kIoError);
+  EXPECT_EQ(get_call_status([&] { publisher.publish_version({directory / "plain", "/new", {}, false, 20}); }),
+            Status::kInvalidArgument);
+  EXPECT_EQ(get_call_status([&] { publisher.set_channel("/channel", "/missing"); }), Status::kNotFound);
+  EXPECT_EQ(get_call_status([&] { publisher.unpublish_name("no slash"); }), Status::kInvalidArgument);
+  options.identity_path = "second credential";
+  EXPECT_EQ(get_call_status([&] { const Publisher other(options); }), Status::kInvalidArgument);
+}
+
+TEST_F(PublishLibraryTest, ProgressCallbackCancelsACall) {
+  const UdpSocket silent_socket =
+      UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
+  options.origins[1] = silent_socket.get_local_address().to_string();
+  options.on_progress = [](const Progress& /*progress*/) { return false; };
+  EXPECT_EQ(get_call_status([&] { Publisher(options).publish_version({write_version("one"), "/game/1"}); }),
+            Status::kCancelled);
+  options.origins.erase(options.origins.begin());
+  EXPECT_EQ(get_call_status([&] { Publisher(options).unpublish_name("/game/1"); }), Status::kCancelled);
+}
+
+TEST_F(PublishLibraryTest, UnpublishOfABaseRemovesTheAliasesOfAKilledPublish) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.set_channel("/game/stable", "/game/1");
+  const PublisherContext context{enroll_self(kNetworkKey, Role::kPublisher),
+                                 kPrivateKey,
+                                 {{first_origin.get_address()}, {second_origin.get_address()}}};
+  std::vector<Manifest> contents = list_manifests(context, "/game/1");
+  contents.at(0).alias_generations = GenerationSet{{0, 1}};
+  const uint64_t sequence_number = publish_aliases(context, {"/game/2", ContentId{{7}}}, contents);
+  publisher.unpublish_name("/game/stable");
+  EXPECT_EQ(list_manifests(context, "/game/2").size(), 1);
+  publisher.unpublish_name("/game/1");
+  EXPECT_THAT(list_manifests(context, "/"), testing::IsEmpty());
+  EXPECT_TRUE(std::filesystem::is_empty(directory / "store1/content"));
+  EXPECT_GT(look_up_name(context, "/game/2").get_sequence_number(), sequence_number);
+}
+
+TEST(AliasManifestTest, ManyRangesAreSplitOverValidManifests) {
+  Manifest content{.size_bytes = kMaxContentBytes, .alias_generations = GenerationSet()};
+  for (GenerationIndex index = 1; index < 2000; ++index)
+    content.alias_generations->add_range({index * index, (index * index) + index});
+  const ContentReference version{"/" + std::string(400, 'n'), ContentId{{7}}};
+  GenerationSet generations;
+  for (const Manifest& alias : make_aliases(version, {&content, 1})) {
+    EXPECT_EQ(parse_alias_owner(alias.name), version);
+    generations.add_ranges(parse_manifest(encode_manifest(alias)).value().get_generations().get_ranges());
+  }
+  EXPECT_EQ(generations, content.alias_generations);
+  content.name = "/oversized";
+  EXPECT_FALSE(parse_manifest(encode_manifest(content)));
+}
+
+TEST_F(PublishLibraryTest, CApiRunsEveryOperation) {
+  const std::array<const char*, 3> origins{options.origins[0].c_str(), options.origins[1].c_str()};
+  rankcast_publisher_options c_options = RANKCAST_PUBLISHER_OPTIONS_INITIALIZER;
+  rankcast_publisher* c_publisher = nullptr;
+  EXPECT_EQ(rankcast_create_publisher(&c_options, &c_publisher), RANKCAST_INVALID_ARGUMENT);
+  EXPECT_STREQ(rankcast_get_publisher_error_message(), "private_key_path is NULL");
+  std::string warnings;
+  c_options.origins = origins.data();
+  c_options.private_key_path = options.private_key_path.c_str();
+  c_options.network_key_path = options.network_key_path.c_str();
+  c_options.on_warning = [](void* text, const char* message) { *static_cast<std::string*>(text) += message; };
+  c_options.user_data = &warnings;
+  ASSERT_EQ(rankcast_create_publisher(&c_options, &c_publisher), RANKCAST_OK);
+
+  publisher.publish_version({write_version("one"), "/game/1"});
+  const std::filesystem::path source_path = write_version("two");
+  const std::array<const char*, 2> base_names{"/game/1"};
+  const rankcast_publish_request request{sizeof request, source_path.c_str(), "/game/2", base_names.data(),
+                                         true};
+  rankcast_publication publication{};
+  EXPECT_EQ(rankcast_publish_version(c_publisher, &request, &publication), RANKCAST_OK);
+  EXPECT_GT(publication.update_bytes, 0);
+  uint64_t channel_version = 0;
+  EXPECT_EQ(rankcast_set_channel(c_publisher, "/game/next",
+                                 fmt::format("/game/2@{}", publication.content_id).c_str(), &channel_version),
+            RANKCAST_OK);
+  EXPECT_EQ(channel_version, 1);
+  EXPECT_THAT(warnings, testing::HasSubstr("under embargo"));
+  EXPECT_EQ(rankcast_release_name(c_publisher, "/game/2", 1'900'000'000), RANKCAST_INVALID_ARGUMENT);
+  EXPECT_EQ(fetch_version("/game/next"), "exit 5");
+  EXPECT_EQ(rankcast_release_name(c_publisher, "/game/2", 0), RANKCAST_OK);
+  EXPECT_EQ(rankcast_unpublish_name(c_publisher, "/game/1"), RANKCAST_OK);
+  EXPECT_EQ(fetch_version("/game/next"), "two");
+  rankcast_destroy_publisher(c_publisher);
+}
+
+}  // namespace
+}  // namespace rankcast::studio
