@@ -141,6 +141,8 @@ void RouterSet::reopen_faces(TimePoint now) {
     if (!candidate.is_active() || candidate.status.is_quarantined) continue;
     // A face without a session already repeats its handshake.
     if (get_face(candidate).state == FaceState::kConnecting) continue;
+    // The session works, and a new one would start at the end of the router's queues.
+    if (candidate.status.is_waiting) continue;
     close_face(candidate);
     set_usage(now, candidate, RouterUsage::kActive);
   }

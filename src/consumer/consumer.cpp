@@ -100,10 +100,8 @@ void Consumer::Implementation::run_periodic_check(TimePoint now) {
   const auto list_hops = [this, now](const GenerationFetch& fetch) {
     return selector_.select_hops(now, fetch);
   };
-  for (const uint64_t tag : select_requests_to_move(now, tables_.requests.get_requests(), list_hops)) {
-    ++tables_.requests.get_request(tag).fetch->move_count;
-    tables_.requests.cancel_request(tag);
-  }
+  for (const Move& move : select_requests_to_move(now, tables_.requests.get_requests(), list_hops))
+    sender_.move_request(now, move);
   while (const auto duplicate = select_duplicate(now, tables_.requests.get_requests(), list_hops)) {
     if (!sender_.send_duplicate(now, *duplicate)) break;
   }
@@ -111,6 +109,7 @@ void Consumer::Implementation::run_periodic_check(TimePoint now) {
 }
 
 void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetch) {
+  if (fetch.is_stalled) sender_.report_stall(now, fetch);
   if (fetch.cached_page) {
     deliver_generation(now, fetch, fetch.cached_page);
   } else if (fetch.get_ranks() == fetch.full_ranks) {
@@ -118,7 +117,8 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
     verify_fetch(now, fetch);
   } else if (sum_counts(fetch.get_unassigned_counts()) > 0) {
     sender_.assign_urgent_demand(now, fetch);
-  } else if (fetch.request_tags.empty()) {
+  } else if (!fetch.has_outstanding_demand()) {
+    tables_.requests.remove_requests(fetch);
     tables_.fetches.set_stage(fetch, GenerationFetch::Stage::kSettled);
     const GenerationKey key = fetch.key;
     if (fetch.attempt)
@@ -166,15 +166,17 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
                                                             index, request.queue_position);
   fetch.is_requested = true;
   if (request.is_latency_bound) fetch.has_latency_bound_demand = true;
+  if (request.is_stalled && !fetch.is_stalled) {
+    tables.fetches.mark_stalled(fetch);
+    tables.needs_scheduling = true;
+  }
   const StripeCounts previous_ranks = fetch.target_ranks;
   const StripeCounts ranks = request.required_ranks.value_or(fetch.full_ranks);
   for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
     fetch.target_ranks[stripe] = std::clamp(ranks[stripe], previous_ranks[stripe], fetch.full_ranks[stripe]);
   }
-  if (fetch.stage == GenerationFetch::Stage::kSuspended)
-    tables.fetches.requeue_fetch(fetch, request.queue_position);
   if (fetch.stage == GenerationFetch::Stage::kPending) {
-    if (request.partial_source != nullptr && !fetch.attempt)
+    if (request.partial_source != nullptr && !fetch.attempt && !fetch.has_sent_interest)
       implementation_->receiver_.restore_decoder(fetch, *request.partial_source);
     if (tables.options.forwarding_context != nullptr) implementation_->starter_.add_request(fetch.key);
   } else if (fetch.target_ranks != previous_ranks || fetch.stage == GenerationFetch::Stage::kSuspended) {
@@ -216,7 +218,7 @@ void Consumer::resume_ranges(const ContentId& content_id) {
 void Consumer::suspend_generation(const GenerationKey& key) {
   GenerationFetch* fetch = implementation_->tables_.fetches.find_fetch(key);
   if (fetch == nullptr || fetch->stage == GenerationFetch::Stage::kSettled) return;
-  if (fetch->stage == GenerationFetch::Stage::kPending || fetch->content->layout.is_hash_page(key.index)) {
+  if (fetch->content->layout.is_hash_page(key.index)) {
     cancel_generation(key);
     return;
   }
@@ -254,8 +256,10 @@ bool Consumer::can_wait_for(const GenerationKey& key, WaitLevel level) const {
 NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
   const NextHop* hop = implementation_->tables_.hops.find_hop(face_id);
   if (hop == nullptr) return {};
-  return {hop->last_nack_reason, implementation_->last_poll_time_ < hop->quarantine_end_time,
-          hop->innovative_slice_count, hop->dependent_slice_count, hop->last_innovative_slice_time};
+  return {
+      hop->last_nack_reason,           implementation_->last_poll_time_ < hop->quarantine_end_time,
+      hop->innovative_slice_count,     hop->dependent_slice_count,
+      hop->last_innovative_slice_time, hop->request_count > 0 && hop->waiting_count == hop->request_count};
 }
 
 const ConsumerCounters& Consumer::get_counters() const { return implementation_->tables_.counters; }

@@ -66,6 +66,7 @@ struct GenerationRequest {
   const SliceSource* partial_source = nullptr;
 
   bool is_latency_bound = false;  ///< As in Interest.
+  bool is_stalled = false;        ///< As in Interest.
 };
 
 struct ConsumerCounters {
@@ -86,6 +87,7 @@ struct NextHopStatus {
   uint64_t innovative_slice_count = 0;
   uint64_t dependent_slice_count = 0;  ///< Requested slices that added no rank.
   TimePoint last_innovative_slice_time = TimePoint::min();
+  bool is_waiting = false;  ///< It has requests, and has reported that each waits for its upstream.
 };
 
 class Consumer {

@@ -89,7 +89,7 @@ std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Reque
 std::optional<Duplicate> select_duplicate(TimePoint now, const RequestTable::Requests& requests,
                                           const HopLister& list_hops) {
   for (const auto& [tag, request] : std::views::reverse(requests)) {
-    if (!is_in_endgame(*request.fetch)) continue;
+    if (request.kind == RequestKind::kReservation || !is_in_endgame(*request.fetch)) continue;
     if (const auto duplicate = plan_duplicate(now, requests, tag, list_hops)) return duplicate;
   }
   return std::nullopt;

@@ -52,11 +52,13 @@ struct NextHop {
   uint64_t dependent_slice_count = 0;
   size_t request_count = 0;
   size_t outstanding_slices = 0;
-  size_t urgent_slices = 0;  ///< The part of `outstanding_slices` that the neighbor sends first.
-  size_t window_slices = 0;  ///< New generations start while `outstanding_slices` is below it.
-  Duration mean_wait{};      ///< How long requests have recently waited for the neighbor's upstream.
-  Duration oldest_wait{};    ///< The longest get_delay() of its requests.
-  double split_credit = 0;   ///< Rounding remainder of its shares of generations, in pieces.
+  size_t urgent_slices = 0;   ///< The part of `outstanding_slices` that the neighbor sends first.
+  size_t stalled_slices = 0;  ///< The part of `outstanding_slices` that has a window of its own.
+  size_t window_slices = 0;   ///< New generations start while `outstanding_slices` is below it.
+  Duration mean_wait{};       ///< How long requests have recently waited for the neighbor's upstream.
+  Duration oldest_wait{};     ///< The longest get_delay() of its requests.
+  size_t waiting_count = 0;   ///< Its requests that wait for the neighbor's upstream.
+  double split_credit = 0;    ///< Rounding remainder of its shares of generations, in pieces.
 
   std::optional<NackReason> last_nack_reason;
   DetourBackoff detour_backoff;
@@ -67,12 +69,18 @@ struct NextHop {
   TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
 
   [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }
+  [[nodiscard]] bool has_open_window() const { return outstanding_slices < window_slices; }
   [[nodiscard]] bool is_lossy() const { return link.loss_rate > kNegligibleLossRate; }
 
   /// Returns the time from an Interest to its first slice, if nothing else is queued.
   [[nodiscard]] Duration get_latency() const { return smoothed_rtt + std::max(mean_wait, oldest_wait); }
   [[nodiscard]] Duration get_transfer_time(size_t slice_count) const {
     return from_seconds(static_cast<double>(slice_count) / get_rate_pps());
+  }
+
+  /// Returns the time from an urgent Interest to its first slice, if the neighbor has the generation.
+  [[nodiscard]] Duration get_urgent_start_time() const {
+    return std::max(smoothed_rtt, get_transfer_time(urgent_slices));
   }
 };
 
@@ -132,6 +140,7 @@ struct GenerationFetch {
   GenerationKey key;
   Stage stage = Stage::kPending;
   std::multimap<uint64_t, GenerationFetch*>::iterator pending_position;
+  uint64_t round = 0;  ///< Its key in the queue, which it keeps if it returns there.
   StripeCounts full_ranks{};
   StripeCounts target_ranks{};
   StripeCounts outstanding_counts{};
@@ -144,6 +153,7 @@ struct GenerationFetch {
   std::vector<GenerationFetch*> dependents;  ///< The generations whose hashes this page holds.
 
   bool has_latency_bound_demand = false;
+  bool is_stalled = false;
   bool is_queued_for_update = false;
   bool has_sent_interest = false;
   uint32_t non_innovative_count = 0;
@@ -162,7 +172,17 @@ struct GenerationFetch {
   /// Also finds a rejection of the whole content.
   [[nodiscard]] const RejectionList::Rejection* find_rejection(TimePoint now, FaceId face_id) const;
 
+  [[nodiscard]] bool has_outstanding_demand() const { return outstanding_counts != StripeCounts{}; }
+  [[nodiscard]] bool is_in_progress() const {
+    return stage == Stage::kActive || (stage == Stage::kPending && has_sent_interest);
+  }
+
   [[nodiscard]] StripeCounts get_ranks() const { return attempt ? attempt->get_ranks() : StripeCounts{}; }
+
+  /// Returns whether the hop has shown that it holds the whole generation.
+  [[nodiscard]] bool is_held_by(const NextHop& hop) const {
+    return attempt && std::ranges::count(attempt->sources, DecodeAttempt::Source{hop.face_id, true}) > 0;
+  }
 
   /// Returns the time from an Interest to its first slice. A hop that has supplied slices of this generation
   /// does not wait for its upstream again.
@@ -210,7 +230,7 @@ struct ContentFetch {
   RejectionList rejections;
   std::map<GenerationIndex, GenerationFetch> generations;
   std::multimap<uint64_t, GenerationFetch*> pending;  ///< By round, then in the order of their requests.
-  uint64_t current_round = 0;                         ///< That of the generation that started last.
+  uint64_t current_round = 1;                         ///< The latest that has started. Round 0 is for stalls.
   std::deque<Range> ranges;
   size_t active_count = 0;
   uint64_t range_bytes = 0;          ///< Of all ranges so far.
@@ -225,6 +245,13 @@ inline const RejectionList::Rejection* GenerationFetch::find_rejection(TimePoint
   return rejection != nullptr ? rejection : content->rejections.find_rejection(now, face_id);
 }
 
+enum class RequestKind : uint8_t {
+  kDemand,
+
+  /// Asks for one slice beyond the demand, which keeps the generation in the queues of a neighbor.
+  kReservation,
+};
+
 /// One Interest that has not ended.
 struct OutstandingRequest {
   enum class State : uint8_t { kSent, kWaiting, kAnswered };
@@ -238,9 +265,11 @@ struct OutstandingRequest {
   TimePoint answer_time;
   State state = State::kSent;
   bool is_urgent = false;
+  bool is_stalled = false;
   bool verified_only = false;
   WaitLevel level;
 
+  RequestKind kind = RequestKind::kDemand;
   bool is_cancelled = false;  ///< The neighbor has not confirmed the Cancel yet.
 
   /// Returns how long the request has been held up by something other than the link's rate: by the neighbor's

@@ -16,6 +16,14 @@ Digest read_hash(const Generation& page, size_t slot_index) {
   return reader.read_array<kDigestBytes>();
 }
 
+void advance_to_round(GenerationFetch& fetch, uint64_t round) {
+  if (round >= fetch.round) return;
+  fetch.round = round;
+  if (fetch.stage != GenerationFetch::Stage::kPending) return;
+  fetch.content->pending.erase(fetch.pending_position);
+  fetch.pending_position = fetch.content->pending.emplace(round, &fetch);
+}
+
 }  // namespace
 
 ContentFetch& FetchTable::find_or_add_content(const std::shared_ptr<const Manifest>& manifest) {
@@ -47,13 +55,12 @@ GenerationFetch& FetchTable::find_or_add_fetch(ContentFetch& content, Generation
   GenerationFetch& fetch = entry->second;
   const uint64_t round = content.current_round + queue_position;
   if (!is_new) {
-    if (fetch.stage == GenerationFetch::Stage::kPending && round < fetch.pending_position->first) {
-      content.pending.erase(fetch.pending_position);
-      fetch.pending_position = content.pending.emplace(round, &fetch);
-    }
+    if (fetch.stage == GenerationFetch::Stage::kSettled && !fetch.is_stalled) fetch.round = round;
+    advance_to_round(fetch, round);
     return fetch;
   }
   fetch.content = &content;
+  fetch.round = round;
   fetch.key = {content.manifest->content_id, index};
   fetch.full_ranks = get_full_ranks(content.layout.get_generation_size(index));
   fetch.pending_position = content.pending.emplace(round, &fetch);
@@ -141,7 +148,8 @@ GenerationFetch& FetchTable::take_next_generation(ContentFetch& content) {
     fetch->target_ranks = fetch->full_ranks;
     if (range.begin == range.end) content.ranges.pop_front();
   } else {
-    std::tie(content.current_round, fetch) = *content.pending.begin();
+    fetch = content.pending.begin()->second;
+    content.current_round = std::max(content.current_round, fetch->round);
   }
   return *fetch;
 }
@@ -159,15 +167,16 @@ void FetchTable::suspend_fetch(GenerationFetch& fetch) {
   }
 }
 
-// Active generations bypass the request windows and the weights, so they must not accumulate.
-bool FetchTable::requeue_fetch(GenerationFetch& fetch, size_t queue_position) {
-  ContentFetch& content = *fetch.content;
-  if (fetch.attempt || fetch.failure_count > 0 || !fetch.request_tags.empty() ||
-      content.layout.is_hash_page(fetch.key.index))
-    return false;
+void FetchTable::requeue_fetch(GenerationFetch& fetch) {
+  if (fetch.stage == GenerationFetch::Stage::kPending) return;
   set_stage(fetch, GenerationFetch::Stage::kPending);
-  fetch.pending_position = content.pending.emplace(content.current_round + queue_position, &fetch);
-  return true;
+  fetch.pending_position = fetch.content->pending.emplace(fetch.round, &fetch);
+}
+
+void FetchTable::mark_stalled(GenerationFetch& fetch) {
+  fetch.is_stalled = true;
+  advance_to_round(fetch, 0);
+  queue_update(fetch);
 }
 
 void FetchTable::set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage) {
@@ -191,7 +200,7 @@ std::shared_ptr<const Generation> FetchTable::find_page(const GenerationKey& key
 }
 
 void FetchTable::queue_update(GenerationFetch& fetch) {
-  if (fetch.is_queued_for_update || fetch.stage != GenerationFetch::Stage::kActive) return;
+  if (fetch.is_queued_for_update || !fetch.is_in_progress()) return;
   fetch.is_queued_for_update = true;
   update_queue_.push_back(fetch.key);
 }
@@ -202,7 +211,7 @@ GenerationFetch* FetchTable::take_update() {
     update_queue_.pop_front();
     if (fetch == nullptr || !fetch->is_queued_for_update) continue;
     fetch->is_queued_for_update = false;
-    if (fetch->stage == GenerationFetch::Stage::kActive) return fetch;
+    if (fetch->is_in_progress()) return fetch;
   }
   return nullptr;
 }

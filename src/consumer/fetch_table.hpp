@@ -48,11 +48,14 @@ class FetchTable {
   /// Also ends the request for its hash page, until the next start_generation().
   void suspend_fetch(GenerationFetch& fetch);
 
-  /// Makes a data generation pending again. Returns false if it has received or awaits any slice.
-  bool requeue_fetch(GenerationFetch& fetch, size_t queue_position = 0);
+  /// Makes a data generation pending again, in its earlier round. It keeps its decoder and its requests.
+  void requeue_fetch(GenerationFetch& fetch);
+
+  /// Puts the fetch ahead of all turns, behind the fetches that stalled earlier.
+  void mark_stalled(GenerationFetch& fetch);
   void set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage);
 
-  /// Queues an active fetch for the consumer's next poll().
+  /// Queues a fetch that is in progress for the consumer's next poll().
   void queue_update(GenerationFetch& fetch);
   GenerationFetch* take_update();
   [[nodiscard]] bool has_update() const { return !update_queue_.empty(); }

@@ -46,6 +46,9 @@ class ForwardingContext {
   /// Returns the number of consoles that wait for the content.
   [[nodiscard]] virtual uint16_t get_weight(const ContentId& content_id) const = 0;
 
+  /// Returns the part of get_weight() that is connected to this router, and at least 1.
+  [[nodiscard]] virtual uint16_t get_client_weight(const ContentId& content_id) const = 0;
+
   /// Returns whether spare capacity should fetch more rank than the Interests require.
   [[nodiscard]] virtual bool should_fill_generations(const Manifest& manifest) const = 0;
 };

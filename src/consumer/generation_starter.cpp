@@ -19,6 +19,13 @@ bool has_later_turn(const ContentFetch* left, const ContentFetch* right) {
   return left->virtual_time > right->virtual_time;
 }
 
+// The ordinary windows can be full of requests that wait for their turns upstream.
+bool can_start_stalled_generation(const ContentFetch& content, std::span<NextHop* const> hops) {
+  return !content.pending.empty() && content.pending.begin()->second->is_stalled &&
+         std::ranges::any_of(hops,
+                             [](const NextHop* hop) { return hop->stalled_slices < hop->window_slices; });
+}
+
 }  // namespace
 
 void GenerationStarter::start_generations(TimePoint now) {
@@ -57,7 +64,7 @@ void GenerationStarter::start_out_of_turn(TimePoint now, GenerationFetch& fetch)
   if (fetch.content->is_small() && slice_count <= priority_slices_) {
     priority_slices_ -= slice_count;
     start_generation(now, fetch, hops, InterestSender::Priority::kUrgent);
-  } else if (bypasses_next_hops(*fetch.content, hops)) {
+  } else if (selector_->bypasses_next_hops(*fetch.content, hops)) {
     start_generation(now, fetch, hops, InterestSender::Priority::kNormal);
   }
 }
@@ -68,7 +75,7 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
   std::vector<NextHop*> hops = content.pending.empty()
                                    ? tables_->hops.list_usable_hops(now, content)
                                    : selector_->select_hops(now, *content.pending.begin()->second);
-  if (!bypasses_next_hops(content, hops)) {
+  if (!can_start_stalled_generation(content, hops) && !selector_->bypasses_next_hops(content, hops)) {
     if (content.pending.empty() && content.ranges.size() == 1)
       remove_late_hops(hops, content.count_unstarted_slices());
     hops = select_hops_for_new_generation(std::move(hops), fetches.get_decoder_count());
@@ -84,22 +91,16 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
 size_t GenerationStarter::start_generation(TimePoint now, GenerationFetch& fetch,
                                            std::span<NextHop* const> hops,
                                            InterestSender::Priority priority) {
+  const size_t slice_count = std::max<size_t>(1, sum_counts(fetch.get_unassigned_counts()));
   tables_->fetches.start_generation(fetch);
-  if (hops.empty() || fetch.content->layout.is_hash_page(fetch.key.index)) {
+  if (hops.empty() || fetch.failure_count > 0 || fetch.content->layout.is_hash_page(fetch.key.index)) {
     tables_->fetches.queue_update(fetch);
   } else {
     NextHop* parent =
         tables_->options.forwarding_context == nullptr ? nullptr : select_preferred_parent(fetch.key, hops);
     sender_->send_interests(now, fetch, parent == nullptr ? hops : std::span(&parent, 1), priority);
   }
-  return sum_counts(fetch.target_ranks);
-}
-
-// Windows on detours could fill in a cycle. The windows of the requesters bound such generations instead.
-bool GenerationStarter::bypasses_next_hops(ContentFetch& content, std::span<NextHop* const> hops) {
-  return tables_->options.forwarding_context != nullptr &&
-         std::ranges::none_of(
-             hops, [&](const NextHop* hop) { return tables_->hops.is_next_hop(content, hop->face_id); });
+  return slice_count;
 }
 
 }  // namespace rankcast

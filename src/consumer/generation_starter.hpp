@@ -28,9 +28,6 @@ class GenerationStarter {
   size_t start_generation(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
                           InterestSender::Priority priority);
 
-  /// Returns whether a generation that would use `hops` takes nothing from the windows of the next hops.
-  bool bypasses_next_hops(ContentFetch& content, std::span<NextHop* const> hops);
-
   ConsumerTables* tables_;
   HopSelector* selector_;
   InterestSender* sender_;

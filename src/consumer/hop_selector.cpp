@@ -1,5 +1,7 @@
 #include "consumer/hop_selector.hpp"
 
+#include <ranges>
+
 namespace rankcast {
 namespace {
 
@@ -11,9 +13,6 @@ constexpr int kMaxOwnerSlowdown = 4;
 
 // Smaller differences between two estimates are noise.
 constexpr Duration kEstimateMargin = 50ms;
-
-// Doubles with each move of a generation, up to 8 times this.
-constexpr Duration kMinDetourMoveInterval = 1s;
 
 // Returns when `hops` would together have delivered `generation_count` more generations.
 Duration estimate_delivery_time(std::span<NextHop* const> hops, size_t generation_count) {
@@ -30,6 +29,10 @@ Duration estimate_delivery_time(std::span<NextHop* const> hops, size_t generatio
                                    total_rate_pps);
 }
 
+Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {
+  return fetch.is_held_by(*hop) ? hop->get_urgent_start_time() : estimate_delivery_time({&hop, 1}, 1);
+}
+
 }  // namespace
 
 std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFetch& fetch) {
@@ -40,23 +43,36 @@ std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFe
   if (context_ == nullptr) return hops;
   if (hops.empty()) return list_detours(now, fetch, [](NextHop*) { return true; });
 
-  const Duration direct_time =
-      estimate_delivery_time(hops, std::max<size_t>(1, fetch.content->pending.size()));
+  const Duration direct_time = estimate_delivery_time(
+      hops, fetch.content->pending.size() + (fetch.stage == GenerationFetch::Stage::kPending ? 0 : 1));
   // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.
   if (const std::optional<OwnerPath> owner = find_owner(fetch); owner && fetch.move_count == 0) {
     std::vector<NextHop*> owner_hops = list_detours(now, fetch, [&](NextHop* hop) {
       return hop->face_id == owner->face_id &&
-             estimate_delivery_time({&hop, 1}, 1) < kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
+             estimate_detour_time(fetch, hop) < kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
     });
     if (!owner_hops.empty()) return owner_hops;
   }
-  if (has_moved_recently(now, fetch)) return hops;
   const auto is_faster = [&](NextHop* hop) {
     return now >= hop->detour_backoff.end_time &&
-           (kMinDetourSpeedup * estimate_delivery_time({&hop, 1}, 1)) + kEstimateMargin < direct_time;
+           (kMinDetourSpeedup * estimate_detour_time(fetch, hop)) + kEstimateMargin < direct_time;
   };
   std::ranges::copy(list_detours(now, fetch, is_faster), std::back_inserter(hops));
   return hops;
+}
+
+NextHop* HopSelector::find_fastest_detour(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+  auto detours = std::views::filter(
+      hops, [&](const NextHop* hop) { return !tables_->hops.is_next_hop(*fetch.content, hop->face_id); });
+  if (detours.empty()) return nullptr;
+  return std::ranges::min(detours, {}, [&](NextHop* hop) { return estimate_detour_time(fetch, hop); });
+}
+
+// Windows on detours could fill in a cycle. The windows of the requesters bound such generations instead.
+bool HopSelector::bypasses_next_hops(ContentFetch& content, std::span<NextHop* const> hops) {
+  return context_ != nullptr && std::ranges::none_of(hops, [&](const NextHop* hop) {
+           return tables_->hops.is_next_hop(content, hop->face_id);
+         });
 }
 
 std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationFetch& fetch,
@@ -70,14 +86,6 @@ std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationF
       detours.push_back(hop);
   }
   return detours;
-}
-
-// A detour can lead to the same bottleneck, where each move discards the generation's turn and its slices.
-bool HopSelector::has_moved_recently(TimePoint now, const GenerationFetch& fetch) {
-  if (fetch.move_count == 0 || fetch.request_tags.empty()) return false;
-  const TimePoint send_time = tables_->requests.get_request(fetch.request_tags.front()).send_time;
-  return !fetch.moved_from &&
-         now - send_time < apply_doublings(kMinDetourMoveInterval, fetch.move_count - 1, 3);
 }
 
 std::optional<OwnerPath> HopSelector::find_owner(const GenerationFetch& fetch) const {

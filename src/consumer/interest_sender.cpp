@@ -1,5 +1,6 @@
 #include "consumer/interest_sender.hpp"
 
+#include <ranges>
 #include <utility>
 
 namespace rankcast {
@@ -7,6 +8,9 @@ namespace {
 
 // The rounds of repairs are a small part of a larger fetch, even at 1 Gbit/s (journal/loss-repair.md).
 constexpr uint64_t kMaxLatencyBoundBytes = 128 << 20;
+
+// A shorter wait is usually the round trip to an origin, and not a queue.
+constexpr Duration kMinReservedWait = 250ms;
 
 bool is_latency_bound(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
   const uint64_t range_bytes = fetch.content->range_bytes;
@@ -30,6 +34,9 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
 void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
                                     Priority priority) {
   const ForwardingContext* context = tables_->options.forwarding_context;
+  // A detour fetches the whole generation for any share of it.
+  NextHop* const detour = selector_->find_fastest_detour(fetch, hops);
+  if (detour != nullptr) hops = {&detour, 1};
   if (fetch.target_ranks != fetch.full_ranks && has_spare_capacity(hops) &&
       (context == nullptr || context->should_fill_generations(*fetch.content->manifest)))
     fetch.target_ranks = fetch.full_ranks;
@@ -57,13 +64,18 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::
   fetch.has_sent_interest = true;
 }
 
-bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest) {
+bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,
+                                   RequestKind kind) {
   const std::optional<WaitLevel> level = selector_->find_wait_level(fetch, hop.face_id);
   if (!level) return false;
   interest.distance = level->distance;
   interest.detour_budget = level->detour_budget;
-  interest.weight = tables_->get_weight(*fetch.content);
-  if (!tables_->requests.send_request(now, fetch, hop, interest)) return false;
+  interest.is_stalled = fetch.is_stalled;
+  // Detours form cycles, in which forwarded weights would grow without limit.
+  interest.weight = level->detour_budget > 0
+                        ? tables_->options.forwarding_context->get_client_weight(fetch.key.content_id)
+                        : tables_->get_weight(*fetch.content);
+  if (!tables_->requests.send_request(now, fetch, hop, interest, kind)) return false;
   ++tables_->counters.interests_sent;
   tables_->counters.interests_retried += fetch.has_sent_interest ? 1 : 0;
   return true;
@@ -79,11 +91,27 @@ void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch)
     return;
   }
 
+  if (must_wait_for_window(fetch, hops)) {
+    tables_->fetches.requeue_fetch(fetch);
+    return;
+  }
+  tables_->fetches.set_stage(fetch, GenerationFetch::Stage::kActive);
   if (hops.size() > 1)
     std::erase_if(hops, [&](const NextHop* hop) { return hop->face_id == fetch.moved_from; });
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
   fetch.moved_from.reset();
   send_interests(now, fetch, hops, Priority::kUrgent);
+}
+
+// After a failover or a series of Nacks, a router would otherwise send its whole backlog to one neighbor,
+// where no turn, weight or small object can pass it. A move has checked the window of its target.
+bool InterestSender::must_wait_for_window(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+  ContentFetch& content = *fetch.content;
+  return tables_->options.forwarding_context != nullptr && !content.is_small() &&
+         !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.moved_from &&
+         sum_counts(fetch.get_unassigned_counts()) >= kStripeCount &&
+         std::ranges::none_of(hops, &NextHop::has_open_window) &&
+         !selector_->bypasses_next_hops(content, hops);
 }
 
 bool InterestSender::send_duplicate(TimePoint now, const Duplicate& duplicate) {
@@ -93,6 +121,53 @@ bool InterestSender::send_duplicate(TimePoint now, const Duplicate& duplicate) {
   if (!send_interest(now, fetch, *duplicate.hop, interest)) return false;
   fetch.content->expected_waste_slices += duplicate.expected_waste_slices;
   return true;
+}
+
+// Both hops can wait for the same bottleneck, where moves alone would keep every request at the end of a
+// queue. The oldest request of a hop therefore leaves a reservation, which stays until its generation has
+// arrived.
+void InterestSender::move_request(TimePoint now, const Move& move) {
+  const OutstandingRequest& request = tables_->requests.get_request(move.tag);
+  GenerationFetch& fetch = *request.fetch;
+  if (!tables_->hops.is_next_hop(*fetch.content, move.target->face_id) && !fetch.is_held_by(*move.target)) {
+    send_reservation(now, fetch, *move.target);
+    return;
+  }
+  if (request.get_wait(now) >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
+    send_reservation(now, fetch, *request.hop);
+  ++fetch.move_count;
+  tables_->requests.cancel_request(move.tag);
+}
+
+void InterestSender::report_stall(TimePoint now, GenerationFetch& fetch) {
+  for (const uint64_t tag : std::vector(fetch.request_tags)) {
+    const OutstandingRequest& request = tables_->requests.get_request(tag);
+    if (!request.is_stalled && !request.is_cancelled &&
+        request.state != OutstandingRequest::State::kAnswered && !fetch.is_held_by(*request.hop) &&
+        fetch.find_rejection(now, request.hop->face_id) == nullptr)
+      send_reservation(now, fetch, *request.hop);
+  }
+}
+
+void InterestSender::send_reservation(TimePoint now, GenerationFetch& fetch, NextHop& hop) {
+  const auto is_reservation = [&](uint64_t tag) {
+    const OutstandingRequest& request = tables_->requests.get_request(tag);
+    return request.hop == &hop && request.kind == RequestKind::kReservation &&
+           request.is_stalled == fetch.is_stalled;
+  };
+  if (std::ranges::any_of(fetch.request_tags, is_reservation)) return;
+  // The slice must be innovative to show who holds the generation.
+  const StripeCounts ranks = fetch.get_ranks();
+  StripeCounts counts{};
+  counts[std::ranges::max(std::views::iota(size_t{0}, size_t{kStripeCount}), {}, [&](size_t stripe) {
+    return std::pair(fetch.target_ranks[stripe] - ranks[stripe], stripe);
+  })] = 1;
+  const Interest interest{.key = fetch.key,
+                          .counts = counts,
+                          .verified_only = needs_verified_source(now, fetch, hop),
+                          .is_urgent = true,
+                          .is_relayed = fetch.target_ranks != fetch.full_ranks};
+  send_interest(now, fetch, hop, interest, RequestKind::kReservation);
 }
 
 void InterestSender::retry_blocked_fetches() {

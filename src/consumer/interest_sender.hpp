@@ -23,12 +23,22 @@ class InterestSender {
   /// Returns false if the face takes no further request.
   bool send_duplicate(TimePoint now, const Duplicate& duplicate);
 
+  /// Cancels the request, so that its demand is assigned to another hop. A detour must first answer a
+  /// reservation.
+  void move_request(TimePoint now, const Move& move);
+
+  /// Passes `fetch.is_stalled` on to the hops at which earlier requests wait.
+  void report_stall(TimePoint now, GenerationFetch& fetch);
+
   /// Queues the blocked fetches for an update.
   void retry_blocked_fetches();
 
  private:
   /// Adds the level and the weight to `interest`. Returns false if the face takes no further request.
-  bool send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest);
+  bool send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,
+                     RequestKind kind = RequestKind::kDemand);
+  void send_reservation(TimePoint now, GenerationFetch& fetch, NextHop& hop);
+  bool must_wait_for_window(const GenerationFetch& fetch, std::span<NextHop* const> hops);
   bool needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop);
 
   ConsumerTables* tables_;

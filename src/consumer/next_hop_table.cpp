@@ -67,9 +67,13 @@ size_t NextHopTable::estimate_repairing_generations() const {
 }
 
 void NextHopTable::update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests) {
-  for (auto& [face_id, hop] : hops_) hop.oldest_wait = {};
+  for (auto& [face_id, hop] : hops_) {
+    hop.oldest_wait = {};
+    hop.waiting_count = 0;
+  }
   for (const auto& [tag, request] : requests) {
     request.hop->oldest_wait = std::max(request.hop->oldest_wait, request.get_delay(now));
+    if (request.state == OutstandingRequest::State::kWaiting) ++request.hop->waiting_count;
   }
 }
 

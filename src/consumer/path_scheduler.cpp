@@ -18,8 +18,6 @@ constexpr size_t kMinWindowSlices = 2 * kStripeCount;
 constexpr double kSpareUtilization = 0.75;
 constexpr Duration kMinMoveGain = 15ms;
 
-bool has_open_window(const NextHop* hop) { return hop->outstanding_slices < hop->window_slices; }
-
 // Gives each piece, one slice of every stripe that still needs one, to the assignment that `select` returns.
 template <class Select>
 std::vector<Assignment> assign_pieces(std::span<NextHop* const> hops, const StripeCounts& counts,
@@ -35,13 +33,31 @@ std::vector<Assignment> assign_pieces(std::span<NextHop* const> hops, const Stri
   return assignments;
 }
 
+// Returns when `target` would send the first slice of `request`, or nullopt if it cannot take the request.
+std::optional<Duration> estimate_start_after_move(const OutstandingRequest& request, const NextHop& target,
+                                                  size_t moving_slices) {
+  const NextHop& source = *request.hop;
+  if (request.state == OutstandingRequest::State::kWaiting) {
+    // The target has answered a reservation. The requests that fill its window may all be waiting.
+    if (request.fetch->move_count > 0 && request.fetch->is_held_by(target))
+      return source.smoothed_rtt + target.get_urgent_start_time();
+    if (target.node_id == source.node_id) return std::nullopt;
+  }
+  if (target.outstanding_slices + moving_slices >= target.window_slices) return std::nullopt;
+  // The wait counts twice, because upstream repairs alone can double it, and a move between equally slow
+  // hops starts it again.
+  const Duration latency =
+      request.fetch->is_held_by(target) ? target.smoothed_rtt : target.get_latency() + target.mean_wait;
+  return std::max(target.get_transfer_time(target.outstanding_slices), source.smoothed_rtt + latency);
+}
+
 }  // namespace
 
 bool has_waiting_request(const RequestTable::Requests& requests, const GenerationFetch& fetch,
                          const NextHop* hop) {
   return std::ranges::any_of(fetch.request_tags, [&](uint64_t tag) {
     const OutstandingRequest& request = requests.at(tag);
-    return request.hop == hop &&
+    return request.hop == hop && request.kind == RequestKind::kDemand &&
            (request.state == OutstandingRequest::State::kWaiting || request.is_cancelled);
   });
 }
@@ -75,7 +91,7 @@ void remove_late_hops(std::vector<NextHop*>& hops, size_t unstarted_slices) {
 
 std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
                                                      size_t max_active_generations) {
-  if (std::ranges::none_of(hops, has_open_window)) return {};
+  if (std::ranges::none_of(hops, &NextHop::has_open_window)) return {};
   double total_rate = 0;
   for (const NextHop* hop : hops) total_rate += hop->get_rate_pps();
   const auto buffer_slices = static_cast<double>(max_active_generations * kGenerationSize * kStripeCount);
@@ -91,11 +107,11 @@ std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
   const Duration max_latency = std::max(buffer_time / 4, (2 * best_latency) + kWindowMargin);
   const auto is_lagging = [max_latency](const NextHop* hop) { return hop->get_latency() > max_latency; };
   for (NextHop* hop : hops) {
-    if (is_lagging(hop) && has_open_window(hop) && 4 * hop->request_count < max_active_generations)
+    if (is_lagging(hop) && hop->has_open_window() && 4 * hop->request_count < max_active_generations)
       return {hop};
   }
   std::erase_if(hops, is_lagging);
-  if (std::ranges::none_of(hops, has_open_window)) return {};
+  if (std::ranges::none_of(hops, &NextHop::has_open_window)) return {};
   return hops;
 }
 
@@ -138,9 +154,9 @@ std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, std::
   });
 }
 
-std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
-                                              const HopLister& list_hops) {
-  std::vector<uint64_t> tags;
+std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
+                                          const HopLister& list_hops) {
+  std::vector<Move> moves;
   // By hop and urgency, the slices of the requests after the current one.
   std::map<std::pair<FaceId, bool>, size_t> later_slices;
   size_t moving_slices = 0;
@@ -154,29 +170,25 @@ std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable:
     const size_t queued_slices =
         (request.is_urgent ? source.urgent_slices : source.outstanding_slices) - later_count;
     later_count += request.remaining_total;
-    if (request.is_cancelled) continue;
+    if (request.is_cancelled || request.kind == RequestKind::kReservation) continue;
     // A request that has waited for some time is expected to wait as long again.
     const Duration finish_time = source.get_transfer_time(queued_slices) + request.get_delay(now);
     const Duration min_gain = apply_doublings(kMinMoveGain, request.fetch->move_count, 6);
     if (finish_time < source.smoothed_rtt + min_gain) continue;
 
-    for (const NextHop* target : list_hops(*request.fetch)) {
-      if (target == &source || target->outstanding_slices + moving_slices >= target->window_slices ||
-          has_waiting_request(requests, *request.fetch, target))
-        continue;
-      // The wait counts twice, because upstream repairs alone can double it, and a move between equally slow
-      // hops starts it again.
-      const Duration start_time = std::max(target->get_transfer_time(target->outstanding_slices),
-                                           source.smoothed_rtt + target->get_latency() + target->mean_wait);
-      if (start_time + target->get_transfer_time(moving_slices + request.remaining_total) + min_gain >
-          finish_time)
+    for (NextHop* target : list_hops(*request.fetch)) {
+      if (target == &source || has_waiting_request(requests, *request.fetch, target)) continue;
+      const std::optional<Duration> start_time = estimate_start_after_move(request, *target, moving_slices);
+      if (!start_time ||
+          *start_time + target->get_transfer_time(moving_slices + request.remaining_total) + min_gain >
+              finish_time)
         continue;
       moving_slices += request.remaining_total;
-      tags.push_back(tag);
+      moves.push_back({tag, target});
       break;
     }
   }
-  return tags;
+  return moves;
 }
 
 }  // namespace rankcast

@@ -38,8 +38,13 @@ std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, std::
 /// Returns the hops that may serve a generation now.
 using HopLister = std::function<std::vector<NextHop*>(const GenerationFetch&)>;
 
-/// Returns the tags of the requests that a hop with an unused window would finish clearly earlier.
-std::vector<uint64_t> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
-                                              const HopLister& list_hops);
+struct Move {
+  uint64_t tag = 0;
+  NextHop* target = nullptr;
+};
+
+/// Returns the requests that a hop with an unused window would finish clearly earlier.
+std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
+                                          const HopLister& list_hops);
 
 }  // namespace rankcast

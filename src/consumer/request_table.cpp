@@ -4,8 +4,8 @@
 
 namespace rankcast {
 
-bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& hop,
-                                const Interest& interest) {
+bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& hop, const Interest& interest,
+                                RequestKind kind) {
   const uint64_t tag = next_tag_++;
   const auto request_id = faces_->send_interest(hop.face_id, interest, tag);
   if (!request_id) return false;
@@ -18,23 +18,29 @@ bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& 
                                             .remaining_total = total,
                                             .send_time = now,
                                             .is_urgent = interest.is_urgent,
+                                            .is_stalled = interest.is_stalled,
                                             .verified_only = interest.verified_only,
-                                            .level = get_wait_level(interest)});
+                                            .level = get_wait_level(interest),
+                                            .kind = kind});
   fetch.request_tags.push_back(tag);
-  for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
-    fetch.outstanding_counts[stripe] += interest.counts[stripe];
+  if (kind == RequestKind::kDemand) {
+    for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
+      fetch.outstanding_counts[stripe] += interest.counts[stripe];
+  }
   ++hop.request_count;
   hop.outstanding_slices += total;
   if (interest.is_urgent) hop.urgent_slices += total;
+  if (interest.is_stalled) hop.stalled_slices += total;
   return true;
 }
 
 void RequestTable::count_slice(uint64_t tag, StripeIndex stripe) {
   OutstandingRequest& request = get_request(tag);
   --request.remaining_counts[stripe];
-  --request.fetch->outstanding_counts[stripe];
+  if (request.kind == RequestKind::kDemand) --request.fetch->outstanding_counts[stripe];
   --request.hop->outstanding_slices;
   if (request.is_urgent) --request.hop->urgent_slices;
+  if (request.is_stalled) --request.hop->stalled_slices;
   if (--request.remaining_total == 0) remove_request(tag);
 }
 
@@ -47,13 +53,24 @@ void RequestTable::cancel_request(uint64_t tag) {
 void RequestTable::remove_request(uint64_t tag) {
   const OutstandingRequest& request = get_request(tag);
   if (request.remaining_total > 0) faces_->abandon_request(request.hop->face_id, request.request_id);
-  for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
-    request.fetch->outstanding_counts[stripe] -= request.remaining_counts[stripe];
+  if (request.kind == RequestKind::kDemand) {
+    for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
+      request.fetch->outstanding_counts[stripe] -= request.remaining_counts[stripe];
+  }
   std::erase(request.fetch->request_tags, tag);
   --request.hop->request_count;
   request.hop->outstanding_slices -= request.remaining_total;
   if (request.is_urgent) request.hop->urgent_slices -= request.remaining_total;
+  if (request.is_stalled) request.hop->stalled_slices -= request.remaining_total;
   requests_.erase(std::exchange(recent_request_, requests_.end()));
+}
+
+bool RequestTable::is_oldest_waiting_request(uint64_t tag) const {
+  const NextHop* hop = requests_.at(tag).hop;
+  const auto oldest = std::ranges::find_if(requests_, [hop](const auto& entry) {
+    return entry.second.hop == hop && entry.second.state == OutstandingRequest::State::kWaiting;
+  });
+  return oldest != requests_.end() && oldest->first == tag;
 }
 
 }  // namespace rankcast

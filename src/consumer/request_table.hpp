@@ -14,7 +14,8 @@ class RequestTable {
   explicit RequestTable(FaceTable& faces) : faces_(&faces) {}
 
   /// Returns false if the face takes no further request.
-  bool send_request(TimePoint now, GenerationFetch& fetch, NextHop& hop, const Interest& interest);
+  bool send_request(TimePoint now, GenerationFetch& fetch, NextHop& hop, const Interest& interest,
+                    RequestKind kind);
 
   /// `tag` must belong to an outstanding request.
   OutstandingRequest& get_request(uint64_t tag) {
@@ -35,6 +36,8 @@ class RequestTable {
     while (!fetch.request_tags.empty()) remove_request(fetch.request_tags.back());
   }
 
+  /// Returns whether the request waits, and no earlier one waits at the same hop.
+  [[nodiscard]] bool is_oldest_waiting_request(uint64_t tag) const;
   [[nodiscard]] const Requests& get_requests() const { return requests_; }
 
  private:

@@ -131,7 +131,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   if (!fetch.attempt) {
     if (tables_->fetches.lacks_decoder(fetch)) {
       handle_late_slice(hop.face_id);
-      if (fetch.request_tags.empty()) tables_->fetches.queue_update(fetch);
+      if (!fetch.has_outstanding_demand()) tables_->fetches.queue_update(fetch);
       return;
     }
     create_decoder(fetch);
@@ -149,7 +149,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.
-  if (fetch.request_tags.empty() || fetch.get_ranks() == fetch.full_ranks ||
+  if (!fetch.has_outstanding_demand() || fetch.get_ranks() == fetch.full_ranks ||
       (!is_innovative && fetch.non_innovative_count <= kMaxChanceDependencies))
     tables_->fetches.queue_update(fetch);
   if (hop.outstanding_slices + 1 == hop.window_slices) tables_->needs_scheduling = true;
@@ -201,8 +201,6 @@ void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
     }
   }
   tables_->requests.remove_request(tag);
-  if (is_detour && nack.reason != NackReason::kCancelled && tables_->fetches.requeue_fetch(fetch))
-    tables_->needs_scheduling = true;
   tables_->fetches.queue_update(fetch);
 }
 

@@ -45,6 +45,10 @@ void AdmissionQueue::add_demand(const GenerationKey& key, const AdmissionFlow& f
   }
 }
 
+void AdmissionQueue::prioritize_entry(const GenerationKey& key) {
+  if (pit_->find_entry(key)->get_stage() == MissStage::kQueued) queue_entry(key, ++next_priority_round_);
+}
+
 void AdmissionQueue::queue_entry(const GenerationKey& key, Round round) {
   remove_entry(key);
   PitEntry& entry = *pit_->find_entry(key);
@@ -59,7 +63,7 @@ uint64_t AdmissionQueue::get_footprint(const GenerationKey& key) const {
 
 AdmissionQueue::Round AdmissionQueue::assign_round(const AdmissionFlow& flow) {
   Round& last_round = last_rounds_[flow.face];
-  last_round = std::max(last_round, current_round_) + flow.round_stride;
+  last_round = std::max(last_round, current_round_) + static_cast<Round>(flow.round_stride);
   return last_round;
 }
 
@@ -68,7 +72,7 @@ AdmissionQueue::Round AdmissionQueue::assign_round(const AdmissionFlow& flow) {
 // other faces.
 void AdmissionQueue::refund_turn(const AdmissionFlow& flow) {
   if (const auto position = last_rounds_.find(flow.face); position != last_rounds_.end())
-    position->second -= std::min<Round>(position->second, flow.round_stride);
+    position->second -= std::min(position->second, static_cast<Round>(flow.round_stride));
 }
 
 void AdmissionQueue::mark_idle(TimePoint now, const GenerationKey& key) {
@@ -176,29 +180,34 @@ TimePoint AdmissionQueue::check_memory_pressure(TimePoint now) {
 
 // Two contents, or one content on a detour, can flow in opposite directions between two routers. If each
 // router's memory were held by entries that wait in the other's queue, neither would progress. The older half
-// of the entries is never preempted, so a slow upstream still completes them.
+// of the entries is never preempted, so a slow upstream still completes them. Stalled entries count as the
+// oldest, and take the memory of others, which can wait long for their turns upstream.
 void AdmissionQueue::preempt_for_starved_entries() {
-  std::vector<std::pair<TimePoint, GenerationKey>> admitted;
+  std::vector<std::tuple<bool, TimePoint, GenerationKey>> admitted;
+  size_t unstalled_count = 0;
   std::set<ContentId> admitted_contents;
   for (const auto& [key, entry] : pit_->get_entries()) {
     if (entry.get_stage() != MissStage::kFetching || entry.is_hash_page()) continue;
-    admitted.emplace_back(entry.get_admission().time, key);
+    admitted.emplace_back(!entry.is_stalled(), entry.get_admission().time, key);
+    unstalled_count += entry.is_stalled() ? 0 : 1;
     admitted_contents.insert(key.content_id);
   }
   std::vector<GenerationKey> starved_keys;
   for (const auto& [round, key] : data_.queue) {
     if (starved_keys.size() == admitted.size() / 2) break;
-    if (!admitted_contents.contains(key.content_id) || pit_->find_entry(key)->has_detour())
+    const PitEntry& entry = *pit_->find_entry(key);
+    if (!admitted_contents.contains(key.content_id) ||
+        (entry.is_stalled() && starved_keys.size() < unstalled_count) || entry.has_detour())
       starved_keys.push_back(key);
   }
   std::ranges::sort(admitted);
 
   for (const GenerationKey& starved_key : starved_keys) {
-    const GenerationKey victim = admitted.back().second;
+    const GenerationKey victim = std::get<GenerationKey>(admitted.back());
     admitted.pop_back();
     // The victim has had its turn in the queue. At the end, it would wait for a greedy requester's backlog.
-    queue_entry(victim, current_round_ + 1);
-    queue_entry(starved_key, 0);
+    queue_entry(victim, pit_->find_entry(victim)->is_stalled() ? ++next_priority_round_ : current_round_ + 1);
+    queue_entry(starved_key, INT64_MIN);
     delegate_->handle_preemption(victim);
   }
 }

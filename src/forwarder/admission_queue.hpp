@@ -43,6 +43,9 @@ class AdmissionQueue {
   /// Queues the entry, or ends its idle state.
   void add_demand(const GenerationKey& key, const AdmissionFlow& flow);
 
+  /// Moves a queued entry ahead of all turns, behind the entries of earlier calls.
+  void prioritize_entry(const GenerationKey& key);
+
   /// Starts the idle lifetime of an admitted entry. It expires earlier if a queued entry needs its memory.
   void mark_idle(TimePoint now, const GenerationKey& key);
 
@@ -62,8 +65,9 @@ class AdmissionQueue {
   [[nodiscard]] size_t get_idle_count() const { return idle_entries_.size(); }
 
  private:
-  /// Start-time fair queueing: a face's consecutive entries get increasing rounds.
-  using Round = uint64_t;
+  /// Start-time fair queueing: a face's consecutive entries get increasing rounds. Prioritized entries have
+  /// negative ones.
+  using Round = int64_t;
 
   struct PriorityClass {
     size_t max_admitted_count = 0;
@@ -91,6 +95,7 @@ class AdmissionQueue {
   std::set<std::pair<TimePoint, GenerationKey>> idle_entries_;
   std::map<WorkerFaceId, Round> last_rounds_;
   Round current_round_ = 0;
+  Round next_priority_round_ = INT64_MIN;
   uint64_t admission_count_ = 0;
   TimePoint last_progress_time_;
   TimePoint next_pressure_check_time_ = kNoDeadline;

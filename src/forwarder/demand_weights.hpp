@@ -17,6 +17,7 @@ class DemandWeights {
     FaceLoad& face = content.faces[demand.id.face];
     const uint16_t weight = demand.client_address ? 1 : std::min(demand.interest.weight, kMaxNeighborWeight);
     content.total_weight = content.total_weight + weight - face.weight;
+    if (demand.client_address && face.demand_count == 0) ++content.client_count;
     face = {face.demand_count + 1, weight};
   }
 
@@ -25,15 +26,19 @@ class DemandWeights {
     const auto face = content->second.faces.find(demand.id.face);
     if (--face->second.demand_count > 0) return;
     content->second.total_weight -= face->second.weight;
+    if (demand.client_address) --content->second.client_count;
     content->second.faces.erase(face);
     if (content->second.faces.empty()) contents_.erase(content);
   }
 
   /// Returns the sum of the latest weights of the faces that wait for the content, and at least 1.
   [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const {
-    const auto content = contents_.find(content_id);
-    const size_t weight = content == contents_.end() ? 0 : content->second.total_weight;
-    return static_cast<uint16_t>(std::clamp<size_t>(weight, 1, UINT16_MAX));
+    return read_weight(content_id, &ContentLoad::total_weight);
+  }
+
+  /// Like get_weight(), but only for the faces of clients.
+  [[nodiscard]] uint16_t get_client_weight(const ContentId& content_id) const {
+    return read_weight(content_id, &ContentLoad::client_count);
   }
 
  private:
@@ -43,8 +48,15 @@ class DemandWeights {
   };
   struct ContentLoad {
     size_t total_weight = 0;
+    size_t client_count = 0;
     std::map<WorkerFaceId, FaceLoad> faces;
   };
+
+  [[nodiscard]] uint16_t read_weight(const ContentId& content_id, size_t ContentLoad::* field) const {
+    const auto content = contents_.find(content_id);
+    const size_t weight = content == contents_.end() ? 0 : content->second.*field;
+    return static_cast<uint16_t>(std::clamp<size_t>(weight, 1, UINT16_MAX));
+  }
 
   std::map<ContentId, ContentLoad> contents_;
 };

@@ -72,6 +72,9 @@ void MissPipeline::collect_metrics(MetricList& metrics) const {
                       counters_.merged_demands);
   metrics.add_counter("rankcast_pit_partial_answers_total", "Interests answered by recoding below full rank.",
                       counters_.partial_answers);
+  metrics.add_counter("rankcast_pit_stalled_entries_total",
+                      "Misses that went first because a console made no progress.",
+                      counters_.stalled_entries);
   metrics.add_counter("rankcast_pit_preemptions_total",
                       "Stalled entries that yielded memory to another content.", counters_.preemptions);
   metrics.add_counter("rankcast_pit_detour_interests_total",

@@ -37,9 +37,12 @@ MissPipeline::MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAge
       filter_(limits, pit_, context_, consumer_) {}
 
 TimePoint MissPipeline::poll(TimePoint now) {
+  for (const GenerationKey& key : stall_detector_.find_stalled_misses(now)) prioritize_entry(key);
   const TimePoint admission_deadline = admission_.poll(now);
   const TimePoint consumer_deadline = consumer_.poll(now);
-  return admission_.needs_poll() ? now : std::min(admission_deadline, consumer_deadline);
+  return admission_.needs_poll()
+             ? now
+             : std::min({admission_deadline, consumer_deadline, stall_detector_.get_deadline()});
 }
 
 void MissPipeline::add_demand(TimePoint now, const Demand& demand) {
@@ -166,13 +169,24 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
   admission_.add_demand(
       key, {demand.id.face, demand.client_address ? pit_.get_face_count(*demand.client_address) : 1});
   request_upstream(key, entry);
+  if (demand.interest.is_stalled && !demand.client_address) prioritize_entry(key);
+}
+
+void MissPipeline::prioritize_entry(const GenerationKey& key) {
+  PitEntry& entry = *pit_.find_entry(key);
+  if (entry.is_stalled()) return;
+  ++counters_.stalled_entries;
+  entry.mark_stalled();
+  admission_.prioritize_entry(key);
+  request_upstream(key, entry);
 }
 
 void MissPipeline::request_upstream(const GenerationKey& key, const PitEntry& entry) {
   if (entry.get_stage() != MissStage::kFetching && entry.get_stage() != MissStage::kIdle) return;
-  consumer_.request_generation(entry.get_manifest(), key.index,
-                               {entry.get_required_ranks(), entry.get_queue_position(),
-                                entry.get_partial_source().get(), entry.is_latency_bound()});
+  consumer_.request_generation(
+      entry.get_manifest(), key.index,
+      {entry.get_required_ranks(), entry.get_queue_position(), entry.get_partial_source().get(),
+       entry.is_latency_bound(), entry.is_stalled()});
 }
 
 void MissPipeline::start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry) {

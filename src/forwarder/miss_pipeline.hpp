@@ -5,6 +5,7 @@
 #include "forwarder/demand_filter.hpp"
 #include "forwarder/local_fetcher.hpp"
 #include "forwarder/read_positions.hpp"
+#include "forwarder/stall_detector.hpp"
 
 namespace rankcast {
 
@@ -45,6 +46,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
     uint64_t detour_demands = 0;
     uint64_t partial_answers = 0;
     uint64_t preemptions = 0;
+    uint64_t stalled_entries = 0;
   };
 
   /// Returns nullopt if the content has no manifest.
@@ -52,6 +54,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   std::optional<Nack> check_demand(TimePoint now, const Demand& demand, const Manifest* manifest);
   void recheck_entry(TimePoint now, const GenerationKey& key, const std::optional<Route>& route);
   void merge_demand(TimePoint now, const Demand& demand, const std::shared_ptr<const Manifest>& manifest);
+  void prioritize_entry(const GenerationKey& key);
   void request_upstream(const GenerationKey& key, const PitEntry& entry);
   void start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry);
   void finish_disk_read(TimePoint now, const GenerationKey& key, GenerationPointer generation);
@@ -88,6 +91,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   Consumer consumer_;
   DemandFilter filter_;
   ReadPositions read_positions_;
+  StallDetector stall_detector_{pit_};
   Counters counters_;
 };
 

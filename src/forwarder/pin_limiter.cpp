@@ -48,7 +48,7 @@ std::vector<ShedDecision> PinLimiter::select_faces(TimePoint now, std::span<cons
     const size_t address_share = (shared_count + addresses.size() - 1) / addresses.size();
     AddressUsage& address = addresses[face.address];
     std::optional<size_t> allowed_count =
-        observe_face(now, face, shared_count == 0 ? 0 : kMaxUnconfirmedCount);
+        observe_face(now, face, shared_count == 0 ? 1 : kMaxUnconfirmedCount);
     if (face.answer_count > 0 && address.pinning_face_count >= kManyFacesCount &&
         address.answer_count > max_address_count) {
       allowed_count = 0;

@@ -27,8 +27,8 @@ class PinLimiter {
  public:
   /// Returns the faces that must release answers, and restricts their new Interests for a few seconds. The
   /// addresses of `faces` divide `shared_count` generations equally, however slowly they read them. If it is
-  /// 0, only completed answers count towards a rate. No rate allows more than `max_address_count` answers on
-  /// the many faces of one address.
+  /// 0, sent bytes without a completed answer allow only one. No rate allows more than `max_address_count`
+  /// answers on the many faces of one address.
   std::vector<ShedDecision> select_faces(TimePoint now, std::span<const FaceUsage> faces, size_t shared_count,
                                          size_t max_address_count = SIZE_MAX);
 

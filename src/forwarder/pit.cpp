@@ -96,6 +96,15 @@ size_t Pit::get_face_count(const IpAddress& client_address) const {
   return found == address_loads_.end() ? 0 : found->second.face_demand_counts.size();
 }
 
+std::vector<const Demand*> Pit::list_oldest_demands() const {
+  std::vector<const Demand*> oldest_demands;
+  for (const auto& [face, demands] : face_demands_) {
+    const auto& [id, entry] = *demands.begin();
+    oldest_demands.push_back(&entry->second.get_demands().at(id).demand);
+  }
+  return oldest_demands;
+}
+
 DemandId Pit::find_heaviest_demand() const {
   return face_demands_.at(faces_by_load_.rbegin()->second).rbegin()->first;
 }

@@ -35,7 +35,7 @@ struct AdmissionFlow {
 
 /// The AdmissionQueue's record of an entry.
 struct Admission {
-  uint64_t round = 0;
+  int64_t round = 0;
   std::optional<AdmissionFlow> flow;  ///< The requester that was charged for `round`.
   MemoryBudget::Charge charge;
   TimePoint time;
@@ -58,6 +58,9 @@ class PitEntry {
   [[nodiscard]] bool is_admitted() const { return stage_ > MissStage::kQueued; }
   [[nodiscard]] Admission& get_admission() { return admission_; }
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
+
+  void mark_stalled() { is_stalled_ = true; }
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
 
   void require_full_rank() { required_ranks_ = get_full_ranks(size_bytes_); }
   void set_partial_source(std::shared_ptr<const SliceSource> source) { partial_.source = std::move(source); }
@@ -97,6 +100,7 @@ class PitEntry {
   StripeCounts required_ranks_{};
   size_t queue_position_ = SIZE_MAX;
   bool is_latency_bound_ = false;
+  bool is_stalled_ = false;
   PartialResult partial_;
   std::map<DemandId, PendingDemand> demands_;
   std::multiset<WaitLevel> detour_levels_;
@@ -127,9 +131,7 @@ class Pit {
   [[nodiscard]] size_t get_demand_count(const WorkerFaceId& face) const;
   [[nodiscard]] size_t get_demand_count(const IpAddress& client_address) const;
 
-  [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const {
-    return weights_.get_weight(content_id);
-  }
+  [[nodiscard]] const DemandWeights& get_weights() const { return weights_; }
 
   /// Returns how many faces of the address have demands.
   [[nodiscard]] size_t get_face_count(const IpAddress& client_address) const;
@@ -138,6 +140,9 @@ class Pit {
   [[nodiscard]] std::optional<WorkerFaceId> find_only_waiting_face() const {
     return face_demands_.size() == 1 ? std::optional(face_demands_.begin()->first) : std::nullopt;
   }
+
+  /// Returns the oldest demand of each face.
+  [[nodiscard]] std::vector<const Demand*> list_oldest_demands() const;
 
   /// Returns the newest demand of the face that has the most. The table must have a demand.
   [[nodiscard]] DemandId find_heaviest_demand() const;

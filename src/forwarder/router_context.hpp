@@ -19,7 +19,10 @@ class RouterContext final : public ForwardingContext {
   [[nodiscard]] std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                           FaceId face_id) const override;
   [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const override {
-    return pit_->get_weight(content_id);
+    return pit_->get_weights().get_weight(content_id);
+  }
+  [[nodiscard]] uint16_t get_client_weight(const ContentId& content_id) const override {
+    return pit_->get_weights().get_client_weight(content_id);
   }
 
   /// Rank that nobody has requested pays off only if it stays in a cache.

@@ -37,6 +37,10 @@ struct Interest {
   /// The fetch behind it lasts a few round trips, so spare slices are worth more than the capacity they use.
   bool is_latency_bound = false;
 
+  /// A console behind the requester makes no progress without the generation, so it goes first in every
+  /// queue.
+  bool is_stalled = false;
+
   bool operator==(const Interest&) const = default;
 };
 

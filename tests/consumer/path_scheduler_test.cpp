@@ -52,10 +52,10 @@ TEST_F(UrgentBacklogTest, NewestRequestsMoveUntilWindowIsFull) {
     requests[tag] = {
         .fetch = &fetches[tag], .hop = &busy_hop_, .remaining_total = kRequestSlices, .is_urgent = true};
   }
-  const std::vector<uint64_t> tags =
+  const std::vector<Move> moves =
       select_requests_to_move(TimePoint{}, requests, [&](const GenerationFetch& /*fetch*/) { return hops_; });
-  ASSERT_EQ(tags.size(), idle_hop_.window_slices / kRequestSlices);
-  EXPECT_EQ(tags.front(), kRequestCount - 1);
+  ASSERT_EQ(moves.size(), idle_hop_.window_slices / kRequestSlices);
+  EXPECT_EQ(moves.front().tag, kRequestCount - 1);
 }
 
 }  // namespace

@@ -20,6 +20,16 @@ TEST(PinLimiterTest, SparesFacesThatConsumeTheirAnswers) {
   EXPECT_TRUE(limiter.select_faces(kSecondTime, faces, 1).empty());
 }
 
+TEST(PinLimiterTest, SlowReaderKeepsOneAnswerDuringAStall) {
+  PinLimiter limiter;
+  std::vector<FaceUsage> faces{{.face_id = FaceId{1}, .answer_count = 3}};
+  limiter.select_faces(kFirstTime, faces, 0);
+  faces[0].bytes_sent = kGenerationBytes / 4;
+  const std::vector<ShedDecision> decisions = limiter.select_faces(kSecondTime, faces, 0);
+  ASSERT_EQ(decisions.size(), 1);
+  EXPECT_EQ(decisions[0].retained_count, 1);
+}
+
 TEST(PinLimiterTest, RestrictsStalledFacesOfHeavyAddressOnly) {
   PinLimiter limiter;
   const std::vector<FaceUsage> faces{{FaceId{1}, IpAddress::from_ipv4(1), 1},
