@@ -14,6 +14,7 @@ namespace {
 struct FetchArguments : ClientArguments {
   std::optional<std::string> output_path;
   std::optional<std::string> rate_limit;
+  std::optional<std::string> window_limit;
   bool is_preload = false;
   bool waits_for_release = false;
 };
@@ -28,6 +29,7 @@ client::Options make_options(const FetchArguments& arguments, const std::string&
                         "--output cannot be stdout, because only a complete, verified file is delivered"});
   }
   if (arguments.rate_limit) options.rate_limit_bps = get_or_throw(parse_rate(*arguments.rate_limit));
+  if (arguments.window_limit) options.window_limit_bytes = get_or_throw(parse_size(*arguments.window_limit));
   return options;
 }
 
@@ -116,6 +118,10 @@ void add_fetch_command(CLI::App& app) {
       ->type_name("OUTPUT");
   command.add_option("--rate-limit", arguments->rate_limit, "The total over all paths, such as 20Mbit/s")
       ->type_name("RATE");
+  command
+      .add_option("--window-limit", arguments->window_limit,
+                  "The most memory for data in flight; default: 256MiB")
+      ->type_name("SIZE");
   command.add_flag("--preload", arguments->is_preload, "Download, also under embargo, but do not install");
   command.add_flag("--wait", arguments->waits_for_release, "Wait for the end of an embargo, then install");
   command.footer(command.get_footer() + "An interrupted fetch resumes when the same command is run again.");

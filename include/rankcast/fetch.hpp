@@ -177,6 +177,10 @@ struct Options {
   /// Keeps the newest version of each channel, so that no later fetch accepts an older one. The default is
   /// .rankcast-channels beside the output.
   std::filesystem::path state_directory;
+
+  /// Limits the memory for data in flight, which otherwise follows the paths' bandwidth-delay product. The
+  /// default is 256 MiB, and the minimum is 1 MiB.
+  std::optional<std::uint64_t> window_limit_bytes;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;

@@ -91,6 +91,7 @@ typedef struct rankcast_options {
   bool waits_for_release;
   uint64_t after_channel_version;
   const char* state_directory;
+  uint64_t window_limit_bytes; /* The memory for data in flight. Default: 256 MiB. */
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}

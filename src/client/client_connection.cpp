@@ -3,8 +3,11 @@
 namespace rankcast {
 namespace {
 
-/// The largest number of decoders that keeps the process below 64 MiB. Long, fast, lossy paths double it.
-constexpr size_t kMaxActiveGenerations = 160;
+/// Absorbs stalls and differences between paths, and keeps the process below 64 MiB.
+constexpr size_t kMinWindowGenerations = 160;
+
+/// The window limits the rates that it is computed from, so it needs room to grow.
+constexpr size_t kWindowGain = 2;
 
 class CountingSink final : public DatagramSink {
  public:
@@ -25,11 +28,7 @@ class CountingSink final : public DatagramSink {
 }  // namespace
 
 ClientConnection::ClientConnection(const FetchOptions& options)
-    : faces_(options.faces),
-      resolver_(faces_, {}),
-      consumer_(faces_, *this,
-                {.max_active_generations = kMaxActiveGenerations, .overcommits_decoders = true}),
-      paths_(faces_, consumer_) {
+    : faces_(options.faces), resolver_(faces_, {}), consumer_(faces_, *this, {}), paths_(faces_, consumer_) {
   for (const PathOptions& path : options.paths) paths_.add_path(path);
   faces_.add_listener(*this);
 }
@@ -39,6 +38,14 @@ void ClientConnection::begin_fetch(const FetchOptions& options, GenerationHandle
   resolver_.set_trust_store(*options.trust_store);
   paths_.begin_fetch(options.timeout);
   paths_.set_rate_limit(options.rate_limit_bps);
+  max_window_generations_ = options.window_limit_bytes / kGenerationBytes;
+  update_window();
+}
+
+void ClientConnection::update_window() {
+  const size_t count =
+      std::max(kMinWindowGenerations, kWindowGain * consumer_.estimate_generations_in_flight());
+  consumer_.set_max_active_generations(std::min(count, max_window_generations_));
 }
 
 void ClientConnection::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {

@@ -34,15 +34,20 @@ class ClientConnection final : private ConsumerDelegate, private FaceListener {
   Route get_route(const ContentId& content_id) override;
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override {
+    update_window();
     generation_handler_(now, key, std::move(generation));
   }
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
+
+  /// Makes the number of active generations follow the bandwidth-delay product (journal/client-window.md).
+  void update_window();
 
   FaceTable faces_;
   Resolver resolver_;
   Consumer consumer_;
   PathSet paths_;
   GenerationHandler generation_handler_;
+  size_t max_window_generations_ = 0;
 };
 
 }  // namespace rankcast

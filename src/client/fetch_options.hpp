@@ -9,6 +9,9 @@ namespace rankcast {
 
 class TrustStore;
 
+/// Fills 10 Gbit/s at a round trip of 100 ms without loss.
+inline constexpr uint64_t kDefaultWindowLimitBytes = uint64_t{256} << 20;
+
 struct FetchOptions {
   FaceTableOptions faces;
   std::string name;  ///< NAME or NAME@CONTENT_ID.
@@ -17,6 +20,8 @@ struct FetchOptions {
   Duration timeout = 60s;                ///< The longest time without progress.
   std::optional<Duration> deadline;      ///< The longest total time, pauses included.
   std::optional<double> rate_limit_bps;  ///< Limits the IP bits per second that all routers send.
+  uint64_t window_limit_bytes =
+      kDefaultWindowLimitBytes;  ///< Limits the memory of the generations in flight.
   ResolveOptions resolve;
 
   /// How long the sessions stay open for FetchNode::start_next_fetch() after this fetch has succeeded.

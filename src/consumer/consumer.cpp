@@ -65,7 +65,6 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
     if (is_check_due) {
       tables_.next_check_time = now + kCheckInterval;
       tables_.hops.update_waits(now, tables_.requests.get_requests());
-      tables_.fetches.get_overcommit().reserve_decoders(tables_.hops.estimate_repairing_generations());
       if (tables_.options.forwarding_context != nullptr) tables_.hops.decay_idle_waits();
       sender_.retry_blocked_fetches();
     }
@@ -149,7 +148,6 @@ void Consumer::Implementation::deliver_generation(TimePoint now, GenerationFetch
                                                   std::shared_ptr<const Generation> generation) {
   const GenerationKey key = fetch.key;
   const bool is_requested = fetch.is_requested || fetch.is_in_range;
-  tables_.fetches.get_overcommit().record_completion(now);
   tables_.fetches.complete_fetch(fetch, generation);
   if (is_requested) delegate_->handle_generation(now, key, std::move(generation));
 }
@@ -237,6 +235,14 @@ void Consumer::cancel_generation(const GenerationKey& key) {
 void Consumer::cancel_content(const ContentId& content_id) {
   if (ContentFetch* content = implementation_->tables_.fetches.find_content(content_id))
     implementation_->tables_.fetches.remove_content(*content);
+}
+
+void Consumer::set_max_active_generations(size_t count) {
+  implementation_->tables_.fetches.set_max_active_generations(count);
+}
+
+size_t Consumer::estimate_generations_in_flight() const {
+  return implementation_->tables_.hops.estimate_generations_in_flight();
 }
 
 void Consumer::invalidate_routes() { implementation_->has_stale_routes_ = true; }

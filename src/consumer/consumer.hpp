@@ -42,11 +42,6 @@ struct ConsumerOptions {
   /// Bounds decoder memory, about 256 KiB each. Further requests wait in order, without a decoder.
   size_t max_active_generations = 128;
 
-  /// Also requests generations whose decoders are expected to be free when their slices arrive, and discards
-  /// the slices otherwise. It fills long, fast paths, and needs a single content; see
-  /// journal/client-window.md.
-  bool overcommits_decoders = false;
-
   /// If false, every slice is a random combination. Only benchmarks clear it; see journal/slice-coding.md.
   bool requests_source_segments = true;
 
@@ -121,6 +116,12 @@ class Consumer {
 
   /// Cancels all generations and ranges of the content.
   void cancel_content(const ContentId& content_id);
+
+  /// Replaces the value of ConsumerOptions. Active generations continue.
+  void set_max_active_generations(size_t count);
+
+  /// Returns how many generations must be active to fill the next hops at their present rates.
+  [[nodiscard]] size_t estimate_generations_in_flight() const;
 
   /// Makes the next poll() call get_route() again and move demand off the faces that are no longer next hops.
   void invalidate_routes();

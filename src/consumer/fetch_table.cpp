@@ -122,21 +122,10 @@ void FetchTable::remove_fetch(GenerationFetch& fetch) {
   fetch.content->generations.erase(index);
 }
 
-bool FetchTable::can_start_generation(TimePoint now, const ContentFetch& content, Duration rtt) const {
+bool FetchTable::can_start_generation(const ContentFetch& content) const {
   const bool is_guaranteed = content.active_count < std::min(kGuaranteedGenerations, max_active_generations_);
   return content.has_startable_generation() &&
-         active_count_ <
-             ((is_guaranteed ? 2 : 1) * max_active_generations_) + overcommit_.get_extra_count(now, rtt);
-}
-
-bool FetchTable::lacks_decoder(const GenerationFetch& fetch) const {
-  const ContentFetch& content = *fetch.content;
-  if (fetch.attempt || overcommit_.get_decoder_count() == 0 ||
-      content.active_count <= max_active_generations_ || content.layout.is_hash_page(fetch.key.index))
-    return false;
-  const auto has_decoder = [](const auto& entry) { return entry.second.attempt != nullptr; };
-  return std::cmp_greater_equal(std::ranges::count_if(content.generations, has_decoder),
-                                overcommit_.get_decoder_count());
+         active_count_ < (is_guaranteed ? 2 : 1) * max_active_generations_;
 }
 
 GenerationFetch& FetchTable::take_next_generation(ContentFetch& content) {

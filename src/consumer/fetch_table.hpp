@@ -2,7 +2,6 @@
 #pragma once
 
 #include "consumer/consumer.hpp"
-#include "consumer/decoder_overcommit.hpp"
 #include "consumer/fetch_state.hpp"
 
 namespace rankcast {
@@ -11,9 +10,7 @@ class FetchTable {
  public:
   /// `release_fetch` is called before a fetch is destroyed.
   FetchTable(const ConsumerOptions& options, std::function<void(GenerationFetch&)> release_fetch)
-      : max_active_generations_(options.max_active_generations),
-        overcommit_(options.overcommits_decoders ? max_active_generations_ : 0),
-        release_fetch_(std::move(release_fetch)) {}
+      : max_active_generations_(options.max_active_generations), release_fetch_(std::move(release_fetch)) {}
 
   ContentFetch& find_or_add_content(const std::shared_ptr<const Manifest>& manifest);
   ContentFetch* find_content(const ContentId& content_id);
@@ -31,15 +28,9 @@ class FetchTable {
   /// Gives the hashes in a verified page to its dependents, and removes the fetch.
   void complete_fetch(GenerationFetch& fetch, const std::shared_ptr<const Generation>& generation);
 
-  /// `rtt` is the time until the generation would need its decoder.
-  [[nodiscard]] bool can_start_generation(TimePoint now, const ContentFetch& content, Duration rtt) const;
-
-  /// Returns whether the fetch is overcommitted, and all decoders are in use.
-  [[nodiscard]] bool lacks_decoder(const GenerationFetch& fetch) const;
-  [[nodiscard]] size_t get_decoder_count() const {
-    return std::max(max_active_generations_, overcommit_.get_decoder_count());
-  }
-  DecoderOvercommit& get_overcommit() { return overcommit_; }
+  [[nodiscard]] bool can_start_generation(const ContentFetch& content) const;
+  [[nodiscard]] size_t get_max_active_generations() const { return max_active_generations_; }
+  void set_max_active_generations(size_t count) { max_active_generations_ = count; }
 
   /// Requires can_start_generation(). Pass the result to start_generation().
   GenerationFetch& take_next_generation(ContentFetch& content);
@@ -69,7 +60,6 @@ class FetchTable {
   void remove_fetch(GenerationFetch& fetch);
 
   size_t max_active_generations_;
-  DecoderOvercommit overcommit_;
   std::function<void(GenerationFetch&)> release_fetch_;
   std::map<ContentId, ContentFetch> contents_;
   size_t active_count_ = 0;  // Data generations only.

@@ -71,14 +71,14 @@ void GenerationStarter::start_out_of_turn(TimePoint now, GenerationFetch& fetch)
 
 size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& content) {
   FetchTable& fetches = tables_->fetches;
-  if (!fetches.can_start_generation(now, content, tables_->hops.get_min_rtt())) return 0;
+  if (!fetches.can_start_generation(content)) return 0;
   std::vector<NextHop*> hops = content.pending.empty()
                                    ? tables_->hops.list_usable_hops(now, content)
                                    : selector_->select_hops(now, *content.pending.begin()->second);
   if (!can_start_stalled_generation(content, hops) && !selector_->bypasses_next_hops(content, hops)) {
     if (content.pending.empty() && content.ranges.size() == 1)
       remove_late_hops(hops, content.count_unstarted_slices());
-    hops = select_hops_for_new_generation(std::move(hops), fetches.get_decoder_count());
+    hops = select_hops_for_new_generation(std::move(hops), fetches.get_max_active_generations());
     if (hops.empty()) return 0;
     // Rejected demand occupies no window. Without this check each retry during an outage would start another
     // generation, and all of them would be requested at once when the route returns.

@@ -83,7 +83,7 @@ bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHo
 
 void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch) {
   std::vector<NextHop*> hops = selector_->select_hops(now, fetch);
-  if (hops.empty() || now < fetch.retry_time || tables_->fetches.lacks_decoder(fetch)) {
+  if (hops.empty() || now < fetch.retry_time) {
     const GenerationKey key = fetch.key;
     blocked_keys_.push_back(key);
     if (const auto nack = fetch.is_requested ? selector_->find_common_rejection(now, fetch) : std::nullopt)

@@ -46,22 +46,17 @@ void NextHopTable::refresh_hops() {
   }
 }
 
-Duration NextHopTable::get_min_rtt() const {
-  std::optional<Duration> rtt;
-  for (const auto& [face_id, hop] : hops_) {
-    if (hop.is_up) rtt = std::min(rtt.value_or(hop.min_rtt), hop.min_rtt);
-  }
-  return rtt.value_or(Duration{});
-}
-
-size_t NextHopTable::estimate_repairing_generations() const {
+size_t NextHopTable::estimate_generations_in_flight() const {
   constexpr double kSliceCount = kGenerationSize * kStripeCount;
   double generation_count = 0;
   for (const auto& [face_id, hop] : hops_) {
-    if (!hop.is_up || !hop.is_lossy()) continue;
+    if (!hop.is_up) continue;
     // Each round of repairs multiplies the number of missing slices by the loss rate.
-    const double round_count = std::log(kSliceCount) / -std::log(std::min(hop.link.loss_rate, 0.5));
-    generation_count += round_count * hop.get_rate_pps() * to_seconds(hop.min_rtt) / kSliceCount;
+    const double repair_round_count =
+        hop.is_lossy() ? std::log(kSliceCount) / -std::log(std::min(hop.link.loss_rate, 0.5)) : 0;
+    const double active_time_s =
+        ((1 + repair_round_count) * to_seconds(hop.min_rtt)) + to_seconds(hop.mean_wait);
+    generation_count += hop.get_rate_pps() * active_time_s / kSliceCount;
   }
   return static_cast<size_t>(generation_count);
 }

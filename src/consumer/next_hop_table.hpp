@@ -14,11 +14,8 @@ class NextHopTable {
   NextHop* find_or_add_hop(FaceId face_id);
   [[nodiscard]] const NextHop* find_hop(FaceId face_id) const;
 
-  /// Returns 0 if no hop is up.
-  [[nodiscard]] Duration get_min_rtt() const;
-
-  /// Returns how many generations wait for repairs while all hops deliver at their full rates.
-  [[nodiscard]] size_t estimate_repairing_generations() const;
+  /// Returns how many generations are active while all hops deliver at their full rates.
+  [[nodiscard]] size_t estimate_generations_in_flight() const;
 
   /// Copies the state of every hop's face, and removes the hops whose faces are gone.
   void refresh_hops();

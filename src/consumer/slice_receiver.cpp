@@ -128,14 +128,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   const DecodeAttempt::Source source{hop.face_id, slice.coefficients.empty() || request.verified_only};
   tables_->requests.count_slice(tag, slice.stripe);
 
-  if (!fetch.attempt) {
-    if (tables_->fetches.lacks_decoder(fetch)) {
-      handle_late_slice(hop.face_id);
-      if (!fetch.has_outstanding_demand()) tables_->fetches.queue_update(fetch);
-      return;
-    }
-    create_decoder(fetch);
-  }
+  if (!fetch.attempt) create_decoder(fetch);
   ++tables_->counters.slices_received;
   const bool is_innovative = add_slice(*fetch.attempt, source, slice);
   if (!is_innovative) {

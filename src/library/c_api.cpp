@@ -56,6 +56,7 @@ Options convert_options(const rankcast_options* given_options) {
   for (const std::string& pem : convert_list(options.trusted_key_pems))
     converted.trusted_keys.push_back({pem});
   if (options.timeout_s != 0) converted.timeout = std::chrono::duration<double>(options.timeout_s);
+  if (options.window_limit_bytes != 0) converted.window_limit_bytes = options.window_limit_bytes;
   if (options.deadline_s != 0) converted.deadline.emplace(options.deadline_s);
   if (options.on_progress != nullptr) {
     converted.on_progress = [options](const Progress& progress) {

@@ -12,6 +12,7 @@ namespace rankcast::client {
 namespace {
 
 /// Below ten packets per second, a working path cannot be distinguished from a stalled one.
+constexpr uint64_t kMinWindowLimitBytes = 1 << 20;
 constexpr double kMinRateLimitBps = 100'000;
 
 TrustStore load_trusted_keys(const Options& options) {
@@ -30,7 +31,11 @@ FetchOptions convert_options(const Options& options) {
                          .name = to_string(unwrap_result(parse_content_reference(options.name))),
                          .trust_store = std::make_shared<TrustStore>(load_trusted_keys(options)),
                          .timeout = convert_duration("timeout", options.timeout),
-                         .rate_limit_bps = options.rate_limit_bps};
+                         .rate_limit_bps = options.rate_limit_bps,
+                         .window_limit_bytes = options.window_limit_bytes.value_or(kDefaultWindowLimitBytes)};
+  check_argument(converted.window_limit_bytes >= kMinWindowLimitBytes,
+                 "the window limit is {} bytes, but must be at least {}", converted.window_limit_bytes,
+                 kMinWindowLimitBytes);
   if (options.deadline) converted.deadline = convert_duration("deadline", *options.deadline);
   return converted;
 }

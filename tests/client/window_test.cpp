@@ -1,0 +1,42 @@
+// The number of generations that a client keeps in flight.
+#include "tests/client/fetch_fixture.hpp"
+
+namespace rankcast {
+namespace {
+
+class WindowTest : public FetchFixture {
+ public:
+  WindowTest() : FetchFixture(4'000'000'000) {}
+
+  double measure_steady_rate_mbps() {
+    start_fetch();
+    network.run_for(6s);
+    return measure_rates(2s)[0];
+  }
+};
+
+TEST_F(WindowTest, FillsALongFastLossyPath) {
+  add_path(1000, 300ms, 0.02);
+  EXPECT_GT(measure_steady_rate_mbps(), 900);
+}
+
+TEST_F(WindowTest, DeliversAtMostItsLimitPerRoundTrip) {
+  add_path(1000, 200ms);
+  options.window_limit_bytes = 8 * kGenerationBytes;
+  const double limit_mbps = static_cast<double>(options.window_limit_bytes) * 8 / 0.2 / 1e6;
+  EXPECT_NEAR(measure_steady_rate_mbps(), limit_mbps, 0.2 * limit_mbps);
+}
+
+TEST_F(WindowTest, TheSmallestLimitSurvivesAFailedPath) {
+  add_path();
+  const Server& failing_server = add_path();
+  options.window_limit_bytes = 4 * kGenerationBytes;
+  start_fetch();
+  network.run_for(2s);
+  network.block_link(failing_server.link);
+  network.run_for(2s);
+  EXPECT_GT(measure_rates(2s)[0], 18);
+}
+
+}  // namespace
+}  // namespace rankcast
