@@ -49,8 +49,8 @@ class File {
   /// Starts writing a range to disk so that a later sync_data() is short. It guarantees nothing.
   virtual void start_writeback(uint64_t offset, uint64_t size_bytes) = 0;
 
-  /// Hints that the first `size_bytes` are not read again, so that the page cache can reuse their memory.
-  virtual void release_cached_prefix(uint64_t /*size_bytes*/) {}
+  /// Hints that a nonempty range is not read again, so that the page cache can reuse its memory.
+  virtual void release_cached_range(uint64_t /*offset*/, uint64_t /*size_bytes*/) {}
 
   /// Hints that this handle's reads and writes should skip the page cache. Their offsets, sizes and buffer
   /// addresses must then be multiples of 4,096.

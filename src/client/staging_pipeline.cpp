@@ -7,17 +7,13 @@ namespace {
 
 constexpr size_t kMaxQueuedWrites = 16;
 
-/// Exceeds the consumer's window. It is finite so that a gap that the scan finds is filled soon, and the
-/// content hash can advance past it.
+/// Exceeds the consumer's window. It is finite so that a gap that the scan finds is filled soon.
 constexpr size_t kMaxRequestedGenerations = 256;
 constexpr size_t kMaxScannedPages = 8;
 
 /// Each task also starts the writeback of its range. A larger value saves thread wake-ups and disk requests,
 /// but leaves more work after the last packet.
-constexpr GenerationIndex kGenerationsPerHashTask = 16;
-
-/// Older generations have been written back. Reusing their page cache costs less than growing it.
-constexpr GenerationIndex kCachedGenerations = 256;
+constexpr GenerationIndex kGenerationsPerReadback = 16;
 
 /// Bounds the transfer that a power loss discards.
 constexpr Duration kSyncInterval = 1s;
@@ -34,7 +30,8 @@ StagingPipeline::StagingPipeline(StagingArea& staging, DiskTasks& tasks, const M
       layout_(manifest.size_bytes),
       listener_(&listener),
       completion_(std::move(completion)),
-      is_stored_(layout_.get_data_generation_count()) {
+      readback_(layout_),
+      unchecked_count_(layout_.get_data_generation_count()) {
   prepare_staging();
 }
 
@@ -66,14 +63,15 @@ void StagingPipeline::handle_generation(GenerationIndex index, std::shared_ptr<c
   }
   --requested_count_;
   ++queued_write_count_;
+  const StagedGeneration staged(index, generation->get_bytes());
   run_task(
       DiskQueue::kWrite,
       [this, index, generation = std::move(generation)] {
         return staging_->get_data_file().write_at(get_offset(index), generation->get_bytes());
       },
-      [this, index](TimePoint now) {
+      [this, staged](TimePoint now) {
         --queued_write_count_;
-        is_stored_[index] = true;
+        readback_queue_.push_back(staged);
         if (now >= next_sync_time_) start_sync();
       });
 }
@@ -84,17 +82,15 @@ void StagingPipeline::run_task(DiskQueue queue, std::function<Result<>()> work,
                                DiskTasks::Completion completion) {
   tasks_->run_task(queue, std::move(work), [this, completion = std::move(completion)](TimePoint now) {
     completion(now);
-    advance_pipeline();
+    advance_pipeline(now);
   });
 }
 
-void StagingPipeline::advance_pipeline() {
+void StagingPipeline::advance_pipeline(TimePoint now) {
   request_hash_pages();
   request_missing_generations();
-  hash_stored_prefix();
-  if (hashed_count_ == is_stored_.size() && !tasks_->has_tasks()) {
-    tasks_->run_task(DiskQueue::kHash, [this] { return check_content_hash(); }, completion_);
-  }
+  start_readback();
+  if (unchecked_count_ == 0 && !tasks_->has_tasks()) completion_(now);
 }
 
 void StagingPipeline::start_sync() {
@@ -116,20 +112,20 @@ void StagingPipeline::request_hash_pages() {
 }
 
 void StagingPipeline::scan_generations(GenerationIndex begin, ByteSpan hashes) {
-  auto is_valid = std::make_shared<std::vector<bool>>(std::min<size_t>(kHashesPerPage, scan_end_ - begin));
+  auto result = std::make_shared<ScanResult>(std::min<size_t>(kHashesPerPage, scan_end_ - begin));
   run_task(
       DiskQueue::kScanAndCommit,
-      [this, begin, is_valid, expected_hashes = Bytes(hashes.begin(), hashes.end())]() -> Result<> {
+      [this, begin, result, expected_hashes = Bytes(hashes.begin(), hashes.end())]() -> Result<> {
         Bytes buffer;
-        for (size_t slot = 0; slot < is_valid->size(); ++slot) {
+        for (size_t slot = 0; slot < result->size(); ++slot) {
           const Result<bool> is_staged = reuse_generation(
               begin + slot, ByteSpan(expected_hashes).subspan(slot * kDigestBytes, kDigestBytes), buffer);
           RANKCAST_RETURN_IF_ERROR(is_staged);
-          (*is_valid)[slot] = *is_staged;
+          if (*is_staged) (*result)[slot].emplace(begin + slot, buffer);
         }
         return {};
       },
-      [this, begin, is_valid](TimePoint now) { apply_scan_result(now, begin, *is_valid); });
+      [this, begin, result](TimePoint now) { apply_scan_result(now, begin, *result); });
 }
 
 Result<bool> StagingPipeline::reuse_generation(GenerationIndex index, ByteSpan expected_hash,
@@ -143,13 +139,12 @@ Result<bool> StagingPipeline::reuse_generation(GenerationIndex index, ByteSpan e
   return data_file.write_at(get_offset(index), buffer).map([] { return true; });
 }
 
-void StagingPipeline::apply_scan_result(TimePoint now, GenerationIndex begin,
-                                        const std::vector<bool>& is_valid) {
+void StagingPipeline::apply_scan_result(TimePoint now, GenerationIndex begin, const ScanResult& result) {
   std::erase_if(scanned_pages_, [begin](const auto& page) { return page.second == begin; });
   GenerationIndex gap_begin = begin;
-  for (GenerationIndex index = begin; index < begin + is_valid.size(); ++index) {
-    if (is_valid[index - begin]) {
-      is_stored_[index] = true;
+  for (GenerationIndex index = begin; index < begin + result.size(); ++index) {
+    if (const auto& staged = result[index - begin]) {
+      readback_queue_.push_back(*staged);
       gap_begin = index + 1;
       listener_->handle_output_progress(now, layout_.get_generation_size(index));
     } else {
@@ -171,45 +166,30 @@ void StagingPipeline::request_missing_generations() {
   }
 }
 
-void StagingPipeline::hash_stored_prefix() {
-  if (is_hashing_) return;
-  const GenerationIndex begin = hashed_count_;
-  const GenerationIndex end = std::min<size_t>(is_stored_.size(), begin + kGenerationsPerHashTask);
-  if (begin == end || std::count(is_stored_.begin() + begin, is_stored_.begin() + end, false) > 0) return;
-  is_hashing_ = true;
+void StagingPipeline::start_readback() {
+  const GenerationIndex count = std::min(kGenerationsPerReadback, unchecked_count_);
+  if (is_reading_back_ || count == 0 || readback_queue_.size() < count) return;
+  std::vector batch(readback_queue_.begin(), readback_queue_.begin() + count);
+  readback_queue_.erase(readback_queue_.begin(), readback_queue_.begin() + count);
+  is_reading_back_ = true;
   run_task(
-      DiskQueue::kHash, [this, begin, end] { return hash_generations(begin, end); },
-      [this, end](TimePoint /*now*/) {
-        is_hashing_ = false;
-        hashed_count_ = end;
+      DiskQueue::kHash,
+      [this, batch = std::move(batch)]() -> Result<> {
+        const Result<bool> is_intact = readback_.check_batch(staging_->get_data_file(), batch);
+        RANKCAST_RETURN_IF_ERROR(is_intact);
+        if (*is_intact) return {};
+        return make_error(ErrorCode::kIo, "{} has changed during the fetch, or the disk has lost a write",
+                          staging_->get_data_path().string());
+      },
+      [this, count](TimePoint /*now*/) {
+        is_reading_back_ = false;
+        unchecked_count_ -= count;
       });
-}
-
-/// Reads from the file, so that no generation stays in memory while it waits for an earlier one.
-Result<> StagingPipeline::hash_generations(GenerationIndex begin, GenerationIndex end) {
-  for (GenerationIndex index = begin; index < end; ++index) {
-    RANKCAST_RETURN_IF_ERROR(read_generation(staging_->get_data_file(), index, hash_buffer_));
-    content_hash_.add_bytes(hash_buffer_);
-  }
-  staging_->get_data_file().start_writeback(get_offset(begin), get_offset(end - begin));
-  if (begin > kCachedGenerations)
-    staging_->get_data_file().release_cached_prefix(get_offset(begin - kCachedGenerations));
-  return {};
 }
 
 Result<> StagingPipeline::read_generation(File& file, GenerationIndex index, Bytes& buffer) const {
   buffer.resize(layout_.get_generation_size(index));
   return file.read_at(get_offset(index), buffer).map([&](size_t size_bytes) { buffer.resize(size_bytes); });
-}
-
-Result<> StagingPipeline::check_content_hash() {
-  const Digest digest = content_hash_.finish_digest();
-  if (digest == manifest_.content_hash) return {};
-  return make_error(ErrorCode::kIo,
-                    "{} has SHA-256 {}, but the manifest has {}: the file has changed during the fetch, or "
-                    "the manifest contradicts its own hash tree",
-                    staging_->get_data_path().string(), format_hex(digest),
-                    format_hex(manifest_.content_hash));
 }
 
 }  // namespace rankcast

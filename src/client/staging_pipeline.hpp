@@ -1,14 +1,14 @@
 // The step of a file output that fills the staging file with one content.
 //
-// Three executor queues work at once: one writes generations, one computes the content hash over the complete
-// prefix of the file, and one compares the bytes that the file or the output already had with the signed
-// hashes.
+// Three executor queues work at once: one writes generations, one reads them back, and one compares the bytes
+// that the file or the output already had with the signed hashes.
 #pragma once
 
 #include <map>
 
 #include "client/disk_tasks.hpp"
 #include "client/fetch_output.hpp"
+#include "client/readback_check.hpp"
 #include "client/staging_area.hpp"
 #include "content/layout.hpp"
 #include "content/manifest.hpp"
@@ -18,7 +18,7 @@ namespace rankcast {
 /// It must outlive its tasks.
 class StagingPipeline {
  public:
-  /// Starts the work. `completion` runs once the file has the content hash, and no task is left.
+  /// Starts the work. `completion` runs once the file has the content, and no task is left.
   StagingPipeline(StagingArea& staging, DiskTasks& tasks, const Manifest& manifest,
                   FetchOutputListener& listener, DiskTasks::Completion completion);
 
@@ -26,10 +26,13 @@ class StagingPipeline {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
+  /// One entry per generation; nullopt if the generation is missing.
+  using ScanResult = std::vector<std::optional<StagedGeneration>>;
+
   /// Advances the pipeline after `completion`.
   void run_task(DiskQueue queue, std::function<Result<>()> work, DiskTasks::Completion completion);
   void prepare_staging();
-  void advance_pipeline();
+  void advance_pipeline(TimePoint now);
   void start_sync();
 
   void request_hash_pages();
@@ -39,13 +42,11 @@ class StagingPipeline {
 
   /// Returns whether the generation is staged, if necessary as a copy from the existing output.
   Result<bool> reuse_generation(GenerationIndex index, ByteSpan expected_hash, Bytes& buffer) const;
-  void apply_scan_result(TimePoint now, GenerationIndex begin, const std::vector<bool>& is_valid);
+  void apply_scan_result(TimePoint now, GenerationIndex begin, const ScanResult& result);
   void request_missing_generations();
 
-  void hash_stored_prefix();
-  Result<> hash_generations(GenerationIndex begin, GenerationIndex end);
+  void start_readback();
   Result<> read_generation(File& file, GenerationIndex index, Bytes& buffer) const;
-  Result<> check_content_hash();
 
   // Constant, so that tasks may read them.
   StagingArea* staging_;
@@ -55,21 +56,19 @@ class StagingPipeline {
   FetchOutputListener* listener_;
   DiskTasks::Completion completion_;
 
-  // Used by one task at a time.
-  Sha256 content_hash_;
-  Bytes hash_buffer_;
+  ReadbackCheck readback_;  ///< Used by one task at a time.
 
   // Used on the node's thread.
-  std::vector<bool> is_stored_;
+  std::deque<StagedGeneration> readback_queue_;
   std::map<GenerationIndex, GenerationIndex> missing_ranges_;  ///< Begin to end. Not requested yet.
   std::map<GenerationIndex, GenerationIndex> scanned_pages_;   ///< Page index to its first generation.
   GenerationIndex scan_begin_ = 0;
   GenerationIndex scan_end_ = 0;
-  GenerationIndex hashed_count_ = 0;
+  GenerationIndex unchecked_count_;  ///< The generations that have not been read back.
   size_t requested_count_ = 0;
   size_t queued_write_count_ = 0;
   TimePoint next_sync_time_;
-  bool is_hashing_ = false;
+  bool is_reading_back_ = false;
 };
 
 }  // namespace rankcast

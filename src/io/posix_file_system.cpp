@@ -106,10 +106,9 @@ class PosixFile final : public File {
                       SYNC_FILE_RANGE_WRITE);
   }
 
-  void release_cached_prefix(uint64_t size_bytes) override {
-    // A length of 0 would mean the whole file.
-    if (size_bytes > 0)
-      posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(size_bytes), POSIX_FADV_DONTNEED);
+  void release_cached_range(uint64_t offset, uint64_t size_bytes) override {
+    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes),
+                  POSIX_FADV_DONTNEED);
   }
 
   void bypass_page_cache() override {

@@ -251,6 +251,26 @@ TEST_F(FileOutputTest, FailsIfCorrectOutputIsReplacedWhileHashed) {
   EXPECT_THAT(result.error().message, HasSubstr("has changed"));
 }
 
+TEST_F(FileOutputTest, FailsIfAStagedGenerationChanges) {
+  for (GenerationIndex index = 0; index < content.layout.get_data_generation_count(); ++index) {
+    Bytes bytes = content.bytes;
+    bytes[index * kGenerationBytes] ^= 1;
+    bool is_changed = false;
+    disk.set_fault_injector([&](DiskOperation operation, const std::filesystem::path& path) {
+      if (operation == DiskOperation::kRead && path == kDataPath && !std::exchange(is_changed, true)) {
+        EXPECT_TRUE(disk.open_file(kDataPath, OpenMode::kReadWriteOrCreate).value()->write_at(0, bytes));
+      }
+      return DiskFault::kNone;
+    });
+    const Result<> result = fetch_content(content);
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, HasSubstr("has changed during the fetch"));
+    expect_exact_resume(content);
+    EXPECT_THAT(requested_generations, ElementsAre(index));
+    ASSERT_TRUE(disk.remove_file(kOutputPath));
+  }
+}
+
 TEST_F(FileOutputTest, ResumesContentWithoutHashPage) {
   const Content small_content(1000);
   ASSERT_TRUE(disk.write_file(kDataPath, small_content.bytes));
@@ -312,7 +332,7 @@ TEST_F(FileOutputTest, DetectsLostWrites) {
   inject_fault(DiskOperation::kWrite, kDataPath, DiskFault::kSkip);
   const Result<> result = fetch_content(content);
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("SHA-256"));
+  EXPECT_THAT(result.error().message, HasSubstr("lost a write"));
   EXPECT_FALSE(disk.read_file(kOutputPath));
 }
 
