@@ -44,6 +44,7 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
                                          .hooks = options.faces.hooks},
                                .store_directory = "/store",
                                .origin_count = 1};
+  origin_options.cache_size_bytes = 4 * kDefaultWindowLimitBytes;  // A client may occupy a quarter.
   origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
   if (options.faces.hooks.payload_mode == PayloadMode::kIncluded) {
     origin_options.faces.hooks.wrap_source = [&server](std::shared_ptr<const SliceSource> source) {

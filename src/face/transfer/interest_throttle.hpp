@@ -25,7 +25,7 @@ class InterestThrottle {
  private:
   static constexpr Duration kTokenInterval = 20ms;
   static constexpr int kSlicesPerToken = 100;
-  static constexpr int kMaxTokens = 512;  ///< Three times the request window of a client.
+  static constexpr int kMaxTokens = 512;  ///< The requests that a client may have open.
 
   TimePoint empty_time_ = TimePoint{} - (kMaxTokens * kTokenInterval);
   uint64_t sent_slice_count_ = 0;
