@@ -165,6 +165,7 @@ def test_failures_before_any_data_leave_no_file(network, router, content):
     dead_relay = network.start_relay(router, byte_limit=0)
     fetches = [(2, network.start_fetch(content, [f"{router.address},interface=missing0"])),
                (2, network.start_fetch(content, [router], "--rate-limit", "fast")),
+               (2, network.start_fetch(content, [router], "--window-limit", "1kB")),
                (3, network.start_fetch(content, [dead_relay], "--timeout", 0.5)),
                (3, network.start_fetch(content, [dead_relay], "--deadline", 0.5)),
                (4, network.start_fetch(network.create_content(1), [router])),
