@@ -33,6 +33,10 @@ void HistoryFaults::start_origin(size_t index) {
 }
 
 void HistoryFaults::inject_fault() {
+  if (bug_ == HistoryBug::kUnsyncedRecords || bug_ == HistoryBug::kUndetectedRollbacks) {
+    expose_disk_bug();
+    return;
+  }
   OriginIndexes stopped_indexes;
   for (size_t index = 0; index < origins_.size(); ++index) {
     if (!cluster_->get_origin(index).node) {
@@ -108,9 +112,21 @@ void HistoryFaults::cut_all_power() {
     cluster_->stop_origin(index);
     cluster_->get_origin(index).disk.cut_power(random_.sample_below(2) == 0 ? std::optional(random_())
                                                                             : std::nullopt);
-    if (bug_ == HistoryBug::kUndetectedRollbacks && origins_[index].backup)
-      cluster_->get_origin(index).disk.copy_from(*origins_[index].backup, CopyKind::kSnapshot);
     if (random_.sample_below(4) > 0) start_origin(index);
+  }
+}
+
+void HistoryFaults::expose_disk_bug() {
+  for (size_t index = 0; index < origins_.size(); ++index) {
+    cluster_->stop_origin(index);
+    SimulatedFileSystem& disk = cluster_->get_origin(index).disk;
+    disk.cut_power();
+    if (auto& backup = origins_[index].backup; backup) {
+      disk.copy_from(*backup, CopyKind::kSnapshot);
+    } else if (bug_ == HistoryBug::kUndetectedRollbacks) {
+      backup.emplace().copy_from(disk, CopyKind::kSnapshot);
+    }
+    start_origin(index);
   }
 }
 

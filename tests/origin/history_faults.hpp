@@ -30,6 +30,10 @@ class HistoryFaults {
   void partition_hosts();
   void cut_all_power();
 
+  /// Cuts all power, and restarts all origins. The usual faults show a planted bug in one of hundreds of
+  /// seeds.
+  void expose_disk_bug();
+
   /// Leaves only origins running that have been down or have lost data, which is the worst case for a quorum.
   void keep_only_stale_origins();
   void damage_disk(size_t index);

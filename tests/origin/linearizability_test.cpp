@@ -60,29 +60,19 @@ TEST_P(LinearizabilityTest, HoldsUnderClockSkewPartitionsAndLostDisks) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, LinearizabilityTest, testing::Range(uint64_t{0}, kShardCount));
 
-struct PlantedBug {
-  HistoryBug bug{};
-  uint64_t first_seed = 1;  ///< Few seeds expose a bug, so the search starts at one that is known to.
-};
-
-std::ostream& operator<<(std::ostream& stream, const PlantedBug& planted) {
-  return stream << "Bug" << static_cast<int>(planted.bug);
-}
-
-class PlantedHistoryBugTest : public testing::TestWithParam<PlantedBug> {};
+class PlantedHistoryBugTest : public testing::TestWithParam<HistoryBug> {};
 
 TEST_P(PlantedHistoryBugTest, FailsTheLinearizabilityCheck) {
-  uint64_t seed = get_environment_integer("RANKCAST_FIRST_SEED", GetParam().first_seed);
+  uint64_t seed = get_environment_integer("RANKCAST_FIRST_SEED", 1);
   const uint64_t end_seed = seed + get_environment_integer("RANKCAST_SEED_COUNT", 200);
-  while (seed < end_seed && is_linearizable(simulate_history(seed, GetParam().bug).operations)) ++seed;
+  while (seed < end_seed && is_linearizable(simulate_history(seed, GetParam()).operations)) ++seed;
   EXPECT_LT(seed, end_seed);
   RecordProperty("first_failing_seed", static_cast<int>(seed));
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryBug, PlantedHistoryBugTest,
-                         testing::Values(PlantedBug{HistoryBug::kTwoOfFourDecide, 3},
-                                         PlantedBug{HistoryBug::kUnsyncedRecords, 242},
-                                         PlantedBug{HistoryBug::kUndetectedRollbacks, 11}));
+                         testing::Values(HistoryBug::kTwoOfFourDecide, HistoryBug::kUnsyncedRecords,
+                                         HistoryBug::kUndetectedRollbacks));
 
 }  // namespace
 }  // namespace rankcast::testbed
