@@ -172,7 +172,12 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
   if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
   // An alternate router or a backup path may refute a denial or an untrusted manifest.
-  if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable && !resolver_->is_waiting()) paths_->probe_all_routers(now);
+  if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable &&
+      !resolver_->is_waiting())
+    paths_->probe_all_routers(now);
+  if (const FetchProgress progress = get_progress(); progress.size_bytes)
+    paths_->set_remaining_bytes(*progress.size_bytes -
+                                std::min(*progress.size_bytes, progress.verified_bytes));
   apply_back_pressure();
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));

@@ -287,6 +287,8 @@ void PathSet::update_rate_limits() {
     }
     path.rate_limit_pps = bytes_per_second / static_cast<double>(path.get_data_packet_size());
     apply_rate_limit(path);
+    path.routers.set_remaining_time_s(static_cast<double>(remaining_bytes_) / kSliceBytes /
+                                      std::max(total.goodput_pps, 1.0));
   }
 }
 

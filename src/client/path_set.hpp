@@ -33,6 +33,8 @@ class PathSet final : private FaceListener {
   /// Reports that the fetch expects no Data at `now`, so that its absence is not a failure of a path.
   void handle_idle_fetch(TimePoint now) { last_idle_time_ = now; }
 
+  void set_remaining_bytes(uint64_t size_bytes) { remaining_bytes_ = size_bytes; }
+
   /// Opens the alternate routers and the backup paths for a few seconds.
   void probe_all_routers(TimePoint now);
 
@@ -101,6 +103,7 @@ class PathSet final : private FaceListener {
   TimePoint last_idle_time_ = TimePoint::min();
   TimePoint backup_end_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
+  uint64_t remaining_bytes_ = 0;
   uint64_t verification_failure_count_ = 0;
   bool is_paused_ = false;
 };

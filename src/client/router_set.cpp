@@ -118,6 +118,7 @@ void RouterSet::set_usage(TimePoint now, Candidate& candidate, RouterUsage usage
     close_face(candidate);
   } else if (!candidate.is_open()) {
     candidate.face_id = faces_->open_face(candidate.network_path);
+    faces_->delay_connection_race(candidate.face_id, candidate.connection_race_time);
   }
   candidate.usage = usage;
   candidate.usage_time = now;

@@ -31,6 +31,7 @@ struct Candidate {
   int unanswered_count = 0;                    ///< Consecutive faces that never had a session.
 
   std::optional<double> trial_rate_pps;  ///< Limits the face during a trial.
+  TimePoint connection_race_time;        ///< See FaceTable::delay_connection_race().
 
   // Of the face, at the last RouterSet::collect_deliveries().
   NextHopStatus status;
@@ -98,6 +99,10 @@ class RouterSet {
   /// Returns the goodput of the slowest link to an open candidate if nothing else used it, or 0 if unknown.
   [[nodiscard]] double get_capacity_pps(const Candidate& candidate) const;
 
+  /// The time that the fetch still needs at the goodput of all its paths.
+  void set_remaining_time_s(double time_s) { remaining_time_s_ = time_s; }
+  [[nodiscard]] double get_remaining_time_s() const { return remaining_time_s_; }
+
   /// Returns when the last innovative slice has arrived, except among mostly dependent ones.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
@@ -113,6 +118,7 @@ class RouterSet {
   std::list<Candidate> candidates_;
   TimePoint collection_time_;
   TimePoint progress_time_ = TimePoint::min();
+  double remaining_time_s_ = 0;
 };
 
 }  // namespace rankcast

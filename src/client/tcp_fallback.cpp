@@ -16,41 +16,9 @@ constexpr double kMinConnectSeconds = 1;
 constexpr double kMaxConnectSeconds = 3;
 constexpr int kConnectRoundTrips = 4;
 
-/// The weighted time with evidence of throttling before the first probe. It grows fourfold with each probe.
-constexpr Duration kFirstProbeTime = 60s;
-
-/// How long a path stays with TCP before it tests UDP again. It doubles with each probe that is kept.
-constexpr Duration kFirstUdpRetryDelay = 20s;
-constexpr int kMaxDoublingCount = 5;
-
-// A shaper looks like a full link, and is more likely if that link is slow. A policer, or a link that has
-// become much slower, is stronger evidence.
-constexpr double kShapedLinkFraction = 0.8;
-constexpr double kSlowLinkPps = 1000;
-constexpr int kSlowLinkWeight = 6;
-constexpr double kSlowedLinkFraction = 0.15;
-constexpr int kStrongEvidenceWeight = 40;
-
-/// Each path scales weaker evidence randomly, so that clients that start together do not probe together.
-constexpr double kMinWeakEvidenceScale = 0.5;
-
-/// Long windows mean a slow or distant link, on which a probe costs the most.
-constexpr Duration kMaxEvidenceWindow = 500ms;
-
-/// On a link that is really full, a probe at this fraction of the goodput builds only a short queue.
-constexpr double kInitialProbeFraction = 0.12;
-constexpr double kMinProbeScore = -0.12;
-constexpr int kMaxProbeWindowCount = 12;
-
-/// A second face alone can double a path's share of a bottleneck.
-constexpr double kMinTcpGain = 2.2;
-
-int weigh_throttling_evidence(const Candidate& udp, double capacity_pps, double peak_goodput_pps) {
-  if (udp.is_policed && kMinTcpGain * udp.goodput_pps < capacity_pps) return kStrongEvidenceWeight;
-  if (capacity_pps == 0 || udp.goodput_pps < kShapedLinkFraction * capacity_pps) return -kSlowLinkWeight;
-  if (udp.goodput_pps < kSlowedLinkFraction * peak_goodput_pps) return kStrongEvidenceWeight;
-  return udp.goodput_pps < kSlowLinkPps ? kSlowLinkWeight : 1;
-}
+/// The shortest time between UDP probes. It doubles with each further fallback, which limits flapping.
+constexpr Duration kMinUdpProbeInterval = 4s;
+constexpr int kMaxUdpProbeDoublings = 7;
 
 bool is_session_impaired(TimePoint now, const Candidate& udp) {
   return udp.is_losing_all_data ||
@@ -61,8 +29,7 @@ bool is_session_impaired(TimePoint now, const Candidate& udp) {
 }  // namespace
 
 TcpFallback::TcpFallback(RouterSet& routers, uint64_t seed)
-    : routers_(&routers),
-      weak_evidence_scale_(std::lerp(kMinWeakEvidenceScale, 1.0, Random(seed).sample_uniform())) {}
+    : routers_(&routers), random_(seed), evidence_(random_) {}
 
 bool TcpFallback::is_in_use() const {
   return std::ranges::any_of(routers_->get_candidates(), [](const Candidate& candidate) {
@@ -121,53 +88,64 @@ void TcpFallback::limit_connection_attempts(TimePoint now, std::vector<Candidate
   connect_deadline_ =
       now + (kConnectRoundTrips * routers_->get_max_rtt()) +
       from_seconds(std::lerp(kMinConnectSeconds, kMaxConnectSeconds, random.sample_uniform()));
+  // Racing connections would all complete their handshakes when the router returns.
+  next_endpoint->connection_race_time = connect_deadline_;
 }
 
-bool TcpFallback::allows_trial(TimePoint now, const Candidate& candidate) const {
-  return candidate.network_path.is_tcp() ? is_in_use() : !is_in_use() || now >= udp_retry_time_;
+bool TcpFallback::allows_trial(TimePoint /*now*/, const Candidate& candidate) const {
+  return candidate.network_path.is_tcp() ? is_in_use() : !throttling_;
 }
 
 Candidate* TcpFallback::select_probe(Duration window_duration, double peak_goodput_pps) {
-  if (is_in_use()) return nullptr;
-  const Candidate& udp = *routers_->find_main_candidate();
-  const int weight = weigh_throttling_evidence(udp, routers_->get_capacity_pps(udp), peak_goodput_pps);
-  const double scale = weight == kStrongEvidenceWeight ? 1 : weak_evidence_scale_;
-  const double evidence_s = scale * weight * to_seconds(std::min(window_duration, kMaxEvidenceWindow));
-  throttled_time_ = std::max(0ns, throttled_time_ + from_seconds(evidence_s));
-  if (throttled_time_ < apply_doublings(kFirstProbeTime, int64_t{2} * probe_count_, kMaxDoublingCount))
-    return nullptr;
-  throttled_time_ = {};
-  ++probe_count_;
-  return &routers_->get_endpoint(udp, TransportProtocol::kTcp);
+  const Candidate& router = *routers_->find_main_candidate();
+  if (is_in_use()) {
+    if (!throttling_) return nullptr;
+    throttling_->probe_delay -= window_duration;
+    return throttling_->probe_delay > 0s ? nullptr : &routers_->get_endpoint(router, TransportProtocol::kUdp);
+  }
+  throttling_.reset();
+  const bool is_due =
+      evidence_.add_window({window_duration, router.goodput_pps, routers_->get_capacity_pps(router),
+                            peak_goodput_pps, router.is_policed, routers_->get_remaining_time_s()});
+  return is_due ? &routers_->get_endpoint(router, TransportProtocol::kTcp) : nullptr;
 }
 
 void TcpFallback::start_probe(Candidate& endpoint, double baseline_pps) {
-  probe_ = {.baseline_pps = std::max(baseline_pps, 1.0)};
-  endpoint.trial_rate_pps = kInitialProbeFraction * probe_.baseline_pps;
+  if (!throttling_) {
+    endpoint.trial_rate_pps = probe_.emplace<TcpProbe>(baseline_pps).get_tcp_limit_pps();
+    return;
+  }
+  const double tcp_limit_pps =
+      probe_.emplace<UdpProbe>(baseline_pps, throttling_->udp_pps).get_tcp_limit_pps();
+  double tcp_pps = 0;
+  for (const Candidate& candidate : routers_->get_candidates()) tcp_pps += candidate.goodput_pps;
+  for (Candidate& candidate : routers_->get_candidates()) {
+    if (candidate.goodput_pps > 0) candidate.trial_rate_pps = tcp_limit_pps * candidate.goodput_pps / tcp_pps;
+  }
 }
 
 std::optional<TrialResult> TcpFallback::update_probe(TimePoint now, Candidate& endpoint,
                                                      Duration window_duration, double goodput_pps) {
-  const double gain = goodput_pps / probe_.baseline_pps;
-  const double tcp_share =
-      static_cast<double>(endpoint.window_slice_count) / to_seconds(window_duration) / probe_.baseline_pps;
-  if (tcp_share > 0) {
-    // A rise of UDP's own goodput is not counted.
-    const double added_share = std::min(gain - 1, tcp_share);
-    if (1 + added_share >= kMinTcpGain) {
-      udp_retry_time_ = now + apply_doublings(kFirstUdpRetryDelay, kept_probe_count_++, kMaxDoublingCount);
-      probe_count_ = 0;
-      close_endpoints(now, TransportProtocol::kUdp);
-      return TrialResult::kKept;
+  const double endpoint_pps = static_cast<double>(endpoint.window_slice_count) / to_seconds(window_duration);
+  std::optional<TrialResult> result;
+  if (auto* tcp_probe = std::get_if<TcpProbe>(&probe_)) {
+    result = tcp_probe->add_window(goodput_pps, endpoint_pps);
+    endpoint.trial_rate_pps = tcp_probe->get_tcp_limit_pps();
+    if (result == TrialResult::kKept) {
+      const Duration interval =
+          apply_doublings(kMinUdpProbeInterval, fallback_count_++, kMaxUdpProbeDoublings);
+      throttling_ = {tcp_probe->get_baseline_pps(), interval, interval};
+      evidence_ = ThrottlingEvidence(random_);
     }
-    probe_.score += added_share - (tcp_share / 2);
-    if (probe_.score > 0)
-      endpoint.trial_rate_pps =
-          std::clamp(3 * added_share, kInitialProbeFraction, kMinTcpGain) * probe_.baseline_pps;
+  } else if (auto& udp_probe = std::get<UdpProbe>(probe_); throttling_) {
+    result = udp_probe.add_window(window_duration, endpoint_pps);
+    throttling_->probe_delay = std::max(throttling_->min_probe_interval, udp_probe.get_retry_delay());
   }
-  if (probe_.score >= kMinProbeScore && ++probe_.window_count < kMaxProbeWindowCount) return std::nullopt;
-  close_endpoints(now, TransportProtocol::kTcp);
-  return TrialResult::kUndone;
+  if (result) {
+    const bool keeps_tcp = (result == TrialResult::kKept) == endpoint.network_path.is_tcp();
+    close_endpoints(now, keeps_tcp ? TransportProtocol::kUdp : TransportProtocol::kTcp);
+  }
+  return result;
 }
 
 bool TcpFallback::return_to_udp(TimePoint now) {

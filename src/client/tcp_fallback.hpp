@@ -3,8 +3,9 @@
 // journal/tcp-transport.md.
 #pragma once
 
-#include "client/router_set.hpp"
-#include "client/trial_schedule.hpp"
+#include <variant>
+
+#include "client/throttling_probes.hpp"
 
 namespace rankcast {
 
@@ -23,13 +24,12 @@ class TcpFallback {
   /// Returns whether a path with progress may try `candidate`.
   [[nodiscard]] bool allows_trial(TimePoint now, const Candidate& candidate) const;
 
-  /// Call it for each window outside a trial. If UDP has seemed throttled for long enough, returns a TCP
-  /// endpoint to probe.
+  /// Call it for each window outside a trial. Returns an endpoint of the other transport if its probe is due.
   Candidate* select_probe(Duration window_duration, double peak_goodput_pps);
   void start_probe(Candidate& endpoint, double baseline_pps);
 
-  /// Call it for each window of a probe. The rate of `endpoint` grows for as long as it adds to the path's
-  /// goodput instead of displacing UDP. Returns nullopt while the probe continues.
+  /// Call it for each window of a probe. Returns nullopt, or closes the losing transport and returns the
+  /// result.
   std::optional<TrialResult> update_probe(TimePoint now, Candidate& endpoint, Duration window_duration,
                                           double goodput_pps);
 
@@ -37,10 +37,11 @@ class TcpFallback {
   bool return_to_udp(TimePoint now);
 
  private:
-  struct Probe {
-    double baseline_pps = 0;
-    double score = 0;  ///< The added goodput minus half of TCP's, in baselines, summed over the windows.
-    int window_count = 0;
+  /// The state of a path that uses TCP because UDP is throttled.
+  struct Throttling {
+    double udp_pps = 0;
+    Duration min_probe_interval{};
+    Duration probe_delay{};  ///< Until the next UDP probe.
   };
 
   [[nodiscard]] bool is_in_use() const;
@@ -51,13 +52,12 @@ class TcpFallback {
   void close_endpoints(TimePoint now, TransportProtocol protocol);
 
   RouterSet* routers_;
-  double weak_evidence_scale_;
+  Random random_;
+  ThrottlingEvidence evidence_;
   TimePoint connect_deadline_;  ///< Of the endpoint that limit_connection_attempts() has selected last.
-  Duration throttled_time_{};
-  int probe_count_ = 0;  ///< Since the last one that was kept.
-  Probe probe_;
-  TimePoint udp_retry_time_;
-  int kept_probe_count_ = 0;
+  std::variant<std::monostate, TcpProbe, UdpProbe> probe_;
+  std::optional<Throttling> throttling_;
+  int fallback_count_ = 0;  ///< The TCP probes that were kept.
 };
 
 }  // namespace rankcast

@@ -33,6 +33,7 @@ struct Face {
   TimePoint first_hello_time = kNoDeadline;
   TimePoint nonce_time;
   TimePoint next_hello_time;
+  TimePoint connection_race_time;
   std::unique_ptr<TlsExchange> tls_exchange;  ///< While it is set, its flights replace the Hellos.
 };
 

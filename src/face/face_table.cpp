@@ -116,7 +116,6 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
     table.tcp_endpoint.handle_datagram(now, path, datagram);
     return;
   }
-  table.tcp_endpoint.record_udp_arrival(now);
   const auto header = parse_packet_header(datagram);
   if (!header || datagram.size() > kMaxDatagramBytes) {
     table.context.counters.count_drop(FaceDropReason::kMalformed);
@@ -176,6 +175,10 @@ FaceId FaceTable::open_face(const NetworkPath& path) {
   const FaceId face_id = implementation_->registry.add_face({.path = path, .is_outgoing = true}).id;
   implementation_->activate_session(face_id);
   return face_id;
+}
+
+void FaceTable::delay_connection_race(FaceId face_id, TimePoint start_time) {
+  if (Face* face = implementation_->registry.find_face(face_id)) face->connection_race_time = start_time;
 }
 
 void FaceTable::close_face(FaceId face_id) {

@@ -37,6 +37,9 @@ class FaceTable final : public Node {
   /// Creates an outgoing face.
   FaceId open_face(const NetworkPath& path);
 
+  /// Until `start_time`, a new TCP face opens only one connection.
+  void delay_connection_race(FaceId face_id, TimePoint start_time);
+
   /// The next poll() notifies the neighbor, ends the session and removes the face.
   void close_face(FaceId face_id);
 

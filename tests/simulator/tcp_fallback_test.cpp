@@ -41,7 +41,14 @@ cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
     return {megabits_.udp_mbps / to_seconds(duration), megabits_.tcp_mbps / to_seconds(duration)};
   }
 
-  /// Only the drops of `parameters` apply, not its delays.
+  /// Returns the time until a whole second has over 17 Mbit/s of `transport`, or kTimeout.
+  Duration wait_for_full_rate(double TransportRates::* transport) {
+    constexpr Duration kTimeout = 60s;
+    Duration duration{};
+    while (duration < kTimeout && measure_rates(1s).*transport <= 17) duration += 1s;
+    return duration;
+  }
+
   void impair_udp(const DirectionParameters& parameters) { udp_filter_.set_parameters(parameters); }
 
  private:
@@ -49,9 +56,16 @@ cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
     if (scenario_.hosts[static_cast<size_t>(packet.destination)].role != HostRole::kClient) return true;
     const size_t size_bytes = get_ip_size(PayloadMode::kOmitted, packet.datagram);
     const bool is_tcp = is_tcp_segment(packet.datagram);
-    if (!is_tcp && udp_filter_.transmit_packet(packet.time, size_bytes).drop != LinkDrop::kNone) return false;
+    const Transmission transmission =
+        is_tcp ? Transmission{} : udp_filter_.transmit_packet(packet.time, size_bytes);
+    if (transmission.drop != LinkDrop::kNone) return false;
     (is_tcp ? megabits_.tcp_mbps : megabits_.udp_mbps) += 8e-6 * static_cast<double>(size_bytes);
-    return true;
+    if (transmission.arrival_time <= packet.time) return true;
+    Network& network = simulation_->get_network();
+    network.schedule_action(transmission.arrival_time, [&network, packet] {
+      network.inject_datagram(packet.link, packet.direction, packet.datagram);
+    });
+    return false;
   }
 
   Scenario scenario_;
@@ -113,18 +127,46 @@ TEST_P(ImpairedUdpTest, FallsBackAtTheStart) {
 
 TEST_P(ImpairedUdpTest, FallsBackDuringAFetchAndReturns) {
   start_fetch();
-  EXPECT_EQ(measure_rates(3s).tcp_mbps, 0);
+  EXPECT_EQ(measure_rates(2s).tcp_mbps, 0);
+  measure_rates(1s);  // The first probe can start.
   impair_udp(get_impairment());
   measure_rates(4s);
   EXPECT_GT(measure_rates(10s).tcp_mbps, 17);
   impair_udp({});
-  measure_rates(17s);
+  measure_rates(10s);
   const TransportRates rates = measure_rates(3s);
   EXPECT_GT(rates.udp_mbps, 18);
   EXPECT_LT(rates.tcp_mbps, 0.5);  // One short trial.
 }
 
 INSTANTIATE_TEST_SUITE_P(Impairments, ImpairedUdpTest, testing::Range(0, 4));
+
+/// The parameter is the rate of the shaper in Mbit/s.
+class ShapedUdpTest : public TcpFallbackTest, public testing::WithParamInterface<int> {
+ protected:
+  void shape_udp() { impair_udp(make_symmetric_link(GetParam(), 0ms).downlink); }
+};
+
+TEST_P(ShapedUdpTest, FallsBackAtTheStartAndStays) {
+  shape_udp();
+  start_fetch();
+  EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 10);
+  const TransportRates rates = measure_rates(60s);
+  EXPECT_GT(rates.tcp_mbps + rates.udp_mbps, 18.5);
+}
+
+TEST_P(ShapedUdpTest, FallsBackDuringAFetchAndReturns) {
+  start_fetch();
+  measure_rates(10s);
+  shape_udp();
+  EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 10);
+  measure_rates(20s);
+  impair_udp({});
+  EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::udp_mbps)), 20);
+  EXPECT_LT(measure_rates(10s).tcp_mbps, 0.3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, ShapedUdpTest, testing::Values(1, 3, 7));
 
 }  // namespace
 }  // namespace rankcast::testbed

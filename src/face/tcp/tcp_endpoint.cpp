@@ -6,11 +6,6 @@ namespace {
 /// The kernel repeats a lost SYN only after 1 s, and then backs off, so further connections race the first.
 constexpr Duration kAttemptInterval = 250ms;
 
-/// If UDP has worked and now all routers are silent, they are probably down. Racing connections would all
-/// complete their handshakes when the routers return, so they start only after this much silence.
-constexpr Duration kOutageRacingDelay = 10s;
-constexpr Duration kOutageCheckInterval = 1500ms;
-
 /// A loss burst lasts for a number of packets, so a face that gets no response opens a connection in each of
 /// this many intervals.
 constexpr size_t kFastIntervalCount = 40;
@@ -40,7 +35,6 @@ TcpHello make_tcp_hello(const FaceTableOptions& options) {
 }  // namespace
 
 void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
-  udp_arrival_time_.reset();
   const auto entry = connections_.find(path.connection_id);
   const auto [face, transport] = entry == connections_.end() ? Connection{} : entry->second;
   if (transport != nullptr) {
@@ -134,12 +128,8 @@ TimePoint TcpEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) 
   if (is_new && face.info.has_had_session())
     attempts.next_time = now + from_seconds(to_seconds(kAttemptInterval) * context_->random.sample_uniform());
   if (now < attempts.next_time) return attempts.next_time;
-  if (!attempts.start_times.empty() && udp_arrival_time_ && context_->probe_limiter.has_steady_rate()) {
-    const bool is_udp_silent = *udp_arrival_time_ < attempts.start_times.rbegin()->second;
-    if (is_udp_silent && now < *udp_arrival_time_ + kOutageRacingDelay) return now + kOutageCheckInterval;
-  }
 
-  attempts.next_time = now + kAttemptInterval;
+  attempts.next_time = std::max(now + kAttemptInterval, face.connection_race_time);
   const bool is_fast = !attempts.has_response && attempts.interval_count < kFastIntervalCount;
   const size_t cycle_index = attempts.interval_count++ % kIntervalsPerCycle;
   const bool has_small_segments = cycle_index == kSmallSegmentIndex;

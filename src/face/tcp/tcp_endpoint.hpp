@@ -15,8 +15,6 @@ class TcpEndpoint {
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram);
 
-  void record_udp_arrival(TimePoint now) { udp_arrival_time_ = now; }
-
   /// Handles the driver's events, and answers Hellos. Call it before the faces are polled.
   void begin_poll(TimePoint now, DatagramSink& sink);
 
@@ -55,7 +53,6 @@ class TcpEndpoint {
   FaceContext* context_;
   FaceRegistry* registry_;
   bool is_accepting_;
-  std::optional<TimePoint> udp_arrival_time_;  ///< Of the table's latest datagram, unless that used TCP.
   std::unordered_map<ConnectionId, Connection> connections_;
   std::map<FaceId, Attempts> attempts_;
   std::vector<std::pair<NetworkPath, TcpPacket>> replies_;
