@@ -18,6 +18,13 @@ constexpr size_t kMinWindowSlices = 2 * kStripeCount;
 constexpr double kSpareUtilization = 0.75;
 constexpr Duration kMinMoveGain = 15ms;
 
+// In start-up the rate is only a lower bound, and grows towards the link rate up to 6 times per round trip.
+Duration estimate_queue_time(const NextHop& hop, size_t slice_count) {
+  const double max_gain = hop.link.is_in_startup ? 6 : 1;
+  return from_seconds(to_seconds(hop.get_transfer_time(slice_count)) /
+                      std::clamp(hop.link.link_rate_pps / hop.get_rate_pps(), 1.0, max_gain));
+}
+
 // Gives each piece, one slice of every stripe that still needs one, to the assignment that `select` returns.
 template <class Select>
 std::vector<Assignment> assign_pieces(std::span<NextHop* const> hops, const StripeCounts& counts,
@@ -172,7 +179,7 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
     later_count += request.remaining_total;
     if (request.is_cancelled || request.kind == RequestKind::kReservation) continue;
     // A request that has waited for some time is expected to wait as long again.
-    const Duration finish_time = source.get_transfer_time(queued_slices) + request.get_delay(now);
+    const Duration finish_time = estimate_queue_time(source, queued_slices) + request.get_delay(now);
     const Duration min_gain = apply_doublings(kMinMoveGain, request.fetch->move_count, 6);
     if (finish_time < source.smoothed_rtt + min_gain) continue;
 

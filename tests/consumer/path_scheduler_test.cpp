@@ -45,6 +45,23 @@ TEST(UrgentDemandTest, AMissingSliceGoesToTheHopThatHasTheGeneration) {
   EXPECT_EQ(assignments[0].hop, &supplier);
 }
 
+TEST(MoveTest, RequestLeavesAHopInStartupOnlyIfItsLinkIsSlow) {
+  for (const double link_rate_pps : {300, 50'000}) {
+    NextHop source{.face_id = FaceId{1},
+                   .link = {.delivery_rate_pps = 300, .link_rate_pps = link_rate_pps},
+                   .smoothed_rtt = 200ms,
+                   .outstanding_slices = 224};
+    NextHop target{.face_id = FaceId{2},
+                   .link = {.delivery_rate_pps = 10'000},
+                   .smoothed_rtt = 200ms,
+                   .window_slices = 3000};
+    GenerationFetch fetch;
+    const RequestTable::Requests requests{{0, {.fetch = &fetch, .hop = &source, .remaining_total = 224}}};
+    const auto list_hops = [&](const GenerationFetch& /*fetch*/) { return std::vector{&source, &target}; };
+    EXPECT_EQ(select_requests_to_move(TimePoint{}, requests, list_hops).empty(), link_rate_pps > 300);
+  }
+}
+
 TEST_F(UrgentBacklogTest, NewestRequestsMoveUntilWindowIsFull) {
   std::vector<GenerationFetch> fetches(kRequestCount);
   RequestTable::Requests requests;
