@@ -10,13 +10,14 @@ struct ColdPath {
   int access_mbps = 1000;
   int path_count = 1;
   int size_bytes = 0;
+  int backbone_rtt_ms = 40;
 };
 
 SimulatedRun simulate_cold_path(const ColdPath& path, double loss_rate, int seed) {
   return simulate_text(
       fmt::format(R"(schema_version = 1
 seed = {0}
-link_classes.backbone = {{downlink_mbps = 2000, uplink_mbps = 2000, rtt_ms = 40, loss_rate = {1}}}
+link_classes.backbone = {{downlink_mbps = 2000, uplink_mbps = 2000, rtt_ms = {5}, loss_rate = {1}}}
 link_classes.access = {{downlink_mbps = {2}, uplink_mbps = {2}, rtt_ms = 20, loss_rate = {1}}}
 node_groups = [{{name = "origin", role = "origin", count = 2}}, {{name = "first", role = "router", count = 1}},
                {{name = "second", role = "router", count = 1}}]
@@ -26,7 +27,8 @@ content = [{{name = "patch", size_bytes = {3}}}]
 client_groups = [{{name = "console", count = 1, content = "patch", interfaces = [
   {{link_class = "access", router_group = "first"}}, {4}]}}])",
                   seed, loss_rate, path.access_mbps, path.size_bytes,
-                  path.path_count == 2 ? R"({link_class = "access", router_group = "second"})" : ""),
+                  path.path_count == 2 ? R"({link_class = "access", router_group = "second"})" : "",
+                  path.backbone_rtt_ms),
       {.payload_mode = PayloadMode::kOmitted});
 }
 
@@ -42,7 +44,8 @@ TEST_P(ColdPathLossTest, TenPercentLossAtMostDoublesTheTime) {
 
 INSTANTIATE_TEST_SUITE_P(Paths, ColdPathLossTest,
                          testing::Values(ColdPath{1000, 1, 1'000'000}, ColdPath{1000, 1, 2'500'000},
-                                         ColdPath{1000, 2, 9'000'000}, ColdPath{200, 2, 4'000'000}),
+                                         ColdPath{1000, 2, 9'000'000}, ColdPath{200, 2, 4'000'000},
+                                         ColdPath{300, 1, 12'000'000, 200}),
                          [](const auto& test_info) {
                            const ColdPath& path = test_info.param;
                            return fmt::format("{}x{}Mbps_{}Bytes", path.path_count, path.access_mbps,

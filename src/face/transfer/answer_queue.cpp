@@ -14,7 +14,7 @@ constexpr uint8_t kMaxRepairRound = 4;
 using SpareCounts = std::array<uint8_t, kMaxRepairRound>;
 constexpr SpareCounts kClientSpareCounts{0, 0, 2, 3};
 constexpr SpareCounts kPeerSpareCounts{0, 1, 2, 2};
-constexpr uint8_t kLatencyBoundSpareCount = 3;
+constexpr uint8_t kLatencyBoundSpareCount = 4;
 
 // Chooses source segments while the Interest's range lasts, and then combinations that the face has not sent.
 void assign_seeds(SliceBatch& batch, OpenInterest& open_interest, size_t segment_count) {
