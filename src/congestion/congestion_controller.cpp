@@ -139,7 +139,7 @@ class DrainController final : public CongestionController {
     update_model(sample);
     if (state_ == ControlState::kStartup && is_startup_complete()) {
       state_ = ControlState::kJoining;
-      model_.rate_pps = std::clamp(sample.get_active_rate_pps(), kMinRatePps, model_.rate_pps);
+      model_.rate_pps = get_rate_after_startup_pps(sample);
       delay_law_.record_congestion(model_);
       loss_law_.finish_startup(model_);
     }
@@ -273,6 +273,14 @@ class DrainController final : public CongestionController {
     // Jitter that preserves the order turns into a constant delay as the rate rises.
     return model_.queue_delay_s > model_.get_target_delay_s() + (kStartupJitterMargin * max_jitter_s_) ||
            (is_path_busy() && model_.rate_pps > 0.97 * model_.max_link_rate_pps);
+  }
+
+  [[nodiscard]] double get_rate_after_startup_pps(const PathSample& sample) const {
+    // One generation can build the queue that ends start-up, long before a sustained rate shows the link's.
+    const bool is_own_queue =
+        sample.was_sender_idle() && model_.jitter_s < kIdleNoiseSeconds && model_.congestion_loss == 0;
+    const double burst_rate_pps = is_own_queue ? std::min(pacing_rate_pps_, get_joining_limit_pps()) : 0;
+    return std::clamp(sample.get_active_rate_pps(), kMinRatePps, std::max(model_.rate_pps, burst_rate_pps));
   }
 
   double compute_rate_pps(const PathSample& sample) {

@@ -26,6 +26,26 @@ TEST(CongestionControllerTest, IdleSenderDoesNotLowerTheDeliveryRate) {
   EXPECT_NEAR(controller->get_delivery_rate_pps(), 10'000, 600);
 }
 
+TEST(CongestionControllerTest, QueueOfOneGenerationDoesNotEndStartupFarBelowTheLinkRate) {
+  constexpr Duration kLinkPacketTime = 80us;
+  const auto controller = make_congestion_controller(200ms, kPeerInitialWindowPackets);
+  TimePoint send_time{100 * kDrainPeriod + kDrainRefillEnd};
+  TimePoint now = send_time;
+  uint64_t sequence_number = 0;
+  const auto send_packets = [&](int packet_count, Duration idle_time, Duration spacing) {
+    send_time += idle_time;
+    for (int index = 0; index < packet_count; ++index, send_time += spacing) {
+      now = std::max(now + kLinkPacketTime, send_time);
+      controller->handle_data(now, {sequence_number++, send_time.time_since_epoch(), index == 0});
+      controller->update_allowance(now);
+    }
+  };
+  send_packets(800, 0ms, 250us);
+  send_packets(224, 20ms, 40us);
+  send_packets(1, 50ms, 0us);
+  EXPECT_GT(controller->update_allowance(now).pacing_rate_pps, 0.7 / to_seconds(kLinkPacketTime));
+}
+
 /// Returns the pacing rate after 10 s on a path of 10,000 packets/s without queue or loss. Marks
 /// start after 1 s.
 double run_with_marks(uint64_t packets_per_mark) {
