@@ -13,7 +13,7 @@ namespace {
 constexpr int kRedrawIntervalMs = 100;
 constexpr int kWaitingRedrawIntervalMs = 1000;
 
-/// After this time without a verified byte, the problems of the paths replace the rates.
+/// After this time without a verified byte, the error_messages of the paths replace the rates.
 constexpr Duration kStallDisplayDelay = 1s;
 
 /// Returns the interface that the label of a path names, or else its first field.
@@ -48,15 +48,15 @@ class FetchDisplay {
     sample_.completed_bytes = progress.verified_bytes;
     sample_.total_bytes = progress.size_bytes.value_or(0);
     const bool is_stalled = now - last_progress_time_ >= kStallDisplayDelay;
-    std::vector<std::string> problems;
+    std::vector<std::string> error_messages;
     sample_.paths.resize(progress.paths.size());
     for (size_t index = 0; index < sample_.paths.size(); ++index) {
       const client::PathProgress& path = progress.paths[index];
       sample_.paths[index] = {shorten_path_label(path.label), path.bytes_received};
       if (is_stalled && !path.problem.empty())
-        problems.push_back(sample_.paths[index].name + ": " + path.problem);
+        error_messages.push_back(sample_.paths[index].name + ": " + path.problem);
     }
-    sample_.note = fmt::to_string(fmt::join(problems, "; "));
+    sample_.note = fmt::to_string(fmt::join(error_messages, "; "));
     if (progress.size_bytes || progress.release.is_waiting || is_stalled) bar_.add_sample(now, sample_);
   }
 

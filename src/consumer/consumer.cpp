@@ -118,7 +118,7 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
     sender_.assign_urgent_demand(now, fetch);
   } else if (!fetch.has_outstanding_demand()) {
     tables_.requests.remove_requests(fetch);
-    tables_.fetches.set_stage(fetch, GenerationFetch::Stage::kSettled);
+    tables_.fetches.set_stage(fetch, GenerationFetch::Stage::kPartial);
     const GenerationKey key = fetch.key;
     if (fetch.attempt)
       delegate_->handle_partial_generation(now, key, fetch.attempt->decoder.make_partial_generation());
@@ -215,7 +215,7 @@ void Consumer::resume_ranges(const ContentId& content_id) {
 
 void Consumer::suspend_generation(const GenerationKey& key) {
   GenerationFetch* fetch = implementation_->tables_.fetches.find_fetch(key);
-  if (fetch == nullptr || fetch->stage == GenerationFetch::Stage::kSettled) return;
+  if (fetch == nullptr || fetch->stage == GenerationFetch::Stage::kPartial) return;
   if (fetch->content->layout.is_hash_page(key.index)) {
     cancel_generation(key);
     return;

@@ -132,7 +132,7 @@ struct GenerationFetch {
   enum class Stage : uint8_t {
     kPending,  ///< Waits in its content's queue.
     kActive,
-    kSettled,  ///< Has delivered a partial result.
+    kPartial,  ///< Has delivered a partial result.
     kSuspended,
   };
 

@@ -55,7 +55,7 @@ GenerationFetch& FetchTable::find_or_add_fetch(ContentFetch& content, Generation
   GenerationFetch& fetch = entry->second;
   const uint64_t round = content.current_round + queue_position;
   if (!is_new) {
-    if (fetch.stage == GenerationFetch::Stage::kSettled && !fetch.is_stalled) fetch.round = round;
+    if (fetch.stage == GenerationFetch::Stage::kPartial && !fetch.is_stalled) fetch.round = round;
     advance_to_round(fetch, round);
     return fetch;
   }

@@ -124,7 +124,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   mark_answered(now, request);
   hop.last_nack_reason.reset();
   hop.last_slice_time = now;
-  // A neighbor that answers a verified_only Interest vouches for the slice, whatever form it has.
+  // A neighbor that answers a verified_only Interest states that the slice is verified, in any form.
   const DecodeAttempt::Source source{hop.face_id, slice.coefficients.empty() || request.verified_only};
   tables_->requests.count_slice(tag, slice.stripe);
 

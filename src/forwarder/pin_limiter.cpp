@@ -10,7 +10,7 @@ namespace {
 /// Longer than the request window of any consumer.
 constexpr Duration kMaxDrainTime = 4s;
 
-/// A face that has sent everything waits one round trip for its answers to be settled.
+/// A face that has sent everything waits one round trip for the loss reports on its answers.
 constexpr Duration kMinObservationTime = 300ms;
 constexpr Duration kMaxObservationTime = 500ms;
 

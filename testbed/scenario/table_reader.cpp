@@ -135,8 +135,8 @@ void TableReader::warn_about_unread_keys() const {
   }
 }
 
-void TableReader::throw_error(std::string_view key, std::string_view problem) const {
-  throw ScenarioError(format_problem(key, problem));
+void TableReader::throw_error(std::string_view key, std::string_view message) const {
+  throw ScenarioError(format_message(key, message));
 }
 
 const toml::node& TableReader::get_node(std::string_view key) {
@@ -157,9 +157,9 @@ std::string TableReader::get_key_path(std::string_view key) const {
   return fmt::format("{}{}{}", path_, path_.empty() ? "" : ".", key);
 }
 
-std::string TableReader::format_problem(std::string_view key, std::string_view problem) const {
+std::string TableReader::format_message(std::string_view key, std::string_view message) const {
   const toml::node* node = has_key(key) ? table_->get(key) : table_;
-  return fmt::format("line {}: \"{}\" {}", node->source().begin.line, get_key_path(key), problem);
+  return fmt::format("line {}: \"{}\" {}", node->source().begin.line, get_key_path(key), message);
 }
 
 double TableReader::convert_number(std::string_view key, const toml::node& node, Interval limits) const {

@@ -71,16 +71,16 @@ class TableReader {
   /// Call it after the getters. It adds a warning for each key that has not been read.
   void warn_about_unread_keys() const;
 
-  void add_warning(std::string_view key, std::string_view problem) const {
-    warnings_->push_back(format_problem(key, problem));
+  void add_warning(std::string_view key, std::string_view message) const {
+    warnings_->push_back(format_message(key, message));
   }
-  [[noreturn]] void throw_error(std::string_view key, std::string_view problem) const;
+  [[noreturn]] void throw_error(std::string_view key, std::string_view message) const;
 
  private:
   const toml::node& get_node(std::string_view key);
   const toml::array& get_array(std::string_view key);
   [[nodiscard]] std::string get_key_path(std::string_view key) const;
-  [[nodiscard]] std::string format_problem(std::string_view key, std::string_view problem) const;
+  [[nodiscard]] std::string format_message(std::string_view key, std::string_view message) const;
   [[nodiscard]] double convert_number(std::string_view key, const toml::node& node, Interval limits) const;
   [[nodiscard]] uint64_t convert_integer(std::string_view key, const toml::node& node, Interval limits) const;
   [[nodiscard]] size_t find_choice(std::string_view key, const toml::node& node,

@@ -35,8 +35,12 @@ void HistoryFaults::start_origin(size_t index) {
 void HistoryFaults::inject_fault() {
   if (bug_ == HistoryBug::kUnsyncedRecords || bug_ == HistoryBug::kUndetectedRollbacks) {
     expose_disk_bug();
-    return;
+  } else {
+    inject_random_fault();
   }
+}
+
+void HistoryFaults::inject_random_fault() {
   OriginIndexes stopped_indexes;
   for (size_t index = 0; index < origins_.size(); ++index) {
     if (!cluster_->get_origin(index).node) {

@@ -28,6 +28,7 @@ class HistoryFaults {
   };
 
   void partition_hosts();
+  void inject_random_fault();
   void cut_all_power();
 
   /// Cuts all power, and restarts all origins. The usual faults show a planted bug in one of hundreds of
