@@ -49,6 +49,7 @@ on seeds 1 to 8 unless stated. Each row includes the previous ones.
 - Consoles that started together also probed together. Without any probe, the ratio is 1.23 to 1.44. The random factor moves some
   probes past the end of this scenario, but with 60 MB instead of 24 MB, six seeds still have 1.24 to 1.42.
 - Two guesses gained nothing: clearing the loss evidence of an ended session, and keeping the UDP face of a router whose TCP won.
+- The TCP endpoint first detected the outage a second time, from the arrival of UDP packets. `TcpFallback` now tells it when racing may start.
 - The limits end after 10 s, because only a racing connection has the small segments that some paths need.
 
 ## Hello backoff

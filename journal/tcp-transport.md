@@ -66,8 +66,27 @@ and the 90th percentile of the p95 queueing delay.
 The price of the last row is a late fallback. With real processes and UDP shaped to 1, 5 and 20 Mbit/s, it came after 25, 12 and 61 s.
 
 The return first used the selector's stepwise removal. It never finished: the UDP face had learned the policer's rate, and did
-not grow within three windows. Each attempt also cut the goodput, to 14.6 to 16.7 of 20 Mbit/s on average. A path now stays with TCP
-for a fixed time, then starts a new UDP face, and closes TCP as soon as that delivers.
+not grow within three windows. Each attempt also cut the goodput, to 14.6 to 16.7 of 20 Mbit/s on average. The second design stayed with TCP
+for a fixed time, then started a new UDP face, and closed TCP as soon as that delivered. Each test cost a whole fallback, so the time had to double
+from 20 s to 11 minutes.
+
+### Earlier probes
+
+The delay had been the wrong variable. A probe costs the same whenever it runs, so the question is whether the fetch is long enough to pay for
+one. The first probe now counts the evidence that the rest of the fetch would add. The same sweep, with 12 seeds:
+
+| Option | loss-free | policer | long-rtt |
+|---|---|---|---|
+| Late probe | 1.037, 39 ms | 1.036, 11 ms | 1.090, 120 ms |
+| Early, with at least 50 packets per second | 1.037, 60 ms | 1.039, 11 ms | 1.099, 327 ms |
+| **Early, with at least 10 slices per window** | 1.037, 41 ms | 1.036, 11 ms | 1.099, 86 ms |
+
+- Without any minimum, a probe after a fall from 20 to 1 Mbit/s had under 3 slices per window, and was undone by noise: 13 s instead of 5 s.
+- The simulated shaper passed, but with the kernel's `htb` neither the old nor the new client ever probed. That shaper releases each offload
+  batch whole, so bursts show the rate of the link behind it, as on a shared link. Such a path now probes too, and compares round trips: on a
+  shared link, TCP waits in UDP's queue.
+- The UDP probe keeps TCP, and frees only twice the throttled rate. Behind shapers of 1, 3 and 7 of 20 Mbit/s, the path keeps 19.9, 19.7 and
+  19.5 Mbit/s, and returned 5, 16 and 2 s after the shaper was removed (simulated, one run each).
 
 ## Long loss bursts
 
@@ -91,6 +110,14 @@ Simulated with `simulate --seed N --payload omitted` on that scenario, with 10 f
 The mean completion time stayed at 13.8 s. The limits of the last row protect a router that restarts or is full. A full accept queue
 looks like loss, so such a router gets up to 3.5 times as many connections for 10 s. That cost was not measured. The model does not
 repeat a SYN-ACK, as a kernel does, so it probably overstates all these failure rates.
+
+## Two seeds of the checker
+
+- **3002528.** Nine modelled BBR flows shared 10 Mbit/s, and one got about 15 slices per second. Its router had corrupted slices for 3 s. No slice
+  of that router then counted as progress until a generation verified, which took longer than the timeout. Now its current attempt and its longest
+  failed attempt count. Deducting only the proven length of the fault was tried first, but retry delays made that estimate lag by 1.5 s.
+- **3009763.** The client was right. A queue at rate 0 held its manifest, and delivered it over a link that had been down for 2.2 s. Both back ends
+  now drop such packets.
 
 ## Wrong guesses
 

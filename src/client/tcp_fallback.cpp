@@ -104,15 +104,29 @@ Candidate* TcpFallback::select_probe(Duration window_duration, double peak_goodp
     return throttling_->probe_delay > 0s ? nullptr : &routers_->get_endpoint(router, TransportProtocol::kUdp);
   }
   throttling_.reset();
-  const bool is_due =
-      evidence_.add_window({window_duration, router.goodput_pps, routers_->get_capacity_pps(router),
-                            peak_goodput_pps, router.is_policed, routers_->get_remaining_time_s()});
-  return is_due ? &routers_->get_endpoint(router, TransportProtocol::kTcp) : nullptr;
+  const FaceInfo& face = routers_->get_face(router);
+  udp_window_ = {.duration = window_duration,
+                 .goodput_pps = router.goodput_pps,
+                 .capacity_pps = routers_->get_capacity_pps(router),
+                 .peak_goodput_pps = peak_goodput_pps,
+                 .is_policed = router.is_policed,
+                 .queue_delay = face.smoothed_rtt - face.min_rtt,
+                 .remaining_time_s = routers_->get_remaining_time_s()};
+  return evidence_.add_window(udp_window_) ? &routers_->get_endpoint(router, TransportProtocol::kTcp)
+                                           : nullptr;
+}
+
+bool TcpFallback::shares_udp_queue(const Candidate& tcp) const {
+  const Candidate& udp = routers_->get_endpoint(tcp, TransportProtocol::kUdp);
+  if (!udp.is_open() || !tcp.has_delivered()) return false;
+  const FaceInfo& udp_face = routers_->get_face(udp);
+  return routers_->get_face(tcp).smoothed_rtt > (udp_face.min_rtt + udp_face.smoothed_rtt) / 2;
 }
 
 void TcpFallback::start_probe(Candidate& endpoint, double baseline_pps) {
   if (!throttling_) {
-    endpoint.trial_rate_pps = probe_.emplace<TcpProbe>(baseline_pps).get_tcp_limit_pps();
+    endpoint.trial_rate_pps =
+        probe_.emplace<TcpProbe>(baseline_pps, udp_window_.duration).get_tcp_limit_pps();
     return;
   }
   const double tcp_limit_pps =
@@ -130,6 +144,7 @@ std::optional<TrialResult> TcpFallback::update_probe(TimePoint now, Candidate& e
   std::optional<TrialResult> result;
   if (auto* tcp_probe = std::get_if<TcpProbe>(&probe_)) {
     result = tcp_probe->add_window(goodput_pps, endpoint_pps);
+    if (udp_window_.has_unexplained_queue() && shares_udp_queue(endpoint)) result = TrialResult::kUndone;
     endpoint.trial_rate_pps = tcp_probe->get_tcp_limit_pps();
     if (result == TrialResult::kKept) {
       const Duration interval =

@@ -45,6 +45,7 @@ class TcpFallback {
   };
 
   [[nodiscard]] bool is_in_use() const;
+  [[nodiscard]] bool shares_udp_queue(const Candidate& tcp) const;
   [[nodiscard]] bool is_udp_responding(const Candidate& candidate) const;
 
   /// Returns whether the last progress was recent and over UDP, and no responding UDP session is impaired.
@@ -54,6 +55,7 @@ class TcpFallback {
   RouterSet* routers_;
   Random random_;
   ThrottlingEvidence evidence_;
+  ThrottlingEvidence::Window udp_window_;  ///< The last one outside a trial.
   TimePoint connect_deadline_;  ///< Of the endpoint that limit_connection_attempts() has selected last.
   std::variant<std::monostate, TcpProbe, UdpProbe> probe_;
   std::optional<Throttling> throttling_;

@@ -18,6 +18,9 @@ constexpr double kSlowLinkWeight = 6;
 constexpr double kSlowedLinkFraction = 0.15;
 constexpr double kStrongEvidenceWeight = 40;
 
+/// A shorter delay can be jitter.
+constexpr Duration kMinShaperQueueDelay = 3ms;
+
 /// Each path scales weaker evidence randomly, so that clients that start together do not probe together.
 constexpr double kMinWeakEvidenceScale = 0.5;
 
@@ -28,7 +31,7 @@ constexpr Duration kMaxEvidenceWindow = 500ms;
 constexpr double kInitialProbeFraction = 0.12;
 
 /// Fewer slices per window cannot be told from the variation of UDP's goodput.
-constexpr double kMinProbePps = 50;
+constexpr double kMinProbeSlices = 10;
 constexpr double kMinProbeScore = -0.12;
 constexpr int kMaxProbeWindowCount = 12;
 
@@ -51,12 +54,17 @@ constexpr Duration kMaxUdpRetryDelay = 15s;
 
 }  // namespace
 
+bool ThrottlingEvidence::Window::has_unexplained_queue() const {
+  return !is_policed && kMinTcpGain * goodput_pps < capacity_pps && queue_delay >= kMinShaperQueueDelay;
+}
+
 ThrottlingEvidence::ThrottlingEvidence(Random& random)
     : weak_evidence_scale_(std::lerp(kMinWeakEvidenceScale, 1.0, random.sample_uniform())) {}
 
 double ThrottlingEvidence::weigh_window(const Window& window) const {
   if (window.is_policed && kMinTcpGain * window.goodput_pps < window.capacity_pps)
     return kStrongEvidenceWeight;
+  if (window.has_unexplained_queue()) return weak_evidence_scale_;
   if (window.capacity_pps == 0 || window.goodput_pps < kShapedLinkFraction * window.capacity_pps)
     return -weak_evidence_scale_ * kSlowLinkWeight;
   if (window.goodput_pps < kSlowedLinkFraction * window.peak_goodput_pps) return kStrongEvidenceWeight;
@@ -83,9 +91,10 @@ bool ThrottlingEvidence::add_window(const Window& window) {
   return true;
 }
 
-TcpProbe::TcpProbe(double baseline_pps)
+TcpProbe::TcpProbe(double baseline_pps, Duration window_duration)
     : baseline_pps_(std::max(baseline_pps, 1.0)),
-      min_limit_pps_(std::max(kInitialProbeFraction * baseline_pps_, std::min(kMinProbePps, baseline_pps_))),
+      min_limit_pps_(std::max(kInitialProbeFraction * baseline_pps_,
+                              std::min(kMinProbeSlices / to_seconds(window_duration), baseline_pps_))),
       tcp_limit_pps_(min_limit_pps_) {}
 
 std::optional<TrialResult> TcpProbe::add_window(double goodput_pps, double tcp_pps) {

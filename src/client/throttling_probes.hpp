@@ -15,10 +15,15 @@ class ThrottlingEvidence {
   struct Window {
     Duration duration{};
     double goodput_pps = 0;
-    double capacity_pps = 0;  ///< 0 if it is unknown.
+    double capacity_pps = 0;  ///< From the dispersion of bursts, or 0 before the first one.
     double peak_goodput_pps = 0;
     bool is_policed = false;
+    Duration queue_delay{};
     double remaining_time_s = 0;  ///< Of the fetch, at its current goodput.
+
+    /// Returns whether UDP queues far below the capacity: on a shared link, or at a shaper that passes whole
+    /// bursts.
+    [[nodiscard]] bool has_unexplained_queue() const;
   };
 
   explicit ThrottlingEvidence(Random& random);
@@ -39,7 +44,7 @@ class ThrottlingEvidence {
 /// Raises the rate of a TCP face for as long as it adds to the path's goodput instead of displacing UDP.
 class TcpProbe {
  public:
-  explicit TcpProbe(double baseline_pps);
+  TcpProbe(double baseline_pps, Duration window_duration);
 
   /// Returns nullopt while the probe continues. `goodput_pps` includes `tcp_pps`.
   std::optional<TrialResult> add_window(double goodput_pps, double tcp_pps);

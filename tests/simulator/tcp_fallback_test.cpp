@@ -1,6 +1,8 @@
 // A client's choice between UDP and TCP.
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "testbed/simulator/simulation.hpp"
 
 namespace rankcast::testbed {
@@ -51,6 +53,9 @@ cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
 
   void impair_udp(const DirectionParameters& parameters) { udp_filter_.set_parameters(parameters); }
 
+  /// As a shaper does with the batches of segmentation offload.
+  void release_whole_bursts() { releases_whole_bursts_ = true; }
+
  private:
   bool filter_packet(const SentPacket& packet) {
     if (scenario_.hosts[static_cast<size_t>(packet.destination)].role != HostRole::kClient) return true;
@@ -61,8 +66,10 @@ cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
     if (transmission.drop != LinkDrop::kNone) return false;
     (is_tcp ? megabits_.tcp_mbps : megabits_.udp_mbps) += 8e-6 * static_cast<double>(size_bytes);
     if (transmission.arrival_time <= packet.time) return true;
+    if (std::exchange(burst_send_time_, packet.time) != packet.time || !releases_whole_bursts_)
+      release_time_ = transmission.arrival_time;
     Network& network = simulation_->get_network();
-    network.schedule_action(transmission.arrival_time, [&network, packet] {
+    network.schedule_action(release_time_, [&network, packet] {
       network.inject_datagram(packet.link, packet.direction, packet.datagram);
     });
     return false;
@@ -71,6 +78,9 @@ cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
   Scenario scenario_;
   std::optional<Simulation> simulation_;
   LinkModel udp_filter_{{}, 1};
+  bool releases_whole_bursts_ = false;
+  TimePoint burst_send_time_;
+  TimePoint release_time_;
   TransportRates megabits_;
 };
 
@@ -153,6 +163,13 @@ TEST_P(ShapedUdpTest, FallsBackAtTheStartAndStays) {
   EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 10);
   const TransportRates rates = measure_rates(60s);
   EXPECT_GT(rates.tcp_mbps + rates.udp_mbps, 18.5);
+}
+
+TEST_P(ShapedUdpTest, FallsBackIfTheShaperHidesItsRate) {
+  shape_udp();
+  release_whole_bursts();
+  start_fetch();
+  EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 15);
 }
 
 TEST_P(ShapedUdpTest, FallsBackDuringAFetchAndReturns) {
