@@ -84,7 +84,7 @@ one. The first probe now counts the evidence that the rest of the fetch would ad
 - Without any minimum, a probe after a fall from 20 to 1 Mbit/s had under 3 slices per window, and was undone by noise: 13 s instead of 5 s.
 - The simulated shaper passed, but with the kernel's `htb` neither the old nor the new client ever probed. That shaper releases each offload
   batch whole, so bursts show the rate of the link behind it, as on a shared link. Such a path now probes too, and compares round trips: on a
-  shared link, TCP waits in UDP's queue.
+  shared link, TCP waits in UDP's queue. The comparison errs towards UDP: with 2% loss, such a shaper at 7 of 20 Mbit/s has too short a queue, and is missed (simulated).
 - The UDP probe keeps TCP, and frees only twice the throttled rate. Behind shapers of 1, 3 and 7 of 20 Mbit/s, the path keeps 19.9, 19.7 and
   19.5 Mbit/s, and returned 5, 16 and 2 s after the shaper was removed (simulated, one run each).
 

@@ -116,13 +116,6 @@ Candidate* TcpFallback::select_probe(Duration window_duration, double peak_goodp
                                            : nullptr;
 }
 
-bool TcpFallback::shares_udp_queue(const Candidate& tcp) const {
-  const Candidate& udp = routers_->get_endpoint(tcp, TransportProtocol::kUdp);
-  if (!udp.is_open() || !tcp.has_delivered()) return false;
-  const FaceInfo& udp_face = routers_->get_face(udp);
-  return routers_->get_face(tcp).smoothed_rtt > (udp_face.min_rtt + udp_face.smoothed_rtt) / 2;
-}
-
 void TcpFallback::start_probe(Candidate& endpoint, double baseline_pps) {
   if (!throttling_) {
     endpoint.trial_rate_pps =
@@ -143,8 +136,10 @@ std::optional<TrialResult> TcpFallback::update_probe(TimePoint now, Candidate& e
   const double endpoint_pps = static_cast<double>(endpoint.window_slice_count) / to_seconds(window_duration);
   std::optional<TrialResult> result;
   if (auto* tcp_probe = std::get_if<TcpProbe>(&probe_)) {
+    if (const Candidate& udp = routers_->get_endpoint(endpoint, TransportProtocol::kUdp);
+        udp_window_.has_unexplained_queue() && udp.is_open() && endpoint_pps > 0)
+      tcp_probe->compare_delays(routers_->get_face(endpoint), routers_->get_face(udp));
     result = tcp_probe->add_window(goodput_pps, endpoint_pps);
-    if (udp_window_.has_unexplained_queue() && shares_udp_queue(endpoint)) result = TrialResult::kUndone;
     endpoint.trial_rate_pps = tcp_probe->get_tcp_limit_pps();
     if (result == TrialResult::kKept) {
       const Duration interval =

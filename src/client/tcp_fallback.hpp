@@ -45,7 +45,6 @@ class TcpFallback {
   };
 
   [[nodiscard]] bool is_in_use() const;
-  [[nodiscard]] bool shares_udp_queue(const Candidate& tcp) const;
   [[nodiscard]] bool is_udp_responding(const Candidate& candidate) const;
 
   /// Returns whether the last progress was recent and over UDP, and no responding UDP session is impaired.

@@ -75,7 +75,10 @@ bool ThrottlingEvidence::add_window(const Window& window) {
   const double weight =
       weigh_window(window) * std::min(1.0, to_seconds(kMaxEvidenceWindow) / to_seconds(window.duration));
   evidence_s_ = std::max(0.0, evidence_s_ + (weight * to_seconds(window.duration)));
-  suspected_time_ = weight > 0 ? suspected_time_ + window.duration : 0s;
+  suspected_time_ += window.duration;
+  // After a slowdown, the trials of other routers come first.
+  if (weight < 0 || kMinTcpGain * window.goodput_pps < suspected_pps_) suspected_time_ = {};
+  suspected_pps_ = suspected_time_ == 0s ? window.goodput_pps : std::max(suspected_pps_, window.goodput_pps);
   if (weight < 0) return false;
   // Earlier probes say nothing about a much lower rate.
   const int64_t probe_count = kMinTcpGain * window.goodput_pps < probed_pps_ ? 0 : probe_count_;
@@ -97,7 +100,12 @@ TcpProbe::TcpProbe(double baseline_pps, Duration window_duration)
                               std::min(kMinProbeSlices / to_seconds(window_duration), baseline_pps_))),
       tcp_limit_pps_(min_limit_pps_) {}
 
+void TcpProbe::compare_delays(const FaceInfo& tcp, const FaceInfo& udp) {
+  shared_queue_score_ += tcp.smoothed_rtt > (udp.min_rtt + udp.smoothed_rtt) / 2 ? 1 : -1;
+}
+
 std::optional<TrialResult> TcpProbe::add_window(double goodput_pps, double tcp_pps) {
+  if (shared_queue_score_ > 0) return TrialResult::kUndone;
   if (const double tcp_share = tcp_pps / baseline_pps_; tcp_share > 0) {
     // A rise of UDP's own goodput is not counted.
     const double added_share = std::min((goodput_pps / baseline_pps_) - 1, tcp_share);

@@ -37,6 +37,7 @@ class ThrottlingEvidence {
   double weak_evidence_scale_;
   double evidence_s_ = 0;
   Duration suspected_time_{};     ///< Of the consecutive windows with evidence.
+  double suspected_pps_ = 0;      ///< The highest goodput in those windows.
   double probed_pps_ = INFINITY;  ///< The lowest goodput at which a probe has started.
   int64_t probe_count_ = 0;       ///< At about that goodput.
 };
@@ -48,6 +49,9 @@ class TcpProbe {
 
   /// Returns nullopt while the probe continues. `goodput_pps` includes `tcp_pps`.
   std::optional<TrialResult> add_window(double goodput_pps, double tcp_pps);
+
+  /// Call it before add_window(). The probe is undone if TCP has waited in UDP's queue in most windows.
+  void compare_delays(const FaceInfo& tcp, const FaceInfo& udp);
   [[nodiscard]] double get_tcp_limit_pps() const { return tcp_limit_pps_; }
   [[nodiscard]] double get_baseline_pps() const { return baseline_pps_; }
 
@@ -57,6 +61,7 @@ class TcpProbe {
   double tcp_limit_pps_;
   double score_ = 0;  ///< The added goodput minus half of TCP's, in baselines, summed over the windows.
   int window_count_ = 0;
+  int shared_queue_score_ = 0;  ///< The windows in which TCP has waited, minus the others.
 };
 
 /// Slows TCP by just enough for a UDP face to exceed the rate to which it was throttled.

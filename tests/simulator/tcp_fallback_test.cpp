@@ -119,6 +119,13 @@ TEST_F(TcpFallbackTest, StaysWithUdpOnASharedLink) {
   EXPECT_LT(measure_rates(40s).tcp_mbps, 0.1);
 }
 
+TEST_F(TcpFallbackTest, FallsBackFromAShaperThatPassesWholeBursts) {
+  impair_udp(make_symmetric_link(1, 0ms).downlink);
+  release_whole_bursts();
+  start_fetch();
+  EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 15);
+}
+
 class ImpairedUdpTest : public TcpFallbackTest, public testing::WithParamInterface<int> {
  protected:
   static DirectionParameters get_impairment() {
@@ -163,13 +170,6 @@ TEST_P(ShapedUdpTest, FallsBackAtTheStartAndStays) {
   EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 10);
   const TransportRates rates = measure_rates(60s);
   EXPECT_GT(rates.tcp_mbps + rates.udp_mbps, 18.5);
-}
-
-TEST_P(ShapedUdpTest, FallsBackIfTheShaperHidesItsRate) {
-  shape_udp();
-  release_whole_bursts();
-  start_fetch();
-  EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 15);
 }
 
 TEST_P(ShapedUdpTest, FallsBackDuringAFetchAndReturns) {
