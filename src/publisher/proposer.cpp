@@ -53,6 +53,11 @@ void Proposer::handle_vote_answer(const CatalogAnswer& answer) {
 
 TimePoint Proposer::poll(TimePoint now) {
   const TimePoint routing_deadline = routing_.poll(now);
+  // An origin that has restarted refuses every earlier ballot, although no other publisher is involved.
+  if (std::vector<NodeId> origin_ids = routing_.list_remote_origins(); origin_ids != reachable_origin_ids_) {
+    reachable_origin_ids_ = std::move(origin_ids);
+    max_backoff_ = {};
+  }
   if (!result_ && phase_ != Phase::kIdle)
     call_->has_quorum(get_quorum_size()) ? finish_call(now) : handle_refusals(now);
   if (result_ || (phase_ == Phase::kIdle && !is_enabled_)) return routing_deadline;
@@ -60,8 +65,8 @@ TimePoint Proposer::poll(TimePoint now) {
     if (now < next_ballot_time_) return std::min(routing_deadline, next_ballot_time_);
     start_ballot();
   }
-  const std::vector<NodeId> origin_ids =
-      phase_ == Phase::kAcceptingOnHolders ? holder_ids_ : routing_.list_remote_origins();
+  const std::vector<NodeId>& origin_ids =
+      phase_ == Phase::kAcceptingOnHolders ? holder_ids_ : reachable_origin_ids_;
   return std::min({routing_deadline, call_->send_requests(now, origin_ids, get_quorum_size()),
                    commit_end_time_ > now ? commit_end_time_ : kNoDeadline});
 }

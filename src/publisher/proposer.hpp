@@ -96,6 +96,7 @@ class Proposer final : private RoutingDelegate {
   uint32_t call_count_ = 0;
   size_t prepared_origin_count_ = 0;
   std::vector<NodeId> founder_ids_;
+  std::vector<NodeId> reachable_origin_ids_;
   std::vector<NodeId> holder_ids_;
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;

@@ -269,6 +269,23 @@ TEST(ConflictTest, SixRacingPublishersOfTheSameBytesAllSucceedOnLossyLinks) {
   }
 }
 
+TEST(ConflictTest, RestartsOfAnOriginDoNotLengthenTheBallotBackoff) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    OriginCluster cluster(2, seed);
+    cluster.fail_record_writes(1, ".vote");
+    TestPublisher& publisher = cluster.start_publisher(cluster.add_publisher(Bytes(100), {0, 1}));
+    for (int remaining_count = 10; remaining_count > 0; --remaining_count) {
+      cluster.get_network().run_for(3s);
+      ASSERT_FALSE(publisher.node->get_result());
+      if (remaining_count == 1) cluster.get_origin(1).disk.set_fault_injector({});
+      cluster.restart_origin(1);
+    }
+    const TimePoint restart_time = cluster.get_network().get_time();
+    EXPECT_THAT(cluster.finish_publish(publisher), is_success());
+    EXPECT_LT(to_seconds(cluster.get_network().get_time() - restart_time), 1) << seed;
+  }
+}
+
 TEST(ConflictTest, HalfOfTheOriginsCannotPublish) {
   OriginCluster cluster(4);
   cluster.isolate_origins();
