@@ -85,6 +85,8 @@ one. The first probe now counts the evidence that the rest of the fetch would ad
 - The simulated shaper passed, but with the kernel's `htb` neither the old nor the new client ever probed. That shaper releases each offload
   batch whole, so bursts show the rate of the link behind it, as on a shared link. Such a path now probes too, and compares round trips: on a
   shared link, TCP waits in UDP's queue. The comparison errs towards UDP: with 2% loss, such a shaper at 7 of 20 Mbit/s has too short a queue, and is missed (simulated).
+- With `htb` at 1 and 5 Mbit/s, 200 MB had not arrived after 100 s, and now takes 22 to 26 s (real processes, 3 runs each). At 20 Mbit/s the fetch
+  takes 85 s over UDP, which is near the threshold: of two runs, one fell back and took 20 s.
 - The UDP probe keeps TCP, and frees only twice the throttled rate. Behind shapers of 1, 3 and 7 of 20 Mbit/s, the path keeps 19.9, 19.7 and
   19.5 Mbit/s, and returned 5, 16 and 2 s after the shaper was removed (simulated, one run each).
 
