@@ -34,12 +34,18 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
 void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
                                     Priority priority) {
   const ForwardingContext* context = tables_->options.forwarding_context;
+  NextHop* single_hop = selector_->find_fastest_detour(fetch, hops);
   // A detour fetches the whole generation for any share of it.
-  NextHop* const detour = selector_->find_fastest_detour(fetch, hops);
-  if (detour != nullptr) hops = {&detour, 1};
-  if (fetch.target_ranks != fetch.full_ranks && has_spare_capacity(hops) &&
-      (context == nullptr || context->should_fill_generations(*fetch.content->manifest)))
-    fetch.target_ranks = fetch.full_ranks;
+  if (single_hop != nullptr) hops = {&single_hop, 1};
+  if (fetch.target_ranks != fetch.full_ranks) {
+    if (!can_fill_generations(hops)) {
+      // So may each parent, which would multiply the load on a saturated path.
+      single_hop = select_least_loaded_hop(hops);
+      if (priority == Priority::kNormal) hops = {&single_hop, 1};
+    } else if (context == nullptr || context->should_fill_generations(*fetch.content->manifest)) {
+      fetch.target_ranks = fetch.full_ranks;
+    }
+  }
   const StripeCounts counts = fetch.get_unassigned_counts();
   const bool is_urgent = priority == Priority::kUrgent;
   // Source segments are independent only within one plan for the whole generation.

@@ -18,6 +18,9 @@ constexpr size_t kMinWindowSlices = 2 * kStripeCount;
 constexpr double kSpareUtilization = 0.75;
 constexpr Duration kMinMoveGain = 15ms;
 
+// A longer wait means that the neighbor's upstream has no spare capacity, however idle the link to it is.
+constexpr Duration kMaxWaitForFilling = 300ms;
+
 // In start-up the rate is only a lower bound, and grows towards the link rate up to 6 times per round trip.
 Duration estimate_queue_time(const NextHop& hop, size_t slice_count) {
   const double max_gain = hop.link.is_in_startup ? 6 : 1;
@@ -132,6 +135,20 @@ bool has_spare_capacity(std::span<NextHop* const> hops) {
         static_cast<double>(hop->outstanding_slices);
   }
   return spare_slices > 0;
+}
+
+bool can_fill_generations(std::span<NextHop* const> hops) {
+  return has_spare_capacity(hops) && std::ranges::all_of(hops, [](const NextHop* hop) {
+           return std::max(hop->mean_wait, hop->oldest_wait) < kMaxWaitForFilling;
+         });
+}
+
+NextHop* select_least_loaded_hop(std::span<NextHop* const> hops) {
+  constexpr size_t kTypicalSlices = kGenerationSize * kStripeCount / 2;
+  return std::ranges::min(hops, {}, [](const NextHop* hop) {
+    return static_cast<double>(hop->outstanding_slices + kTypicalSlices) /
+           static_cast<double>(hop->window_slices);
+  });
 }
 
 std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts) {

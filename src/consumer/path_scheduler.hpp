@@ -25,8 +25,14 @@ void remove_late_hops(std::vector<NextHop*>& hops, size_t unstarted_slices);
 std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
                                                      size_t max_active_generations);
 
-/// Returns whether the hops can fill a generation to full rank without delaying required slices.
+/// Returns whether the links to the hops can carry more without delaying required slices.
 bool has_spare_capacity(std::span<NextHop* const> hops);
+
+/// Returns whether the hops and their own upstreams have the spare capacity to supply full rank.
+bool can_fill_generations(std::span<NextHop* const> hops);
+
+/// Returns the hop whose window is least full after one more request.
+NextHop* select_least_loaded_hop(std::span<NextHop* const> hops);
 
 /// Splits a new generation in proportion to the hops' rates, corrected for their backlogs.
 std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts);

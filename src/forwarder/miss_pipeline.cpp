@@ -8,6 +8,9 @@
 namespace rankcast {
 namespace {
 
+/// A router that decodes for its relays fetches at most this many times the rank that they need.
+constexpr size_t kMaxDecodeCostFactor = 3;
+
 /// Returns a copy, so that the caller can remove demands while it iterates.
 std::vector<PendingDemand> list_demands(const PitEntry& entry) {
   const auto demands = std::views::values(entry.get_demands());
@@ -16,7 +19,10 @@ std::vector<PendingDemand> list_demands(const PitEntry& entry) {
 
 /// Relayed slices add to the rank that each parent needs, and decoded ones do not. That pays for the rest of
 /// the generation only if several parents share it, and they are not origins (journal/partial-rank.md).
-bool should_decode_for_relays(const Route& route) { return route.next_hops.size() > 1 && route.distance > 1; }
+bool should_decode_for_relays(const Route& route, const StripeCounts& required_ranks) {
+  return route.next_hops.size() > 1 && route.distance > 1 &&
+         kMaxDecodeCostFactor * std::ranges::max(required_ranks) >= kGenerationSize;
+}
 
 }  // namespace
 
@@ -164,7 +170,8 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
   }
   if (entry.get_stage() == MissStage::kNew && !entry.is_hash_page() && !context_.fits_cache(*manifest))
     read_positions_.record_miss(now, key);
-  if (demand.interest.is_relayed && should_decode_for_relays(get_route(key.content_id)))
+  if (demand.interest.is_relayed &&
+      should_decode_for_relays(get_route(key.content_id), entry.get_required_ranks()))
     entry.require_full_rank();
   admission_.add_demand(
       key, {demand.id.face, demand.client_address ? pit_.get_face_count(*demand.client_address) : 1});
