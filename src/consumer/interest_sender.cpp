@@ -12,6 +12,9 @@ constexpr uint64_t kMaxLatencyBoundBytes = 128 << 20;
 // A shorter wait is usually the round trip to an origin, and not a queue.
 constexpr Duration kMinReservedWait = 250ms;
 
+// A corrupting hop answers at once, so it would take every request from an intact hop that is slow.
+constexpr Duration kMinWaitBeforeQuarantinedHop = 10s;
+
 bool is_latency_bound(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
   const uint64_t range_bytes = fetch.content->range_bytes;
   return (fetch.has_latency_bound_demand || (range_bytes > 0 && range_bytes <= kMaxLatencyBoundBytes)) &&
@@ -139,7 +142,12 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
     send_reservation(now, fetch, *move.target);
     return;
   }
-  if (request.get_wait(now) >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
+  const Duration wait = request.get_wait(now);
+  if (now < move.target->quarantine_end_time && now >= request.hop->quarantine_end_time &&
+      wait < kMinWaitBeforeQuarantinedHop &&
+      tables_->requests.is_oldest_waiting_request(move.tag, RequestKind::kDemand))
+    return;
+  if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
     send_reservation(now, fetch, *request.hop);
   ++fetch.move_count;
   tables_->requests.cancel_request(move.tag);

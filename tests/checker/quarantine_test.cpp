@@ -70,5 +70,23 @@ faults = [{at_s = 0, action = "corrupt_payload", group = "near", probability = 1
 
 INSTANTIATE_TEST_SUITE_P(Tiers, RecoveredRouterTest, testing::Values("far", "core"));
 
+TEST(QuarantineTest, SlowIntactRouterKeepsARequest) {
+  const std::string text = R"(schema_version = 1
+run = {timeout_s = 120, unavailable_timeout_s = 15}
+link_classes.fast = {downlink_mbps = 10, uplink_mbps = 10, rtt_ms = 10}
+link_classes.slow = {downlink_mbps = 0.45, uplink_mbps = 0.45, rtt_ms = 10, buffer_ms = 200}
+node_groups = [{name = "origin", role = "origin", count = 2}, {name = "faulty", role = "router", count = 1},
+               {name = "intact", role = "router", count = 1, cache_mib = 2}]
+links = [{downstream = "faulty", upstream = "origin", link_class = "fast"},
+         {downstream = "intact", upstream = "origin", link_class = "slow"}]
+content = [{name = "patch", size_bytes = 1_500_000}]
+client_groups = [{name = "console", count = 1, content = "patch", interfaces = [
+  {link_class = "fast", router_group = "faulty"}, {link_class = "fast", router_group = "intact"}]}]
+faults = [{at_s = 0, action = "corrupt_payload", group = "faulty", probability = 1}])";
+  const Observation observation = observe_fault_scenario(parse_scenario(text).value(), {});
+  EXPECT_EQ(observation.record.clients[0].outcome, Outcome::kSuccess);
+  EXPECT_LT(observation.record.clients[0].end_s, 60);  // The slow link needs 28 s.
+}
+
 }  // namespace
 }  // namespace rankcast::testbed
