@@ -26,7 +26,7 @@ std::map<std::string, uint64_t> count_events(const Observation& observation) {
 
 SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, SimulationOptions options) {
   // An origin needs 30 s to replicate 6 MB over a degraded link.
-  if (kind == NetworkKind::kDegraded) options.drain_time = 90s;
+  if (kind == NetworkKind::kDegraded) options.replication_timeout = 60s;
   const Observation observation =
       observe_fault_scenario(parse_scenario(generate_fault_scenario(seed, kind)).value(), std::move(options));
   return {check_fault_run(observation), count_events(observation)};

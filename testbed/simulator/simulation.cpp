@@ -59,6 +59,13 @@ const RunRecord& Simulation::run_to_end() {
   get_network().run_until([this] { return is_workload_finished(); },
                           std::max(end_time - get_network().get_time(), Duration()));
   finish_record();
+  const auto is_replicating = [this](const NodeRecord& node) {
+    return sum_metric(daemons_[node.node_index].get_metrics(), "rankcast_origin_replication_backlog") > 0;
+  };
+  for (Duration wait{};
+       wait < context_.options.replication_timeout && std::ranges::any_of(record_.nodes, is_replicating);
+       wait += 1s)
+    get_network().run_for(1s);
   get_network().run_for(context_.options.drain_time);
   for (NodeRecord& node : record_.nodes) {
     node.residual_pending_entries =

@@ -10,7 +10,8 @@
 namespace rankcast::testbed {
 
 struct SimulationOptions {
-  Duration drain_time = 10s;  ///< From the last fetch to the final metrics.
+  Duration drain_time = 10s;       ///< From the last fetch to the final metrics.
+  Duration replication_timeout{};  ///< How long origins that still replicate may postpone `drain_time`.
 
   /// The default omits payload bytes from a large run, unless one of its faults needs them.
   std::optional<PayloadMode> payload_mode;
