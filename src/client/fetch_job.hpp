@@ -41,6 +41,9 @@ class FetchJob final : private FetchOutputListener {
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation);
   void request_range(GenerationIndex begin, GenerationIndex end) override;
+  void request_read_position(const GenerationKey& start, const ReadPositionHandler& handler) override {
+    consumer_->request_read_position(start, handler);
+  }
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override;
   void request_hash_page(GenerationIndex index) override;

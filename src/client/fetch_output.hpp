@@ -33,6 +33,11 @@ class FetchOutputListener {
   virtual void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                                      GenerationIndex end) = 0;
 
+  /// Asks where a long read should continue instead of at `start`. `handler` is called at most once, and only
+  /// if that lets a router serve several readers in one pass.
+  virtual void request_read_position(const GenerationKey& /*start*/,
+                                     const std::function<void(GenerationIndex)>& /*handler*/) {}
+
   /// Reports local work, which resets the timeout. It has found `resumed_bytes` more of the content on disk.
   virtual void handle_output_progress(TimePoint now, uint64_t resumed_bytes) = 0;
 

@@ -191,13 +191,20 @@ void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, Ge
   if (begin >= end) return;
   ContentFetch& content = implementation_->tables_.fetches.find_or_add_content(manifest);
   content.ranges.push_back({begin, end});
-  content.awaits_read_position = false;
-  if (end - begin >= kMinRotatedRange)
-    implementation_->rotator_.request_position(content,
-                                               implementation_->delegate_->get_route(manifest->content_id));
+  if (end - begin >= kMinRotatedRange) {
+    request_read_position({manifest->content_id, begin},
+                          [this, content_id = manifest->content_id](GenerationIndex index) {
+                            implementation_->rotator_.rotate_last_range({content_id, index});
+                          });
+  }
   content.range_bytes =
       std::min(manifest->size_bytes, content.range_bytes + ((end - begin) * kGenerationBytes));
   implementation_->tables_.needs_scheduling = true;
+}
+
+void Consumer::request_read_position(const GenerationKey& start, ReadPositionHandler handler) {
+  implementation_->rotator_.request_position(start, implementation_->delegate_->get_route(start.content_id),
+                                             std::move(handler));
 }
 
 void Consumer::pause_ranges(const ContentId& content_id) {
@@ -233,6 +240,7 @@ void Consumer::cancel_generation(const GenerationKey& key) {
 }
 
 void Consumer::cancel_content(const ContentId& content_id) {
+  implementation_->rotator_.cancel_request(content_id);
   if (ContentFetch* content = implementation_->tables_.fetches.find_content(content_id))
     implementation_->tables_.fetches.remove_content(*content);
 }

@@ -85,6 +85,8 @@ struct NextHopStatus {
   bool is_waiting = false;  ///< It has requests, and has reported that each waits for its upstream.
 };
 
+using ReadPositionHandler = std::function<void(GenerationIndex)>;
+
 class Consumer {
  public:
   static constexpr GenerationIndex kMinRotatedRange = 512;
@@ -103,6 +105,10 @@ class Consumer {
   /// Ranges of different contents advance in turn.
   void request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                      GenerationIndex end);
+
+  /// For a caller that orders a long read by itself. Calls `handler` if a next hop proposes to
+  /// continue at another generation than `start`, and to wrap around.
+  void request_read_position(const GenerationKey& start, ReadPositionHandler handler);
 
   /// While paused, no further generation of the content's ranges starts. This is the disk's back-pressure.
   void pause_ranges(const ContentId& content_id);

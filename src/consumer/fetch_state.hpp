@@ -237,7 +237,6 @@ struct ContentFetch {
   double expected_waste_slices = 0;  ///< Of the duplicate requests so far.
   double virtual_time = 0;           ///< The slices that it has started, each divided by its weight.
   bool is_paused = false;
-  bool awaits_read_position = false;  ///< Applies to the last range.
 };
 
 inline const RejectionList::Rejection* GenerationFetch::find_rejection(TimePoint now, FaceId face_id) const {

@@ -1,5 +1,6 @@
 #include "update/frame_fetcher.hpp"
 
+#include <numeric>
 #include <utility>
 
 #include "coding/generation.hpp"
@@ -12,6 +13,10 @@ constexpr size_t kMaxSlotCount = 128;
 
 /// Beyond this count, a generation that two distant frames share is fetched twice.
 constexpr size_t kMaxIdleSlotCount = 48;
+
+/// One window is requested before a router has answered, so a shorter batch gains little from wrapping
+/// around.
+constexpr uint64_t kMinRotatedBytes = 4 * kMaxSlotCount * kGenerationBytes;
 
 bool is_valid_request(const FrameRequest& request) {
   return request.range.size_bytes > 0 && request.range.size_bytes <= kMaxFrameBytes &&
@@ -44,12 +49,41 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
   handle_frame_ = std::move(handle_frame);
   completion_ = std::move(completion);
   started_count_ = 0;
-  last_requests_.clear();
-  for (size_t index = 0; index < requests_.size(); ++index) {
-    const std::vector<GenerationKey> keys = list_generations(index);
-    last_requests_[keys.front()] = last_requests_[keys.back()] = index;
-  }
+  start_order_.resize(requests_.size());
+  std::iota(start_order_.begin(), start_order_.end(), 0);
+  record_last_uses();
+  request_read_position();
   start_frames();
+}
+
+void FrameFetcher::request_read_position() {
+  read_position_ = std::make_shared<std::optional<GenerationKey>>();
+  std::map<ContentId, uint64_t> content_bytes;
+  for (const auto& [pack, range] : requests_) content_bytes[pack->content->content_id] += range.size_bytes;
+  const auto largest =
+      *std::ranges::max_element(content_bytes, {}, [](const auto& entry) { return entry.second; });
+  if (largest.second < kMinRotatedBytes) return;
+  listener_->request_read_position(
+      {largest.first, 0}, [position = read_position_, content_id = largest.first](GenerationIndex index) {
+        *position = {content_id, index};
+      });
+}
+
+void FrameFetcher::skip_to_position(const GenerationKey& position) {
+  const std::span unstarted = std::span(start_order_).subspan(started_count_);
+  std::ranges::rotate(unstarted, std::ranges::find_if(unstarted, [&](size_t request_index) {
+                        const GenerationKey key = list_generations(request_index).back();
+                        return key.content_id == position.content_id && key.index >= position.index;
+                      }));
+  record_last_uses();
+}
+
+void FrameFetcher::record_last_uses() {
+  last_uses_.clear();
+  for (size_t index = 0; index < start_order_.size(); ++index) {
+    const std::vector<GenerationKey> keys = list_generations(start_order_[index]);
+    last_uses_[keys.front()] = last_uses_[keys.back()] = index;
+  }
 }
 
 std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) const {
@@ -62,10 +96,12 @@ std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) 
 }
 
 void FrameFetcher::start_frames() {
+  if (const auto position = std::exchange(*read_position_, std::nullopt)) skip_to_position(*position);
   while (started_count_ < requests_.size()) {
-    const size_t slot_count = slots_.size() + (requests_[started_count_].range.size_bytes / kGenerationBytes);
+    const size_t slot_count =
+        slots_.size() + (requests_[start_order_[started_count_]].range.size_bytes / kGenerationBytes);
     if (slot_count >= kMaxSlotCount && !missing_counts_.empty()) return;
-    start_frame(started_count_++);
+    start_frame(start_order_[started_count_++]);
   }
 }
 
@@ -121,8 +157,8 @@ void FrameFetcher::finish_frame(TimePoint now, size_t request_index) {
   missing_counts_.erase(request_index);
   for (const GenerationKey& key : list_generations(request_index)) {
     if (--slots_.at(key).user_count > 0) continue;
-    const auto last_request = last_requests_.find(key);
-    const bool has_later_use = last_request != last_requests_.end() && last_request->second >= started_count_;
+    const auto last_use = last_uses_.find(key);
+    const bool has_later_use = last_use != last_uses_.end() && last_use->second >= started_count_;
     if (has_later_use && idle_slot_count_ < kMaxIdleSlotCount) {
       ++idle_slot_count_;
     } else {

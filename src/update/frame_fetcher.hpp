@@ -24,7 +24,8 @@ class FrameFetcher {
   FrameFetcher(DiskTasks& tasks, FetchOutputListener& listener) : tasks_(&tasks), listener_(&listener) {}
 
   /// Starts a batch. The previous one must be complete. Each generation is fetched once, and frames complete
-  /// in roughly the order of `requests`.
+  /// in roughly the order of `requests`. A long batch may skip to the other readers of a router, and wrap
+  /// around.
   void fetch_frames(std::vector<FrameRequest> requests, FrameHandler handle_frame,
                     DiskTasks::Completion completion);
   void handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation);
@@ -37,6 +38,9 @@ class FrameFetcher {
   };
 
   [[nodiscard]] std::vector<GenerationKey> list_generations(size_t request_index) const;
+  void request_read_position();
+  void skip_to_position(const GenerationKey& position);
+  void record_last_uses();
   void start_frames();
   void start_frame(size_t request_index);
   void process_frame(size_t request_index);
@@ -51,11 +55,15 @@ class FrameFetcher {
   std::vector<FrameRequest> requests_;
   FrameHandler handle_frame_;
   DiskTasks::Completion completion_;
+  std::vector<size_t> start_order_;  ///< Request indexes.
   size_t started_count_ = 0;
   std::map<size_t, size_t> missing_counts_;  ///< Of generations, for each frame that is in progress.
 
-  /// The last request that starts or ends in each generation.
-  std::map<GenerationKey, size_t> last_requests_;
+  /// The index in `start_order_` of the last request that starts or ends in each generation.
+  std::map<GenerationKey, size_t> last_uses_;
+
+  /// A router's answer, which can arrive after the batch or this object has ended.
+  std::shared_ptr<std::optional<GenerationKey>> read_position_;
 };
 
 }  // namespace rankcast

@@ -71,6 +71,11 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     }
   }
 
+  void request_read_position(const GenerationKey& start,
+                             const std::function<void(GenerationIndex)>& handler) override {
+    if (!store_->has_content(start.content_id)) listener_->request_read_position(start, handler);
+  }
+
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override {
     listener_->handle_output_progress(now, resumed_bytes);
   }
