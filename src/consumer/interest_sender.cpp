@@ -13,7 +13,8 @@ constexpr uint64_t kMaxLatencyBoundBytes = 128 << 20;
 constexpr Duration kMinReservedWait = 250ms;
 
 // A corrupting hop answers at once, so it would take every request from an intact hop that is slow.
-constexpr Duration kMinWaitBeforeQuarantinedHop = 10s;
+// The time doubles with each failed verification of the generation.
+constexpr Duration kMinWaitBeforeQuarantinedHop = 1500ms;
 
 bool is_latency_bound(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
   const uint64_t range_bytes = fetch.content->range_bytes;
@@ -144,7 +145,7 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
   }
   const Duration wait = request.get_wait(now);
   if (now < move.target->quarantine_end_time && now >= request.hop->quarantine_end_time &&
-      wait < kMinWaitBeforeQuarantinedHop &&
+      wait < apply_doublings(kMinWaitBeforeQuarantinedHop, fetch.failure_count, 3) &&
       tables_->requests.is_oldest_waiting_request(move.tag, RequestKind::kDemand))
     return;
   if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
