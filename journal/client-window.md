@@ -32,3 +32,26 @@ generation's seven stripes needs its own margin, which I estimate at over 5% of 
 At 10% loss, 1 GB over 1 Gbit/s and 300 ms took 2.7 times its loss-free time, which breaks P4. The decoder count now grows to
 rate x RTT x ln(224) / ln(1 / loss) generations, at most to 320. The slowdown is 1.5 to 1.6 (simulated, 3 seeds, with spare
 slices and the new controller). Only paths beyond about 1 Gbit/s, 200 ms and 5% loss exceed 160 decoders, and with them 64 MiB.
+
+## A window that follows the bandwidth-delay product
+
+Both mechanisms above kept a fixed ceiling, and neither counted the time for which a cold router makes a request wait. A gigabit console
+10 ms from its edge, behind a backbone of 300 ms, therefore had 160 generations for a path that needs over 400.
+
+The window is now twice the sum over all paths of rate x ((1 + repair rounds) x minimum RTT + mean wait), at least 160 generations,
+and at most the caller's limit. The overcommit is deleted: with a limit that the caller can raise, discarding slices to save a quarter of the
+memory no longer pays. Simulated stretch, one seed:
+
+| Case | Overcommit | This window |
+|---|---|---|
+| 2 GB, 1 Gbit/s, cold backbone of 300 ms and 2% loss | 2.03 | 1.11 |
+| 4 GB, 10 Gbit/s, 40 ms, 1% loss, cold | 1.90 | 1.26 |
+| The same, warm | 1.05 | 1.02 |
+
+On real processes, a gigabit console with a slow second link peaks at 44-50 MiB, against 34-40 MiB in 0.1.0 (three alternating runs).
+
+Not built: using the limit itself as the window, since the request windows already follow the product. A path that stalls with a share
+of every generation would then take an ordinary console to the full 256 MiB.
+
+The first test of this window reached only 530 of 1,000 Mbit/s. We suspected the limit of 512 open requests per face, but the cause was that
+it fetched from an origin, which gives one client a quarter of its 256 MiB cache. The cold 10 Gbit/s case, whose goal is 1.2, is not traced.

@@ -73,7 +73,20 @@ left the old binary in place; equal wake-up counts revealed it.
 
 In a profile at 2.5 Gbit/s, the generation hashes take 24% of the CPU, the whole-file hash 22%, and writing 15%.
 Reading the data back for the hash, instead of keeping it in memory, copies for 2%, and detects lost writes. The
-hash tree alone would authenticate every byte, but the promise names the content hash, so the second pass stays.
+hash tree alone authenticates every byte, but the promise names the content hash, so the first release kept the second pass.
+
+## Hashing once
+
+The signature covers the tree's root as well as the content hash, and two origins check that both agree before a name is published. The second
+SHA-256 therefore only detected lost writes and other writers. It also needed the file in order, so a console that starts in the middle and
+wraps around hashed up to the whole file after its last packet.
+
+Dropping the pass would lose that detection (`DetectsLostWrites`). Each generation is now read back, in any order, and compared with a CRC32C of
+its verified bytes. On an idle machine, `measure_fast_link` with AVX2 takes 0.69-0.72 cores against 0.81-0.84 in 0.1.0 (three alternating runs;
+the two builds also differ in protocol and controller). The goal is 0.55. Of the rest, the kernel has 40%, and the generation hashes 31%.
+
+The profile also gives 5% to one `memcmp` of seven ranks per slice. Comparing their sums instead changed nothing (0.64-0.81 cores against 0.67-0.72), so
+it probably only waits for the stores of the payload before it.
 
 ## The page cache
 
