@@ -16,9 +16,11 @@ MemberId get_member_id(const OriginReport& report) {
 
 }  // namespace
 
-Membership::Membership(uint16_t configured_count, const Store& store, const StoreRecords& loaded,
-                       RoutingAgent& routing, RecordWriter& writer, std::function<void()> adopt_votes)
-    : fingerprint_(store.get_record_files().get_fingerprint()),
+Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& store,
+                       const StoreRecords& loaded, RoutingAgent& routing, RecordWriter& writer,
+                       std::function<void()> adopt_votes)
+    : node_id_(node_id),
+      fingerprint_(store.get_record_files().get_fingerprint()),
       routing_(&routing),
       writer_(&writer),
       adopt_votes_(std::move(adopt_votes)),
@@ -70,10 +72,23 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
     spdlog::info("caught up; voting as one of {} origins", record_.origin_count);
     deadline = now;
   }
+  if (phase_ == Phase::kCurrent) advance_replicated_version();
   VoterStatus status = get_status();
   status.unix_time = unix_time;
+  status.replicated_version = replicated_version_;
   routing_->set_voter_status(status);
   return phase_ == Phase::kReadingLogs ? std::min(deadline, next_read_time_) : deadline;
+}
+
+void Membership::advance_replicated_version() {
+  const Catalog& catalog = routing_->get_catalog();
+  auto entry = catalog.find_next_entry(node_id_, replicated_version_);
+  if (!entry) return;
+  const std::vector<OriginReport> reports = routing_->list_log_reports(record_.origin_count);
+  while (entry && is_record_replicated(catalog, entry->first, reports)) {
+    replicated_version_ = entry->second;
+    entry = catalog.find_next_entry(node_id_, replicated_version_);
+  }
 }
 
 void Membership::handle_reports(std::span<const OriginReport> reports) {

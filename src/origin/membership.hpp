@@ -10,8 +10,8 @@ namespace rankcast {
 class Membership {
  public:
   /// `adopt_votes` must start to write every pending vote of the catalog.
-  Membership(uint16_t configured_count, const Store& store, const StoreRecords& loaded, RoutingAgent& routing,
-             RecordWriter& writer, std::function<void()> adopt_votes);
+  Membership(NodeId node_id, uint16_t configured_count, const Store& store, const StoreRecords& loaded,
+             RoutingAgent& routing, RecordWriter& writer, std::function<void()> adopt_votes);
 
   /// Call it after RoutingAgent::poll(). It reports `unix_time` to other origins. Returns the next deadline.
   TimePoint poll(TimePoint now, uint64_t unix_time);
@@ -39,6 +39,7 @@ class Membership {
     kCurrent,
   };
 
+  void advance_replicated_version();
   void handle_reports(std::span<const OriginReport> reports);
   void update_members(std::span<const OriginReport> reports);
 
@@ -48,6 +49,7 @@ class Membership {
   void raise_origin_count(size_t origin_count);
   void write_record();
 
+  NodeId node_id_;
   Digest fingerprint_;
   RoutingAgent* routing_;
   RecordWriter* writer_;
@@ -58,6 +60,7 @@ class Membership {
   bool is_discovering_ = true;
   uint64_t initial_round_ = 0;
   uint64_t durable_round_ = 0;
+  uint64_t replicated_version_ = 0;  ///< See VoterStatus.
   std::string wait_reason_ = "it is asking the other origins";
   std::vector<NodeId> read_origin_ids_;  ///< The reachable origins when the last read started.
   TimePoint next_read_time_ = TimePoint::min();

@@ -165,7 +165,7 @@ void Proposer::choose_proposal(TimePoint now) {
     return;
   }
   if (!options_.choose_change) {
-    result_ = Result<>{};
+    finish_read(now, {});
     return;
   }
   const Result<NameChange> change = options_.choose_change(records);
@@ -173,12 +173,24 @@ void Proposer::choose_proposal(TimePoint now) {
     // Proposing again could apply the change twice, and undo the change that has followed it.
     result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");
   } else if (!change) {
-    result_ = tl::unexpected(change.error());
+    finish_read(now, tl::unexpected(change.error()));
   } else if (holder_ids_.size() < options_.required_holder_count) {
     abandon_ballot(now);
   } else {
     own_proposal_ = {sequence_number + 1, *change};
     start_accept(*own_proposal_);
+  }
+}
+
+bool Proposer::are_records_replicated() const {
+  return is_record_replicated(routing_.get_catalog(), options_.name, call_->list_reports());
+}
+
+void Proposer::finish_read(TimePoint now, const Result<>& result) {
+  if (are_records_replicated()) {
+    result_ = result;
+  } else {
+    abandon_ballot(now);  // Meanwhile, the origins copy the record from the logs that this node relays.
   }
 }
 
@@ -261,6 +273,8 @@ std::string Proposer::describe_wait() const {
         "must vote to cancel it, but {} voted{}\n  start the other origins, or unpublish the name",
         origin_count, grant_count, refusals);
   }
+  if (grant_count >= get_majority(origin_count) && !are_records_replicated())
+    return "a majority of the origins has answered, but has not stored the last record of the name";
   if (answers.front().report.status.origin_count == 0)
     origin_count = std::max(origin_count, options_.named_origin_count);
   return fmt::format("a majority of {} of the {} origins must vote, but {} voted and {} did not answer{}",

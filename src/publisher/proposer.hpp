@@ -73,6 +73,10 @@ class Proposer final : private RoutingDelegate {
   void found_network_if_new();
   void finish_call(TimePoint now);
   void choose_proposal(TimePoint now);
+  [[nodiscard]] bool are_records_replicated() const;
+
+  /// Ends the operation with a `result` that follows from the current records, once a majority has them.
+  void finish_read(TimePoint now, const Result<>& result);
   void start_accept(const NameRecord& record);
   void start_commit();
 

@@ -68,10 +68,10 @@ std::vector<QuorumCall::Answer> QuorumCall::list_answers() const {
   return answers;
 }
 
-size_t QuorumCall::get_origin_count() const {
+std::vector<OriginReport> QuorumCall::list_reports() const {
   std::vector<OriginReport> reports;
   for (const Answer& answer : list_answers()) add_report(reports, answer.report);
-  return rankcast::get_origin_count(reports);
+  return reports;
 }
 
 }  // namespace rankcast

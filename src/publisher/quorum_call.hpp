@@ -36,8 +36,11 @@ class QuorumCall {
   /// Returns the grant, or else the latest answer, of each origin that has answered.
   [[nodiscard]] std::vector<Answer> list_answers() const;
 
+  /// Returns one report per store that has answered.
+  [[nodiscard]] std::vector<OriginReport> list_reports() const;
+
   /// Returns the number of origins in the network, according to the answers.
-  [[nodiscard]] size_t get_origin_count() const;
+  [[nodiscard]] size_t get_origin_count() const { return rankcast::get_origin_count(list_reports()); }
 
  private:
   struct Target {

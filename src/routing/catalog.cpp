@@ -210,14 +210,29 @@ std::vector<RecordPointer> Catalog::list_records_missing_from(std::span<const No
   return records;
 }
 
-std::optional<Vote> Catalog::find_pending_vote(std::string_view name, std::optional<NodeId> origin_id) const {
+std::optional<uint64_t> Catalog::find_record_version(NodeId origin_id, std::string_view name) const {
+  const NameState& state = get_name(name);
+  for (const auto& [entry_origin_id, entry] : state.entries) {
+    if (entry_origin_id == origin_id && !entry.ballot &&
+        entry.record->sequence_number == state.records.get_sequence_number())
+      return entry.version;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::pair<std::string_view, uint64_t>> Catalog::find_next_entry(NodeId origin_id,
+                                                                              uint64_t after_version) const {
+  const Log& log = logs_.at(origin_id);
+  const auto next = log.names_by_version.upper_bound(after_version);
+  if (next == log.names_by_version.end()) return std::nullopt;
+  return {{next->second->first, next->first}};
+}
+
+std::optional<Vote> Catalog::find_pending_vote(std::string_view name) const {
   const NameState& state = get_name(name);
   std::optional<Vote> highest;
-  for (const auto& [entry_origin_id, entry] : state.entries) {
-    if (!entry.ballot || entry_origin_id != origin_id.value_or(entry_origin_id) ||
-        entry.record->sequence_number <= state.records.get_sequence_number()) {
-      continue;
-    }
+  for (const auto& [origin_id, entry] : state.entries) {
+    if (!entry.ballot || entry.record->sequence_number <= state.records.get_sequence_number()) continue;
     Vote vote{*entry.ballot, *entry.record};
     if (!highest || vote.get_precedence() > highest->get_precedence()) highest = std::move(vote);
   }

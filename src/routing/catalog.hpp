@@ -94,10 +94,18 @@ class Catalog {
   [[nodiscard]] std::vector<RecordPointer> list_records_missing_from(
       std::span<const NodeId> origin_ids) const;
 
-  /// Returns the vote with the highest precedence, over all logs or in that of `origin_id`, if its sequence
-  /// number is above that of the current records.
-  [[nodiscard]] std::optional<Vote> find_pending_vote(std::string_view name,
-                                                      std::optional<NodeId> origin_id = std::nullopt) const;
+  /// Returns the version at which the log of `origin_id` has a record with the name's current sequence
+  /// number.
+  [[nodiscard]] std::optional<uint64_t> find_record_version(NodeId origin_id, std::string_view name) const;
+
+  /// Returns the name of the first entry of an open log after `after_version`, with the version of that
+  /// entry.
+  [[nodiscard]] std::optional<std::pair<std::string_view, uint64_t>> find_next_entry(
+      NodeId origin_id, uint64_t after_version) const;
+
+  /// Returns the vote with the highest precedence, if its sequence number is above that of the current
+  /// records.
+  [[nodiscard]] std::optional<Vote> find_pending_vote(std::string_view name) const;
 
   /// Returns a current, trusted manifest of the content, or nullptr.
   [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id) const;

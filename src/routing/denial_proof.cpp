@@ -20,17 +20,13 @@ std::optional<RecordSet> find_confirmed_records(const std::string& name,
       if (!entry.ballot) records.add_record(entry.record);
     }
   }
-  const auto is_pending_vote = [&](const CatalogEntry& entry) {
-    return entry.record->sequence_number > records.get_sequence_number();
-  };
   std::set<StoreId> confirming_stores;
   size_t origin_count = 0;
   bool has_configured_count = false;
   for (const CatalogAnswer& answer : answers) {
     origin_count = std::max<size_t>(origin_count, answer.status.origin_count);
     has_configured_count |= answer.description.origin_count > 0;
-    if (answer.status.state == VoterState::kCurrent && std::ranges::none_of(answer.entries, is_pending_vote))
-      confirming_stores.insert(answer.description.store_id);
+    if (answer.status.state == VoterState::kCurrent) confirming_stores.insert(answer.description.store_id);
   }
   if (origin_count == 0) return std::nullopt;
   const bool is_confirmed =

@@ -37,7 +37,7 @@ Result<> check_status(const DirectoryRequest& request, const DirectoryReply& rep
       return make_error(ErrorCode::kUnavailable, "the server is overloaded");
     case DirectoryStatus::kUndecided:
       return make_error(ErrorCode::kUnavailable,
-                        "a publish or unpublish of the name is running or was interrupted");
+                        "the last change of the name is not known to have reached a majority of the origins");
     case DirectoryStatus::kNoRoute:
       return make_error(ErrorCode::kUnavailable, "no route to an origin");
   }
@@ -87,7 +87,7 @@ void DirectoryClient::start_request(DirectoryRequest request) {
   request_ = std::move(request);
   paths_.clear();
   is_running_ = true;
-  is_confirmed_by_origins_ = false;
+  confirmed_rows_.reset();
 }
 
 void DirectoryClient::continue_listing(const std::string& after_name) {
@@ -133,15 +133,18 @@ void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<Dire
           ErrorCode::kUnavailable,
           "the server denies the name, but without a proof by the origins of the trusted network (--trust)");
     }
-    is_confirmed_by_origins_ |= row_result && reply->freshness == Freshness::kConfirmed;
+    if (confirmed_rows_ && has_outdated_row(*confirmed_rows_)) confirmed_rows_.reset();
+    if (row_result && reply->freshness == Freshness::kConfirmed && !has_outdated_row(reply->rows))
+      confirmed_rows_ = reply->rows;
   }
   const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
   // The provisional reply to a repeated request says less than the final reply to the previous one.
-  if (is_final || result || path.result || !path.has_final_reply) {
+  if (!is_final && (result || path.result) && std::exchange(path.has_final_reply, false))
+    path.start_time = now;
+  if (is_final || !path.has_final_reply) {
     path.result = result;
     path.reply = std::move(reply).value_or(DirectoryReply{});
   }
-  if (!is_final && result && std::exchange(path.has_final_reply, false)) path.start_time = now;
   path.has_final_reply |= is_final;
   const bool is_denial = !path.result && path.result.error().code == ErrorCode::kNotFound;
   path.denial_deadline =
@@ -206,7 +209,7 @@ TimePoint DirectoryClient::get_answer_deadline() const {
   for (const auto& [face_id, path] : paths_) {
     const bool is_up = faces_->find_face(face_id)->state == FaceState::kUp;
     // A confirmation is not signed, so it does not replace the answers of the other responding paths.
-    if (is_confirmed_by_origins_ && !has_denial() ? is_up && !path.reply : !path.has_final_reply)
+    if (is_confirmed_by_origins() && !has_denial() ? is_up && !path.reply : !path.has_final_reply)
       deadline = std::max(deadline, path.start_time + (is_up ? kReplyTimeout : kConnectionTimeout));
   }
   return deadline;

@@ -40,7 +40,7 @@ class DirectoryClient : public FaceListener {
   [[nodiscard]] ErrorCode get_timeout_error_code() const;
 
   /// Returns false while the result rests only on the last records that the paths know.
-  [[nodiscard]] bool is_confirmed_by_origins() const { return is_confirmed_by_origins_; }
+  [[nodiscard]] bool is_confirmed_by_origins() const { return confirmed_rows_.has_value(); }
 
   /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
   [[nodiscard]] bool has_current_path() const;
@@ -92,6 +92,10 @@ class DirectoryClient : public FaceListener {
   /// Takes the rows of a reply of any status. The result matters only for DirectoryStatus::kOk.
   virtual Result<> accept_rows(const DirectoryReply& reply) = 0;
 
+  /// Returns whether the result uses a newer record than one of `rows`, which their confirmation does not
+  /// cover.
+  [[nodiscard]] virtual bool has_outdated_row(std::span<const DirectoryRow> /*rows*/) const { return false; }
+
   /// Runs the handler if there is something to report. Returns the next deadline.
   virtual TimePoint report_result(TimePoint now) = 0;
 
@@ -109,7 +113,7 @@ class DirectoryClient : public FaceListener {
   DirectoryRequest request_;
   std::map<FaceId, Path> paths_;
   bool is_running_ = false;
-  bool is_confirmed_by_origins_ = false;
+  std::optional<std::vector<DirectoryRow>> confirmed_rows_;
 };
 
 }  // namespace rankcast

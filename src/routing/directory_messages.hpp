@@ -35,13 +35,13 @@ enum class DirectoryStatus : uint8_t {
   kUnconfirmed,  ///< Too few origins have confirmed a denial or a listing.
   kLoading,      ///< The server has no report from any origin yet.
   kOverloaded,
-  kUndecided,  ///< The server knows no such publication, but a vote on the name is pending.
+  kUndecided,  ///< The server knows no such publication, but only a minority may have its record.
 };
 
 enum class Freshness : uint8_t {
   kProvisional,  ///< The server is asking the origins, and replies again.
   kLastKnown,    ///< A newer record may exist.
-  kConfirmed,    ///< No newer record was committed when the request arrived.
+  kConfirmed,    ///< A majority has the records, and had no newer ones when the request arrived.
 };
 
 struct DirectoryRow {

@@ -7,6 +7,20 @@ namespace {
 constexpr int kMaxNameReadsPerSecond = 500;
 constexpr size_t kMaxPendingReads = 131'072;
 
+/// Returns a reply that has only its ID and its counts.
+DirectoryReply count_confirmations(const DirectoryRequest& request, std::span<const OriginReport> reports) {
+  DirectoryReply reply{.request_id = request.request_id};
+  for (const auto& [origin_id, description, status] : reports) {
+    if (status.state == VoterState::kCurrent) ++reply.confirmation_count;
+    if (status.origin_count > 0) reply.origin_count = static_cast<uint16_t>(get_origin_count(reports));
+  }
+  return reply;
+}
+
+bool has_majority(const DirectoryReply& reply) {
+  return reply.origin_count > 0 && reply.confirmation_count >= get_majority(reply.origin_count);
+}
+
 }  // namespace
 
 void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, DirectoryRequest request,
@@ -35,6 +49,7 @@ void NameDirectory::remove_requester(RequesterId requester_id) {
   if (const auto node = requests_.extract(requester_id)) {
     watchers_.erase({node.mapped()->request.reference.name, requester_id});
     watchers_.erase({node.mapped()->target_name, requester_id});
+    later_record_watchers_.erase(requester_id);
   }
 }
 
@@ -43,6 +58,8 @@ void NameDirectory::watch_target(OpenRequest& open) {
   const ChannelPointer* pointer = catalog_->get_records(open.request.reference.name).find_channel_pointer();
   open.target_name = pointer != nullptr ? pointer->target.name : "";
   if (pointer != nullptr) watchers_.emplace(open.target_name, open.requester_id);
+  open.sequence_numbers = {catalog_->get_records(open.request.reference.name).get_sequence_number(),
+                           catalog_->get_records(open.target_name).get_sequence_number()};
 }
 
 void NameDirectory::handle_name_changed(TimePoint now, const std::string& name) {
@@ -52,13 +69,33 @@ void NameDirectory::handle_name_changed(TimePoint now, const std::string& name) 
     open_requests.push_back(requests_.at(watcher->second));
   }
   for (const std::shared_ptr<OpenRequest>& open : open_requests) {
+    const auto previous_sequence_numbers = open->sequence_numbers;
     watch_target(*open);
-    if (open->freshness == Freshness::kLastKnown) {
+    const bool is_later_record =
+        open->freshness == Freshness::kConfirmed && open->sequence_numbers != previous_sequence_numbers;
+    if (is_later_record || open->freshness == Freshness::kLastKnown) {
+      open->start_time = now;
       open->freshness = Freshness::kProvisional;
       start_read(now, open, "");
     }
-    send_known_records(*open);
+    if (is_later_record) {
+      later_record_watchers_.insert(open->requester_id);
+    } else {
+      send_known_records(*open);
+    }
   }
+}
+
+void NameDirectory::confirm_later_records() {
+  std::erase_if(later_record_watchers_, [this](RequesterId requester_id) {
+    OpenRequest& open = *requests_.at(requester_id);
+    if (open.freshness != Freshness::kProvisional) return true;
+    const DirectoryReply reply = make_reply(open, barrier_->list_log_reports(open.origin_count));
+    if (reply.freshness != Freshness::kConfirmed) return false;
+    open.freshness = reply.freshness;
+    open.send_reply(encode_directory_reply(reply));
+    return true;
+  });
 }
 
 void NameDirectory::handle_routes_changed(TimePoint now) {
@@ -98,21 +135,23 @@ void NameDirectory::start_read(TimePoint now, const std::shared_ptr<OpenRequest>
 
 bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,
                                    std::span<const OriginReport> reports, bool is_last) {
+  if (open->freshness == Freshness::kConfirmed) return true;
   const DirectoryReply reply = make_reply(*open, reports);
   if (reply.freshness != Freshness::kConfirmed || reply.status == DirectoryStatus::kUnconfirmed) {
-    if (!is_last) return false;
-    // A node that has just started may be about to reach the origins that have a newer record, and a running
-    // vote is about to end.
-    const auto may_confirm_soon = [&](const OriginReport& report) {
-      return report.status.is_discovering || has_pending_vote(open->request.reference, report.origin_id);
-    };
-    if (now < discovery_end_time_ ||
-        (now < open->arrival_time + kOriginDiscoveryTime && std::ranges::any_of(reports, may_confirm_soon))) {
+    // A node that has just started may be about to reach the origins that have a newer record, and a majority
+    // that lacks a record is about to copy it.
+    const bool is_recent = now < open->start_time + kOriginDiscoveryTime;
+    const auto is_discovering = [](const OriginReport& report) { return report.status.is_discovering; };
+    const bool may_reach_more_origins =
+        now < discovery_end_time_ || (is_recent && std::ranges::any_of(reports, is_discovering));
+    if ((is_recent && has_majority(reply)) || (is_last && may_reach_more_origins)) {
       start_read(now, open, "");
       return true;
     }
+    if (!is_last) return false;
   }
   open->freshness = reply.freshness;
+  open->origin_count = reply.origin_count;
   if (reply.status == DirectoryStatus::kNotFound && open->request.denial_nonce != 0) {
     prover_->prove_denial(now, open->request, reply, open->send_reply);
   } else {
@@ -122,36 +161,22 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   return true;
 }
 
-bool NameDirectory::has_pending_vote(const ContentReference& reference, NodeId origin_id) const {
-  const ChannelPointer* pointer = catalog_->get_records(reference.name).find_channel_pointer();
-  return catalog_->find_pending_vote(reference.name, origin_id) ||
-         (pointer != nullptr && catalog_->find_pending_vote(pointer->target.name, origin_id));
-}
-
-DirectoryReply NameDirectory::count_confirmations(const DirectoryRequest& request,
-                                                  std::span<const OriginReport> reports) const {
-  DirectoryReply reply{.request_id = request.request_id};
-  for (const auto& [origin_id, description, status] : reports) {
-    // The record of a pending vote may be committed on origins that have not reported.
-    if (status.state == VoterState::kCurrent && !has_pending_vote(request.reference, origin_id))
-      ++reply.confirmation_count;
-    if (status.origin_count > 0) reply.origin_count = static_cast<uint16_t>(get_origin_count(reports));
-  }
-  if (reply.origin_count > 0 && reply.confirmation_count >= get_read_quorum(reply.origin_count))
-    reply.freshness = Freshness::kConfirmed;
-  return reply;
-}
-
 DirectoryReply NameDirectory::make_reply(const OpenRequest& open,
                                          std::span<const OriginReport> reports) const {
   const DirectoryRequest& request = open.request;
   const std::string& name = request.reference.name;
   DirectoryReply reply = count_confirmations(request, reports);
-  const bool is_confirmed = reply.freshness == Freshness::kConfirmed;
+  const bool has_read_quorum =
+      reply.origin_count > 0 && reply.confirmation_count >= get_read_quorum(reply.origin_count);
+  const auto is_replicated = [&](std::string_view read_name) {
+    return is_record_replicated(*catalog_, read_name, reports);
+  };
   if (request.operation == DirectoryOperation::kList) {
     const bool can_list = reply.confirmation_count > 0 || (!reports.empty() && reply.origin_count == 0);
     reply.status = can_list ? DirectoryStatus::kOk : DirectoryStatus::kUnconfirmed;
-    if (can_list) add_listing_page(open, reply);
+    const auto page_names = can_list ? add_listing_page(open, reply) : std::vector<std::string_view>();
+    if (has_read_quorum && std::ranges::all_of(page_names, is_replicated))
+      reply.freshness = Freshness::kConfirmed;
   } else {
     reply.rows = find_rows(name, open);
     // No signature supports the denial of a name without a record, so that needs more evidence.
@@ -159,20 +184,24 @@ DirectoryReply NameDirectory::make_reply(const OpenRequest& open,
       return report.description.origin_count > 0;
     };
     if (reply.rows.empty() && std::ranges::none_of(reports, has_configured_count)) reply.origin_count = 0;
-    const bool has_majority =
-        reply.origin_count > 0 && reply.confirmation_count >= get_majority(reply.origin_count);
-    reply.status = get_name_status(request.reference, reply.rows.empty() ? has_majority : is_confirmed);
+    DirectoryStatus absence_status =
+        has_read_quorum ? DirectoryStatus::kUndecided : DirectoryStatus::kUnconfirmed;
+    if (has_read_quorum && is_replicated(name) &&
+        is_replicated(catalog_->get_records(name).follow_channel(request.reference).name)) {
+      reply.freshness = Freshness::kConfirmed;
+      absence_status = !reply.rows.empty() || has_majority(reply) ? DirectoryStatus::kNotFound
+                                                                  : DirectoryStatus::kUnconfirmed;
+    }
+    reply.status = find_publication_status(request.reference).value_or(absence_status);
   }
   if (reply.status == DirectoryStatus::kUnconfirmed && reports.empty())
     reply.status = routes_->has_reachable_origin() ? DirectoryStatus::kLoading : DirectoryStatus::kNoRoute;
   return reply;
 }
 
-DirectoryStatus NameDirectory::get_name_status(const ContentReference& reference, bool can_deny) const {
-  DirectoryStatus status = DirectoryStatus::kNotFound;
-  if (!can_deny)
-    status = catalog_->find_pending_vote(reference.name) ? DirectoryStatus::kUndecided
-                                                         : DirectoryStatus::kUnconfirmed;
+std::optional<DirectoryStatus> NameDirectory::find_publication_status(
+    const ContentReference& reference) const {
+  std::optional<DirectoryStatus> status;
   if (is_untrusted_channel(reference.name)) return DirectoryStatus::kUntrusted;
   const ContentReference target = catalog_->get_records(reference.name).follow_channel(reference);
   for (const auto& manifest : catalog_->get_records(target.name).list_manifests()) {
@@ -183,13 +212,16 @@ DirectoryStatus NameDirectory::get_name_status(const ContentReference& reference
   return status;
 }
 
-void NameDirectory::add_listing_page(const OpenRequest& open, DirectoryReply& reply) const {
+std::vector<std::string_view> NameDirectory::add_listing_page(const OpenRequest& open,
+                                                              DirectoryReply& reply) const {
   const DirectoryRequest& request = open.request;
+  std::vector<std::string_view> page_names;
   size_t size_bytes = 0;
   for (const std::string* name = catalog_->find_next_name(request.name_prefix, request.after_name);
        name != nullptr; name = catalog_->find_next_name(request.name_prefix, *name)) {
     if (!open.is_from_publisher && is_internal_name(*name) && !is_internal_name(request.name_prefix))
       continue;
+    page_names.emplace_back(*name);
     std::vector<DirectoryRow> rows = find_rows(*name, open);
     if (rows.empty()) continue;
     size_bytes += get_encoded_size(rows);
@@ -197,6 +229,7 @@ void NameDirectory::add_listing_page(const OpenRequest& open, DirectoryReply& re
     if (reply.has_next_page) break;
     std::ranges::move(rows, std::back_inserter(reply.rows));
   }
+  return page_names;
 }
 
 bool NameDirectory::is_untrusted_channel(const std::string& name) const {

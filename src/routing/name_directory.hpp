@@ -22,6 +22,10 @@ class NameDirectory {
   void remove_requester(RequesterId requester_id);
   void handle_name_changed(TimePoint now, const std::string& name);
 
+  /// Sends each record that has followed a confirmed one, once the logs of a majority have it. That needs
+  /// no round trip. Call it after any change of the catalog.
+  void confirm_later_records();
+
   /// Confirms the watched names again when the last origin becomes unreachable, so that a waiting client
   /// learns that it needs another router.
   void handle_routes_changed(TimePoint now);
@@ -35,10 +39,12 @@ class NameDirectory {
     RequesterId requester_id;
     DirectoryRequest request;
     ReplySender send_reply;
-    TimePoint arrival_time;
+    TimePoint start_time;  ///< Of the request, or of the confirmation of a later record.
     bool is_from_publisher = false;
     Freshness freshness = Freshness::kProvisional;  ///< Of the last read.
     std::string target_name;  ///< The second name that the watcher of a channel watches.
+    std::pair<uint64_t, uint64_t> sequence_numbers;  ///< Of both names.
+    uint16_t origin_count = 0;                       ///< Of the last read.
   };
 
   void watch_target(OpenRequest& open);
@@ -49,14 +55,14 @@ class NameDirectory {
                       std::span<const OriginReport> reports, bool is_last);
   [[nodiscard]] DirectoryReply make_reply(const OpenRequest& open,
                                           std::span<const OriginReport> reports) const;
-
-  /// Returns a reply that has only its ID, its counts and its freshness.
-  [[nodiscard]] DirectoryReply count_confirmations(const DirectoryRequest& request,
-                                                   std::span<const OriginReport> reports) const;
-  [[nodiscard]] bool has_pending_vote(const ContentReference& reference, NodeId origin_id) const;
   [[nodiscard]] bool is_untrusted_channel(const std::string& name) const;
-  [[nodiscard]] DirectoryStatus get_name_status(const ContentReference& reference, bool can_deny) const;
-  void add_listing_page(const OpenRequest& open, DirectoryReply& reply) const;
+
+  /// Returns kOk or kUntrusted, or nothing if the catalog has no such publication.
+  [[nodiscard]] std::optional<DirectoryStatus> find_publication_status(
+      const ContentReference& reference) const;
+
+  /// Returns the names that the page covers, including those that it omits as unpublished.
+  std::vector<std::string_view> add_listing_page(const OpenRequest& open, DirectoryReply& reply) const;
 
   /// The rows of a channel are its record, followed by those of its target.
   [[nodiscard]] std::vector<DirectoryRow> find_rows(const std::string& name, const OpenRequest& open) const;
@@ -74,6 +80,7 @@ class NameDirectory {
   DenialProver* prover_;
   std::map<RequesterId, std::shared_ptr<OpenRequest>> requests_;
   std::set<std::pair<std::string_view, RequesterId>> watchers_;  ///< The views are names in `requests_`.
+  std::set<RequesterId> later_record_watchers_;                  ///< They wait for confirm_later_records().
   RateLimiter name_read_limiter_;
   TimePoint discovery_end_time_ = kNoDeadline;
   bool has_reachable_origin_ = false;

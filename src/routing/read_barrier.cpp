@@ -26,6 +26,19 @@ size_t get_origin_count(std::span<const OriginReport> reports) {
   return origin_count;
 }
 
+bool is_record_replicated(const Catalog& catalog, std::string_view name,
+                          std::span<const OriginReport> reports) {
+  if (catalog.get_records(name).get_sequence_number() == 0) return true;
+  size_t copy_count = 0;
+  for (const auto& [origin_id, description, status] : reports) {
+    const std::optional<uint64_t> version = catalog.find_record_version(origin_id, name);
+    if (!version || status.state != VoterState::kCurrent) continue;
+    if (*version <= status.replicated_version) return true;
+    ++copy_count;
+  }
+  return copy_count >= get_majority(get_origin_count(reports));
+}
+
 void ReadBarrier::start_read(TimePoint now, const std::string& name, Handler handler) {
   const auto [unsent, is_new] = unsent_query_ids_.try_emplace(name, last_query_id_ + 1);
   if (is_new) {
@@ -43,6 +56,17 @@ void ReadBarrier::handle_answer(const CatalogAnswer& answer) {
   if (round == rounds_.end()) return;
   const auto pending = round->second.pending_origins.find(answer.query.origin_id);
   if (pending != round->second.pending_origins.end() && !pending->second) pending->second = answer;
+}
+
+std::vector<OriginReport> ReadBarrier::list_log_reports(uint16_t origin_count) const {
+  std::vector<OriginReport> reports;
+  for (const NodeId origin_id : catalog_->list_logs()) {
+    const LogState& log = *catalog_->find_log(origin_id);
+    if (routes_->is_reachable(origin_id) && log.checkpoint.is_origin_current)
+      add_report(reports,
+                 {origin_id, log.description, {.state = VoterState::kCurrent, .origin_count = origin_count}});
+  }
+  return reports;
 }
 
 TimePoint ReadBarrier::poll(TimePoint now) {

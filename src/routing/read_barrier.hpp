@@ -19,6 +19,11 @@ void add_report(std::vector<OriginReport>& reports, const OriginReport& report);
 /// Returns the highest count that any origin reports, or the number of reports if that is higher.
 size_t get_origin_count(std::span<const OriginReport> reports);
 
+/// Returns whether `reports` prove that a majority has stored the current record of `name`. A change takes
+/// effect at that moment: from then on, every read quorum has its record.
+bool is_record_replicated(const Catalog& catalog, std::string_view name,
+                          std::span<const OriginReport> reports);
+
 class ReadBarrier {
  public:
   /// Runs inside poll() whenever there is a further report, until it returns true. There is one report per
@@ -31,6 +36,10 @@ class ReadBarrier {
   /// If `name` is not empty, the reports cover only that name, and need not wait for a log that is loading.
   void start_read(TimePoint now, const std::string& name, Handler handler);
   void handle_answer(const CatalogAnswer& answer);
+
+  /// Returns a report, without a query, for each reachable origin whose log shows that it has caught up.
+  /// These can prove that a record is replicated, but not that it is the newest.
+  [[nodiscard]] std::vector<OriginReport> list_log_reports(uint16_t origin_count) const;
 
   /// Call it after any change of the catalog or the routes. Returns the next deadline.
   TimePoint poll(TimePoint now);

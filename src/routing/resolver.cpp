@@ -78,6 +78,12 @@ Result<> Resolver::accept_rows(const DirectoryReply& reply) {
   return has_accepted_row ? check_channel_version(reply) : result;
 }
 
+bool Resolver::has_outdated_row(std::span<const DirectoryRow> rows) const {
+  return std::ranges::any_of(rows, [this](const DirectoryRow& row) {
+    return row.record.sequence_number < records_.get_records(row.record.get_name()).get_sequence_number();
+  });
+}
+
 Result<> Resolver::accept_record(NameRecord record, const std::string& expected_name) {
   if (record.get_name() != expected_name)
     return make_error(ErrorCode::kUntrusted, "the server sent the manifest of {}",

@@ -32,6 +32,7 @@ class Resolver final : public DirectoryClient {
   void start_operation(DirectoryOperation operation, const ContentReference& reference,
                        ManifestHandler handler, ResolveOptions options);
   Result<> accept_rows(const DirectoryReply& reply) override;
+  [[nodiscard]] bool has_outdated_row(std::span<const DirectoryRow> rows) const override;
   Result<> accept_record(NameRecord record, const std::string& expected_name);
 
   /// Fails if `reply` has an earlier record of a channel than another path, or an earlier run, has shown.

@@ -243,6 +243,7 @@ class RoutingAgent::Implementation final : public FaceListener {
       directory_.handle_name_changed(now, name);
       std::ranges::copy(catalog_.get_records(name).get_records(), std::back_inserter(received_records_));
     }
+    directory_.confirm_later_records();
     for (const RecordPointer& record : std::exchange(received_records_, {}))
       delegate_->handle_record(now, record);
   }
@@ -374,6 +375,10 @@ const Catalog& RoutingAgent::get_catalog() const { return implementation_->catal
 void RoutingAgent::read_logs(TimePoint now, ReadBarrier::Handler handler) {
   implementation_->barrier_.start_read(now, "", std::move(handler));
   implementation_->schedule_poll();
+}
+
+std::vector<OriginReport> RoutingAgent::list_log_reports(uint16_t origin_count) const {
+  return implementation_->barrier_.list_log_reports(origin_count);
 }
 
 void RoutingAgent::send_query(const CatalogQuery& query) { implementation_->queries_.send_query(query); }

@@ -90,6 +90,7 @@ class RoutingAgent {
 
   /// Starts a ReadBarrier over all names.
   void read_logs(TimePoint now, ReadBarrier::Handler handler);
+  [[nodiscard]] std::vector<OriginReport> list_log_reports(uint16_t origin_count) const;
 
   /// Sends a query once. It is lost if its path fails.
   void send_query(const CatalogQuery& query);

@@ -24,6 +24,7 @@ void write_voter_status(ByteWriter& writer, const VoterStatus& status) {
   writer.write_varint(status.max_round);
   write_member_ids(writer, status.member_ids);
   writer.write_integer(status.unix_time);
+  writer.write_varint(status.replicated_version);
 }
 
 VoterStatus read_voter_status(ByteReader& reader) {
@@ -32,7 +33,8 @@ VoterStatus read_voter_status(ByteReader& reader) {
           .origin_count = reader.read_varint<uint16_t>(),
           .max_round = reader.read_varint(),
           .member_ids = read_member_ids(reader),
-          .unix_time = reader.read_integer<uint64_t>()};
+          .unix_time = reader.read_integer<uint64_t>(),
+          .replicated_version = reader.read_varint()};
 }
 
 void write_vote_request(ByteWriter& writer, const VoteRequest& request) {

@@ -28,6 +28,9 @@ struct VoterStatus {
   /// The origin's own store, then the others that it has seen most recently, up to `origin_count` in all.
   std::vector<MemberId> member_ids;
   uint64_t unix_time = 0;  ///< The origin's wall clock has reached this many microseconds.
+
+  /// The origin has seen each record of its log, up to this version, in the logs of a majority.
+  uint64_t replicated_version = 0;
   bool operator==(const VoterStatus&) const = default;
 };
 

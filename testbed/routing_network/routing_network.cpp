@@ -67,7 +67,10 @@ void RoutingNetwork::restart_node(HostId host) {
   state.node->agent.set_peers(state.peers);
   if (state.origin) {
     state.node->agent.start_origin(*state.origin);
-    state.node->agent.set_voter_status({VoterState::kCurrent, false, state.origin->origin_count});
+    state.node->agent.set_voter_status({.state = VoterState::kCurrent,
+                                        .is_discovering = false,
+                                        .origin_count = state.origin->origin_count,
+                                        .replicated_version = UINT32_MAX});
   }
   start_node(host, *state.node);
 }

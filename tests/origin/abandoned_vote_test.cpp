@@ -1,6 +1,7 @@
 // A publisher stops during its vote, and the origins then lose copies of its content.
 #include <numeric>
 
+#include "publisher/listing_node.hpp"
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
@@ -40,6 +41,12 @@ class AbandonedVoteTest : public testing::TestWithParam<size_t> {
   TestPublisher& publisher = cluster.start_publisher(cluster.add_publisher(abandoned_content, {0, 1}));
 };
 
+TEST_P(AbandonedVoteTest, NameIsNotFoundWithoutAFurtherCommand) {
+  EXPECT_THAT(cluster.fetch_content(all_origins), has_error(ErrorCode::kNotFound, ""));
+  replace_disks({0});
+  EXPECT_THAT(cluster.fetch_content({0}), has_error(ErrorCode::kNotFound, ""));
+}
+
 TEST_P(AbandonedVoteTest, VoteWithoutACopyDoesNotTakeTheName) {
   replace_disks({0, 1});
   ASSERT_THAT(cluster.publish_content(other_content, {0, 1}), is_success());
@@ -71,6 +78,11 @@ INSTANTIATE_TEST_SUITE_P(OriginCounts, AbandonedVoteTest, testing::Values(2, 3, 
 
 class UnreachableVoterTest : public AbandonedVoteTest {};
 
+TEST_P(UnreachableVoterTest, MajorityDeniesTheNameWithoutAFurtherCommand) {
+  cluster.stop_origin(2);
+  EXPECT_THAT(cluster.fetch_content({0}), has_error(ErrorCode::kNotFound, ""));
+}
+
 TEST_P(UnreachableVoterTest, PublishWaitsForTheOriginThatMayHaveTheRecord) {
   replace_disks({0, 1});
   cluster.stop_origin(2);
@@ -88,6 +100,42 @@ TEST_P(UnreachableVoterTest, UnpublishFreesTheNameWithAMajority) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OriginCounts, UnreachableVoterTest, testing::Values(3, 4));
+
+bool is_listing_confirmed(OriginCluster& cluster) {
+  ListingNode node({.faces = cluster.make_face_options(Role::kClient),
+                    .endpoints = cluster.get_endpoints({0}),
+                    .query = "/"});
+  const HostId host = cluster.add_host({0});
+  cluster.get_network().start_node(host, node);
+  EXPECT_TRUE(cluster.wait_until([&] { return node.get_result().has_value(); }));
+  cluster.get_network().stop_node(host);
+  EXPECT_THAT(node.get_result(), testing::Optional(is_success()));
+  return node.is_confirmed_by_origins();
+}
+
+TEST(MinorityRecordTest, TakesEffectOnlyOnceAMajorityHasStoredIt) {
+  OriginCluster cluster(3);
+  ASSERT_THAT(cluster.publish_content(make_content(1000), {0, 1}), is_success());
+  for (const size_t index : {1, 2}) cluster.fail_record_writes(index, ".tombstone");
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1, 2}),
+              has_error(ErrorCode::kUnavailable, "may still take effect"));
+
+  // Origins 1 and 2 are a read quorum that has only the manifest.
+  EXPECT_FALSE(is_listing_confirmed(cluster));
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1, 2}), has_error(ErrorCode::kUnavailable, "majority"));
+
+  cluster.get_origin(1).disk.set_fault_injector({});
+  EXPECT_TRUE(is_listing_confirmed(cluster));
+  EXPECT_THAT(cluster.fetch_content({0}), has_error(ErrorCode::kNotFound, ""));
+}
+
+TEST(MinorityRecordTest, HalfOfTheOriginsConfirmARecordThatTheyHaveSeenOnAMajority) {
+  OriginCluster cluster(4);
+  ASSERT_THAT(cluster.publish_content(make_content(1000), {0, 1}), is_success());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
+  for (const size_t index : {2, 3}) cluster.stop_origin(index);
+  EXPECT_THAT(cluster.fetch_content({0}), has_error(ErrorCode::kNotFound, ""));
+}
 
 }  // namespace
 }  // namespace rankcast::testbed

@@ -247,6 +247,11 @@ class HistorySimulation {
   }
 
   void check_liveness() {
+    // This precedes every command, because a command completes the vote that a killed one has left.
+    if (!routers_.empty()) {
+      start_resolve();
+      finish_operation("the first resolve");
+    }
     start_publish(kContentCount, all_origins_, 60s);
     finish_operation("the first publish");
     start_unpublish(all_origins_, 60s);
@@ -255,7 +260,7 @@ class HistorySimulation {
     finish_operation("the second publish");
     if (!routers_.empty()) {
       start_resolve();
-      finish_operation("the resolve");
+      finish_operation("the second resolve");
     }
     if (const Result<Bytes> content = cluster_.fetch_content(all_origins_); !content) {
       run_.liveness_error += content.error().message;
