@@ -13,6 +13,10 @@ namespace {
 /// At 16 MiB, the hash table of the MatchFinder would double.
 constexpr uint64_t kWindowBytes = uint64_t{15} << 20;
 
+/// The first keeps every match. See journal/tree-updates.md.
+constexpr auto kTrialCosts = std::to_array<MatchCosts>({{INT64_MIN, 1}, {8, 1}, {24, 2}, {8, 4}, {64, 4}});
+constexpr int kTrialCompressionLevel = 7;
+
 /// Each thread needs about 100 MiB.
 constexpr size_t kMaxDeltaThreadCount = 32;
 
@@ -33,10 +37,15 @@ class SourceWindow {
     for (const ByteRange& range : ranges_) offsets_.push_back(offsets_.back() + range.size_bytes);
   }
 
+  [[nodiscard]] std::vector<Match> find_matches(ByteSpan target) const {
+    return finder_.find_matches(target);
+  }
+
   /// The encoder gets offsets of the whole source.
-  void encode_target(DeltaEncoder& encoder, ByteSpan target) const {
+  void encode_target(DeltaEncoder& encoder, ByteSpan target, std::span<const Match> matches,
+                     const MatchCosts& costs) const {
     size_t offset = 0;
-    for (const Match& match : finder_.find_matches(target)) {
+    for (const Match& match : finder_.select_matches(target, matches, costs)) {
       encoder.add_literals(target.subspan(offset, match.target_offset - offset));
       add_copy(encoder, match.source_offset, target.subspan(match.target_offset, match.size_bytes));
       offset = match.get_target_end();
@@ -56,7 +65,6 @@ class SourceWindow {
     }
   }
 
- private:
   std::vector<ByteRange> ranges_;
   std::vector<size_t> offsets_{0};
   ByteSpan bytes_;
@@ -86,17 +94,45 @@ Result<Bytes> read_new_runs(const SourceTree& source, const SegmentPlan& plan) {
   return bytes;
 }
 
-DeltaEncoder encode_runs(const SegmentPlan& plan, ByteSpan new_bytes, const SourceWindow& window) {
+struct MatchedRun {
+  ByteSpan target;
+  std::vector<Match> matches;
+};
+
+DeltaEncoder encode_runs(const SegmentPlan& plan, std::span<const MatchedRun> new_runs,
+                         const SourceWindow& window, const MatchCosts& costs) {
   DeltaEncoder encoder;
   for (const auto& [range, source_offset] : plan.runs) {
     if (source_offset) {
       encoder.add_exact_copy({*source_offset, range.size_bytes});
     } else {
-      window.encode_target(encoder, new_bytes.first(range.size_bytes));
-      new_bytes = new_bytes.subspan(range.size_bytes);
+      window.encode_target(encoder, new_runs.front().target, new_runs.front().matches, costs);
+      new_runs = new_runs.subspan(1);
     }
   }
   return encoder;
+}
+
+/// Short matches pay off only where the literals compress badly, so it tries each of kTrialCosts.
+DeltaEncoder find_smallest_encoding(const SegmentPlan& plan, ByteSpan new_bytes, const SourceWindow& window) {
+  std::vector<MatchedRun> new_runs;
+  for (const auto& [range, source_offset] : plan.runs) {
+    if (source_offset) continue;
+    new_runs.push_back(
+        {new_bytes.first(range.size_bytes), window.find_matches(new_bytes.first(range.size_bytes))});
+    new_bytes = new_bytes.subspan(range.size_bytes);
+  }
+  DeltaEncoder best_encoder;
+  size_t best_size_bytes = SIZE_MAX;
+  for (const MatchCosts& costs : kTrialCosts) {
+    DeltaEncoder encoder = encode_runs(plan, new_runs, window, costs);
+    const size_t size_bytes =
+        encode_frame(encoder.encode_delta(), kTrialCompressionLevel, std::nullopt).size();
+    if (size_bytes >= best_size_bytes) continue;
+    best_size_bytes = size_bytes;
+    best_encoder = std::move(encoder);
+  }
+  return best_encoder;
 }
 
 /// Returns the pieces of `files` that `ranges` overlap, if the stream starts at `stream_offset`. Appends them
@@ -143,7 +179,8 @@ void assign_source_pieces(std::span<DeltaInstruction> instructions, const FileTa
 
 Bytes make_patch(ByteSpan source, ByteSpan target) {
   DeltaEncoder encoder;
-  SourceWindow({{0, source.size()}}, source).encode_target(encoder, target);
+  const SourceWindow window({{0, source.size()}}, source);
+  window.encode_target(encoder, target, window.find_matches(target), kTrialCosts.front());
   Bytes patch;
   ByteWriter writer(patch);
   writer.write_varint(target.size());
@@ -172,7 +209,7 @@ Result<> write_delta(const SourceTree& source, const BaseVersion& base, TreeInde
     const std::vector<ByteRange> ranges = similarity->select_ranges(*target, kWindowBytes);
     const Result<Bytes> window_bytes = read_base_ranges(**base_file, ranges);
     RANKCAST_RETURN_IF_ERROR(window_bytes);
-    DeltaEncoder encoder = encode_runs(plan, *target, SourceWindow(ranges, *window_bytes));
+    DeltaEncoder encoder = find_smallest_encoding(plan, *target, SourceWindow(ranges, *window_bytes));
     segments[segment_index].target_pieces = plan.pieces;
     assign_source_pieces(encoder.get_instructions(), base.index.files, index, segments[segment_index]);
     RANKCAST_RETURN_IF_ERROR(progress.add_completed_bytes(plan.new_bytes));

@@ -15,11 +15,6 @@ constexpr size_t kMaxChainLength = 32;
 /// An alignment under which no byte is equal.
 constexpr size_t kNoSource = std::numeric_limits<size_t>::max() / 2;
 
-/// A new alignment costs an instruction, so it must match this many more bytes than the previous one.
-int64_t estimate_seek_cost(size_t distance_bytes) {
-  return std::max<int64_t>(2, (static_cast<int64_t>(std::bit_width(distance_bytes)) * 3 / 2) - 4);
-}
-
 }  // namespace
 
 MatchFinder::MatchFinder(ByteSpan source)
@@ -53,6 +48,13 @@ Match MatchFinder::extend_exactly(ByteSpan target, Match match, size_t min_offse
   return {begin, match.align_offset(begin), end - begin};
 }
 
+/// A new alignment costs an instruction, so it must match this many more bytes than the previous one.
+int64_t MatchFinder::estimate_seek_cost(const Match& previous, const Match& next) const {
+  const auto [low, high] =
+      std::minmax({next.source_offset, std::min(previous.align_offset(next.target_offset), source_.size())});
+  return std::max<int64_t>(2, (static_cast<int64_t>(std::bit_width(high - low)) * 3 / 2) - 4);
+}
+
 /// Returns the best run of equal bytes around `offset`, or an empty match unless one improves on `previous`.
 Match MatchFinder::find_anchor(ByteSpan target, size_t offset, const Match& previous) const {
   Match best;
@@ -62,9 +64,8 @@ Match MatchFinder::find_anchor(ByteSpan target, size_t offset, const Match& prev
     const size_t source_offset = (link - 1) * kSampleStrideBytes;
     if (std::memcmp(&source_[source_offset], &target[offset], kSeedBytes) != 0) continue;
     const Match match = extend_exactly(target, {offset, source_offset}, previous.get_target_end());
-    const auto [low, high] =
-        std::minmax({source_offset, std::min(previous.align_offset(offset), source_.size())});
-    const int64_t gain = static_cast<int64_t>(match.size_bytes) - estimate_seek_cost(high - low);
+    const int64_t gain =
+        static_cast<int64_t>(match.size_bytes) - estimate_seek_cost(previous, {offset, source_offset});
     if (gain > best_gain) {
       best = match;
       best_gain = gain;
@@ -77,9 +78,9 @@ Match MatchFinder::find_anchor(ByteSpan target, size_t offset, const Match& prev
 }
 
 /// Divides the bytes between two matches into an extension of each, and literals between those.
-void MatchFinder::extend_into_gap(ByteSpan target, Match& left, Match& right) const {
+void MatchFinder::extend_into_gap(ByteSpan target, Match& left, Match& right, const MatchCosts& costs) const {
   const auto score_byte = [&](const Match& match, size_t offset) {
-    return is_equal_at(target, match, offset) ? 1 : -1;
+    return is_equal_at(target, match, offset) ? 1 : -costs.differing_byte;
   };
   // The score of a right extension from an offset is a constant minus `right_prefix_score`.
   int64_t left_score = 0;
@@ -106,23 +107,40 @@ void MatchFinder::extend_into_gap(ByteSpan target, Match& left, Match& right) co
   right = {literals.second, right.align_offset(literals.second), right.get_target_end() - literals.second};
 }
 
+/// Completes `previous`, appends it to `matches`, and replaces it with `next`.
+void MatchFinder::append_match(ByteSpan target, const MatchCosts& costs, std::vector<Match>& matches,
+                               Match& previous, Match next) const {
+  extend_into_gap(target, previous, next, costs);
+  if (previous.size_bytes > 0) matches.push_back(previous);
+  previous = next;
+}
+
 std::vector<Match> MatchFinder::find_matches(ByteSpan target) const {
   std::vector<Match> matches;
   Match previous{0, kNoSource};
-  const auto add_anchor = [&](Match anchor) {
-    extend_into_gap(target, previous, anchor);
-    if (previous.size_bytes > 0) matches.push_back(previous);
-    previous = anchor;
-  };
   for (size_t offset = 0; offset + kSeedBytes <= target.size(); ++offset) {
     if (is_equal_at(target, previous, offset)) continue;
     if (const Match anchor = find_anchor(target, offset, previous); anchor.size_bytes > 0) {
-      add_anchor(anchor);
+      append_match(target, {}, matches, previous, anchor);
       offset = anchor.get_target_end() - 1;
     }
   }
-  add_anchor({target.size(), kNoSource});
+  append_match(target, {}, matches, previous, {target.size(), kNoSource});
   return matches;
+}
+
+std::vector<Match> MatchFinder::select_matches(ByteSpan target, std::span<const Match> matches,
+                                               const MatchCosts& costs) const {
+  std::vector<Match> selection;
+  Match previous{0, kNoSource};
+  for (const Match& match : matches) {
+    int64_t gain = -estimate_seek_cost(previous, match);
+    for (size_t offset = match.target_offset; offset < match.get_target_end(); ++offset)
+      gain += is_equal_at(target, match, offset) ? 1 : -costs.differing_byte;
+    if (gain >= costs.instruction) append_match(target, costs, selection, previous, match);
+  }
+  append_match(target, costs, selection, previous, {target.size(), kNoSource});
+  return selection;
 }
 
 }  // namespace rankcast
