@@ -29,6 +29,8 @@ class BaseVersion {
   /// Returns a file that holds `ranges` of the stream, which are sorted and disjoint, at their offsets.
   [[nodiscard]] Result<std::shared_ptr<File>> fetch_ranges(std::span<const ByteRange> ranges) const;
 
+  [[nodiscard]] const Manifest& get_manifest() const { return *options_.pack.content; }
+
   TreeFooter footer;
   TreeIndex index;
   PackLayout layout;  ///< It has no extents if the content is not worth referencing.

@@ -40,6 +40,19 @@ Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string
       }};
 }
 
+/// A version reveals the file names of each base, even if it reuses no data. An empty alias makes its release
+/// wait for that base.
+std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<const BaseVersion> bases) {
+  std::vector<Manifest> contents = footer.referenced_contents;
+  for (const BaseVersion& base : bases) {
+    const Manifest& manifest = base.get_manifest();
+    if (manifest.is_embargoed() &&
+        std::ranges::count(contents, manifest.content_id, &Manifest::content_id) == 0)
+      contents.push_back(make_alias_content(manifest, {}));
+  }
+  return contents;
+}
+
 PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                         PackProgress& progress, PublisherOptions& options) {
   if (arguments.base_names.size() > kMaxBaseCount) {
@@ -72,8 +85,9 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   options.format = ContentFormat::kTree;
   options.source_path = temporary_directory / "content";
   const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
-  return {summarize_tree(source.files, source.file_hash),
-          get_or_throw(pack_tree(source, bases, pack_options, *file, progress))};
+  const TreeFooter footer = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
+  return {summarize_tree(source.files, source.file_hash), footer.update_offset,
+          list_alias_contents(footer, bases)};
 }
 
 std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, std::string& warning,
@@ -94,7 +108,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   if (manifest.name != options.name || manifest.format != ContentFormat::kTree || !is_embargo_compatible)
     return std::nullopt;
   PosixFileSystem file_system(SyncSupport::kOptional);
-  BaseVersion version =
+  const BaseVersion version =
       get_or_throw(BaseVersion::fetch(file_system, *published, get_pack_thread_count(), progress));
   const TreeIndex& index = version.index;
   const SourceTree source =
@@ -105,8 +119,8 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
   options.is_alias = true;
-  version.footer.referenced_contents = list_referenced_contents(version.layout);
-  return PackedSource{summarize_tree(source.files, source.file_hash), version.footer};
+  return PackedSource{summarize_tree(source.files, source.file_hash), version.footer.update_offset,
+                      list_referenced_contents(version.layout)};
 }
 
 template <class Function>

@@ -18,7 +18,8 @@ struct TreeArguments {
 
 struct PackedSource {
   TreeSummary summary;
-  TreeFooter footer;  ///< Its referenced contents have their generations.
+  uint64_t update_offset = 0;  ///< See TreeFooter.
+  std::vector<Manifest> alias_contents;
 };
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);

@@ -108,7 +108,7 @@ class VersionUpload {
 
 PublishOutcome upload_tree(const PublisherContext& context, PublisherOptions options,
                            const PackedSource& tree) {
-  const std::vector<Manifest>& contents = tree.footer.referenced_contents;
+  const std::vector<Manifest>& contents = tree.alias_contents;
   // It also refuses, before the upload, a name that is too long for its aliases.
   options.defers_vote = !make_aliases({options.name, ContentId()}, contents).empty();
   PublishOutcome outcome = VersionUpload(context, options, contents).run_upload();
@@ -149,7 +149,7 @@ PublishOutcome publish_version(const PublisherContext& context, const PublishReq
     return VersionUpload(context, options, {}).run_upload();
   PublishOutcome outcome = publish_tree(context, request.tree, options);
   if (!request.tree.base_names.empty())
-    outcome.update_bytes = outcome.manifest.size_bytes - outcome.tree->footer.update_offset;
+    outcome.update_bytes = outcome.manifest.size_bytes - outcome.tree->update_offset;
   return outcome;
 }
 

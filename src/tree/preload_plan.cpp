@@ -19,17 +19,21 @@ std::vector<std::vector<ByteRange>> list_referenced_ranges(const PackLayout& lay
   return ranges;
 }
 
+Manifest make_alias_content(const Manifest& content, GenerationSet generations) {
+  return {.size_bytes = content.size_bytes,
+          .content_hash = content.content_hash,
+          .tree_root = content.tree_root,
+          .content_id = content.content_id,
+          .alias_generations = std::move(generations)};
+}
+
 std::vector<Manifest> list_referenced_contents(const PackLayout& layout) {
   std::vector<Manifest> contents;
   for (const std::vector<ByteRange>& ranges : list_referenced_ranges(layout)) {
     GenerationSet generations;
     for (const ByteRange& range : ranges) generations.add_range(get_generation_range(range));
-    const Manifest& content = *layout.packs[contents.size() + 1].content;
-    contents.push_back({.size_bytes = content.size_bytes,
-                        .content_hash = content.content_hash,
-                        .tree_root = content.tree_root,
-                        .content_id = content.content_id,
-                        .alias_generations = std::move(generations)});
+    contents.push_back(
+        make_alias_content(*layout.packs[contents.size() + 1].content, std::move(generations)));
   }
   return contents;
 }

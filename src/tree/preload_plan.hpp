@@ -22,6 +22,9 @@ ShortHash compute_version_hash(const TreeIndex& index);
 
 std::vector<std::vector<ByteRange>> list_referenced_ranges(const PackLayout& layout);
 
+/// The result has no name and no signature.
+Manifest make_alias_content(const Manifest& content, GenerationSet generations);
+
 /// Returns the earlier contents of `layout`, without names, as aliases of the generations that it reads.
 std::vector<Manifest> list_referenced_contents(const PackLayout& layout);
 

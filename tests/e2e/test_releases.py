@@ -152,12 +152,25 @@ def test_release_is_refused_while_a_base_is_under_embargo(studio):
     studio.network.start_publish(fourth, "--base", third.name, "--embargo").wait_for_exit()
     for arguments in ([third.name], [third.name, "--at", "2020-01-01T00:00:00Z"], [fourth.name]):
         result = studio.change_name("release", *arguments, expected_code=2)
-        assert f"release {second.name} first" in result.stderr
+        base_names = f"{second.name} and {third.name}" if arguments == [fourth.name] else second.name
+        assert f"release {base_names} first" in result.stderr
         studio.run_fetch(arguments[0], expected_code=5)
     listing = json.loads(run_rankcast("list", "--via", studio.network.origins[0].address, "--json").stdout)
     assert [row["name"] for row in listing["publications"]] == [first.name]
 
     studio.change_name("release", second.name)
+    studio.change_name("release", third.name)
+    studio.run_fetch(third.name, "--wait")
+    studio.assert_installed(third)
+
+
+def test_release_is_refused_while_a_base_with_only_a_delta_is_under_embargo(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    third = Content("/game/3", first.path)
+    studio.network.start_publish(third, "--base", first.name, "--base", second.name,
+                                 "--embargo").wait_for_exit()
+    assert f"release {second.name} first" in studio.change_name("release", third.name, expected_code=2).stderr
+    studio.network.run_unpublish(second)
     studio.change_name("release", third.name)
     studio.run_fetch(third.name, "--wait")
     studio.assert_installed(third)
