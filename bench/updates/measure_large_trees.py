@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Measures the publisher's time and memory for a large generated tree or file, and for two later versions.
 
-The files are sparse: each 16 KiB has 4 KiB of unique, compressible bytes. The second version changes every
-such block in a quarter of the data. It needs space of 0.7 times --size-bytes, or 3 times with --install.
+The files are copies of SAMPLE, such as a large executable, each with its own substitution of the byte values.
+They thus compress like SAMPLE, and share no chunk. The second version has an edit in every 16 KiB of a
+quarter of the data. It needs space for the source and 4 compressed copies, and with --install for the output.
 """
 import argparse
 import random
@@ -10,29 +11,29 @@ from pathlib import Path
 
 from local_network import DEFAULT_PROGRAM, LocalNetwork
 
-BLOCK_BYTES = 4096
-BLOCK_STRIDE_BYTES = 16384
-FOUR_LETTER_TABLE = b"acgt" * 64
+EDIT_STRIDE_BYTES = 16384
 
 
-def create_file(path: Path, size_bytes: int) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("wb", buffering=0) as file:
-        for offset in range(0, size_bytes, BLOCK_STRIDE_BYTES):
-            file.seek(offset)
-            file.write(random.randbytes(BLOCK_BYTES).translate(FOUR_LETTER_TABLE))
-        file.truncate(size_bytes)
+def create_files(paths: list[Path], size_bytes: int, sample: bytes) -> None:
+    remainder = memoryview(b"")
+    for path in paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.open("wb") as file:
+            while file.tell() < size_bytes:
+                remainder = remainder or memoryview(sample.translate(bytes(random.sample(range(256), 256))))
+                remainder = remainder[file.write(remainder[:size_bytes - file.tell()]):]
 
 
 def edit_prefix(path: Path, size_bytes: int) -> None:
     with path.open("r+b", buffering=0) as file:
-        for offset in range(0, size_bytes, BLOCK_STRIDE_BYTES):
+        for offset in range(0, size_bytes, EDIT_STRIDE_BYTES):
             file.seek(offset)
             file.write(random.randbytes(16))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("sample", type=Path, metavar="SAMPLE")
     parser.add_argument("--size-bytes", type=int, default=20_000_000_000)
     parser.add_argument("--file-count", type=int, default=200_000, help="1 publishes a file, not a directory")
     parser.add_argument("--install", action="store_true", help="also fetch each version, and compare it")
@@ -48,10 +49,10 @@ def main() -> None:
             if arguments.install:
                 print("  fetch:", network.fetch_version(name, "output", source), flush=True)
 
-        paths = [source / f"directory{index // 500}/file{index}" for index in range(arguments.file_count)]
+        paths = [source / f"Content/Environment/Props{index // 100}/T_{random.getrandbits(48):x}_Color.uasset"
+                 for index in range(arguments.file_count)]
         paths = paths if len(paths) > 1 else [source]
-        for path in paths:
-            create_file(path, file_bytes)
+        create_files(paths, file_bytes, arguments.sample.read_bytes())
         measure_version("the first version", "/0", "--compression-level=9")
         for path in paths[::4]:
             edit_prefix(path, file_bytes if len(paths) > 1 else file_bytes // 4)
