@@ -18,7 +18,7 @@ void check_index(ByteSpan bytes) {
   const Bytes encoded = encode_tree_index(*index);
   RANKCAST_ASSERT(parse_tree_index(encoded).map(encode_tree_index) == encoded);
   for (size_t path_index = 0; path_index < index->get_path_count(); ++path_index) {
-    const std::string& path = index->get_path_entry(path_index).path;
+    const std::string path = index->get_path_entry(path_index).get_path();
     RANKCAST_ASSERT((std::filesystem::path("/output") / path).lexically_normal().native() ==
                     "/output/" + path);
   }

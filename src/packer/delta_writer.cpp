@@ -168,7 +168,7 @@ void assign_source_pieces(std::span<DeltaInstruction> instructions, const FileTa
   for (const PieceIndex index : gather_pieces(base_ranges, base_files, 0, source_bytes)) {
     const TreeEntry& entry = base_files.get_piece_entry(index);
     segment.source_pieces.push_back(
-        {static_cast<uint32_t>(*tree.find_path(entry.path)), index - entry.first_piece_index});
+        {static_cast<uint32_t>(*tree.find_path(entry.get_path())), index - entry.first_piece_index});
     hashes.push_back(base_files.get_piece_hashes()[index]);
   }
   segment.source_hash = combine_hashes(hashes);

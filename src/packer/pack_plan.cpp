@@ -22,7 +22,7 @@ std::vector<GenerationSet> find_deleted_generations(const SourceTree& source, co
   for (const Extent& extent : base.layout.extents) {
     const auto is_deleted = [&](const Chunk& chunk) {
       return !source.chunks.find_chunk(chunk.hash) &&
-             !source.files.find_entry(files.get_piece_entry(files.find_piece(chunk.range.offset)).path);
+             !source.files.find_entry(files.get_piece_entry(files.find_piece(chunk.range.offset)).get_path());
     };
     const PackFrame& frame = base.layout.frames[extent.frame_index];
     if (std::ranges::any_of(base.chunks.find_chunks(extent.range), is_deleted))

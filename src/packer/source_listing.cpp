@@ -44,8 +44,8 @@ Result<> check_file_names(const std::filesystem::path& directory, const std::vec
   return {};
 }
 
-Result<TreeEntry> read_source_entry(FileSystem& file_system, const std::filesystem::path& root,
-                                    std::string path) {
+Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::filesystem::path& root,
+                                           std::string path) {
   const std::filesystem::path full_path = root / path;
   if (!is_valid_entry_path(path)) {
     return make_path_error(
@@ -54,12 +54,12 @@ Result<TreeEntry> read_source_entry(FileSystem& file_system, const std::filesyst
   }
   const auto status = file_system.get_link_status(full_path);
   RANKCAST_RETURN_IF_ERROR(status);
-  TreeEntry entry{.path = std::move(path), .type = get_entry_type(status->value_or(FileStatus()))};
+  EntryDescription entry{.path = std::move(path), .type = get_entry_type(status->value_or(FileStatus()))};
   if (entry.type == EntryType::kSpecial) {
     return make_error(ErrorCode::kIo, "{} is not a regular file, a directory or a symbolic link",
                       full_path.string());
   }
-  if (is_file_type(entry.type)) entry.range.size_bytes = (*status)->size_bytes;
+  if (is_file_type(entry.type)) entry.size_bytes = (*status)->size_bytes;
   if (entry.type == EntryType::kLink) {
     const Result<std::string> target = file_system.read_link(full_path);
     RANKCAST_RETURN_IF_ERROR(target);
@@ -71,7 +71,7 @@ Result<TreeEntry> read_source_entry(FileSystem& file_system, const std::filesyst
 }  // namespace
 
 Result<FileTable> list_source_directory(FileSystem& file_system, const std::filesystem::path& root) {
-  std::vector<TreeEntry> entries;
+  std::vector<EntryDescription> entries;
   std::vector<std::string> prefixes{""};
   while (!prefixes.empty()) {
     const std::string prefix = std::move(prefixes.back());
@@ -80,7 +80,7 @@ Result<FileTable> list_source_directory(FileSystem& file_system, const std::file
     RANKCAST_RETURN_IF_ERROR(names);
     RANKCAST_RETURN_IF_ERROR(check_file_names(root / prefix, *names));
     for (const std::string& name : *names) {
-      Result<TreeEntry> entry = read_source_entry(file_system, root, prefix + name);
+      Result<EntryDescription> entry = read_source_entry(file_system, root, prefix + name);
       RANKCAST_RETURN_IF_ERROR(entry);
       if (entry->type == EntryType::kDirectory) prefixes.push_back(entry->path + '/');
       entries.push_back(std::move(*entry));
@@ -89,9 +89,9 @@ Result<FileTable> list_source_directory(FileSystem& file_system, const std::file
       return make_path_error(root, fmt::format("has more than {} entries", kMaxEntryCount));
     }
   }
-  std::ranges::sort(entries, {}, &TreeEntry::path);
+  std::ranges::sort(entries, {}, &EntryDescription::path);
   FileTable table;
-  for (TreeEntry& entry : entries) table.add_entry(std::move(entry));
+  for (EntryDescription& entry : entries) table.add_entry(std::move(entry));
   return table;
 }
 

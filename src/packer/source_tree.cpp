@@ -71,7 +71,8 @@ Result<Digest> hash_file_statuses(const SourceTree& tree) {
     if (!is_file_type(entry.type)) continue;
     const auto status = tree.file_system->get_status(tree.get_path(entry));
     RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status || (*status)->size_bytes != entry.range.size_bytes) return make_entry_change_error(entry);
+    if (!*status || (*status)->size_bytes != entry.range.size_bytes)
+      return make_entry_change_error(entry.get_path());
     hash.add_bytes(as_byte_span(std::to_string((*status)->change_time_ns)));
   }
   return hash.finish_digest();
@@ -108,7 +109,7 @@ Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesyst
   RANKCAST_RETURN_IF_ERROR(status);
   SourceTree tree{.file_system = &file_system, .root = root};
   if (*status && (*status)->is_regular_file) {
-    tree.files.add_entry({.path = "file", .range = {0, (*status)->size_bytes}});
+    tree.files.add_entry({.path = "file", .size_bytes = (*status)->size_bytes});
     tree.file_hash.emplace();
   } else {
     Result<FileTable> files = list_source_directory(file_system, root);
@@ -118,7 +119,7 @@ Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesyst
   const Result<Digest> initial_statuses = hash_file_statuses(tree);
   RANKCAST_RETURN_IF_ERROR(initial_statuses);
   RANKCAST_RETURN_IF_ERROR(hash_source_tree(tree, thread_count, progress));
-  if (hash_file_statuses(tree) != *initial_statuses) return make_entry_change_error({.path = root});
+  if (hash_file_statuses(tree) != *initial_statuses) return make_entry_change_error(root.native());
   return tree;
 }
 

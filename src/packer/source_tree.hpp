@@ -34,7 +34,7 @@ struct SourceTree {
   std::optional<Digest> file_hash;  ///< Set if `root` is a file.
 
   [[nodiscard]] std::filesystem::path get_path(const TreeEntry& entry) const {
-    return file_hash ? root : root / entry.path;
+    return file_hash ? root : root / entry.get_path();
   }
   [[nodiscard]] EntryReader make_reader() const;
 };

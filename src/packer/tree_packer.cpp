@@ -19,12 +19,12 @@ constexpr size_t kMinPatchedIndexBytes = 2 * kGenerationBytes;
 constexpr uint8_t kMaxRetiredVersionCount = 8;
 
 FileTable list_retired_files(const FileTable& files, std::span<const BaseVersion* const> bases) {
-  std::map<std::string_view, std::pair<const FileTable*, const TreeEntry*>> entries;
+  std::map<std::string, std::pair<const FileTable*, const TreeEntry*>> entries;
   for (const BaseVersion* base : bases) {
     for (const FileTable* table : {&base->index.files, &base->index.retired_files}) {
       for (const TreeEntry& entry : table->get_entries()) {
-        if (entry.retired_version_count < kMaxRetiredVersionCount && !files.find_entry(entry.path)) {
-          entries.try_emplace(entry.path, table, &entry);
+        if (entry.retired_version_count < kMaxRetiredVersionCount && !files.find_entry(entry.get_path())) {
+          entries.try_emplace(entry.get_path(), table, &entry);
         }
       }
     }
@@ -32,10 +32,10 @@ FileTable list_retired_files(const FileTable& files, std::span<const BaseVersion
   FileTable retired_files;
   for (const auto& [path, origin] : entries) {
     PieceIndex index = retired_files.get_piece_count();
-    TreeEntry entry = *origin.second;
-    ++entry.retired_version_count;
-    retired_files.add_entry(std::move(entry));
-    for (const ShortHash& hash : origin.first->get_piece_hashes(*origin.second))
+    const TreeEntry& entry = *origin.second;
+    retired_files.add_entry({path, entry.type, static_cast<uint8_t>(entry.retired_version_count + 1),
+                             entry.range.size_bytes, entry.link_target});
+    for (const ShortHash& hash : origin.first->get_piece_hashes(entry))
       retired_files.set_piece_hash(index++, hash);
   }
   return retired_files;
@@ -50,7 +50,7 @@ Result<Bytes> read_frame_chunks(const SourceTree& source, const NewFrame& frame,
     RANKCAST_RETURN_IF_ERROR(reader.read_stream(source.files, chunk->range.offset, destination));
     if (compute_short_hash(destination) != chunk->hash) {
       return make_entry_change_error(
-          source.files.get_piece_entry(source.files.find_piece(chunk->range.offset)));
+          source.files.get_piece_entry(source.files.find_piece(chunk->range.offset)).get_path());
     }
     remainder = remainder.subspan(destination.size());
   }

@@ -11,7 +11,7 @@ Result<> EntryReader::read_entry(const TreeEntry& entry, uint64_t file_offset, M
   }
   const Result<size_t> size_bytes = file_->read_at(file_offset, destination);
   RANKCAST_RETURN_IF_ERROR(size_bytes);
-  if (*size_bytes != destination.size()) return make_entry_change_error(entry);
+  if (*size_bytes != destination.size()) return make_entry_change_error(entry.get_path());
   return {};
 }
 
@@ -34,8 +34,8 @@ Result<ByteSpan> EntryReader::read_range(const TreeEntry& entry, ByteRange file_
   return read_entry(entry, file_range.offset, bytes).map([&] { return ByteSpan(bytes); });
 }
 
-tl::unexpected<Error> make_entry_change_error(const TreeEntry& entry) {
-  return make_error(ErrorCode::kIo, "{} changed while it was being read", entry.path);
+tl::unexpected<Error> make_entry_change_error(std::string_view path) {
+  return make_error(ErrorCode::kIo, "{} changed while it was being read", path);
 }
 
 }  // namespace rankcast

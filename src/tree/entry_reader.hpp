@@ -27,6 +27,6 @@ class EntryReader {
   Bytes buffer_;
 };
 
-tl::unexpected<Error> make_entry_change_error(const TreeEntry& entry);
+tl::unexpected<Error> make_entry_change_error(std::string_view path);
 
 }  // namespace rankcast

@@ -10,10 +10,10 @@ bool is_valid_path_component(std::string_view component) {
          !std::filesystem::path(component).has_parent_path();
 }
 
-TreeEntry read_tree_entry(ByteReader& reader, std::string_view previous_path) {
-  TreeEntry entry{.path = std::string(previous_path.substr(0, reader.read_varint(previous_path.size())))};
+EntryDescription read_tree_entry(ByteReader& reader, std::string_view previous_path) {
+  EntryDescription entry{.path =
+                             std::string(previous_path.substr(0, reader.read_varint(previous_path.size())))};
   entry.path += as_string_view(reader.read_sized_bytes());
-  entry.path.shrink_to_fit();
   entry.type = reader.read_enum(EntryType::kLink);
   entry.retired_version_count = reader.read_integer<uint8_t>();
   if (entry.type == EntryType::kLink) {
@@ -24,7 +24,21 @@ TreeEntry read_tree_entry(ByteReader& reader, std::string_view previous_path) {
   return entry;
 }
 
+/// Like `entry.get_path().compare(path)`, without an allocation.
+int compare_entry_path(const TreeEntry& entry, std::string_view path) {
+  for (const std::string_view part :
+       {entry.directory, std::string_view(entry.directory.empty() ? "" : "/")}) {
+    if (const int order = part.compare(path.substr(0, part.size())); order != 0) return order;
+    path.remove_prefix(part.size());
+  }
+  return std::string_view(entry.name).compare(path);
+}
+
 }  // namespace
+
+std::string TreeEntry::get_path() const {
+  return directory.empty() ? name : fmt::format("{}/{}", directory, name);
+}
 
 EntryType get_entry_type(const FileStatus& status) {
   if (status.is_regular_file) return status.is_executable ? EntryType::kExecutable : EntryType::kFile;
@@ -48,19 +62,42 @@ std::string_view get_parent_path(std::string_view path) {
   return path.substr(0, end == std::string_view::npos ? 0 : end);
 }
 
-void FileTable::add_entry(TreeEntry entry) {
-  entry.range.offset = get_stream_size();
-  entry.first_piece_index = get_piece_count();
+const char* FileTable::store_text(std::string_view text) {
+  if (text.empty()) return "";
+  auto* copy = static_cast<char*>(text_memory_->allocate(text.size() + 1, 1));
+  *std::ranges::copy(text, copy).out = '\0';
+  return copy;
+}
+
+void FileTable::reserve_entries(size_t entry_count, size_t piece_count) {
+  entries_.reserve(entry_count);
+  pieces_.reserve(piece_count);
+  piece_hashes_.reserve(piece_count);
+}
+
+void FileTable::add_entry(const EntryDescription& description) {
+  const std::string_view path = description.path;
+  const std::string_view directory = get_parent_path(path);
+  const TreeEntry entry{.directory = !entries_.empty() && entries_.back().directory == directory
+                                         ? entries_.back().directory
+                                         : std::string_view(store_text(directory), directory.size()),
+                        .name = store_text(directory.empty() ? path : path.substr(directory.size() + 1)),
+                        .link_target = store_text(description.link_target),
+                        .type = description.type,
+                        .retired_version_count = description.retired_version_count,
+                        .first_piece_index = get_piece_count(),
+                        .range = {get_stream_size(), description.size_bytes}};
   for (const ByteRange& piece : split_range(entry.range, kPieceBytes)) {
     pieces_.push_back({piece.offset, static_cast<uint32_t>(entries_.size())});
   }
   piece_hashes_.resize(pieces_.size());
-  entries_.push_back(std::move(entry));
+  entries_.push_back(entry);
 }
 
 std::optional<size_t> FileTable::find_entry(std::string_view path) const {
-  const auto entry = std::ranges::lower_bound(entries_, path, {}, &TreeEntry::path);
-  if (entry == entries_.end() || entry->path != path) return std::nullopt;
+  const auto entry = std::ranges::partition_point(
+      entries_, [&](const TreeEntry& other) { return compare_entry_path(other, path) < 0; });
+  if (entry == entries_.end() || compare_entry_path(*entry, path) != 0) return std::nullopt;
   return entry - entries_.begin();
 }
 
@@ -73,20 +110,22 @@ PieceIndex FileTable::find_piece(uint64_t offset) const {
 }
 
 // Sizes, paths and hashes are separate columns, which compress better than rows.
-void write_file_table(ByteWriter& writer, const FileTable& table) {
-  writer.write_varint(table.get_entries().size());
-  for (const TreeEntry& entry : table.get_entries()) writer.write_varint(entry.range.size_bytes);
-  std::string_view previous_path;
+void write_file_table(BlockWriter& blocks, const FileTable& table) {
+  blocks.get_writer().write_varint(table.get_entries().size());
+  for (const TreeEntry& entry : table.get_entries()) blocks.get_writer().write_varint(entry.range.size_bytes);
+  std::string previous_path;
   for (const TreeEntry& entry : table.get_entries()) {
-    const size_t prefix_bytes = std::ranges::mismatch(previous_path, entry.path).in1 - previous_path.begin();
-    previous_path = entry.path;
+    std::string path = entry.get_path();
+    const size_t prefix_bytes = std::ranges::mismatch(previous_path, path).in1 - previous_path.begin();
+    ByteWriter writer = blocks.get_writer();
     writer.write_varint(prefix_bytes);
-    writer.write_string(previous_path.substr(prefix_bytes));
+    writer.write_string(std::string_view(path).substr(prefix_bytes));
+    previous_path = std::move(path);
     writer.write_integer(static_cast<uint8_t>(entry.type));
     writer.write_integer(entry.retired_version_count);
     if (entry.type == EntryType::kLink) writer.write_string(entry.link_target);
   }
-  for (const ShortHash& hash : table.get_piece_hashes()) writer.write_bytes(hash);
+  for (const ShortHash& hash : table.get_piece_hashes()) blocks.get_writer().write_bytes(hash);
 }
 
 FileTable read_file_table(ByteReader& reader) {
@@ -97,16 +136,17 @@ FileTable read_file_table(ByteReader& reader) {
     piece_count += count_pieces(size_bytes);
   }
   if (piece_count > reader.get_remaining_size() / kShortHashBytes) reader.set_invalid();
+  if (!reader.is_valid()) return {};
   FileTable table;
-  table.reserve_entries(sizes.size());
-  std::string_view previous_path;
+  table.reserve_entries(sizes.size(), piece_count);
+  std::string previous_path;
   for (const uint64_t size_bytes : sizes) {
-    TreeEntry entry = read_tree_entry(reader, previous_path);
-    entry.range.size_bytes = size_bytes;
+    EntryDescription entry = read_tree_entry(reader, previous_path);
+    entry.size_bytes = size_bytes;
     if (size_bytes > 0 && !is_file_type(entry.type)) reader.set_invalid();
     if (!reader.is_valid()) return {};
-    table.add_entry(std::move(entry));
-    previous_path = table.get_entries().back().path;
+    table.add_entry(entry);
+    previous_path = std::move(entry.path);
   }
   for (PieceIndex index = 0; index < table.get_piece_count(); ++index) {
     table.set_piece_hash(index, reader.read_array<kShortHashBytes>());

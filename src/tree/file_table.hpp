@@ -2,7 +2,10 @@
 // paths. Each file is divided into *pieces*, which are the unit of verification.
 #pragma once
 
+#include <memory_resource>
+
 #include "base/file_system.hpp"
+#include "tree/block_writer.hpp"
 #include "tree/byte_range.hpp"
 #include "tree/short_hash.hpp"
 
@@ -34,13 +37,26 @@ inline ByteRange get_file_piece_range(uint64_t file_size_bytes, size_t piece_num
   return intersect_ranges({uint64_t{piece_number} * kPieceBytes, kPieceBytes}, {0, file_size_bytes});
 }
 
-struct TreeEntry {
+/// The input of FileTable::add_entry().
+struct EntryDescription {
   std::string path;  ///< Relative to the root, with '/' between its components.
   EntryType type = EntryType::kFile;
   uint8_t retired_version_count = 0;  ///< See TreeIndex::retired_files.
-  PieceIndex first_piece_index = 0;   ///< FileTable::add_entry() sets it.
-  ByteRange range;                    ///< In the stream. FileTable::add_entry() sets the offset.
+  uint64_t size_bytes = 0;
   std::string link_target;
+};
+
+/// Its table owns the text. Adjacent entries share their directory, which halves the memory of a large table.
+struct TreeEntry {
+  std::string_view directory;  ///< Empty in the root.
+  const char* name = "";
+  const char* link_target = "";
+  EntryType type = EntryType::kFile;
+  uint8_t retired_version_count = 0;
+  PieceIndex first_piece_index = 0;
+  ByteRange range;  ///< In the stream.
+
+  [[nodiscard]] std::string get_path() const;
 };
 
 /// Returns whether `path` stays inside the root, unless it passes through a link, and is not reserved.
@@ -57,8 +73,8 @@ class FileTable {
   };
 
   /// Entries must be added in ascending order of their paths. The hashes of the new pieces are zero.
-  void add_entry(TreeEntry entry);
-  void reserve_entries(size_t entry_count) { entries_.reserve(entry_count); }
+  void add_entry(const EntryDescription& description);
+  void reserve_entries(size_t entry_count, size_t piece_count);
 
   [[nodiscard]] const std::vector<TreeEntry>& get_entries() const { return entries_; }
   [[nodiscard]] uint64_t get_stream_size() const {
@@ -83,12 +99,18 @@ class FileTable {
   void set_piece_hash(PieceIndex index, const ShortHash& hash) { piece_hashes_[index] = hash; }
 
  private:
+  /// Returns a copy that ends with a null character.
+  const char* store_text(std::string_view text);
+
+  /// Copies of the table share it.
+  std::shared_ptr<std::pmr::monotonic_buffer_resource> text_memory_ =
+      std::make_shared<std::pmr::monotonic_buffer_resource>();
   std::vector<TreeEntry> entries_;
   std::vector<Piece> pieces_;
   std::vector<ShortHash> piece_hashes_;
 };
 
-void write_file_table(ByteWriter& writer, const FileTable& table);
+void write_file_table(BlockWriter& blocks, const FileTable& table);
 
 /// Checks that the paths are valid and ascending. A failure invalidates `reader`.
 FileTable read_file_table(ByteReader& reader);

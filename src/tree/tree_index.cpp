@@ -59,7 +59,7 @@ bool has_valid_hierarchy(const TreeIndex& index) {
   if (index.file_hash)
     return index.get_path_count() == 1 && !entries.empty() && is_file_type(entries[0].type);
   return std::ranges::all_of(entries, [&](const TreeEntry& entry) {
-    const std::string_view parent_path = get_parent_path(entry.path);
+    const std::string_view parent_path = entry.directory;
     const auto parent_index = index.files.find_entry(parent_path);
     return parent_index ? entries[*parent_index].type == EntryType::kDirectory : parent_path.empty();
   });
@@ -78,16 +78,22 @@ std::optional<size_t> TreeIndex::find_path(std::string_view path) const {
   return files.find_entry(path);
 }
 
-Bytes encode_tree_index(const TreeIndex& index) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  write_file_table(writer, index.files);
-  write_file_table(writer, index.retired_files);
+void write_tree_index(const TreeIndex& index, const BlockHandler& handle_block) {
+  BlockWriter blocks(handle_block);
+  write_file_table(blocks, index.files);
+  write_file_table(blocks, index.retired_files);
+  ByteWriter writer = blocks.get_writer();
   writer.write_varint(index.file_hash ? 1 : 0);
   if (index.file_hash) writer.write_bytes(*index.file_hash);
   write_byte_range(writer, index.layout_frame);
   writer.write_varint(index.delta_segments.size());
   for (const DeltaSegment& segment : index.delta_segments) write_delta_segment(writer, segment);
+  blocks.flush_block();
+}
+
+Bytes encode_tree_index(const TreeIndex& index) {
+  Bytes bytes;
+  write_tree_index(index, [&](ByteSpan block) { ByteWriter(bytes).write_bytes(block); });
   return bytes;
 }
 

@@ -55,6 +55,7 @@ inline TreeSummary summarize_tree(const FileTable& files, const std::optional<Di
   return {files.get_stream_size(), files.get_entries().size(), file_hash};
 }
 
+void write_tree_index(const TreeIndex& index, const BlockHandler& handle_block);
 Bytes encode_tree_index(const TreeIndex& index);
 
 /// Also checks that the parent of each entry of `files` is a directory, so that no path leads through a link.

@@ -65,8 +65,8 @@ class ChangeFinder {
         changes.changed_entries.push_back(&entry);
       } else if (local_entry.type != entry.type) {
         changes.mode_changes.push_back(&entry);
-      } else if (entry.type == EntryType::kDirectory && is_mount_point(entry.path, entry.type)) {
-        changes.mount_points.add_path(entry.path);
+      } else if (entry.type == EntryType::kDirectory && is_mount_point(entry.get_path(), entry.type)) {
+        changes.mount_points.add_path(entry.get_path());
       }
     }
   }
@@ -76,7 +76,7 @@ class ChangeFinder {
     for (size_t path_index = files_->get_entries().size(); path_index < index.get_path_count();
          ++path_index) {
       if (local_->get_entry(path_index).has_same_content)
-        paths.push_back(index.get_path_entry(path_index).path);
+        paths.push_back(index.get_path_entry(path_index).get_path());
     }
     std::erase_if(paths, [&](const std::string& path) { return files_->find_entry(path).has_value(); });
     std::ranges::sort(paths);
@@ -102,14 +102,14 @@ class ChangeFinder {
   Result<> check_changes() {
     for (const TreeEntry* entry : changes.changed_entries) {
       const std::optional<EntryType> local_type = get_local_entry(*entry).type;
-      if (local_type && is_mount_point(entry->path, *local_type))
-        return make_refusal(entry->path, "it is a mount point, and the release replaces it");
+      if (local_type && is_mount_point(entry->get_path(), *local_type))
+        return make_refusal(entry->get_path(), "it is a mount point, and the release replaces it");
       if (local_type == EntryType::kDirectory)
-        RANKCAST_RETURN_IF_ERROR(check_removable(*file_system_, root_, entry->path, changes.obsolete_paths));
-      changed_directories_.emplace(get_parent_path(entry->path));
+        RANKCAST_RETURN_IF_ERROR(
+            check_removable(*file_system_, root_, entry->get_path(), changes.obsolete_paths));
+      changed_directories_.emplace(entry->directory);
     }
-    for (const TreeEntry* entry : changes.mode_changes)
-      changed_directories_.emplace(get_parent_path(entry->path));
+    for (const TreeEntry* entry : changes.mode_changes) changed_directories_.emplace(entry->directory);
     for (const std::string& volume : changes.mount_points.get_volumes()) {
       if (files_->find_entry(fmt::format("{}/{}", volume, kVolumeStagingName)))
         return make_refusal(volume,
@@ -143,7 +143,7 @@ class ChangeFinder {
     for (const TreeEntry& entry : files_->get_entries()) {
       const LocalEntry& local_entry = get_local_entry(entry);
       if (!local_entry.has_same_content || !old_paths.contains(local_entry.inode_number)) continue;
-      const Result<bool> is_exact = checker.is_spelled_exactly(entry.path);
+      const Result<bool> is_exact = checker.is_spelled_exactly(entry.get_path());
       RANKCAST_RETURN_IF_ERROR(is_exact);
       has_respelled_entry[local_entry.inode_number] |= !*is_exact;
     }

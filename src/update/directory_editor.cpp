@@ -33,8 +33,8 @@ class DirectoryEditor {
 
   /// The parent of `entry` must be a directory.
   Result<> replace_entry(const TreeEntry& entry, const StateDirectory& state) {
-    const std::filesystem::path path = root_ / entry.path;
-    add_dirty_path(get_parent_path(entry.path));
+    const std::filesystem::path path = root_ / entry.get_path();
+    add_dirty_path(entry.directory);
     if (is_file_type(entry.type) &&
         file_system_->rename_file(state.get_staged_path(entry, *mount_points_), path))
       return {};
@@ -49,8 +49,8 @@ class DirectoryEditor {
   }
 
   Result<> change_mode(const TreeEntry& entry) {
-    add_dirty_path(entry.path);
-    const auto file = file_system_->open_replacement_file(root_ / entry.path, OpenMode::kRead, {});
+    add_dirty_path(entry.get_path());
+    const auto file = file_system_->open_replacement_file(root_ / entry.get_path(), OpenMode::kRead, {});
     RANKCAST_RETURN_IF_ERROR(file);
     return (*file)->set_executable(entry.type == EntryType::kExecutable);
   }
@@ -58,7 +58,7 @@ class DirectoryEditor {
   /// Fails if the parent of `entry` is not a directory under the root. Another program can have replaced it
   /// with a link, and so can a link whose path differs only in case.
   Result<> check_parent(const TreeEntry& entry) {
-    const std::string_view parent = get_parent_path(entry.path);
+    const std::string_view parent = entry.directory;
     if (std::exchange(checked_parent_, parent) == parent || parent.empty()) return {};
     const auto status = PathInspector(*file_system_, root_).get_status(parent);
     RANKCAST_RETURN_IF_ERROR(status);
@@ -66,7 +66,7 @@ class DirectoryEditor {
     return make_error(ErrorCode::kIo, "{} has changed during the fetch", (root_ / parent).string());
   }
 
-  void add_dirty_path(std::string_view path) { dirty_paths_.insert(path); }
+  void add_dirty_path(std::string_view path) { dirty_paths_.emplace(path); }
 
   Result<> sync_dirty_paths() {
     PathInspector inspector(*file_system_, root_);
@@ -90,7 +90,7 @@ class DirectoryEditor {
   std::filesystem::path root_;
   const MountPoints* mount_points_;
   std::string_view checked_parent_;
-  std::set<std::string_view> dirty_paths_;
+  std::set<std::string> dirty_paths_;
 };
 
 }  // namespace
@@ -105,7 +105,7 @@ Result<> apply_directory_changes(FileSystem& file_system, const std::filesystem:
   if (*marker) {
     // A killed fetch can have left changes anywhere that are not durable.
     for (const std::string& path : changes.obsolete_paths) editor.add_dirty_path(get_parent_path(path));
-    for (const TreeEntry& entry : files.get_entries()) editor.add_dirty_path(entry.path);
+    for (const TreeEntry& entry : files.get_entries()) editor.add_dirty_path(entry.get_path());
   } else if (changes.obsolete_paths.empty() && changes.changed_entries.empty() &&
              changes.mode_changes.empty()) {
     return file_system.sync_directory(root);

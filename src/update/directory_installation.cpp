@@ -32,9 +32,10 @@ class DirectoryInstallation final : public Installation {
   }
 
   Result<std::vector<LocalRange>> prepare_update(const LocalTree& local) override {
-    auto changes = state_->read_installed_paths().and_then([&](std::vector<std::string> paths) {
-      return find_directory_changes(*file_system_, root_, local, std::move(paths));
-    });
+    auto changes =
+        state_->read_installed_paths(local.get_index().files).and_then([&](std::vector<std::string> paths) {
+          return find_directory_changes(*file_system_, root_, local, std::move(paths));
+        });
     RANKCAST_RETURN_IF_ERROR(changes);
     changes_ = std::move(*changes);
     std::vector<LocalRange> staged_ranges;
@@ -56,20 +57,18 @@ class DirectoryInstallation final : public Installation {
     for (const std::string& volume : changes_.mount_points.get_volumes())
       RANKCAST_RETURN_IF_ERROR(sync_staged_files(volume));
     RANKCAST_RETURN_IF_ERROR(local.check_kept_entries());
-    // After an interruption, a fetch of any version can remove the files of both.
-    std::vector<std::string_view> paths(changes_.obsolete_paths.begin(), changes_.obsolete_paths.end());
-    for (const TreeEntry& entry : files.get_entries()) paths.emplace_back(entry.path);
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(root_));
-    RANKCAST_RETURN_IF_ERROR(state_->write_installed_paths(paths));
+    // After an interruption, a fetch of any version can remove the files of both.
+    RANKCAST_RETURN_IF_ERROR(state_->write_installed_paths(files, changes_.obsolete_paths));
     RANKCAST_RETURN_IF_ERROR(apply_directory_changes(*file_system_, root_, *state_, files, changes_));
     if (root_ != output_path_) {
       RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(root_, output_path_));
       RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(output_path_.parent_path()));
     }
     state_->remove_staged_data(changes_.mount_points);
-    state_->write_installed_index(encode_tree_index(local.get_index()));
+    state_->write_installed_index(local.get_index());
     if (changes_.obsolete_paths.empty()) return {};
-    return state_->write_installed_paths(std::span(paths).subspan(changes_.obsolete_paths.size()));
+    return state_->write_installed_paths(files, {});
   }
 
   void remove_staged_data() override {
@@ -95,7 +94,7 @@ class DirectoryInstallation final : public Installation {
   [[nodiscard]] EntryList list_changed_entries(std::string_view volume) const {
     EntryList entries;
     for (const TreeEntry* entry : changes_.changed_entries) {
-      if (changes_.mount_points.find_volume(entry->path) == volume) entries.push_back(entry);
+      if (changes_.mount_points.find_volume(entry->directory) == volume) entries.push_back(entry);
     }
     return entries;
   }

@@ -8,8 +8,8 @@
 namespace rankcast {
 namespace {
 
-/// Generations that are requested or held: 32 MiB. A slow disk therefore slows the download.
-constexpr size_t kMaxSlotCount = 128;
+/// Generations of the frames in progress: 16 MiB. A slow disk therefore slows the download.
+constexpr size_t kMaxSlotCount = 64;
 
 /// Beyond this count, a generation that two distant frames share is fetched twice.
 constexpr size_t kMaxIdleSlotCount = 48;
@@ -98,8 +98,8 @@ std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) 
 void FrameFetcher::start_frames() {
   if (const auto position = std::exchange(*read_position_, std::nullopt)) skip_to_position(*position);
   while (started_count_ < requests_.size()) {
-    const size_t slot_count =
-        slots_.size() + (requests_[start_order_[started_count_]].range.size_bytes / kGenerationBytes);
+    const size_t slot_count = slots_.size() - idle_slot_count_ +
+                              (requests_[start_order_[started_count_]].range.size_bytes / kGenerationBytes);
     if (slot_count >= kMaxSlotCount && !missing_counts_.empty()) return;
     start_frame(start_order_[started_count_++]);
   }

@@ -47,7 +47,7 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
   for (const LocalRange& path : paths) {
     const TreeEntry& entry = index_->get_path_entry(path.path_index);
     const auto status =
-        index_->file_hash ? file_system_->get_status(root_) : inspector.get_status(entry.path);
+        index_->file_hash ? file_system_->get_status(root_) : inspector.get_status(entry.get_path());
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status) continue;
     LocalEntry& local = entries_[path.path_index];
@@ -59,7 +59,7 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
       local.has_other_links = (*status)->link_count > 1;
     } else if (local.type == entry.type) {
       local.has_same_content = entry.type == EntryType::kDirectory ||
-                               file_system_->read_link(root_ / entry.path) == entry.link_target;
+                               file_system_->read_link(root_ / entry.get_path()) == entry.link_target;
     }
   }
   return {};
@@ -121,10 +121,11 @@ Result<> LocalTree::check_kept_entries() const {
   for (const TreeEntry& entry : index_->files.get_entries()) {
     const LocalEntry& local = entries_[index_->files.get_entry_index(entry)];
     if (!local.has_same_content) continue;
-    const auto status = inspector.get_status(entry.path);
+    const auto status = inspector.get_status(entry.get_path());
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status || !is_entry_unchanged(local, **status)) {
-      return make_error(ErrorCode::kIo, "{} has changed during the fetch", (root_ / entry.path).string());
+      return make_error(ErrorCode::kIo, "{} has changed during the fetch",
+                        (root_ / entry.get_path()).string());
     }
   }
   return {};
@@ -132,7 +133,7 @@ Result<> LocalTree::check_kept_entries() const {
 
 EntryReader LocalTree::make_reader() const {
   return EntryReader([this](const TreeEntry& entry) {
-    return file_system_->open_file(index_->file_hash ? root_ : root_ / entry.path, OpenMode::kRead);
+    return file_system_->open_file(index_->file_hash ? root_ : root_ / entry.get_path(), OpenMode::kRead);
   });
 }
 

@@ -33,10 +33,10 @@ struct LocalEntry {
   std::optional<EntryType> type;  ///< No value if the path is missing.
   bool has_same_content = false;  ///< It equals the index's entry, except for the executable bit.
   bool has_other_links = false;
+  PieceIndex first_piece_index = 0;
   uint64_t size_bytes = 0;  ///< 0 unless it is a file.
   int64_t change_time_ns = 0;
   uint64_t inode_number = 0;
-  size_t first_piece_index = 0;
 };
 
 class LocalTree {

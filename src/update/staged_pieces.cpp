@@ -95,7 +95,7 @@ Result<> StagedPieces::store_part(PieceIndex index, uint64_t stream_offset, Byte
   RANKCAST_RETURN_IF_ERROR(piece);
   if (compute_short_hash(*piece) != files_->get_piece_hashes()[index]) {
     return make_error(ErrorCode::kIo, "the staged copy of {} does not match its hash at offset {}",
-                      entry.path, range.offset);
+                      entry.get_path(), range.offset);
   }
   start_writeback(**file, index);
   return {};

@@ -1,5 +1,6 @@
 #include "update/state_directory.hpp"
 
+#include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
 
 namespace rankcast {
@@ -10,24 +11,18 @@ constexpr std::string_view kLockName = "lock";
 constexpr std::string_view kPathListName = "installed";
 constexpr std::string_view kIndexName = "index";
 
-/// Returns no bytes if the file is missing.
-Result<Bytes> read_state_file(FileSystem& file_system, const std::filesystem::path& path) {
-  const auto status = file_system.get_status(path);
-  RANKCAST_RETURN_IF_ERROR(status);
-  if (!*status) return {};
-  const auto file = file_system.open_file(path, OpenMode::kRead);
-  RANKCAST_RETURN_IF_ERROR(file);
-  Bytes bytes((*status)->size_bytes);
-  RANKCAST_RETURN_IF_ERROR((*file)->read_at(0, bytes));
-  return bytes;
-}
-
 Result<std::shared_ptr<File>> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
-                                               ByteSpan bytes) {
+                                               const std::function<void(const BlockHandler&)>& write_blocks) {
   RANKCAST_RETURN_IF_ERROR(file_system.remove_file(path));
   auto file = file_system.open_file(path, OpenMode::kReadWriteOrCreate);
   RANKCAST_RETURN_IF_ERROR(file);
-  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, bytes));
+  Result<> result;
+  uint64_t offset = 0;
+  write_blocks([&](ByteSpan block) {
+    if (result) result = (*file)->write_at(offset, block);
+    offset += block.size();
+  });
+  RANKCAST_RETURN_IF_ERROR(result);
   return file;
 }
 
@@ -43,23 +38,29 @@ std::filesystem::path choose_state_path(FileSystem& file_system, const std::file
   return is_outer_usable && !find_status(inner_path) ? outer_path : inner_path;
 }
 
-}  // namespace
-
-Bytes encode_path_list(std::span<const std::string_view> paths) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  writer.write_integer(kPathListVersion);
-  for (const std::string_view path : paths) writer.write_string(path);
-  writer.write_bytes(compute_sha256(bytes));
-  return bytes;
+void write_path_list(const FileTable& files, std::span<const std::string> other_paths,
+                     const BlockHandler& handle_block) {
+  Sha256 checksum;
+  BlockWriter blocks([&](ByteSpan block) {
+    checksum.add_bytes(block);
+    handle_block(block);
+  });
+  blocks.get_writer().write_integer(kPathListVersion);
+  for (const TreeEntry& entry : files.get_entries()) blocks.get_writer().write_string(entry.get_path());
+  for (const std::string& path : other_paths) blocks.get_writer().write_string(path);
+  blocks.flush_block();
+  handle_block(checksum.finish_digest());
 }
 
-std::vector<std::string> parse_path_list(ByteSpan bytes) {
+}  // namespace
+
+std::vector<std::string> parse_path_list(ByteSpan bytes, const FileTable& files) {
   ByteReader reader(bytes);
   if (reader.read_integer<uint8_t>() != kPathListVersion) return {};
   std::vector<std::string> paths;
   while (reader.get_remaining_size() > kDigestBytes) {
-    if (!is_valid_entry_path(paths.emplace_back(reader.read_string()))) return {};
+    const std::string_view path = as_string_view(reader.read_sized_bytes());
+    if (!files.find_entry(path) && !is_valid_entry_path(paths.emplace_back(path))) return {};
   }
   const Digest checksum = reader.read_array<kDigestBytes>();
   if (!reader.is_complete() || checksum != compute_sha256(bytes.first(bytes.size() - kDigestBytes)))
@@ -89,23 +90,26 @@ std::filesystem::path StateDirectory::get_staging_directory(std::string_view vol
 
 std::string StateDirectory::get_staged_name(const TreeEntry& entry) {
   return format_hex(compute_short_hash(as_byte_span(
-      fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.path))));
+      fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.get_path()))));
 }
 
-Result<std::vector<std::string>> StateDirectory::read_installed_paths() const {
-  Result<Bytes> bytes = read_state_file(*file_system_, path_ / kPathListName);
+Result<std::vector<std::string>> StateDirectory::read_installed_paths(const FileTable& files) const {
+  Result<Bytes> bytes = read_whole_file(*file_system_, path_ / kPathListName);
   // The state directory moves into the output when its parent becomes read-only.
   if (bytes && bytes->empty()) {
     const std::filesystem::path outer_path = make_staging_path(output_path_, kReservedPathPrefix);
-    bytes = read_state_file(*file_system_, outer_path / kPathListName).value_or(Bytes());
+    bytes = read_whole_file(*file_system_, outer_path / kPathListName).value_or(Bytes());
   }
-  return bytes.map(parse_path_list);
+  return bytes.map([&](ByteSpan list) { return parse_path_list(list, files); });
 }
 
-Result<> StateDirectory::write_installed_paths(std::span<const std::string_view> paths) const {
+Result<> StateDirectory::write_installed_paths(const FileTable& files,
+                                               std::span<const std::string> other_paths) const {
   const std::filesystem::path new_path = (path_ / kPathListName).concat(".new");
-  RANKCAST_RETURN_IF_ERROR(write_state_file(*file_system_, new_path, encode_path_list(paths))
-                               .and_then(std::mem_fn(&File::sync_data)));
+  const auto file = write_state_file(*file_system_, new_path,
+                                     std::bind_front(write_path_list, std::cref(files), other_paths));
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(new_path, path_ / kPathListName));
   RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(path_));
   return file_system_->sync_directory(path_.parent_path());
@@ -113,12 +117,13 @@ Result<> StateDirectory::write_installed_paths(std::span<const std::string_view>
 
 Bytes StateDirectory::read_installed_index(FileSystem& file_system,
                                            const std::filesystem::path& output_path) {
-  return read_state_file(file_system, choose_state_path(file_system, output_path) / kIndexName)
+  return read_whole_file(file_system, choose_state_path(file_system, output_path) / kIndexName)
       .value_or(Bytes());
 }
 
-void StateDirectory::write_installed_index(ByteSpan index) const {
-  std::ignore = write_state_file(*file_system_, path_ / kIndexName, index);
+void StateDirectory::write_installed_index(const TreeIndex& index) const {
+  std::ignore = write_state_file(*file_system_, path_ / kIndexName,
+                                 std::bind_front(write_tree_index, std::cref(index)));
 }
 
 void StateDirectory::remove_recursively(const std::filesystem::path& path) const {

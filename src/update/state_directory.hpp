@@ -2,6 +2,7 @@
 // Every method that is not inline blocks.
 #pragma once
 
+#include "tree/tree_index.hpp"
 #include "update/mount_points.hpp"
 
 namespace rankcast {
@@ -9,10 +10,8 @@ namespace rankcast {
 /// The staging directory in each mount point under the output.
 inline constexpr std::string_view kVolumeStagingName = ".rankcast-staging";
 
-Bytes encode_path_list(std::span<const std::string_view> paths);
-
-/// Returns an empty list if `bytes` are damaged.
-std::vector<std::string> parse_path_list(ByteSpan bytes);
+/// Omits the paths that `files` has. Returns an empty list if `bytes` are damaged.
+std::vector<std::string> parse_path_list(ByteSpan bytes, const FileTable& files = {});
 
 inline std::filesystem::path remove_trailing_separator(const std::filesystem::path& path) {
   return path.has_filename() ? path : path.parent_path();
@@ -32,16 +31,17 @@ class StateDirectory {
   [[nodiscard]] static std::string get_staged_name(const TreeEntry& entry);
   [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry,
                                                       const MountPoints& mount_points) const {
-    return get_staging_directory(mount_points.find_volume(entry.path)) / get_staged_name(entry);
+    return get_staging_directory(mount_points.find_volume(entry.directory)) / get_staged_name(entry);
   }
 
-  /// The list has each path that a release may have created in the output.
-  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths() const;
-  [[nodiscard]] Result<> write_installed_paths(std::span<const std::string_view> paths) const;
+  /// The list has each path that a release may have created in the output. The result omits those of `files`.
+  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths(const FileTable& files) const;
+  [[nodiscard]] Result<> write_installed_paths(const FileTable& files,
+                                               std::span<const std::string> other_paths) const;
 
   /// The encoded index of the installed version is only a cache. Reading it needs no lock.
   static Bytes read_installed_index(FileSystem& file_system, const std::filesystem::path& output_path);
-  void write_installed_index(ByteSpan index) const;
+  void write_installed_index(const TreeIndex& index) const;
 
   /// These need no lock, and also serve an output that is a single file. Outputs with one parent directory
   /// share the second.

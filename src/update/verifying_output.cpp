@@ -52,7 +52,7 @@ class TreeVerifier final : public TreeOutput {
     for (const TreeEntry& entry : index.files.get_entries()) {
       const LocalEntry& local = local_->get_entry(index.files.get_entry_index(entry));
       if (local.has_same_content && (local.type == entry.type || index.file_hash)) continue;
-      report.damaged_entries.push_back({index.file_hash ? target_.path.filename().string() : entry.path,
+      report.damaged_entries.push_back({index.file_hash ? target_.path.filename().string() : entry.get_path(),
                                         describe_damage(entry.type, local)});
     }
     return {};

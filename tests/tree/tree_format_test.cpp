@@ -7,9 +7,9 @@
 namespace rankcast {
 namespace {
 
-bool is_index_accepted(const std::vector<TreeEntry>& entries) {
+bool is_index_accepted(const std::vector<EntryDescription>& entries) {
   TreeIndex index;
-  for (const TreeEntry& entry : entries) index.files.add_entry(entry);
+  for (const EntryDescription& entry : entries) index.files.add_entry(entry);
   return parse_tree_index(encode_tree_index(index)).has_value();
 }
 
@@ -27,8 +27,8 @@ std::vector<size_t> list_chunk_sizes(ByteSpan bytes, size_t bytes_per_call) {
 }
 
 TEST(TreeIndexTest, RefusesPathsThatLeaveTheOutput) {
-  const TreeEntry directory{.path = "a", .type = EntryType::kDirectory};
-  const TreeEntry link{.path = "a", .type = EntryType::kLink, .link_target = "/"};
+  const EntryDescription directory{.path = "a", .type = EntryType::kDirectory};
+  const EntryDescription link{.path = "a", .type = EntryType::kLink, .link_target = "/"};
   EXPECT_TRUE(is_index_accepted({directory, {.path = "a/..b"}}));
   for (const char* path : {"", ".", "..", "../b", "/b", ".rankcast", ".RankCast-updating"}) {
     EXPECT_FALSE(is_index_accepted({{.path = path}})) << path;
@@ -36,9 +36,25 @@ TEST(TreeIndexTest, RefusesPathsThatLeaveTheOutput) {
   for (const char* path : {"a", "a/", "a/..", "a//b", "b/c"}) {
     EXPECT_FALSE(is_index_accepted({directory, {.path = path}})) << path;
   }
-  EXPECT_FALSE(is_index_accepted({{.path = std::string("..\0a", 4)}}));
+  TreeIndex index;
+  index.files.add_entry({.path = "..?a"});
+  Bytes encoded = encode_tree_index(index);
+  EXPECT_TRUE(parse_tree_index(encoded));
+  std::ranges::replace(encoded, '?', '\0');
+  EXPECT_FALSE(parse_tree_index(encoded));
   EXPECT_FALSE(is_index_accepted({link, {.path = "a/b"}}));
   EXPECT_FALSE(is_index_accepted({directory, link, {.path = "a/b"}}));
+}
+
+TEST(FileTableTest, FindsEachPathInByteOrder) {
+  const std::vector<std::string> paths{"a", "a-b", "a/b", "a/b.c", "a/b/c", "a/c", "a0", "\xC3\xA4"};
+  FileTable table;
+  for (const std::string& path : paths) table.add_entry({path});
+  for (size_t index = 0; index < paths.size(); ++index) {
+    EXPECT_EQ(table.get_entries()[index].get_path(), paths[index]);
+    EXPECT_EQ(table.find_entry(paths[index]), index);
+    EXPECT_EQ(table.find_entry(paths[index] + "/"), std::nullopt);
+  }
 }
 
 TEST(ChunkerTest, BoundariesAreFixedByTheFormat) {
