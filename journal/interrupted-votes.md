@@ -29,3 +29,8 @@ Only the last was built.
   looked at votes, so they could contradict an earlier fetch. A client's confirmation now covers only the records that came with it.
 - **Watchers.** Confirming a later record with a new round of queries added a round trip to each withdrawal, which a test rejected. The
   logs already show when a majority has the record, so the router sends it then.
+
+## Result
+
+On real processes, each profile of the promise check passed 60 of 60 runs with seed 1, and one run each of seeds 2 to 7. The simulated
+linearizability check passed seeds 200001 to 201024.

@@ -17,6 +17,10 @@ DirectoryReply count_confirmations(const DirectoryRequest& request, std::span<co
   return reply;
 }
 
+bool has_read_quorum(const DirectoryReply& reply) {
+  return reply.origin_count > 0 && reply.confirmation_count >= get_read_quorum(reply.origin_count);
+}
+
 bool has_majority(const DirectoryReply& reply) {
   return reply.origin_count > 0 && reply.confirmation_count >= get_majority(reply.origin_count);
 }
@@ -161,39 +165,51 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   return true;
 }
 
+DirectoryReply NameDirectory::make_listing_reply(const OpenRequest& open,
+                                                 std::span<const OriginReport> reports) const {
+  DirectoryReply reply = count_confirmations(open.request, reports);
+  if (reply.confirmation_count == 0 && (reports.empty() || reply.origin_count > 0)) {
+    reply.status = DirectoryStatus::kUnconfirmed;
+    return reply;
+  }
+  const std::vector<std::string_view> page_names = add_listing_page(open, reply);
+  const auto is_replicated = [&](std::string_view name) {
+    return is_record_replicated(*catalog_, name, reports);
+  };
+  if (has_read_quorum(reply) && std::ranges::all_of(page_names, is_replicated))
+    reply.freshness = Freshness::kConfirmed;
+  return reply;
+}
+
+DirectoryReply NameDirectory::make_name_reply(const OpenRequest& open,
+                                              std::span<const OriginReport> reports) const {
+  const ContentReference& reference = open.request.reference;
+  DirectoryReply reply = count_confirmations(open.request, reports);
+  reply.rows = find_rows(reference.name, open);
+  if (has_read_quorum(reply) && is_record_replicated(*catalog_, reference.name, reports) &&
+      is_record_replicated(*catalog_, catalog_->get_records(reference.name).follow_channel(reference).name,
+                           reports)) {
+    reply.freshness = Freshness::kConfirmed;
+  }
+  // No signature supports the denial of a name without a record, so that needs more evidence.
+  const auto has_configured_count = [](const OriginReport& report) {
+    return report.description.origin_count > 0;
+  };
+  if (reply.rows.empty() && std::ranges::none_of(reports, has_configured_count)) reply.origin_count = 0;
+  DirectoryStatus absence_status = DirectoryStatus::kUnconfirmed;
+  if (reply.rows.empty() ? has_majority(reply) : has_read_quorum(reply)) {
+    absence_status =
+        reply.freshness == Freshness::kConfirmed ? DirectoryStatus::kNotFound : DirectoryStatus::kUndecided;
+  }
+  reply.status = find_publication_status(reference).value_or(absence_status);
+  return reply;
+}
+
 DirectoryReply NameDirectory::make_reply(const OpenRequest& open,
                                          std::span<const OriginReport> reports) const {
-  const DirectoryRequest& request = open.request;
-  const std::string& name = request.reference.name;
-  DirectoryReply reply = count_confirmations(request, reports);
-  const bool has_read_quorum =
-      reply.origin_count > 0 && reply.confirmation_count >= get_read_quorum(reply.origin_count);
-  const auto is_replicated = [&](std::string_view read_name) {
-    return is_record_replicated(*catalog_, read_name, reports);
-  };
-  if (request.operation == DirectoryOperation::kList) {
-    const bool can_list = reply.confirmation_count > 0 || (!reports.empty() && reply.origin_count == 0);
-    reply.status = can_list ? DirectoryStatus::kOk : DirectoryStatus::kUnconfirmed;
-    const auto page_names = can_list ? add_listing_page(open, reply) : std::vector<std::string_view>();
-    if (has_read_quorum && std::ranges::all_of(page_names, is_replicated))
-      reply.freshness = Freshness::kConfirmed;
-  } else {
-    reply.rows = find_rows(name, open);
-    // No signature supports the denial of a name without a record, so that needs more evidence.
-    const auto has_configured_count = [](const OriginReport& report) {
-      return report.description.origin_count > 0;
-    };
-    if (reply.rows.empty() && std::ranges::none_of(reports, has_configured_count)) reply.origin_count = 0;
-    DirectoryStatus absence_status =
-        has_read_quorum ? DirectoryStatus::kUndecided : DirectoryStatus::kUnconfirmed;
-    if (has_read_quorum && is_replicated(name) &&
-        is_replicated(catalog_->get_records(name).follow_channel(request.reference).name)) {
-      reply.freshness = Freshness::kConfirmed;
-      absence_status = !reply.rows.empty() || has_majority(reply) ? DirectoryStatus::kNotFound
-                                                                  : DirectoryStatus::kUnconfirmed;
-    }
-    reply.status = find_publication_status(request.reference).value_or(absence_status);
-  }
+  DirectoryReply reply = open.request.operation == DirectoryOperation::kList
+                             ? make_listing_reply(open, reports)
+                             : make_name_reply(open, reports);
   if (reply.status == DirectoryStatus::kUnconfirmed && reports.empty())
     reply.status = routes_->has_reachable_origin() ? DirectoryStatus::kLoading : DirectoryStatus::kNoRoute;
   return reply;
