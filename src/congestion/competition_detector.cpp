@@ -10,7 +10,7 @@ namespace {
 constexpr double kCompetingShare = 0.47;
 
 // The limits on the change of the minimum rate at one drain.
-constexpr double kMinShareGain = 0.8;
+constexpr double kMinShareGain = 0.75;
 constexpr double kMaxShareGain = 1.5;
 
 /// Senders whose clocks differ take each other for competitors, and their shares can exceed the link. BBR

@@ -31,13 +31,10 @@ constexpr double kLinkRateMargin = 0.01;
 constexpr double kIdleLinkRateMargin = 0.1;
 
 /// The time constant of the arrival rate, in loop delays.
-constexpr double kRateSmoothingLoops = 0.45;
+constexpr double kRateSmoothingLoops = 0.5;
 constexpr double kPeakRateSeconds = 5;
 constexpr double kPeakLinkRateSeconds = 20;
 constexpr double kRttIncreaseSmoothing = 0.03;
-
-/// A flow that starts beside others takes their queue for base delay, and pauses this much longer to find it.
-constexpr double kHiddenQueueSeconds = 0.008;
 
 /// A buffer that holds this much more than the target gives the delay law an early signal.
 constexpr double kDeepQueueSeconds = 0.03;
@@ -93,23 +90,27 @@ class DrainController final : public CongestionController {
   [[nodiscard]] double get_delivery_rate_pps() const override {
     return model_.rate_pps * (1 - get_loss_rate());
   }
-  [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
-  [[nodiscard]] bool is_policed() const override { return model_.is_loss_limited && model_.is_queue_empty(); }
+  [[nodiscard]] double get_link_rate_pps() const override {
+    return std::max(model_.link_rate_pps, is_in_crowd() ? model_.peak_link_rate_pps : 0);
+  }
+  [[nodiscard]] bool is_policed() const override {
+    return model_.is_loss_limited && model_.is_queue_empty() && !is_in_crowd() &&
+           !is_crowd_dominant(model_.summary);
+  }
   [[nodiscard]] bool is_in_startup() const override { return state_ == ControlState::kStartup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
 
  private:
   [[nodiscard]] CongestionReport make_report(TimePoint now) const {
-    CongestionReport report{.drain_plan = is_drain_running(now)
-                                              ? allowance_.report.drain_plan
-                                              : compute_drain_plan(model_, state_, hidden_queue_s_),
+    CongestionReport report{.drain_plan = is_drain_running(now) ? allowance_.report.drain_plan
+                                                                : compute_drain_plan(model_, state_),
                             .agreement = share_.get_agreement(),
                             .weight = share_.get_weight()};
     // The reports of the other faces still include the rate that a new face has taken from them.
-    const double reported_fraction = std::min(1.0, age_s_ / (2 * model_.get_loop_delay_s()));
+    const double reported_fraction = std::min(1.0, age_s_ / (1.4 * model_.get_loop_delay_s()));
     // New faces alone would form a crowd whose fair rate is too low.
     if (state_ != ControlState::kStartup && (reported_fraction == 1 || model_.congestion_loss > 0)) {
-      const bool is_shared = model_.get_peak_link_share() * (1 - model_.congestion_loss) < 0.9 &&
+      const bool is_shared = model_.get_peak_link_share() * (1 - model_.congestion_loss) < 0.93 &&
                              idle_fraction_ < kMaxIdleFraction;
       report.link_use = is_shared ? LinkUse::kShared : LinkUse::kPrivate;
       if (is_shared) report.excess_loss = loss_.get_excess_loss();
@@ -129,20 +130,21 @@ class DrainController final : public CongestionController {
       state_ = ControlState::kSteady;
     if (sample.active_duration_s <= 0 || sample.includes_pause) return;
     if (is_distorted_by_drain(sample)) {
-      // The last correction of the rate must not continue for the whole drain.
-      if (state_ != ControlState::kCompeting && model_.congestion_loss == 0) {
+      // The correction for one late sample must not continue for the whole drain.
+      if (state_ != ControlState::kCompeting && model_.congestion_loss == 0 &&
+          model_.mean_queue_delay_s < 2 * model_.get_target_delay_s()) {
         pacing_rate_pps_ = std::lerp(pacing_rate_pps_, model_.rate_pps,
                                      std::min(1.0, sample.duration_s / model_.get_loop_delay_s()));
       }
       return;
     }
     update_model(sample);
-    if (state_ == ControlState::kStartup && is_startup_complete()) {
-      state_ = ControlState::kJoining;
-      model_.rate_pps = get_rate_after_startup_pps(sample);
-      delay_law_.record_congestion(model_);
-      loss_law_.finish_startup(model_);
+    if (is_outside_crowd()) {
+      share_.clear_agreement();
+      if (is_crowd_dominant(model_.summary)) state_ = ControlState::kStartup;
+      loss_law_ = {};
     }
+    if (state_ == ControlState::kStartup && is_startup_complete()) finish_startup(sample);
     pacing_rate_pps_ =
         std::clamp(std::min(compute_rate_pps(sample), get_link_limit_pps(sample)), kMinRatePps, kMaxRatePps);
   }
@@ -158,19 +160,19 @@ class DrainController final : public CongestionController {
     queue_.add_sample(sample, model_);
     if (const auto drain = drain_meter_.add_sample(sample, allowance_.report.drain_plan))
       handle_drain(*drain);
+    loss_.add_sample(sample, model_);
+    // The overshoot of start-up is a step of the delay too.
+    if (state_ < ControlState::kSteady) return;
     if (const auto previous_rate_pps = queue_.detect_route_change(sample, model_)) {
       pacing_rate_pps_ = model_.rate_pps = *previous_rate_pps;
       model_.mean_queue_delay_s = 0;
       delay_law_.record_congestion(model_);
     }
-    loss_.add_sample(sample, model_);
   }
 
   void update_share(const PathSample& sample) {
     share_.add_sample(sample, model_, state_);
-    model_.crowd_confidence = share_.get_confidence(model_.summary);
-    model_.crowd_loss = share_.get_crowd_loss(model_.summary);
-    min_crowd_delay_ = std::min(min_crowd_delay_, model_.summary.queue_delay);
+    model_.crowd_confidence = share_.get_confidence(model_);
     model_.relative_weight = share_.get_weight() / model_.summary.mean_weight;
     if (sample.duration_s > 0 && !sample.includes_pause) {
       idle_fraction_ = std::lerp(idle_fraction_, 1 - (sample.active_duration_s / sample.duration_s),
@@ -181,35 +183,21 @@ class DrainController final : public CongestionController {
   void handle_drain(const DrainResult& drain) {
     queue_.add_drain(drain, model_);
     if (state_ == ControlState::kStartup) return;
-    if (is_outside_crowd(drain)) {
-      share_.clear_agreement();
-      state_ = ControlState::kStartup;
-      return;
-    }
-    const double decrease_s = drain.delay_before_s - drain.delay_after_s;
-    const bool may_hide_queue = hidden_queue_s_ > 0 || model_.is_loss_limited;
-    hidden_queue_s_ = may_hide_queue && decrease_s > 0.85 * drain.pause_s ? kHiddenQueueSeconds : 0;
     competition_.add_drain(drain, queue_.get_queue_delay_s(drain.mean_delay_s), model_);
     state_ = competition_.has_competitor() ? ControlState::kCompeting : ControlState::kSteady;
   }
 
-  /// Returns whether a new flow that the fair rate limits has seen nothing of the queue that the crowd
-  /// drained.
-  [[nodiscard]] bool is_outside_crowd(const DrainResult& drain) const {
-    // A flow that began during the drain has no delay from before it.
-    if (age_s_ < to_seconds(kMaxFeedbackInterval) || age_s_ > to_seconds(3 * kDrainPeriod)) return false;
-    const double change_s = std::max(drain.delay_before_s - drain.delay_after_s,
-                                     std::abs(drain.delay_before_s - drain.mean_delay_s));
-    return std::isfinite(get_joining_limit_pps()) && model_.may_be_in_crowd() && model_.is_queue_empty() &&
-           model_.get_unexpected_loss() == 0 &&
-           change_s + model_.jitter_s + kIdleNoiseSeconds < 0.3 * to_seconds(min_crowd_delay_);
+  /// Returns whether the delay of a new flow is too constant for the crowd's queue to be on its path.
+  [[nodiscard]] bool is_outside_crowd() const {
+    return state_ < ControlState::kSteady && share_.get_agreement() > 0 && model_.has_crowd_queue() &&
+           model_.is_queue_empty() && model_.get_unexpected_loss() == 0 &&
+           sampler_.get_idle_duration_s() > to_seconds(kMaxFeedbackInterval);
   }
 
-  /// A longer queue and a faster link need a reaction even during a drain.
+  /// A longer queue needs a reaction even during a drain.
   [[nodiscard]] bool is_distorted_by_drain(const PathSample& sample) const {
     return sample.phase != DrainPhase::kNormal && state_ != ControlState::kStartup &&
-           !delay_law_.has_link_rate_risen(model_) &&
-           queue_.get_queue_delay_s(sample.mean_delay_s) <
+           queue_.get_queue_delay_s(sample.min_delay_s) <
                model_.queue_delay_s + (2 * model_.get_target_delay_s());
   }
 
@@ -228,9 +216,13 @@ class DrainController final : public CongestionController {
         model_.rate_pps = std::clamp<double>(model_.summary.fair_rate_pps, kMinRatePps, model_.rate_pps);
     }
     model_.sample_duration_s = sample.active_duration_s;
-    model_.queue_delay_s = queue_.get_queue_delay_s(sample.mean_delay_s);
-    const double loop_count = sample.active_duration_s / model_.get_loop_delay_s();
+    model_.queue_delay_s = queue_.get_queue_delay_s(sample.min_delay_s);
+    // A long queue must not slow the reaction to it.
+    const double loop_count = sample.active_duration_s / (model_.get_loop_delay_s() - model_.queue_delay_s);
     model_.mean_queue_delay_s = std::lerp(model_.mean_queue_delay_s, model_.queue_delay_s, loop_count);
+    model_.peak_queue_delay_s =
+        std::max(model_.mean_queue_delay_s,
+                 model_.peak_queue_delay_s * std::exp(-sample.duration_s / kPeakRateSeconds));
     const bool is_queue_deep = model_.queue_delay_s > model_.get_target_delay_s() + kDeepQueueSeconds;
     model_.time_since_deep_queue_s = is_queue_deep ? 0 : model_.time_since_deep_queue_s + sample.duration_s;
     update_loss(sample);
@@ -247,6 +239,7 @@ class DrainController final : public CongestionController {
     model_.congestion_loss = is_in_startup() || is_queue_controlled
                                  ? loss_.get_certain_congestion_loss(model_)
                                  : loss_.get_congestion_loss(model_);
+    model_.own_loss = loss_.get_own_loss(model_);
     const bool has_overflow =
         state_ >= ControlState::kSteady &&
         model_.congestion_loss > model_.get_target_loss() + model_.summary.excess_loss &&
@@ -267,7 +260,8 @@ class DrainController final : public CongestionController {
   }
 
   [[nodiscard]] bool is_startup_complete() const {
-    if (model_.congestion_loss > model_.get_target_loss() || model_.rate_pps > 0.8 * get_joining_limit_pps())
+    if (model_.congestion_loss > model_.get_target_loss() ||
+        (may_share_path() && model_.rate_pps > 0.85 * get_joining_limit_pps()))
       return true;
     if (!sampler_.is_jitter_known()) return false;
     // Jitter that preserves the order turns into a constant delay as the rate rises.
@@ -275,12 +269,17 @@ class DrainController final : public CongestionController {
            (is_path_busy() && model_.rate_pps > 0.97 * model_.max_link_rate_pps);
   }
 
-  [[nodiscard]] double get_rate_after_startup_pps(const PathSample& sample) const {
+  void finish_startup(const PathSample& sample) {
+    state_ = ControlState::kJoining;
     // One generation can build the queue that ends start-up, long before a sustained rate shows the link's.
-    const bool is_own_queue =
-        sample.was_sender_idle() && model_.jitter_s < kIdleNoiseSeconds && model_.congestion_loss == 0;
-    const double burst_rate_pps = is_own_queue ? std::min(pacing_rate_pps_, get_joining_limit_pps()) : 0;
-    return std::clamp(sample.get_active_rate_pps(), kMinRatePps, std::max(model_.rate_pps, burst_rate_pps));
+    if (sample.was_sender_idle() && model_.jitter_s < kIdleNoiseSeconds && model_.congestion_loss == 0) {
+      model_.rate_pps =
+          std::max(model_.rate_pps,
+                   std::min({sample.get_active_rate_pps(), pacing_rate_pps_, get_joining_limit_pps()}));
+    }
+    delay_law_.record_congestion(model_);
+    // The mean rate of the loss law still includes the first, slow round trips.
+    if (model_.congestion_loss < kSupportedLoss) loss_law_ = {};
   }
 
   double compute_rate_pps(const PathSample& sample) {
@@ -293,8 +292,7 @@ class DrainController final : public CongestionController {
 
     const double rate_pps = std::min(delay_law_.update_rate(sample, model_), loss_rate_limit_pps);
     if (state_ == ControlState::kCompeting) return std::max(rate_pps, competition_.get_min_rate_pps(model_));
-    if (state_ == ControlState::kJoining && !model_.is_own_link_congested() &&
-        rate_pps > get_joining_limit_pps()) {
+    if (state_ == ControlState::kJoining && rate_pps > get_joining_limit_pps()) {
       delay_law_ = {};
       delay_law_.record_congestion(model_);
       return get_joining_limit_pps();
@@ -303,19 +301,27 @@ class DrainController final : public CongestionController {
   }
 
   [[nodiscard]] bool is_path_busy() const {
-    // A crowd without a queue causes no jitter.
-    const bool may_hide_crowd = model_.crowd_confidence > 0 && is_crowd_dominant(model_.summary) &&
-                                model_.summary.queue_delay < kMinCrowdQueueDelay;
-    return model_.jitter_s + model_.queue_delay_s > kIdleNoiseSeconds || may_hide_crowd;
+    return model_.jitter_s + model_.queue_delay_s > kIdleNoiseSeconds;
+  }
+
+  /// A crowd without a queue does not change the delay.
+  [[nodiscard]] bool may_share_path() const {
+    return sampler_.has_delay_varied() || (model_.crowd_confidence > 0 && !model_.has_crowd_queue());
+  }
+
+  /// Returns whether the flow probably shares a link with other faces of its sender, even if not with all of
+  /// them.
+  [[nodiscard]] bool is_in_crowd() const {
+    return model_.summary.shared_fraction > kMinSharedFraction &&
+           (model_.crowd_confidence > 0 || (model_.has_crowd_queue() && sampler_.has_delay_varied()));
   }
 
   [[nodiscard]] double get_joining_limit_pps() const {
-    const bool has_limit = share_.get_agreement() > kMinCrowdAgreement / 2 &&
-                           is_crowd_dominant(model_.summary) && (is_path_busy() || !is_in_startup());
+    if (share_.get_agreement() == 0 || !is_in_crowd()) return INFINITY;
+    const double gain =
+        (model_.is_crowd_congested() ? 1 : kUncongestedFairRateGain) * (2 - model_.crowd_confidence);
     // A face that replaces another must not wait until that one has released its rate.
-    const double fair_rate_pps = model_.get_fair_rate_pps() / model_.get_own_fraction();
-    if (!has_limit) return INFINITY;
-    return (model_.is_crowd_congested() ? 1 : kUncongestedFairRateGain) * fair_rate_pps;
+    return gain * model_.get_fair_rate_pps() / model_.get_own_fraction();
   }
 
   /// Without a queue, the flow is below the link rate whatever its estimate is.
@@ -337,11 +343,9 @@ class DrainController final : public CongestionController {
   LossLaw loss_law_;
 
   ControlState state_ = ControlState::kStartup;
-  double hidden_queue_s_ = kHiddenQueueSeconds;
   double idle_fraction_ = 0;
   double max_jitter_s_ = 0;
   double age_s_ = 0;
-  Duration min_crowd_delay_ = kMaxDrainPause;
   double pacing_rate_pps_ = 0;
   SendAllowance allowance_;  ///< Of the last feedback.
   double packets_since_feedback_ = 0;

@@ -77,7 +77,8 @@ class CongestionController {
   /// Returns the rate of the slowest link of the path, or 0 if it is unknown.
   [[nodiscard]] virtual double get_link_rate_pps() const { return 0; }
 
-  /// Returns whether loss limits the rate although no queue forms.
+  /// Returns whether loss limits the rate although no queue forms, and no crowd explains it. In a crowd, a
+  /// change to TCP would gain only what it takes from the other consoles.
   [[nodiscard]] virtual bool is_policed() const { return false; }
 
   /// Returns whether the capacity has not been reached yet, so that the delivery rate is only a lower bound.

@@ -7,8 +7,8 @@
 namespace rankcast {
 namespace {
 
-constexpr double kLinkRateHistorySeconds = 0.12;
-constexpr double kMinHistoryPairs = 4;
+constexpr double kLinkRateHistorySeconds = 0.15;
+constexpr double kMinHistoryPairs = 3;
 
 /// The mean error of an arrival time. A single error is up to ten times as large.
 constexpr double kArrivalTimeErrorSeconds = 0.000011;
@@ -20,7 +20,9 @@ void LinkRateEstimator::add_pair(double spacing_s) {
   if (sums_.pair_count > 0) {
     const double excess_change_s = std::max(0.0, change_s - (10 * kArrivalTimeErrorSeconds));
     sums_.spacing_change_s += excess_change_s;
-    irregular_fraction_ = std::lerp(irregular_fraction_, excess_change_s > spacing_s / 8 ? 1.0 : 0.0, 0.05);
+    // Packets that arrive together show jitter or a coarse clock, where equal spacings occur by chance.
+    const bool is_irregular = excess_change_s > (spacing_s - kArrivalTimeErrorSeconds) / 8;
+    irregular_fraction_ = std::lerp(irregular_fraction_, is_irregular ? 1.0 : 0.0, 0.05);
 
     // Two equal spacings that differ from the mean show that the rate has changed, unless they are chance.
     const double mean_spacing_s = sums_.spacing_s / sums_.pair_count;

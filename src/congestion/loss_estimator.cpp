@@ -8,13 +8,13 @@ namespace rankcast {
 namespace {
 
 /// In standard errors.
-constexpr double kLossMargin = 1.7;
+constexpr double kLossMargin = 1.45;
 
 /// Discarding the baseline, and the first detection of congestion loss, need stronger evidence.
-constexpr double kChangeMarginFactor = 1.8;
+constexpr double kChangeMarginFactor = 1.55;
 
 /// The weight of the earlier drains at each new one.
-constexpr double kBaselineDecay = 0.8;
+constexpr double kBaselineDecay = 0.7;
 
 /// Random loss alone does not push the mean rate of a crowd below this.
 constexpr double kMinCrowdRatePps = 50;
@@ -47,18 +47,16 @@ double compute_gap_margin(const PacketCounts& first, const PacketCounts& second)
 }  // namespace
 
 void LossEstimator::add_sample(const PathSample& sample, const PathModel& model) {
-  if (total_.sent < kClientInitialWindowPackets && !is_crowd_dominant(model.summary)) {
-    // The first packets are sent slowly, so only other flows could have caused congestion.
-    baseline_.add_counts(sample.counts);
-  } else {
-    current_drain_.add_counts(sample.drain_counts);
-    const double drain_fraction = sample.drain_counts.sent / std::max(sample.counts.sent, 1.0);
-    recent_.scale_counts(
-        std::exp(-(1 - drain_fraction) * sample.active_duration_s / model.get_loss_window_s()));
-    recent_.add_counts(sample.counts);
-    recent_.add_counts(sample.drain_counts, -1);
+  current_drain_.add_counts(sample.drain_counts);
+  const double drain_fraction = sample.drain_counts.sent / std::max(sample.counts.sent, 1.0);
+  recent_.scale_counts(
+      std::exp(-(1 - drain_fraction) * sample.active_duration_s / model.get_loss_window_s()));
+  recent_.add_counts(sample.counts);
+  recent_.add_counts(sample.drain_counts, -1);
+  if (sample.phase == DrainPhase::kNormal && current_drain_.sent > 0) {
+    baseline_.scale_counts(kBaselineDecay);
+    baseline_.add_counts(std::exchange(current_drain_, {}));
   }
-  if (sample.phase == DrainPhase::kNormal && current_drain_.sent > 0) finish_drain();
   total_.scale_counts(std::exp(-sample.counts.sent / kLossRateHistoryPackets));
   total_.add_counts(sample.counts);
 
@@ -71,21 +69,20 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
   max_random_gap_rate_ = is_in_crowd ? std::min(supported_gap_rate, kMaxRandomLoss) : kMaxRandomLoss;
 }
 
-void LossEstimator::finish_drain() {
-  const PacketCounts drain = std::exchange(current_drain_, {});
-  // After a change of the random loss, the earlier drains together count less than this one.
-  const bool has_changed = std::abs(get_gap_rate(drain) - get_gap_rate(baseline_)) >
-                           kChangeMarginFactor * compute_gap_margin(drain, baseline_);
-  baseline_.scale_counts(has_changed ? drain.sent / (baseline_.sent + drain.sent) / 2 : kBaselineDecay);
-  baseline_.add_counts(drain);
+double LossEstimator::get_own_loss(const PathModel& model) const {
+  const double excess_loss = get_excess_loss().value_or(0);
+  const double margin = 0.75 * compute_gap_margin(recent_, baseline_);
+  const double loss = std::clamp(model.summary.excess_loss, excess_loss - margin, excess_loss + margin);
+  return std::max(get_certain_congestion_loss(model), std::min(get_recent_loss(), loss));
 }
 
 double LossEstimator::get_congestion_loss(const PathModel& model) const {
   const double excess_loss = get_excess_loss().value_or(0);
   const double margin = compute_gap_margin(recent_, baseline_);
   // A path that has lost almost nothing for a long time contradicts the crowd's loss too.
-  const double crowd_loss = std::min({model.crowd_loss - kSummaryLossUnit, excess_loss + margin,
-                                      2 * std::max(get_lost_fraction(total_), get_recent_loss())});
+  const double crowd_loss =
+      std::min({(model.crowd_confidence * model.summary.excess_loss) - kSummaryLossUnit, excess_loss + margin,
+                2 * std::max(get_lost_fraction(total_), get_recent_loss())});
   // The gap rate alone misses a full queue that drops the whole tail of each burst.
   return std::max({get_certain_congestion_loss(model),
                    remove_noise(excess_loss, get_margin_factor(model) * margin), crowd_loss});
@@ -93,16 +90,15 @@ double LossEstimator::get_congestion_loss(const PathModel& model) const {
 
 double LossEstimator::get_certain_congestion_loss(const PathModel& model) const {
   const double random_loss = std::clamp(get_lost_fraction(baseline_), kSupportedLoss, kMaxRandomLoss);
-  // The variance per packet is about 1 if kSupportedLoss comes in bursts.
-  const double margin = get_margin_factor(model) * kLossMargin / std::sqrt(recent_.sent + 1);
+  // The variance per packet is about 1.4 if kSupportedLoss comes in bursts.
+  const double margin = get_margin_factor(model) * 1.2 * kLossMargin / std::sqrt(recent_.sent + 1);
   const double loss = remove_noise(get_lost_fraction(recent_) - random_loss, margin) / (1 - random_loss);
-  // What exceeds the link rate and builds no queue is dropped before the link.
-  const bool can_measure_overload =
-      model.max_link_rate_pps < 1.1 * model.link_rate_pps && model.queue_delay_s < model.get_target_delay_s();
+  // What exceeds the link rate is dropped at a short, full queue. Without any queue, the link rate is wrong.
+  const bool can_measure_overload = model.is_dispersion_regular() &&
+                                    model.mean_queue_delay_s > kIdleNoiseSeconds / 2 &&
+                                    model.queue_delay_s < model.get_target_delay_s();
   const double link_overload =
-      can_measure_overload
-          ? std::min(get_recent_loss(), 1 - (1.02 * model.max_link_rate_pps / model.rate_pps))
-          : 0;
+      can_measure_overload ? std::min(get_recent_loss(), 1 - (model.max_link_rate_pps / model.rate_pps)) : 0;
   // Some broken paths mark every packet. An AQM that marks that many has a long queue, which suffices.
   const double mark_rate = recent_.marked / std::max(recent_.received, 1.0);
   return std::max({loss, link_overload, mark_rate < 0.9 ? std::min(mark_rate, kSupportedLoss) : 0});

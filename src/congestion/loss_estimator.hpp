@@ -16,6 +16,9 @@ class LossEstimator {
   /// of this face contradict it. Marks count as losses.
   [[nodiscard]] double get_congestion_loss(const PathModel& model) const;
 
+  /// Returns the congestion loss that is nearest to the crowd's among those that this face's counts allow.
+  [[nodiscard]] double get_own_loss(const PathModel& model) const;
+
   /// Returns only the marks, and the loss that no supported random loss explains. It needs no drain.
   [[nodiscard]] double get_certain_congestion_loss(const PathModel& model) const;
 
@@ -27,8 +30,6 @@ class LossEstimator {
   [[nodiscard]] double get_loss_rate() const;
 
  private:
-  void finish_drain();
-
   PacketCounts recent_;
   PacketCounts current_drain_;
   PacketCounts baseline_;

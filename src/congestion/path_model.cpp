@@ -6,15 +6,10 @@
 namespace rankcast {
 namespace {
 
-// The targets at 1,000 packets/s, which is about 10 Mbit/s, and the powers of the rate that divide them. From
-// 5 Mbit/s the target delay is below CoDel's, so that CoDel does not drop the packets of other flows.
-constexpr double kReferenceDelaySeconds = 0.0025;
-constexpr double kDelayExponent = 0.55;
+// The targets at 1,000 packets/s, which is about 10 Mbit/s. From 5 Mbit/s the target delay is below CoDel's,
+// so that CoDel does not drop the packets of other flows.
+constexpr double kReferenceDelaySeconds = 0.0022;
 constexpr double kReferenceLoss = 0.005;
-constexpr double kLossExponent = 0.25;
-
-/// The rates of a crowd move together, so it keeps the link busy with a shorter queue.
-constexpr double kCrowdDelayReduction = 0.2;
 
 /// Covers the scheduling delays of the hosts.
 constexpr double kMinTargetDelaySeconds = 0.0012;
@@ -25,28 +20,27 @@ constexpr double kSharedLoopMarginSeconds = 0.016;
 
 // How far the signals of a flow can exceed those of its crowd by chance. The first is in target delays.
 constexpr double kCrowdDelayMargin = 2.5;
-constexpr double kCrowdLossMargin = 0.03;
+constexpr double kCrowdLossMargin = 0.035;
 
-constexpr double kLossWindowPackets = 250;
-constexpr double kMaxLossWindowSeconds = 0.3;
+constexpr double kLossWindowPackets = 230;
+constexpr double kMaxLossWindowSeconds = 0.25;
 constexpr double kMinSampleSeconds = 0.004;
 
 /// One feedback packet per 24 Data packets is 0.3% of the content.
 constexpr double kPacketsPerFeedback = 24;
 
+/// Returns the factor of both targets. It falls twice as steeply near the fair rate, which lowers the effect
+/// of an error in the base delay.
+double compute_target_factor(const PathModel& model) {
+  const double rate_ratio = model.is_link_shared() ? std::clamp(model.get_fair_rate_ratio(), 0.25, 4.0) : 1;
+  return std::pow(1000 * rate_ratio * model.relative_weight / model.get_goodput_pps(), 0.5);
+}
+
 }  // namespace
 
 double PathModel::get_target_delay_s() const {
-  // A steeper slope around the fair rate lowers the effect of an error in the base delay.
-  const double exponent = kDelayExponent * (1 - (crowd_confidence / 2));
-  const double fairness_factor =
-      is_link_shared() ? std::clamp(std::pow(get_fair_rate_ratio(), exponent), 0.5, 2.0) : 1;
-  const double delay_s =
-      kMinTargetDelaySeconds + (kReferenceDelaySeconds * (1 - (crowd_confidence * kCrowdDelayReduction)) *
-                                std::pow(1000 * relative_weight / get_goodput_pps(), kDelayExponent));
-  // The bursts of other flows cause some jitter, and most for the fastest flow.
-  return (fairness_factor * delay_s) +
-         std::max(0.0, (kTargetDelayPerJitter * jitter_s) - kMinTargetDelaySeconds);
+  return std::max(kMinTargetDelaySeconds, kTargetDelayPerJitter * jitter_s) +
+         (kReferenceDelaySeconds * compute_target_factor(*this));
 }
 
 double PathModel::get_signal_support(double ratio) const {
@@ -70,7 +64,7 @@ double PathModel::get_peak_link_share() const {
 }
 
 double PathModel::get_target_loss() const {
-  return kReferenceLoss * std::pow(1000 * relative_weight / get_goodput_pps(), kLossExponent);
+  return kReferenceLoss * std::pow(compute_target_factor(*this), 0.5);
 }
 
 double PathModel::get_fair_rate_ratio() const {

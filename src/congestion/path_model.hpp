@@ -24,7 +24,7 @@ inline constexpr Duration kMinCrowdQueueDelay = 1500us;
 inline constexpr double kUncongestedFairRateGain = 1.65;
 
 /// A sample ends at the first burst after this time, however few packets it has.
-inline constexpr double kMaxSampleSeconds = 0.038;
+inline constexpr double kMaxSampleSeconds = 0.03;
 
 enum class ControlState : uint8_t {
   kStartup,  ///< No congestion yet. The rate rises to the link rate, or on a busy link towards the fair rate.
@@ -48,9 +48,11 @@ struct PathModel {
 
   double queue_delay_s = 0;
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
+  double peak_queue_delay_s = 0;  ///< Follows `mean_queue_delay_s` downwards only slowly.
   double jitter_s = 0;
 
   double congestion_loss = 0;  ///< The loss that drains remove, plus ECN marks.
+  double own_loss = 0;         ///< See LossEstimator::get_own_loss().
   double random_loss = 0;      ///< At most kSupportedLoss.
   double recent_loss = 0;
   bool is_loss_limited = false;               ///< Congestion loss has occurred recently.
@@ -65,7 +67,6 @@ struct PathModel {
 
   /// From 0 to 1: how certain it is that this flow shares one bottleneck with the faces of `summary`.
   double crowd_confidence = 0;
-  double crowd_loss = 0;       ///< Their congestion loss, as far as it applies to this flow.
   double relative_weight = 1;  ///< The weight of this flow divided by their mean weight.
 
   [[nodiscard]] double get_goodput_pps() const {
@@ -91,6 +92,8 @@ struct PathModel {
   /// Returns from 0 to 1 how far this flow's own delay and loss support multiplying its rate by `ratio`. An
   /// increase needs signals near those of the crowd, and a decrease needs some congestion.
   [[nodiscard]] double get_signal_support(double ratio) const;
+
+  [[nodiscard]] bool has_crowd_queue() const { return summary.queue_delay >= kMinCrowdQueueDelay; }
 
   /// Without congestion, the fair rate is only a lower bound.
   [[nodiscard]] bool is_crowd_congested() const {
@@ -119,12 +122,6 @@ struct PathModel {
   [[nodiscard]] bool is_link_shared() const { return get_link_share() < 0.95; }
   [[nodiscard]] double get_peak_link_share() const;
   [[nodiscard]] bool may_be_in_crowd() const { return get_peak_link_share() < 0.95; }
-
-  /// Returns whether a queue is probably at the flow's own link, which it has filled a moment ago.
-  [[nodiscard]] bool is_own_link_congested() const {
-    return peak_rate_pps > 0.9 * std::max(link_rate_pps, peak_link_rate_pps) &&
-           (summary.shared_fraction < 0.7 || jitter_s < kIdleNoiseSeconds);
-  }
   [[nodiscard]] bool is_queue_empty() const { return queue_delay_s < get_target_delay_s() / 4; }
 };
 

@@ -14,8 +14,10 @@ constexpr double kMinSamplePackets = 5;
 /// Limits the effect of a short outage on the loss counts.
 constexpr uint64_t kMaxGapPackets = 64;
 
-// A larger step of the delay than the sum of these is a stall or a route change.
-constexpr double kStallJitterMargin = 4;
+/// A sender that takes more than this multiple of the paced time for a burst was idle or late.
+constexpr double kMaxSendSpacingRatio = 1.7;
+
+/// A step of the delay that exceeds the usual ones by this much is a stall or a route change.
 constexpr double kMinStallSeconds = 0.001;
 
 constexpr double kJitterHistoryBursts = 64;
@@ -76,9 +78,14 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
   count_packets(arrival.send_time,
                 {.sent = 1, .received = 1, .marked = arrival.is_congestion_marked ? 1.0 : 0.0});
 
-  const double paced_spacing_s =
-      static_cast<double>(gap + allowance.burst_packets) / allowance.pacing_rate_pps;
-  const bool was_sender_idle = arrival.is_application_limited || send_spacing_s > 3 * paced_spacing_s;
+  // The last burst before an empty queue can be a single repair, and pacing waits only for what was sent.
+  uint64_t burst_packets = gap + allowance.burst_packets;
+  if (arrival.is_application_limited)
+    burst_packets = std::min(burst_packets, arrival.sequence_number - burst_start_number_);
+  if (send_spacing_s != 0) burst_start_number_ = arrival.sequence_number;
+  const double paced_spacing_s = static_cast<double>(burst_packets) / allowance.pacing_rate_pps;
+  const bool was_sender_idle =
+      arrival.is_application_limited || send_spacing_s > kMaxSendSpacingRatio * paced_spacing_s;
   sample_.active_duration_s +=
       was_sender_idle ? std::min(arrival_spacing_s, paced_spacing_s) : arrival_spacing_s;
   sample_.duration_s += arrival_spacing_s;
@@ -102,17 +109,27 @@ void PathSampler::add_burst(double delay_s, double send_spacing_s) {
       step_s * previous_step_s < 0 ? std::min(std::abs(step_s), std::abs(previous_step_s)) : 0;
   const bool is_batched = send_spacing_s > 0 && -step_s > 0.9 * send_spacing_s;
   batch_duration_s_ = is_batched ? batch_duration_s_ + send_spacing_s : 0;
-  const bool is_outlier =
-      step_s > (kStallJitterMargin * jitter_s_) + kMinStallSeconds && step_s > 4 * previous_step_s;
+  const bool is_outlier = step_s > (4 * std::max(jitter_s_, previous_step_s)) + kMinStallSeconds;
   is_stalled_ = is_outlier || (is_stalled_ && is_batched);
   jitter_s_ = std::lerp(jitter_s_, (2 * reversal_s) + (batch_duration_s_ / 2),
                         1 / std::min(++total_burst_count_, kJitterHistoryBursts));
 
+  if (std::max(delay_s - delay_run_.min_delay_s, delay_run_.max_delay_s - delay_s) > kIdleNoiseSeconds)
+    delay_run_ = {};
+  delay_run_ = {std::min(delay_run_.min_delay_s, delay_s), std::max(delay_run_.max_delay_s, delay_s),
+                delay_run_.burst_count + 1, delay_run_.duration_s + send_spacing_s};
+
   sample_.max_delay_step_s = std::max(sample_.max_delay_step_s, step_s);
   if (is_stalled_) return;
-  if (sample_.burst_count == 0) sample_.first_delay_s = delay_s;
+  if (sample_.burst_count == 0) sample_.min_delay_s = sample_.first_delay_s = delay_s;
+  sample_.min_delay_s = std::min(sample_.min_delay_s, delay_s);
   sample_.last_delay_s = delay_s;
   sample_.mean_delay_s += (delay_s - sample_.mean_delay_s) / ++sample_.burst_count;
+}
+
+double PathSampler::get_idle_duration_s() const {
+  if (delay_run_.burst_count <= kMinSamplePackets || delay_run_.duration_s < kMaxSampleSeconds) return 0;
+  return has_delay_varied() ? delay_run_.duration_s : INFINITY;
 }
 
 bool PathSampler::is_interval_complete(double min_interval_s) const {

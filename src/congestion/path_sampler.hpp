@@ -1,6 +1,7 @@
 // Aggregates Data arrivals into samples of rate, delay and loss.
 #pragma once
 
+#include <cmath>
 #include <optional>
 
 #include "congestion/congestion_controller.hpp"
@@ -32,6 +33,7 @@ struct PathSample {
   double send_duration_s = 0;
 
   double mean_delay_s = 0;
+  double min_delay_s = 0;  ///< Jitter and stalls only add delay, so this shows the standing queue.
   double first_delay_s = 0;
   double last_delay_s = 0;
   double max_delay_step_s = 0;  ///< The largest increase from one burst to the next.
@@ -60,7 +62,20 @@ class PathSampler {
   [[nodiscard]] double get_jitter_s() const { return jitter_s_; }
   [[nodiscard]] bool is_jitter_known() const { return total_burst_count_ >= 10; }
 
+  /// Returns for how long the delay has been constant, which shows that no other traffic queues on the path.
+  /// Is infinite if the delay has never varied, and 0 until several bursts agree.
+  [[nodiscard]] double get_idle_duration_s() const;
+  [[nodiscard]] bool has_delay_varied() const { return delay_run_.burst_count < total_burst_count_; }
+
  private:
+  /// The latest bursts whose delays are within kIdleNoiseSeconds of each other.
+  struct DelayRun {
+    double min_delay_s = INFINITY;
+    double max_delay_s = -INFINITY;
+    double burst_count = 0;
+    double duration_s = 0;
+  };
+
   void add_packet(TimePoint now, const DataArrival& arrival, const SendAllowance& allowance);
   void count_packets(Duration send_time, const PacketCounts& counts);
   void add_burst(double delay_s, double send_spacing_s);
@@ -69,6 +84,7 @@ class PathSampler {
 
   std::optional<DataArrival> newest_arrival_;
   TimePoint newest_arrival_time_;
+  uint64_t burst_start_number_ = 0;
   uint64_t late_run_end_ = 0;  ///< The sequence number after that of the last reordered packet.
   bool is_next_gap_ignored_ = false;
   PathSample sample_;
@@ -77,6 +93,7 @@ class PathSampler {
   double burst_delay_s_ = 0;
   double burst_delay_step_s_ = 0;
   double batch_duration_s_ = 0;  ///< The range of the send times of the bursts that arrived together.
+  DelayRun delay_run_;
 
   /// A host or a radio link has paused, and delivers the backlog at once. Those delays are not a queue.
   bool is_stalled_ = false;

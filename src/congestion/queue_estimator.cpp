@@ -7,8 +7,8 @@ namespace rankcast {
 namespace {
 
 // The multiples of the jitter by which the mean of one sample, and the delay of one burst, can deviate.
-constexpr double kSampleJitterMargin = 2;
-constexpr double kBurstJitterMargin = 4.5;
+constexpr double kSampleJitterMargin = 2.3;
+constexpr double kBurstJitterMargin = 4;
 
 /// Returns whether a change of this flow's rate has a visible effect on the queue. A full queue stays full.
 bool can_control_queue(const PathModel& model) {

@@ -8,21 +8,6 @@
 
 namespace rankcast {
 
-/// A factor that grows exponentially while an error keeps its sign. A flow with a small share hardly affects
-/// its own error, and would converge slowly without it.
-class ErrorBoost {
- public:
-  void update_factor(double error, double doubling_count);
-  void maximize_factor();
-
-  /// Multiplies `step` by the factor, as far as its magnitude stays within `max_step`.
-  [[nodiscard]] double amplify_step(double step, double max_step) const;
-
- private:
-  double factor_ = 1;
-  bool is_error_positive_ = true;
-};
-
 /// Steers the queueing delay to its target.
 class DelayLaw {
  public:
@@ -31,12 +16,8 @@ class DelayLaw {
   /// Remembers the share of the link rate to return to when the queue is empty.
   void record_congestion(const PathModel& model);
 
-  [[nodiscard]] bool has_link_rate_risen(const PathModel& model) const;
-
  private:
-  [[nodiscard]] double get_previous_share_pps(const PathModel& model) const;
-
-  ErrorBoost boost_;
+  double boost_ = 1;  ///< Multiplies the step, and grows exponentially while the queue is empty.
   double congested_rate_pps_ = 0;
   double congested_link_rate_pps_ = 0;
 };
@@ -44,17 +25,16 @@ class DelayLaw {
 /// Steers the congestion loss to its target, for a policer or a buffer that is shorter than the target delay.
 class LossLaw {
  public:
-  LossLaw() { boost_.maximize_factor(); }
-
   /// Returns infinity if there was no congestion loss for some time.
   double update_rate(const PathSample& sample, const PathModel& model);
 
-  /// Starts from the present rate, which start-up has reached.
-  void finish_startup(const PathModel& model);
-
  private:
-  ErrorBoost boost_;
-  double mean_rate_pps_ = 0;  ///< Over the same window as the loss, so that a reduction is not repeated.
+  double boost_ =
+      INFINITY;  ///< Multiplies the step, and grows exponentially while the loss is below its target.
+
+  // The mean rate has the same window as the loss, so that a reduction is not repeated.
+  double packet_count_ = 0;
+  double duration_s_ = 0;
 };
 
 }  // namespace rankcast

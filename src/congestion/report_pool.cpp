@@ -14,9 +14,6 @@ constexpr Duration kEpochDuration = 2 * kMaxFeedbackInterval;
 /// In standard errors. From 1, the margin that one outlier adds cancels its effect on the mean.
 constexpr double kPoolMargin = 1.2;
 
-/// A policer adds no delay, so the summary is a new face's only evidence of it, also between two losses.
-constexpr Duration kLossMemory = 3s;
-
 /// A face's goodput cannot rise above this multiple of the mean, which bounds the effect of a false report.
 constexpr double kMaxGoodputRatio = 3;
 
@@ -56,7 +53,6 @@ bool ReportPool::Reporter::remove_report() {
 void ReportPool::Reporter::submit_report(TimePoint now, const CongestionReport& report) {
   pool_->advance_time(now);
   const ReportSums total = pool_->compute_sums();
-  if (compute_excess_loss(total) > 2 * kNegligibleLossRate) pool_->loss_expiry_time_ = now + kLossMemory;
 
   ReportSums sums;
   if (report.link_use == LinkUse::kUnknown) {
@@ -109,8 +105,7 @@ CongestionSummary ReportPool::compute_summary() const {
   ReportSums sums = compute_sums();
   if (sums.shared_count < 2) return {};
   sums.goodput_pps += released_rate_pps_;
-  return {.excess_loss =
-              std::max(compute_excess_loss(sums), update_time_ < loss_expiry_time_ ? kSummaryLossUnit : 0),
+  return {.excess_loss = compute_excess_loss(sums),
           .fair_rate_pps = static_cast<uint32_t>(std::min<double>(compute_fair_rate_pps(sums), UINT32_MAX)),
           .mean_weight = sums.weight / sums.member_count,
           .agreement = sums.agreement / sums.shared_count,

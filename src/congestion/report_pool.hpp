@@ -63,7 +63,6 @@ class ReportPool {
   int64_t epoch_ = 0;
   TimePoint update_time_;
   double released_rate_pps_ = 0;  ///< Of closed faces, until the other faces report it as theirs.
-  TimePoint loss_expiry_time_ = TimePoint::min();
 };
 
 }  // namespace rankcast

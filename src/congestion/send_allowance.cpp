@@ -22,27 +22,27 @@ constexpr double kMaxWindowMarginSeconds = 2;
 /// The part of a pause that the refill does not make up for, in target delays. It is the cost of a drain.
 constexpr double kPauseMargin = 0.25;
 
+/// A flow that starts beside others takes their queue for base delay, and pauses this much longer to find it.
+constexpr double kHiddenQueueSeconds = 0.008;
+
 /// With congestion loss, the pause and the depth each withhold this many times the overload.
 constexpr double kDrainPerLoss = 2;
 
 /// While the delay is far below its target, this much of the loss may be overload that no drain has shown
 /// yet.
-constexpr double kMaxSuspectedLoss = 0.03;
+constexpr double kMaxSuspectedLoss = 0.04;
 
 double compute_burst_packets(const PathModel& model, ControlState state) {
   const double max_packets = std::min(kMaxBurstSeconds * model.rate_pps, kMaxBurstPackets);
-  // Pairs measure the link rate.
-  if (max_packets < 1 && model.is_link_shared() && !model.is_queue_empty()) return 1;
-  // A full buffer drops most from the flow with the longest bursts.
+  // A full buffer drops most from the flow with the longest bursts. Pairs measure the link rate.
   const bool is_buffer_full = model.congestion_loss > 0.02 && !model.is_buffer_deep();
-  if (max_packets < 2 || is_buffer_full || (state == ControlState::kCompeting && model.is_loss_limited))
-    return 2;
+  if (max_packets < 2 || is_buffer_full) return 2;
 
   // After an overflow, the present queue is the only evidence that the buffer holds a burst.
   const double buffer_packets = std::max(kSafeBurstPackets, 1.5 * model.mean_queue_delay_s * model.rate_pps);
   const bool may_fill_buffer = state != ControlState::kStartup &&
                                model.time_since_overflow_s > kOverflowMemorySeconds &&
-                               model.mean_queue_delay_s > model.get_target_delay_s() / 2;
+                               model.peak_queue_delay_s > model.get_target_delay_s() / 2;
   if (model.peak_rate_pps < 0.9 * model.link_rate_pps) {
     const double short_packets =
         std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);
@@ -78,10 +78,12 @@ SendAllowance compute_send_allowance(const PathModel& model, ControlState state,
           .feedback_interval = from_seconds(model.get_feedback_interval_s())};
 }
 
-DrainPlan compute_drain_plan(const PathModel& model, ControlState state, double hidden_queue_s) {
+DrainPlan compute_drain_plan(const PathModel& model, ControlState state) {
   // Overload that persists through a drain would be learned as random loss.
-  double loss = std::max(model.congestion_loss, model.may_be_in_crowd() ? model.get_unexpected_loss() : 0);
-  if (state != ControlState::kStartup && model.mean_queue_delay_s < model.get_target_delay_s() / 2)
+  const bool lacks_queue = model.mean_queue_delay_s < model.get_target_delay_s() / 2;
+  double loss = std::max(model.congestion_loss,
+                         lacks_queue || model.may_be_in_crowd() ? model.get_unexpected_loss() : 0);
+  if (state != ControlState::kStartup && lacks_queue)
     loss = std::max(loss, std::min(model.recent_loss, kMaxSuspectedLoss));
   const double depth = std::min(kDrainPerLoss * loss, kMaxDrainDepth);
   if (state == ControlState::kStartup) return {.depth = depth};
@@ -89,6 +91,7 @@ DrainPlan compute_drain_plan(const PathModel& model, ControlState state, double 
   const auto limit_time = [](double time_s) {
     return from_seconds(std::min(time_s, to_seconds(kMaxDrainPause)));
   };
+  const double hidden_queue_s = state == ControlState::kJoining ? kHiddenQueueSeconds : 0;
   const double margin_s = hidden_queue_s + (kPauseMargin * model.get_target_delay_s()) +
                           (depth * to_seconds(kDrainMeasureEnd - kMaxDrainPause));
   return {.pause = limit_time(model.mean_queue_delay_s + margin_s),

@@ -8,7 +8,6 @@ namespace rankcast {
 /// The result has an empty report.
 SendAllowance compute_send_allowance(const PathModel& model, ControlState state, double pacing_rate_pps);
 
-/// `hidden_queue_s` is how much longer than its estimate the queue may be.
-DrainPlan compute_drain_plan(const PathModel& model, ControlState state, double hidden_queue_s);
+DrainPlan compute_drain_plan(const PathModel& model, ControlState state);
 
 }  // namespace rankcast

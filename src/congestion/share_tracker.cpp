@@ -1,28 +1,29 @@
 #include "congestion/share_tracker.hpp"
 
-#include <numeric>
-
 namespace rankcast {
 namespace {
 
-// A face agrees with the crowd while its rate and its queueing delay are within this logarithmic distance,
-// and its congestion loss is within this difference.
-constexpr double kAgreementTolerance = 0.4;
-constexpr double kLossTolerance = 0.06;
+/// The agreement rises while the logarithm of a face's congestion level is within this of its crowd's, and
+/// falls otherwise. That bounds the harm of a fair rate that belongs to another bottleneck.
+constexpr double kAgreementTolerance = 0.5;
 
-// Time constants. The agreement rises half as fast as it falls.
-constexpr double kDeviationSeconds = 0.6;
-constexpr double kAgreementSeconds = 1.2;
-constexpr double kLastingAgreementSeconds = 4;
+/// This congestion loss raises the level as much as one target delay does.
+constexpr double kLevelLoss = 0.035;
 
-/// A crowd without a queue shares one policer only if its agreement stays above this.
-constexpr double kMinPolicerAgreement = 0.78;
+/// A rate below the fair rate raises the level by this power of their ratio.
+constexpr double kLevelRateExponent = 0.55;
+
+constexpr double kDeviationSeconds = 0.6;  ///< The time constant of the difference between the levels.
+constexpr double kAgreementSeconds = 3;    ///< The shortest time in which the agreement rises from 0 to 1.
+
+/// Replaces kMinCrowdAgreement without a queue. Behind private policers, only the slowest faces disagree.
+constexpr double kMinPolicerAgreement = 0.77;
 
 /// Three round trips precede the first sample, and the fair rate of a growing crowd was higher during them.
-constexpr double kHandshakeRoundTrips = 5;
+constexpr double kHandshakeRoundTrips = 7;
 
 // A deficit of this much time at the fair rate multiplies the weight by e.
-constexpr double kDeficitSeconds = 2.6;
+constexpr double kDeficitSeconds = 3.3;
 constexpr double kDeficitMemorySeconds = 30;
 constexpr double kMinWeight = 0.7;
 constexpr double kMaxWeight = 7;
@@ -34,65 +35,40 @@ void ShareTracker::add_sample(const PathSample& sample, const PathModel& model, 
   if (elapsed_time_s_ == 0) {
     elapsed_time_s_ = kHandshakeRoundTrips * model.base_rtt_s;
     if (has_crowd) agreement_ = model.summary.agreement;
-    lasting_crowd_agreement_ = std::min(1.0, 1.4 * agreement_);
   }
-  if (has_crowd)
-    lasting_crowd_agreement_ = std::lerp(lasting_crowd_agreement_, model.summary.agreement,
-                                         std::min(1.0, sample.duration_s / kLastingAgreementSeconds));
   elapsed_time_s_ += sample.active_duration_s;
   received_packets_ += sample.counts.received;
-  if (has_crowd && state != ControlState::kStartup && model.may_be_in_crowd())
-    update_agreement(sample, model, state);
+  if (has_crowd && state >= ControlState::kSteady) update_agreement(sample, model);
   update_weight(sample, model, state);
 }
 
-double ShareTracker::get_confidence(const CongestionSummary& summary) const {
-  if (summary.fair_rate_pps == 0) return 0;
+double ShareTracker::get_confidence(const PathModel& model) const {
+  if (model.summary.fair_rate_pps == 0) return 0;
   // The crowd's mean decides for all faces but outliers, so that the faces of one link use the same law.
-  const double agreement = std::min(summary.agreement, 2 * agreement_);
-  return get_policer_factor(summary) * std::clamp(4 * (agreement - kMinCrowdAgreement), 0.0, 1.0);
+  const double agreement = std::min(model.summary.agreement, 1.65 * agreement_);
+  const double min_agreement = model.has_crowd_queue() ? kMinCrowdAgreement : kMinPolicerAgreement;
+  // Among many private links, a few always look shared for a moment.
+  return std::clamp((5 * model.summary.shared_fraction) - 1, 0.0, 1.0) *
+         std::clamp(1.35 * (agreement - min_agreement) / (1 - min_agreement), 0.0, 1.0);
 }
 
-double ShareTracker::get_crowd_loss(const CongestionSummary& summary) const {
-  return std::midpoint(get_policer_factor(summary), get_confidence(summary)) * summary.excess_loss;
-}
-
-double ShareTracker::get_policer_factor(const CongestionSummary& summary) const {
-  // The loss of the slowest faces would hold all others at their rate, so only that minority disagrees.
-  if (summary.queue_delay >= kMinCrowdQueueDelay) return 1;
-  return std::clamp(10 * (lasting_crowd_agreement_ - kMinPolicerAgreement), 0.0, 1.0);
-}
-
-void ShareTracker::update_agreement(const PathSample& sample, const PathModel& model, ControlState state) {
-  const double target_delay_s = model.get_target_delay_s();
-  const double crowd_delay_s = to_seconds(model.summary.queue_delay);
-  const double smoothing = std::min(1.0, sample.duration_s / kDeviationSeconds);
-
-  // The rate differs in any transient, so it counts only if the signals keep it from the fair rate. A policer
-  // has no queue, and the rate of a slow face is then the best evidence.
-  const double rate_ratio = model.get_fair_rate_ratio();
-  const double queue_evidence = rate_ratio < 1 ? 1 : std::min(1.0, 2.5 * crowd_delay_s / target_delay_s);
-  const double rate_evidence = 1 - (0.9 * queue_evidence * model.get_signal_support(rate_ratio));
-  rate_deviation_ =
-      std::lerp(rate_deviation_, rate_evidence * std::log(rate_ratio) / kAgreementTolerance, smoothing);
-
-  if (state >= ControlState::kSteady) {
-    const double delay_s = std::min(model.mean_queue_delay_s, to_seconds(kMaxDrainPause));
-    const double delay_ratio = (std::max(delay_s, 0.0) + target_delay_s) / (crowd_delay_s + target_delay_s);
-    const double loss_difference = model.congestion_loss - model.summary.excess_loss;
-    signal_deviation_ = std::lerp(signal_deviation_,
-                                  (std::log(delay_ratio) / kAgreementTolerance) +
-                                      (loss_difference / (kLossTolerance + (2 * model.summary.excess_loss))),
-                                  smoothing);
-  }
-  const double agreement =
-      std::exp(-(rate_deviation_ * rate_deviation_) - (signal_deviation_ * signal_deviation_));
-  const double time_constant_s = agreement > agreement_ ? 2 * kAgreementSeconds : kAgreementSeconds;
-  agreement_ = std::lerp(agreement_, agreement, std::min(1.0, sample.duration_s / time_constant_s));
+void ShareTracker::update_agreement(const PathSample& sample, const PathModel& model) {
+  const auto compute_level = [&](double delay_s, double loss) {
+    return 1 + (std::min(delay_s, to_seconds(kMaxDrainPause)) / model.get_target_delay_s()) +
+           (loss / kLevelLoss);
+  };
+  const double deviation =
+      std::log(compute_level(model.mean_queue_delay_s, model.own_loss) /
+               compute_level(to_seconds(model.summary.queue_delay), model.summary.excess_loss)) +
+      (kLevelRateExponent * std::log(model.get_fair_rate_ratio()));
+  deviation_ = std::lerp(deviation_, deviation / kAgreementTolerance,
+                         std::min(1.0, sample.duration_s / kDeviationSeconds));
+  agreement_ = std::clamp(
+      agreement_ + ((1 - (deviation_ * deviation_)) * sample.duration_s / kAgreementSeconds), 0.0, 1.0);
 }
 
 void ShareTracker::update_weight(const PathSample& sample, const PathModel& model, ControlState state) {
-  const double confidence = get_confidence(model.summary);
+  const double confidence = get_confidence(model);
   const double fair_rate_pps = std::min(
       (model.is_crowd_congested() || elapsed_time_s_ > kDeficitSeconds ? 1 : kUncongestedFairRateGain) *
           model.summary.fair_rate_pps,

@@ -20,19 +20,14 @@ class ShareTracker {
   [[nodiscard]] double get_weight() const { return weight_; }
 
   /// See PathModel.
-  [[nodiscard]] double get_crowd_loss(const CongestionSummary& summary) const;
-  [[nodiscard]] double get_confidence(const CongestionSummary& summary) const;
+  [[nodiscard]] double get_confidence(const PathModel& model) const;
 
  private:
-  /// Returns 0 if the faces have a policer each, and 1 if they have a common policer or a queue.
-  [[nodiscard]] double get_policer_factor(const CongestionSummary& summary) const;
-  void update_agreement(const PathSample& sample, const PathModel& model, ControlState state);
+  void update_agreement(const PathSample& sample, const PathModel& model);
   void update_weight(const PathSample& sample, const PathModel& model, ControlState state);
 
   double agreement_ = 1;
-  double lasting_crowd_agreement_ = 1;
-  double rate_deviation_ = 0;  ///< In multiples of its tolerance.
-  double signal_deviation_ = 0;
+  double deviation_ = 0;  ///< From the crowd, in multiples of the tolerance.
 
   double weight_ = 1;
   double deficit_packets_ = 0;

@@ -79,6 +79,17 @@ TEST(PathSamplerTest, ReorderedRunLeavesNoGap) {
   EXPECT_EQ(counts.gaps, 0);
 }
 
+TEST(PathSamplerTest, SingleRepairsDoNotCountAsWholeBursts) {
+  PathSampler sampler;
+  const SendAllowance allowance{.pacing_rate_pps = 7000, .burst_packets = 48};
+  std::optional<PathSample> sample;
+  for (uint64_t number = 0; !sample; ++number) {
+    const TimePoint time{kDrainRefillEnd + (number * 3ms)};
+    sample = sampler.add_arrival(time, {number, time.time_since_epoch(), true}, allowance, 0.02);
+  }
+  EXPECT_NEAR(sample->get_active_rate_pps(), allowance.pacing_rate_pps, 1);
+}
+
 void expect_usable_outputs(CongestionController& controller, TimePoint now) {
   const SendAllowance allowance = controller.update_allowance(now);
   ASSERT_TRUE(std::isfinite(allowance.pacing_rate_pps));
