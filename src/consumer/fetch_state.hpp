@@ -65,7 +65,6 @@ struct NextHop {
   TimePoint quarantine_end_time;
   TimePoint next_corruption_report_time;
   int quarantine_count = 0;
-  int correction_penalty = 0;  ///< In this quarantine: 2 per failed correction, -1 per verified generation.
   TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
 
   [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }

@@ -10,7 +10,7 @@ namespace {
 // Each kept attempt holds a generation's memory, and one is enough to identify a face.
 constexpr size_t kMaxFailedAttempts = 16;
 
-// A hop reaches it if over a third of its corrections fail, which ends them. Rare successes would otherwise
+// It is reached if over a third of the corrections fail, and suspends them. Rare successes would otherwise
 // keep a fetch from timing out while it downloads many times the content's size.
 constexpr int kMaxCorrectionPenalty = 16;
 
@@ -44,15 +44,17 @@ GenerationVerifier::Outcome GenerationVerifier::verify_generation(TimePoint now,
   Outcome outcome;
   outcome.is_correct = faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted ||
                        compute_sha256(attempt.decoded->get_bytes()) == expected_hash;
-  if (NextHop* hop = find_last_source(attempt); hop != nullptr && (is_correction || outcome.is_correct))
-    hop->correction_penalty =
-        std::clamp(hop->correction_penalty + (outcome.is_correct ? -1 : 2), 0, kMaxCorrectionPenalty);
   if (outcome.is_correct) {
     handle_match(now, fetch, outcome);
     return outcome;
   }
   report_mismatch(now, fetch, outcome);
-  if (!is_correction) fetch.retry_time = now + get_retry_delay(++fetch.failure_count);
+  if (is_correction) {
+    correction_penalty_ = std::min(correction_penalty_ + 2, kMaxCorrectionPenalty);
+    correction_retry_time_ = now + kQuarantineDuration;
+  } else {
+    fetch.retry_time = now + get_retry_delay(++fetch.failure_count);
+  }
   if (!is_correction && should_correct_attempt(now, fetch)) {
     start_correction(fetch);
   } else {
@@ -63,6 +65,7 @@ GenerationVerifier::Outcome GenerationVerifier::verify_generation(TimePoint now,
 
 void GenerationVerifier::handle_match(TimePoint now, const GenerationFetch& fetch, Outcome& outcome) {
   ++counters_->generations_verified;
+  correction_penalty_ = std::max(0, correction_penalty_ - 1);
   const DecodeAttempt* failed = fetch.failed_attempt.get();
   if (failed == nullptr) return;
   for (const uint16_t source_tag :
@@ -81,15 +84,9 @@ void GenerationVerifier::report_mismatch(TimePoint now, const GenerationFetch& f
 
 // A quarantined hop is usable only if no other works. If 1% of its slices are wrong, so are 9 of 10 attempts.
 bool GenerationVerifier::should_correct_attempt(TimePoint now, const GenerationFetch& fetch) {
-  const NextHop* source = find_last_source(*fetch.attempt);
-  return source != nullptr && source->correction_penalty < kMaxCorrectionPenalty &&
-         std::ranges::any_of(
-             hops_->list_usable_hops(now, *fetch.content),
-             [now](const NextHop* hop) { return now < hop->quarantine_end_time; });
-}
-
-NextHop* GenerationVerifier::find_last_source(const DecodeAttempt& attempt) {
-  return hops_->find_or_add_hop(attempt.sources.back().face_id);
+  return (correction_penalty_ < kMaxCorrectionPenalty || now >= correction_retry_time_) &&
+         std::ranges::any_of(hops_->list_usable_hops(now, *fetch.content),
+                             [now](const NextHop* hop) { return now < hop->quarantine_end_time; });
 }
 
 void GenerationVerifier::discard_attempt(GenerationFetch& fetch) {
@@ -113,7 +110,6 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   if (now < hop->quarantine_end_time) return;
   hop->quarantine_end_time = now + apply_doublings(kQuarantineDuration, hop->quarantine_count, 4);
   ++hop->quarantine_count;
-  hop->correction_penalty = 0;
   ++counters_->quarantines;
 }
 

@@ -28,7 +28,6 @@ class GenerationVerifier {
   void handle_match(TimePoint now, const GenerationFetch& fetch, Outcome& outcome);
   void report_mismatch(TimePoint now, const GenerationFetch& fetch, Outcome& outcome);
   bool should_correct_attempt(TimePoint now, const GenerationFetch& fetch);
-  NextHop* find_last_source(const DecodeAttempt& attempt);
   void discard_attempt(GenerationFetch& fetch);
   void blame_source(TimePoint now, const DecodeAttempt::Source& source, Outcome& outcome);
 
@@ -36,6 +35,8 @@ class GenerationVerifier {
   NextHopTable* hops_;
   ConsumerCounters* counters_;
   size_t failed_attempt_count_ = 0;
+  int correction_penalty_ = 0;  ///< 2 per failed correction, -1 per verified generation.
+  TimePoint correction_retry_time_;
 };
 
 }  // namespace rankcast

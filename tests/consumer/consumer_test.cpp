@@ -172,7 +172,7 @@ TEST_P(CorrectionTest, CompletesOverTheOnlyPathWithFewAdditionalSlices) {
   EXPECT_LT(consumer_.get_counters().slices_received * kSliceBytes, max_overhead * kContentBytes);
 }
 
-TEST_F(ConsumerTest, StopsCorrectingIfMostCorrectionsFail) {
+TEST_F(ConsumerTest, SuspendsCorrectionsIfMostFail) {
   MemoryServer& server = add_server(50, 20ms);
   server.corruption.probability = 0.26;
   request_content(32 * kGenerationBytes);
@@ -180,8 +180,8 @@ TEST_F(ConsumerTest, StopsCorrectingIfMostCorrectionsFail) {
   const size_t delivered_count = delivered_indexes_.size();
   EXPECT_FALSE(wait_for_content(5s));
   EXPECT_EQ(delivered_indexes_.size(), delivered_count);
-  server.corruption.probability = 0.005;
-  EXPECT_TRUE(wait_for_content(10s));
+  server.corruption.probability = 0.05;
+  EXPECT_TRUE(wait_for_content(35s));
 }
 
 TEST_F(ConsumerTest, UsesQuarantinedFaceIfTheOtherNeverAnswers) {
