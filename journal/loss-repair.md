@@ -120,3 +120,23 @@ Not built, because no longer needed: passing source segments on before their gen
 The remaining outliers had two other causes. A face with an idle sender reported its low rate as a fair rate, which slowed the origin's other faces
 ([fair-rate.md](fair-rate.md)). And a console moved a request that had waited through two backbone repairs to its other cold router, which started
 again. A move now counts the target's mean wait twice instead of 1.5 times. Of 2,000 random paths, that lowered the worst slowdown from 2.07 to 1.98.
+
+### Long backbones
+
+Seed 30500 of `sweep_links.py random-paths` had a slowdown of 2.16: 33 MB over two hops of 209 ms. We expected more rounds of repairs, but the
+edge router had left start-up at 8,500 packets/s on a link of 55,000. Its parent delivered single generations, so the sustained rate was low, and one
+generation at six times that rate built the queue that ends start-up. Other seeds then showed three more causes.
+
+Simulated. Each row adds to the one above it. "Short" is the 2,356 of seeds 30000 to 49999 that have under 12 MB, a backbone of over 50 ms, and
+access links that need under two of its round trips. Those were the seeds that we tuned on.
+
+| Change | Seeds 30000 to 31999: worst, runs above 1.8 | Short: worst, runs above 1.8 |
+|---|---|---|
+| None | 2.16, 10 | |
+| Start-up ends at the rate of the burst that built the queue | 1.94, 6 | 2.21, 28 |
+| Four spare slices instead of three, which cuts second rounds from about 1.5% of generations to 0.3% (calculated) | | 1.99, 17 |
+| A move does not trust a start-up rate below the link rate | | 2.08, 6 (with a fixed factor of 6) |
+| A lone repair counts as one packet's time. It had counted as a burst of 48, so a rate of 7,000 packets/s fell to 300 | | 1.85, 4 |
+
+The fixed factor also kept requests on paths that really were slow: of 600 small fetches over two random links, 1% took over twice as long.
+With the measured link rate as a bound, the worst took 1.23 times as long, and the mean did not change.

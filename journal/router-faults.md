@@ -88,17 +88,28 @@ mismatch fails on this seed, which has seven in a row.
 
 The rate itself is a fault of the controller, and is not explained: the path had at least 3 Mbit/s, behind a shared CoDel queue and after four partitions.
 
-## Open seeds
+## Failed seeds of the checker
 
-`rankcast-testbed check --first-seed 3000001 --seeds 10016` fails 19 seeds at the commit "Do not move a request that waits only for upstream repairs".
-A change of timing moves such failures to other seeds, so diagnose each at that commit.
+A change of timing moves a failure to other seeds, so diagnose each at the commit where it failed. The first run, of seeds 3000001 to 3010016,
+failed 19 at the commit "Do not move a request that waits only for upstream repairs".
 
-| Violation | Seeds | What is known |
+| Violation | Seeds | Cause |
 |---|---|---|
-| PIT entries remain 10 s after the last fetch | 3000649, 3000735, 3002771, 3003511, 3004041, 3007596, 3008179, 3008800, 3009241, 3009502 | The three that we read have a corrupting router. So has seed 920135, whose entries are gone after 16 s. A guess: detours renew the entries of a neighbor |
-| A fetch has not ended after 120 s | 3006438, 3007267, 3008954 | In each, a router corrupts 1.1% of its slices, so about 8% of the attempts verify. The fetch probably progresses, too slowly for the checker. The rule for progress above may contribute |
-| P3: a fetch times out | 3002528 (`udp-blocked`), 3009362 (`degraded`) | Not traced; see [detours.md](detours.md) for `degraded` |
-| Liveness, with `degraded` links | 3003542, 3006787, 3009162 | Not traced |
-| The error of an isolated client is late, with `udp-blocked` | 3009763 | Not traced |
+| PIT entries remain 10 s after the last fetch | 3000649, 3000735, 3003511, 3004041, 3007596, 3008179, 3008800, 3009241, 3009502, and 920135 of another run | The demand of a console that had gone; see below |
+| The same | 3002771 | An origin's repair crossed a router that corrupted 0.9%, and ended 7 s after the last fetch. An idle entry lasts 5 s more. [error-location.md](error-location.md) shortens the repair |
+| A fetch has not ended after 120 s | 3006438, 3007267, 3008954 | 92% of the attempts failed; see [error-location.md](error-location.md) |
+| A timeout, with `udp-blocked` | 3002528 | After one mismatch no slice of that node was progress, on a path that needed more than the timeout for a generation |
+| A late error, with `udp-blocked` | 3009763 | The link model delivered a queued packet over a link that was down; see [tcp-transport.md](tcp-transport.md) |
+| Timeouts and slow fetches, with `degraded` | 3003542, 3006787, 3009162, 3009362 | Requests lost their position in the queues of saturated routers; see [detours.md](detours.md) |
+| A publish fails although both origins are up for 1.5 s | 5008912, of the second run | A restarted origin refuses every earlier ballot. Each restart doubled the backoff that is meant for racing publishers. It now starts again when the reachable origins change, which cut the time after ten restarts from up to 3.7 s to 0.12 s |
 
-Seed 30500 of `sweep_links.py random-paths` has a slowdown of 2.16, and is not traced either.
+### The demand of a console that has gone
+
+Every one of these seeds had a corrupting router, so we guessed that routers kept asking each other after a failed verification or a detour.
+That was wrong. A dump of the PIT showed that the demand belonged to a console that had exited, and whose close the router had never seen. Its session
+lasts 5 s over UDP and 10 s over TCP, the router keeps requesting for that time, and the parent's idle entry lasts 5 s more. The corruption
+only kept the Interests from being answered.
+
+A neighbor with open requests probes every 100 ms, so a router now ends the waiting Interests of a face after 1.5 to 3 s without a packet. The sum
+is then at most 8 s for any idle timeout. Shortening the idle timeout or the idle entries instead would have cost sessions and decoders that are still useful.
+With every close suppressed and a corrupting router forced, 4 of 300 `udp-blocked` seeds failed before this change, and none with it alone.
