@@ -156,7 +156,6 @@ struct GenerationFetch {
   bool is_queued_for_update = false;
   bool has_sent_interest = false;
   uint32_t non_innovative_count = 0;
-  std::map<FaceId, int> requested_share_ranks;
   uint32_t move_count = 0;
   std::optional<FaceId> moved_from;  ///< The face that the next assignment avoids.
   RejectionList rejections;

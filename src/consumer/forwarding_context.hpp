@@ -28,12 +28,6 @@ struct OwnerPath {
   uint8_t hop_count = 0;
 };
 
-/// How a peer group caches a content as random combinations.
-struct SharePlan {
-  Rank share_rank = 0;               ///< What each member keeps of every generation.
-  std::vector<FaceId> member_faces;  ///< The first hop to each other member, the nearest first.
-};
-
 class ForwardingContext {
  public:
   virtual ~ForwardingContext() = default;
@@ -43,9 +37,6 @@ class ForwardingContext {
 
   /// Returns nullopt if this router owns the generation.
   [[nodiscard]] virtual std::optional<OwnerPath> find_owner(const GenerationKey& key) const = 0;
-
-  /// Returns nullopt unless the content exceeds the cache and the router has peers.
-  [[nodiscard]] virtual std::optional<SharePlan> find_share_plan(const Manifest& manifest) const = 0;
 
   /// Returns the level below which an Interest on the face must be, or nullopt if that neighbor itself waits
   /// for the generation.

@@ -43,10 +43,6 @@ std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFe
   if (context_ == nullptr) return hops;
   if (hops.empty()) return list_detours(now, fetch, [](NextHop*) { return true; });
 
-  // The first copy still enters through the owner, so that the redundancy costs no uplink.
-  if ((fetch.attempt || fetch.target_ranks != fetch.full_ranks) &&
-      context_->find_share_plan(*fetch.content->manifest))
-    return hops;
   const Duration direct_time = estimate_delivery_time(
       hops, fetch.content->pending.size() + (fetch.stage == GenerationFetch::Stage::kPending ? 0 : 1));
   // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.

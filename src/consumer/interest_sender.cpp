@@ -38,8 +38,6 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
 void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
                                     Priority priority) {
   const ForwardingContext* context = tables_->options.forwarding_context;
-  if (fetch.attempt) request_shares(now, fetch);
-  if (sum_counts(fetch.get_unassigned_counts()) == 0) return;
   NextHop* single_hop = selector_->find_fastest_detour(fetch, hops);
   // A detour fetches the whole generation for any share of it.
   if (single_hop != nullptr) hops = {&single_hop, 1};
@@ -74,36 +72,6 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::
     }
   }
   fetch.has_sent_interest = true;
-}
-
-// The router's own share, and what the peers' shares leave, come from the next hops.
-void InterestSender::request_shares(TimePoint now, GenerationFetch& fetch) {
-  const ForwardingContext* context = tables_->options.forwarding_context;
-  if (context == nullptr || fetch.failure_count > 0 ||
-      sum_counts(fetch.full_ranks) < kGenerationSize * kStripeCount)
-    return;
-  const std::optional<SharePlan> plan = context->find_share_plan(*fetch.content->manifest);
-  if (!plan) return;
-  int missing_rank = std::min<int>(std::ranges::min(fetch.get_unassigned_counts()),
-                                   fetch.target_ranks[0] - plan->share_rank);
-  std::map<FaceId, int> available_ranks;
-  std::map<FaceId, int> new_ranks;
-  for (const FaceId face_id : plan->member_faces) {
-    const NextHop* hop = tables_->hops.find_or_add_hop(face_id);
-    if (hop == nullptr || !hop->is_up || !selector_->find_wait_level(fetch, face_id)) continue;
-    available_ranks[face_id] += plan->share_rank;
-    const int rank =
-        std::max(0, std::min(missing_rank, available_ranks[face_id] - fetch.requested_share_ranks[face_id]));
-    fetch.requested_share_ranks[face_id] += rank;
-    if (rank > 0) new_ranks[face_id] += rank;
-    missing_rank -= rank;
-  }
-  for (const auto& [face_id, rank] : new_ranks) {
-    Interest interest{.key = fetch.key};
-    interest.counts.fill(static_cast<uint8_t>(rank));
-    if (send_interest(now, fetch, *tables_->hops.find_or_add_hop(face_id), interest))
-      fetch.has_sent_interest = true;
-  }
 }
 
 bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,

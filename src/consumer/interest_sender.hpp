@@ -38,7 +38,6 @@ class InterestSender {
   bool send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,
                      RequestKind kind = RequestKind::kDemand);
   void send_reservation(TimePoint now, GenerationFetch& fetch, NextHop& hop);
-  void request_shares(TimePoint now, GenerationFetch& fetch);
   bool must_wait_for_window(const GenerationFetch& fetch, std::span<NextHop* const> hops);
   bool needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop);
 

@@ -194,9 +194,7 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
     const size_t queued_slices =
         (request.is_urgent ? source.urgent_slices : source.outstanding_slices) - later_count;
     later_count += request.remaining_total;
-    if (!request.fetch->requested_share_ranks.empty() || request.is_cancelled ||
-        request.kind == RequestKind::kReservation)
-      continue;
+    if (request.is_cancelled || request.kind == RequestKind::kReservation) continue;
     // A request that has waited for some time is expected to wait as long again.
     const Duration finish_time = estimate_queue_time(source, queued_slices) + request.get_delay(now);
     const Duration min_gain = apply_doublings(kMinMoveGain, request.fetch->move_count, 6);

@@ -188,12 +188,6 @@ void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
     (covers_content(nack.reason) ? fetch.content->rejections : fetch.rejections)
         .add_rejection(now, request.hop->face_id, nack);
     request.hop->last_nack_reason = nack.reason;
-    // The peer is decoding the generation itself, and will soon have all of it.
-    if (fetch.requested_share_ranks.contains(request.hop->face_id) &&
-        ++fetch.move_count <= 2 + (fetch.key.index + static_cast<uint64_t>(request.hop->node_id)) % 6) {
-      fetch.requested_share_ranks[request.hop->face_id] -= request.remaining_counts[0];
-      fetch.retry_time = now + nack.retry_delay;
-    }
     if (is_detour) {
       fetch.rejections.add_rejection(now, request.hop->face_id, {nack.reason, kMinDetourRetryDelay});
       request.hop->detour_backoff.record_rejection(now);

@@ -23,7 +23,6 @@ GenerationPointer ContentStore::find_generation(size_t worker_index, const Gener
 
 MemoryBudget::Charge ContentStore::reserve_memory(uint64_t size_bytes) {
   while (!budget_.can_fit(size_bytes)) {
-    if (reduce_oldest_entry()) continue;
     // A victim that another worker pins after this check keeps its charge, and the loop evicts another.
     const auto victim = index_.select_victim([](const Entry& entry) { return !entry.is_pinned(); });
     if (!victim) return nullptr;
@@ -33,34 +32,12 @@ MemoryBudget::Charge ContentStore::reserve_memory(uint64_t size_bytes) {
   return budget_.charge_bytes(size_bytes);
 }
 
-bool ContentStore::reduce_oldest_entry() {
-  for (size_t count = unreduced_keys_.size(); make_share_ && count > 0; --count) {
-    const GenerationKey key = unreduced_keys_.front();
-    unreduced_keys_.pop_front();
-    const Entry* entry = index_.find_value(key);
-    if (entry == nullptr) continue;
-    if (entry->is_pinned()) {
-      unreduced_keys_.push_back(key);
-      continue;
-    }
-    const auto share =
-        make_share_(key, entry->generation ? *entry->generation : *entry->partial_result->source);
-    if (!share) continue;
-    remove_generation(key);
-    insert_partial_result(
-        key, {attach_charge(share, budget_.charge_bytes(get_partial_footprint(share->get_ranks())))});
-    return true;
-  }
-  return false;
-}
-
 void ContentStore::set_capacity(uint64_t capacity_bytes) {
   budget_.set_capacity(capacity_bytes);
   reserve_memory(0);
 }
 
 GenerationPointer ContentStore::insert_generation(const GenerationKey& key, GenerationPointer generation) {
-  unreduced_keys_.push_back(key);
   MemoryBudget::Charge charge = budget_.charge_bytes(get_generation_footprint(generation->get_size()));
   GenerationPointer charged_generation = attach_charge(std::move(generation), std::move(charge));
   const auto locks = lock_readers();
@@ -75,7 +52,6 @@ void ContentStore::remove_generation(const GenerationKey& key) {
 }
 
 void ContentStore::insert_partial_result(const GenerationKey& key, PartialResult result) {
-  unreduced_keys_.push_back(key);
   result.ledger.remove_old_decoders();
   Entry entry{.partial_result = std::make_unique<PartialResult>(std::move(result))};
   const auto locks = lock_readers();

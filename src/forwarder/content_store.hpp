@@ -3,7 +3,6 @@
 // writer, and takes all the mutexes for the duration of one hash table update.
 #pragma once
 
-#include <deque>
 #include <mutex>
 
 #include "coding/generation.hpp"
@@ -53,10 +52,6 @@ class ContentStore {
   }
   [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
   [[nodiscard]] bool has_content(const ContentId& content_id) const { return index_.has_content(content_id); }
-  /// Returns a share of `source`, or nullptr if it is not larger than a share.
-  using ShareMaker =
-      std::function<std::shared_ptr<const SliceSource>(const GenerationKey&, const SliceSource& source)>;
-  void set_share_maker(ShareMaker make_share) { make_share_ = std::move(make_share); }
   void set_replica_predicate(ReplicaPredicate is_replica) {
     index_.set_replica_predicate(std::move(is_replica));
   }
@@ -82,11 +77,6 @@ class ContentStore {
 
   [[nodiscard]] std::vector<std::unique_lock<std::mutex>> lock_readers();
 
-  /// Replaces the oldest entry that is larger than a share. Returns false if there is none.
-  bool reduce_oldest_entry();
-
-  ShareMaker make_share_;
-  std::deque<GenerationKey> unreduced_keys_;
   MemoryBudget budget_;
   ReaderTracker readers_;
   mutable std::vector<ReaderMutex> reader_mutexes_;

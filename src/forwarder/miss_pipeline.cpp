@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "coding/decoder.hpp"
 #include "coding/partial_generation.hpp"
 #include "content/layout.hpp"
 
@@ -25,23 +24,6 @@ bool should_decode_for_relays(const Route& route, const StripeCounts& required_r
          kMaxDecodeCostFactor * std::ranges::max(required_ranks) >= kGenerationSize;
 }
 
-std::shared_ptr<const SliceSource> make_share(const SliceSource& source, Rank rank, uint32_t random_value,
-                                              PayloadMode mode) {
-  Decoder decoder(kGenerationBytes, mode);
-  Coefficients coefficients{};
-  std::array<uint8_t, kSliceBytes> payload{};
-  for (StripeIndex stripe = 0; stripe < kStripeCount; ++stripe) {
-    for (CoefficientSeed seed = (random_value << 16) + kGenerationSize; decoder.get_ranks()[stripe] < rank;
-         ++seed) {
-      const SliceOutput output{seed, payload.data(), coefficients.data()};
-      source.encode_slices(stripe, {&output, 1});
-      source.is_verified() ? decoder.add_slice(stripe, seed, payload, 0)
-                           : decoder.add_slice(stripe, coefficients, payload, 0);
-    }
-  }
-  return decoder.make_partial_generation();
-}
-
 }  // namespace
 
 MissPipeline::MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAgent& routing,
@@ -58,18 +40,7 @@ MissPipeline::MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAge
           faces, *this,
           {.max_active_generations = admission_.get_max_admitted_count() + AdmissionQueue::kMaxAdmittedPages,
            .forwarding_context = &context_}),
-      filter_(limits, pit_, context_, consumer_) {
-  store.set_share_maker(
-      [this, mode = faces.get_options().hooks.payload_mode,
-       random = Random(static_cast<uint64_t>(faces.get_options().node_id))](
-          const GenerationKey& key, const SliceSource& source) mutable -> std::shared_ptr<const SliceSource> {
-        const auto manifest = routing_->find_manifest(key.content_id);
-        if (!manifest || key.index >= manifest->size_bytes / kGenerationBytes) return nullptr;
-        const std::optional<SharePlan> plan = context_.find_share_plan(*manifest);
-        if (!plan || std::ranges::min(source.get_ranks()) <= plan->share_rank) return nullptr;
-        return make_share(source, plan->share_rank, static_cast<uint32_t>(random()), mode);
-      });
-}
+      filter_(limits, pit_, context_, consumer_) {}
 
 TimePoint MissPipeline::poll(TimePoint now) {
   for (const GenerationKey& key : stall_detector_.find_stalled_misses(now)) prioritize_entry(key);
@@ -193,8 +164,7 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
   } else {
     ++counters_.merged_demands;
   }
-  if (entry.can_answer_partially(pit_.add_demand(demand)) &&
-      !(demand.client_address && context_.find_share_plan(*manifest))) {
+  if (entry.can_answer_partially(pit_.add_demand(demand))) {
     answer_demand(demand.id, entry.get_partial_source());
     return;
   }
@@ -203,8 +173,6 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
   if (demand.interest.is_relayed &&
       should_decode_for_relays(get_route(key.content_id), entry.get_required_ranks()))
     entry.require_full_rank();
-  // Two routers of one console would otherwise relay the same shares.
-  if (demand.client_address && context_.find_share_plan(*manifest)) entry.require_full_rank();
   admission_.add_demand(
       key, {demand.id.face, demand.client_address ? pit_.get_face_count(*demand.client_address) : 1});
   request_upstream(key, entry);
@@ -289,9 +257,7 @@ void MissPipeline::suspend_entry_if_unused(TimePoint now, const GenerationKey& k
 void MissPipeline::retire_entry_if_unused(TimePoint now, const GenerationKey& key) {
   const PitEntry& entry = *pit_.find_entry(key);
   if (!entry.get_demands().empty()) return;
-  if (entry.get_stage() == MissStage::kFetching && context_.find_share_plan(*entry.get_manifest())) {
-    remove_entry(key);  // An idle decoder would displace shares.
-  } else if (entry.get_stage() == MissStage::kFetching) {
+  if (entry.get_stage() == MissStage::kFetching) {
     admission_.mark_idle(now, key);
   } else if (!entry.is_admitted()) {
     remove_entry(key);
@@ -303,9 +269,6 @@ void MissPipeline::remove_entry(const GenerationKey& key) {
   if (entry == nullptr) return;
   consumer_.cancel_generation(key);
   admission_.remove_entry(key);
-  // A peer reads the same share again for each of its passes over the content.
-  if (context_.find_share_plan(*entry->get_manifest()))
-    entry->set_partial_result({entry->get_partial_source()});
   if (entry->get_partial_source()) store_->insert_partial_result(key, entry->take_partial_result());
   pit_.remove_entry(key);
 }

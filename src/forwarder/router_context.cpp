@@ -19,18 +19,6 @@ std::optional<OwnerPath> RouterContext::find_owner(const GenerationKey& key) con
   return OwnerPath{owner->face_id, owner->hop_count};
 }
 
-std::optional<SharePlan> RouterContext::find_share_plan(const Manifest& manifest) const {
-  // The rest of the cache holds coefficients, decoders and the generations that consoles are reading.
-  constexpr double kShareFraction = 0.82;
-  std::vector members = routing_->get_peer_group().get_members();
-  if (fits_cache(manifest) || members.empty()) return std::nullopt;
-  SharePlan plan{static_cast<Rank>(kShareFraction * kGenerationSize * static_cast<double>(get_cache_size()) /
-                                   static_cast<double>(manifest.size_bytes))};
-  std::ranges::stable_sort(members, {}, &PeerGroup::MemberRoute::hop_count);
-  for (const PeerGroup::MemberRoute& member : members) plan.member_faces.push_back(member.face_id);
-  return plan.share_rank > 0 ? std::optional(plan) : std::nullopt;
-}
-
 std::optional<WaitLevel> RouterContext::find_level_limit(const GenerationKey& key, FaceId face_id) const {
   const auto entry = pit_->get_entries().find(key);
   if (entry == pit_->get_entries().end()) return WaitLevel{};

@@ -16,7 +16,6 @@ class RouterContext final : public ForwardingContext {
 
   [[nodiscard]] std::span<const FaceId> get_detour_faces() const override;
   [[nodiscard]] std::optional<OwnerPath> find_owner(const GenerationKey& key) const override;
-  [[nodiscard]] std::optional<SharePlan> find_share_plan(const Manifest& manifest) const override;
   [[nodiscard]] std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                           FaceId face_id) const override;
   [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const override {
