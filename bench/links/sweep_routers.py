@@ -26,9 +26,19 @@ FIGURES = {
 }
 
 
+# The routers that a console knows, and what differs by SKEW_FACTOR within a region.
+LAYOUTS = {
+    "alternates": "lists its whole region; the first entries are skewed",
+    "short-lists": "lists three routers; the first entries are skewed",
+    "discovery": "knows two bootstrap routers",
+    "unequal-routers": "knows two bootstrap routers; the egress rates are skewed",
+}
+CASES = [layout + suffix for suffix in ("", "-faults") for layout in LAYOUTS]
+
+
 @dataclass(frozen=True)
 class Launch:
-    """All consoles fetch at the same time, and their links add up to DEMAND_FRACTION of the egress."""
+    """All consoles fetch at the same time, and their links add up to DEMAND_FRACTION of the mean egress."""
 
     region_count: int
     routers_per_region: int
@@ -36,7 +46,7 @@ class Launch:
     access_mbps: float
     duration_s: float
     arrival_span_s: float
-    choice: str = "discovery"  # Or "alternates": lists whose first entries are skewed by SKEW_FACTOR.
+    layout: str = "discovery"
     has_faults: bool = False
     seed: int = 1
 
@@ -44,55 +54,68 @@ class Launch:
     def router_count(self) -> int:
         return self.region_count * self.routers_per_region
 
-    def make_faults(self) -> list[dict[str, Any]]:
-        count = max(1, round(FAULT_FRACTION * self.router_count))
-        indices = random.Random(self.seed).sample(range(self.router_count), 2 * count)
-        fault = {"at_s": self.arrival_span_s + self.duration_s / 10, "group": "edge"}
-        return [fault | {"action": "crash", "indices": indices[:count]},
-                fault | {"action": "set_rate", "indices": indices[count:], "rate_multiplier": 0.1,
-                         "egress": True}]
+    @property
+    def has_discovery(self) -> bool:
+        return self.layout in ("discovery", "unequal-routers")
 
-    def format_scenario(self) -> str:
-        egress_mbps = self.consoles_per_router * self.access_mbps / DEMAND_FRACTION
-        interface: dict[str, Any] = {"link_class": "access", "router_group": "edge"}
-        if self.choice == "discovery":
-            interface["discovery"] = True
-        else:
-            interface |= {"router_count": self.routers_per_region,
-                          "zipf_exponent": math.log(SKEW_FACTOR, self.routers_per_region)}
-        core_count = 2 + self.router_count // 30
-        return format_document({
-            "schema_version": 1,
-            "name": f"routers-{self.choice}",
-            "seed": self.seed,
-            "run": {"cores": 4, "timeout_s": 10 * self.duration_s},
-            "link_classes": {
-                "backbone": BACKBONE,
-                "egress": {"downlink_mbps": egress_mbps, "uplink_mbps": egress_mbps, "rtt_ms": 2,
+    @property
+    def edge_groups(self) -> list[str]:
+        """`zipf_exponent` skews a whole group, so each region with listed routers is a group."""
+        return ["edge"] if self.has_discovery else [f"edge{index}" for index in range(self.region_count)]
+
+    def make_faults(self) -> Iterator[dict[str, Any]]:
+        count = max(1, round(FAULT_FRACTION * self.router_count))
+        slowdown = {"action": "set_rate", "rate_multiplier": 0.1, "egress": True}
+        for order, index in enumerate(random.Random(self.seed).sample(range(self.router_count), 2 * count)):
+            group_index, router_index = divmod(index, self.router_count // len(self.edge_groups))
+            yield {"at_s": self.arrival_span_s + self.duration_s / 10, "group": self.edge_groups[group_index],
+                   "indices": [router_index], **({"action": "crash"} if order < count else slowdown)}
+
+    def make_interface(self, group: str) -> dict[str, Any]:
+        interface = {"link_class": "access", "router_group": group}
+        if self.has_discovery:
+            return interface | {"discovery": True}
+        return interface | {"router_count": 3 if self.layout == "short-lists" else self.routers_per_region,
+                            "zipf_exponent": math.log(SKEW_FACTOR, self.routers_per_region)}
+
+    def make_link_classes(self) -> dict[str, Any]:
+        mean_mbps = self.consoles_per_router * self.access_mbps / DEMAND_FRACTION
+        # This log-uniform range has the same mean.
+        min_mbps = mean_mbps * math.log(SKEW_FACTOR) / (SKEW_FACTOR - 1)
+        egress_mbps = [min_mbps, SKEW_FACTOR * min_mbps] if self.layout == "unequal-routers" else mean_mbps
+        return {"backbone": BACKBONE,
+                "egress": {"downlink_mbps": egress_mbps, "uplink_mbps": mean_mbps, "rtt_ms": 2,
                            "buffer_ms": 50},
                 "access": {"downlink_mbps": self.access_mbps, "uplink_mbps": max(1, self.access_mbps / 5),
-                           "rtt_ms": [10, 40], "buffer_ms": 50, "loss_rate": [0.01, 0.08]}},
+                           "rtt_ms": [10, 40], "buffer_ms": 50, "loss_rate": [0.01, 0.08]}}
+
+    def format_scenario(self) -> str:
+        group_size = self.router_count // len(self.edge_groups)
+        uplinks = [("core", "origin"), *((group, "core") for group in self.edge_groups)]
+        return format_document({
+            "schema_version": 1,
+            "name": f"routers-{self.layout}",
+            "seed": self.seed,
+            "run": {"cores": 4, "timeout_s": 10 * self.duration_s},
+            "link_classes": self.make_link_classes(),
             "node_groups": [{"name": "origin", "role": "origin", "count": 2},
-                            {"name": "core", "role": "router", "count": core_count},
-                            {"name": "edge", "role": "router", "count": self.router_count,
-                             "region_count": self.region_count, "egress_link_class": "egress"}],
-            "links": [{"downstream": "core", "upstream": "origin", "link_class": "backbone", "degree": 2},
-                      {"downstream": "edge", "upstream": "core", "link_class": "backbone", "degree": 2}],
+                            {"name": "core", "role": "router", "count": max(2, self.router_count // 11)},
+                            *({"name": group, "role": "router", "count": group_size,
+                               "region_count": group_size // self.routers_per_region,
+                               "egress_link_class": "egress"} for group in self.edge_groups)],
+            "links": [{"downstream": downstream, "upstream": upstream, "link_class": "backbone", "degree": 2}
+                      for downstream, upstream in uplinks],
             "content": [{"name": "patch", "size_bytes": int(self.access_mbps * 125e3 * self.duration_s)}],
-            "client_groups": [{"name": "console",
-                               "count": round(self.consoles_per_router * self.router_count),
-                               "content": "patch", "interfaces": [interface],
-                               "arrival": {"end_s": self.arrival_span_s}}],
-            "faults": self.make_faults() if self.has_faults else [],
+            "client_groups": [{"name": f"{group}-console",
+                               "count": round(self.consoles_per_router * group_size),
+                               "content": "patch", "interfaces": [self.make_interface(group)],
+                               "arrival": {"end_s": self.arrival_span_s}} for group in self.edge_groups],
+            "faults": list(self.make_faults()) if self.has_faults else [],
         })
 
-
-def list_cases(launch: Launch) -> Iterator[tuple[str, Launch]]:
-    for has_faults in (False, True):
-        suffix = "-faults" if has_faults else ""
-        yield f"alternates{suffix}", replace(launch, choice="alternates", region_count=1,
-                                             has_faults=has_faults)
-        yield f"discovery{suffix}", replace(launch, has_faults=has_faults)
+    def format_case(self, case: str, seed: int) -> str:
+        layout = case.removesuffix("-faults")
+        return replace(self, layout=layout, has_faults=layout != case, seed=seed).format_scenario()
 
 
 def summarize_reports(reports: list[Report]) -> Row:
@@ -106,8 +129,8 @@ def summarize_reports(reports: list[Report]) -> Row:
 
 def main() -> None:
     parser = make_argument_parser(__doc__, seed_count=3)
-    parser.add_argument("--cases", nargs="+", default=[],
-                        choices=["alternates", "discovery", "alternates-faults", "discovery-faults"])
+    parser.add_argument("--cases", nargs="+", default=CASES, choices=CASES,
+                        help="; ".join(f"{layout}: a console {text}" for layout, text in LAYOUTS.items()))
     parser.add_argument("--regions", type=int, default=2)
     parser.add_argument("--routers-per-region", type=int, default=10)
     parser.add_argument("--consoles-per-router", type=float, default=20)
@@ -119,8 +142,7 @@ def main() -> None:
     launch = Launch(arguments.regions, arguments.routers_per_region, arguments.consoles_per_router,
                     arguments.access_mbps, arguments.duration, arguments.arrival_span)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    scenarios = {name: [replace(case, seed=seed).format_scenario() for seed in seeds]
-                 for name, case in list_cases(launch) if name in (arguments.cases or [name])}
+    scenarios = {case: [launch.format_case(case, seed) for seed in seeds] for case in arguments.cases}
     if directory := arguments.scenario_directory:
         directory.mkdir(parents=True, exist_ok=True)
         for name, texts in scenarios.items():
