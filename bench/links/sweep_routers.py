@@ -15,6 +15,7 @@ from sweep_support import Row, exit_if_invalid, make_argument_parser, print_tabl
 DEMAND_FRACTION = 0.9
 SKEW_FACTOR = 10
 FAULT_FRACTION = 0.1
+ROUTER_INGRESS_MBPS = 2000  # Handshakes do not scale with --access-mbps.
 
 FIGURES = {
     "p50 fair stretch": ("fair_stretch", "p50"),
@@ -84,7 +85,7 @@ class Launch:
         min_mbps = mean_mbps * math.log(SKEW_FACTOR) / (SKEW_FACTOR - 1)
         egress_mbps = [min_mbps, SKEW_FACTOR * min_mbps] if self.layout == "unequal-routers" else mean_mbps
         return {"backbone": BACKBONE,
-                "egress": {"downlink_mbps": egress_mbps, "uplink_mbps": mean_mbps, "rtt_ms": 2,
+                "egress": {"downlink_mbps": egress_mbps, "uplink_mbps": ROUTER_INGRESS_MBPS, "rtt_ms": 2,
                            "buffer_ms": 50},
                 "access": {"downlink_mbps": self.access_mbps, "uplink_mbps": max(1, self.access_mbps / 5),
                            "rtt_ms": [10, 40], "buffer_ms": 50, "loss_rate": [0.01, 0.08]}}
