@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kNearRouterCount = 8;
 constexpr size_t kRemoteRouterCount = 2;
+
+/// Keeps a redirect below twice the size of its Hello.
+constexpr size_t kRedirectRouterCount = 2;
 constexpr Duration kLoadSampleInterval = 250ms;
 
 /// Returns -1 if no prefix contains `address`.
@@ -58,6 +61,7 @@ ReferralService::ReferralService(FaceTable& faces, RouterDiscovery& router)
       random_(SecureRandom(compute_hmac(faces.get_options().random_seed, as_byte_span("referrals")))
                   .generate_integer()) {
   faces.add_listener(*this);
+  faces.set_redirector(std::bind_front(&ReferralService::make_redirect, this));
 }
 
 TimePoint ReferralService::poll(TimePoint now) {
@@ -92,12 +96,21 @@ void ReferralService::handle_face_up(TimePoint now, FaceId face_id) {
   if (face.remote_role != Role::kClient) return;
   client_sent_bytes_[face_id] = 0;
   router_->load_meter.add_client();
-  const Referral referral = make_referral(now, *router_, face.path.remote.ip, random_);
+  Referral referral = make_referral(now, *router_, face.path.remote.ip, random_);
+  // The handshake has already decided to keep such a client.
+  if (face.remote_parameters.accepts_redirect) referral.is_redirect = false;
   if (referral != Referral{}) send_referral(face_id, referral);
 }
 
 void ReferralService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   if (client_sent_bytes_.erase(face_id) > 0) router_->load_meter.remove_client();
+}
+
+std::optional<Bytes> ReferralService::make_redirect(TimePoint now, const IpAddress& client_ip) {
+  Referral referral = make_referral(now, *router_, client_ip, random_);
+  if (!referral.is_redirect) return std::nullopt;
+  referral.routers.resize(std::min(referral.routers.size(), kRedirectRouterCount));
+  return encode_discovery_message(referral);
 }
 
 void ReferralService::send_referral(FaceId face_id, const Referral& referral) {

@@ -19,6 +19,7 @@ class ReferralService final : private FaceListener {
  private:
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
+  std::optional<Bytes> make_redirect(TimePoint now, const IpAddress& client_ip);
   void send_referral(FaceId face_id, const Referral& referral);
   WorkerLoad measure_load(TimePoint now);
 

@@ -82,6 +82,7 @@ struct FaceContext {
   std::vector<FaceListener*> listeners;
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;
+  Redirector redirector;
   bool has_notified_listeners = false;
   Bytes packet_buffer;  ///< Reused for each Control packet.
 };

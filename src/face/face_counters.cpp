@@ -16,6 +16,8 @@ void FaceCounters::collect_metrics(MetricList& metrics) const {
                       repair_slices_sent);
   metrics.add_counter("rankcast_slices_lost_total", "Slices that this node reported as lost.", slices_lost);
   metrics.add_counter("rankcast_sessions_started_total", "Completed handshakes.", sessions_started);
+  metrics.add_counter("rankcast_redirects_sent_total", "Hellos that were answered with a referral.",
+                      redirects_sent);
   metrics.add_counter("rankcast_sessions_reset_total", "Sessions that the neighbor had lost.",
                       sessions_reset);
   metrics.add_counter("rankcast_ecn_capable_slices_sent_total", "Slices sent with the ECN codepoint ECT(0).",

@@ -35,6 +35,7 @@ struct FaceCounters {
   uint64_t slices_lost = 0;
   uint64_t sessions_started = 0;
   uint64_t sessions_reset = 0;
+  uint64_t redirects_sent = 0;
   uint64_t ecn_capable_slices_sent = 0;
   uint64_t delivery_limit_activations = 0;
   uint64_t circuit_breaker_trips = 0;

@@ -2,6 +2,9 @@
 // of the table. No other method of the table invokes a callback.
 #pragma once
 
+#include <functional>
+
+#include "base/address.hpp"
 #include "wire/protocol.hpp"
 #include "wire/slice.hpp"
 
@@ -31,7 +34,17 @@ class FaceListener {
   /// already refused channels that the neighbor's role may not use.
   virtual void handle_message(TimePoint /*now*/, FaceId /*face_id*/, MessageChannel /*channel*/,
                               ByteSpan /*message*/) {}
+
+  /// The neighbor has answered a Hello with a referral. Unless it is closed, the face continues its handshake
+  /// with RedirectPolicy::kRefuse.
+  virtual void handle_redirect(TimePoint /*now*/, FaceId /*face_id*/, ByteSpan /*referral*/) {}
 };
+
+/// Whether the neighbor may answer the Hello of a UDP face with a referral instead of a session.
+enum class RedirectPolicy : uint8_t { kRefuse, kAccept };
+
+/// Returns the referral for a client that should start elsewhere. Nothing has validated `client_ip`.
+using Redirector = std::function<std::optional<Bytes>(TimePoint now, const IpAddress& client_ip)>;
 
 /// The serving side of a node.
 class InterestHandler {

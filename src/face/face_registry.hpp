@@ -30,6 +30,7 @@ struct Face {
 
   // The handshake of an outgoing face.
   Hello hello;
+  RedirectPolicy redirect_policy = RedirectPolicy::kRefuse;
   TimePoint first_hello_time = kNoDeadline;
   TimePoint nonce_time;
   TimePoint next_hello_time;

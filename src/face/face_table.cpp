@@ -108,6 +108,9 @@ void FaceTable::set_interest_handler(InterestHandler& handler) {
 void FaceTable::set_slice_handler(SliceHandler& handler) {
   implementation_->context.slice_handler = &handler;
 }
+void FaceTable::set_redirector(Redirector redirector) {
+  implementation_->context.redirector = std::move(redirector);
+}
 
 void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
   Implementation& table = *implementation_;
@@ -171,10 +174,11 @@ Duration FaceTable::get_max_input_delay(TimePoint now) const {
   return can_defer ? Pacer::kMaxTickInterval : Duration{};
 }
 
-FaceId FaceTable::open_face(const NetworkPath& path) {
-  const FaceId face_id = implementation_->registry.add_face({.path = path, .is_outgoing = true}).id;
-  implementation_->activate_session(face_id);
-  return face_id;
+FaceId FaceTable::open_face(const NetworkPath& path, RedirectPolicy redirect_policy) {
+  Face& face = implementation_->registry.add_face({.path = path, .is_outgoing = true});
+  face.redirect_policy = redirect_policy;
+  implementation_->activate_session(face.id);
+  return face.id;
 }
 
 void FaceTable::delay_connection_race(FaceId face_id, TimePoint start_time) {

@@ -25,6 +25,7 @@ class FaceTable final : public Node {
   /// Without a handler, every Interest is rejected.
   void set_interest_handler(InterestHandler& handler);
   void set_slice_handler(SliceHandler& handler);
+  void set_redirector(Redirector redirector);
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
 
@@ -35,7 +36,7 @@ class FaceTable final : public Node {
   [[nodiscard]] Duration get_max_input_delay(TimePoint now) const override;
 
   /// Creates an outgoing face.
-  FaceId open_face(const NetworkPath& path);
+  FaceId open_face(const NetworkPath& path, RedirectPolicy redirect_policy = RedirectPolicy::kRefuse);
 
   /// Until `start_time`, a new TCP face opens only one connection.
   void delay_connection_race(FaceId face_id, TimePoint start_time);

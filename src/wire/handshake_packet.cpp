@@ -114,6 +114,7 @@ Bytes encode_refusal(const Refusal& refusal) {
   return encode_packet(PacketType::kRefusal, refusal.initiator_token, [&](ByteWriter& writer) {
     writer.write_bytes(refusal.nonce);
     writer.write_integer(static_cast<uint8_t>(refusal.reason));
+    if (refusal.reason == RefusalReason::kRedirect) writer.write_sized_bytes(refusal.referral);
   });
 }
 
@@ -157,9 +158,12 @@ std::optional<Confirm> take_confirm(ByteSpan& datagram) {
 
 std::optional<Refusal> parse_refusal(ByteSpan datagram) {
   ByteReader reader = open_packet(PacketType::kRefusal, datagram);
-  const Refusal refusal{
-      SessionToken{reader.read_integer<uint32_t>()}, reader.read_array<kHandshakeValueBytes>(),
-      read_extensible_enum(reader, RefusalReason::kInvalidIdentity, RefusalReason::kOverloaded)};
+  Refusal refusal{SessionToken{reader.read_integer<uint32_t>()}, reader.read_array<kHandshakeValueBytes>(),
+                  read_extensible_enum(reader, RefusalReason::kRedirect, RefusalReason::kOverloaded)};
+  if (refusal.reason == RefusalReason::kRedirect) {
+    const ByteSpan referral = reader.read_sized_bytes();
+    refusal.referral.assign(referral.begin(), referral.end());
+  }
   return reader.accept_if_complete(refusal);
 }
 

@@ -68,13 +68,20 @@ struct TlsReply {
   bool operator==(const TlsReply&) const = default;
 };
 
-enum class RefusalReason : uint8_t { kUnsupportedVersion, kOverloaded, kInvalidCookie, kInvalidIdentity };
+enum class RefusalReason : uint8_t {
+  kUnsupportedVersion,
+  kOverloaded,
+  kInvalidCookie,
+  kInvalidIdentity,
+  kRedirect
+};
 
 /// With kUnsupportedVersion, it has the same encoding in every version of the protocol.
 struct Refusal {
   SessionToken initiator_token{};
   HandshakeValue nonce{};
   RefusalReason reason = RefusalReason::kUnsupportedVersion;
+  Bytes referral;  ///< With kRedirect: a message of MessageChannel::kDiscovery.
   bool operator==(const Refusal&) const = default;
 };
 

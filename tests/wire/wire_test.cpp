@@ -29,6 +29,8 @@ TEST(HandshakePacket, RoundTrips) {
   EXPECT_EQ(parse_hello(encode_hello(make_test_hello())), make_test_hello());
   EXPECT_EQ(parse_challenge(encode_challenge(challenge)), challenge);
   EXPECT_EQ(parse_refusal(encode_refusal(refusal)), refusal);
+  const Refusal redirect{SessionToken{7}, {5}, RefusalReason::kRedirect, {1, 2, 3}};
+  EXPECT_EQ(parse_refusal(encode_refusal(redirect)), redirect);
   Bytes datagram = encode_confirm(confirm);
   datagram.push_back(0xAB);
   ByteSpan remainder = datagram;

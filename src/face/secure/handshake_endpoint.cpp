@@ -16,7 +16,7 @@ void send_datagram(DatagramSink& sink, const NetworkPath& path, ByteSpan datagra
 
 HandshakeError convert_refusal_reason(RefusalReason reason) {
   constexpr std::array kErrors{HandshakeError::kUnsupportedVersion, HandshakeError::kOverloaded,
-                               HandshakeError::kNone, HandshakeError::kRevoked};
+                               HandshakeError::kNone, HandshakeError::kRevoked, HandshakeError::kNone};
   return kErrors.at(static_cast<size_t>(reason));
 }
 
@@ -71,7 +71,9 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   if (now >= face.nonce_time + kNonceLifetime) registry_->release_token(face);
   while (!face.local_token) {
     face.hello = make_hello(context_->options.role, context_->options.node_id, context_->secure_random);
-    face.hello.parameters = encode_session_parameters(context_->get_parameters(Role::kRouter));
+    SessionParameters parameters = context_->get_parameters(Role::kRouter);
+    parameters.accepts_redirect = face.redirect_policy == RedirectPolicy::kAccept;
+    face.hello.parameters = encode_session_parameters(parameters);
     face.nonce_time = now;
     registry_->assign_token(face, face.hello.initiator_token);
   }
@@ -95,6 +97,16 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
   return face.next_hello_time;
 }
 
+bool HandshakeEndpoint::redirect_client(TimePoint now, const NetworkPath& path, const Hello& hello) {
+  if (!context_->redirector || !get_parameters(hello).accepts_redirect) return false;
+  std::optional<Bytes> referral = context_->redirector(now, path.remote.ip);
+  if (!referral) return false;
+  ++context_->counters.redirects_sent;
+  queue_reply(path, encode_refusal({hello.initiator_token, hello.nonce, RefusalReason::kRedirect,
+                                    std::move(*referral)}));
+  return true;
+}
+
 bool HandshakeEndpoint::check_admission(const NetworkPath& path, const Hello& hello) {
   if (!is_accepting_) return false;
   if (hello.role != Role::kClient || registry_->can_admit_client(path.remote.ip)) return true;
@@ -109,6 +121,9 @@ HandshakeOutcome HandshakeEndpoint::handle_hello(TimePoint now, const NetworkPat
     queue_refusal(path, *hello, RefusalReason::kUnsupportedVersion);
     return FaceDropReason::kUnsupportedVersion;
   }
+  if (hello->role == Role::kClient && !hello_filter_.admit_hello(now, hello->initiator_token))
+    return FaceDropReason::kDuplicate;
+  if (redirect_client(now, path, *hello)) return std::nullopt;
   if (!check_admission(path, *hello)) return FaceDropReason::kFaceLimit;
   Challenge challenge =
       context_->make_challenge({*hello, cookie_issuer_.issue_cookie(now, *hello, path.remote)});
@@ -144,6 +159,7 @@ HandshakeOutcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan dat
     authenticator_.start_exchange(now, *face, *challenge, keys);
     return std::nullopt;
   }
+  face->redirect_policy = RedirectPolicy::kRefuse;
   registry_->start_udp_session(now, *face,
                                {HandshakeSide::kInitiator, {face->hello, challenge->cookie}, keys},
                                get_timestamp_age(now, challenge->timestamp_echo));
@@ -193,6 +209,14 @@ HandshakeOutcome HandshakeEndpoint::handle_refusal(TimePoint now, ByteSpan datag
   if (face == nullptr || face->hello.nonce != refusal->nonce ||
       (face->udp_transport != nullptr && face->udp_transport->get_channel().is_confirmed())) {
     return FaceDropReason::kUnknownSession;
+  }
+  if (refusal->reason == RefusalReason::kRedirect) {
+    // Each copy of a Hello gets its own decision, and the first reply counts.
+    if (face->session || face->redirect_policy != RedirectPolicy::kAccept) return FaceDropReason::kDuplicate;
+    face->redirect_policy = RedirectPolicy::kRefuse;
+    registry_->release_token(*face);
+    context_->notify_listeners(&FaceListener::handle_redirect, now, face->id, ByteSpan(refusal->referral));
+    return std::nullopt;
   }
   const HandshakeError error = convert_refusal_reason(refusal->reason);
   if (error != HandshakeError::kNone) face->info.handshake_error = error;

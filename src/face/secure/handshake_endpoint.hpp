@@ -1,6 +1,7 @@
 // Handles every packet that is outside a session: both sides of the handshake, and stateless resets.
 #pragma once
 
+#include "face/secure/hello_filter.hpp"
 #include "face/secure/node_authenticator.hpp"
 
 namespace rankcast {
@@ -32,6 +33,7 @@ class HandshakeEndpoint {
   HandshakeOutcome handle_refusal(TimePoint now, ByteSpan datagram);
   HandshakeOutcome handle_reset(TimePoint now, SessionToken remote_token, ByteSpan datagram);
 
+  bool redirect_client(TimePoint now, const NetworkPath& path, const Hello& hello);
   bool check_admission(const NetworkPath& path, const Hello& hello);
   void queue_refusal(const NetworkPath& path, const Hello& hello, RefusalReason reason);
   void queue_reset(const NetworkPath& path, ByteSpan control_packet);
@@ -41,6 +43,7 @@ class HandshakeEndpoint {
   FaceRegistry* registry_;
   CookieIssuer cookie_issuer_;
   NodeAuthenticator authenticator_;
+  HelloFilter hello_filter_;
   bool is_accepting_;
   std::vector<std::pair<NetworkPath, Bytes>> replies_;
 };
