@@ -98,8 +98,8 @@ void PathSet::begin_fetch(Duration fetch_timeout) {
 PathIndex PathSet::add_path(PathOptions options) {
   if (options.label.empty() && !options.routers.empty())
     options.label = options.routers[0].remote.to_string();
-  Path& path = paths_.emplace_back(std::move(options), RouterSet(*faces_, *consumer_), random_());
-  path.routers.set_listed_routers(path.options.routers);
+  RouterSet routers(*faces_, *consumer_, options);
+  paths_.emplace_back(std::move(options), std::move(routers), random_());
   update_time_ = TimePoint::min();
   return paths_.size() - 1;
 }
@@ -137,9 +137,12 @@ void PathSet::handle_message(TimePoint now, FaceId face_id, MessageChannel chann
   if (!referral) return;
   const auto [path, sender] = find_face_owner(face_id);
   if (path == nullptr) return;
-  path->selector.handle_referral(now, *sender,
-                                 path->options.is_pinned ? Referral{.load = referral->load} : *referral);
+  path->selector.handle_referral(now, *sender, *referral);
   update_time_ = TimePoint::min();
+}
+
+void PathSet::handle_redirect(TimePoint now, FaceId face_id, ByteSpan referral) {
+  handle_message(now, face_id, MessageChannel::kDiscovery, referral);
 }
 
 void PathSet::handle_face_down(TimePoint now, FaceId face_id) {

@@ -84,6 +84,7 @@ class PathSet final : private FaceListener {
   };
 
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
+  void handle_redirect(TimePoint now, FaceId face_id, ByteSpan referral) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
   std::pair<Path*, Candidate*> find_face_owner(FaceId face_id);
   Path* find_path(const NetworkPath& network_path);

@@ -19,8 +19,26 @@ constexpr double kGoodputSmoothingSeconds = 0.07;
 
 /// Bounds the Hellos to a referred address at which no router listens.
 constexpr Duration kReferredConnectTimeout = 1500ms;
+constexpr Duration kUnansweredRetryDelay = 2s;
+
+// How long a router gets no trial after it was slow or silent, and after it was draining or quarantined.
+constexpr Duration kShortRetrialDelay = 3s;
+constexpr Duration kLongRetrialDelay = 30s;
+
+/// A path without progress for this long has no transfer that the change of a router could slow.
+constexpr Duration kIdleTime = 1s;
 
 }  // namespace
+
+bool Candidate::may_open_face(TimePoint now) const {
+  return !is_open() && (is_listed || unanswered_count == 0 ||
+                        now >= usage_time + apply_doublings(kUnansweredRetryDelay, unanswered_count - 1, 8));
+}
+
+RouterSet::RouterSet(FaceTable& faces, Consumer& consumer, const PathOptions& options)
+    : faces_(&faces), consumer_(&consumer), is_pinned_(options.is_pinned) {
+  set_listed_routers(options.routers);
+}
 
 void RouterSet::set_listed_routers(const std::vector<NetworkPath>& network_paths) {
   const auto is_removed = [&](const Candidate& candidate) {
@@ -48,6 +66,30 @@ void RouterSet::set_router_state(const Candidate& candidate, RouterLoad load, bo
     endpoint.load = load;
     endpoint.is_remote = is_remote;
   }
+}
+
+bool RouterSet::accepts_redirect(TimePoint now, const Candidate& sender) const {
+  if (is_pinned_ || sender.has_redirected) return false;
+  if (sender.is_draining()) return now >= progress_time_ + kIdleTime;
+  // A referred router does not redirect unless it is unsuitable, so redirects cannot form a cycle of equals.
+  return progress_time_ == TimePoint::min() && (sender.is_listed || sender.is_remote);
+}
+
+Candidate* RouterSet::add_referral(TimePoint now, Candidate& sender, const Referral& referral) {
+  set_router_state(sender, referral.load, referral.is_remote && !is_pinned_);
+  if (is_pinned_) return nullptr;
+  if (referral.is_remote && sender.is_listed && progress_time_ == TimePoint::min()) {
+    // The listed routers are bootstrap addresses. A referral names those that are near.
+    for (Candidate& candidate : candidates_)
+      candidate.is_remote |= candidate.is_listed && candidate.usage_time == TimePoint::min();
+  }
+  add_referred_routers(sender.network_path, referral.routers);
+  if (!referral.is_redirect || referral.routers.empty() || !accepts_redirect(now, sender)) return nullptr;
+  NetworkPath target_path = sender.network_path;
+  target_path.remote = referral.routers.front().address;
+  Candidate* target = find_candidate(target_path);
+  sender.has_redirected = target != nullptr && target->may_open_face(now);
+  return sender.has_redirected ? target : nullptr;
 }
 
 void RouterSet::add_referred_routers(const NetworkPath& network_path,
@@ -117,12 +159,24 @@ void RouterSet::set_usage(TimePoint now, Candidate& candidate, RouterUsage usage
   if (usage == RouterUsage::kClosed) {
     close_face(candidate);
   } else if (!candidate.is_open()) {
-    candidate.face_id = faces_->open_face(candidate.network_path);
+    candidate.face_id =
+        faces_->open_face(candidate.network_path, accepts_redirect(now, candidate) ? RedirectPolicy::kAccept
+                                                                                   : RedirectPolicy::kRefuse);
     faces_->delay_connection_race(candidate.face_id, candidate.connection_race_time);
   }
   candidate.usage = usage;
   candidate.usage_time = now;
   consumer_->invalidate_routes();
+}
+
+void RouterSet::reject_router(TimePoint now, Candidate& candidate) {
+  const bool is_unusable = candidate.status.is_quarantined || candidate.is_draining();
+  candidate.trial_time = now + (is_unusable ? kLongRetrialDelay : kShortRetrialDelay);
+  set_usage(now, candidate, RouterUsage::kClosed);
+}
+
+void RouterSet::clear_trial_rates() {
+  for (Candidate& candidate : candidates_) candidate.trial_rate_pps.reset();
 }
 
 void RouterSet::close_face(Candidate& candidate) {
@@ -180,6 +234,7 @@ uint64_t RouterSet::collect_face_deliveries(Duration interval, Candidate& candid
     progress_time_ = std::max(progress_time_, candidate.progress_time);
   }
   const LinkEstimate estimate = faces_->get_link_estimate(candidate.face_id);
+  candidate.loss_rate = estimate.loss_rate;
   candidate.is_policed = estimate.is_policed;
   // The loss count restarts with each session.
   const uint64_t lost_count = estimate.lost_packet_count;
@@ -202,6 +257,15 @@ Candidate* RouterSet::find_candidate(const NetworkPath& network_path) {
   return candidate == candidates_.end() ? nullptr : &*candidate;
 }
 
+std::vector<Candidate*> RouterSet::list_candidates(const std::function<bool(const Candidate&)>& filter) {
+  std::vector<Candidate*> candidates;
+  for (Candidate& candidate : candidates_) {
+    if (filter(candidate)) candidates.push_back(&candidate);
+  }
+  std::ranges::stable_sort(candidates, {}, &Candidate::get_tier);
+  return candidates;
+}
+
 bool RouterSet::has_faces() const { return std::ranges::any_of(candidates_, &Candidate::is_open); }
 
 const Candidate* RouterSet::find_main_candidate() const {
@@ -222,6 +286,12 @@ Duration RouterSet::get_max_rtt() const {
     if (candidate.is_active()) rtt = std::max(rtt, get_face(candidate).smoothed_rtt);
   }
   return rtt;
+}
+
+double RouterSet::get_goodput_pps() const {
+  double goodput_pps = 0;
+  for (const Candidate& candidate : candidates_) goodput_pps += candidate.goodput_pps;
+  return goodput_pps;
 }
 
 double RouterSet::get_capacity_pps(const Candidate& candidate) const {

@@ -4,7 +4,7 @@ namespace rankcast {
 namespace {
 
 // The lost time that starts a trial. It doubles with each such trial that is undone.
-constexpr double kMinLostSeconds = 0.08;
+constexpr double kMinLostSeconds = 0.04;
 constexpr double kMaxLostSeconds = 2.5;
 
 /// The congestion controller leaves about this much of a link unused.
@@ -28,6 +28,11 @@ void TrialSchedule::restart_schedule(TimePoint now, Random& random) {
 }
 
 void TrialSchedule::finish_trial(TimePoint now, TrialResult result, Random& random) {
+  if (result == TrialResult::kInconclusive) return;
+  if (result == TrialResult::kRaisedCapacity) {
+    restart_schedule(now, random);
+    return;
+  }
   interval_s_ = std::min(kIntervalGrowth * interval_s_,
                          has_lost_time() ? kMaxNonIdealIntervalSeconds : kMaxIntervalSeconds);
   if (result == TrialResult::kKept) {

@@ -7,7 +7,12 @@
 
 namespace rankcast {
 
-enum class TrialResult : uint8_t { kKept, kUndone };
+enum class TrialResult : uint8_t {
+  kKept,
+  kUndone,
+  kInconclusive,    ///< It says nothing about the other routers, for example because the subject is down.
+  kRaisedCapacity,  ///< The routers themselves are the slowest links, so another one may add more.
+};
 
 class TrialSchedule {
  public:

@@ -66,6 +66,9 @@ TEST_F(FetchNodeTest, CompletesDespiteRepeatedKillsAndPowerLosses) {
     if (attempt % 4 == 0) disk.cut_power(attempt);
     EXPECT_FALSE(disk.read_file("/output"));
   }
+  // The random attempts since the last power loss can all be too short to verify a generation.
+  start_file_fetch();
+  network.run_for(1s);
   start_file_fetch();
   ASSERT_TRUE(wait_for_result());
   EXPECT_GT(fetch->get_progress().resumed_bytes, 0);

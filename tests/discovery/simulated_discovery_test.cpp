@@ -40,13 +40,17 @@ SimulatedRun simulate_discovery(const std::string& text) {
   return simulate_text(text, {.payload_mode = PayloadMode::kOmitted});
 }
 
-/// Runs for `duration`, and returns the Mbit/s on the egress link of the edge router `router_index`.
-double measure_egress_mbps(Network& network, size_t router_index, Duration duration) {
-  const LinkLoad& load = network.get_hop_load(router_index, Direction::kDownlink);
-  const uint64_t initial_count = load.packets_offered;
+/// Runs for `duration`, and returns the total Mbit/s on the egress links of these edge routers.
+double measure_egress_mbps(Network& network, const std::vector<size_t>& router_indices, Duration duration) {
+  const auto count_packets = [&] {
+    uint64_t count = 0;
+    for (const size_t index : router_indices)
+      count += network.get_hop_load(index, Direction::kDownlink).packets_offered;
+    return count;
+  };
+  const uint64_t initial_count = count_packets();
   network.run_for(duration);
-  return static_cast<double>((load.packets_offered - initial_count) * kSliceBytes) * 8e-6 /
-         to_seconds(duration);
+  return static_cast<double>((count_packets() - initial_count) * kSliceBytes) * 8e-6 / to_seconds(duration);
 }
 
 TEST(SimulatedDiscoveryTest, ConsolesSpreadOverTheirRegion) {
@@ -54,6 +58,41 @@ TEST(SimulatedDiscoveryTest, ConsolesSpreadOverTheirRegion) {
   EXPECT_LT(run.get_metric("fair_stretch"), 1.15) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
   EXPECT_LT(run.get_metric("non_innovative_ratio", Statistic::kMean), 0.005);
+}
+
+/// Consoles that each fetch one slice from warm routers, over links without loss.
+std::string make_start_scenario_text(size_t console_count, std::string_view interface_keys,
+                                     std::string_view faults = "") {
+  return fmt::format(R"(schema_version = 1
+node_groups = [{{name = "origin", role = "origin", count = 1}},
+               {{name = "edge", role = "router", count = 8, region_count = 4}}]
+links = [{{downstream = "edge", upstream = "origin", link_class = "link"}}]
+content = [{{name = "patch", size_bytes = 100, warm_groups = ["edge"]}}]
+link_classes.link = {{downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 20}}
+faults = [{}]
+[[client_groups]]
+name = "console"
+content = "patch"
+count = {}
+arrival = {{start_s = 1, end_s = 1.05}}
+interfaces = [{{router_group = "edge", link_class = "link"{}}}]
+)",
+                     faults, console_count, interface_keys);
+}
+
+TEST(SimulatedDiscoveryTest, CostsOneBootstrapRoundTripAt8000ConsolesPerSecond) {
+  constexpr double kBootstrapRttSeconds = 0.08;
+  const SimulatedRun listed = simulate_discovery(make_start_scenario_text(400, ""));
+  const SimulatedRun referred = simulate_discovery(make_start_scenario_text(400, ", discovery = true"));
+  EXPECT_LT(referred.get_metric("completion_time_s", Statistic::kP50) -
+                listed.get_metric("completion_time_s", Statistic::kP50),
+            1.05 * kBootstrapRttSeconds);
+}
+
+TEST(SimulatedDiscoveryTest, ReturnsToTheBootstrapRouterIfTheReferredOnesAreUnreachable) {
+  const SimulatedRun run = simulate_discovery(make_start_scenario_text(
+      20, ", discovery = true", "{group = 'edge', action = 'pause', regions = [1, 2, 3], at_s = 1}"));
+  EXPECT_LT(run.get_metric("completion_time_s"), 2) << run.summary;
 }
 
 TEST(SimulatedDiscoveryTest, UsesRemoteRoutersOnlyWhileTheRegionIsDown) {
@@ -74,31 +113,34 @@ TEST(SimulatedDiscoveryTest, RecoveredRouterCarriesItsShareWithinTenSecondsAndKe
     ASSERT_TRUE(simulation.run_setup());
     simulation.get_network().run_for(20s);
     for (int count = 0; count < 5; ++count)
-      EXPECT_GT(measure_egress_mbps(simulation.get_network(), 2, 2s), 14) << action;
+      EXPECT_GT(measure_egress_mbps(simulation.get_network(), {2}, 2s), 14) << action;
   }
 }
 
-TEST(SimulatedDiscoveryTest, DrainEmptiesARouterAndDelaysNoConsoleByASecond) {
+TEST(SimulatedDiscoveryTest, DrainEmptiesARouterWithoutLoweringTheGoodput) {
   const std::string text = make_scenario_text(7, 30, "", kFirstRegionKeys);
   const Scenario scenario = parse_scenario(text).value();
   Simulation simulation(scenario, {.payload_mode = PayloadMode::kOmitted});
   ASSERT_TRUE(simulation.run_setup());
   Network& network = simulation.get_network();
-  ASSERT_GT(measure_egress_mbps(network, 1, 6s), 2);
+  ASSERT_GT(measure_egress_mbps(network, {1}, 4s), 2);
 
   const HostId host = network.add_host();
   const SimulationContext context(scenario, {.payload_mode = PayloadMode::kOmitted});
   RouterDrainNode drain({make_simulated_face_options(context, Role::kPublisher, host, 0),
                          network.get_uplink_path(network.add_link(host, HostId{2})).remote});
+  const double initial_mbps = measure_egress_mbps(network, {0, 1, 2}, 2s);
   network.start_node(host, drain);
+  EXPECT_GT(measure_egress_mbps(network, {0, 1, 2}, 4s), 0.97 * initial_mbps);
   ASSERT_TRUE(network.run_until([&] { return drain.get_result().has_value(); }, 15s));
   EXPECT_TRUE(*drain.get_result());
-  EXPECT_LT(measure_egress_mbps(network, 1, 5s), 0.3);  // A trial ends with the referral.
+  EXPECT_LT(measure_egress_mbps(network, {1}, 5s), 0.3);  // A trial ends with the referral.
 
+  // The random trials of the two runs differ, which alone changes a time by up to 0.3 s.
   const RunRecord& record = simulation.run_to_end();
   const SimulatedRun control = simulate_discovery(text);
   for (size_t index = 0; index < record.clients.size(); ++index)
-    EXPECT_LT(record.clients[index].end_s, control.record.clients[index].end_s + 1);
+    EXPECT_LT(record.clients[index].end_s - control.record.clients[index].end_s, 0.6);
 }
 
 }  // namespace
