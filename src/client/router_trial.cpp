@@ -146,7 +146,7 @@ class AdditionTrial final : public RouterTrial {
   int window_count_ = 0;
 };
 
-class TcpProbeTrial final : public RouterTrial {
+class TransportProbeTrial final : public RouterTrial {
  public:
   using RouterTrial::RouterTrial;
 
@@ -180,10 +180,11 @@ std::unique_ptr<RouterTrial> start_removal(const TrialContext& context, const Go
   return trial;
 }
 
-std::unique_ptr<RouterTrial> start_tcp_probe(TimePoint now, const TrialContext& context, Candidate& subject) {
+std::unique_ptr<RouterTrial> start_transport_probe(TimePoint now, const TrialContext& context,
+                                                   Candidate& subject) {
   context.routers->set_usage(now, subject, RouterUsage::kActive);
   context.tcp_fallback->start_probe(subject, context.meter->get_baseline_pps());
-  return std::make_unique<TcpProbeTrial>(context, subject);
+  return std::make_unique<TransportProbeTrial>(context, subject);
 }
 
 bool has_inferior_router(const RouterSet& routers, const GoodputWindow& window) {

@@ -49,8 +49,9 @@ std::unique_ptr<RouterTrial> start_addition(TimePoint now, const TrialContext& c
 std::unique_ptr<RouterTrial> start_removal(const TrialContext& context, const GoodputWindow& window,
                                            Candidate& subject);
 
-/// Opens a TCP endpoint, which stays if UDP proves to be throttled.
-std::unique_ptr<RouterTrial> start_tcp_probe(TimePoint now, const TrialContext& context, Candidate& subject);
+/// Opens an endpoint of the other transport, to test whether UDP is throttled.
+std::unique_ptr<RouterTrial> start_transport_probe(TimePoint now, const TrialContext& context,
+                                                   Candidate& subject);
 
 /// Returns whether an active router has a higher tier or a clearly longer round trip than another.
 bool has_inferior_router(const RouterSet& routers, const GoodputWindow& window);

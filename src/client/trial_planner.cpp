@@ -36,8 +36,10 @@ void TrialPlanner::add_window(TimePoint now, const GoodputWindow& window, Goodpu
 std::unique_ptr<RouterTrial> TrialPlanner::start_trial(TimePoint now, const GoodputWindow& window,
                                                        GoodputTrend trend) {
   const GoodputMeter& meter = *context_.meter;
-  if (Candidate* endpoint = context_.tcp_fallback->select_probe(window.duration, meter.get_peak_pps()))
-    return start_tcp_probe(now, context_, *endpoint);
+  if (trend != GoodputTrend::kRising) {
+    if (Candidate* endpoint = context_.tcp_fallback->select_probe(window.duration, meter.get_peak_pps()))
+      return start_transport_probe(now, context_, *endpoint);
+  }
   if (!is_trial_due(now, window, trend)) return nullptr;
 
   Candidate* removal = select_removal(now, window);
