@@ -28,6 +28,8 @@ void check_binary_formats(ByteSpan bytes) {
     const ContentLayout layout(manifest->size_bytes);
     RANKCAST_ASSERT(manifest->size_bytes == 0 ||
                     !layout.get_hash_location(layout.get_generation_count() - 1));
+    RANKCAST_ASSERT(manifest->get_generations().count_bytes(manifest->size_bytes) <= manifest->size_bytes);
+    std::ignore = parse_alias_owner(manifest->name);
     has_valid_signature(*manifest);
     if (manifest->embargo) describe_embargo(*manifest->embargo);
   }

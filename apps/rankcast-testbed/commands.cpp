@@ -1,6 +1,6 @@
 #include "apps/rankcast-testbed/commands.hpp"
 
-#include "cli/command_error.hpp"
+#include "config/command_error.hpp"
 
 namespace rankcast::testbed {
 

@@ -7,7 +7,7 @@
 #include "base/address.hpp"
 #include "base/result.hpp"
 #include "base/time.hpp"
-#include "cli/command_error.hpp"
+#include "config/command_error.hpp"
 #include "face/face_options.hpp"
 
 namespace rankcast {

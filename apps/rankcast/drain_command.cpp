@@ -1,6 +1,6 @@
 #include "apps/rankcast/publisher_support.hpp"
-#include "cli/address_probe.hpp"
 #include "cli/output.hpp"
+#include "config/address_probe.hpp"
 #include "discovery/router_drain_node.hpp"
 
 namespace rankcast {

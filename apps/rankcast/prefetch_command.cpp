@@ -1,9 +1,9 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/rankcast/command.hpp"
-#include "cli/address_probe.hpp"
 #include "cli/output.hpp"
 #include "cli/progress_bar.hpp"
+#include "config/address_probe.hpp"
 #include "config/units.hpp"
 #include "content/name.hpp"
 #include "forwarder/prefetch_node.hpp"

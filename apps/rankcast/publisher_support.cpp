@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/output.hpp"
+#include "cli/progress_bar.hpp"
 #include "config/key_files.hpp"
 #include "io/tcp_connections.hpp"
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cli/command_error.hpp"
+#include "config/command_error.hpp"
 #include "io/file_descriptor.hpp"
 
 namespace rankcast {

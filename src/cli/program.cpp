@@ -8,8 +8,8 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
-#include "cli/command_error.hpp"
 #include "cli/output.hpp"
+#include "config/command_error.hpp"
 #include "io/exception_text.hpp"
 #include "io/signal_receiver.hpp"
 

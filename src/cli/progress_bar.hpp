@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/progress_sample.hpp"
 #include "base/time.hpp"
 
 namespace rankcast {
@@ -18,19 +19,6 @@ enum class ProgressStyle : uint8_t {
 
 /// Returns kTerminal if stderr is a capable terminal, and otherwise kPlainLines.
 ProgressStyle detect_progress_style();
-
-struct ProgressSample {
-  struct Path {
-    std::string name;
-    uint64_t transferred_bytes = 0;  ///< Cumulative.
-  };
-
-  std::string label;  ///< The phase, such as "fetching". A new label restarts the rate estimate.
-  uint64_t completed_bytes = 0;
-  uint64_t total_bytes = 0;  ///< 0 if unknown.
-  std::vector<Path> paths;
-  std::string note;  ///< If not empty, replaces the rates: the reason why the transfer waits.
-};
 
 /// Derives the rates and the remaining time from successive samples.
 class ProgressBar {

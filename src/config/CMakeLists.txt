@@ -1,1 +1,1 @@
-rankcast_add_library(config rankcast_io rankcast_content rankcast_face)
+rankcast_add_library(config rankcast_io rankcast_content rankcast_face nlohmann_json::nlohmann_json)

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/time.hpp"
-#include "cli/address_probe.hpp"
+#include "config/address_probe.hpp"
 #include "io/address_resolution.hpp"
 
 namespace rankcast {

@@ -91,7 +91,7 @@ Result<FileTable> list_source_directory(FileSystem& file_system, const std::file
   }
   std::ranges::sort(entries, {}, &EntryDescription::path);
   FileTable table;
-  for (EntryDescription& entry : entries) table.add_entry(std::move(entry));
+  for (const EntryDescription& entry : entries) table.add_entry(entry);
   return table;
 }
 

@@ -1,1 +1,1 @@
-rankcast_add_library(publishing rankcast_cli rankcast_packer rankcast_publisher)
+rankcast_add_library(publishing rankcast_config rankcast_packer rankcast_publisher)

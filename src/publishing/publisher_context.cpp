@@ -3,7 +3,7 @@
 #include <atomic>
 #include <future>
 
-#include "cli/address_probe.hpp"
+#include "config/address_probe.hpp"
 #include "config/key_files.hpp"
 #include "publisher/listing_node.hpp"
 #include "publisher/name_change_node.hpp"

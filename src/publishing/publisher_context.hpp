@@ -2,8 +2,8 @@
 // blocks, and reports a failure by throwing CommandError.
 #pragma once
 
-#include "cli/command_error.hpp"
-#include "cli/progress_bar.hpp"
+#include "base/progress_sample.hpp"
+#include "config/command_error.hpp"
 #include "io/event_loop.hpp"
 #include "publisher/name_changes.hpp"
 #include "publisher/origin_endpoint.hpp"

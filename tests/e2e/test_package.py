@@ -82,7 +82,8 @@ def test_installed_publish_library_ships_two_versions(network, prefix):
     ship_update, _, schedule_version = build_example(prefix, "studio", "ship_build", "rankcast-publish",
                                                      network.make_path("studio"))
     channel = network.create_content(2_000_000)
-    arguments = [channel.name, network.keys.private_key, network.keys.enroll_node("ci", "publisher"), *origins]
+    identity_path = network.keys.enroll_node("ci", "publisher")
+    arguments = [channel.name, network.keys.private_key, identity_path, *origins]
     run_command(schedule_version, str(int(time.time())), channel.path, "/game/1", *arguments)
     network.fetch_content(channel, [router], "--wait")
     channel.path.write_bytes(channel.path.read_bytes() + b"update")
@@ -92,7 +93,8 @@ def test_installed_publish_library_ships_two_versions(network, prefix):
 
 @pytest.mark.parametrize("prefix", ["tarball"], indirect=True)
 def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix):
-    namespaces = {"lib/librankcast.so": "rankcast::client::", "lib/librankcast-publish.so": "rankcast::studio::"}
+    namespaces = {"lib/librankcast.so": "rankcast::client::",
+                  "lib/librankcast-publish.so": "rankcast::studio::"}
     for path in ["bin/rankcast", "bin/rankcast-testbed", *namespaces]:
         lines = run_command("ldd", prefix / path).stdout.splitlines()
         system_libraries = {line.split()[0] for line in lines if "=>" in line and str(prefix) not in line}

@@ -342,7 +342,8 @@ def test_unpublished_base_keeps_only_what_a_later_version_reads(network, tmp_pat
     wait_until(lambda: count_secret_copies() == 0, "the erasure")
     alias, = list_aliases(router, second)
     network.start_fetch(Content(alias["name"], first.path), [router]).wait_for_exit(4)
-    run_rankcast("prefetch", second.name, "--router", router.address, "--network-key", network.keys.network_key)
+    run_rankcast("prefetch", second.name, "--router", router.address,
+                 "--network-key", network.keys.network_key)
     fetch_tree(network, second, router, tmp_path / "new")
     fetch_tree(network, second, network.start_router(), tmp_path / "cold")
     network.run_unpublish(second)

@@ -1,4 +1,4 @@
-#include "cli/address_probe.hpp"
+#include "config/address_probe.hpp"
 
 #include <poll.h>
 
