@@ -123,7 +123,28 @@ void Inventory::remove_superseded(const NameRecord& record) {
       write_upload_record(entry);
     }
   }
+  std::ranges::copy(list_unsupported_aliases(removed_entries), std::back_inserter(removed_entries));
   apply_removals(plan_removals(removed_entries));
+}
+
+// Such an alias is not listed, so no unpublish would remove it. Its publisher has no confirmation yet, and
+// fails.
+std::vector<Inventory::Entry*> Inventory::list_unsupported_aliases(
+    const std::vector<Entry*>& removed_entries) const {
+  const auto is_uncommitted_alias = [](const Entry& entry) {
+    return !entry.record && entry.manifest->is_alias();
+  };
+  const auto keeps_data = [&](const Entry& entry) {
+    return !is_uncommitted_alias(entry) && std::ranges::count(removed_entries, &entry) == 0;
+  };
+  std::vector<Entry*> aliases;
+  for (const Entry* removed_entry : removed_entries) {
+    for (Entry* entry : list_entries(removed_entry->manifest->content_id)) {
+      if (is_uncommitted_alias(*entry) && !has_generations(*entry->manifest, keeps_data))
+        aliases.push_back(entry);
+    }
+  }
+  return aliases;
 }
 
 void Inventory::discard_incomplete_content(const ContentId& content_id) {
@@ -175,6 +196,7 @@ void Inventory::apply_removals(const std::vector<Removal>& removals,
       [this, completion = std::move(completion)](TimePoint /*now*/, const Result<>& result) {
         writer_->run_after_writes(std::bind_front(completion, result));
       });
+  std::vector<const Manifest*> removed_manifests;
   for (const auto& [manifest, includes_content] : removals) {
     if (includes_content) {
       contents_with_files_.erase(manifest->content_id);
@@ -185,6 +207,9 @@ void Inventory::apply_removals(const std::vector<Removal>& removals,
     auto indexed = entries_by_content_.lower_bound(manifest->content_id);
     while (indexed->second != node.mapped().get()) ++indexed;
     entries_by_content_.erase(indexed);
+    removed_manifests.push_back(manifest.get());
+  }
+  for (const Manifest* manifest : removed_manifests) {
     if (!has_generations(*manifest)) erase_unused_generations(manifest->content_id);
     writer_->remove_record(UploadRecord{*manifest});
     delegate_->handle_removed_entry(get_reference(*manifest));

@@ -118,6 +118,10 @@ class Inventory {
   void handle_durable_record(const RecordPointer& record, bool is_complete);
   void remove_superseded(const NameRecord& record);
 
+  /// Returns the uncommitted aliases whose generations no other entry keeps after the removal.
+  [[nodiscard]] std::vector<Entry*> list_unsupported_aliases(
+      const std::vector<Entry*>& removed_entries) const;
+
   /// Deallocates the generations that no entry of the content has.
   void erase_unused_generations(const ContentId& content_id);
   void mark_repaired(const ContentId& content_id);

@@ -100,7 +100,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   [[nodiscard]] bool is_content_reserved(const Manifest& manifest) const override {
-    return uploads_.is_content_in_use(manifest.content_id) || acceptor_.is_content_proposed(manifest);
+    return uploads_.is_content_in_use(manifest) || acceptor_.is_content_proposed(manifest);
   }
 
   std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) override {

@@ -131,10 +131,13 @@ void UploadService::report_progress(TimePoint now, FaceId face_id, Session& sess
   send_publish_message(*faces_, face_id, progress);
 }
 
-bool UploadService::is_content_in_use(const ContentId& content_id) const {
+bool UploadService::is_content_in_use(const Manifest& manifest) const {
   return std::ranges::any_of(sessions_, [&](const auto& item) {
+    // An alias has its own entry, and must not keep the rest of its content.
+    const Manifest& offered = *item.second.manifest;
     return !item.second.is_abandoned && !item.second.is_committed &&
-           item.second.manifest->content_id == content_id;
+           offered.content_id == manifest.content_id &&
+           (!offered.is_alias() || offered.name == manifest.name);
   });
 }
 

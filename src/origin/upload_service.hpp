@@ -29,7 +29,7 @@ class UploadService {
   TimePoint poll(TimePoint now);
 
   /// Returns whether a publisher that still responds has offered the content, and not committed it yet.
-  [[nodiscard]] bool is_content_in_use(const ContentId& content_id) const;
+  [[nodiscard]] bool is_content_in_use(const Manifest& manifest) const;
 
  private:
   struct Session {

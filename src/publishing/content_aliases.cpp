@@ -42,7 +42,8 @@ void publish_alias(const PublisherContext& context, const Manifest& alias) {
                       .is_alias = true},
                      file_system, executor);
   loop.run_node(node, [&] { return node.get_result().has_value(); });
-  get_or_throw(*node.get_result());
+  if (const Result<Manifest>& result = *node.get_result(); !result)
+    throw CommandError({result.error().code, "cannot keep the data of --base: " + result.error().message});
 }
 
 /// All of `aliases` belong to versions of `name`.

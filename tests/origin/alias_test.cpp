@@ -11,12 +11,16 @@ class AliasCluster : public OriginCluster {
  public:
   AliasCluster() : OriginCluster(3) {}
 
-  Result<Manifest> publish_alias(const std::string& name, const GenerationSet& generations) {
+  TestPublisher& add_alias_publisher(const std::string& name, const GenerationSet& generations) {
     TestPublisher& publisher = add_publisher({}, {0, 1, 2}, name);
     publisher.options.precomputed_manifest = manifest;
     publisher.options.precomputed_manifest->alias_generations = generations;
     publisher.options.is_alias = true;
-    return finish_publish(publisher);
+    return publisher;
+  }
+
+  Result<Manifest> publish_alias(const std::string& name, const GenerationSet& generations) {
+    return finish_publish(add_alias_publisher(name, generations));
   }
 
   /// Waits until the origin has `generations`, and zeros in the place of the others.
@@ -89,6 +93,20 @@ TEST_F(AliasTest, UnpublishDuringAReplicationNarrowsIt) {
   get_network().set_packet_filter({});
   EXPECT_TRUE(wait_for_generations(2, kept));
   EXPECT_TRUE(get_origin(2).node->holds_content(manifest.content_id));
+}
+
+TEST_F(AliasTest, AliasWhoseVoteWasKilledKeepsNoData) {
+  bool has_voted = false;
+  get_origin(0).disk.set_fault_injector([&](DiskOperation /*operation*/, const std::filesystem::path& path) {
+    has_voted |= path.extension() == ".vote";
+    return DiskFault::kNone;
+  });
+  const TestPublisher& publisher = start_publisher(add_alias_publisher("/killed", {{0, 1}}));
+  ASSERT_TRUE(wait_until([&] { return has_voted; }));
+  get_network().stop_node(publisher.host);
+  get_origin(0).disk.set_fault_injector({});
+  ASSERT_THAT(unpublish_name({kTestName}, {0}), is_success());
+  EXPECT_TRUE(wait_for_generations(0, kept));
 }
 
 TEST_F(AliasTest, FenceCancelsAPublishThatWaitsForItsVote) {
