@@ -71,8 +71,10 @@ struct NextHop {
   [[nodiscard]] bool has_open_window() const { return outstanding_slices < window_slices; }
   [[nodiscard]] bool is_lossy() const { return link.loss_rate > kNegligibleLossRate; }
 
+  [[nodiscard]] Duration get_upstream_wait() const { return std::max(mean_wait, oldest_wait); }
+
   /// Returns the time from an Interest to its first slice, if nothing else is queued.
-  [[nodiscard]] Duration get_latency() const { return smoothed_rtt + std::max(mean_wait, oldest_wait); }
+  [[nodiscard]] Duration get_latency() const { return smoothed_rtt + get_upstream_wait(); }
   [[nodiscard]] Duration get_transfer_time(size_t slice_count) const {
     return from_seconds(static_cast<double>(slice_count) / get_rate_pps());
   }

@@ -38,16 +38,17 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
 void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
                                     Priority priority) {
   const ForwardingContext* context = tables_->options.forwarding_context;
+  // A detour fetches the whole generation for any share of it. So may a parent, which matters only if its
+  // upstream is saturated.
   NextHop* single_hop = selector_->find_fastest_detour(fetch, hops);
-  // A detour fetches the whole generation for any share of it.
   if (single_hop != nullptr) hops = {&single_hop, 1};
   if (fetch.target_ranks != fetch.full_ranks) {
-    if (!can_fill_generations(hops)) {
-      // So may each parent, which would multiply the load on a saturated path.
+    if (can_fill_generations(hops)) {
+      if (context == nullptr || context->should_fill_generations(*fetch.content->manifest))
+        fetch.target_ranks = fetch.full_ranks;
+    } else if (priority == Priority::kNormal) {
       single_hop = select_least_loaded_hop(hops);
-      if (priority == Priority::kNormal) hops = {&single_hop, 1};
-    } else if (context == nullptr || context->should_fill_generations(*fetch.content->manifest)) {
-      fetch.target_ranks = fetch.full_ranks;
+      hops = {&single_hop, 1};
     }
   }
   const StripeCounts counts = fetch.get_unassigned_counts();

@@ -92,7 +92,7 @@ std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, ContentFetch
   }
   const auto is_quarantined = [now](const NextHop* hop) { return now < hop->quarantine_end_time; };
   const auto is_healthy = [&](const NextHop* hop) {
-    return !is_quarantined(hop) && std::max(hop->mean_wait, hop->oldest_wait) < kStallTimeout;
+    return !is_quarantined(hop) && hop->get_upstream_wait() < kStallTimeout;
   };
   if (std::ranges::any_of(hops, is_healthy)) std::erase_if(hops, is_quarantined);
   return hops;

@@ -77,7 +77,7 @@ size_t compute_request_window(const NextHop& hop) {
       hop.is_lossy() ? std::min(hop.get_transfer_time(kLossMarginSlices), kMaxLossMargin) : Duration{};
   const Duration covered_time = (hop.smoothed_rtt * (hop.link.is_in_startup ? 8 : 3) / 2) + kWindowMargin +
                                 loss_margin + hop.link.delivery_pause +
-                                std::min(std::max(hop.mean_wait, hop.oldest_wait) * 3 / 2, kMaxCoveredWait);
+                                std::min(hop.get_upstream_wait() * 3 / 2, kMaxCoveredWait);
   return std::max(kMinWindowSlices, static_cast<size_t>(hop.get_rate_pps() * to_seconds(covered_time)));
 }
 
@@ -139,7 +139,7 @@ bool has_spare_capacity(std::span<NextHop* const> hops) {
 
 bool can_fill_generations(std::span<NextHop* const> hops) {
   return has_spare_capacity(hops) && std::ranges::all_of(hops, [](const NextHop* hop) {
-           return std::max(hop->mean_wait, hop->oldest_wait) < kMaxWaitForFilling;
+           return hop->get_upstream_wait() < kMaxWaitForFilling;
          });
 }
 

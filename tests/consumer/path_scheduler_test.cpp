@@ -62,6 +62,16 @@ TEST(MoveTest, RequestLeavesAHopInStartupOnlyIfItsLinkIsSlow) {
   }
 }
 
+TEST(FillingTest, IdleLinkToASaturatedParentDoesNotFill) {
+  NextHop hop{.link = {.delivery_rate_pps = 3000}, .smoothed_rtt = 20ms, .min_rtt = 20ms, .mean_wait = 100ms};
+  hop.link.is_in_startup = false;
+  const std::vector hops{&hop};
+  EXPECT_TRUE(can_fill_generations(hops));
+  hop.mean_wait = 1s;
+  EXPECT_TRUE(has_spare_capacity(hops));
+  EXPECT_FALSE(can_fill_generations(hops));
+}
+
 TEST_F(UrgentBacklogTest, NewestRequestsMoveUntilWindowIsFull) {
   std::vector<GenerationFetch> fetches(kRequestCount);
   RequestTable::Requests requests;
