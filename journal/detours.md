@@ -86,4 +86,53 @@ a difference that could be noise.
 
 Preemption was the first suspect, and limiting it gained nothing. Moves and reconnects matter more, probably because each discards a
 request's position in every upstream queue. No variant ends the timeouts, and their cost in other scenarios is unmeasured, so only the
-refund was kept. An untested option is to keep the old Interest until the new neighbor answers.
+refund was kept.
+
+## Ending the starvation
+
+We logged every Interest, Nack and answer of four failed `degraded` seeds at `a275e14`. We expected one cause, and found three.
+
+| Seed | Cause |
+|---|---|
+| 3003542 | After a failover, a router sent 7 generations as urgent over a link that carries one per second. A small object waited behind them, and the console's reconnect put it at the end again |
+| 3009162, 3009362 | Below 33 Mbit/s an admission queue always counts as stalled, and then only completed answers counted as reading. The pin limiter shed every reader that needed over 500 ms per generation |
+| 3006787 | Requests moved to detours that could only lead back to the same link. Each was rejected and came back as urgent, outside all turns |
+
+The stress scenario above added two more. Peers counted each other's weights, which therefore grew in a cycle. And with all churn removed, a console behind three
+merges still got less than one generation in 12 s, because each router divides its turns among its faces. No rule about moves could have fixed that.
+
+| Step, each on top of the previous | Runs with a timeout |
+|---|---|
+| `a275e14` | 35 of 60 |
+| Reassigned demand waits for a window; a slow reader keeps one answer; less preemption | 39 of 60 |
+| Consoles do not reconnect | 26 of 60 |
+| Detours carry a time limit, and one supplies a whole generation; the oldest request leaves a reservation | 9 of 60 |
+| A move to a detour waits for its answer; detours carry only the sender's own weight | 11 of 120 |
+| A console's stalled miss goes first, and is sent as urgent | 3 of 120 |
+| **The same, but not as urgent** | 0 of 240 |
+
+Urgent stalled requests starved the ordinary queue of the slow link, in which another stalled generation already was. In up to 3 of the 240 runs a console
+starts before the publish and correctly gets "not found".
+
+| The last row without | Timeouts in 60 runs | Mean time, against 32.2 s | Kept |
+|---|---|---|---|
+| Priority for stalled misses | 8 | 31.5 | Yes |
+| Windows for reassigned demand | 4 | 33.3 | Yes |
+| Waiting for a detour's answer | 2 | 34.0 | Yes; it replaces the growing interval between moves |
+| The reservation of the oldest request | 0 | 33.4 | Yes; the bound needs a request that stays |
+| Staying connected | 0 | 32.7 | Yes, for the same reason |
+| One detour per generation | 0 | 32.4 | Yes |
+| Own weights on detours | 0 | 32.4 | Yes |
+| One answer for a slow reader | 0 | 32.8 | Yes, for two of the seeds |
+| Preemption only if no admitted entry has a lower level | 0 | 32.5 | No |
+| A time limit in each detour, above which the neighbor rejects it | 0 | 31.3 | No |
+
+The time limit was the design that we expected most from, and the only one that needed a new field. It gained nothing on the random graphs either.
+
+A reservation asks for one slice, because two whole Interests behind one bottleneck are answered at the same time, and one would be wasted.
+
+## Beside a quarantined neighbor
+
+Seeds 5001438 and 5009912 failed at `e6a9d5e`. A console's intact router waited over 4 s, which made its quarantined router usable again. That one answered
+at once, so every request moved to it within a second, and the failed attempt also ended the reservation. The oldest request now stays on the intact hop.
+A fixed 10 s passed both seeds at that commit, but delayed each generation behind a hop that never answers, so the time now doubles with each mismatch.

@@ -93,4 +93,45 @@ No scheduling parameter matters. Means of 24 graphs, against 71.3%:
 | Arrival order instead of turns between faces | 70.2% |
 
 What should close the gap is a console that stores undecoded slices of the whole file on disk, and takes whatever its routers are
-fetching. That was not built.
+fetching.
+
+## Where the capacity goes
+
+We counted the slices on each link of seven bad graphs. The thin links are busy nearly throughout, with rank that the worst console cannot use:
+
+1. **Unrequested rank.** One router fetched 0.96 copies and passed on 0.09, because it filled generations whenever its own link was idle. Decoding for
+   relays and splitting among detours add factors, which multiply in series.
+2. **The largest share sets the pace.** A router with 15 Mbit/s fetched 0.92 copies for consoles that took 0.38 to 0.77. Its Interests merge, so all
+   four finished after 40 s, although one had a min-cut for 20 s.
+3. **Relayed rank is summed** over all children, although each console uses only two of them. This one is inferred from the last table.
+
+The worst console's share on 48 graphs, as mean / p90, and the butterfly's time:
+
+| Design | Six consoles | One console | Butterfly |
+|---|---|---|---|
+| Before | 68.2 / 54.1 | 88.1 / 73.1 | 22.4 s |
+| A: no filling behind a parent that waits 300 ms | | 89.2 / 72.4 | 22.4 s |
+| A, and never decode for relays | | 89.9 / 77.7 | |
+| B: A, and decode only for 14 of 32 or more | 68.2 / 54.4 | 89.9 / 79.4 | 23.2 s |
+| C: B, one parent per partial generation, partial detours | 69.7 / 55.9 | 90.5 / 82.1 | 22.8 s |
+| C, and consoles give a lagging router shares for longer | 70.8 / 54.9 | 90.1 / 80.9 | 22.8 s |
+| The same, but never decode, and always one parent | 70.5 / 57.2 | 90.0 / 79.4 | 24.9 s |
+| No partial rank: every node takes each generation from one neighbor | 68.1 / 53.4 | 91.8 / 84.7 | 28.4 s |
+| **A, decode for a third or more, one parent per partial generation** | | 90.4 / 81.9 | 22.6 s |
+
+Each factor of cause 1 hides the others, which is why they had shown nothing alone. On 200 graphs the chosen row raises the p90 of one console from 71% to 83%,
+and that of six from 55% to 58%. Whole generations are best for one console, since that is plain flow routing.
+
+Designs against cause 2, on 24 graphs with six consoles. All have no filling behind a wait of 100 ms, no decoding for relays, and partial detours:
+
+| Design | Mean | Median | p90 |
+|---|---|---|---|
+| Only that | 72.7 | 69.7 | 61.2 |
+| The leading console first: raised demand waits for all new generations; shares follow measured goodput | 69.0 | 67.6 | 56.4 |
+| A router fetches the smallest waiting demand first, and the rest afterwards | 73.5 | 70.5 | 60.2 |
+| The same, and the leading console first | 70.4 | 69.4 | 57.2 |
+| Smallest first; a console keeps all generations open, and asks each router for 2 pieces of each in turn | 80.0 | 87.3 | 59.7 |
+
+Smallest first costs the butterfly 5 s. The last row confirms the cause: nine graphs reach 91 to 94%, and the graph of cause 2 goes from 55% to 94%. Six graphs
+stay near 60%. It works only because all 305 generations of the benchmark fit in a console's memory. For 6 GB the console would have to store unverified slices
+on disk, could verify nothing before the end, and would lose the gain of small caches and of wrapping. We did not keep it.

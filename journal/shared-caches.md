@@ -11,7 +11,7 @@ patch pulled it once per group of nearby readers.
 - **Wrapping.** A new console starts where the router's other readers are.
 - **Coded.** Each peer keeps a few random combinations of every generation.
 
-The first two are in the product. Coded caches among peers were built only in a model, `bench/baselines/cache_designs.py`, which favors
+The first two are in the product. Coded caches among peers were [built and removed](#the-coded-prototype). First came a model, `bench/baselines/cache_designs.py`, which favors
 them: shares reach every peer for free, and nothing is spent on coefficients or on tracing a corrupt share. It has four edges and 32
 consoles in 75 s, and the event is at 40 s. Means of 3 seeds, without headers:
 
@@ -58,6 +58,30 @@ uplink 1.14 / 1.07. Shares are equal, and detours correct for unequal uplinks, s
 The first limit on a peer's round trip was 25 ms. A ring with 40 ms then used only detours, and had 1.77 / 1.56; as a group it has
 1.11 / 1.06. Detours alone do not agree on who fetches what.
 
+## The coded prototype
+
+Commit `ab88a0f` builds coded caches into the router, and `eaa0f25` removes them. A generation enters through its owner. When a cache is full, it reduces
+its oldest generation to random combinations: 9 of 32 at 35%, and 13 at 50%. A later reader's router adds the shares of its peers, the nearest first,
+and takes the rest from its uplink.
+
+`peered-small-caches.toml`, simulated with packets, seed 1; copies / p99 stretch. In the rows with an event at 35 s, each console knows two edges.
+
+| Caches, event | Separate | Separate, wrapping | Sharded | **Sharded, wrapping** | Coded, wrapping |
+|---|---|---|---|---|---|
+| 35%, none | 14.63 / 1.44 | 12.12 / 1.03 | 1.08 / 1.03 | 1.07 / 1.03 | 1.61 / 1.03 |
+| 35%, one fails | 13.61 / 1.65 | 10.29 / 1.04 | 6.97 / 1.22 | 1.53 / 1.04 | 2.53 / 1.04 |
+| 35%, a fifth joins | 17.31 / 1.35 | 13.25 / 1.04 | 1.28 / 1.04 | 1.26 / 1.04 | 2.15 / 1.04 |
+| 50%, none | 12.45 / 1.03 | 10.73 / 1.03 | 1.08 / 1.03 | 1.07 / 1.03 | 1.12 / 1.03 |
+| 50%, one fails | 12.26 / 1.65 | 8.97 / 1.04 | 1.28 / 1.04 | 1.26 / 1.04 | 1.21 / 1.04 |
+| 50%, a fifth joins | 13.63 / 1.04 | 11.67 / 1.04 | 1.27 / 1.04 | 1.27 / 1.04 | 1.64 / 1.04 |
+
+**Coding gains 0.05 copies when a member fails and the caches have room, and loses in every other row.** The model had promised 0.26. We did not separate
+the reasons. Likely ones: coefficients and decoders take the spare room at 35%; two members that read one generation at once reject each other; and in a
+ring of five, two neighbors can relay the same far share. A better protocol could recover some of that, but not more than the model's gain.
+
+Two earlier versions were worse. If each member fetched its first share over its own uplink, the redundancy entered the group too: 1.73 copies at 50%
+without any event. If consoles were answered from shares, two edges sent them the same ones, and rank waste was 3 to 4%.
+
 ## Where coded caches do win
 
 An edge that supplies a quarter of each console's rate needs a quarter of each generation, and any quarter suits every console, whatever
@@ -69,3 +93,6 @@ caches partial results at their own size. With 30 consoles, 100 MB and a cache o
 
 The content hash is sequential, so the console reads the part that it fetched first back from its disk after the last packet. Routers
 therefore suggest a position only for contents that exceed their cache.
+
+A tree needs no such read, because its frames are independent. Its first window of 32 MiB is requested before the router has answered, and the
+remaining frames are then rotated. The copies that this saves were not measured.
