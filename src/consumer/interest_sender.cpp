@@ -22,6 +22,12 @@ bool is_latency_bound(const GenerationFetch& fetch, std::span<NextHop* const> ho
          has_spare_capacity(hops);
 }
 
+// A long wait then shows distance, not saturation. Below full rank, each dependent slice would repeat it.
+bool is_short_fetch_in_startup(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+  return fetch.has_latency_bound_demand &&
+         std::ranges::all_of(hops, [](const NextHop* hop) { return hop->link.is_in_startup; });
+}
+
 // After a mismatch one face supplies a whole attempt, and each failure selects the next face.
 NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
   if (fetch.attempt && !fetch.attempt->sources.empty()) {
@@ -43,7 +49,7 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::
   NextHop* single_hop = selector_->find_fastest_detour(fetch, hops);
   if (single_hop != nullptr) hops = {&single_hop, 1};
   if (fetch.target_ranks != fetch.full_ranks) {
-    if (can_fill_generations(hops)) {
+    if (can_fill_generations(hops) || is_short_fetch_in_startup(fetch, hops)) {
       if (context == nullptr || context->should_fill_generations(*fetch.content->manifest))
         fetch.target_ranks = fetch.full_ranks;
     } else if (priority == Priority::kNormal) {

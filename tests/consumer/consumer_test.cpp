@@ -144,6 +144,20 @@ TEST_F(ConsumerTest, SettlesAtTheRequiredRankOnASaturatedLink) {
   EXPECT_EQ(delivered_indexes_.back(), 50);
 }
 
+TEST_F(ConsumerTest, FillsOnlyLatencyBoundGenerationsBehindADistantParent) {
+  MemoryServer& server = add_server(100, 200ms);
+  server.behavior = MemoryServer::Behavior::kWait;
+  create_content(3 * kGenerationBytes);
+  consumer_.request_generation(manifest_, 0);
+  network_.run_for(2s);
+  for (const bool is_latency_bound : {false, true}) {
+    consumer_.request_generation(manifest_, is_latency_bound ? 2 : 1,
+                                 {.required_ranks = StripeCounts{8}, .is_latency_bound = is_latency_bound});
+    network_.run_for(200ms);
+    EXPECT_EQ(server.interests.back().counts[0], is_latency_bound ? kGenerationSize : 8);
+  }
+}
+
 class CorruptionTest : public ConsumerTest, public testing::WithParamInterface<double> {};
 INSTANTIATE_TEST_SUITE_P(Rates, CorruptionTest, testing::Values(0.001, 0.05, 1.0));
 
