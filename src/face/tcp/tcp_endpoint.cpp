@@ -108,7 +108,8 @@ void TcpEndpoint::begin_poll(TimePoint now, DatagramSink& sink) {
       transport->handle_event(event.kind);
       registry_->advance_deadline(now, *face, now);
     } else if (event.kind == ConnectionEvent::Kind::kClosed) {
-      attempts_.at(face->id).has_response = true;
+      Attempts& attempts = attempts_.at(face->id);
+      attempts.backoff_end_interval = attempts.interval_count + kIntervalsPerCycle;
     }
   }
 }
@@ -130,7 +131,9 @@ TimePoint TcpEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) 
   if (now < attempts.next_time) return attempts.next_time;
 
   attempts.next_time = std::max(now + kAttemptInterval, face.connection_race_time);
-  const bool is_fast = !attempts.has_response && attempts.interval_count < kFastIntervalCount;
+  const bool is_fast = attempts.interval_count >= attempts.backoff_end_interval &&
+                       attempts.fast_interval_count < kFastIntervalCount;
+  attempts.fast_interval_count += is_fast ? 1 : 0;
   const size_t cycle_index = attempts.interval_count++ % kIntervalsPerCycle;
   const bool has_small_segments = cycle_index == kSmallSegmentIndex;
   if (!is_fast && !has_small_segments && cycle_index != kDefaultSegmentIndex) return attempts.next_time;

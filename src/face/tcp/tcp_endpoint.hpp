@@ -35,7 +35,10 @@ class TcpEndpoint {
     std::map<ConnectionId, TimePoint> start_times;
     size_t interval_count = 0;
     TimePoint next_time;
-    bool has_response = false;  ///< A connection was refused or closed, so packet loss is not the cause.
+    size_t fast_interval_count = 0;
+
+    /// Before this interval, a connection was recently refused or closed, so packet loss is not the cause.
+    size_t backoff_end_interval = 0;
   };
 
   struct Connection {
