@@ -54,4 +54,5 @@ Not built: using the limit itself as the window, since the request windows alrea
 of every generation would then take an ordinary console to the full 256 MiB.
 
 The first test of this window reached only 530 of 1,000 Mbit/s. We suspected the limit of 512 open requests per face, but the cause was that
-it fetched from an origin, which gives one client a quarter of its 256 MiB cache. The cold 10 Gbit/s case, whose goal is 1.2, is not traced.
+it fetched from an origin, which gives one client a quarter of its 256 MiB cache. In the cold 10 Gbit/s case, whose goal is 1.2, allowing 921 open
+requests raised the stretch from 1.26 to 2.23. We have not traced why.

@@ -113,6 +113,11 @@ The mean completion time stayed at 13.8 s. The limits of the last row protect a 
 looks like loss, so such a router gets up to 3.5 times as many connections for 10 s. That cost was not measured. The model does not
 repeat a SYN-ACK, as a kernel does, so it probably overstates all these failure rates.
 
+Seed 5101155 later showed that a closed connection proves nothing about the next one. A flapping router reset three connections, which ended the
+racing for good, and then a burst took at least 48 replies in a row. Racing again 1.75 s after the last reset did not cure the seed. The backoff now
+follows only a Refusal, which costs the router a TLS handshake, and lasts 1.75 s. A closed port thus gets up to 40 connections in the first 10 s.
+A burst that outlasts all of them still ends a fetch whose timeout is that short.
+
 ## Two seeds of the checker
 
 - **3002528.** Nine modelled BBR flows shared 10 Mbit/s, and one got about 15 slices per second. Its router had corrupted slices for 3 s. No slice

@@ -147,6 +147,17 @@ TEST_F(TcpTransportTest, ReconnectsDuringALongLossBurst) {
   EXPECT_TRUE(network_.run_until([&] { return initiator_->up_count == 2; }, 10s));
 }
 
+TEST_F(TcpTransportTest, ConnectsDuringALongLossBurstAfterARefusal) {
+  const size_t max_client_faces = std::exchange(responder_options_.max_client_faces, 0);
+  ASSERT_FALSE(connect_client());
+  responder_options_.max_client_faces = max_client_faces;
+  start_router();
+  network_.set_packet_filter([this, packet_count = 0](const testbed::SentPacket& packet) mutable {
+    return packet.destination != initiator_host_ || ++packet_count > 60;
+  });
+  EXPECT_TRUE(network_.run_until([&] { return initiator_->up_count == 1; }, 12s));
+}
+
 TEST_F(TcpTransportTest, FinishesAHandshakeOfSeveralSeconds) {
   EXPECT_TRUE(connect_client(make_symmetric_link(50, 1500ms)));
 }

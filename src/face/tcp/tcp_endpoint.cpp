@@ -57,6 +57,8 @@ void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSp
     face->info.handshake_error = refusal->reason == RefusalReason::kUnsupportedVersion
                                      ? HandshakeError::kUnsupportedVersion
                                      : HandshakeError::kOverloaded;
+    Attempts& attempts = attempts_.at(face->id);
+    attempts.backoff_end_interval = attempts.interval_count + kIntervalsPerCycle;
   }
 }
 
@@ -104,13 +106,9 @@ void TcpEndpoint::begin_poll(TimePoint now, DatagramSink& sink) {
     const auto entry = connections_.find(event.connection_id);
     if (entry == connections_.end()) continue;
     const auto [face, transport] = entry->second;
-    if (transport != nullptr) {
-      transport->handle_event(event.kind);
-      registry_->advance_deadline(now, *face, now);
-    } else if (event.kind == ConnectionEvent::Kind::kClosed) {
-      Attempts& attempts = attempts_.at(face->id);
-      attempts.backoff_end_interval = attempts.interval_count + kIntervalsPerCycle;
-    }
+    if (transport == nullptr) continue;
+    transport->handle_event(event.kind);
+    registry_->advance_deadline(now, *face, now);
   }
 }
 

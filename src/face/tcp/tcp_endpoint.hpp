@@ -37,7 +37,7 @@ class TcpEndpoint {
     TimePoint next_time;
     size_t fast_interval_count = 0;
 
-    /// Before this interval, a connection was recently refused or closed, so packet loss is not the cause.
+    /// A Refusal has cost the router a TLS handshake, so no interval before this one is fast.
     size_t backoff_end_interval = 0;
   };
 
