@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "congestion/competition_detector.hpp"
 #include "congestion/loss_estimator.hpp"
@@ -172,7 +173,11 @@ class DrainController final : public CongestionController {
 
   void update_share(const PathSample& sample) {
     share_.add_sample(sample, model_, state_);
-    model_.crowd_confidence = share_.get_confidence(model_);
+    const double previous_confidence = std::exchange(model_.crowd_confidence, share_.get_confidence(model_));
+    // The crowd's loss was at a queue that is not on this path.
+    if (previous_confidence > 0 && model_.crowd_confidence == 0 && model_.has_crowd_queue() &&
+        model_.is_queue_empty())
+      loss_law_ = {};
     model_.relative_weight = share_.get_weight() / model_.summary.mean_weight;
     if (sample.duration_s > 0 && !sample.includes_pause) {
       idle_fraction_ = std::lerp(idle_fraction_, 1 - (sample.active_duration_s / sample.duration_s),
@@ -187,10 +192,10 @@ class DrainController final : public CongestionController {
     state_ = competition_.has_competitor() ? ControlState::kCompeting : ControlState::kSteady;
   }
 
-  /// Returns whether the delay of a new flow is too constant for the crowd's queue to be on its path.
+  /// Returns whether the delay is too constant for the crowd's queue to be on this path.
   [[nodiscard]] bool is_outside_crowd() const {
-    return state_ < ControlState::kSteady && share_.get_agreement() > 0 && model_.has_crowd_queue() &&
-           model_.is_queue_empty() && model_.get_unexpected_loss() == 0 &&
+    return share_.get_agreement() > 0 && model_.has_crowd_queue() && model_.is_queue_empty() &&
+           model_.get_unexpected_loss() == 0 &&
            sampler_.get_idle_duration_s() > to_seconds(kMaxFeedbackInterval);
   }
 
@@ -220,9 +225,6 @@ class DrainController final : public CongestionController {
     // A long queue must not slow the reaction to it.
     const double loop_count = sample.active_duration_s / (model_.get_loop_delay_s() - model_.queue_delay_s);
     model_.mean_queue_delay_s = std::lerp(model_.mean_queue_delay_s, model_.queue_delay_s, loop_count);
-    model_.peak_queue_delay_s =
-        std::max(model_.mean_queue_delay_s,
-                 model_.peak_queue_delay_s * std::exp(-sample.duration_s / kPeakRateSeconds));
     const bool is_queue_deep = model_.queue_delay_s > model_.get_target_delay_s() + kDeepQueueSeconds;
     model_.time_since_deep_queue_s = is_queue_deep ? 0 : model_.time_since_deep_queue_s + sample.duration_s;
     update_loss(sample);

@@ -12,7 +12,7 @@ constexpr double kReferenceDelaySeconds = 0.0022;
 constexpr double kReferenceLoss = 0.005;
 
 /// Covers the scheduling delays of the hosts.
-constexpr double kMinTargetDelaySeconds = 0.0012;
+constexpr double kMinTargetDelaySeconds = 0.0016;
 constexpr double kTargetDelayPerJitter = 1.8;
 
 /// Without it, the flows with the shortest RTT on a shared link would absorb every disturbance.

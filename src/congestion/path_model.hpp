@@ -48,7 +48,6 @@ struct PathModel {
 
   double queue_delay_s = 0;
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
-  double peak_queue_delay_s = 0;  ///< Follows `mean_queue_delay_s` downwards only slowly.
   double jitter_s = 0;
 
   double congestion_loss = 0;  ///< The loss that drains remove, plus ECN marks.

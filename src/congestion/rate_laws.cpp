@@ -57,7 +57,7 @@ double DelayLaw::update_rate(const PathSample& sample, const PathModel& model) {
       boost_ *
           std::lerp(kDelayGain, kCrowdDelayGain, model.crowd_confidence * (1 - model.get_peak_link_share())) *
           error_s / loop_delay_s,
-      -kMaxStep, kMaxStep);
+      -kMaxStep / (1 + kMaxStep), kMaxStep);
   const double rate_pps =
       compute_base_rate_pps(model, std::min(model.rate_pps, model.max_link_rate_pps)) * (1 + step);
   if (!model.is_queue_empty()) return rate_pps;

@@ -42,7 +42,7 @@ double compute_burst_packets(const PathModel& model, ControlState state) {
   const double buffer_packets = std::max(kSafeBurstPackets, 1.5 * model.mean_queue_delay_s * model.rate_pps);
   const bool may_fill_buffer = state != ControlState::kStartup &&
                                model.time_since_overflow_s > kOverflowMemorySeconds &&
-                               model.peak_queue_delay_s > model.get_target_delay_s() / 2;
+                               model.mean_queue_delay_s > model.get_target_delay_s() / 2;
   if (model.peak_rate_pps < 0.9 * model.link_rate_pps) {
     const double short_packets =
         std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);

@@ -23,7 +23,7 @@ constexpr double kMinPolicerAgreement = 0.77;
 constexpr double kHandshakeRoundTrips = 7;
 
 // A deficit of this much time at the fair rate multiplies the weight by e.
-constexpr double kDeficitSeconds = 3.3;
+constexpr double kDeficitSeconds = 2.6;
 constexpr double kDeficitMemorySeconds = 30;
 constexpr double kMinWeight = 0.7;
 constexpr double kMaxWeight = 7;

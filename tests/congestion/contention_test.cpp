@@ -15,7 +15,8 @@ struct CrowdResult {
   double mark_ratio = 0;
   double slowest_ratio = 0;  ///< The rate of the slowest face over the mean.
   double cubic_share = 0;
-  Duration queue_delay_p95{};  ///< Of the last face.
+  Duration queue_delay_p95{};     ///< Of the last face.
+  bool has_policed_face = false;  ///< Its console would try TCP.
 };
 
 /// Faces with RTTs of 10 to 150 ms, whose access links offer ten times the rate of the bottleneck.
@@ -49,7 +50,9 @@ class ContentionTest : public testing::Test {
         .mark_ratio = static_cast<double>(load.packets_marked - initial_load.packets_marked) / offered_count,
         .slowest_ratio = std::ranges::min(face_shares) * static_cast<double>(face_count_) / utilization,
         .cubic_share = shares.back(),
-        .queue_delay_p95 = last_link.get_queue_delays().get_quantile(0.95)};
+        .queue_delay_p95 = last_link.get_queue_delays().get_quantile(0.95),
+        .has_policed_face =
+            std::ranges::any_of(flows_, [](const FaceFlow& flow) { return flow.get_estimate().is_policed; })};
   }
 
   CrowdResult expect_sharing(double max_drop_ratio, double min_slowest_ratio) {
@@ -128,7 +131,7 @@ TEST_F(ContentionTest, CrowdSharesABufferBelowItsTargetDelay) {
 
 TEST_F(ContentionTest, CrowdSharesAPolicer) {
   bottleneck_.downlink.policer_rate_bps = std::exchange(bottleneck_.downlink.rate_bps, 1e9);
-  expect_sharing(0.05, 0.75);
+  EXPECT_FALSE(expect_sharing(0.05, 0.75).has_policed_face);
 }
 
 TEST_F(ContentionTest, CrowdSharesAQueueThatMarks) {

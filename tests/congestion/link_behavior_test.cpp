@@ -92,6 +92,13 @@ TEST_P(LinkBehaviorTest, BacksOffAtAQueueOfEightPackets) {
   EXPECT_LT(result.congestion_loss_rate, 0.02);
 }
 
+TEST_P(LinkBehaviorTest, BurstsThatExceedTheBufferAreNotLearnedAsRandomLoss) {
+  LinkParameters parameters = make_link();
+  parameters.downlink.buffer = 10ms;
+  start_flow(parameters);
+  EXPECT_LT(measure_for(10s).congestion_loss_rate, 0.02);
+}
+
 TEST_P(LinkBehaviorTest, BacksOffAtAPolicer) {
   LinkParameters parameters = make_link();
   parameters.downlink.policer_rate_bps = std::exchange(parameters.downlink.rate_bps, 1e9);
@@ -203,6 +210,15 @@ TEST(StartupTest, LinkThatIsTooFastForDispersionIsFullAfterEightRoundTrips) {
   FaceFlow flow(network, make_symmetric_link(1000, 80ms));
   network.run_for(640ms);
   EXPECT_GT(measure_flow(network, flow.get_link(), 160ms).utilization, 0.8);
+}
+
+TEST(LinkRateTest, JitterOnAGigabitLinkIsNotARateChange) {
+  Network network({.payload_mode = PayloadMode::kOmitted, .timer_resolution = 100us});
+  LinkParameters parameters = make_symmetric_link(1000, 10ms, 0.01);
+  parameters.downlink.jitter = 1ms;
+  FaceFlow flow(network, parameters);
+  network.run_for(1s);
+  EXPECT_GT(measure_flow(network, flow.get_link(), 2s).utilization, 0.99);
 }
 
 INSTANTIATE_TEST_SUITE_P(Paths, LinkBehaviorTest, testing::Values(Path{100, 20}, Path{30, 60}, Path{5, 40}),

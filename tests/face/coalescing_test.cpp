@@ -20,7 +20,8 @@ PacedBursts run_pacer_for_one_second(double rate_pps, size_t burst_packets) {
   for (TimePoint now; now < TimePoint(1s);
        now = pacer.get_send_time(kMaxBurstDatagrams, BurstTiming::kCoalesced)) {
     const size_t count = pacer.take_tokens(now, kMaxBurstDatagrams, {});
-    bursts.send_times.insert(now);
+    // One wake-up serves the times that only order the bursts of a tick.
+    bursts.send_times.insert(TimePoint((now.time_since_epoch() + 63ns) / 64ns * 64ns));
     bursts.packet_count += count;
     bursts.max_burst_packets = std::max(bursts.max_burst_packets, count);
   }

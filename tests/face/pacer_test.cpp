@@ -55,5 +55,18 @@ TEST(PacerTest, LastingLatenessLengthensBurstsUntilItEnds) {
   EXPECT_EQ(send_for(3s, 0ms), 4);
 }
 
+TEST(PacerTest, BurstsOfOneTickKeepTheOrderOfTheirOwnTimes) {
+  const auto get_second_burst_time = [](Duration start_offset) {
+    const TimePoint now{(100 * Pacer::kMaxTickInterval) + start_offset};
+    Pacer pacer;
+    pacer.set_rate(now, 100, 2);
+    pacer.take_tokens(now, 2, 0ns);
+    return pacer.get_send_time(2, BurstTiming::kCoalesced);
+  };
+  const Duration difference = get_second_burst_time(500us) - get_second_burst_time(100us);
+  EXPECT_GT(difference, 0ns);
+  EXPECT_LT(difference, 1us);
+}
+
 }  // namespace
 }  // namespace rankcast

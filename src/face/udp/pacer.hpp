@@ -83,8 +83,13 @@ class Pacer {
   // Tokens accumulate until the tick, so this limits the growth of a burst, which a shallow buffer must hold.
   static constexpr int kMinTicksPerBurst = 8;
 
+  // Keeps the bursts of one tick in the order of their own times. With equal times the order would repeat,
+  // and a shared policer would always drop the bursts of the same faces.
+  static constexpr Duration kTickSpread = 64ns;
+
   [[nodiscard]] TimePoint round_up_to_tick(TimePoint time) const {
-    return time + Duration(-time.time_since_epoch().count() & (tick_interval_ns_ - 1));
+    const Duration delay(-time.time_since_epoch().count() & (tick_interval_ns_ - 1));
+    return time + delay - std::min(delay, kTickSpread * delay.count() / tick_interval_ns_);
   }
 
   [[nodiscard]] Duration to_drain_clock(TimePoint time) const {
