@@ -78,6 +78,8 @@ kept bursts of 4 packets, which kept it short of CPU time. Machines differ betwe
 
 ## Open problems
 
+[crowd-membership.md](crowd-membership.md) has the causes of several of these, and replaces the agreement.
+
 - The slowest of 120 consoles arrives in the first 0.25 s on a path of over 100 ms. Its fair time is a few seconds, and the fair rate is too low
   while start-ups leave the link idle. Neighbors on short paths finish up to 90% early.
 - The sum of 20 consoles behind a 500 Mbit/s `tbf` ranges from 83 to 93% of the link between virtual machines (measured). The cause is not isolated.

@@ -1,0 +1,68 @@
+# Crowd membership, and the causes of the large misses
+
+Figures are simulated unless they say "measured". [congestion-control.md](../docs/congestion-control.md) describes the result.
+
+## Problem and method
+
+After [the fair rate](fair-rate.md), 20 consoles behind a `tbf` used 83 to 93% of it, private links were slower than in version 0.1.0,
+and several cases had a stretch above 5. Most causes were unknown.
+
+A throwaway simulator ran the real controller, pacer, report pool and link models without sessions, at 65 ms per run instead of 1.3 s.
+It had 39 to 45 classes of crowds, private links, host stalls and TCP competitors. Its *cost* is the sum over the classes of the mean of
+ln(1 + (value / goal)^2) over each run's goals; the standard error of a difference is 0.2 to 0.5. Traces of its worst runs gave most causes.
+The largest one showed as a difference between it and the testbed, because it had no TCP fallback.
+
+## Causes
+
+| Symptom | Cause | Change | Effect of that change |
+|---|---|---|---|
+| Up to 38% drops behind policers, short buffers and slow links | Consoles took the crowd's loss for UDP throttling. Their TCP probe gained what it took from the others, so they kept TCP, and the others followed | A face in a crowd reports no policer | Testbed, 15 cases x 8 seeds: 30 missed goals to 15, together with small changes of two gains |
+| Faces behind one policer lost from 5 to 90% | Bursts with equal send times left in a repeating order. The unequal loss then looked like private policers | The bursts of a tick keep the order of their own times | Cost of `policer` 1.21 to 0.83 |
+| The `tbf` sum depended on the machine | Stalls of the hosts. Measured with 30% of CPU time stolen: 61 to 72% | The lowest delay of a sample replaces the mean, and a late sender counts as idle | Measured on six machines, with all changes: 81.4 to 93.3% before, 90.3 to 93.2% after, and 91.5 to 93.7% with a target of at least 1.6 ms |
+| `flash-crowd.toml` | The 100 us clock biased the link rate of short bursts by over 10%. The excess turned random loss into congestion loss, which kept the bursts short. Two such faces also formed a crowd | Overload needs some queue; confidence needs a shared fraction above 20% | 200 consoles without faults: p99 1.067 to 1.030-1.036. Version 0.1.0: 1.029 |
+| A gigabit link with 1 ms of jitter | Two spacings that were equal by chance reset the link rate to a tenth | Packets that arrive together count as irregular | Warm stretch 1.042 to 0.999 |
+| `unequal-links`, stretch 8.5 | A fast link followed the fair rate and the loss of slow ones for 4 s, and its loss law needed 2 s more | A constant delay ends the membership; borrowed loss ends with the confidence | That seed: 4.96 to 1.66 |
+| A burst of 1,500 packets/s on a link of 80 | The overshoot of start-up was taken for a route change, which restored the earlier rate | No detection before the first drain | |
+| Checker seed 600342 at `23cdb83`: 30 to 100 packets/s for 10 s | Seconds with 75% loss lowered the rate to 10 to 20 packets/s. Other flows took the shared link, and their ECN marks held the path there | None of its own. The loss target now rises below the fair rate too | Not verified: the seed's timing has changed |
+
+## Designs for membership
+
+| Design | Result |
+|---|---|
+| Before: separate deviations of rate, delay and loss, a lasting agreement for policers, and a test at the first drain | `private-policers` cost 1.34 |
+| One integrator on one congestion level, with a confidence that is a power of the agreement | 2.34. A confidence of 0.1 still applies the slowest faces' loss to all |
+| The same with a threshold, higher without a queue, and a test for constant delay (chosen) | 0.97 |
+| Test for an idle path by the jitter instead of the range of the delay | 120 consoles: 5.7 instead of 1.5. A fast link's queue is smooth |
+| Measure the fair rate from the delay step of a synchronized extra packet | Not built. The step is 0.2 ms at 50 Mbit/s, and a policer has none |
+| Group faces by the correlation of their delays | Not built. It needs seconds, and the misses are fetches whose fair time is seconds |
+
+## Removing rules
+
+Each of about 40 special cases was switched off alone, and most changed the cost by less than its error. Removing them together
+raised it from 24.7 to 27.3 and failed 16 congestion tests, so the guess that they were independent was wrong.
+
+| Rules | Outcome |
+|---|---|
+| Boost with a queue, boost of reductions, own-link exemption, loss memory of the pool, baseline from the first packets, baseline reset, repeated hidden pause, reaction to a faster link in a drain, single-packet bursts, shorter target in a crowd | Removed |
+| Stall filter, overload from the link rate, end of start-up at the link rate, no detection at the target delay, comparison with other traffic, 10% limit on a crowd's random loss | Restored: each fails a test or a class that the simulator first lacked |
+
+That leaves 94 named constants of 101. Two runs of an evolution strategy, of about 7,000 pairs each, tuned them. The first lowered the cost on
+fresh seeds by 2.7, mostly through a higher delay gain. On other fresh seeds, the old and the tuned controller cost 32.2 and 26.9.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Discount drains during congestion loss; add loss-free periods to the baseline; extrapolate the baseline; a second, longer loss window | Each within the noise |
+| Ignore the crowd's loss while the own queue is empty | `unequal-links` gains 0.13, and short buffers and simultaneous starts lose 0.30 |
+| The lowest delay of 40 ms instead of one sample | FIFO cost +0.55 |
+| Keep long bursts for seconds after the queue was at its target, to save router CPU time | Bursts of 14 ms overflowed a 10 ms buffer in drains too, and 35% loss was learned as random |
+
+## Open problems
+
+- A starved console can still change to TCP. One `same-second` seed of 8 has 36% drops in some builds and under 10% in others; the failover of a face that
+  loses a whole window would explain it.
+- With four unsynchronized senders, the slowest face gets from 5% to over 40% of the mean, depending on the third digit of a constant. Faces that know
+  the true base delay yield to those that do not. `SendersWithUnsynchronizedClocksDoNotCollapse` therefore has no margin, and neither has the return from TCP
+  in `ShapedUdpTest`: of six nearly equal sets of constants, two pass both, and one of those was chosen.
+- A private policer below 1 Mbit/s drops up to 25%, because a drain has only about ten packets.
