@@ -47,4 +47,7 @@ for path selection, progress and the display, and used 0.47% of a core. It now u
 | 2,000, 300 kB, on tmpfs, load average 45 | 4.1 s; 4.0 s until the key |
 
 In the 34 s run all processes together got 3.8 cores, and used 140 ms per console, against 19 ms for a start and a preload. Starved clients probably take
-their routers for silent and reconnect, but that is not proven. The last three runs had later builds, with router selection. The measurement needs an idle machine.
+their routers for silent and reconnect, but that is not proven. The last three runs had later builds, with router selection.
+
+On idle machines with 8 cores, p99 until the key was still 4.4 to 6.9 s, because the first installations take the cores from the other consoles. Spread over
+seven machines with 26 cores, it was at most 0.56 s in each of three runs.

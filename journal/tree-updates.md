@@ -58,6 +58,41 @@ slowly and would be a second compression library in every console.
 Independent segments missed new assets that are in several archives: warzone took 153.7 MB, of which 6.7 were repeated chunks. Segments that
 run in a second round and copy from the first gave 149.6.
 
+### Programs that the costs were not tuned to
+
+On five other programs, the update of Hedgewars was 1.117 times HDiffPatch's. Each row is one change, in MB of its delta.
+
+| Variant | Delta |
+|---|---|
+| Start | 4.97 |
+| 16 MiB segments, on the guess that zstd lacked context | 4.92 |
+| Kept chunks as sources too | 5.04 |
+| Seeds at every byte, chains of 128 | 4.99 |
+| Minimum gain higher by 10 | 4.65 |
+| Drop matches below a gain that trial compression picks for each segment; trials at level 7 / 16 | 4.41 / 4.41 |
+| **The trials also vary the cost of a differing byte** | 4.06 |
+
+So the matcher found too much: where literals compress well, a short or noisy match costs more than it saves. Of eight cost models, five won 84 of 91 segments, and
+those remain. They add about a third to the CPU time of this publish. Compressing the columns separately, or at level 22, gained at most 0.4%.
+
+Below about 1 MB the index decides the ratio: 1.21 for Neverball. Only the last generation is short, so moving the index before the padding would save it for a console
+with the previous index, but cost a copied installation half a generation on average. It stays.
+
+## The client's memory
+
+200,000 files of 2 kB with paths of about 70 bytes, of which a quarter change. The earlier benchmark had short paths, and showed only 113 MiB.
+
+| Peak MiB | Install | Update |
+|---|---|---|
+| Start | 143 | 160 |
+| Entries share their directory; the installed paths are filtered when read and written in blocks; a window of 16 instead of 32 MiB. Not measured separately | 88 | 102 |
+| **The index is also written in blocks** | 78 | 91 |
+
+## The client's CPU time
+
+SHA-256 of the old and the new files takes 45%, and the kernel's copies and page allocation 35 to 40%; with 22,000 files the kernel takes 58%. Trusting the size and
+change time of a file would save the first hash, but a fetch would then no longer repair bit rot. Hashing several pieces at once would help, and OpenSSL has no interface for it.
+
 ## Compaction
 
 A fixed threshold per frame ignores that dropping one frame wastes parts of two generations. The publisher instead minimizes the

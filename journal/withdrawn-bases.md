@@ -27,3 +27,7 @@ destroy a published version. They are now committed between the upload and the v
 It cannot tell a killed publisher from a slow one. It therefore first commits a *fence*, a record that changes nothing, on the version's name.
 The publisher reads that name's sequence number before its aliases, and refuses to publish after a later tombstone.
 That replaces a second publish of all aliases after the vote, which came too late if the data was already erased.
+
+A stress test ran 120 publishes against an unpublish of their base, and killed half of them. No published version lost data, but 3 bases stayed on the disks: an alias
+whose vote was killed is not listed, and its vote reserved the content. An origin now drops an uncommitted alias together with the last name that has its generations.
+The repeated test left no content after a purge.
