@@ -48,25 +48,27 @@ TEST_F(StarvationTest, ClientCannotClaimAStall) {
 
 TEST_F(StarvationTest, SmallObjectPassesTheBacklogOfAFailedUplink) {
   const testbed::HostId small_origin = add_origin(1, "/test/small");
-  const testbed::HostId core = add_router({{small_origin}, {add_origin(100)}}).host;
-  const TestRouter& fast_parent = add_router({{core, make_symmetric_link(20, 10ms)}});
+  const testbed::HostId core = add_router({{small_origin}, {add_origin(200)}}).host;
+  const TestRouter& fast_parent = add_router({{core}});
   const TestRouter& slow_parent = add_router({{core}});
-  const TestRouter& edge = add_router({{fast_parent.host}, {slow_parent.host, make_symmetric_link(5, 10ms)}});
+  const TestRouter& edge = add_router({{fast_parent.host, make_symmetric_link(150, 150ms)},
+                                       {slow_parent.host, make_symmetric_link(5, 10ms)}});
   ProbeNode& probe = add_probe(edge);
-  for (GenerationIndex index = 0; index < 100; ++index) probe.send_interest({get_key(index)});
-  network.run_for(3s);
-  network.stop_node(fast_parent.host);
   network.run_for(1s);
+  for (GenerationIndex index = 0; index < 200; ++index) probe.send_interest({get_key(index)});
+  network.run_for(2s);
+  network.stop_node(fast_parent.host);
+  network.run_for(2s);
   add_client({{edge.host, kAccessLink}}, "/test/small");
   complete_fetches(2500ms);  // One generation needs 0.45 s.
 }
 
 TEST_F(StarvationTest, ConsoleKeepsItsSessionWhileItsRouterWaits) {
-  const TestRouter& router = add_router({{add_origin(1), make_symmetric_link(0.25, 20ms)}});
+  const TestRouter& router = add_router({{add_origin(1), make_symmetric_link(0.12, 20ms)}});
   add_client({{router.host, kAccessLink}});
   network.run_for(3s);
   const double miss_count = router.get_metric("rankcast_cache_misses_total");
-  network.run_for(5s);
+  network.run_for(12s);  // The generation needs 18 s.
   EXPECT_EQ(router.get_metric("rankcast_cache_misses_total"), miss_count);
   complete_fetches();
 }
