@@ -120,7 +120,7 @@ The worst console's share on 48 graphs, as mean / p90, and the butterfly's time:
 | **A, decode for a third or more, one parent per partial generation** | | 90.4 / 81.9 | 22.6 s |
 
 Each factor of cause 1 hides the others, which is why they had shown nothing alone. On 200 graphs the chosen row raises the p90 of one console from 71% to 83%,
-and that of six from 55% to 58%. Whole generations are best for one console, since that is plain flow routing.
+and that of six from 55% to 57%. Whole generations are best for one console, since that is plain flow routing.
 
 Designs against cause 2, on 24 graphs with six consoles. All have no filling behind a wait of 100 ms, no decoding for relays, and partial detours:
 
