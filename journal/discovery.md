@@ -1,6 +1,6 @@
 # Announcements and referrals
 
-These choices follow from the requirements. The rejected options were not built.
+Options without numbers were not built.
 
 ## Who proves a public address
 
@@ -19,20 +19,23 @@ first refers a client to it, when two versions conflict, or when its log is half
 
 ## When the referral travels
 
-It is the first message of the session, so it arrives with the manifest. Simulated time for 20 kB from warm routers, with 22 ms to a near router and 82 ms to
-the bootstrap router:
+At first it was the first message of a session, and arrived with the manifest. With 22 ms to a near router and 82 ms to the bootstrap router, 20 kB took
+90 ms from a listed router, 298 ms from the bootstrap router, and 235 ms with a referral: 1.8 bootstrap round trips more.
 
-| Path | Time |
-|---|---|
-| Lists the near router | 90 ms |
-| Fetches from the bootstrap router | 298 ms |
-| **Is referred** | 235 ms |
+The first simulation with 80,000 consoles in 10 s showed a worse cost. Each console sent about 35 Hellos to outlast loss bursts, got as many Challenges, and
+then a session and a record. That filled the bootstrap router's egress, which the scenario scales to 162 Mbit/s. The consoles stalled, and all opened TCP connections too.
 
-That adds 1.8 bootstrap round trips, where the goal was one. A referral inside the Challenge would reach the goal and need no session at the bootstrap
-router, but would run the prefix lookup for unvalidated addresses, and make the Challenge larger than the Hello. A console pays the cost once, because it remembers
-its routers.
+| Design (simulated) | Added round trips | Gbit/s after 3.5 s, with 28,418 consoles of 1 Mbit/s |
+|---|---|---|
+| Referral in the session | 1.8 | 10.3 |
+| **A stateless redirect replaces the Challenge, and repeated Hellos are filtered under load** | 1.0 | 23.8 |
 
-The bootstrap router gets no requests while the near router connects. Its first generation alone would be 2.5% of a 10 MB fetch.
+The two changes were measured together. On a real router, the filter leaves 6.6 replies of 29 Hellos per console. The earlier objections to a stateless
+answer were wrong: two addresses keep it below twice the size of the Hello, and the prefix lookup replaces five HMACs. The client does not send fewer Hellos,
+because it cannot know that an address is a bootstrap router, and small fetches need them (small-fetches.md).
+
+Each copy of a Hello gets its own random decision, so the first reply counts. A router that has kept a client must not draw again in the session's referral, or it
+would keep 1/n² of its region's clients.
 
 ## Load
 
