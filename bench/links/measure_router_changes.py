@@ -50,7 +50,7 @@ def measure_return_s(report: Report) -> float:
 
 def measure_load_variation(report: Report) -> float:
     seconds = [list_egress_mbps(report, start_s, 1) for start_s in range(STEADY_TIME_S, END_TIME_S)]
-    return max(statistics.stdev(rates) / statistics.mean(rates) for rates in zip(*seconds))
+    return max(float(statistics.stdev(rates) / statistics.mean(rates)) for rates in zip(*seconds))
 
 
 def measure_share_ratio(report: Report) -> float:

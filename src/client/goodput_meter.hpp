@@ -44,6 +44,8 @@ class GoodputMeter {
   [[nodiscard]] double get_peak_pps() const { return peak_pps_; }
   [[nodiscard]] bool is_link_full() const;
   [[nodiscard]] bool is_near_capacity(double goodput_pps) const;
+
+  // Whether the goodput is far below the peak, and whether it is clearly below the baseline.
   [[nodiscard]] bool is_starved(const GoodputWindow& window) const;
   [[nodiscard]] bool has_slowed(const GoodputWindow& window) const;
 

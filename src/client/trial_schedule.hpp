@@ -9,7 +9,7 @@ namespace rankcast {
 
 enum class TrialResult : uint8_t {
   kKept,
-  kUndone,
+  kUndone,          ///< Or kept without filling the link. The next trials are rarer.
   kInconclusive,    ///< It says nothing about the other routers, for example because the subject is down.
   kRaisedCapacity,  ///< The routers themselves are the slowest links, so another one may add more.
 };
