@@ -140,3 +140,7 @@ access links that need under two of its round trips. Those were the seeds that w
 
 The fixed factor also kept requests on paths that really were slow: of 600 small fetches over two random links, 1% took over twice as long.
 With the measured link rate as a bound, the worst took 1.23 times as long, and the mean did not change.
+
+A later rule stopped filling generations behind a parent that waits 300 ms, which a distant parent always does. Each dependent slice then cost the
+backbone's round trip again. On the short seeds of 50000 to 69999 with two paths and a core router, the worst slowdown was 1.97. It is 1.80 now
+that latency-bound demand is exempt during start-up.
