@@ -20,8 +20,13 @@ constexpr int kConnectRoundTrips = 4;
 constexpr Duration kMinUdpProbeInterval = 4s;
 constexpr int kMaxUdpProbeDoublings = 7;
 
+/// Below this goodput, a face in a congested crowd can lose all packets of a window by chance.
+constexpr double kMinCertainLossPps = 100;
+
 bool is_session_impaired(TimePoint now, const Candidate& udp) {
-  return udp.is_losing_all_data ||
+  const bool is_loss_certain =
+      udp.goodput_pps >= kMinCertainLossPps || now >= udp.progress_time + kUnproductiveSessionTimeout;
+  return (udp.is_losing_all_data && is_loss_certain) ||
          (!udp.has_delivered() &&
           now >= std::max(udp.usage_time, udp.connecting_time) + kUnproductiveSessionTimeout);
 }
