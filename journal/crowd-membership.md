@@ -60,8 +60,15 @@ fresh seeds by 2.7, mostly through a higher delay gain. On other fresh seeds, th
 
 ## Open problems
 
-- A starved console can still change to TCP. One `same-second` seed of 8 has 36% drops in some builds and under 10% in others; the failover of a face that
-  loses a whole window would explain it.
+On 20 fresh seeds of each of the 15 cases, the missed goals fell from 89 to 52, and the worst stretch from 5.87 to 2.33.
+
+- A console with a share near 150 kbit/s can lose a whole window by chance and fail over to TCP. That starves the others until all have changed: 39 to 49% drops in 4 of 40 runs.
+- Two of 20 shared policers drop 18 and 23%. In the one examined, 60 consoles started 198 sessions, which points to TCP probes after the crowd lost its agreement. No probes while the
+  pooled loss exceeds 5% gave 19%, and was not kept. Two or three consoles behind a policer drop 6 to 8%.
+- On private links, `changing-rate` got slower (median 1.067 to 1.085) and so did `heavy-loss` (1.040 to 1.049). The removed reactions to a faster link
+  and the removed early baseline are the likely causes; neither is confirmed.
+- The slowest of 120 real consoles did not gain, although the model's did (median 1.26 to 1.08). The model lacks whatever delays it.
+- The misses of `fq-codel` and `two-routers` are unchanged; see [fair-rate.md](fair-rate.md#open-problems).
 - With four unsynchronized senders, the slowest face gets from 5% to over 40% of the mean, depending on the third digit of a constant. Faces that know
   the true base delay yield to those that do not. `SendersWithUnsynchronizedClocksDoNotCollapse` therefore has no margin, and neither has the return from TCP
   in `ShapedUdpTest`: of six nearly equal sets of constants, two pass both, and one of those was chosen.
