@@ -62,7 +62,8 @@ fresh seeds by 2.7, mostly through a higher delay gain. On other fresh seeds, th
 
 On 20 fresh seeds of each of the 15 cases, the missed goals fell from 89 to 52, and the worst stretch from 5.87 to 2.33.
 
-- A console with a share near 150 kbit/s can lose a whole window by chance and fail over to TCP. That starves the others until all have changed: 39 to 49% drops in 4 of 40 runs.
+- A console with a share near 150 kbit/s lost a whole window by chance and failed over to TCP, and all others followed: 39 to 49% drops in 4 of 40 runs. A face below
+  100 packets/s now waits for 3 s without progress. Those seeds, no longer untuned, then have at most 16%.
 - Two of 20 shared policers drop 18 and 23%. In the one examined, 60 consoles started 198 sessions, which points to TCP probes after the crowd lost its agreement. No probes while the
   pooled loss exceeds 5% gave 19%, and was not kept. Two or three consoles behind a policer drop 6 to 8%.
 - On private links, `changing-rate` got slower (median 1.067 to 1.085) and so did `heavy-loss` (1.040 to 1.049). The removed reactions to a faster link
