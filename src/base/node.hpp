@@ -88,9 +88,9 @@ class Node {
   /// or other calls into the node.
   virtual TimePoint poll(TimePoint now, DatagramSink& sink) = 0;
 
-  /// If the next deadline is at most this far away, the driver may leave all input queued until then, which
-  /// saves a wake-up per datagram.
-  [[nodiscard]] virtual Duration get_max_input_delay(TimePoint /*now*/) const { return {}; }
+  /// The driver may leave input queued for this long, which saves a wake-up per datagram. handle_datagram()
+  /// still gets the arrival time of each UDP datagram.
+  [[nodiscard]] virtual Duration get_max_input_delay() const { return {}; }
 };
 
 }  // namespace rankcast

@@ -72,7 +72,6 @@ struct FaceContext {
   FaceTableOptions options;
   RevocationList revocations;
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
-  BurstTiming burst_timing = BurstTiming::kExact;
   SecureRandom secure_random;
   Random random;
   FaceCounters counters;

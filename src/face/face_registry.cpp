@@ -10,6 +10,9 @@ constexpr size_t kMaxRetiredClientTokens = 65536;
 
 constexpr Duration kAbandonedHandshakeDelay = 500ms;
 
+// With fewer faces, two bursts rarely share a wake-up, so waiting would mostly add jitter.
+constexpr size_t kMinCoalescingFaceCount = 16;
+
 }  // namespace
 
 Face& FaceRegistry::add_face(const FaceInfo& info) {
@@ -98,6 +101,7 @@ void FaceRegistry::end_session(TimePoint now, Face& face) {
   const FaceId face_id = face.id;
   const std::unique_ptr<Session> session = std::move(face.session);
   face.info.state = FaceState::kConnecting;
+  face.slack = {};
   if (UdpTransport* transport = std::exchange(face.udp_transport, nullptr))
     resettable_faces_.erase({transport->get_channel().get_remote_token(), face_id});
   session->get_responder().cancel_waiting_interests(now);
@@ -152,6 +156,18 @@ void FaceRegistry::set_deadline(Face& face, TimePoint deadline) {
   auto node = timers_.extract(face.timer);
   node.key() = deadline;
   face.timer = timers_.insert(std::move(node));
+}
+
+TimePoint FaceRegistry::get_wake_time(TimePoint now, size_t max_face_count) const {
+  TimePoint wake_time = get_next_deadline();
+  if (wake_time <= now || faces_.size() < kMinCoalescingFaceCount) return wake_time;
+  TimePoint time_limit = kNoDeadline;
+  for (const auto& [deadline, face] : timers_) {
+    if (deadline >= time_limit || max_face_count-- == 0) break;
+    wake_time = deadline;
+    time_limit = std::min(time_limit, deadline + face->slack);
+  }
+  return wake_time;
 }
 
 Face* FaceRegistry::find_face(FaceId face_id) const {

@@ -19,6 +19,7 @@ struct Face {
   std::unique_ptr<Session> session;
   UdpTransport* udp_transport = nullptr;  ///< The transport of `session`, if it runs over UDP.
   std::multimap<TimePoint, Face*>::iterator timer;
+  Duration slack{};                         ///< See Transport::get_slack().
   std::optional<SessionToken> local_token;  ///< Unset between a session and the next Hello.
 
   IpAddress admitted_address;  ///< The address whose quota an incoming client face uses.
@@ -82,7 +83,10 @@ class FaceRegistry {
   }
   [[nodiscard]] Face& get_next_due_face() const { return *timers_.begin()->second; }
 
-  [[nodiscard]] size_t get_face_count() const { return faces_.size(); }
+  /// Returns the latest of the next `max_face_count` deadlines that is within the slack of all earlier ones,
+  /// so that one wake-up serves them all. A face that is due at `now` does not wait.
+  [[nodiscard]] TimePoint get_wake_time(TimePoint now, size_t max_face_count) const;
+
   [[nodiscard]] Face* find_face(FaceId face_id) const;
   [[nodiscard]] Face* find_by_local_token(SessionToken token) const;
 

@@ -14,12 +14,6 @@ namespace {
 constexpr size_t kMaxFacesPerPoll = 32;
 constexpr size_t kMaxSlicesPerPoll = 4 * kMaxBurstDatagrams;
 
-// With fewer faces, two bursts rarely share a tick, so waiting for one would only add delay.
-constexpr size_t kMinCoalescingFaceCount = 32;
-
-// Congestion control needs exact arrival times, so input is not deferred for this long after a Data packet.
-constexpr Duration kDataIdleTimeout = 250ms;
-
 }  // namespace
 
 class FaceTable::Implementation {
@@ -80,6 +74,7 @@ class FaceTable::Implementation {
       registry.end_session(now, face);
     } else {
       registry.set_deadline(face, std::max(now, transport.get_deadline()));
+      face.slack = transport.get_slack();
       registry.charge_memory(face);
     }
   }
@@ -89,7 +84,6 @@ class FaceTable::Implementation {
   HandshakeEndpoint endpoint;
   TcpEndpoint tcp_endpoint;
   TimePoint now;  // Of the latest call from the driver.
-  TimePoint data_idle_time;
 };
 
 FaceTable::FaceTable(FaceTableOptions options)
@@ -130,12 +124,12 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
     table.endpoint.handle_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), *header, datagram);
   } else if (header->type == PacketType::kData) {
     ++face->new_input.data_packet_count;
-    table.data_idle_time = now + kDataIdleTimeout;
     table.registry.advance_deadline(now, *face,
                                     face->udp_transport->handle_data_packet(now, datagram, path.ecn));
   } else {
     face->udp_transport->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
     table.registry.advance_deadline(now, *face, face->udp_transport->get_deadline());
+    face->slack = face->udp_transport->get_slack();
   }
 }
 
@@ -143,19 +137,14 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   Implementation& table = *implementation_;
   table.now = now;
   table.context.has_notified_listeners = false;
-  table.context.burst_timing = table.registry.get_face_count() >= kMinCoalescingFaceCount
-                                   ? BurstTiming::kCoalesced
-                                   : BurstTiming::kExact;
   table.endpoint.send_replies(sink);
   table.tcp_endpoint.begin_poll(now, sink);
   const uint64_t slice_limit = table.context.counters.slices_sent + kMaxSlicesPerPoll;
   // The faces wait for a blocked sink in the order of their deadlines. A client sends no Data, and a full
   // queue on one of its links must not delay the others.
-  const auto get_deadline = [&] {
-    return get_options().role != Role::kClient && sink.is_blocked() ? kNoDeadline
-                                                                    : table.registry.get_next_deadline();
-  };
-  for (size_t count = 0; count < kMaxFacesPerPoll && get_deadline() <= now; ++count) {
+  const auto is_blocked = [&] { return get_options().role != Role::kClient && sink.is_blocked(); };
+  for (size_t count = 0; count < kMaxFacesPerPoll; ++count) {
+    if (is_blocked() || table.registry.get_next_deadline() > now) break;
     Face& face = table.registry.get_next_due_face();
     if (get_options().role == Role::kClient && !face.is_closing && !face.info.path.is_tcp()) {
       table.poll_client_face(face, sink);
@@ -165,14 +154,11 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
     if (table.context.counters.slices_sent >= slice_limit) break;
   }
   table.tcp_endpoint.finish_poll(sink);
-  return table.context.has_notified_listeners ? now : get_deadline();
+  if (table.context.has_notified_listeners) return now;
+  return is_blocked() ? kNoDeadline : table.registry.get_wake_time(now, kMaxFacesPerPoll);
 }
 
-Duration FaceTable::get_max_input_delay(TimePoint now) const {
-  const Implementation& table = *implementation_;
-  const bool can_defer = table.context.burst_timing == BurstTiming::kCoalesced && now >= table.data_idle_time;
-  return can_defer ? Pacer::kMaxTickInterval : Duration{};
-}
+Duration FaceTable::get_max_input_delay() const { return Pacer::kMaxSlack; }
 
 FaceId FaceTable::open_face(const NetworkPath& path, RedirectPolicy redirect_policy) {
   Face& face = implementation_->registry.add_face({.path = path, .is_outgoing = true});

@@ -32,8 +32,7 @@ class FaceTable final : public Node {
   /// Returns `now` if it has invoked a callback, so that the other modules of the node are polled again.
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
-  /// Is positive while the table has many faces and receives no Data.
-  [[nodiscard]] Duration get_max_input_delay(TimePoint now) const override;
+  [[nodiscard]] Duration get_max_input_delay() const override;
 
   /// Creates an outgoing face.
   FaceId open_face(const NetworkPath& path, RedirectPolicy redirect_policy = RedirectPolicy::kRefuse);

@@ -65,6 +65,9 @@ class Transport {
   virtual void poll(TimePoint now, DatagramSink& sink) = 0;
   [[nodiscard]] virtual TimePoint get_deadline() const = 0;
 
+  /// Returns how long after its deadline a poll may wait, to share a wake-up with another face.
+  [[nodiscard]] virtual Duration get_slack() const { return {}; }
+
   /// Tells the neighbor that the session ends. It is the last call.
   virtual void send_close(TimePoint now, DatagramSink& sink) = 0;
 

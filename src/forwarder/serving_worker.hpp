@@ -27,9 +27,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
-  [[nodiscard]] Duration get_max_input_delay(TimePoint now) const override {
-    return faces_.get_max_input_delay(now);
-  }
+  [[nodiscard]] Duration get_max_input_delay() const override { return faces_.get_max_input_delay(); }
   void collect_metrics(MetricList& metrics) const override;
   void set_identity(const IdentityPointer& identity) override;
   void shut_down() override;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "io/input_moderator.hpp"
 #include "io/overflow_counter.hpp"
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
@@ -29,6 +30,10 @@ constexpr size_t kMaxReceiveBatchesPerPoll = 4;
 
 /// Bounds the final polls of run_node(). Closing 100,000 faces takes thousands of polls.
 constexpr Duration kMaxDrainTime = 2s;
+
+/// A node sees a longer wait in the socket as a late arrival, so that it detects a pause of its process. This
+/// also bounds the effect of a step of the system clock.
+constexpr Duration kMaxArrivalAge = 10ms;
 
 constexpr size_t kMaxEventCount = 64;
 constexpr Duration kMaxWaitTime = 1h;
@@ -185,6 +190,7 @@ class EventLoop::Implementation final : private DatagramSink {
   [[nodiscard]] bool is_blocked() const override { return send_batch_.is_blocked() && !is_socket_stalled_; }
 
   TimePoint poll_node(Node& node, TimePoint now) {
+    node_time_ = now;
     if (send_batch_.is_blocked()) send_batch_.flush();
     const uint64_t sent_count = send_batch_.get_counters().datagrams;
     if (std::exchange(sent_count_, sent_count) != sent_count || !send_batch_.is_blocked())
@@ -213,8 +219,7 @@ class EventLoop::Implementation final : private DatagramSink {
   void defer_input(const Node& node, TimePoint deadline) {
     if (std::exchange(has_unread_datagrams_, false)) return;
     const TimePoint now = get_current_time();
-    if (deadline > now && deadline <= now + node.get_max_input_delay(now))
-      std::this_thread::sleep_for(deadline - now);
+    std::this_thread::sleep_for(input_moderator_.get_delay(now, deadline, node.get_max_input_delay()));
   }
 
   std::span<const epoll_event> wait_for_events(TimePoint deadline) {
@@ -236,10 +241,10 @@ class EventLoop::Implementation final : private DatagramSink {
     const size_t index = event_data >> 8;
     if (source == EventSource::kSocket) receive_datagrams(node, static_cast<uint16_t>(index));
     if (source == EventSource::kConnections) {
-      const TimePoint now = get_current_time();
+      const TimePoint now = node_time_ = get_current_time();
       connections_.handle_ready_sockets(now, std::bind_front(&Node::handle_datagram, &node, now));
     }
-    if (source == EventSource::kWatch) watch_tasks_[index](get_current_time());
+    if (source == EventSource::kWatch) watch_tasks_[index](node_time_ = get_current_time());
   }
 
   void receive_datagrams(Node& node, uint16_t socket_index) {
@@ -250,14 +255,25 @@ class EventLoop::Implementation final : private DatagramSink {
       const std::span<const ReceivedMessage> messages =
           receive_batch_.receive_messages(descriptor, socket_index);
       socket->overflow_counter.count_messages(socket->udp, messages);
-      const TimePoint now = get_current_time();
-      for (const ReceivedMessage& message : messages) {
-        message.visit_datagrams(
-            [&](ByteSpan datagram) { node.handle_datagram(now, message.path, datagram); });
-      }
+      deliver_messages(node, messages);
       if (receive_batch_.is_socket_drained()) return;
     }
     has_unread_datagrams_ = true;
+  }
+
+  // The kernel's arrival times keep the wait in the socket out of the node's delay measurements.
+  void deliver_messages(Node& node, std::span<const ReceivedMessage> messages) {
+    const auto system_time = std::chrono::system_clock::now();
+    const TimePoint now = get_current_time();
+    size_t size_bytes = 0;
+    for (const ReceivedMessage& message : messages) {
+      const Duration age = std::clamp<Duration>(system_time - message.kernel_time, {}, kMaxArrivalAge);
+      node_time_ = std::max(node_time_, now - age);
+      message.visit_datagrams(
+          [&](ByteSpan datagram) { node.handle_datagram(node_time_, message.path, datagram); });
+      size_bytes += message.bytes.size();
+    }
+    input_moderator_.count_input(now, messages.size(), size_bytes);
   }
 
   void run_periodic_tasks() {
@@ -281,6 +297,8 @@ class EventLoop::Implementation final : private DatagramSink {
   TimePoint send_progress_time_;
   bool is_socket_stalled_ = false;
   ReceiveBatch receive_batch_;
+  InputModerator input_moderator_;
+  TimePoint node_time_;  // The latest time that the node has seen.
   TcpConnections connections_;
   bool is_stopping_ = false;
   bool has_unread_datagrams_ = false;

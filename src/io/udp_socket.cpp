@@ -72,6 +72,7 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options, PortSharing s
     descriptor = FileDescriptor(::socket(AF_INET, kType, 0));
   }
   if (!descriptor.is_valid() || !configure_addressing(descriptor.get(), address.ip) ||
+      !set_option(descriptor.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
       !set_option(descriptor.get(), SOL_SOCKET, SO_REUSEPORT, sharing == PortSharing::kShared ? 1 : 0)) {
     return make_socket_error("open", address);
   }

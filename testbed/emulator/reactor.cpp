@@ -43,8 +43,6 @@ uint16_t Reactor::open_socket(const SocketAddress& local_address, DatagramReceiv
   const uint16_t index = free_socket_indices_.back();
   free_socket_indices_.pop_back();
   const int descriptor = socket->get_descriptor();
-  const int is_enabled = 1;
-  ::setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof is_enabled);
   watch_descriptor(epoll_descriptor_.get(), descriptor, index);
   send_batch_.set_socket(index, descriptor);
   sockets_[index] =

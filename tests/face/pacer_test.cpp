@@ -11,12 +11,11 @@ TEST(PacerTest, FollowsTheDrainPlanOnTheWallClock) {
   constexpr Duration kClockOffset = 123456789ms;
   const TimePoint start_time{(200'000 * kDrainPeriod) - kClockOffset};
   Pacer pacer(kClockOffset);
-  pacer.set_rate(start_time - 1ns, 10'000, 1, {.pause = kMaxDrainPause, .depth = 0.25, .refill = 20ms});
+  pacer.set_rate(start_time - 1ns, 10'000, 1, {{.pause = kMaxDrainPause, .depth = 0.25, .refill = 20ms}});
   ASSERT_EQ(pacer.take_tokens(start_time - 1ns, 1, {}), 1);
 
   std::map<DrainPhase, double> packet_counts;
-  for (TimePoint now = start_time; now < start_time + kDrainPeriod;
-       now = pacer.get_send_time(1, BurstTiming::kExact)) {
+  for (TimePoint now = start_time; now < start_time + kDrainPeriod; now = pacer.get_send_time(1)) {
     packet_counts[get_drain_phase(now.time_since_epoch() + kClockOffset)] +=
         static_cast<double>(pacer.take_tokens(now, 1, {}));
   }
@@ -31,10 +30,10 @@ TEST(PacerTest, BurstSizeDoesNotMoveTheNextSendTime) {
   Pacer pacer;
   pacer.set_rate(now, 1000, 4);
   ASSERT_EQ(pacer.take_tokens(now, 100, {}), 4);
-  const TimePoint send_time = pacer.get_send_time(100, BurstTiming::kExact);
+  const TimePoint send_time = pacer.get_send_time(100);
   for (const size_t burst_packets : {40, 2}) {
     pacer.set_rate(now, 1000, burst_packets);
-    EXPECT_EQ(pacer.get_send_time(100, BurstTiming::kExact), send_time);
+    EXPECT_EQ(pacer.get_send_time(100), send_time);
   }
 }
 
@@ -45,7 +44,7 @@ TEST(PacerTest, LastingLatenessLengthensBurstsUntilItEnds) {
     size_t burst_packets = 0;
     for (const TimePoint end_time = now + duration; now < end_time;) {
       pacer.set_rate(now, 2000, 4);
-      now = pacer.get_send_time(100, BurstTiming::kExact) + lateness;
+      now = pacer.get_send_time(100) + lateness;
       burst_packets = pacer.take_tokens(now, 100, lateness);
     }
     return burst_packets;
@@ -53,19 +52,6 @@ TEST(PacerTest, LastingLatenessLengthensBurstsUntilItEnds) {
   EXPECT_LE(send_for(20ms, 2ms), 8);
   EXPECT_GE(send_for(1s, 2ms), 20);
   EXPECT_EQ(send_for(3s, 0ms), 4);
-}
-
-TEST(PacerTest, BurstsOfOneTickKeepTheOrderOfTheirOwnTimes) {
-  const auto get_second_burst_time = [](Duration start_offset) {
-    const TimePoint now{(100 * Pacer::kMaxTickInterval) + start_offset};
-    Pacer pacer;
-    pacer.set_rate(now, 100, 2);
-    pacer.take_tokens(now, 2, 0ns);
-    return pacer.get_send_time(2, BurstTiming::kCoalesced);
-  };
-  const Duration difference = get_second_burst_time(500us) - get_second_burst_time(100us);
-  EXPECT_GT(difference, 0ns);
-  EXPECT_LT(difference, 1us);
 }
 
 }  // namespace

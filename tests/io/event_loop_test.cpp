@@ -36,7 +36,7 @@ struct RecordingNode final : Node {
     return poll_interval ? now + *poll_interval : kNoDeadline;
   }
 
-  [[nodiscard]] Duration get_max_input_delay(TimePoint /*now*/) const override { return max_input_delay; }
+  [[nodiscard]] Duration get_max_input_delay() const override { return max_input_delay; }
 
   Duration max_input_delay{};
   std::vector<Datagram> outgoing;
@@ -116,19 +116,20 @@ TEST_F(EventLoopTest, PreservesTheEcnCodepointOfEachDatagram) {
   }
 }
 
-TEST_F(EventLoopTest, DefersInputUntilADeadlineWithinTheMaxInputDelay) {
-  node.poll_interval = node.max_input_delay = 20ms;
-  queue_datagrams({.remote = open_socket()}, 1);
-  run_until_received(1);
-  EXPECT_GE(node.poll_times.at(1), node.poll_times.at(0) + 20ms);
-}
-
-TEST_F(EventLoopTest, DoesNotDeferInputUntilALaterDeadline) {
-  node.max_input_delay = 1h;
-  node.poll_interval = 2h;
-  queue_datagrams({.remote = open_socket()}, 1);
-  run_until_received(1);
-  EXPECT_EQ(node.received.size(), 1);
+TEST_F(EventLoopTest, DefersFurtherInputUntilTheDeadline) {
+  node.poll_interval = 20ms;
+  node.max_input_delay = 100ms;
+  const NetworkPath path{.remote = open_socket()};
+  TimePoint last_poll_time = kNoDeadline;
+  size_t deferral_count = 0;
+  // Each poll sends a datagram, which would wake the loop at once.
+  loop.run_node(node, [&] {
+    queue_datagrams(path, 1);
+    const TimePoint poll_time = node.poll_times.back();
+    if (poll_time - 20ms >= std::exchange(last_poll_time, poll_time)) ++deferral_count;
+    return node.received.size() >= 20;
+  });
+  EXPECT_GE(deferral_count, 10);
 }
 
 TEST_F(EventLoopTest, DoesNotDeferInputWhileASocketHasABacklog) {

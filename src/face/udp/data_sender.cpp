@@ -25,7 +25,7 @@ void DataSender::handle_feedback(TimePoint now, const Feedback& feedback) {
   if (const CongestionSummary summary = get_congestion_summary();
       !has_loss_report_ && is_crowd_dominant(summary))
     rate_pps = std::min(rate_pps, static_cast<uint32_t>(kJoiningFraction * summary.fair_rate_pps));
-  pacer_.set_rate(now, rate_pps, feedback.burst_packets, report.drain_plan);
+  pacer_.set_rate(now, rate_pps, feedback.burst_packets, report);
 }
 
 bool DataSender::handle_loss_report(TimePoint now, const LossReportFrame& report) {
@@ -63,7 +63,7 @@ size_t DataSender::get_sendable_count() const {
 TimePoint DataSender::get_send_time() const {
   const size_t count = get_sendable_count();
   if (count == 0) return kNoDeadline;
-  return std::max(pacer_.get_send_time(count, output_->context->burst_timing), limits_.get_send_time());
+  return std::max(pacer_.get_send_time(count), limits_.get_send_time());
 }
 
 TimePoint DataSender::get_tail_probe_time(Duration reply_timeout) const {

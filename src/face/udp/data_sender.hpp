@@ -29,6 +29,7 @@ class DataSender {
 
   /// Returns kNoDeadline if nothing is queued or the credit is used up.
   [[nodiscard]] TimePoint get_send_time() const;
+  [[nodiscard]] Duration get_slack() const { return pacer_.get_slack(); }
 
   /// A stalled sender asks for feedback, because its last packets or the feedback were lost. Returns when, or
   /// kNoDeadline.

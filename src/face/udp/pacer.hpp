@@ -2,27 +2,23 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/node.hpp"
-#include "wire/drain_schedule.hpp"
+#include "wire/congestion_report.hpp"
 
 namespace rankcast {
 
-/// kCoalesced delays a burst to a tick that all pacers share, so that one wake-up serves many faces.
-enum class BurstTiming : uint8_t { kExact, kCoalesced };
-
 class Pacer {
  public:
-  static constexpr Duration kMaxTickInterval{1 << 20};  ///< About 1 ms.
+  static constexpr Duration kMaxSlack = 3ms;
 
   /// `clock_offset` converts a TimePoint to the clock of the drain schedule.
   explicit Pacer(Duration clock_offset = {}) : clock_offset_(clock_offset) {}
 
-  void set_rate(TimePoint now, double rate_pps, size_t burst_packets, const DrainPlan& drain_plan = {}) {
+  void set_rate(TimePoint now, double rate_pps, size_t burst_packets, const CongestionReport& report = {}) {
     update_tokens(now);
-    drain_plan_ = drain_plan;
+    drain_plan_ = report.drain_plan;
     const bool is_first_rate = rate_pps_ == 0;
     rate_pps_ = std::max(rate_pps, 1.0);
 
@@ -34,27 +30,30 @@ class Pacer {
     tokens_ -= static_cast<double>(burst_packets_);
     burst_packets_ = std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams);
     tokens_ += static_cast<double>(burst_packets_);
-    const Duration burst_duration = from_seconds(static_cast<double>(burst_packets_) / rate_pps_);
-    const Duration max_delay =
-        std::clamp<Duration>(burst_duration / kMinTicksPerBurst, 1ns, kMaxTickInterval);
-    tick_interval_ns_ = static_cast<int64_t>(std::bit_floor(static_cast<uint64_t>(max_delay.count())));
+    // A burst grows by at most half, which a shallow buffer must hold, and still fits one system call.
+    const size_t growth_packets = std::min((burst_packets_ + 1) / 2, kMaxBurstDatagrams - burst_packets_);
+    slack_ = std::min(from_seconds(static_cast<double>(growth_packets) / rate_pps_), kMaxSlack);
+    if (report.link_use != LinkUse::kPrivate) slack_ /= kSharedLinkSlackDivisor;
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
 
   /// Returns when a burst, or all `queued_count` packets if they are fewer, may be sent. Requires a rate.
-  [[nodiscard]] TimePoint get_send_time(size_t queued_count, BurstTiming timing) const {
+  [[nodiscard]] TimePoint get_send_time(size_t queued_count) const {
     const double deficit = static_cast<double>(std::min(queued_count, burst_packets_)) - tokens_;
     if (deficit <= 0) return update_time_;
-    const TimePoint send_time =
-        update_time_ + drain_plan_.compute_elapsed_time(to_drain_clock(update_time_), deficit / rate_pps_) +
-        2ns;
-    return timing == BurstTiming::kExact ? send_time : round_up_to_tick(send_time);
+    return update_time_ +
+           drain_plan_.compute_elapsed_time(to_drain_clock(update_time_), deficit / rate_pps_) + 2ns;
   }
+
+  /// Returns how long a burst may wait after its send time. The rate stays the same, because the burst grows.
+  [[nodiscard]] Duration get_slack() const { return slack_; }
 
   /// Consumes the tokens for up to `max_count` packets, and returns their number. `lateness` is how long the
   /// face has waited for its turn.
   size_t take_tokens(TimePoint now, size_t max_count, Duration lateness) {
-    update_tokens(now);
+    const Duration used_slack = std::min(lateness, slack_);
+    lateness -= used_slack;
+    update_tokens(now, used_slack);
     // Two late turns in a row mean overload. Larger bursts then cost less CPU per packet; without them the
     // receivers lower their rates and bursts, and goodput collapses (journal/router-speed.md).
     const Duration overload_delay = std::min(lateness, std::exchange(last_lateness_, lateness));
@@ -80,24 +79,16 @@ class Pacer {
   static constexpr Duration kOverloadMemory = 2s;
   static constexpr int kLatenessHistoryBursts = 32;
 
-  // Tokens accumulate until the tick, so this limits the growth of a burst, which a shallow buffer must hold.
-  static constexpr int kMinTicksPerBurst = 8;
-
-  // Keeps the bursts of one tick in the order of their own times. With equal times the order would repeat,
-  // and a shared policer would always drop the bursts of the same faces.
-  static constexpr Duration kTickSpread = 64ns;
-
-  [[nodiscard]] TimePoint round_up_to_tick(TimePoint time) const {
-    const Duration delay(-time.time_since_epoch().count() & (tick_interval_ns_ - 1));
-    return time + delay - std::min(delay, kTickSpread * delay.count() / tick_interval_ns_);
-  }
+  // Bursts that leave together can meet in the buffer of a shared link.
+  static constexpr int kSharedLinkSlackDivisor = 4;
 
   [[nodiscard]] Duration to_drain_clock(TimePoint time) const {
     return time.time_since_epoch() + clock_offset_;
   }
 
-  void update_tokens(TimePoint now) {
-    const double capacity = static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(kMaxLateness));
+  void update_tokens(TimePoint now, Duration used_slack = {}) {
+    const double capacity =
+        static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(used_slack + kMaxLateness));
     const double sending_time_s =
         drain_plan_.compute_sending_time_s(to_drain_clock(update_time_), to_drain_clock(now));
     tokens_ = std::min(capacity, tokens_ + (rate_pps_ * sending_time_s));
@@ -109,7 +100,7 @@ class Pacer {
   double rate_pps_ = 0;
   double tokens_ = 0;
   size_t burst_packets_ = 1;
-  int64_t tick_interval_ns_ = 1;  // A power of two, so that the ticks of different intervals coincide.
+  Duration slack_{};
   TimePoint update_time_;
   Duration last_lateness_{};
   Duration mean_lateness_{};

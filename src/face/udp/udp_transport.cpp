@@ -177,6 +177,10 @@ TimePoint UdpTransport::get_deadline() const {
                    get_liveness_time()});
 }
 
+Duration UdpTransport::get_slack() const {
+  return state_.sender.has_queued_slices() ? state_.sender.get_slack() : Duration{};
+}
+
 void UdpTransport::poll(TimePoint now, DatagramSink& sink) {
   poll_liveness(now);
   if (state_.has_ended) return;

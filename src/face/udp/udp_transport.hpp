@@ -31,6 +31,7 @@ class UdpTransport final : public Transport {
   LinkEstimate get_link_estimate() override { return get_receiver().get_link_estimate(); }
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;
+  [[nodiscard]] Duration get_slack() const override;
   void send_close(TimePoint now, DatagramSink& sink) override { control_.send_close(now, sink); }
   [[nodiscard]] bool has_ended() const override { return state_.has_ended; }
   [[nodiscard]] size_t get_message_backlog() const override {
