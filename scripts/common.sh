@@ -15,7 +15,9 @@ job_count=${JOBS:-$(get_default_job_count)}
 list_packages() {
   local group
   for group in "$@"; do
-    awk -v group="$group" '$1 == group { for (field = 2; field <= NF; field++) print $field }' scripts/packages.txt
+    awk -v group="$group" -v architecture="$(dpkg --print-architecture)" \
+      '$1 == group || $1 == group ":" architecture { for (field = 2; field <= NF; field++) print $field }' \
+      scripts/packages.txt
   done
 }
 

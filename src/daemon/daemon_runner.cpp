@@ -10,6 +10,7 @@
 #include "cli/output.hpp"
 #include "coding/coding_buffer.hpp"
 #include "config/key_files.hpp"
+#include "daemon/ipsec_mb_gmac.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "daemon/worker_group.hpp"
 #include "io/posix_file_system.hpp"
@@ -206,6 +207,7 @@ class Daemon final : private AdminSource {
 Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFactory& create_service) {
   const SignalReceiver signals{SIGTERM, SIGINT, SIGHUP};
   enable_heap_trimming();
+  set_gmac_factory(make_fastest_gmac);
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
   const Result<DaemonConfig> config = load_daemon_config(role, arguments);
   RANKCAST_RETURN_IF_ERROR(config);

@@ -1,12 +1,8 @@
 // The tag that ends every Data and Control packet.
 #pragma once
 
-#include <memory>
-
+#include "wire/gmac.hpp"
 #include "wire/packet_header.hpp"
-
-struct evp_cipher_ctx_st;
-struct gcm128_context;  // NOLINT(readability-identifier-naming): an OpenSSL type
 
 namespace rankcast {
 
@@ -16,7 +12,6 @@ enum class ProtectionMode : uint8_t {
 };
 
 inline constexpr size_t kChecksumBytes = 4;
-inline constexpr size_t kGmacBytes = 16;
 
 /// Returns the CRC32C register after `bytes`, without a final inversion.
 uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value);
@@ -27,7 +22,7 @@ class PacketProtection {
  public:
   PacketProtection(ProtectionMode mode, const Digest& key);
 
-  [[nodiscard]] size_t get_tag_size() const { return cipher_ ? kGmacBytes : kChecksumBytes; }
+  [[nodiscard]] size_t get_tag_size() const { return gmac_ ? kGmacBytes : kChecksumBytes; }
 
   /// Returns `packet` without its tag, or nothing if it is too short.
   [[nodiscard]] ByteSpan get_body(ByteSpan packet) const {
@@ -43,8 +38,7 @@ class PacketProtection {
   void compute_tag(ByteSpan body, uint64_t number, uint8_t* tag);
 
   uint32_t checksum_key_;
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;  ///< The block cipher of `gmac_`.
-  std::unique_ptr<gcm128_context, void (*)(gcm128_context*)> gmac_;
+  std::unique_ptr<Gmac> gmac_;
 };
 
 }  // namespace rankcast
