@@ -4,9 +4,11 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <new>
+#include <utility>
 
 #include "coding/kernel.hpp"
 
@@ -26,6 +28,10 @@ constexpr size_t kSmallPageRegionBytes = size_t{8} << 20;
 /// Free blocks beyond this count return their pages to the kernel.
 constexpr size_t kMaxResidentFreeBlocks = 128;
 
+/// About one huge page. Prefaulting skips the next step, because two threads that fault on the same page each
+/// clear one.
+constexpr size_t kPrefaultStepBlocks = 8;
+
 class BlockPool {
  public:
   uint8_t* allocate_block() {
@@ -36,7 +42,20 @@ class BlockPool {
     if (&blocks == &returned_blocks_) count_returned_blocks(blocks.back(), -1);
     uint8_t* block = blocks.back();
     blocks.pop_back();
+    if (&blocks == &unused_blocks_ && blocks.size() % kPrefaultStepBlocks == 0 &&
+        blocks.size() > kPrefaultStepBlocks) {
+      prefault_region_ = {block + ((1 + kPrefaultStepBlocks) * kBlockBytes),
+                          kPrefaultStepBlocks * kBlockBytes};
+      prefault_condition_.notify_one();
+    }
     return block;
+  }
+
+  /// Returns an empty region once a stop is requested.
+  MutableByteSpan wait_for_prefault_region(const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    prefault_condition_.wait(lock, stop_token, [this] { return !prefault_region_.empty(); });
+    return std::exchange(prefault_region_, {});
   }
 
   void release_block(uint8_t* block) {
@@ -93,6 +112,8 @@ class BlockPool {
   std::vector<uint8_t*> returned_blocks_;  ///< Their pages were returned to the kernel.
   std::vector<uint8_t*> unused_blocks_;
   std::map<uint8_t*, Slab> slabs_;
+  MutableByteSpan prefault_region_;
+  std::condition_variable_any prefault_condition_;
   size_t max_resident_free_blocks_ = kMaxResidentFreeBlocks;
 };
 
@@ -144,6 +165,13 @@ void reserve_coding_buffers(size_t size_bytes) {
   for (CodingBuffer& buffer : buffers) {
     buffer = CodingBuffer(kGenerationBytes);
     std::ranges::fill(buffer.get_bytes(), 0);
+  }
+}
+
+void prefault_coding_buffers(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    const MutableByteSpan region = get_block_pool().wait_for_prefault_region(stop_token);
+    madvise(region.data(), region.size(), MADV_POPULATE_WRITE);
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 
 #include "base/bytes.hpp"
 
@@ -31,6 +32,10 @@ class CodingBuffer {
 /// Makes `size_bytes` more of the pool resident now, and keeps it resident while it is free. It moves page
 /// faults, which can take 10 ms per huge page in a virtual machine, to the start of a process.
 void reserve_coding_buffers(size_t size_bytes);
+
+/// Keeps the next few MiB of a growing pool resident until a stop is requested, so that the page faults do
+/// not stall the threads that allocate. Needs Linux 5.14, and has no effect before.
+void prefault_coding_buffers(const std::stop_token& stop_token);
 
 /// Returns the memory of freed short buffers to the kernel from now on. They are on the heap, which the pool
 /// cannot use, so a cache that moves from short to whole generations would otherwise hold both

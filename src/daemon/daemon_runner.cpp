@@ -207,6 +207,7 @@ class Daemon final : private AdminSource {
 Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFactory& create_service) {
   const SignalReceiver signals{SIGTERM, SIGINT, SIGHUP};
   enable_heap_trimming();
+  const std::jthread prefault_thread(prefault_coding_buffers);
   set_gmac_factory(make_fastest_gmac);
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
   const Result<DaemonConfig> config = load_daemon_config(role, arguments);
