@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -16,6 +17,12 @@ class Executor {
   /// before it destroys the node, and discards the completions that have not run.
   virtual void submit_task(size_t queue_index, std::function<void()> work,
                            std::function<void(TimePoint)> completion) = 0;
+};
+
+/// The part of an executor that one user has to itself.
+struct ExecutorQueues {
+  Executor* executor = nullptr;
+  std::vector<size_t> queue_indexes;
 };
 
 }  // namespace rankcast

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "consumer/generation_hasher.hpp"
 #include "consumer/generation_starter.hpp"
 #include "consumer/generation_verifier.hpp"
 #include "consumer/range_rotator.hpp"
@@ -41,6 +42,7 @@ class Consumer::Implementation {
   ConsumerDelegate* delegate_;
   ConsumerTables tables_;
   GenerationVerifier verifier_;
+  GenerationHasher hasher_{tables_};
   SliceReceiver receiver_{tables_};
   HopSelector selector_{tables_};
   InterestSender sender_;
@@ -70,7 +72,8 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
     }
     do {
       while (GenerationFetch* fetch = tables_.fetches.take_update()) update_fetch(now, *fetch);
-      starter_.start_generations(now);
+      hasher_.flush_fetches();
+      if (!tables_.fetches.has_update()) starter_.start_generations(now);
     } while (tables_.fetches.has_update());
     tables_.needs_scheduling = false;
     if (is_check_due) run_periodic_check(now);
@@ -126,7 +129,8 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
 }
 
 void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetch) {
-  if (!fetch.expected_hash) return;
+  if (!fetch.attempt->decoded) hasher_.add_fetch(fetch);
+  if (!fetch.expected_hash || !fetch.attempt->hash) return;
   const Digest expected_hash = *fetch.expected_hash;
   const GenerationVerifier::Outcome outcome = verifier_.verify_generation(now, fetch, expected_hash);
   if (outcome.is_correct) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/executor.hpp"
 #include "consumer/forwarding_context.hpp"
 #include "face/face_table.hpp"
 
@@ -47,6 +48,9 @@ struct ConsumerOptions {
 
   /// Set if the consumer fetches for other nodes. It outlives the consumer.
   const ForwardingContext* forwarding_context = nullptr;
+
+  /// Hashes the decoded generations. Without queues, poll() does.
+  ExecutorQueues hash_executor;
 };
 
 struct GenerationRequest {

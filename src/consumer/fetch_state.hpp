@@ -125,6 +125,7 @@ struct DecodeAttempt {
   std::unique_ptr<ErrorLocator> locator;      ///< If set, `decoder` has failed, and slices go here instead.
   std::vector<Source> sources;                ///< Indexed by the decoder's source tags.
   std::shared_ptr<const Generation> decoded;  ///< Set at full rank, before verification.
+  std::optional<Digest> hash;                 ///< Of `decoded`, until its verification.
 };
 
 struct ContentFetch;

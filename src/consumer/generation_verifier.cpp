@@ -38,12 +38,10 @@ void start_correction(GenerationFetch& fetch) {
 GenerationVerifier::Outcome GenerationVerifier::verify_generation(TimePoint now, GenerationFetch& fetch,
                                                                   const Digest& expected_hash) {
   DecodeAttempt& attempt = *fetch.attempt;
-  const bool is_correction = attempt.locator != nullptr;
-  if (is_correction) attempt.decoder = std::exchange(attempt.locator, nullptr)->make_decoder();
-  attempt.decoded = attempt.decoder.finish_generation();
+  const bool is_correction = std::exchange(attempt.locator, nullptr) != nullptr;
   Outcome outcome;
-  outcome.is_correct = faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted ||
-                       compute_sha256(attempt.decoded->get_bytes()) == expected_hash;
+  outcome.is_correct = std::exchange(attempt.hash, std::nullopt) == expected_hash ||
+                       faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted;
   if (outcome.is_correct) {
     handle_match(now, fetch, outcome);
     return outcome;

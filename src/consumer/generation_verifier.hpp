@@ -17,7 +17,7 @@ class GenerationVerifier {
   GenerationVerifier(FaceTable& faces, NextHopTable& hops, ConsumerCounters& counters)
       : faces_(&faces), hops_(&hops), counters_(&counters) {}
 
-  /// Sets and verifies `fetch.attempt->decoded`. After a mismatch the fetch needs slices again: check slices
+  /// Verifies `fetch.attempt->hash`. After a mismatch the fetch needs slices again: check slices
   /// that correct the attempt, or a whole new attempt.
   Outcome verify_generation(TimePoint now, GenerationFetch& fetch, const Digest& expected_hash);
 

@@ -16,6 +16,10 @@ namespace {
 
 constexpr Duration kMemoryLimitCheckInterval = 1s;
 
+// Worker 0 cannot receive more than this many threads hash. Their queues follow those of the disk cache.
+constexpr size_t kMaxHashThreadCount = 3;
+constexpr size_t kFirstHashQueueIndex = 32;
+
 class RouterService final : public DaemonService {
  public:
   explicit RouterService(std::unique_ptr<Router> router) : router_(std::move(router)) {}
@@ -75,6 +79,9 @@ RouterOptions make_router_options(const DaemonContext& context) {
   options.faces = context.faces;
   options.discovery.get_thread_cpu_time = get_thread_cpu_time;
   options.wake_worker = context.wake_worker;
+  options.hash_executor.executor = &context.executor;
+  for (size_t index = 0; index < std::min(options.worker_count - 1, kMaxHashThreadCount); ++index)
+    options.hash_executor.queue_indexes.push_back(kFirstHashQueueIndex + index);
   if (options.disk_cache) {
     options.disk_cache->file_system = &context.file_system;
     options.disk_cache->executor = &context.executor;

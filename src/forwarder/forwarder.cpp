@@ -10,7 +10,7 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       disk_cache_(disk_cache),
       routing_(faces, *this, trust_store),
       local_fetcher_(channels),
-      misses_(options.pit_limits, faces, routing_, channels, local_fetcher_, store, disk_cache),
+      misses_(options, faces, routing_, channels, local_fetcher_, store, disk_cache),
       reverifier_(store, local_fetcher_),
       prefetch_service_(faces, routing_, local_fetcher_, store.get_budget(), disk_cache),
       revocations_(routing_, store, disk_cache) {

@@ -26,7 +26,7 @@ bool should_decode_for_relays(const Route& route, const StripeCounts& required_r
 
 }  // namespace
 
-MissPipeline::MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAgent& routing,
+MissPipeline::MissPipeline(const RouterOptions& options, FaceTable& faces, RoutingAgent& routing,
                            WorkerChannels& channels, LocalFetcher& local_fetcher, ContentStore& store,
                            DiskCache* disk_cache)
     : routing_(&routing),
@@ -39,8 +39,9 @@ MissPipeline::MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAge
       consumer_(
           faces, *this,
           {.max_active_generations = admission_.get_max_admitted_count() + AdmissionQueue::kMaxAdmittedPages,
-           .forwarding_context = &context_}),
-      filter_(limits, pit_, context_, consumer_) {}
+           .forwarding_context = &context_,
+           .hash_executor = options.hash_executor}),
+      filter_(options.pit_limits, pit_, context_, consumer_) {}
 
 TimePoint MissPipeline::poll(TimePoint now) {
   for (const GenerationKey& key : stall_detector_.find_stalled_misses(now)) prioritize_entry(key);

@@ -12,8 +12,9 @@ namespace rankcast {
 class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
  public:
   /// `disk_cache` is nullptr if the router has none.
-  MissPipeline(const PitLimits& limits, FaceTable& faces, RoutingAgent& routing, WorkerChannels& channels,
-               LocalFetcher& local_fetcher, ContentStore& store, DiskCache* disk_cache);
+  MissPipeline(const RouterOptions& options, FaceTable& faces, RoutingAgent& routing,
+               WorkerChannels& channels, LocalFetcher& local_fetcher, ContentStore& store,
+               DiskCache* disk_cache);
 
   void add_demand(TimePoint now, const Demand& demand);
   void cancel_demand(TimePoint now, const DemandCancellation& cancellation);

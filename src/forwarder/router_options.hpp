@@ -43,6 +43,7 @@ struct RouterOptions {
   uint64_t cache_size_bytes = uint64_t{8} << 30;
   std::optional<DiskCacheOptions> disk_cache;
   std::optional<StateDirectoryOptions> state_directory;
+  ExecutorQueues hash_executor;  ///< See ConsumerOptions. Runs its completions on the thread of worker 0.
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
   DiscoveryOptions discovery;
