@@ -32,6 +32,7 @@ class RouterCase:
     cache_size: str = "8GiB"
     is_warm: bool = True
     has_disk_cache: bool = False
+    has_segmentation_offload: bool = True
 
 
 PACED_OPTIONS = "--clients 2000 --threads 20 --warmup 4"
@@ -42,6 +43,7 @@ ROUTER_CASES = {
     "warm-dense": RouterCase("--dense"),
     "paced": RouterCase(f"{PACED_OPTIONS} --min-mbps 5 --max-mbps 50", worker_count=8),
     "paced-250": RouterCase(PACED_250_OPTIONS),
+    "paced-250-no-offload": RouterCase(PACED_250_OPTIONS, worker_count=2, has_segmentation_offload=False),
     "paced-slow": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13", worker_count=4),
     "paced-dense": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13 --dense", worker_count=8),
     "workers-1": RouterCase("--no-verify"),
@@ -51,6 +53,7 @@ ROUTER_CASES = {
     "same-1": RouterCase("--no-verify --pattern same"),
     "same-8": RouterCase("--no-verify --pattern same --clients 110 --threads 22", worker_count=8),
     "cold": RouterCase(COLD_OPTIONS, is_warm=False),
+    "cold-8": RouterCase(COLD_OPTIONS, worker_count=8, is_warm=False),
     "cold-evicting": RouterCase(COLD_OPTIONS, cache_size="512MiB", is_warm=False),
     "disk": RouterCase(COLD_OPTIONS, cache_size="512MiB", has_disk_cache=True),
     "disk-paced": RouterCase(PACED_250_OPTIONS, cache_size="1GiB", has_disk_cache=True),
@@ -172,6 +175,8 @@ def measure_nginx(namespace: Namespace, content: Content, url: str) -> Figures:
 def measure_case(namespace: Namespace, content: Content, program: Path, name: str) -> Figures:
     namespace.run_ip_commands("link set lo mtu 1500")
     if name in ROUTER_CASES:
+        if not ROUTER_CASES[name].has_segmentation_offload:
+            namespace.run_ip_commands("link set lo gso_max_segs 1")
         with tempfile.TemporaryDirectory(prefix="rankcast-cache-") as cache_directory:
             return measure_router(namespace, content, program, ROUTER_CASES[name], Path(cache_directory))
     if name in NGINX_URLS:
