@@ -19,8 +19,8 @@ constexpr size_t kPageBytes = 4096;
 constexpr size_t kBlockBytes = kGenerationBytes + kPageBytes;
 static_assert(kKernelOverreadBytes <= kPageBytes);
 
-constexpr size_t kBlocksPerSlab = 512;  // A whole number of 2 MiB pages.
-constexpr size_t kSlabBytes = kBlocksPerSlab * kBlockBytes;
+constexpr size_t kSlabBytes = size_t{64} << 20;  // A whole number of huge pages.
+constexpr size_t kBlocksPerSlab = kSlabBytes / kBlockBytes;
 
 /// The start of the first slab has small pages, so that a process with few buffers has a small resident set.
 constexpr size_t kSmallPageRegionBytes = size_t{8} << 20;
