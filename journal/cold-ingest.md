@@ -1,0 +1,30 @@
+# Cold ingest
+
+All figures are measured on an AMD EPYC virtual machine with SHA and VPCLMULQDQ instructions.
+
+**Problem.** A cold router ingested about 4 Gbit/s, all on worker 0. SHA-256, GMAC and page faults were its largest costs.
+
+| Primitive, in the CPU cache | ns per slice | Outcome |
+|---|---|---|
+| SHA-256, OpenSSL | 1,126 | Kept for single generations. Alone it limits a core to 8.3 Gbit/s |
+| SHA-256, ipsec-mb's multi-buffer interface | | It rejects a message of 256 KiB |
+| Two interleaved messages, prototype | 629 | Chosen, as own code, because neither library offers it |
+| 16 AVX-512 lanes, prototype | 383 | Not built: a generation would wait for 15 others |
+| GMAC, OpenSSL 3.0 | 401 | Kept for other processors, and outside the daemons |
+| GMAC, ipsec-mb | 108 | Chosen. The library has 12 MB, so librankcast does not link it |
+
+| `cold` on a busy machine, median (range) of 4 runs | Gbit/s per core |
+|---|---|
+| Before | 2.50 (2.14-3.65) |
+| With ipsec-mb and [input moderation](wake-ups.md) | 2.65 (2.13-3.36) |
+| Also with pairs and prefaulting | 3.02 (2.40-4.45) |
+
+The primitives predicted 1.3 times. On an idle machine, all changes together give [1.07 times](../docs/performance.md#wire-version-2-beside-release-010)
+0.1.0 per core, and the hash threads give 1.5 times its rate with 8 workers.
+
+- **Page faults.** On the busy machine, clearing new huge pages took 58% of a cold router's profile, and hashing 11%. A background
+  thread takes that time off worker 0, but saves none. Its first version prefaulted the very next page, and worker 0 still had a fifth of
+  the clearing; it now skips one page. Page faults are not the whole gap: `cold-evicting` has a quarter of them, and gains only 1.09 times.
+- **Pairs form only under load.** A generation never waits for a second one, so a lightly loaded router hashes as before.
+- **Address space.** The new threads and the library made a router fail under `ulimit -v` of 256 MiB. Slabs went from 130 to 64 MiB.
+- **Next.** `memcmp` took a tenth of the profile without the page faults. Reception, decoding and service to routers are still on worker 0.
