@@ -13,13 +13,16 @@ constexpr Duration kHandshakeCheckInterval = 1s;
 using NodeKey = std::pair<NodeId, std::string_view>;
 NodeKey get_node_key(const Neighbor& neighbor) { return {neighbor.node_id, neighbor.name}; }
 
-void log_neighbor_event(spdlog::level::level_enum level, const Neighbor& neighbor, std::string_view state) {
+void log_neighbor_event(const FaceTable& faces, spdlog::level::level_enum level, const Neighbor& neighbor,
+                        std::string_view state) {
+  // A publisher can run inside another program, whose default logger writes to stdout.
+  if (faces.get_options().role == Role::kPublisher) level = spdlog::level::debug;
   spdlog::log(level, "{} {} is {}", to_string(neighbor.role), neighbor.address.to_string(), state);
 }
 
-void set_neighbor_state(Neighbor& neighbor, NeighborState state) {
+void set_neighbor_state(const FaceTable& faces, Neighbor& neighbor, NeighborState state) {
   if (std::exchange(neighbor.state, state) == state) return;
-  log_neighbor_event(state == NeighborState::kQuarantined ? spdlog::level::warn : spdlog::level::info,
+  log_neighbor_event(faces, state == NeighborState::kQuarantined ? spdlog::level::warn : spdlog::level::info,
                      neighbor, to_string(state));
 }
 
@@ -43,13 +46,13 @@ bool NeighborTable::add_face(FaceId face_id) {
                          .role = face->remote_role,
                          .address = face->path.remote,
                          .name = face->remote_certificate->name};
-  log_neighbor_event(spdlog::level::info, neighbors_[face_id], "connected");
+  log_neighbor_event(*faces_, spdlog::level::info, neighbors_[face_id], "connected");
   return true;
 }
 
 void NeighborTable::remove_face(FaceId face_id) {
   if (const auto node = neighbors_.extract(face_id))
-    log_neighbor_event(spdlog::level::info, node.mapped(), "disconnected");
+    log_neighbor_event(*faces_, spdlog::level::info, node.mapped(), "disconnected");
 }
 
 void NeighborTable::quarantine_face(TimePoint now, FaceId face_id, TimePoint end_time) {
@@ -76,15 +79,15 @@ TimePoint NeighborTable::update_states(TimePoint now) {
   }
   for (auto& [face_id, neighbor] : neighbors_) {
     if (!is_responding(face_id)) {
-      set_neighbor_state(neighbor, NeighborState::kSilent);
+      set_neighbor_state(*faces_, neighbor, NeighborState::kSilent);
     } else if (!is_opened_by_lower_node(face_id) &&
                nodes_with_preferred_face.contains(get_node_key(neighbor))) {
-      set_neighbor_state(neighbor, NeighborState::kDuplicate);
+      set_neighbor_state(*faces_, neighbor, NeighborState::kDuplicate);
     } else if (ranks_and_ages.contains(get_node_key(neighbor))) {
       std::tie(neighbor.quarantine_rank, neighbor.quarantine_age) = ranks_and_ages[get_node_key(neighbor)];
-      set_neighbor_state(neighbor, NeighborState::kQuarantined);
+      set_neighbor_state(*faces_, neighbor, NeighborState::kQuarantined);
     } else {
-      set_neighbor_state(neighbor, NeighborState::kUsable);
+      set_neighbor_state(*faces_, neighbor, NeighborState::kUsable);
     }
   }
   return deadline;
