@@ -47,6 +47,12 @@ double compute_gap_margin(const PacketCounts& first, const PacketCounts& second)
 }  // namespace
 
 void LossEstimator::add_sample(const PathSample& sample, const PathModel& model) {
+  // The first packets are sent slowly, and one loss burst among so few would end start-up.
+  if (total_.sent < kClientInitialWindowPackets && !is_crowd_dominant(model.summary) &&
+      get_lost_fraction(sample.counts) > kMaxRandomLoss) {
+    total_.add_counts(sample.counts);
+    return;
+  }
   current_drain_.add_counts(sample.drain_counts);
   const double drain_fraction = sample.drain_counts.sent / std::max(sample.counts.sent, 1.0);
   recent_.scale_counts(

@@ -26,6 +26,16 @@ TEST(CongestionControllerTest, IdleSenderDoesNotLowerTheDeliveryRate) {
   EXPECT_NEAR(controller->get_delivery_rate_pps(), 10'000, 600);
 }
 
+TEST(CongestionControllerTest, LossBurstAmongTheFirstPacketsDoesNotEndStartup) {
+  const auto controller = make_congestion_controller(20ms, kClientInitialWindowPackets);
+  TimePoint now{kDrainRefillEnd};
+  for (const uint64_t sequence_number : {0U, 20U}) {
+    now += 50ms;
+    controller->handle_data(now, {sequence_number, now.time_since_epoch()});
+  }
+  EXPECT_TRUE(controller->is_in_startup());
+}
+
 TEST(CongestionControllerTest, QueueOfOneGenerationDoesNotEndStartupFarBelowTheLinkRate) {
   constexpr Duration kLinkPacketTime = 80us;
   const auto controller = make_congestion_controller(200ms, kPeerInitialWindowPackets);
