@@ -144,3 +144,9 @@ With the measured link rate as a bound, the worst took 1.23 times as long, and t
 A later rule stopped filling generations behind a parent that waits 300 ms, which a distant parent always does. Each dependent slice then cost the
 backbone's round trip again. On the short seeds of 50000 to 69999 with two paths and a core router, the worst slowdown was 1.97. It is 1.80 now
 that latency-bound demand is exempt during start-up.
+
+### A loss burst among the first packets
+
+A simplification of the controller removed its special treatment of the first packets, which the contention cases did not need. One burst in the
+first sample then ended start-up, and left a 100 Mbit/s link at 1,200 packets/s. With burst loss, 51 of 1,800 fetches of 1 to 10 MB exceeded the
+factor of 2. Outside a crowd, such a sample no longer counts as recent loss, and 3 exceed it. Why the rate stayed low for over a second is not traced.
