@@ -47,9 +47,9 @@ double compute_gap_margin(const PacketCounts& first, const PacketCounts& second)
 }  // namespace
 
 void LossEstimator::add_sample(const PathSample& sample, const PathModel& model) {
-  // The first packets are sent slowly, and one loss burst among so few would end start-up.
+  // The first packets cannot congest an idle path, and one loss burst among so few would end start-up.
   if (total_.sent < kClientInitialWindowPackets && !is_crowd_dominant(model.summary) &&
-      get_lost_fraction(sample.counts) > kMaxRandomLoss) {
+      model.jitter_s < kIdleNoiseSeconds && get_lost_fraction(sample.counts) > kMaxRandomLoss) {
     total_.add_counts(sample.counts);
     return;
   }
