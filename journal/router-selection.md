@@ -92,6 +92,12 @@ So the coupling leaves about 1.3, and the trials cause the rest. A new face take
 the four fixes was kept. They apply only far below the capacity, which a console that takes twice its share here is not. The next step is in the controller: a new face must learn
 from the synchronized drains whether it shares the queue of the path's other faces before it may exceed its trial rate.
 
+## 80,000 consoles
+
+The simulator needs about 4 ms of CPU time per console and second, so the full run uses 1 Mbit/s and 14 s of content. Its p99 is 1.19, and 1.37 with faults. The
+rate and the size explain that, not the number of nodes: one region with 200 such consoles has 1.21 and 1.33, and one with 1,600 consoles of 5 Mbit/s and 25 s has 1.07 and 1.11. At 1 Mbit/s
+a window lasts 1 s and the queue holds 8 packets. No fix for such links was tried. A timer resolution of 1 ms did not shorten the run; huge pages saved about a quarter.
+
 ## Beside aria2c
 
 aria2c was expected to take twice as long in a brown-out. With its default options it does not: it connects to all mirrors, and after the fault the egress

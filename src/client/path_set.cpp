@@ -295,7 +295,7 @@ void PathSet::update_rate_limits() {
   }
 }
 
-/// The faces of a path share its limit, and compete for its link as one flow.
+/// The faces of a path share its limit, and their congestion controllers are coupled.
 void PathSet::apply_rate_limit(const Path& path) {
   const GoodputTotal total = sum_goodput(path.routers);
   const GoodputTotal demand = sum_goodput(path.routers, get_demand_pps);
