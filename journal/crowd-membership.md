@@ -36,6 +36,27 @@ The largest one showed as a difference between it and the testbed, because it ha
 | Measure the fair rate from the delay step of a synchronized extra packet | Not built. The step is 0.2 ms at 50 Mbit/s, and a policer has none |
 | Group faces by the correlation of their delays | Not built. It needs seconds, and the misses are fetches whose fair time is seconds |
 
+## A private link with jitter beside a short queue
+
+In checker seed 5206087, a console on a private link of 1,500 packets/s followed the fair rate of six consoles behind CoDel, about 160 packets/s, for 13 s.
+Its 0.8 ms of jitter defeated the test for a constant delay. Its queueing delay was 0.15 ms and the crowd's 3.3 ms, but with a target of 7.1 ms their
+levels differed by a factor of 1.43, within the tolerance of 1.65. False detections in its random loss kept the loss law active, whose steps
+are too small to leave the fair rate. The agreement therefore stayed at 1.
+
+A face now clears its agreement when its queueing delay stays below a quarter of the crowd's. The grid has one private face among 4 to 19, buffers of
+7 to 100 ms, and 1 or 3 ms of jitter. The sweep is `sweep_contention.py --first-seed 11001 --seed-count 24 --max-consoles 60`; the same seeds chose the design.
+
+| Required duration | Grid cases of 24 below 80% of the private link | `small-shares`: worst drops, misses |
+|---|---|---|
+| No such rule | 11 | 7.6%, 0 |
+| 1.05 s | 2 | 10.9%, 2 |
+| 2.1 s | 2 | 11.1%, 2 |
+| 1.05 s and 105 packets. It fails `SendersWithUnsynchronizedClocksDoNotCollapse`, with 0.36 for a limit of 0.4 | 2 | 7.6%, 0 |
+| The same, only while the crowd's queue is below the target (chosen) | 3 | 7.6%, 0 |
+
+The whole sweep misses 52 goals instead of 51; the new miss is in the drops of `unequal-links`. One remaining grid case is unchanged at 78%. The other two have 19 faces,
+buffers of 7 and 10 ms, and 3 ms of jitter. The private face still gets 5% of its link there, probably because its jitter exceeds a quarter of the crowd's queue.
+
 ## Removing rules
 
 Each of about 40 special cases was switched off alone, and most changed the cost by less than its error. Removing them together
