@@ -43,7 +43,7 @@ Its 0.8 ms of jitter defeated the test for a constant delay. Its queueing delay 
 levels differed by a factor of 1.43, within the tolerance of 1.65. False detections in its random loss kept the loss law active, whose steps
 are too small to leave the fair rate. The agreement therefore stayed at 1.
 
-A face now clears its agreement when its queueing delay stays below a quarter of the crowd's. The grid has one private face among 4 to 19, buffers of
+In commit `67ca557`, a face clears its agreement when its queueing delay stays below a quarter of the crowd's. The grid has one private face among 4 to 19, buffers of
 7 to 100 ms, and 1 or 3 ms of jitter. The sweep is `sweep_contention.py --first-seed 11001 --seed-count 24 --max-consoles 60`; the same seeds chose the design.
 
 | Required duration | Grid cases of 24 below 80% of the private link | `small-shares`: worst drops, misses |
@@ -52,10 +52,12 @@ A face now clears its agreement when its queueing delay stays below a quarter of
 | 1.05 s | 2 | 10.9%, 2 |
 | 2.1 s | 2 | 11.1%, 2 |
 | 1.05 s and 105 packets. It fails `SendersWithUnsynchronizedClocksDoNotCollapse`, with 0.36 for a limit of 0.4 | 2 | 7.6%, 0 |
-| The same, only while the crowd's queue is below the target (chosen) | 3 | 7.6%, 0 |
+| The same, only while the crowd's queue is below the target (that commit) | 3 | 7.6%, 0 |
 
 The whole sweep misses 52 goals instead of 51; the new miss is in the drops of `unequal-links`. One remaining grid case is unchanged at 78%. The other two have 19 faces,
 buffers of 7 and 10 ms, and 3 ms of jitter. The private face still gets 5% of its link there, probably because its jitter exceeds a quarter of the crowd's queue.
+
+The next commit removes the rule. It is one more special case, and it cures the seed but not the kind, so the fault is open.
 
 ## Removing rules
 

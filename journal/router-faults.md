@@ -123,4 +123,4 @@ diagnose each at that commit.
 |---|---|---|
 | 5208032, `degraded` | 17.0 s for an ideal time of 2.8 s; the limit is 16.3 s | A router keeps its 2.5 Mbit/s parent saturated, and never asks the faster one, which corrupted slices for 1.6 s at the start. The likely cause is that `list_usable_hops` excludes a quarantined hop while another waits less than 4 s. That wait omits the generations that are still pending |
 | 5200301, `udp-blocked` | A fetch gets no response for 12 s | Not traced. It has the symptom of the long loss bursts in [tcp-transport.md](tcp-transport.md) |
-| 5206087, `shared` | 14.0 s for a fair time of 2.0 s | Not traced |
+| 5206087, `shared` | 14.0 s for a fair time of 2.0 s | A console on a private link with jitter follows the rate of a crowd; see [crowd-membership.md](crowd-membership.md) |

@@ -19,14 +19,6 @@ constexpr double kAgreementSeconds = 3;    ///< The shortest time in which the a
 /// Replaces kMinCrowdAgreement without a queue. Behind private policers, only the slowest faces disagree.
 constexpr double kMinPolicerAgreement = 0.77;
 
-/// A face whose queueing delay stays below this fraction of its crowd's for kMaxLowDelayDuration is not
-/// behind the crowd's queue. The levels alone miss that if the queue is shorter than the target delay.
-constexpr double kLowDelayFraction = 0.25;
-constexpr Duration kMaxLowDelayDuration = kDrainPeriod;
-
-/// A face below this rate has fewer delay samples, and needs proportionally longer.
-constexpr double kLowDelayRatePps = 100;
-
 /// Three round trips precede the first sample, and the fair rate of a growing crowd was higher during them.
 constexpr double kHandshakeRoundTrips = 7;
 
@@ -73,14 +65,6 @@ void ShareTracker::update_agreement(const PathSample& sample, const PathModel& m
                          std::min(1.0, sample.duration_s / kDeviationSeconds));
   agreement_ = std::clamp(
       agreement_ + ((1 - (deviation_ * deviation_)) * sample.duration_s / kAgreementSeconds), 0.0, 1.0);
-
-  if (!model.has_crowd_queue()) return;
-  const double crowd_delay_s = to_seconds(model.summary.queue_delay);
-  const bool is_delay_low = crowd_delay_s < model.get_target_delay_s() &&
-                            model.mean_queue_delay_s < kLowDelayFraction * crowd_delay_s;
-  const double duration_s = std::min(sample.active_duration_s, sample.counts.received / kLowDelayRatePps);
-  low_delay_duration_s_ = is_delay_low ? low_delay_duration_s_ + duration_s : 0;
-  if (low_delay_duration_s_ > to_seconds(kMaxLowDelayDuration)) clear_agreement();
 }
 
 void ShareTracker::update_weight(const PathSample& sample, const PathModel& model, ControlState state) {

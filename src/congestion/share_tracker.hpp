@@ -27,8 +27,7 @@ class ShareTracker {
   void update_weight(const PathSample& sample, const PathModel& model, ControlState state);
 
   double agreement_ = 1;
-  double deviation_ = 0;             ///< From the crowd, in multiples of the tolerance.
-  double low_delay_duration_s_ = 0;  ///< For how long the queueing delay has been far below the crowd's.
+  double deviation_ = 0;  ///< From the crowd, in multiples of the tolerance.
 
   double weight_ = 1;
   double deficit_packets_ = 0;

@@ -15,7 +15,6 @@ struct CrowdResult {
   double mark_ratio = 0;
   double slowest_ratio = 0;  ///< The rate of the slowest face over the mean.
   double cubic_share = 0;
-  double last_face_share = 0;
   Duration queue_delay_p95{};     ///< Of the last face.
   bool has_policed_face = false;  ///< Its console would try TCP.
 };
@@ -51,7 +50,6 @@ class ContentionTest : public testing::Test {
         .mark_ratio = static_cast<double>(load.packets_marked - initial_load.packets_marked) / offered_count,
         .slowest_ratio = std::ranges::min(face_shares) * static_cast<double>(face_count_) / utilization,
         .cubic_share = shares.back(),
-        .last_face_share = face_shares.back(),
         .queue_delay_p95 = last_link.get_queue_delays().get_quantile(0.95),
         .has_policed_face =
             std::ranges::any_of(flows_, [](const FaceFlow& flow) { return flow.get_estimate().is_policed; })};
@@ -78,7 +76,6 @@ class ContentionTest : public testing::Test {
   double max_loss_rate_ = 0.1;
   std::vector<Duration> sender_clock_offsets_{0ms};
   bool has_cubic_flow_ = false;
-  std::optional<LinkParameters> outside_link_;  ///< If set, the last face crosses only this link.
 
  private:
   [[nodiscard]] double get_loss_rate(size_t index) const {
@@ -94,13 +91,7 @@ class ContentionTest : public testing::Test {
       const Duration rtt = has_cubic_flow_ ? 28ms : 8ms + (static_cast<int>(index * 53 % 141) * 1ms);
       LinkParameters access = make_symmetric_link(access_mbps, rtt, get_loss_rate(index));
       access.downlink.buffer = 50ms;
-      const auto hop_index = static_cast<uint32_t>(plan.hops.size());
-      if (outside_link_ && index + 1 == face_count_) {
-        access = *outside_link_;
-        plan.routes.push_back({hop_index});
-      } else {
-        plan.routes.push_back({0, hop_index});
-      }
+      plan.routes.push_back({0, static_cast<uint32_t>(plan.hops.size())});
       plan.hops.push_back({access, 2 * plan.hops.size()});
       if (index < face_count_) {
         flows_.emplace_back(network_, access, make_congestion_controller, &senders_[index % senders_.size()]);
@@ -171,16 +162,6 @@ TEST_F(ContentionTest, SimultaneousCrowdWithSmallSharesDoesNotCollapse) {
   bottleneck_.downlink.buffer = 50ms;
   arrival_span_ = 1s;
   expect_sharing(0.1, 0.4);
-}
-
-TEST_F(ContentionTest, FaceOnAPrivateLinkWithJitterLeavesACrowdWithAShortQueue) {
-  face_count_ = 9;
-  bottleneck_ = make_symmetric_link(12, 2ms);
-  bottleneck_.downlink.buffer = 7ms;
-  bottleneck_.downlink.queue = QueueKind::kCodel;
-  outside_link_ = make_symmetric_link(12, 20ms, 0.08);
-  outside_link_->downlink.jitter = 1ms;
-  EXPECT_GT(run_crowd().last_face_share, 0.9);
 }
 
 class CubicContentionTest : public ContentionTest, public testing::WithParamInterface<QueueKind> {
