@@ -28,6 +28,17 @@ void collect_aliases(const PublisherContext& context, const std::string& unpubli
   remove_unused_aliases(context, manifests);
 }
 
+/// The outcome of the unpublish is already decided, so a failure here must not replace it.
+void collect_aliases_or_warn(const PublisherContext& context, const std::string& unpublished_name) {
+  try {
+    collect_aliases(context, unpublished_name);
+  } catch (const CommandError& error) {
+    context.handle_warning(
+        fmt::format("any data that {} has kept from its bases remains until the same command runs again: {}",
+                    unpublished_name, error.what()));
+  }
+}
+
 /// The content of `version` has the release keys of the contents that it uses.
 void check_bases_released(const PublisherContext& context, const Manifest& version) {
   const std::vector<Manifest> aliases = list_aliases(context, get_reference(version));
@@ -54,10 +65,10 @@ NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentR
                               make_unpublish_request(reference, get_unix_timestamp(), context.private_key));
   } catch (const CommandError& error) {
     // A killed publish can have left aliases.
-    if (error.get_code() == ErrorCode::kNotFound) collect_aliases(context, reference.name);
+    if (error.get_code() == ErrorCode::kNotFound) collect_aliases_or_warn(context, reference.name);
     throw;
   }
-  collect_aliases(context, reference.name);
+  collect_aliases_or_warn(context, reference.name);
   return outcome;
 }
 

@@ -363,6 +363,17 @@ def test_publish_that_is_killed_during_its_upload_leaves_no_alias(network):
     assert list_aliases(network.start_router(), second) == []
 
 
+@pytest.mark.parametrize("is_published, expected_code", [(True, 0), (False, 4)])
+def test_unpublish_keeps_its_outcome_if_the_aliases_cannot_be_listed(network, is_published, expected_code):
+    origins = network.start_origins()
+    content = network.publish_content(1000)
+    target = content if is_published else network.create_content(1)
+    network.origins = [network.start_relay(origin, max_client_count=1) for origin in origins]
+    result = network.run_unpublish(target, "--timeout", 5, expected_code=expected_code)
+    assert "remains until the same command runs again" in result.stderr
+    network.start_fetch(target, origins).wait_for_exit(4)
+
+
 def test_version_moves_to_a_new_key_after_its_base_is_unpublished(network, tmp_path):
     new_keys = Keys(tmp_path / "new-keys")
     new_keys.network_key = network.keys.network_key

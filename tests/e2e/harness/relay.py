@@ -12,10 +12,11 @@ class Relay:
     The relay drops everything in both directions while `downstream_bytes` is at least `byte_limit`, so a test
     can hold a transfer at a known position. A test can assign `byte_limit` at any time.
     After every `rebind_interval_bytes` downstream, the relay changes its source port toward the target.
+    It ignores all source ports after the first `max_client_count`.
     """
 
     def __init__(self, target, loss_rate=0.0, byte_limit=math.inf, rebind_interval_bytes=math.inf,
-                 address="127.0.0.1:0"):
+                 address="127.0.0.1:0", max_client_count=math.inf):
         host, _, port = target.rpartition(":")
         self.byte_limit = byte_limit
         self.downstream_bytes = 0
@@ -23,6 +24,7 @@ class Relay:
         self.rebind_count = 0
         self._target = (host, int(port))
         self._loss_rate = loss_rate
+        self._max_client_count = max_client_count
         self._rebind_interval_bytes = rebind_interval_bytes
         self._random = random.Random(1)
         self._selector = selectors.DefaultSelector()
@@ -79,7 +81,7 @@ class Relay:
             self.dropped_count += 1
         elif client_address:
             self.downstream_bytes += self._listen_socket.sendto(datagram, client_address)
-        else:
+        elif source in self._upstream_sockets or len(self._upstream_sockets) < self._max_client_count:
             if source not in self._upstream_sockets:
                 self._upstream_sockets[source] = self._open_socket(source)
             self._upstream_sockets[source].sendto(datagram, self._target)
