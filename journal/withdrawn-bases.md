@@ -31,3 +31,12 @@ That replaces a second publish of all aliases after the vote, which came too lat
 A stress test ran 120 publishes against an unpublish of their base, and killed half of them. No published version lost data, but 3 bases stayed on the disks: an alias
 whose vote was killed is not listed, and its vote reserved the content. An origin now drops an uncommitted alias together with the last name that has its generations.
 The repeated test left no content after a purge.
+
+## A cleanup that hid the unpublish
+
+The `names` profile of the promise check found a linearizability violation in 2 of 72 runs on real processes. An `unpublish` committed its tombstone, and then could
+not list the aliases, because the network key had just changed. It exited 3 with no hint that the name was withdrawn. The simulated check cannot see this,
+because it runs the vote without the command around it.
+
+A failed cleanup is now a warning, and the vote alone decides the exit code. An error exit that says "unpublished" would be more visible, but most names have
+no aliases, and a script would take their withdrawal for failed. With the warning, 240 of 240 runs passed.
