@@ -275,7 +275,7 @@ NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
   const NextHop* hop = implementation_->tables_.hops.find_hop(face_id);
   if (hop == nullptr) return {};
   return {
-      hop->last_nack_reason,           implementation_->last_poll_time_ < hop->quarantine_end_time,
+      hop->last_nack_reason,           hop->is_quarantined(implementation_->last_poll_time_),
       hop->innovative_slice_count,     hop->dependent_slice_count,
       hop->last_innovative_slice_time, hop->request_count > 0 && hop->waiting_count == hop->request_count};
 }

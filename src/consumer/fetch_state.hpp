@@ -69,6 +69,7 @@ struct NextHop {
 
   [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }
   [[nodiscard]] bool has_open_window() const { return outstanding_slices < window_slices; }
+  [[nodiscard]] bool is_quarantined(TimePoint now) const { return now < quarantine_end_time; }
   [[nodiscard]] bool is_lossy() const { return link.loss_rate > kNegligibleLossRate; }
 
   [[nodiscard]] Duration get_upstream_wait() const { return std::max(mean_wait, oldest_wait); }

@@ -84,7 +84,7 @@ void GenerationVerifier::report_mismatch(TimePoint now, const GenerationFetch& f
 bool GenerationVerifier::should_correct_attempt(TimePoint now, const GenerationFetch& fetch) {
   return (correction_penalty_ < kMaxCorrectionPenalty || now >= correction_retry_time_) &&
          std::ranges::any_of(hops_->list_usable_hops(now, *fetch.content),
-                             [now](const NextHop* hop) { return now < hop->quarantine_end_time; });
+                             [now](const NextHop* hop) { return hop->is_quarantined(now); });
 }
 
 void GenerationVerifier::discard_attempt(GenerationFetch& fetch) {
@@ -105,7 +105,7 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   if (!source.is_verified || now < hop->next_corruption_report_time) return;
   hop->next_corruption_report_time = now + kCorruptionReportInterval;
   outcome.quarantined_hops.push_back(hop);
-  if (now < hop->quarantine_end_time) return;
+  if (hop->is_quarantined(now)) return;
   hop->quarantine_end_time = now + apply_doublings(kQuarantineDuration, hop->quarantine_count, 4);
   ++hop->quarantine_count;
   ++counters_->quarantines;

@@ -81,7 +81,7 @@ std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationF
   for (const FaceId face_id : context_->get_detour_faces()) {
     if (tables_->hops.is_next_hop(*fetch.content, face_id)) continue;
     NextHop* hop = tables_->hops.find_or_add_hop(face_id);
-    if (hop != nullptr && hop->is_up && now >= hop->quarantine_end_time && is_useful(hop) &&
+    if (hop != nullptr && hop->is_up && !hop->is_quarantined(now) && is_useful(hop) &&
         fetch.find_rejection(now, face_id) == nullptr && find_wait_level(fetch, face_id))
       detours.push_back(hop);
   }

@@ -151,7 +151,7 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
     return;
   }
   const Duration wait = request.get_wait(now);
-  if (now < move.target->quarantine_end_time && now >= request.hop->quarantine_end_time &&
+  if (move.target->is_quarantined(now) && !request.hop->is_quarantined(now) &&
       wait < apply_doublings(kMinWaitBeforeQuarantinedHop, fetch.failure_count, 3) &&
       tables_->requests.is_oldest_waiting_request(move.tag, RequestKind::kDemand))
     return;

@@ -90,7 +90,7 @@ std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, ContentFetch
     if (hop != nullptr && hop->is_up && content.rejections.find_rejection(now, face_id) == nullptr)
       hops.push_back(hop);
   }
-  const auto is_quarantined = [now](const NextHop* hop) { return now < hop->quarantine_end_time; };
+  const auto is_quarantined = [now](const NextHop* hop) { return hop->is_quarantined(now); };
   const auto is_healthy = [&](const NextHop* hop) {
     return !is_quarantined(hop) && hop->get_upstream_wait() < kStallTimeout;
   };
