@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxQueuedWrites = 16;
 
-/// Exceeds the consumer's window. It is finite so that a gap that the scan finds is filled soon.
+/// Applies only during the scan, so that a gap that the scan finds is filled soon.
 constexpr size_t kMaxRequestedGenerations = 256;
 constexpr size_t kMaxScannedPages = 8;
 
