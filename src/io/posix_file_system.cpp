@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 
 #include "io/direct_read.hpp"
 #include "io/file_attributes.hpp"
@@ -57,12 +58,19 @@ class PosixFile final : public File {
       : descriptor_(std::move(descriptor)), path_(std::move(path)), sync_support_(sync_support) {}
 
   Result<size_t> read_at(uint64_t offset, MutableByteSpan destination) override {
-    const auto read_range = is_direct_ ? pread_direct : ::pread;
     size_t total_bytes = 0;
     while (total_bytes < destination.size()) {
+      const bool is_direct = is_direct_;
+      const auto read_range = is_direct ? pread_direct : ::pread;
       const ssize_t size_bytes = TEMP_FAILURE_RETRY(read_range(descriptor_.get(), &destination[total_bytes],
                                                                destination.size() - total_bytes,
                                                                static_cast<off_t>(offset + total_bytes)));
+      // A file system can accept O_DIRECT, and then require a larger alignment than pread_direct() has.
+      if (size_bytes < 0 && errno == EINVAL && is_direct && ::fcntl(descriptor_.get(), F_SETFL, 0) == 0) {
+        is_direct_ = false;
+        posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+        continue;
+      }
       if (size_bytes < 0) return make_file_error("read", path_);
       if (size_bytes == 0) break;
       total_bytes += static_cast<size_t>(size_bytes);
@@ -82,7 +90,8 @@ class PosixFile final : public File {
   }
 
   Result<> set_size(uint64_t size_bytes) override {
-    return check_system_call(::ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes)), "resize", path_);
+    return check_system_call(
+        TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes))), "resize", path_);
   }
 
   Result<FileStatus> get_status() override {
@@ -92,7 +101,7 @@ class PosixFile final : public File {
   }
 
   Result<> sync_data() override {
-    return check_sync_call(::fdatasync(descriptor_.get()), "sync", path_, sync_support_);
+    return check_sync_call(TEMP_FAILURE_RETRY(::fdatasync(descriptor_.get())), "sync", path_, sync_support_);
   }
 
   Result<> erase_range(uint64_t offset, size_t size_bytes) override {
@@ -144,15 +153,18 @@ class PosixFile final : public File {
   FileDescriptor descriptor_;
   Path path_;
   SyncSupport sync_support_;
-  bool is_direct_ = false;
+  std::atomic<bool> is_direct_ = false;
 };
 
 Result<std::shared_ptr<File>> open_posix_file(const Path& path, OpenMode mode, SyncSupport sync_support,
                                               int extra_flags, mode_t permissions) {
-  // O_NONBLOCK has no effect on a regular file, and keeps open() from waiting for the other end of a FIFO.
-  const int flags = O_CLOEXEC | O_NONBLOCK | (is_read_only(mode) ? O_RDONLY : O_RDWR) |
+  const int flags = O_CLOEXEC | extra_flags | (is_read_only(mode) ? O_RDONLY : O_RDWR) |
                     (mode == OpenMode::kReadWriteOrCreate ? O_CREAT : 0);
-  FileDescriptor descriptor(::open(path.c_str(), flags | extra_flags, permissions));
+  // O_NONBLOCK keeps open() from waiting for the other end of a FIFO. On a regular file it fails with
+  // EWOULDBLOCK if another process has a lease, as file servers do. A blocking call waits for its release.
+  FileDescriptor descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_NONBLOCK, permissions)));
+  if (!descriptor.is_valid() && errno == EWOULDBLOCK)
+    descriptor = FileDescriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags, permissions)));
   if (!descriptor.is_valid()) return make_file_error("open", path);
   auto file = std::make_shared<PosixFile>(std::move(descriptor), path, sync_support);
   if (mode == OpenMode::kReadUncached) file->bypass_page_cache();
@@ -252,7 +264,8 @@ Result<> PosixFileSystem::sync_directory(const Path& path) {
   const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_valid() && errno == EACCES && sync_support_ == SyncSupport::kOptional) return {};
   if (!descriptor.is_valid()) return make_file_error("open directory", directory);
-  return check_sync_call(::fsync(descriptor.get()), "sync directory", directory, sync_support_);
+  return check_sync_call(TEMP_FAILURE_RETRY(::fsync(descriptor.get())), "sync directory", directory,
+                         sync_support_);
 }
 
 Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
@@ -264,7 +277,7 @@ Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_pa
 }
 
 Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {
-  const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
   if (!descriptor.is_valid()) return make_file_error("open", path);
   std::string text;
   std::array<char, 4096> buffer{};
