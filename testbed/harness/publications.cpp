@@ -15,6 +15,18 @@ constexpr size_t kMaxConcurrentPublishes = 4;
 /// One process per object would make the setup of a larger catalog slow.
 constexpr size_t kMaxSetupPublishesPerContent = 16;
 
+/// No router joins the origins during the setup, so a publisher needs all of them for a majority. Each
+/// origin's
+/// --prefix decides whether it stores the content.
+std::vector<SocketAddress> list_origin_addresses(const RunContext& context) {
+  std::vector<SocketAddress> addresses;
+  for (size_t index = 0; index < context.get_scenario().hosts.size(); ++index) {
+    if (context.get_scenario().hosts[index].role == HostRole::kOrigin)
+      addresses.push_back(context.get_node_address(index));
+  }
+  return addresses;
+}
+
 }  // namespace
 
 Publications::Publications(RunContext& context, const Emulator& emulator)
@@ -137,12 +149,9 @@ void Publications::start_publish(size_t object_index) {
   command.add_option("--timeout",
                      std::to_string(to_seconds(content.timed_publish ? content.timed_publish->timeout
                                                                      : scenario_->run.setup_timeout)));
-  for (size_t index = 0; index < content.origin_host_indices.size(); ++index) {
-    const SocketAddress address = content.timed_publish
-                                      ? emulator_->get_publisher_addresses(object_index)[index]
-                                      : context_->get_node_address(content.origin_host_indices[index]);
+  for (const SocketAddress& address : content.timed_publish ? emulator_->get_publisher_addresses(object_index)
+                                                            : list_origin_addresses(*context_))
     command.add_option("--origin", address.to_string());
-  }
   running_publishes_.emplace_back(object_index, std::move(command)).process.start_process();
 }
 

@@ -205,6 +205,14 @@ def test_failed_fetches_have_distinct_results(start_run, output):
     assert [client["outcome"] for client in report["clients"]] == ["cancelled", "unavailable", "error"]
 
 
+def test_content_on_two_of_four_origins_is_published_during_the_setup(start_run):
+    scenario = make_scenario(make_clients("hash_sink"), content="origin_indices = [0, 3]")
+    for old, new in [('"origin", count = 2', '"origin", count = 4'), ("degree = 2", "degree = 4")]:
+        scenario = scenario.replace(old, new)
+    origins = start_run(scenario).read_report()["nodes"][:4]
+    assert [origin["bytes_sent"] > 100_000 for origin in origins] == [True, False, False, True]
+
+
 def test_unfinished_fetch_fails_the_run(start_run):
     report = start_run(make_scenario(make_clients("file"), run="timeout_s = 1")).read_report(expected_code=1)
     assert report["metrics"]["stretch"]["max"] == "inf"
