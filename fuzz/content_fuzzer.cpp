@@ -3,6 +3,7 @@
 #include "content/layout.hpp"
 #include "content/name_record.hpp"
 #include "content/sealed_key.hpp"
+#include "content/trust_file.hpp"
 
 namespace rankcast {
 namespace {
@@ -17,6 +18,8 @@ void check_text_formats(std::string_view text) {
     RANKCAST_ASSERT(parse_network_key(format_network_key(*key)).value() == *key);
   if (const auto key = parse_public_key_pem(text))
     RANKCAST_ASSERT(parse_public_key_pem(format_public_key_pem(*key)).value() == *key);
+  if (const auto file = parse_trust_file(text))
+    RANKCAST_ASSERT(file->publisher_key || !file->root_keys.empty());
   if (const auto key = parse_private_key_pem(text)) {
     RANKCAST_ASSERT(parse_private_key_pem(format_private_key_pem(*key)).value().bytes == key->bytes);
   }

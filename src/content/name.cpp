@@ -4,6 +4,7 @@
 #include <openssl/asn1.h>
 
 #include <algorithm>
+#include <locale>
 
 namespace rankcast {
 namespace {
@@ -120,7 +121,7 @@ std::string to_string(const ContentReference& reference) {
 std::string to_lowercase(std::string_view text) {
   std::string result(text);
   std::ranges::transform(result, result.begin(),
-                         [](unsigned char character) { return std::tolower(character); });
+                         [](char character) { return std::tolower(character, std::locale::classic()); });
   return result;
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "content/trust_file.hpp"
+
 namespace rankcast {
 
 void TrustStore::add_key(const PublicKey& public_key, std::string name_prefix) {
@@ -10,11 +12,10 @@ void TrustStore::add_key(const PublicKey& public_key, std::string name_prefix) {
 }
 
 Result<> TrustStore::add_keys_pem(std::string_view text, const std::string& name_prefix) {
-  const Result<std::vector<PublicKey>> root_keys = parse_root_keys_pem(text);
-  RANKCAST_RETURN_IF_ERROR(root_keys);
-  for (const PublicKey& root_key : *root_keys) root_entries_.push_back({root_key, name_prefix});
-  if (!root_keys->empty() && text.find(kPublicKeyPemHeader) == std::string_view::npos) return {};
-  return parse_public_key_pem(text).map([&](const PublicKey& key) { add_key(key, name_prefix); });
+  return parse_trust_file(text).map([&](const TrustFile& file) {
+    for (const PublicKey& root_key : file.root_keys) root_entries_.push_back({root_key, name_prefix});
+    if (file.publisher_key) add_key(*file.publisher_key, name_prefix);
+  });
 }
 
 std::vector<PublicKey> TrustStore::list_root_keys(std::string_view name) const {
