@@ -15,7 +15,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The daemon does not answer scrapes."}
       - alert: RankcastCannotServe
-        expr: rankcast_service_error == 1
+        expr: rankcast_service_error{reason!="draining"} == 1
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The node cannot serve ({{ $labels.reason }}); /healthz has the details."}

@@ -8,11 +8,20 @@
 namespace rankcast {
 namespace {
 
+/// The library selects its code by CPUID alone. An AVX instruction also needs the kernel to save its
+/// registers, which __builtin_cpu_supports() tests.
+bool has_disabled_vector_registers(uint64_t features) {
+  return ((features & IMB_FEATURE_AVX) != 0 && !__builtin_cpu_supports("avx")) ||
+         ((features & IMB_FEATURE_AVX512F) != 0 && !__builtin_cpu_supports("avx512f"));
+}
+
 /// The manager is only a table of functions here, so all threads share it. Returns nullptr without AES-NI.
 IMB_MGR* create_ipsec_mb_manager() {
-  if ((imb_get_feature_flags() & IMB_CPUFLAGS_SSE) != IMB_CPUFLAGS_SSE) return nullptr;
+  const uint64_t features = imb_get_feature_flags();
+  if ((features & IMB_CPUFLAGS_SSE) != IMB_CPUFLAGS_SSE) return nullptr;
   IMB_MGR* manager = alloc_mb_mgr(0);
-  if (manager != nullptr) init_mb_mgr_auto(manager, nullptr);
+  if (manager == nullptr) return nullptr;
+  has_disabled_vector_registers(features) ? init_mb_mgr_sse(manager) : init_mb_mgr_auto(manager, nullptr);
   return manager;
 }
 

@@ -104,7 +104,10 @@ void Router::set_cache_size(uint64_t size_bytes) {
 }
 
 std::vector<ServiceError> Router::list_service_errors() const {
-  return state_->forwarder->get_routing_agent().list_service_errors();
+  std::vector<ServiceError> errors = state_->forwarder->get_routing_agent().list_service_errors();
+  if (state_->discovery.load_meter.get_load() == RouterLoad::kDraining)
+    errors.push_back({"draining", "`rankcast drain` sends clients elsewhere until --cancel or a restart"});
+  return errors;
 }
 
 nlohmann::json Router::get_status() const {

@@ -1,6 +1,6 @@
 #include "identity/tls_context.hpp"
 
-#include "base/openssl_check.hpp"
+#include "base/tls_defaults.hpp"
 #include "identity/seeded_library.hpp"
 
 namespace rankcast {
@@ -24,17 +24,11 @@ TlsContextHandle make_tls_context(X509& root, const Digest& secret_seed) {
   const SeededRandomScope scope(random);
   TlsContextHandle handle(SSL_CTX_new_ex(get_seeded_library(), nullptr, TLS_method()));
   SSL_CTX* context = handle.get();
-  check_openssl_call(handle && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-                     SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
-                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-                     SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-                     SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
-                     SSL_CTX_set_num_tickets(context, 0) == 1 &&
-                     X509_STORE_add_cert(SSL_CTX_get_cert_store(context), &root) == 1);
-  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  replace_tls_defaults(
+      context,
+      {.cipher_suites = "TLS_AES_128_GCM_SHA256", .groups = "X25519", .signature_algorithms = "ed25519"});
+  check_openssl_call(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), &root) == 1);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer_certificate, nullptr);
   return handle;

@@ -1,11 +1,10 @@
 #include "io/network_interfaces.hpp"
 
 #include <algorithm>
-#include <iterator>
-#include <set>
 #include <sstream>
 
 #include "io/posix_file_system.hpp"
+#include "io/routing_tables.hpp"
 
 namespace rankcast {
 namespace {
@@ -16,19 +15,6 @@ constexpr auto kTetheringDrivers = std::to_array<std::string_view>(
 
 /// The DEVTYPE values of wired Ethernet, besides none.
 constexpr auto kWiredDeviceTypes = std::to_array<std::string_view>({"bond", "bridge", "dsa", "vlan"});
-
-/// A default route has only zeros in the column `length_index`.
-void add_default_route_interfaces(const std::filesystem::path& table_path, size_t length_index,
-                                  size_t name_index, std::set<std::string>& names) {
-  std::istringstream table(read_text_file(table_path).value_or(""));
-  for (std::string line; std::getline(table, line);) {
-    std::istringstream row(line);
-    const std::vector<std::string> columns(std::istream_iterator<std::string>(row), {});
-    if (columns.size() > std::max(length_index, name_index) &&
-        columns[length_index].find_first_not_of('0') == std::string::npos)
-      names.insert(columns[name_index]);
-  }
-}
 
 bool is_wired_ethernet(const std::filesystem::path& device_directory) {
   if (read_text_file(device_directory / "type").value_or("") != "1\n") return false;  // ARPHRD_ETHER
@@ -47,15 +33,14 @@ bool is_wired_ethernet(const std::filesystem::path& device_directory) {
 
 }  // namespace
 
-std::vector<NetworkInterface> list_network_interfaces(const std::filesystem::path& root) {
-  std::set<std::string> names;
-  add_default_route_interfaces(root / "proc/net/route", 7, 0, names);
-  add_default_route_interfaces(root / "proc/net/ipv6_route", 1, 9, names);
-  names.erase("lo");  // It has the routes that reject packets.
+NetworkInterface describe_network_interface(const std::string& name, const std::filesystem::path& root) {
+  return {name, !is_wired_ethernet(root / "sys/class/net" / name)};
+}
+
+std::vector<NetworkInterface> list_network_interfaces() {
   std::vector<NetworkInterface> interfaces;
-  interfaces.reserve(names.size());
-  for (const std::string& name : names)
-    interfaces.push_back({name, !is_wired_ethernet(root / "sys/class/net" / name)});
+  for (const std::string& name : list_routed_interfaces())
+    interfaces.push_back(describe_network_interface(name));
   return interfaces;
 }
 

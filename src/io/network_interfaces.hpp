@@ -17,8 +17,10 @@ struct NetworkInterface {
   bool operator==(const NetworkInterface&) const = default;
 };
 
-/// Returns the interfaces that have an IPv4 or IPv6 default route, by name. It reads `root`/proc and
-/// `root`/sys.
-std::vector<NetworkInterface> list_network_interfaces(const std::filesystem::path& root = "/");
+/// Reads `root`/sys.
+NetworkInterface describe_network_interface(const std::string& name, const std::filesystem::path& root = "/");
+
+/// Describes the result of list_routed_interfaces().
+std::vector<NetworkInterface> list_network_interfaces();
 
 }  // namespace rankcast

@@ -27,8 +27,10 @@ void TcpConnections::set_local_link(uint16_t socket_index, std::optional<LocalLi
 }
 
 void TcpConnections::set_server_name(const SocketAddress& remote, std::string_view host_and_port) {
-  const Result<HostAndPort> address = parse_host_and_port(host_and_port);
-  if (address && !parse_ip_address(address->host)) server_names_[remote] = address->host;
+  Result<HostAndPort> address = parse_host_and_port(host_and_port);
+  if (!address || parse_ip_address(address->host)) return;
+  if (address->host.ends_with('.')) address->host.pop_back();  // RFC 6066, section 3.
+  server_names_[remote] = address->host;
 }
 
 void TcpConnections::start_listening(TcpListener listener, TlsContext context) {

@@ -3,7 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include "base/openssl_check.hpp"
+#include "base/tls_defaults.hpp"
 
 namespace rankcast {
 namespace {
@@ -11,21 +11,24 @@ namespace {
 constexpr long kDaySeconds = 86'400;
 constexpr long kCertificateLifetimeDays = 3650;
 
+constexpr TlsAlgorithms kConnectionAlgorithms{
+    // A proxy that terminates TLS may lack version 1.3.
+    .min_version = TLS1_2_VERSION,
+    .cipher_suites = "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256",
+    // With the default groups, a client could choose a key exchange that costs 100 times as much.
+    .groups = "X25519:P-256",
+    .signature_algorithms =
+        "ECDSA+SHA256:ECDSA+SHA384:ECDSA+SHA512:ed25519:ed448:rsa_pss_pss_sha256:rsa_pss_rsae_sha256:"
+        "rsa_pss_rsae_sha384:rsa_pss_rsae_sha512:RSA+SHA256:RSA+SHA384:RSA+SHA512"};
+
 TlsContext make_tls_context(const SSL_METHOD* method) {
   TlsContext context(SSL_CTX_new(method), SSL_CTX_free);
-  // A proxy that terminates TLS may lack version 1.3.
-  check_openssl_call(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) == 1);
-  SSL_CTX_set_options(context.get(),
-                      SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
-  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context.get(), 0);
+  replace_tls_defaults(context.get(), kConnectionAlgorithms);
+  SSL_CTX_set_options(
+      context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  // With the default groups, a client could choose a key exchange that costs 100 times as much.
-  SSL_CTX_set1_groups_list(context.get(), "X25519:P-256");
   // Otherwise one SSL_read() lasts as long as the neighbor sends records without data.
   SSL_CTX_clear_mode(context.get(), SSL_MODE_AUTO_RETRY);
-  SSL_CTX_set_ciphersuites(context.get(),
-                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   return context;
 }
 

@@ -2,9 +2,11 @@
 
 #include <net/if.h>
 
+#include <ranges>
 #include <thread>
 
 #include "io/address_resolution.hpp"
+#include "io/routing_tables.hpp"
 #include "io/system.hpp"
 #include "io/tcp_connections.hpp"
 #include "library/path_syntax.hpp"
@@ -24,6 +26,17 @@ constexpr Duration kMaxRebindDelay = 8s;
 
 bool is_numeric_address(const std::string& router) {
   return parse_ip_address(parse_host_and_port(router)->host).has_value();
+}
+
+/// Returns the wildcard address unless the path or the routing policy of its interface needs another.
+IpAddress select_source_address(const Path& path, const std::vector<std::vector<SocketAddress>>& routers) {
+  if (const Result<IpAddress> address = parse_ip_address(path.source_address)) return *address;
+  auto addresses = std::views::join(routers);
+  const bool may_use_ipv4 =
+      addresses.begin() == addresses.end() ||
+      std::ranges::any_of(addresses, [](const SocketAddress& address) { return address.ip.is_ipv4(); });
+  if (path.interface_name.empty() || !may_use_ipv4) return {};
+  return find_policy_source_address(path.interface_name).value_or(IpAddress{});
 }
 
 }  // namespace
@@ -93,7 +106,7 @@ void PathConnector::update_source_port(TimePoint now, PathIndex index) {
 
 Result<> PathConnector::open_socket(PathIndex index) {
   Connection& connection = connections_[index];
-  const IpAddress source = parse_ip_address(connection.path.source_address).value_or(IpAddress{});
+  const IpAddress source = select_source_address(connection.path, connection.addresses);
   auto socket =
       UdpSocket::open({.local_address = {source}, .interface_name = connection.path.interface_name});
   RANKCAST_RETURN_IF_ERROR(socket);

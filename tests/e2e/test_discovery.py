@@ -1,6 +1,7 @@
 """Referrals between routers, remembered routers, and rankcast drain."""
 import contextlib
 import socket
+import urllib.error
 
 import pytest
 
@@ -70,7 +71,10 @@ def test_drain_moves_a_running_fetch_and_waits_for_a_pinned_one(network):
     slice_count = other.get_metric("rankcast_slices_sent_total")
     wait_until(lambda: other.get_metric("rankcast_slices_sent_total") > slice_count, "the fetch to continue")
     assert router.get_status()["discovery"]["load"] == "draining"
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        router.request_admin("/healthz")
     run_rankcast(*drain, "--cancel")
+    assert router.request_admin("/healthz") == "ok\n"
     assert router.get_status()["discovery"]["load"] != "draining"
 
 

@@ -1,10 +1,14 @@
 """Every command that takes an address works if only a later address of a DNS name does."""
+import sys
+
 import pytest
 
 from harness import RANKCAST, run_command
 
 # The namespace has only a loopback interface, and the daemons listen on ::1.
 UNUSABLE_ADDRESSES = {"no route": ["192.0.2.1"], "no listener": ["127.0.0.2", "127.0.0.3"]}
+PRINT_CLIENT_HELLO = """import socket
+print(socket.create_server(("127.0.0.1", 443)).accept()[0].recv(4096).hex())"""
 
 
 @pytest.mark.parametrize("fault", UNUSABLE_ADDRESSES)
@@ -27,3 +31,13 @@ def test_commands_skip_an_unusable_first_address(network, fault):
                       ["prefetch", content.name, "--router", router, *key_arguments],
                       ["status", router]]:
         run_command(*namespace.command_prefix, RANKCAST, *arguments)
+
+
+def test_tls_server_name_omits_the_dot_of_an_absolute_name(network):
+    namespace, hosts_path = network.create_namespace(), network.make_path("hosts")
+    hosts_path.write_text("127.0.0.1 cdn.test. cdn.test\n")
+    namespace.mount_hosts_file(hosts_path)
+    server = network.start_process(sys.executable, "-c", PRINT_CLIENT_HELLO, namespace=namespace)
+    network.start_fetch(network.create_content(1), ["cdn.test.:443"], namespace=namespace)
+    server.wait_for_exit()
+    assert b"\x00\x08cdn.test" in bytes.fromhex(server.read_stdout())

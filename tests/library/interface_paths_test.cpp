@@ -1,9 +1,10 @@
-// Interface enumeration on a directory that imitates /proc and /sys, and the router cache.
+// Interface enumeration on a directory that imitates /sys, and the router cache.
 #include "library/interface_paths.hpp"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <set>
 
 #include "io/posix_file_system.hpp"
 #include "io/temporary_directory.hpp"
@@ -21,36 +22,41 @@ class InterfacePathsTest : public testing::Test {
     std::ofstream(root.get_path() / path, std::ios::app) << text;
   }
 
-  void add_interface(const std::string& name, const std::string& properties = "",
-                     const std::string& mask = "00000000") const {
-    append_text("proc/net/route", name + "\t00000000\t010200C0\t0003\t0\t0\t100\t" + mask + "\t0\t0\t0\n");
+  void add_interface(const std::string& name, const std::string& properties = "") {
+    routed_names.insert(name);
     append_text("sys/class/net/" + name + "/type", "1\n");
     append_text("sys/class/net/" + name + "/uevent", properties);
   }
 
+  [[nodiscard]] std::vector<NetworkInterface> list_interfaces() const {
+    std::vector<NetworkInterface> interfaces;
+    interfaces.reserve(routed_names.size());
+    for (const std::string& name : routed_names)
+      interfaces.push_back(describe_network_interface(name, root.get_path()));
+    return interfaces;
+  }
+
   InterfacePaths expand_path(std::string_view text) {
     paths = {parse_path(text)};
-    return {paths, [this] { return list_network_interfaces(root.get_path()); }};
+    return {paths, [this] { return list_interfaces(); }};
   }
 
   TemporaryDirectory root;
+  std::set<std::string> routed_names;
   std::vector<Path> paths;
 };
 
 TEST_F(InterfacePathsTest, OnlyWiredEthernetIsUnmetered) {
   add_interface("eth0");
-  add_interface("lan0", "", "00FFFFFF");
   add_interface("wlan0", "DEVTYPE=wlan\n");
   add_interface("usb0");
   append_text("sys/class/net/usb0/device/uevent", "");
   std::filesystem::create_symlink("../drivers/rndis_host",
                                   root.get_path() / "sys/class/net/usb0/device/driver");
-  append_text("proc/net/ipv6_route",
-              "0 00 0 00 0 ffffffff 1 0 00200200 lo\n0 00 0 00 0 400 1 0 00000003 ppp0\n");
+  routed_names.insert("ppp0");
   using Interface = NetworkInterface;
-  EXPECT_THAT(
-      list_network_interfaces(root.get_path()),
-      ElementsAre(Interface{"eth0", false}, Interface{"ppp0"}, Interface{"usb0"}, Interface{"wlan0"}));
+  EXPECT_THAT(list_interfaces(), ElementsAre(Interface{"eth0", false}, Interface{"ppp0"}, Interface{"usb0"},
+                                             Interface{"wlan0"}));
 }
 
 TEST_F(InterfacePathsTest, MeteredLinkNeedsConsentAndAloneGetsTheBudget) {
