@@ -1,0 +1,84 @@
+"""Published trees and preloads that an earlier release has written. See the README of the fixture."""
+import json
+import random
+import shutil
+
+import pytest
+
+from harness import SOURCE_DIRECTORY, Content, run_command, run_rankcast
+from harness.network import repeat_option
+
+FIXTURE_DIRECTORY = SOURCE_DIRECTORY / "tests/fixtures"
+
+
+def write_version(path, number):
+    """Each version edits one file and adds one. Version 4 and later remove the file of version 1."""
+    data = bytearray(random.Random(0).randbytes(300_000))
+    data[1000 * number:1000 * number] = b"edit"
+    if path.name.startswith("file"):
+        path.write_bytes(data)
+    else:
+        (path / "maps").mkdir(parents=True)
+        (path / "game").write_bytes(data)
+        for index in range(1 if number < 4 else 2, number + 1):
+            (path / f"maps/{index}").write_bytes(random.Random(index).randbytes(3000))
+    return path
+
+
+class StoredNetwork:
+    def __init__(self, network):
+        self.network = network
+        self.directory = network.make_path("fixture")
+        shutil.unpack_archive(FIXTURE_DIRECTORY / "releases-v1/releases.tar.xz", self.directory)
+        for path in (FIXTURE_DIRECTORY / "keys-v1").iterdir():
+            shutil.copyfile(path, network.keys.private_key.with_name(path.name))
+        for store_name in ("origin1", "origin2"):
+            network.start_origin("--origin-count", 2, store_directory=self.directory / store_name)
+        self.router = network.start_router()
+
+    def release_name(self, name, **options):
+        keys = self.network.keys
+        return run_rankcast("release", name, *repeat_option("--origin", self.network.origins), "--key",
+                            keys.private_key, "--network-key", keys.network_key, **options)
+
+    def install_version(self, kind, number, output_name):
+        """Compares the output with the published version, and returns the received slices."""
+        output_path = self.directory / output_name
+        fetch = self.network.start_fetch(Content(f"/{kind}/{number}", None), [self.router], "--wait",
+                                         output_path=output_path)
+        fetch.wait_for_exit()
+        run_command("diff", "-r", write_version(self.network.make_path(kind), number), output_path)
+        return json.loads(fetch.read_stdout())["slices_received"]
+
+
+@pytest.fixture
+def stored(network):
+    return StoredNetwork(network)
+
+
+@pytest.mark.parametrize("kind", ["tree", "file"])
+def test_stored_versions_are_released_in_order_and_install(stored, kind):
+    assert f"release /{kind}/3 first" in stored.release_name(f"/{kind}/4", expected_code=2).stderr
+    for number in (3, 4):
+        stored.release_name(f"/{kind}/{number}")
+    for number in (1, 2, 3, 4, 2):
+        stored.install_version(kind, number, "updated")
+        stored.install_version(kind, number, f"fresh-{number}")
+
+
+@pytest.mark.parametrize("kind", ["tree", "file"])
+def test_stored_preloads_install_without_a_download(stored, kind):
+    stored.release_name(f"/{kind}/3")
+    for output_name in (f"{kind}-update", f"{kind}-fresh"):
+        assert stored.install_version(kind, 3, output_name) == 0
+        assert not (stored.directory / f"{output_name}.rankcast/preload").exists()
+
+
+@pytest.mark.parametrize("kind", ["tree", "file"])
+def test_stored_version_is_the_base_of_a_new_one(stored, kind):
+    network = stored.network
+    source = write_version(network.make_path(kind), 5)
+    network.start_publish(Content(f"/{kind}/5", source), "--base", f"/{kind}/2").wait_for_exit()
+    for number in (1, 5, 2, 5):
+        stored.install_version(kind, number, "updated")
+    stored.install_version(kind, 5, "fresh")
