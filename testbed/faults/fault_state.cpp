@@ -73,6 +73,7 @@ void HostState::apply_fault(const Fault& fault, bool is_active) {
     active_faults.push_back(&fault);
   }
   if (fault.action == kStart) std::erase_if(active_faults, is_crash);
+  clock_step += is_active ? fault.clock_step : -fault.clock_step;
   if (fault.action == kCancel) is_cancelled = true;
   is_crashed = std::ranges::any_of(active_faults, is_crash);
   if (is_crashed) std::erase_if(active_faults, is_pause);

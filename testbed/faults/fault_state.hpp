@@ -31,6 +31,7 @@ struct HostState {
   bool is_paused = false;
   bool is_cancelled = false;
   double corruption_probability = 0;
+  Duration clock_step{};  ///< The sum of the active step_clock faults.
   std::vector<const Fault*> active_faults;
 
   void apply_fault(const Fault& fault, bool is_active);

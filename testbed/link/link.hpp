@@ -48,6 +48,9 @@ class LinkModel {
   bool take_policer_tokens(TimePoint now, size_t ip_size_bytes);
   [[nodiscard]] Duration compute_service_time(TimePoint start_time, double size_bytes) const;
 
+  /// Returns whether the next transmitted packet is lost. propagate_packet() includes it.
+  bool sample_loss();
+
   /// Applies the loss, the delay and the damage to a packet whose last bit is sent at `departure_time`.
   Transmission propagate_packet(TimePoint departure_time);
 
@@ -85,7 +88,6 @@ class LinkModel {
   void count_delivery(size_t ip_size_bytes, Duration queue_delay);
   void drain_queue(TimePoint now);
   TimePoint compute_arrival_time(TimePoint departure_time);
-  bool sample_loss();
   bool sample_event(double probability) { return probability > 0 && random_.sample_uniform() < probability; }
 
   DirectionParameters parameters_;

@@ -7,6 +7,8 @@
 
 namespace rankcast::testbed {
 
+/// A link generates the packets of these flows itself, and does not pass them on.
+inline constexpr uint32_t kFirstTcpFlowId = uint32_t{1} << 31;
 inline constexpr uint32_t kCrossTrafficFlowId = UINT32_MAX;
 
 struct LinkPacket {

@@ -27,6 +27,15 @@ enum class LossModel : uint8_t { kBernoulli, kGilbert };
 enum class QueueKind : uint8_t { kFifo, kCodel, kPie, kFqCodel };
 inline constexpr std::array<std::string_view, 4> kQueueNames{"fifo", "codel", "pie", "fq_codel"};
 
+enum class TcpAlgorithm : uint8_t { kCubic, kBbr };
+
+/// Endless TCP flows that compete on a link. They require a QueuedLink.
+struct TcpFlowParameters {
+  size_t count = 0;
+  TcpAlgorithm algorithm = TcpAlgorithm::kCubic;
+  Duration rtt{};  ///< Of their whole path, without queueing.
+};
+
 /// A factor that changes cyclically. Times are relative to time 0 and may be negative.
 struct MultiplierCycle {
   std::vector<double> multipliers;  ///< Empty means a constant factor of 1.
@@ -54,6 +63,7 @@ struct DirectionParameters {
   MultiplierCycle rate_cycle;  ///< At least one multiplier must be positive.
   MultiplierCycle delay_cycle;
   double cross_traffic_bps = 0;
+  TcpFlowParameters tcp_flows;
   double policer_rate_bps = kUnlimitedRate;  ///< A token bucket in front of the queue.
   double policer_burst_bytes = 65'536;
   double reorder_rate = 0;

@@ -3,8 +3,8 @@
 namespace rankcast::testbed {
 namespace {
 
-/// Bounds the work after an idle period. Earlier cross traffic has no effect on the queue.
-constexpr Duration kMaxCrossTrafficHistory = 2s;
+/// Bounds the work after an idle period. Cross traffic and TCP flows resume this long before the next packet.
+constexpr Duration kMaxBackgroundHistory = 2s;
 
 }  // namespace
 
@@ -20,13 +20,16 @@ void QueuedLink::add_packet(LinkPacket packet) {
 
 void QueuedLink::run_until(TimePoint end_time, const PacketReceiver& receiver) {
   for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
-    next_cross_traffic_time_ = std::max(next_cross_traffic_time_, time - kMaxCrossTrafficHistory);
+    skip_idle_period(time - kMaxBackgroundHistory);
+    const TimePoint tcp_time = tcp_flows_ ? std::max(now_, tcp_flows_->get_next_event_time()) : kNoDeadline;
     const TimePoint departure_time = get_next_departure_time();
-    now_ = std::min({time, departure_time, next_cross_traffic_time_});
+    now_ = std::min({time, departure_time, next_cross_traffic_time_, tcp_time});
     if (now_ == departure_time) {
       transmit_next_packet(receiver);
     } else if (now_ == next_cross_traffic_time_) {
       enqueue_cross_traffic();
+    } else if (now_ == tcp_time) {
+      run_tcp_event();
     } else {
       enqueue_arrival();
     }
@@ -53,7 +56,7 @@ TimePoint QueuedLink::get_next_arrival_time() const {
 }
 
 TimePoint QueuedLink::get_next_departure_time() const {
-  if (queued_packet_count_ + queued_cross_traffic_count_ == 0 || model_.get_rate_factor() == 0)
+  if (queued_packet_count_ + queued_background_count_ == 0 || model_.get_rate_factor() == 0)
     return kNoDeadline;
   return std::max(now_, transmission_end_time_);
 }
@@ -77,18 +80,34 @@ void QueuedLink::enqueue_arrival() {
   arrivals_.pop_back();
   packet.time = now_;
   count_packet(load_.packets_offered);
+  add_load(load_.offered_counts, 1);
   if (model_.admit_packet(packet.ip_size_bytes) != LinkDrop::kNone) return;
   if (!model_.take_policer_tokens(now_, packet.ip_size_bytes)) {
-    count_packet(load_.packets_dropped);
+    count_drop();
     return;
   }
   ++queued_packet_count_;
   get_queue().enqueue_packet(std::move(packet));
 }
 
+void QueuedLink::skip_idle_period(TimePoint end_time) {
+  next_cross_traffic_time_ = std::max(next_cross_traffic_time_, end_time);
+  const TcpFlowParameters& parameters = model_.get_parameters().tcp_flows;
+  if (parameters.count == 0 || time_zero_ == kNoDeadline) return;
+  if (!tcp_flows_) tcp_flows_ = std::make_unique<TcpFlows>(parameters, ~queue_seed_, end_time);
+  if (tcp_flows_->get_next_event_time() < end_time) tcp_flows_->postpone_sending(end_time);
+}
+
+void QueuedLink::run_tcp_event() {
+  std::optional<LinkPacket> packet = tcp_flows_->run_event(now_);
+  if (!packet || !model_.take_policer_tokens(now_, packet->ip_size_bytes)) return;
+  ++queued_background_count_;
+  get_queue().enqueue_packet(std::move(*packet));
+}
+
 void QueuedLink::enqueue_cross_traffic() {
   next_cross_traffic_time_ += from_seconds(8 * kEthernetMtuBytes / model_.get_parameters().cross_traffic_bps);
-  ++queued_cross_traffic_count_;
+  ++queued_background_count_;
   get_queue().enqueue_packet(
       {.time = now_, .ip_size_bytes = kEthernetMtuBytes, .flow_id = kCrossTrafficFlowId});
 }
@@ -97,12 +116,15 @@ void QueuedLink::transmit_next_packet(const PacketReceiver& receiver) {
   std::optional<LinkPacket> packet = get_queue().dequeue_packet(now_);
   if (!packet) return;
   transmission_end_time_ = now_ + model_.compute_service_time(now_, packet->ip_size_bytes);
-  if (packet->flow_id == kCrossTrafficFlowId) {
-    --queued_cross_traffic_count_;
+  if (packet->flow_id >= kFirstTcpFlowId) {
+    --queued_background_count_;
+    if (packet->flow_id == kCrossTrafficFlowId) return;
+    add_load(load_.tcp_flow_bytes, packet->ip_size_bytes);
+    if (!model_.sample_loss()) tcp_flows_->deliver_packet(transmission_end_time_, *packet);
     return;
   }
   --queued_packet_count_;
-  count_transmitted_bytes(packet->ip_size_bytes);
+  add_load(load_.transmitted_bytes, packet->ip_size_bytes);
   const Transmission transmission = model_.propagate_packet(transmission_end_time_);
   if (transmission.drop != LinkDrop::kNone) return;
   packet->datagram.resize(model_.damage_datagram(transmission, packet->datagram));
@@ -114,20 +136,29 @@ void QueuedLink::transmit_next_packet(const PacketReceiver& receiver) {
 }
 
 void QueuedLink::handle_queue_drop(const LinkPacket& packet) {
-  if (packet.flow_id == kCrossTrafficFlowId) {
-    --queued_cross_traffic_count_;
+  if (packet.flow_id >= kFirstTcpFlowId) {
+    --queued_background_count_;
   } else {
     --queued_packet_count_;
-    count_packet(load_.packets_dropped);
+    count_drop();
   }
 }
 
-void QueuedLink::count_transmitted_bytes(size_t size_bytes) {
+void QueuedLink::count_drop() {
+  count_packet(load_.packets_dropped);
+  add_load(load_.dropped_counts, 1);
+}
+
+void QueuedLink::add_load(std::vector<uint64_t>& series, uint64_t value) {
   if (now_ < time_zero_) return;
   const auto interval_index = static_cast<size_t>((now_ - time_zero_) / kLinkLoadInterval);
   if (load_.transmitted_bytes.empty()) load_.first_interval_index = interval_index;
-  load_.transmitted_bytes.resize(interval_index - load_.first_interval_index + 1);
-  load_.transmitted_bytes.back() += size_bytes;
+  if (const size_t count = interval_index - load_.first_interval_index + 1; count > series.size()) {
+    for (std::vector<uint64_t>* values :
+         {&load_.transmitted_bytes, &load_.offered_counts, &load_.dropped_counts, &load_.tcp_flow_bytes})
+      values->resize(count);
+  }
+  series.back() += value;
 }
 
 }  // namespace rankcast::testbed

@@ -4,18 +4,24 @@
 
 #include "testbed/link/link.hpp"
 #include "testbed/link/queue_discipline.hpp"
+#include "testbed/link/tcp_flows.hpp"
 
 namespace rankcast::testbed {
 
 inline constexpr Duration kLinkLoadInterval = 500ms;
 
-/// What a link has carried since time 0, without cross traffic. Bytes are IP bytes.
+/// What a link has carried since time 0, without cross traffic and TCP flows. Bytes are IP bytes.
 struct LinkLoad {
   uint64_t packets_offered = 0;
   uint64_t packets_dropped = 0;  ///< By the queue or the policer.
   uint64_t packets_marked = 0;
+
+  // Each vector has one element per kLinkLoadInterval from `first_interval_index`.
   size_t first_interval_index = 0;
-  std::vector<uint64_t> transmitted_bytes;  ///< In each kLinkLoadInterval from `first_interval_index`.
+  std::vector<uint64_t> transmitted_bytes;
+  std::vector<uint64_t> offered_counts;
+  std::vector<uint64_t> dropped_counts;
+  std::vector<uint64_t> tcp_flow_bytes;  ///< Transmitted for the link's TCP flows.
 };
 
 class QueuedLink {
@@ -39,7 +45,7 @@ class QueuedLink {
   /// Multiplies the rate from `now`, in place of the previous `rate_factor`. Zero stops the transmitter.
   void set_rate_factor(TimePoint now, double rate_factor);
 
-  /// Sets the reference of the cycles, and starts to record the load then.
+  /// Sets the reference of the cycles, and starts the TCP flows and the record of the load.
   void set_time_zero(TimePoint time_zero);
   [[nodiscard]] const LinkLoad& get_load() const { return load_; }
 
@@ -59,19 +65,25 @@ class QueuedLink {
   [[nodiscard]] TimePoint get_next_departure_time() const;
   QueueDiscipline& get_queue();
   void enqueue_arrival();
+  void skip_idle_period(TimePoint end_time);
   void enqueue_cross_traffic();
+  void run_tcp_event();
   void transmit_next_packet(const PacketReceiver& receiver);
   void handle_queue_drop(const LinkPacket& packet);
   void count_packet(uint64_t& counter) const { counter += now_ >= time_zero_ ? 1 : 0; }
-  void count_transmitted_bytes(size_t size_bytes);
+  void count_drop();
+
+  /// Adds `value` to the current interval of `series`, which is a member of `load_`.
+  void add_load(std::vector<uint64_t>& series, uint64_t value);
 
   LinkModel model_;
   uint64_t queue_seed_;
   std::unique_ptr<QueueDiscipline> queue_;  ///< Created for the first packet.
   std::vector<Arrival> arrivals_;           ///< A min-heap.
   uint64_t arrival_count_ = 0;
-  size_t queued_packet_count_ = 0;  ///< Without cross traffic.
-  size_t queued_cross_traffic_count_ = 0;
+  size_t queued_packet_count_ = 0;       ///< Of add_packet().
+  size_t queued_background_count_ = 0;   ///< Of cross traffic and TCP flows.
+  std::unique_ptr<TcpFlows> tcp_flows_;  ///< Created for the first packet after set_time_zero().
   TimePoint now_;
   TimePoint transmission_end_time_;
   TimePoint next_cross_traffic_time_;

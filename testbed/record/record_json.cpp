@@ -53,7 +53,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, node_index, bytes_sent, bytes_rec
                                    bytes_received_from_other_groups, peak_pending_entries,
                                    residual_pending_entries, peak_rss_mib, cpu_s, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedLinkRecord, link_index, packets_offered, packets_dropped,
-                                   packets_marked, first_interval_index, transmitted_bytes)
+                                   packets_marked, first_interval_index, transmitted_bytes, offered_counts,
+                                   dropped_counts, tcp_flow_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishRecord, object_index, outcome, error_message, end_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRecord, shard_index, packet_count, unintended_drop_count,
                                    tunnel_drop_count, lags, cpu_s, core_count, convergence_s)

@@ -13,9 +13,12 @@ constexpr double kMaxCapacityBps = 1e13;
 /// A modelled fetch that takes longer than this multiple of timeout_s after the last fault never completes.
 constexpr int kHorizonFactor = 10;
 
-Capacity get_capacity(const DirectionParameters& direction, Duration time, double rate_factor) {
+Capacity get_capacity(const DirectionParameters& direction, Duration time, double rate_factor,
+                      PrivateLinkShare share = PrivateLinkShare::kAll) {
+  const size_t flow_count = 1 + (share == PrivateLinkShare::kFair ? direction.tcp_flows.count : 0);
   const double rate_bps = rate_factor > 0 ? direction.get_capacity_bps(time, rate_factor) : 0;
-  return {std::clamp(rate_bps, 0.0, kMaxCapacityBps), direction.rate_cycle.get_next_change(time)};
+  return {std::clamp(rate_bps / static_cast<double>(flow_count), 0.0, kMaxCapacityBps),
+          direction.rate_cycle.get_next_change(time)};
 }
 
 /// One interface of a client.
@@ -29,7 +32,7 @@ struct AccessPath {
 /// Maximum flows through the origins and routers, while none of their links changes.
 class CapacityModel::Backbone {
  public:
-  Backbone(const Scenario& scenario, const FaultState& faults, Duration time)
+  Backbone(const Scenario& scenario, const FaultState& faults, Duration time, PrivateLinkShare share)
       : scenario_(&scenario),
         faults_(&faults),
         version_(faults.get_backbone_version()),
@@ -41,7 +44,7 @@ class CapacityModel::Backbone {
         if (!faults.is_link_usable(link_index)) continue;
         const double factor = faults.get_link_rate_factor(link_index);
         add_direction(link.upstream_host_index, node_index,
-                      get_capacity(link.parameters.downlink, time, factor));
+                      get_capacity(link.parameters.downlink, time, factor, share));
         add_direction(node_index, link.upstream_host_index,
                       get_capacity(link.parameters.uplink, time, factor));
       }
@@ -137,8 +140,9 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario, const RunRec
   return events;
 }
 
-CapacityModel::CapacityModel(const Scenario& scenario, const RunRecord& record)
+CapacityModel::CapacityModel(const Scenario& scenario, const RunRecord& record, PrivateLinkShare share)
     : scenario_(&scenario),
+      share_(share),
       faults_(scenario),
       events_(list_fault_events(scenario, record)),
       publish_times_(scenario.objects.size()) {
@@ -159,7 +163,7 @@ void CapacityModel::sweep_timeline(const std::function<bool(Duration)>& advance_
   const auto sweep_to = [&](Duration end_time) {
     while (time < end_time) {
       if (!backbone_ || !backbone_->is_valid_at(time))
-        backbone_ = std::make_unique<Backbone>(*scenario_, faults_, time);
+        backbone_ = std::make_unique<Backbone>(*scenario_, faults_, time, share_);
       time = std::min(end_time, backbone_->get_next_change());
       if (!advance_to(time)) return false;
     }
@@ -174,7 +178,7 @@ void CapacityModel::sweep_timeline(const std::function<bool(Duration)>& advance_
 
 Capacity CapacityModel::get_access_capacity(size_t link_index, Duration time) const {
   return get_capacity(scenario_->links[link_index].parameters.downlink, time,
-                      faults_.get_link_rate_factor(link_index));
+                      faults_.get_link_rate_factor(link_index), share_);
 }
 
 Capacity CapacityModel::get_shared_capacity(std::optional<size_t> shared_link_index, Duration time) const {

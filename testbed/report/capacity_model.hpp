@@ -19,10 +19,14 @@ struct Capacity {
 /// Returns all fault events in time order, including those that the publishes of `record` triggered.
 std::vector<FaultEvent> list_fault_events(const Scenario& scenario, const RunRecord& record);
 
+/// What a client gets of an access link or a link between nodes that has TCP flows.
+enum class PrivateLinkShare : uint8_t { kAll, kFair };
+
 class CapacityModel {
  public:
   /// Only the publishes of `record` are used.
-  CapacityModel(const Scenario& scenario, const RunRecord& record);
+  CapacityModel(const Scenario& scenario, const RunRecord& record,
+                PrivateLinkShare share = PrivateLinkShare::kAll);
   ~CapacityModel();
 
   /// Divides the time from 0 into intervals in which no fault and no link between nodes changes. Calls
@@ -43,6 +47,7 @@ class CapacityModel {
   class Backbone;
 
   const Scenario* scenario_;
+  PrivateLinkShare share_;
   FaultState faults_;
   std::vector<FaultEvent> events_;
   std::vector<Duration> publish_times_;  ///< By object.

@@ -72,6 +72,13 @@ Evaluation evaluate_run(const Scenario& scenario, const RunRecord& record) {
                         .invalid_reasons = list_invalid_reasons(sum_emulators(record.emulators)),
                         .ideal_fetches = compute_ideal_fetches(scenario, record),
                         .fair_schedule = compute_fair_schedule(scenario, record)};
+  // The fluid model continues after a timeout, but the links' loads do not.
+  if (std::ranges::count(record.clients, Outcome::kUnfinished, &ClientRecord::outcome) > 0) {
+    for (std::vector<SaturatedPeriod>& periods : evaluation.fair_schedule.saturated_periods) {
+      for (SaturatedPeriod& period : periods)
+        period.end_time = std::min(period.end_time, from_seconds(record.end_s));
+    }
+  }
   const MetricInput input{.scenario = &scenario,
                           .record = &record,
                           .ideal_fetches = evaluation.ideal_fetches,

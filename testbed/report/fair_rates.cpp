@@ -15,16 +15,18 @@ size_t FairRates::add_client(std::span<const InterfaceDemand> interfaces, double
   std::optional<size_t> total_index;
   if (total_bps > max_total_bps) total_index = solver_.add_constraint(max_total_bps);
 
+  // The TCP flows come first, so that the flows of the interfaces are consecutive.
+  for (const InterfaceDemand& interface : interfaces) {
+    if (interface.shared_link_index) get_shared_constraint(*interface.shared_link_index);
+  }
   size_t flow_index = 0;
   for (const InterfaceDemand& interface : interfaces) {
     flow_index = solver_.add_flow(std::min(interface.max_rate_bps, max_total_bps));
     if (interface.max_rate_bps <= 0) continue;
     if (total_index) solver_.add_term(*total_index, flow_index, 1);
-    if (interface.shared_link_index) {
-      const auto [entry, is_new] = shared_constraint_indices_.try_emplace(*interface.shared_link_index);
-      if (is_new) entry->second = solver_.add_constraint(get_capacity_bps(entry->first));
-      solver_.add_term(entry->second, flow_index, interface.shared_weight);
-    }
+    if (interface.shared_link_index)
+      solver_.add_term(get_shared_constraint(*interface.shared_link_index), flow_index,
+                       interface.shared_weight);
     if (interface.egress_set != nullptr) {
       const auto [entry, is_new] = pool_indices_.try_emplace(interface.egress_set, pools_.size());
       if (is_new) pools_.push_back({.egress_set = interface.egress_set});
@@ -35,6 +37,7 @@ size_t FairRates::add_client(std::span<const InterfaceDemand> interfaces, double
 }
 
 void FairRates::compute_rates(std::set<EgressSet>& saturated_sets) {
+  add_egress_tcp_flows();
   for (const EgressSet& egress_set : saturated_sets) add_egress_constraint(egress_set);
   for (bool has_new_constraint = true; has_new_constraint;) {
     solver_.compute_rates();
@@ -57,6 +60,31 @@ std::set<size_t> FairRates::list_saturated_links() const {
     if (solver_.is_saturated(index)) link_indices.insert(egress_set.begin(), egress_set.end());
   }
   return link_indices;
+}
+
+size_t FairRates::get_shared_constraint(size_t shared_link_index) {
+  const auto [entry, is_new] = shared_constraint_indices_.try_emplace(shared_link_index);
+  if (!is_new) return entry->second;
+  entry->second = solver_.add_constraint(get_capacity_bps(shared_link_index));
+  if (const auto flow = add_tcp_flows(shared_link_index))
+    solver_.add_term(entry->second, flow->first, flow->second);
+  return entry->second;
+}
+
+void FairRates::add_egress_tcp_flows() {
+  std::set<size_t> link_indices;
+  for (const Pool& pool : pools_) link_indices.insert(pool.egress_set->begin(), pool.egress_set->end());
+  for (const size_t link_index : link_indices) {
+    if (const auto flow = add_tcp_flows(link_index))
+      pools_.push_back({&*tcp_egress_sets_.insert(EgressSet{link_index}).first, {*flow}});
+  }
+}
+
+std::optional<std::pair<size_t, double>> FairRates::add_tcp_flows(size_t shared_link_index) {
+  const size_t count =
+      capacities_->get_scenario().shared_links[shared_link_index].parameters.downlink.tcp_flows.count;
+  if (count == 0) return std::nullopt;
+  return std::pair(solver_.add_flow(get_capacity_bps(shared_link_index)), static_cast<double>(count));
 }
 
 bool FairRates::add_egress_constraint(const EgressSet& egress_set) {

@@ -48,6 +48,15 @@ class FairRates {
     std::vector<std::pair<size_t, double>> flows_and_weights;
   };
 
+  /// Returns the constraint of a shared link. The first call adds it, with the link's TCP flows.
+  size_t get_shared_constraint(size_t shared_link_index);
+
+  /// Adds one pool for the TCP flows of each egress link that the clients use.
+  void add_egress_tcp_flows();
+
+  /// Adds the TCP flows of a shared or egress link as one flow, and returns its index and its weight.
+  std::optional<std::pair<size_t, double>> add_tcp_flows(size_t shared_link_index);
+
   /// Limits the flows that can use no other links to the total capacity of `egress_set`. Returns false if
   /// that constraint exists.
   bool add_egress_constraint(const EgressSet& egress_set);
@@ -63,6 +72,7 @@ class FairRates {
   std::map<EgressSet, size_t> egress_constraint_indices_;
   std::unordered_map<const EgressSet*, size_t> pool_indices_;
   std::vector<Pool> pools_;
+  std::set<EgressSet> tcp_egress_sets_;
 };
 
 }  // namespace rankcast::testbed

@@ -150,7 +150,7 @@ FairSchedule compute_fair_schedule(const Scenario& scenario, const RunRecord& re
                                    double relative_tolerance) {
   FairSchedule schedule{.fair_times_s = std::vector(record.clients.size(), kInfinity)};
   schedule.saturated_periods.resize(scenario.shared_links.size());
-  CapacityModel capacities(scenario, record);
+  CapacityModel capacities(scenario, record, PrivateLinkShare::kFair);
   std::list<Component> components;
   for (auto& [root, clients] : group_clients(capacities, record))
     components.emplace_back(capacities, schedule, relative_tolerance, std::move(clients));
@@ -185,6 +185,7 @@ std::optional<double> compute_utilization(const LinkLoad& load, std::span<const 
     capacity_bytes += coverage.capacity_bytes;
     const size_t index = interval_index - load.first_interval_index;
     if (index < load.transmitted_bytes.size()) transmitted_bytes += load.transmitted_bytes[index];
+    if (index < load.tcp_flow_bytes.size()) transmitted_bytes += load.tcp_flow_bytes[index];
   }
   if (capacity_bytes <= 0) return std::nullopt;
   return static_cast<double>(transmitted_bytes) / capacity_bytes;

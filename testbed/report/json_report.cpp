@@ -44,6 +44,14 @@ json encode_metric(const std::vector<double>& sorted_samples) {
   return object;
 }
 
+/// Returns the random loss from the router to the client, over the egress, shared and access link.
+double compute_path_loss_rate(const Scenario& scenario, const ScenarioLink& link) {
+  double delivery_rate = 1 - link.parameters.downlink.loss_rate;
+  for (const size_t index : link.list_shared_links())
+    delivery_rate *= 1 - scenario.shared_links[index].parameters.downlink.loss_rate;
+  return 1 - delivery_rate;
+}
+
 void annotate_client(json& object, const Scenario& scenario, const ClientRecord& client,
                      const IdealFetch& ideal, double fair_time_s) {
   const ScenarioHost& host = scenario.hosts[client.client_index];
@@ -58,6 +66,7 @@ void annotate_client(json& object, const Scenario& scenario, const ClientRecord&
   for (size_t index = 0; index < client.interfaces.size(); ++index) {
     const ScenarioLink& link = scenario.links[host.link_indices[index]];
     object["interfaces"][index]["link_class"] = scenario.link_class_names[link.class_index];
+    object["interfaces"][index]["loss_rate"] = compute_path_loss_rate(scenario, link);
     object["interfaces"][index]["router"] = scenario.get_host_name(link.upstream_host_index);
   }
 }

@@ -18,12 +18,6 @@ constexpr size_t kMaxLinksPerPublicAddress = 25'000;
 /// Above it, an interface with `discovery` has links only to its region and to the bootstrap routers.
 constexpr size_t kMaxDiscoveryLinkCount = 100'000;
 
-/// The shared link that the next client of a router joins.
-struct OpenSharedLink {
-  size_t link_index = 0;
-  size_t free_slot_count = 0;
-};
-
 struct InterfacePlan {
   size_t class_index = 0;
   size_t router_group_index = 0;
@@ -36,7 +30,8 @@ struct InterfacePlan {
   std::optional<size_t> shared_class_index;
   size_t clients_per_shared_link = 0;
   bool is_shared_across_routers = false;
-  std::map<size_t, OpenSharedLink> open_shared_links;  ///< By router, or only at 0.
+  bool is_shared_across_groups = false;
+  OpenSharedLinks open_shared_links;
 };
 
 struct ArrivalProcess {
@@ -93,7 +88,10 @@ void read_shared_link_keys(TableReader& table, const ExpansionState& state, Inte
   plan.shared_class_index = table.get_choice<size_t>("shared_link_class", state.scenario.link_class_names);
   plan.clients_per_shared_link = table.get_integer("clients_per_shared_link", {1, kMaxHostCount});
   plan.is_shared_across_routers = table.get_flag("shared_across_routers");
-  const size_t client_count = std::min(plan.clients_per_shared_link, state.scenario.groups.back().count);
+  plan.is_shared_across_groups = table.get_flag("shared_across_groups");
+  const size_t client_count = std::min(
+      plan.clients_per_shared_link,
+      plan.is_shared_across_groups ? state.scenario.hosts.size() : state.scenario.groups.back().count);
   if (state.link_classes[*plan.shared_class_index].has_nat &&
       client_count * plan.router_count > kMaxLinksPerPublicAddress) {
     table.throw_error(
@@ -108,7 +106,8 @@ std::vector<InterfacePlan> read_interfaces(TableReader& group_table, ExpansionSt
   for (TableReader& table : group_table.get_tables("interfaces")) {
     table.reject_unknown_keys({"link_class", "router_group", "zipf_exponent", "same_region", "router_count",
                                "shared_link_class", "clients_per_shared_link", "shared_across_routers",
-                               "backup", "budget_bytes", "discovery", "remote_rtt_ms"});
+                               "shared_across_groups", "backup", "budget_bytes", "discovery",
+                               "remote_rtt_ms"});
     const auto group_index = table.get_choice<size_t>("router_group", list_names(scenario.groups));
     const HostGroup& group = scenario.groups[group_index];
     if (group.role == HostRole::kClient) table.throw_error("router_group", "must name a node group");
@@ -145,12 +144,13 @@ ArrivalProcess read_arrival_process(TableReader table) {
 
 void join_shared_link(ExpansionState& state, InterfacePlan& plan, ScenarioLink& link) {
   if (!plan.shared_class_index) return;
-  OpenSharedLink& open_link =
-      plan.open_shared_links[plan.is_shared_across_routers ? 0 : link.upstream_host_index];
+  OpenSharedLinks& open_links = plan.is_shared_across_groups
+                                    ? state.open_shared_links[*plan.shared_class_index]
+                                    : plan.open_shared_links;
+  OpenSharedLink& open_link = open_links[plan.is_shared_across_routers ? SIZE_MAX : link.upstream_host_index];
   if (open_link.free_slot_count == 0) {
-    open_link.link_index = add_shared_link(state, {.router_index = link.upstream_host_index,
-
-                                                   .class_index = *plan.shared_class_index});
+    open_link.link_index = add_shared_link(
+        state, {.router_index = link.upstream_host_index, .class_index = *plan.shared_class_index});
     open_link.free_slot_count = plan.clients_per_shared_link;
   }
   --open_link.free_slot_count;

@@ -5,9 +5,9 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr std::array<std::string_view, 12> kActionNames = {
-    "crash",      "start",   "power_loss", "pause",           "partition",       "link_down",
-    "nat_rebind", "set_mtu", "cancel",     "corrupt_payload", "corrupt_storage", "set_rate"};
+constexpr std::array<std::string_view, 13> kActionNames = {
+    "crash",   "start",  "power_loss",      "pause",           "partition", "link_down", "nat_rebind",
+    "set_mtu", "cancel", "corrupt_payload", "corrupt_storage", "set_rate",  "step_clock"};
 
 constexpr size_t kMaxFaultCount = 2'000'000;
 
@@ -37,6 +37,8 @@ void check_target_role(const TableReader& table, FaultAction action, HostRole ro
   require_role(FaultAction::kCancel, HostRole::kClient, "clients");
   require_role(FaultAction::kCorruptPayload, HostRole::kRouter, "routers");
   require_role(FaultAction::kCorruptStorage, HostRole::kOrigin, "origins");
+  if (action == FaultAction::kStepClock && role == HostRole::kClient)
+    table.throw_error("group", "must name a node group for step_clock");
 }
 
 std::vector<size_t> read_targets(TableReader& table, ExpansionState& state, FaultAction action) {
@@ -140,6 +142,9 @@ void read_action_parameters(TableReader& table, const Scenario& scenario, Fault&
     case FaultAction::kSetRate:
       read_rate_change(table, scenario, fault);
       break;
+    case FaultAction::kStepClock:
+      fault.clock_step = from_seconds(table.get_number("step_ms", kClockOffsetLimitsMs) / 1000);
+      break;
     case FaultAction::kCorruptPayload:
       fault.probability = table.get_number("probability", {0, 1});
       break;
@@ -176,7 +181,7 @@ std::string_view to_string(FaultAction action) { return kActionNames[static_cast
 void expand_fault(TableReader& table, ExpansionState& state) {
   table.reject_unknown_keys({"action", "at_s", "after_publish", "duration_s", "interval_s", "group",
                              "indices", "fraction", "regions", "direction", "interface_index", "mtu_bytes",
-                             "probability", "content", "byte_count", "rate_multiplier", "egress"});
+                             "probability", "content", "byte_count", "rate_multiplier", "egress", "step_ms"});
   Scenario& scenario = state.scenario;
   Fault prototype{.action = table.get_choice<FaultAction>("action", kActionNames)};
   read_schedule(table, scenario, prototype);

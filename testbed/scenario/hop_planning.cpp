@@ -3,6 +3,26 @@
 #include <map>
 
 namespace rankcast::testbed {
+namespace {
+
+/// Gives the TCP flows of each hop the mean RTT of the routes that cross the hop.
+void set_tcp_flow_rtts(HopPlan& plan) {
+  std::vector<Duration> rtt_sums(plan.hops.size());
+  std::vector<int64_t> route_counts(plan.hops.size());
+  for (const std::vector<uint32_t>& route : plan.routes) {
+    Duration rtt{};
+    for (const uint32_t index : route) rtt += 2 * plan.hops[index].parameters.downlink.delay;
+    for (const uint32_t index : route) {
+      rtt_sums[index] += rtt;
+      ++route_counts[index];
+    }
+  }
+  for (size_t index = 0; index < plan.hops.size(); ++index)
+    plan.hops[index].parameters.downlink.tcp_flows.rtt =
+        rtt_sums[index] / std::max<int64_t>(route_counts[index], 1);
+}
+
+}  // namespace
 
 HopPlan plan_hops(const Scenario& scenario) {
   std::vector<bool> has_rate_fault(scenario.links.size());
@@ -26,7 +46,8 @@ HopPlan plan_hops(const Scenario& scenario) {
     if (link.primary_link_index) {
       route.push_back(plan.routes[*link.primary_link_index].back());
     } else if (!route.empty() || link.alternate_count > 0 || has_rate_fault[index] ||
-               link.parameters.downlink.queue != QueueKind::kFifo) {
+               link.parameters.downlink.queue != QueueKind::kFifo ||
+               link.parameters.downlink.tcp_flows.count > 0) {
       route.push_back(static_cast<uint32_t>(plan.hops.size()));
       plan.hops.push_back({link.parameters, link.downlink_seed});
       // The link's own model applies the MTU, which a fault can raise.
@@ -34,6 +55,7 @@ HopPlan plan_hops(const Scenario& scenario) {
       parameters.downlink.mtu_bytes = parameters.uplink.mtu_bytes = SIZE_MAX;
     }
   }
+  set_tcp_flow_rtts(plan);
   return plan;
 }
 

@@ -10,6 +10,7 @@ constexpr Interval kMillisecondLimits{0, 1e6};
 constexpr Interval kCycleIntervalLimits{0.001, 1e6};
 constexpr Interval kMultiplierLimits{0, 1000};
 constexpr Interval kProbabilityLimits{0, 1};
+constexpr size_t kMaxTcpFlowCount = 10'000;
 
 void read_loss(TableReader& table, LinkClass& link_class) {
   link_class.loss_model =
@@ -71,6 +72,8 @@ LinkClass read_link_class(TableReader table) {
                              "rtt_multipliers",
                              "rtt_interval_s",
                              "cross_traffic_mbps",
+                             "tcp_flow_count",
+                             "tcp_algorithm",
                              "policer_mbps",
                              "policer_burst_bytes",
                              "reorder_rate",
@@ -100,6 +103,11 @@ LinkClass read_link_class(TableReader table) {
     table.add_warning("ecn", "has no effect with queue = \"fifo\"");
   read_loss(table, link_class);
   read_cycles(table, link_class);
+  link_class.tcp_flows.count = table.get_integer("tcp_flow_count", {0, kMaxTcpFlowCount}, 0);
+  if (link_class.tcp_flows.count > 0) {
+    link_class.tcp_flows.algorithm =
+        table.get_choice<TcpAlgorithm>("tcp_algorithm", {"cubic", "bbr"}, TcpAlgorithm::kCubic);
+  }
   if (table.has_key("policer_mbps")) {
     link_class.policer_burst_bytes = table.get_interval("policer_burst_bytes", {1500, 1e12}, 65'536);
   }
@@ -132,6 +140,7 @@ LinkParameters sample_link(const LinkClass& link_class, Random& random) {
   downlink.rate_bps = 1e6 * link_class.downlink_mbps.sample_log_uniform(random);
   downlink.rate_cycle = sample_cycle(link_class.rate_multipliers, link_class.rate_interval_s, random);
   downlink.cross_traffic_bps = 1e6 * link_class.cross_traffic_mbps.sample_log_uniform(random);
+  downlink.tcp_flows = link_class.tcp_flows;
   downlink.policer_rate_bps = 1e6 * link_class.policer_mbps.sample_log_uniform(random);
   downlink.policer_burst_bytes = link_class.policer_burst_bytes.sample_log_uniform(random);
   return {std::move(downlink), std::move(uplink), link_class.has_nat, link_class.is_metered,

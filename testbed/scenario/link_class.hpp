@@ -15,6 +15,7 @@ struct LinkClass {
   std::vector<double> rate_multipliers, rtt_multipliers;
   Interval rate_interval_s, rtt_interval_s, policer_mbps, policer_burst_bytes;
   Interval reorder_rate, reorder_delay_ms, duplicate_rate, corruption_rate, truncation_rate;
+  TcpFlowParameters tcp_flows;
   QueueKind queue = QueueKind::kFifo;
   bool has_ecn = false;
   bool has_nat = false;

@@ -74,6 +74,7 @@ struct ScenarioHost {
   std::optional<size_t> egress_link_index;   ///< In Scenario::shared_links.
   std::optional<size_t> service_area_index;  ///< Set for a router that clients can discover.
   uint64_t cache_bytes = 0;                  ///< 0: the default of the daemon.
+  Duration clock_offset{};                   ///< Added to the wall clock of a node.
   FetchPlan fetch;                           ///< Clients only.
 };
 
@@ -160,6 +161,7 @@ enum class FaultAction : uint8_t {
   kCorruptPayload,
   kCorruptStorage,
   kSetRate,
+  kStepClock,
 };
 
 /// Returns the value of the `action` key.
@@ -188,6 +190,7 @@ struct Fault {
   double probability = 0;    ///< kCorruptPayload
   size_t content_index = 0;  ///< kCorruptStorage
   uint64_t byte_count = 0;   ///< kCorruptStorage: per target, over all objects of the content.
+  Duration clock_step{};     ///< kStepClock
   uint64_t seed = 0;
 
   // kSetRate

@@ -12,12 +12,23 @@ namespace rankcast::testbed {
 inline constexpr size_t kMaxHostCount = 1'000'000;
 inline constexpr size_t kMaxLinkCount = 2'000'000;
 inline constexpr Interval kZipfExponentLimits{0, 100};
+inline constexpr Interval kClockOffsetLimitsMs{-1e12, 1e12};
+
+/// The shared link that the next client of a router joins.
+struct OpenSharedLink {
+  size_t link_index = 0;
+  size_t free_slot_count = 0;
+};
+
+/// By router, or only at SIZE_MAX for links that are shared across routers.
+using OpenSharedLinks = std::map<size_t, OpenSharedLink>;
 
 struct ExpansionState {
   Scenario scenario;
   std::vector<LinkClass> link_classes;
-  std::vector<size_t> region_counts;      ///< Per node group; 0 without regions.
-  std::map<size_t, uint64_t> warm_bytes;  ///< Per router, by group.
+  std::vector<size_t> region_counts;                    ///< Per node group; 0 without regions.
+  std::map<size_t, uint64_t> warm_bytes;                ///< Per router, by group.
+  std::map<size_t, OpenSharedLinks> open_shared_links;  ///< With `shared_across_groups`, by link class.
 
   /// Reseeded for each table, so that changing one table does not resample the others.
   Random random{0};

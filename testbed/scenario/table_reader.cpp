@@ -61,14 +61,21 @@ std::string TableReader::get_string(std::string_view key, const std::optional<st
 
 Interval TableReader::get_interval(std::string_view key, Interval limits,
                                    std::optional<double> default_value) {
+  const Interval interval = get_linear_interval(key, limits, default_value);
+  if (interval.low == 0 && interval.high > 0)
+    throw_error(key, "must be a number, or [low, high] with 0 < low <= high");
+  return interval;
+}
+
+Interval TableReader::get_linear_interval(std::string_view key, Interval limits,
+                                          std::optional<double> default_value) {
   if (!has_key(key) || !get_node(key).is_array()) {
     const double value = get_number(key, limits, default_value);
     return {value, value};
   }
   const std::vector<double> ends = get_numbers(key, limits);
-  if (ends.size() != 2 || ends[0] > ends[1] || (ends[0] == 0 && ends[1] > 0)) {
-    throw_error(key, "must be a number, or [low, high] with 0 < low <= high");
-  }
+  if (ends.size() != 2 || ends[0] > ends[1])
+    throw_error(key, "must be a number, or [low, high] with low <= high");
   return {ends[0], ends[1]};
 }
 

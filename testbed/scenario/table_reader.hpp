@@ -24,6 +24,7 @@ struct Interval {
   double high = 0;
 
   double sample_log_uniform(Random& random) const;
+  double sample_uniform(Random& random) const { return low + ((high - low) * random.sample_uniform()); }
 };
 
 /// A getter without `default_value` requires its key.
@@ -43,8 +44,12 @@ class TableReader {
   bool get_flag(std::string_view key);
   std::string get_string(std::string_view key, const std::optional<std::string>& default_value = {});
 
-  /// Accepts a number or [low, high].
+  /// Accepts a number, or [low, high] with a positive `low`.
   Interval get_interval(std::string_view key, Interval limits, std::optional<double> default_value = {});
+
+  /// The same for a value that is not sampled log-uniformly, so that `low` may be zero or negative.
+  Interval get_linear_interval(std::string_view key, Interval limits,
+                               std::optional<double> default_value = {});
 
   /// Returns the index of the value in `choices`, as an `Index`.
   template <class Index, class Choices = std::initializer_list<std::string_view>>

@@ -70,13 +70,19 @@ size_t add_shared_link(ExpansionState& state, SharedLink link) {
 }
 
 void expand_node_group(TableReader& table, ExpansionState& state) {
-  table.reject_unknown_keys({"name", "role", "count", "cache_mib", "region_count", "egress_link_class"});
+  table.reject_unknown_keys(
+      {"name", "role", "count", "cache_mib", "region_count", "egress_link_class", "clock_offset_ms"});
   const auto role = table.get_choice<HostRole>("role", {"origin", "router"});
   const double cache_mib = table.get_number("cache_mib", {1, 1e8}, role == HostRole::kRouter ? 1024 : 0);
   const HostGroup group =
       add_group(table, state.scenario, role, static_cast<uint64_t>(cache_mib * (1 << 20)));
   state.region_counts.push_back(table.get_integer("region_count", {1, static_cast<double>(group.count)}, 0));
   state.scenario.region_count = std::max(state.scenario.region_count, state.region_counts.back());
+  const Interval offset_ms = table.get_linear_interval("clock_offset_ms", kClockOffsetLimitsMs, 0);
+  // The offsets have their own generator, so that they do not resample the egress links.
+  Random clock_random(~Random(state.random)());
+  for (size_t index = group.first_host_index; index < state.scenario.hosts.size(); ++index)
+    state.scenario.hosts[index].clock_offset = from_seconds(offset_ms.sample_uniform(clock_random) / 1000);
   if (!table.has_key("egress_link_class")) return;
   const auto class_index = table.get_choice<size_t>("egress_link_class", state.scenario.link_class_names);
   for (size_t index = group.first_host_index; index < state.scenario.hosts.size(); ++index) {

@@ -63,6 +63,9 @@ Result<Node*> SimulatedDaemon::create_origin() {
   const Scenario& scenario = *context.scenario;
   OriginOptions options;
   options.faces = make_simulated_face_options(context, Role::kOrigin, get_host_id(), get_start_count());
+  options.get_unix_time = [this](TimePoint now) {
+    return static_cast<uint64_t>(std::max(now.time_since_epoch() + get_clock_offset(), Duration()) / 1us);
+  };
   options.trust_store = context.node_trust_store;
   options.peers = context.list_peers(get_host_index());
   options.store_directory = kSimulatedStoreDirectory;
@@ -88,6 +91,7 @@ Result<Node*> SimulatedDaemon::create_router() {
   const SimulationContext& context = get_context();
   RouterOptions options;
   options.faces = make_simulated_face_options(context, Role::kRouter, get_host_id(), get_start_count());
+  options.faces.wall_clock_offset = get_clock_offset();
   options.cache_size_bytes = get_host().cache_bytes;
   if (const std::optional<size_t> area_index = get_host().service_area_index) {
     options.discovery = {

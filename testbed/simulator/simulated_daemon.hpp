@@ -30,6 +30,11 @@ class SimulatedDaemon final : public SimulatedProcess {
     corruption_.next_seed = seed;
   }
 
+  void set_clock_step(Duration clock_step) { clock_step_ = clock_step; }
+
+  /// Returns the host's wall clock minus the virtual time.
+  [[nodiscard]] Duration get_clock_offset() const { return get_host().clock_offset + clock_step_; }
+
  private:
   Node* create_node() override;
   void destroy_node() override;
@@ -37,6 +42,7 @@ class SimulatedDaemon final : public SimulatedProcess {
   Result<Node*> create_router();
 
   RunRecord* record_;
+  Duration clock_step_{};
   NodeMeter meter_;
   SimulatedFileSystem disk_;
   CorruptionControl corruption_;

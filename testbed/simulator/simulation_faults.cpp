@@ -60,6 +60,9 @@ void Simulation::apply_host_fault(const Fault& fault, size_t host_index, bool is
     case kCorruptPayload:
       get_daemon(host_index).set_corruption(state.corruption_probability, random());
       break;
+    case kStepClock:
+      get_daemon(host_index).set_clock_step(state.clock_step);
+      break;
     case kCorruptStorage:
       corrupt_storage(*context_.scenario, fault, random, *process.get_disk());
       break;
