@@ -42,7 +42,16 @@ def format_toml(value: Any) -> str:
 
 
 def format_document(tables: dict[str, Any]) -> str:
-    return "".join(f"{key} = {format_toml(value)}\n" for key, value in tables.items() if value != [])
+    """Writes each link class, and each element of an array of tables, on its own line."""
+    lines = []
+    for key, value in tables.items():
+        if key == "link_classes":
+            lines += [f"{key}.{name} = {format_toml(link)}" for name, link in value.items()]
+        elif not isinstance(value, list):
+            lines.append(f"{key} = {format_toml(value)}")
+        elif value:
+            lines += [f"{key} = [", *(f"  {format_toml(table)}," for table in value), "]"]
+    return "\n".join(lines) + "\n"
 
 
 @dataclass(frozen=True)
