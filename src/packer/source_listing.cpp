@@ -1,47 +1,12 @@
 #include "packer/source_listing.hpp"
 
-#include <utf8proc.h>
-
-#include <map>
+#include "packer/portable_names.hpp"
 
 namespace rankcast {
 namespace {
 
-/// Returns the form in which a file system that ignores case and Unicode normalization compares `name`, or
-/// nullopt unless `name` is UTF-8 without control characters.
-std::optional<std::string> fold_file_name(const std::string& name) {
-  if (std::ranges::any_of(name, [](unsigned char byte) { return std::iscntrl(byte) != 0; }))
-    return std::nullopt;
-  uint8_t* folded = nullptr;
-  const auto options = static_cast<utf8proc_option_t>(UTF8PROC_CASEFOLD | UTF8PROC_DECOMPOSE);
-  const auto size_bytes = utf8proc_map(as_byte_span(name).data(), std::ssize(name), &folded, options);
-  const std::unique_ptr<uint8_t, void (*)(void*)> owner(folded, std::free);
-  if (size_bytes < 0) return std::nullopt;
-  return std::string(as_string_view({folded, static_cast<size_t>(size_bytes)}));
-}
-
 tl::unexpected<Error> make_path_error(const std::filesystem::path& path, std::string_view reason) {
   return make_error(ErrorCode::kInvalidArgument, "{} {}", path.string(), reason);
-}
-
-Result<> check_file_names(const std::filesystem::path& directory, const std::vector<std::string>& names) {
-  std::map<std::string, std::string_view> folded_names;
-  for (const std::string& name : names) {
-    const std::optional<std::string> folded_name = fold_file_name(name);
-    if (!folded_name) {
-      std::string printable_name = name;
-      std::ranges::replace_if(
-          printable_name, [](unsigned char byte) { return std::isprint(byte) == 0; }, '?');
-      return make_path_error(directory / printable_name,
-                             "must have a name in UTF-8 without control characters");
-    }
-    if (const auto [other, is_new] = folded_names.emplace(*folded_name, name); !is_new) {
-      return make_path_error(directory / name,
-                             fmt::format("and {} would collide on a case-insensitive file system",
-                                         (directory / other->second).string()));
-    }
-  }
-  return {};
 }
 
 Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::filesystem::path& root,
@@ -78,7 +43,7 @@ Result<FileTable> list_source_directory(FileSystem& file_system, const std::file
     prefixes.pop_back();
     const auto names = file_system.list_directory(root / prefix);
     RANKCAST_RETURN_IF_ERROR(names);
-    RANKCAST_RETURN_IF_ERROR(check_file_names(root / prefix, *names));
+    RANKCAST_RETURN_IF_ERROR(check_portable_names(root / prefix, *names));
     for (const std::string& name : *names) {
       Result<EntryDescription> entry = read_source_entry(file_system, root, prefix + name);
       RANKCAST_RETURN_IF_ERROR(entry);

@@ -291,7 +291,8 @@ def test_output_of_the_wrong_kind_is_refused(network, router):
 
 @pytest.mark.parametrize("path, expected_message", [
     ("data/Assets.PAK", "would collide"), ("data/maps/GRO\u0308SSE 1.map", "would collide"),
-    (".rankcast-updating", "does not start with"), ("line\nbreak", "without control characters")])
+    (".rankcast-updating", "does not start with"), ("line\nbreak", "without control characters"),
+    ("data/aux.map", "a device on Windows"), ("data/12:30", "has the character :")])
 def test_publish_refuses_paths_that_a_client_cannot_install(network, path, expected_message):
     content = create_tree(network, "/game/1")
     (content.path / path).touch()
