@@ -59,4 +59,11 @@ void KeyEscrow::remove_key(const ContentReference& reference) {
   if (keys_.erase(reference) > 0) writer_->remove_record(EscrowRecord{reference});
 }
 
+void KeyEscrow::remove_orphaned_keys(const Inventory& inventory) {
+  for (auto position = keys_.begin(); position != keys_.end();) {
+    const ContentReference reference = position++->first;
+    if (!inventory.find_entry(reference)) remove_key(reference);
+  }
+}
+
 }  // namespace rankcast

@@ -1,6 +1,7 @@
 // Keeps the keys of embargoed contents durably, and copies them between origins. See docs/releases.md.
 #pragma once
 
+#include "origin/inventory.hpp"
 #include "origin/record_writer.hpp"
 #include "routing/routing_agent.hpp"
 
@@ -17,6 +18,9 @@ class KeyEscrow {
   /// Starts to store the key. Fails unless it is sealed for this origin, and is the key of `manifest`.
   Result<> deposit_key(const Manifest& manifest, const SealedKey& sealed_key);
   void remove_key(const ContentReference& reference);
+
+  /// Removes each key whose publication `inventory` lacks, because a crash has interrupted its removal.
+  void remove_orphaned_keys(const Inventory& inventory);
   [[nodiscard]] std::optional<ReleaseKey> find_key(const Manifest& manifest) const;
 
   /// Returns whether `manifest` is under embargo, and its key is not on the disk.

@@ -55,6 +55,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
         {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
     acceptor_.load_votes(records);
     inventory_.load_records(records, std::move(content_ids));
+    escrow_.remove_orphaned_keys(inventory_);
     routing_.set_peers(options_.peers);
   }
 

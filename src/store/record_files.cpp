@@ -43,6 +43,7 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(get_spare_path(0).parent_path()));
   for (const Path& directory : list_copy_directories()) {
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory));
+    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(directory / kTemporaryKeyFileName));
     // A killed process can leave a renamed record whose directory entry is not durable yet.
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(directory));
   }

@@ -138,6 +138,24 @@ TEST_P(EmbargoTest, UnpublishErasesTheKey) {
   EXPECT_THAT(list_record_files(), testing::Not(testing::Contains(testing::EndsWith(".key"))));
 }
 
+TEST_P(EmbargoTest, RestartErasesTheKeysThatAFailedRemovalOrWriteHasLeft) {
+  SimulatedFileSystem& disk = cluster.get_origin(0).disk;
+  const std::filesystem::path directory = get_record_directory(kStoreDirectory);
+  disk.set_fault_injector([](DiskOperation operation, const std::filesystem::path& path) {
+    return operation == DiskOperation::kRemove && path.extension() == ".key" ? DiskFault::kIoError
+                                                                             : DiskFault::kNone;
+  });
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+  ASSERT_THAT(disk.list_directory(directory).value(), testing::Contains(testing::EndsWith(".key")));
+  ASSERT_TRUE(disk.write_file(directory / "key.tmp", key.bytes));
+  disk.set_fault_injector({});
+  cluster.restart_origin(0);
+  network.run_for(1s);
+  for (const auto& copy_directory : {directory, get_mirror_directory(kStoreDirectory)})
+    EXPECT_THAT(disk.list_directory(copy_directory).value(),
+                testing::Each(testing::Not(testing::HasSubstr("key"))));
+}
+
 TEST_P(EmbargoTest, PublishFailsUnlessTwoOriginsStoreTheKey) {
   ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
   cluster.fail_record_writes(1, ".key");
