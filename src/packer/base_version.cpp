@@ -11,7 +11,7 @@ namespace {
 constexpr double kMinRawPackRatio = 0.99;
 constexpr size_t kCompressionSampleCount = 256;
 
-/// Runs when the tree has its index and its layout.
+/// Runs when the tree has its index, its plan and its layout.
 using TreeStep = std::function<void(RemoteTree&, const DiskTasks::Completion&)>;
 
 class TreeStepOutput final : public TreeOutput {
@@ -21,7 +21,9 @@ class TreeStepOutput final : public TreeOutput {
 
  private:
   void read_tree(RemoteTree& tree, DiskTasks& /*tasks*/, DiskTasks::Completion completion) override {
-    tree.fetch_layout([this, &tree, completion](TimePoint /*now*/) { step_(tree, completion); });
+    tree.fetch_plan([this, &tree, completion](TimePoint /*now*/) {
+      tree.fetch_layout([this, &tree, completion](TimePoint /*now*/) { step_(tree, completion); });
+    });
   }
 
   TreeStep step_;
@@ -56,6 +58,11 @@ Result<BaseVersion> BaseVersion::fetch(FileSystem& file_system, BaseOptions opti
   return base;
 }
 
+bool BaseVersion::has_other_paths(const FileTable& files) const {
+  return std::ranges::any_of(index.files.get_entries(),
+                             [&](const TreeEntry& entry) { return !files.find_entry(entry.get_path()); });
+}
+
 Result<> BaseVersion::fetch_tree() {
   std::mutex mutex;
   std::vector<Chunk> all_chunks;
@@ -65,6 +72,7 @@ Result<> BaseVersion::fetch_tree() {
   };
   const auto fetch_tables = [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
     footer = tree.get_footer();
+    plan = tree.get_plan();
     index = tree.get_index();
     layout = tree.get_layout();
     tree.fetch_chunks(std::array{ByteRange{0, index.files.get_stream_size()}}, add_page, completion);
@@ -96,14 +104,18 @@ Result<> BaseVersion::fetch_plain_file(size_t thread_count, PackProgress& progre
   return {};
 }
 
-Result<std::shared_ptr<File>> BaseVersion::fetch_ranges(std::span<const ByteRange> ranges) const {
-  auto file = file_system_->open_file(options_.temporary_path, OpenMode::kReadWriteOrCreate);
-  if (!file || !is_tree() || ranges.empty()) return file;
-  RANKCAST_RETURN_IF_ERROR(
-      run_tree_step(options_, [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
-        tree.fetch_stream(ranges, std::bind_front(&File::write_at, *file), completion);
-      }));
-  return file;
+Result<StreamReader> BaseVersion::fetch_ranges(std::span<const ByteRange> ranges) const {
+  const auto file = file_system_->open_file(options_.temporary_path, OpenMode::kReadWriteOrCreate);
+  RANKCAST_RETURN_IF_ERROR(file);
+  if (is_tree() && !ranges.empty()) {
+    RANKCAST_RETURN_IF_ERROR(
+        run_tree_step(options_, [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
+          tree.fetch_stream(ranges, std::bind_front(&File::write_at, *file), completion);
+        }));
+  }
+  return [file = *file](uint64_t offset, MutableByteSpan destination) {
+    return file->read_at(offset, destination).map([](size_t /*size_bytes*/) {});
+  };
 }
 
 }  // namespace rankcast

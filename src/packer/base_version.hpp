@@ -4,8 +4,7 @@
 #include "base/executor.hpp"
 #include "client/fetch_output.hpp"
 #include "packer/source_tree.hpp"
-#include "tree/pack_layout.hpp"
-#include "tree/tree_index.hpp"
+#include "tree/preload_plan.hpp"
 
 namespace rankcast {
 
@@ -26,12 +25,22 @@ class BaseVersion {
   static Result<BaseVersion> fetch(FileSystem& file_system, BaseOptions options, size_t thread_count,
                                    PackProgress& progress);
 
-  /// Returns a file that holds `ranges` of the stream, which are sorted and disjoint, at their offsets.
-  [[nodiscard]] Result<std::shared_ptr<File>> fetch_ranges(std::span<const ByteRange> ranges) const;
+  /// Returns a reader of `ranges` of the stream, which are sorted and disjoint.
+  [[nodiscard]] Result<StreamReader> fetch_ranges(std::span<const ByteRange> ranges) const;
 
   [[nodiscard]] const Manifest& get_manifest() const { return *options_.pack.content; }
 
+  /// Returns whether the base has a path that `files` lacks.
+  [[nodiscard]] bool has_other_paths(const FileTable& files) const;
+
+  /// Returns whether a version with `files` must contain no key and no name of the base. Such a base has
+  /// unreleased files that the version drops, and they must stay secret if the base is cancelled.
+  [[nodiscard]] bool is_confidential(const FileTable& files) const {
+    return get_manifest().is_embargoed() && has_other_paths(files);
+  }
+
   TreeFooter footer;
+  PreloadPlan plan;
   TreeIndex index;
   PackLayout layout;  ///< It has no extents if the content is not worth referencing.
   ChunkTable chunks;

@@ -39,13 +39,14 @@ void add_target_piece(std::vector<SegmentPlan>& plans, PieceIndex index, std::sp
 /// chunk.
 class SegmentPlanner {
  public:
-  SegmentPlanner(const SourceTree& source, const BaseVersion& base) : source_(&source), base_(&base) {}
+  SegmentPlanner(const FileTable& files, const ChunkTable& chunks, const DeltaBase& base)
+      : files_(&files), chunks_(&chunks), base_(&base) {}
 
   void add_piece(PieceIndex index) {
-    const ByteRange piece = source_->files.get_piece_range(index);
+    const ByteRange piece = files_->get_piece_range(index);
     std::vector<TargetRun> runs;
     bool is_dependent = false;
-    for (const Chunk& chunk : source_->chunks.find_chunks(piece)) {
+    for (const Chunk& chunk : chunks_->find_chunks(piece)) {
       TargetRun run{intersect_ranges(piece, chunk.range), find_source(chunk)};
       if (run.source_offset) *run.source_offset += run.range.offset - chunk.range.offset;
       is_dependent |= run.source_offset >= kNewStreamOffset;
@@ -64,7 +65,7 @@ class SegmentPlanner {
   [[nodiscard]] std::optional<uint64_t> find_source(const Chunk& chunk) const {
     if (const auto index = base_->chunks.find_chunk(chunk.hash))
       return base_->chunks.get_chunks()[*index].range.offset;
-    const ByteRange first = source_->chunks.get_chunks()[*source_->chunks.find_chunk(chunk.hash)].range;
+    const ByteRange first = chunks_->get_chunks()[*chunks_->find_chunk(chunk.hash)].range;
     // zstd finds the repetitions inside one segment.
     if (plans_.empty() || first.offset >= plans_.back().runs.front().range.offset) return std::nullopt;
     const auto overlaps = find_overlaps(independent_ranges_, first);
@@ -72,8 +73,9 @@ class SegmentPlanner {
     return kNewStreamOffset + first.offset;
   }
 
-  const SourceTree* source_;
-  const BaseVersion* base_;
+  const FileTable* files_;
+  const ChunkTable* chunks_;
+  const DeltaBase* base_;
   std::vector<SegmentPlan> plans_;
   std::vector<SegmentPlan> dependent_plans_;
   std::vector<ByteRange> independent_ranges_;
@@ -81,12 +83,12 @@ class SegmentPlanner {
 
 }  // namespace
 
-std::vector<SegmentPlan> plan_segments(const SourceTree& source, const BaseVersion& base) {
-  const std::span<const ShortHash> base_hashes = base.index.files.get_piece_hashes();
-  std::set<ShortHash> known_hashes(base_hashes.begin(), base_hashes.end());
-  SegmentPlanner planner(source, base);
-  for (PieceIndex index = 0; index < source.files.get_piece_count(); ++index) {
-    if (known_hashes.insert(source.files.get_piece_hashes()[index]).second) planner.add_piece(index);
+std::vector<SegmentPlan> plan_segments(const FileTable& files, const ChunkTable& chunks,
+                                       const DeltaBase& base) {
+  std::set<ShortHash> known_hashes(base.piece_hashes.begin(), base.piece_hashes.end());
+  SegmentPlanner planner(files, chunks, base);
+  for (PieceIndex index = 0; index < files.get_piece_count(); ++index) {
+    if (known_hashes.insert(files.get_piece_hashes()[index]).second) planner.add_piece(index);
   }
   return planner.take_plans();
 }

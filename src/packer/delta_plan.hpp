@@ -1,7 +1,7 @@
 // Divides the pieces that a base version lacks into delta segments, and finds their known chunks.
 #pragma once
 
-#include "packer/base_version.hpp"
+#include "packer/source_tree.hpp"
 
 namespace rankcast {
 
@@ -21,7 +21,14 @@ struct SegmentPlan {
   uint64_t new_bytes = 0;  ///< Of the runs without a source.
 };
 
-/// Covers one piece of each hash that the base lacks. A client copies the other pieces.
-std::vector<SegmentPlan> plan_segments(const SourceTree& source, const BaseVersion& base);
+/// The pieces and chunks that a delta may take from the output.
+struct DeltaBase {
+  std::vector<ShortHash> piece_hashes;
+  ChunkTable chunks;
+};
+
+/// Covers one piece of `files` for each hash that `base` lacks. A client copies the other pieces.
+std::vector<SegmentPlan> plan_segments(const FileTable& files, const ChunkTable& chunks,
+                                       const DeltaBase& base);
 
 }  // namespace rankcast

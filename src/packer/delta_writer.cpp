@@ -20,11 +20,22 @@ constexpr int kTrialCompressionLevel = 7;
 /// Each thread needs about 100 MiB.
 constexpr size_t kMaxDeltaThreadCount = 32;
 
-/// Returns the chunks that the new version no longer uses. Its new chunks are mostly edits of those.
-std::vector<ByteRange> list_dead_ranges(const SourceTree& source, const BaseVersion& base) {
+DeltaBase select_listed_files(const DeltaVersion& base, const TreeIndex& index) {
+  std::vector<ShortHash> piece_hashes;
+  std::vector<Chunk> chunks;
+  for (const TreeEntry& entry : base.files->get_entries()) {
+    if (entry.range.size_bytes == 0 || !index.find_path(entry.get_path())) continue;
+    std::ranges::copy(base.files->get_piece_hashes(entry), std::back_inserter(piece_hashes));
+    std::ranges::copy(base.chunks->find_chunks(entry.range), std::back_inserter(chunks));
+  }
+  return {std::move(piece_hashes), ChunkTable(std::move(chunks))};
+}
+
+/// Returns the ranges of the chunks that `other_chunks` lacks.
+std::vector<ByteRange> list_unshared_ranges(const ChunkTable& chunks, const ChunkTable& other_chunks) {
   std::vector<ByteRange> ranges;
-  for (const Chunk& chunk : base.chunks.get_chunks()) {
-    if (!source.chunks.find_chunk(chunk.hash)) append_range(ranges, chunk.range);
+  for (const Chunk& chunk : chunks.get_chunks()) {
+    if (!other_chunks.find_chunk(chunk.hash)) append_range(ranges, chunk.range);
   }
   return ranges;
 }
@@ -71,27 +82,22 @@ class SourceWindow {
   MatchFinder finder_;
 };
 
-Result<Bytes> read_base_ranges(File& file, std::span<const ByteRange> ranges) {
+Result<Bytes> read_stream_ranges(const StreamReader& read_stream, std::span<const ByteRange> ranges) {
   Bytes bytes(sum_range_sizes(ranges));
   MutableByteSpan remainder = bytes;
   for (const ByteRange& range : ranges) {
-    RANKCAST_RETURN_IF_ERROR(file.read_at(range.offset, remainder.first(range.size_bytes)));
+    RANKCAST_RETURN_IF_ERROR(read_stream(range.offset, remainder.first(range.size_bytes)));
     remainder = remainder.subspan(range.size_bytes);
   }
   return bytes;
 }
 
-Result<Bytes> read_new_runs(const SourceTree& source, const SegmentPlan& plan) {
-  Bytes bytes(plan.new_bytes);
-  MutableByteSpan remainder = bytes;
-  EntryReader reader = source.make_reader();
+std::vector<ByteRange> list_new_ranges(const SegmentPlan& plan) {
+  std::vector<ByteRange> ranges;
   for (const auto& [range, source_offset] : plan.runs) {
-    if (source_offset) continue;
-    RANKCAST_RETURN_IF_ERROR(
-        reader.read_stream(source.files, range.offset, remainder.first(range.size_bytes)));
-    remainder = remainder.subspan(range.size_bytes);
+    if (!source_offset) ranges.push_back(range);
   }
-  return bytes;
+  return ranges;
 }
 
 struct MatchedRun {
@@ -188,30 +194,48 @@ Bytes make_patch(ByteSpan source, ByteSpan target) {
   return patch;
 }
 
-Result<> write_delta(const SourceTree& source, const BaseVersion& base, TreeIndex& index,
+DeltaVersion make_delta_version(const SourceTree& source) {
+  return {&source.files, &source.chunks, [&source](std::span<const ByteRange> /*ranges*/) -> StreamReader {
+            return [&source](uint64_t offset, MutableByteSpan destination) {
+              return source.make_reader().read_stream(source.files, offset, destination);
+            };
+          }};
+}
+
+DeltaVersion make_delta_version(const BaseVersion& base) {
+  return {&base.index.files, &base.chunks, std::bind_front(&BaseVersion::fetch_ranges, &base)};
+}
+
+Result<> write_delta(const DeltaVersion& target, const DeltaVersion& base, TreeIndex& index,
                      ContentWriter& writer, size_t thread_count, PackProgress& progress) {
-  const std::vector<SegmentPlan> plans = plan_segments(source, base);
+  const DeltaBase listed_base = select_listed_files(base, index);
+  const std::vector<SegmentPlan> plans = plan_segments(*target.files, *target.chunks, listed_base);
   uint64_t new_bytes = 0;
   for (const SegmentPlan& plan : plans) new_bytes += plan.new_bytes;
-  const auto dead_ranges = new_bytes > 0 ? list_dead_ranges(source, base) : std::vector<ByteRange>();
-  const auto base_file = base.fetch_ranges(dead_ranges);
-  RANKCAST_RETURN_IF_ERROR(base_file);
+  // The new chunks are mostly edits of those that the target no longer uses.
+  const auto dead_ranges =
+      new_bytes > 0 ? list_unshared_ranges(listed_base.chunks, *target.chunks) : std::vector<ByteRange>();
+  const Result<StreamReader> read_base = base.open_ranges(dead_ranges);
+  RANKCAST_RETURN_IF_ERROR(read_base);
+  const Result<StreamReader> read_target =
+      target.open_ranges(list_unshared_ranges(*target.chunks, listed_base.chunks));
+  RANKCAST_RETURN_IF_ERROR(read_target);
   progress.begin_step("computing the delta", new_bytes);
-  const Result<SimilarityIndex> similarity = SimilarityIndex::build(**base_file, dead_ranges, thread_count);
+  const Result<SimilarityIndex> similarity = SimilarityIndex::build(*read_base, dead_ranges, thread_count);
   RANKCAST_RETURN_IF_ERROR(similarity);
 
   index.delta_segments.resize(index.delta_segments.size() + plans.size());
   const std::span<DeltaSegment> segments = std::span(index.delta_segments).last(plans.size());
   const auto encode_segment = [&](size_t segment_index) -> Result<Bytes> {
     const SegmentPlan& plan = plans[segment_index];
-    const Result<Bytes> target = read_new_runs(source, plan);
-    RANKCAST_RETURN_IF_ERROR(target);
-    const std::vector<ByteRange> ranges = similarity->select_ranges(*target, kWindowBytes);
-    const Result<Bytes> window_bytes = read_base_ranges(**base_file, ranges);
+    const Result<Bytes> new_runs = read_stream_ranges(*read_target, list_new_ranges(plan));
+    RANKCAST_RETURN_IF_ERROR(new_runs);
+    const std::vector<ByteRange> ranges = similarity->select_ranges(*new_runs, kWindowBytes);
+    const Result<Bytes> window_bytes = read_stream_ranges(*read_base, ranges);
     RANKCAST_RETURN_IF_ERROR(window_bytes);
-    DeltaEncoder encoder = find_smallest_encoding(plan, *target, SourceWindow(ranges, *window_bytes));
+    DeltaEncoder encoder = find_smallest_encoding(plan, *new_runs, SourceWindow(ranges, *window_bytes));
     segments[segment_index].target_pieces = plan.pieces;
-    assign_source_pieces(encoder.get_instructions(), base.index.files, index, segments[segment_index]);
+    assign_source_pieces(encoder.get_instructions(), *base.files, index, segments[segment_index]);
     RANKCAST_RETURN_IF_ERROR(progress.add_completed_bytes(plan.new_bytes));
     return encoder.encode_delta();
   };

@@ -1,4 +1,4 @@
-// Writes the delta segments that lead from one base version to the new one. See journal/tree-updates.md.
+// Writes the delta segments that lead from one version to another. See journal/tree-updates.md.
 #pragma once
 
 #include "packer/base_version.hpp"
@@ -9,8 +9,22 @@ namespace rankcast {
 /// The inverse of apply_patch().
 Bytes make_patch(ByteSpan source, ByteSpan target);
 
-/// Appends the segments to `index`, which must have all paths of `base`.
-Result<> write_delta(const SourceTree& source, const BaseVersion& base, TreeIndex& index,
+/// The source or the target of a delta.
+struct DeltaVersion {
+  const FileTable* files = nullptr;
+  const ChunkTable* chunks = nullptr;
+
+  /// Returns a reader of the given ranges of the stream, which are sorted and disjoint.
+  std::function<Result<StreamReader>(std::span<const ByteRange>)> open_ranges;
+};
+
+/// The result borrows the argument.
+DeltaVersion make_delta_version(const SourceTree& source);
+DeltaVersion make_delta_version(const BaseVersion& base);
+
+/// Appends the segments to `index`, which has the files of `target`. They read only those files of `base`
+/// whose paths `index` has.
+Result<> write_delta(const DeltaVersion& target, const DeltaVersion& base, TreeIndex& index,
                      ContentWriter& writer, size_t thread_count, PackProgress& progress);
 
 }  // namespace rankcast

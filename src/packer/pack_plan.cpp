@@ -7,6 +7,10 @@
 namespace rankcast {
 namespace {
 
+/// Under embargo, a first installation preloads at most this fraction of its base's data, and one frame,
+/// without using it.
+constexpr double kMaxUnusedPreloadFraction = 0.1;
+
 struct ChunkLocation {
   uint32_t frame_index = 0;
   uint32_t frame_offset = 0;
@@ -57,15 +61,19 @@ std::pair<ChunkLocations, std::vector<bool>> locate_base_chunks(const SourceTree
 
 class PlanBuilder {
  public:
+  /// Returns the index in the new layout.
+  uint32_t add_base_pack(const PackLayout& base, uint32_t pack_index) {
+    const auto [entry, is_new] = pack_indexes_.try_emplace(pack_index, layout_.packs.size());
+    if (is_new) layout_.packs.push_back(base.packs[pack_index]);
+    return entry->second;
+  }
+
   ChunkLocation add_base_chunk(const PackLayout& base, ChunkLocation location) {
     const auto [frame_entry, is_new_frame] =
         frame_indexes_.try_emplace(location.frame_index, layout_.frames.size());
     if (is_new_frame) {
       PackFrame& frame = layout_.frames.emplace_back(base.frames[location.frame_index]);
-      const auto [pack_entry, is_new_pack] =
-          pack_indexes_.try_emplace(frame.pack_index, layout_.packs.size());
-      if (is_new_pack) layout_.packs.push_back(base.packs[frame.pack_index]);
-      frame.pack_index = pack_entry->second;
+      frame.pack_index = add_base_pack(base, frame.pack_index);
     }
     return {frame_entry->second, location.frame_offset};
   }
@@ -97,6 +105,8 @@ class PlanBuilder {
 
   PackPlan take_plan() {
     PackPlan plan{std::move(layout_)};
+    plan.referenced_ranges = list_frame_ranges(plan.layout);
+    plan.referenced_ranges.erase(plan.referenced_ranges.begin());
     for (auto& [pack_index, group] : frame_groups_)
       std::ranges::move(group, std::back_inserter(plan.new_frames));
     return plan;
@@ -113,14 +123,14 @@ class PlanBuilder {
   std::map<uint32_t, uint32_t> pack_indexes_;
 };
 
-}  // namespace
+enum class FrameReuse : uint8_t { kReference, kRepack };
 
-PackPlan plan_pack(const SourceTree& source, const BaseVersion* base) {
+PackPlan assign_chunks(const SourceTree& source, const BaseVersion* base, FrameReuse reuse,
+                       PlanBuilder builder) {
   const ChunkTable& chunks = source.chunks;
   ChunkLocations locations(chunks.get_chunks().size());
   std::vector<bool> is_kept;
   if (base != nullptr) std::tie(locations, is_kept) = locate_base_chunks(source, *base);
-  PlanBuilder builder;
   for (size_t index = 0; index < locations.size(); ++index) {
     const Chunk& chunk = chunks.get_chunks()[index];
     std::optional<ChunkLocation>& location = locations[index];
@@ -128,7 +138,7 @@ PackPlan plan_pack(const SourceTree& source, const BaseVersion* base) {
       location = locations[first_index];
     } else if (!location) {
       location = builder.add_packed_chunk(chunk, std::nullopt);
-    } else if (is_kept[location->frame_index]) {
+    } else if (reuse == FrameReuse::kReference && is_kept[location->frame_index]) {
       location = builder.add_base_chunk(base->layout, *location);
     } else {
       location = builder.add_packed_chunk(chunk, base->layout.frames[location->frame_index].pack_index);
@@ -136,6 +146,54 @@ PackPlan plan_pack(const SourceTree& source, const BaseVersion* base) {
     builder.add_extent(chunk.range, *location);
   }
   return builder.take_plan();
+}
+
+/// Returns the ranges of each pack of `base` that anyone can know it to use.
+std::vector<std::vector<ByteRange>> list_visible_ranges(const BaseVersion& base) {
+  std::vector<std::vector<ByteRange>> ranges = list_frame_ranges(base.layout);
+  if (base.get_manifest().is_embargoed()) std::ranges::copy(base.plan.referenced_ranges, ranges.begin() + 1);
+  return ranges;
+}
+
+double count_referenced_bytes(const ReferencedRanges& ranges) {
+  uint64_t size_bytes = 0;
+  for (const std::vector<ByteRange>& content_ranges : ranges) size_bytes += sum_range_sizes(content_ranges);
+  return static_cast<double>(size_bytes);
+}
+
+/// Returns no value if the version uses too little of `base`.
+std::optional<PackPlan> reference_whole_base(const SourceTree& source, const BaseVersion& base) {
+  PlanBuilder builder;
+  ReferencedRanges listed_ranges;
+  std::vector<std::vector<ByteRange>> ranges = list_visible_ranges(base);
+  for (uint32_t pack_index = 0; pack_index < ranges.size(); ++pack_index) {
+    if (ranges[pack_index].empty()) continue;
+    builder.add_base_pack(base.layout, pack_index);
+    listed_ranges.push_back(std::move(ranges[pack_index]));
+  }
+  PackPlan plan = assign_chunks(source, &base, FrameReuse::kReference, std::move(builder));
+  const double used_bytes = count_referenced_bytes(plan.referenced_ranges);
+  if (used_bytes == 0 || listed_ranges.size() > kMaxReferencedContentCount ||
+      used_bytes + kPackFrameBytes <
+          (1 - kMaxUnusedPreloadFraction) * count_referenced_bytes(listed_ranges)) {
+    return std::nullopt;
+  }
+  plan.referenced_ranges = std::move(listed_ranges);
+  return plan;
+}
+
+}  // namespace
+
+PackPlan plan_pack(const SourceTree& source, const BaseVersion* base) {
+  return assign_chunks(source, base, FrameReuse::kReference, {});
+}
+
+PackPlan plan_embargoed_pack(const SourceTree& source, const BaseVersion* base) {
+  // The aliases must not keep a deleted file after the unpublish of the base.
+  if (base != nullptr && !base->has_other_paths(source.files)) {
+    if (std::optional<PackPlan> plan = reference_whole_base(source, *base)) return std::move(*plan);
+  }
+  return assign_chunks(source, base, FrameReuse::kRepack, {});
 }
 
 }  // namespace rankcast

@@ -13,9 +13,14 @@ struct NewFrame {
 struct PackPlan {
   PackLayout layout;  ///< It lacks its own pack, the ranges of the new frames, and the chunk pages.
   std::vector<NewFrame> new_frames;
+  ReferencedRanges referenced_ranges;  ///< See PreloadPlan.
 };
 
 /// `base` can be null.
 PackPlan plan_pack(const SourceTree& source, const BaseVersion* base);
+
+/// Like plan_pack(), for a version whose plan and aliases are visible before its release. They list either
+/// all data of `base` or none, and so do not show which frames the version drops.
+PackPlan plan_embargoed_pack(const SourceTree& source, const BaseVersion* base);
 
 }  // namespace rankcast

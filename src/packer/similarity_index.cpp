@@ -20,8 +20,8 @@ constexpr double kNeighborWeight = 0.1;
 
 }  // namespace
 
-Result<SimilarityIndex> SimilarityIndex::build(File& file, std::span<const ByteRange> ranges,
-                                               size_t thread_count) {
+Result<SimilarityIndex> SimilarityIndex::build(const StreamReader& read_stream,
+                                               std::span<const ByteRange> ranges, size_t thread_count) {
   SimilarityIndex index;
   index.sampling_interval_bytes_ =
       std::max(kMinSamplingIntervalBytes, sum_range_sizes(ranges) / kMaxFeatureCount);
@@ -31,7 +31,7 @@ Result<SimilarityIndex> SimilarityIndex::build(File& file, std::span<const ByteR
   std::vector<std::vector<uint64_t>> block_hashes(index.blocks_.size());
   RANKCAST_RETURN_IF_ERROR(run_in_parallel(thread_count, index.blocks_.size(), [&](size_t block_index) {
     Bytes bytes(index.blocks_[block_index].size_bytes);
-    return file.read_at(index.blocks_[block_index].offset, bytes).map([&](size_t /*size_bytes*/) {
+    return read_stream(index.blocks_[block_index].offset, bytes).map([&] {
       block_hashes[block_index] = index.sample_hashes(bytes);
     });
   }));

@@ -1,15 +1,15 @@
 // Finds the blocks of a base version that resemble a target, so that a delta needs only those in memory.
 #pragma once
 
-#include "base/file_system.hpp"
-#include "tree/byte_range.hpp"
+#include "packer/source_tree.hpp"
 
 namespace rankcast {
 
 class SimilarityIndex {
  public:
-  /// Samples `ranges` of `file`. The index stays below about 200 MiB whatever their size.
-  static Result<SimilarityIndex> build(File& file, std::span<const ByteRange> ranges, size_t thread_count);
+  /// Samples `ranges` of a stream. The index stays below about 200 MiB whatever their size.
+  static Result<SimilarityIndex> build(const StreamReader& read_stream, std::span<const ByteRange> ranges,
+                                       size_t thread_count);
 
   /// Returns sorted, disjoint ranges of about `max_size_bytes` in total, or fewer.
   [[nodiscard]] std::vector<ByteRange> select_ranges(ByteSpan target, uint64_t max_size_bytes) const;

@@ -26,6 +26,9 @@ class ChunkTable {
   std::vector<std::pair<ShortHash, uint32_t>> sorted_hashes_;
 };
 
+/// Fills the destination from an offset of a stream. It is thread-safe.
+using StreamReader = std::function<Result<>(uint64_t stream_offset, MutableByteSpan destination)>;
+
 struct SourceTree {
   FileSystem* file_system = nullptr;
   std::filesystem::path root;

@@ -21,6 +21,7 @@ constexpr uint8_t kMaxRetiredVersionCount = 8;
 FileTable list_retired_files(const FileTable& files, std::span<const BaseVersion* const> bases) {
   std::map<std::string, std::pair<const FileTable*, const TreeEntry*>> entries;
   for (const BaseVersion* base : bases) {
+    if (base->is_confidential(files)) continue;
     for (const FileTable* table : {&base->index.files, &base->index.retired_files}) {
       for (const TreeEntry& entry : table->get_entries()) {
         if (entry.retired_version_count < kMaxRetiredVersionCount && !files.find_entry(entry.get_path())) {
@@ -103,6 +104,7 @@ Result<> write_index(const TreeIndex& index, std::span<const BaseVersion* const>
   // A client keeps no index beside a single file.
   if (index.file_hash || index_frame->size_bytes < kMinPatchedIndexBytes) return {};
   for (const BaseVersion* base : bases) {
+    if (base->is_confidential(index.files)) continue;
     const Bytes base_bytes = encode_tree_index(base->index);
     const Bytes patch = make_patch(base_bytes, bytes);
     if (patch.size() > index_frame->size_bytes / 4) continue;
@@ -114,7 +116,7 @@ Result<> write_index(const TreeIndex& index, std::span<const BaseVersion* const>
 }
 
 /// Writes the sections that an updating client needs.
-Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bases, const PackLayout& layout,
+Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bases, const PackPlan& plan,
                       ByteRange layout_frame, size_t thread_count, ContentWriter& writer, TreeFooter& footer,
                       PackProgress& progress) {
   // The output of a single file cannot hold a directory, nor the reverse.
@@ -133,10 +135,11 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
   if (!delta_bases.empty() && writer.get_size() > kGenerationBytes / 2)
     RANKCAST_RETURN_IF_ERROR(writer.pad_to_generation());
   footer.update_offset = writer.get_size();
-  PreloadPlan preload_plan{list_referenced_ranges(layout)};
+  PreloadPlan preload_plan{plan.referenced_ranges};
   for (const BaseVersion* base : delta_bases) {
     const uint64_t offset = writer.get_size();
-    RANKCAST_RETURN_IF_ERROR(write_delta(source, *base, index, writer, thread_count, progress));
+    RANKCAST_RETURN_IF_ERROR(write_delta(make_delta_version(source), make_delta_version(*base), index, writer,
+                                         thread_count, progress));
     preload_plan.deltas.push_back({compute_version_hash(base->index), {offset, writer.get_size() - offset}});
   }
   RANKCAST_RETURN_IF_ERROR(write_index(index, delta_bases, writer, footer));
@@ -153,15 +156,16 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
 Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
                              const PackOptions& options, File& output, PackProgress& progress) {
   ContentWriter writer(output, options.key);
-  PackPlan plan = plan_pack(source, bases.empty() ? nullptr : &bases.front());
+  PackPlan plan =
+      (options.key ? plan_embargoed_pack : plan_pack)(source, bases.empty() ? nullptr : &bases.front());
   RANKCAST_RETURN_IF_ERROR(write_pack(source, plan, options, writer, progress));
   RANKCAST_RETURN_IF_ERROR(
       write_chunk_pages(source.chunks.get_chunks(), plan.layout, options.thread_count, writer));
   const Result<ByteRange> layout_frame = writer.write_frame(encode_pack_layout(plan.layout));
   RANKCAST_RETURN_IF_ERROR(layout_frame);
-  TreeFooter footer{.referenced_contents = list_referenced_contents(plan.layout)};
-  RANKCAST_RETURN_IF_ERROR(write_update(source, bases, plan.layout, *layout_frame, options.thread_count,
-                                        writer, footer, progress));
+  TreeFooter footer{.referenced_contents = list_referenced_contents(plan.layout, plan.referenced_ranges)};
+  RANKCAST_RETURN_IF_ERROR(
+      write_update(source, bases, plan, *layout_frame, options.thread_count, writer, footer, progress));
   return footer;
 }
 

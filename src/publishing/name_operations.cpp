@@ -1,10 +1,9 @@
 #include "publishing/name_operations.hpp"
 
-#include <fmt/ranges.h>
-
 #include "base/timestamp.hpp"
 #include "io/system.hpp"
 #include "publishing/content_aliases.hpp"
+#include "publishing/embargo_dependencies.hpp"
 
 namespace rankcast {
 namespace {
@@ -39,23 +38,6 @@ void collect_aliases_or_warn(const PublisherContext& context, const std::string&
   }
 }
 
-/// The content of `version` has the release keys of the contents that it uses.
-void check_bases_released(const PublisherContext& context, const Manifest& version) {
-  const std::vector<Manifest> aliases = list_aliases(context, get_reference(version));
-  if (aliases.empty()) return;
-  std::vector<std::string> base_names;
-  for (const Manifest& manifest : list_manifests(context, "/")) {
-    if (manifest.is_embargoed() &&
-        std::ranges::count(aliases, manifest.content_id, &Manifest::content_id) > 0)
-      base_names.push_back(manifest.name);
-  }
-  if (base_names.empty()) return;
-  throw CommandError(
-      {ErrorCode::kInvalidArgument,
-       fmt::format("cannot release {}: it would reveal the key of a base under embargo; release {} first",
-                   version.name, fmt::join(base_names, " and "))});
-}
-
 }  // namespace
 
 NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference) {
@@ -75,7 +57,7 @@ NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentR
 NameChangeOutcome release_name(const PublisherContext& context, const ContentReference& reference,
                                uint64_t release_time) {
   const auto manifest = look_up_name(context, reference.name).find_manifest(reference);
-  if (manifest && manifest->is_embargoed()) check_bases_released(context, *manifest);
+  if (manifest && manifest->is_embargoed()) check_dependencies_released(context, *manifest);
   NameChangeOutcome outcome =
       run_name_change(context, make_release_request(reference, release_time, context.private_key));
   if (manifest && manifest->embargo &&

@@ -4,6 +4,7 @@
 
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
+#include "publishing/embargo_dependencies.hpp"
 #include "publishing/output_fetcher.hpp"
 #include "tree/preload_plan.hpp"
 
@@ -40,21 +41,29 @@ Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string
       }};
 }
 
-/// A version reveals the file names of each base, even if it reuses no data. An empty alias makes its release
-/// wait for that base.
-std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<const BaseVersion> bases) {
+std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<const Manifest> dependencies) {
   std::vector<Manifest> contents = footer.referenced_contents;
-  for (const BaseVersion& base : bases) {
-    const Manifest& manifest = base.get_manifest();
-    if (manifest.is_embargoed() &&
-        std::ranges::count(contents, manifest.content_id, &Manifest::content_id) == 0)
-      contents.push_back(make_alias_content(manifest, {}));
-  }
+  std::ranges::copy_if(dependencies, std::back_inserter(contents), [&](const Manifest& dependency) {
+    return std::ranges::count(footer.referenced_contents, dependency.content_id, &Manifest::content_id) == 0;
+  });
   return contents;
 }
 
+/// Hashes everything that the content and its aliases depend on. Two publications of a name thus share their
+/// release key only if they are equal.
+Digest hash_pack_inputs(const SourceTree& source, std::span<const BaseVersion> bases,
+                        std::span<const Manifest> dependencies, int compression_level) {
+  Bytes inputs = encode_tree_index({.files = source.files, .file_hash = source.file_hash});
+  ByteWriter writer(inputs);
+  writer.write_varint(compression_level);
+  writer.write_varint(bases.size());
+  for (const BaseVersion& base : bases) writer.write_bytes(base.get_manifest().content_id.bytes);
+  for (const Manifest& dependency : dependencies) writer.write_bytes(dependency.content_id.bytes);
+  return compute_sha256(inputs);
+}
+
 PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                        PackProgress& progress, PublisherOptions& options) {
+                        const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
   if (arguments.base_names.size() > kMaxBaseCount) {
     throw CommandError(
         {ErrorCode::kInvalidArgument, fmt::format("--base can be given at most {} times", kMaxBaseCount)});
@@ -77,9 +86,10 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   }
   const SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
+  const std::vector<Manifest> dependencies = list_dependencies(context, bases);
   if (arguments.is_embargoed) {
-    options.embargo_salt =
-        make_embargo_salt(options.private_key, compute_sha256(encode_tree_index({source.files})));
+    options.embargo_salt = make_embargo_salt(
+        options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options.compression_level));
     pack_options.key = derive_release_key(options.private_key, options.name, *options.embargo_salt);
   }
   options.format = ContentFormat::kTree;
@@ -87,7 +97,7 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
   const TreeFooter footer = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
   return {summarize_tree(source.files, source.file_hash), footer.update_offset,
-          list_alias_contents(footer, bases)};
+          list_alias_contents(footer, dependencies)};
 }
 
 std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, std::string& warning,
@@ -120,7 +130,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   options.precomputed_manifest = manifest;
   options.is_alias = true;
   return PackedSource{summarize_tree(source.files, source.file_hash), version.footer.update_offset,
-                      list_referenced_contents(version.layout)};
+                      list_referenced_contents(version.layout, version.plan.referenced_ranges)};
 }
 
 template <class Function>
@@ -145,7 +155,7 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const PublisherContext& context, PublisherOptions& options) {
   return run_with_pack_progress(context, [&](PackProgress& progress) {
-    return run_packer(arguments, temporary_directory, progress, options);
+    return run_packer(arguments, temporary_directory, context.copy_without_handlers(), progress, options);
   });
 }
 

@@ -9,13 +9,11 @@ ShortHash compute_version_hash(const TreeIndex& index) {
                          : compute_short_hash(encode_tree_index(index));
 }
 
-std::vector<std::vector<ByteRange>> list_referenced_ranges(const PackLayout& layout) {
+std::vector<std::vector<ByteRange>> list_frame_ranges(const PackLayout& layout) {
   std::vector<PackFrame> frames = layout.frames;
   std::ranges::sort(frames, {}, [](const PackFrame& frame) { return frame.range.offset; });
-  std::vector<std::vector<ByteRange>> ranges(layout.packs.size() - 1);
-  for (const PackFrame& frame : frames) {
-    if (frame.pack_index > 0) append_range(ranges[frame.pack_index - 1], frame.range);
-  }
+  std::vector<std::vector<ByteRange>> ranges(layout.packs.size());
+  for (const PackFrame& frame : frames) append_range(ranges[frame.pack_index], frame.range);
   return ranges;
 }
 
@@ -27,11 +25,11 @@ Manifest make_alias_content(const Manifest& content, GenerationSet generations) 
           .alias_generations = std::move(generations)};
 }
 
-std::vector<Manifest> list_referenced_contents(const PackLayout& layout) {
+std::vector<Manifest> list_referenced_contents(const PackLayout& layout, const ReferencedRanges& ranges) {
   std::vector<Manifest> contents;
-  for (const std::vector<ByteRange>& ranges : list_referenced_ranges(layout)) {
+  for (const std::vector<ByteRange>& content_ranges : ranges) {
     GenerationSet generations;
-    for (const ByteRange& range : ranges) generations.add_range(get_generation_range(range));
+    for (const ByteRange& range : content_ranges) generations.add_range(get_generation_range(range));
     contents.push_back(
         make_alias_content(*layout.packs[contents.size() + 1].content, std::move(generations)));
   }

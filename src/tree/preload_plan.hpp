@@ -11,22 +11,26 @@ struct BaseDelta {
   ByteRange range;        ///< Of the delta segments from that version.
 };
 
+/// Sorted ranges for each of TreeFooter::referenced_contents.
+using ReferencedRanges = std::vector<std::vector<ByteRange>>;
+
 struct PreloadPlan {
-  /// The ranges that a first installation reads from each of TreeFooter::referenced_contents.
-  std::vector<std::vector<ByteRange>> referenced_ranges;
+  /// They include what a first installation reads. Under embargo, they depend only on the first base.
+  ReferencedRanges referenced_ranges;
   std::vector<BaseDelta> deltas;
 };
 
 /// Hashes the SHA-256 of a single file, or the encoded index of a directory.
 ShortHash compute_version_hash(const TreeIndex& index);
 
-std::vector<std::vector<ByteRange>> list_referenced_ranges(const PackLayout& layout);
+/// Returns the sorted ranges of the frames in each of `layout.packs`.
+std::vector<std::vector<ByteRange>> list_frame_ranges(const PackLayout& layout);
 
 /// The result has no name and no signature.
 Manifest make_alias_content(const Manifest& content, GenerationSet generations);
 
-/// Returns the earlier contents of `layout`, without names, as aliases of the generations that it reads.
-std::vector<Manifest> list_referenced_contents(const PackLayout& layout);
+/// Returns the earlier contents of `layout`, without names, as aliases of the generations of `ranges`.
+std::vector<Manifest> list_referenced_contents(const PackLayout& layout, const ReferencedRanges& ranges);
 
 Bytes encode_preload_plan(const PreloadPlan& plan);
 

@@ -63,6 +63,17 @@ void RemoteTree::fetch_deltas(std::vector<const DeltaSegment*> segments, DeltaHa
       std::move(completion));
 }
 
+void RemoteTree::fetch_plan(Completion completion) {
+  std::vector<FrameRequest> requests;
+  if (footer_.preload_frame) requests.push_back({&unencrypted_pack_, *footer_.preload_frame});
+  fetcher_->fetch_frames(
+      std::move(requests),
+      [this](size_t /*index*/, ByteSpan bytes) {
+        return assign_result(plan_, parse_preload_plan(bytes, footer_));
+      },
+      std::move(completion));
+}
+
 void RemoteTree::fetch_layout(Completion completion) {
   fetcher_->fetch_frames(
       {{&pack_, index_.layout_frame}},

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "tree/chunk.hpp"
-#include "tree/pack_layout.hpp"
-#include "tree/tree_index.hpp"
+#include "tree/preload_plan.hpp"
 #include "update/frame_fetcher.hpp"
 
 namespace rankcast {
@@ -24,6 +23,8 @@ class RemoteTree {
   void fetch_index(std::function<Bytes()> read_installed_index, Completion completion);
   void fetch_deltas(std::vector<const DeltaSegment*> segments, DeltaHandler handler, Completion completion);
 
+  void fetch_plan(Completion completion);
+
   /// It must be complete before the next two methods are called.
   void fetch_layout(Completion completion);
 
@@ -39,6 +40,7 @@ class RemoteTree {
   }
   [[nodiscard]] const TreeFooter& get_footer() const { return footer_; }
   [[nodiscard]] const TreeIndex& get_index() const { return index_; }
+  [[nodiscard]] const PreloadPlan& get_plan() const { return plan_; }
   [[nodiscard]] const PackLayout& get_layout() const { return layout_; }
 
  private:
@@ -47,11 +49,13 @@ class RemoteTree {
 
   Pack pack_;
   Pack raw_pack_;
+  Pack unencrypted_pack_{pack_.content};
   FrameFetcher* fetcher_;
   TreeFooter footer_;
   ByteRange index_frame_;
   std::optional<Bytes> patch_source_;  ///< Set if `index_frame_` is a patch.
   TreeIndex index_;
+  PreloadPlan plan_;
   PackLayout layout_;
 };
 

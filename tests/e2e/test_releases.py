@@ -176,6 +176,32 @@ def test_release_is_refused_while_a_base_with_only_a_delta_is_under_embargo(stud
     studio.assert_installed(third)
 
 
+def test_release_is_refused_while_the_base_of_an_unpublished_base_is_under_embargo(studio):
+    network = studio.network
+    versions = [network.create_content(1000, f"/game/{number}") for number in range(3)]
+    for index, version in enumerate(versions):
+        base_arguments = ["--base", versions[index - 1].name] if index else []
+        network.start_publish(version, "--embargo", *base_arguments).wait_for_exit()
+    network.run_unpublish(versions[1])
+    assert "release /game/0 first" in studio.change_name("release", "/game/2", expected_code=2).stderr
+    studio.change_name("release", "/game/0")
+    studio.change_name("release", "/game/2")
+    studio.run_fetch("/game/2", "--wait")
+    studio.assert_installed(versions[2])
+
+
+def test_each_publication_of_a_name_has_its_own_release_key(studio):
+    network = studio.network
+    first, second = studio.publish_two_trees("--embargo")
+    release_keys = set()
+    for arguments in (["--base", first.name], [], ["--compression-level", 3]):
+        network.run_unpublish(second)
+        network.start_publish(second, "--embargo", *arguments).wait_for_exit()
+        [key_path] = network.origins[0].store_directory.glob("records/*.key")
+        release_keys.add(key_path.read_bytes()[-64:-32])  # The key precedes the record's checksum.
+    assert len(release_keys) == 3
+
+
 def test_released_version_moves_to_a_new_key(network):
     new_keys = Keys(network.make_path("keys"))
     new_keys.network_key = network.keys.network_key

@@ -111,23 +111,28 @@ Result<> MemoryFetch::run_fetch(const std::function<bool()>& should_stop) {
   return *result_;
 }
 
+BaseVersion TreeFixture::fetch_base(const Version& version) {
+  const auto fetch_content = [this, version](const OutputFactory& make_output) {
+    MemoryFetch fetch(contents);
+    const std::shared_ptr<FetchOutput> output = make_output(fetch.executor).value();
+    fetch.begin_content(*output, version);
+    return fetch.run_fetch();
+  };
+  const Pack pack{version, version->embargo ? std::optional(keys_.at(version->content_id)) : std::nullopt};
+  PackProgress progress;
+  return BaseVersion::fetch(base_disk_, {pack, fetch_content, '/' + to_string(version->content_id)}, 1,
+                            progress)
+      .value();
+}
+
 TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const std::vector<Version>& bases,
                                                std::optional<ReleaseKey> key) {
   testbed::SimulatedFileSystem publisher_disk;
   write_snapshot(publisher_disk, snapshot);
   PackProgress progress;
   std::vector<BaseVersion> base_versions;
-  for (const Version& base : bases) {
-    const auto fetch_base = [this, base](const OutputFactory& make_output) {
-      MemoryFetch fetch(contents);
-      const std::shared_ptr<FetchOutput> output = make_output(fetch.executor).value();
-      fetch.begin_content(*output, base);
-      return fetch.run_fetch();
-    };
-    const Pack pack{base, base->get_release_key()};
-    const BaseOptions options{pack, fetch_base, fmt::format("/base-{}", base_versions.size())};
-    base_versions.push_back(BaseVersion::fetch(publisher_disk, options, 1, progress).value());
-  }
+  std::ranges::transform(bases, std::back_inserter(base_versions),
+                         std::bind_front(&TreeFixture::fetch_base, this));
   const SourceTree source = read_source_tree(publisher_disk, kOutputPath, 1, progress).value();
   const auto file = publisher_disk.open_file("/content", OpenMode::kReadWriteOrCreate).value();
   EXPECT_TRUE(pack_tree(source, base_versions, {.compression_level = 1, .key = key}, *file, progress));
@@ -138,7 +143,7 @@ TreeFixture::Version TreeFixture::publish_content(const Bytes& content, ContentF
                                                   std::optional<ReleaseKey> key) {
   const auto manifest = std::make_shared<Manifest>(make_manifest("/game", 1, content, PrivateKey()));
   manifest->format = format;
-  if (key) manifest->embargo = {.key = key};
+  if (key) manifest->embargo = {.key = keys_[manifest->content_id] = *key};
   contents[manifest->content_id] = content;
   return manifest;
 }

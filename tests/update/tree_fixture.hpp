@@ -90,6 +90,10 @@ class TreeFixture : public testing::Test {
 
   TreeFixture() { write_snapshot(disk, {}); }
 
+  static ReleaseKey make_key(uint8_t seed) { return {{seed}}; }
+
+  /// `version` may be under embargo.
+  BaseVersion fetch_base(const Version& version);
   Version publish_tree(const Snapshot& snapshot, const std::vector<Version>& bases = {},
                        std::optional<ReleaseKey> key = std::nullopt);
   Version publish_content(const Bytes& content, ContentFormat format,
@@ -104,6 +108,10 @@ class TreeFixture : public testing::Test {
 
   ContentStore contents;
   testbed::SimulatedFileSystem disk;
+
+ private:
+  testbed::SimulatedFileSystem base_disk_;
+  std::map<ContentId, ReleaseKey> keys_;
 };
 
 }  // namespace rankcast
