@@ -11,9 +11,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     RANKCAST_ASSERT(rankcast::parse_directory_reply(encode_directory_reply(*reply)) == reply);
   }
   if (const auto proof = rankcast::parse_denial_proof({data, size})) {
-    std::ignore = is_absence_confirmed({"/a"}, proof->answers);
-    RANKCAST_ASSERT(!verify_denial_proof(*proof, {"/a"}, 0,
-                                         *rankcast::make_root_of_trust(rankcast::derive_public_key({}))));
+    using rankcast::DirectoryOperation;
+    for (const auto operation : {DirectoryOperation::kResolve, DirectoryOperation::kList}) {
+      const rankcast::DirectoryRequest request{
+          .operation = operation, .reference = {"/a"}, .name_prefix = "/"};
+      const rankcast::DirectoryReply reply{.denial_proof = {data, data + size}};
+      std::ignore = is_denial_confirmed(request, reply, proof->answers);
+      RANKCAST_ASSERT(!verify_denial_proof(request, reply,
+                                           *rankcast::make_root_of_trust(rankcast::derive_public_key({}))));
+    }
   }
   return 0;
 }

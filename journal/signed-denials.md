@@ -34,5 +34,4 @@ The last two are built. An unsigned denial also no longer deletes anything.
 
 ## Left open
 
-- A listing is not proven, so a client's only router can omit names from it.
 - Clients learn no revocations, so a stolen origin can sign denials until the network key is rotated.

@@ -26,6 +26,15 @@ std::vector<PublicKey> TrustStore::list_root_keys(std::string_view name) const {
   return root_keys;
 }
 
+std::vector<PublicKey> TrustStore::list_overlapping_root_keys(std::string_view name_prefix) const {
+  std::vector<PublicKey> root_keys = list_root_keys(name_prefix);
+  if (!root_keys.empty()) return root_keys;
+  for (const Entry& entry : root_entries_) {
+    if (has_name_prefix(entry.name_prefix, name_prefix)) root_keys.push_back(entry.public_key);
+  }
+  return root_keys;
+}
+
 bool TrustStore::is_key_trusted(const PublicKey& public_key, std::string_view name) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.public_key == public_key && has_name_prefix(name, entry.name_prefix);

@@ -17,6 +17,9 @@ class TrustStore {
   /// Returns the networks of which one must prove that `name` is not published. Without any, none has to.
   [[nodiscard]] std::vector<PublicKey> list_root_keys(std::string_view name) const;
 
+  /// The same for any name under `name_prefix`.
+  [[nodiscard]] std::vector<PublicKey> list_overlapping_root_keys(std::string_view name_prefix) const;
+
   /// Returns whether there is no publisher key.
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;

@@ -181,8 +181,8 @@ std::vector<CatalogEntry> Catalog::find_entries(NodeId origin_id, const CatalogK
   };
   if (const auto* name = std::get_if<std::string>(&key)) {
     collect_entries(get_name(*name));
-  } else {
-    visit_manifests(std::get<ContentId>(key),
+  } else if (const auto* content_id = std::get_if<ContentId>(&key)) {
+    visit_manifests(*content_id,
                     [&](const auto& manifest) { return collect_entries(get_name(manifest->name)); });
   }
   std::ranges::move(superseded_entries, std::back_inserter(entries));

@@ -1,12 +1,31 @@
 #include "routing/denial_proof.hpp"
 
 #include <ranges>
-#include <set>
 
 #include "routing/answer_signatures.hpp"
+#include "routing/catalog_listing.hpp"
 
 namespace rankcast {
 namespace {
+
+/// The origins that have answered one query.
+struct AnswerQuorum {
+  std::set<StoreId> confirming_stores;
+  size_t origin_count = 0;
+  bool has_configured_count = false;
+
+  void add_answer(const CatalogAnswer& answer) {
+    origin_count = std::max<size_t>(origin_count, answer.status.origin_count);
+    has_configured_count |= answer.description.origin_count > 0;
+    if (answer.status.state == VoterState::kCurrent) confirming_stores.insert(answer.description.store_id);
+  }
+  [[nodiscard]] bool is_read_quorum() const {
+    return origin_count > 0 && confirming_stores.size() >= get_read_quorum(origin_count);
+  }
+  [[nodiscard]] bool is_configured_majority() const {
+    return origin_count > 0 && has_configured_count && confirming_stores.size() >= get_majority(origin_count);
+  }
+};
 
 /// Returns the current records of `name`, if the quorum of docs/name-history.md confirms them.
 std::optional<RecordSet> find_confirmed_records(const std::string& name,
@@ -15,28 +34,17 @@ std::optional<RecordSet> find_confirmed_records(const std::string& name,
                    return answer.query.key == key;
                  });
   RecordSet records;
+  AnswerQuorum quorum;
   for (const CatalogAnswer& answer : answers) {
+    quorum.add_answer(answer);
     for (const CatalogEntry& entry : answer.entries) {
       if (!entry.ballot) records.add_record(entry.record);
     }
   }
-  std::set<StoreId> confirming_stores;
-  size_t origin_count = 0;
-  bool has_configured_count = false;
-  for (const CatalogAnswer& answer : answers) {
-    origin_count = std::max<size_t>(origin_count, answer.status.origin_count);
-    has_configured_count |= answer.description.origin_count > 0;
-    if (answer.status.state == VoterState::kCurrent) confirming_stores.insert(answer.description.store_id);
-  }
-  if (origin_count == 0) return std::nullopt;
   const bool is_confirmed =
-      records.get_records().empty()
-          ? has_configured_count && confirming_stores.size() >= get_majority(origin_count)
-          : confirming_stores.size() >= get_read_quorum(origin_count);
+      records.get_records().empty() ? quorum.is_configured_majority() : quorum.is_read_quorum();
   return is_confirmed ? std::optional(records) : std::nullopt;
 }
-
-}  // namespace
 
 bool is_absence_confirmed(const ContentReference& reference, std::span<const CatalogAnswer> answers) {
   const std::optional<RecordSet> records = find_confirmed_records(reference.name, answers);
@@ -46,20 +54,52 @@ bool is_absence_confirmed(const ContentReference& reference, std::span<const Cat
   return target_records && !target_records->find_manifest(target);
 }
 
-bool verify_denial_proof(const DenialProof& proof, const ContentReference& reference, uint64_t nonce,
+/// Each committed record is on an origin of every read quorum, so a page on which one agrees lacks none.
+bool is_page_confirmed(const NameRange& range, const Digest& digest, std::span<const CatalogAnswer> answers) {
+  AnswerQuorum quorum;
+  for (const CatalogAnswer& answer : answers) {
+    if (answer.query.key == CatalogKey(range) && answer.listing_digest == digest) quorum.add_answer(answer);
+  }
+  return quorum.is_read_quorum();
+}
+
+}  // namespace
+
+bool denies_names(const DirectoryRequest& request, const DirectoryReply& reply) {
+  return reply.status ==
+         (request.operation == DirectoryOperation::kList ? DirectoryStatus::kOk : DirectoryStatus::kNotFound);
+}
+
+std::set<CatalogKey> list_proof_keys(const DirectoryRequest& request, const DirectoryReply& reply) {
+  if (request.operation == DirectoryOperation::kList) return {get_page_range(request, reply)};
+  std::set<CatalogKey> keys{request.reference.name};
+  for (const DirectoryRow& row : reply.rows) {
+    if (const ChannelPointer* pointer = row.record.get_channel_pointer()) keys.insert(pointer->target.name);
+  }
+  return keys;
+}
+
+bool is_denial_confirmed(const DirectoryRequest& request, const DirectoryReply& reply,
+                         std::span<const CatalogAnswer> answers) {
+  return request.operation == DirectoryOperation::kList
+             ? is_page_confirmed(get_page_range(request, reply), compute_listing_digest(reply.rows), answers)
+             : is_absence_confirmed(request.reference, answers);
+}
+
+bool verify_denial_proof(const DirectoryRequest& request, const DirectoryReply& reply,
                          const RootOfTrust& root) {
+  DenialProof proof = parse_denial_proof(reply.denial_proof).value_or(DenialProof{});
   std::map<NodeId, VerifyingKey> run_keys;
   for (const OriginCredential& credential : proof.credentials) {
     if (verify_credential_identity(credential, root))
       run_keys[credential.origin_id] = root.make_verifying_key(credential.run_key);
   }
-  std::vector<CatalogAnswer> answers = proof.answers;
-  std::erase_if(answers, [&](const CatalogAnswer& answer) {
+  std::erase_if(proof.answers, [&](const CatalogAnswer& answer) {
     const auto run_key = run_keys.find(answer.query.origin_id);
-    return answer.query.query_id != (nonce | kProofQueryFlag) || run_key == run_keys.end() ||
+    return answer.query.query_id != (request.denial_nonce | kProofQueryFlag) || run_key == run_keys.end() ||
            !is_answer_signed(answer, run_key->second);
   });
-  return is_absence_confirmed(reference, answers);
+  return is_denial_confirmed(request, reply, proof.answers);
 }
 
 Bytes encode_denial_proof(const DenialProof& proof) {

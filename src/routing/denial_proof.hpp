@@ -1,25 +1,36 @@
-// The origins' signed answers that a name is not published. With them, a client that has the network's public
-// key need not trust its router's "not found". See journal/signed-denials.md.
+// The origins' signed answers that a name is not published, or that a page of a listing omits none. With
+// them, a client that has the network's public key need not trust its router. See journal/signed-denials.md
+// and journal/signed-listings.md.
 #pragma once
 
+#include <set>
+
+#include "routing/directory_messages.hpp"
 #include "routing/routing_messages.hpp"
 
 namespace rankcast {
 
 struct DenialProof {
   std::vector<OriginCredential> credentials;
-  std::vector<CatalogAnswer> answers;  ///< For the name and, if that is a channel, for its target.
+  std::vector<CatalogAnswer> answers;  ///< For each key of list_proof_keys().
 };
 
 /// Set in the query IDs that clients choose, so that they cannot obtain a server's own answers in advance.
 inline constexpr uint64_t kProofQueryFlag = uint64_t{1} << 63;
 
-/// Returns whether enough of `answers` agree that `reference` resolves to no manifest. It checks no
-/// signature.
-bool is_absence_confirmed(const ContentReference& reference, std::span<const CatalogAnswer> answers);
+/// Returns whether `reply` says that names are not published: by its status, or as a page of a listing.
+bool denies_names(const DirectoryRequest& request, const DirectoryReply& reply);
 
-/// The same for those answers of `proof` that an origin of `root` has signed for a request with `nonce`.
-bool verify_denial_proof(const DenialProof& proof, const ContentReference& reference, uint64_t nonce,
+/// Returns what the origins must answer: the range of a page, or the name and the target of a channel.
+std::set<CatalogKey> list_proof_keys(const DirectoryRequest& request, const DirectoryReply& reply);
+
+/// Returns whether enough of `answers` agree with the denial of `reply`. It checks no signature.
+bool is_denial_confirmed(const DirectoryRequest& request, const DirectoryReply& reply,
+                         std::span<const CatalogAnswer> answers);
+
+/// The same for those answers of the reply's proof that an origin of `root` has signed for the request's
+/// nonce.
+bool verify_denial_proof(const DirectoryRequest& request, const DirectoryReply& reply,
                          const RootOfTrust& root);
 
 Bytes encode_denial_proof(const DenialProof& proof);

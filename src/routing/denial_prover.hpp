@@ -1,4 +1,4 @@
-// Adds a DenialProof to each "not found" reply whose request asks for one.
+// Adds a DenialProof to each "not found" reply and each page of a listing whose request asks for one.
 #pragma once
 
 #include <list>
@@ -17,8 +17,8 @@ class DenialProver {
   DenialProver(const DistanceVector& routes, const OriginRegistry& origins, QueryForwarder& queries)
       : routes_(&routes), origins_(&origins), queries_(&queries) {}
 
-  /// Sends `reply` once the origins have answered for the nonce of `request`. After a timeout, it sends the
-  /// reply without a proof, so that the client repeats its request.
+  /// Sends `reply` once the origins have answered for the nonce of `request`. If they disagree, or after a
+  /// timeout, it sends the reply without a proof, so that the client repeats its request.
   void prove_denial(TimePoint now, const DirectoryRequest& request, DirectoryReply reply,
                     ReplySender send_reply);
 
@@ -31,17 +31,15 @@ class DenialProver {
 
  private:
   struct PendingDenial {
-    uint64_t query_id = 0;
-    ContentReference reference;
+    DirectoryRequest request;
     DirectoryReply reply;
     ReplySender send_reply;
     TimePoint end_time;
+    std::set<std::pair<NodeId, CatalogKey>> unanswered_queries;
     DenialProof proof;
   };
 
-  void query_origins(uint64_t query_id, const std::string& name);
-
-  /// Returns whether the answer has completed the proof, and the reply is sent.
+  /// Returns whether the reply is sent.
   bool add_answer(PendingDenial& denial, const CatalogAnswer& answer) const;
 
   const DistanceVector* routes_;

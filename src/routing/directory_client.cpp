@@ -15,9 +15,6 @@ constexpr Duration kMaxRetryDelay = 400ms;
 /// The face delivers each request, but an overloaded server can drop its reply.
 constexpr Duration kReplyTimeout = 6s;
 
-/// While no path has reached the origins, a path without a session has this long to connect.
-constexpr Duration kConnectionTimeout = 2s;
-
 Result<> check_status(const DirectoryRequest& request, const DirectoryReply& reply) {
   const bool is_unknown = reply.rows.empty();
   const std::string_view state = is_unknown ? "the name is unknown" : "the name was unpublished";
@@ -81,10 +78,8 @@ DirectoryClient::DirectoryClient(FaceTable& faces, TrustStore trust_store)
 
 void DirectoryClient::start_request(DirectoryRequest request) {
   request.request_id = request_.request_id + 1;
-  if (request.operation != DirectoryOperation::kList &&
-      !trust_store_.list_root_keys(request.reference.name).empty())
-    request.denial_nonce = nonce_random_.generate_integer() | kProofQueryFlag;
   request_ = std::move(request);
+  if (!list_root_keys().empty()) request_.denial_nonce = nonce_random_.generate_integer() | kProofQueryFlag;
   paths_.clear();
   is_running_ = true;
   confirmed_rows_.reset();
@@ -93,6 +88,9 @@ void DirectoryClient::start_request(DirectoryRequest request) {
 void DirectoryClient::continue_listing(const std::string& after_name) {
   request_.after_name = after_name;
   ++request_.request_id;
+  for (auto& [face_id, path] : paths_) {
+    if (path.request_time == kNoDeadline) path.request_time = TimePoint::min();
+  }
 }
 
 TimePoint DirectoryClient::poll(TimePoint now) {
@@ -125,14 +123,12 @@ void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChann
 void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply) {
   Result<> result = make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
   if (reply) {
-    const Result<> row_result = accept_rows(*reply);
-    result = check_status(request_, *reply);
+    const Result<> proof_result = check_proof(*reply);
+    // An unproven denial still has signed records, but an unproven page is of no use.
+    const Result<> row_result =
+        proof_result || request_.operation != DirectoryOperation::kList ? accept_rows(*reply) : proof_result;
+    result = proof_result ? check_status(request_, *reply) : proof_result;
     if (result) result = row_result;
-    if (reply->status == DirectoryStatus::kNotFound && requires_denial_proof() && !has_valid_proof(*reply)) {
-      result = make_error(
-          ErrorCode::kUnavailable,
-          "the server denies the name, but without a proof by the origins of the trusted network (--trust)");
-    }
     if (confirmed_rows_ && has_outdated_row(*confirmed_rows_)) confirmed_rows_.reset();
     if (row_result && reply->freshness == Freshness::kConfirmed && !has_outdated_row(reply->rows))
       confirmed_rows_ = reply->rows;
@@ -160,13 +156,23 @@ void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<Dire
   }
 }
 
-bool DirectoryClient::has_valid_proof(const DirectoryReply& reply) const {
-  const std::optional<DenialProof> proof = parse_denial_proof(reply.denial_proof);
-  return proof && std::ranges::any_of(
-                      trust_store_.list_root_keys(request_.reference.name), [&](const PublicKey& root_key) {
-                        return verify_denial_proof(*proof, request_.reference, request_.denial_nonce,
-                                                   *make_root_of_trust(root_key));
-                      });
+std::vector<PublicKey> DirectoryClient::list_root_keys() const {
+  if (request_.operation != DirectoryOperation::kList)
+    return trust_store_.list_root_keys(request_.reference.name);
+  // The origins prove only what a client may see.
+  if (faces_->get_options().role != Role::kClient) return {};
+  return trust_store_.list_overlapping_root_keys(request_.name_prefix);
+}
+
+Result<> DirectoryClient::check_proof(const DirectoryReply& reply) const {
+  if (!requires_denial_proof() || !denies_names(request_, reply) ||
+      std::ranges::any_of(list_root_keys(), [&](const PublicKey& root_key) {
+        return verify_denial_proof(request_, reply, *make_root_of_trust(root_key));
+      }))
+    return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the server {}, but without a proof by the origins of the trusted network (--trust)",
+                    request_.operation == DirectoryOperation::kList ? "sends a listing" : "denies the name");
 }
 
 void DirectoryClient::schedule_retry(TimePoint now, Path& path) {
@@ -210,7 +216,7 @@ TimePoint DirectoryClient::get_answer_deadline() const {
     const bool is_up = faces_->find_face(face_id)->state == FaceState::kUp;
     // A confirmation is not signed, so it does not replace the answers of the other responding paths.
     if (is_confirmed_by_origins() && !has_denial() ? is_up && !path.reply : !path.has_final_reply)
-      deadline = std::max(deadline, path.start_time + (is_up ? kReplyTimeout : kConnectionTimeout));
+      deadline = std::max(deadline, path.start_time + (is_up ? kReplyTimeout : kPathConnectionTimeout));
   }
   return deadline;
 }

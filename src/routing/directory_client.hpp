@@ -14,6 +14,9 @@ namespace rankcast {
 /// A denial need not be signed, so the other paths have this long to refute it.
 inline constexpr Duration kDenialConfirmationTime = 5s;
 
+/// While no path has reached the origins, a path without a session has this long to connect.
+inline constexpr Duration kPathConnectionTimeout = 2s;
+
 /// An operation retries until it has a definite result, so the caller owns the timeout. Its handler runs
 /// inside poll().
 class DirectoryClient : public FaceListener {
@@ -85,6 +88,7 @@ class DirectoryClient : public FaceListener {
   /// With an empty trust store, every operation but kResolve accepts any key.
   [[nodiscard]] Result<> verify_key(const PublicKey& public_key, const std::string& name) const;
   [[nodiscard]] bool requires_denial_proof() const { return request_.denial_nonce != 0; }
+  [[nodiscard]] Role get_role() const { return faces_->get_options().role; }
   [[nodiscard]] const DirectoryRequest& get_request() const { return request_; }
   [[nodiscard]] const std::map<FaceId, Path>& get_paths() const { return paths_; }
 
@@ -101,7 +105,10 @@ class DirectoryClient : public FaceListener {
 
   /// `reply` is empty if it was malformed.
   void handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply);
-  [[nodiscard]] bool has_valid_proof(const DirectoryReply& reply) const;
+
+  /// Returns the networks of which one must prove a denial. Without any, none has to.
+  [[nodiscard]] std::vector<PublicKey> list_root_keys() const;
+  [[nodiscard]] Result<> check_proof(const DirectoryReply& reply) const;
   static void schedule_retry(TimePoint now, Path& path);
   void update_paths(TimePoint now);
   TimePoint send_requests(TimePoint now);

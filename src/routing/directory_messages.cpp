@@ -8,7 +8,6 @@ namespace {
 
 constexpr uint8_t kDirectoryVersion = 2;
 constexpr uint8_t kReplyType = 3;  ///< The lower types are the values of DirectoryOperation.
-constexpr size_t kMaxRowsPerReply = 256;
 
 // The extension fields of a request and of a reply.
 constexpr uint64_t kDenialNonceField = 1;

@@ -10,6 +10,7 @@ namespace rankcast {
 inline constexpr size_t kMaxRowsPerName = 8;
 inline constexpr size_t kMaxHoldersPerRow = 32;
 inline constexpr size_t kMaxReplyRowBytes = size_t{28} * 1024;
+inline constexpr size_t kMaxRowsPerReply = 256;
 
 /// Identifies a face among all workers of a node: the index of its worker, and its ID there.
 using RequesterId = std::pair<size_t, FaceId>;
@@ -23,7 +24,7 @@ struct DirectoryRequest {
   ContentReference reference;  ///< kResolve and kDescribe only.
   std::string name_prefix;     ///< kList only.
   std::string after_name;      ///< kList only: the last name of the previous page, or empty.
-  uint64_t denial_nonce = 0;   ///< Unless it is 0, DirectoryStatus::kNotFound needs a proof for this nonce.
+  uint64_t denial_nonce = 0;   ///< Unless it is 0, kNotFound and each page need a proof for this nonce.
   bool operator==(const DirectoryRequest&) const = default;
 };
 

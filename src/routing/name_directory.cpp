@@ -1,11 +1,16 @@
 #include "routing/name_directory.hpp"
 
+#include "routing/catalog_listing.hpp"
+
 namespace rankcast {
 namespace {
 
 /// Bounds the load that the clients of a router whose catalog is loading can put on the origins.
 constexpr int kMaxNameReadsPerSecond = 500;
 constexpr size_t kMaxPendingReads = 131'072;
+
+/// Leaves room in the message for the answers of 16 origins.
+constexpr size_t kMaxProvenPageBytes = size_t{16} * 1024;
 
 /// Returns a reply that has only its ID and its counts.
 DirectoryReply count_confirmations(const DirectoryRequest& request, std::span<const OriginReport> reports) {
@@ -156,7 +161,8 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   }
   open->freshness = reply.freshness;
   open->origin_count = reply.origin_count;
-  if (reply.status == DirectoryStatus::kNotFound && open->request.denial_nonce != 0) {
+  if (open->request.denial_nonce != 0 && reply.freshness == Freshness::kConfirmed &&
+      denies_names(open->request, reply)) {
     prover_->prove_denial(now, open->request, reply, open->send_reply);
   } else {
     open->send_reply(encode_directory_reply(reply));
@@ -231,17 +237,21 @@ std::optional<DirectoryStatus> NameDirectory::find_publication_status(
 std::vector<std::string_view> NameDirectory::add_listing_page(const OpenRequest& open,
                                                               DirectoryReply& reply) const {
   const DirectoryRequest& request = open.request;
+  const ListingAudience audience =
+      open.is_from_publisher ? ListingAudience::kPublisher : ListingAudience::kClient;
+  const size_t max_size_bytes = request.denial_nonce != 0 ? kMaxProvenPageBytes : kMaxReplyRowBytes;
   std::vector<std::string_view> page_names;
   size_t size_bytes = 0;
   for (const std::string* name = catalog_->find_next_name(request.name_prefix, request.after_name);
        name != nullptr; name = catalog_->find_next_name(request.name_prefix, *name)) {
-    if (!open.is_from_publisher && is_internal_name(*name) && !is_internal_name(request.name_prefix))
-      continue;
+    if (is_hidden_name(*name, request.name_prefix, audience)) continue;
     page_names.emplace_back(*name);
-    std::vector<DirectoryRow> rows = find_rows(*name, open);
+    std::vector<DirectoryRow> rows;
+    for (const RecordPointer& record : list_visible_records(*catalog_, *name, request.name_prefix, audience))
+      rows.push_back(make_row(*record, request.operation));
     if (rows.empty()) continue;
     size_bytes += get_encoded_size(rows);
-    reply.has_next_page = size_bytes > kMaxReplyRowBytes;
+    reply.has_next_page = size_bytes > max_size_bytes && !reply.rows.empty();
     if (reply.has_next_page) break;
     std::ranges::move(rows, std::back_inserter(reply.rows));
   }
@@ -258,11 +268,6 @@ std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name, cons
   const ChannelPointer* pointer = records.find_channel_pointer();
   if (pointer == nullptr) return find_own_rows(name, open);
   std::vector<DirectoryRow> rows = find_own_rows(pointer->target.name, open);
-  if (open.request.operation == DirectoryOperation::kList) {
-    std::erase_if(rows,
-                  [&](const DirectoryRow& row) { return row.record.get_reference() != pointer->target; });
-    if (rows.empty() || is_untrusted_channel(name)) return {};
-  }
   rows.insert(rows.begin(), {.record = *records.get_records().front()});
   return rows;
 }
@@ -273,17 +278,16 @@ std::vector<DirectoryRow> NameDirectory::find_own_rows(const std::string& name,
   for (const RecordPointer& record : catalog_->get_records(name).get_records()) {
     if (rows.size() == kMaxRowsPerName) break;
     const Manifest* manifest = record->get_manifest();
-    if (open.request.operation == DirectoryOperation::kList &&
-        (manifest == nullptr || (manifest->is_embargoed() && !open.is_from_publisher) ||
-         !catalog_->is_trusted(*manifest)))
-      continue;
-    if (open.request.operation != DirectoryOperation::kList && manifest != nullptr && manifest->is_alias())
-      continue;
-    rows.push_back({.record = *record});
-    if (manifest != nullptr && open.request.operation != DirectoryOperation::kResolve)
-      rows.back().holders = describe_holders(*manifest);
+    if (manifest == nullptr || !manifest->is_alias())
+      rows.push_back(make_row(*record, open.request.operation));
   }
   return rows;
+}
+
+DirectoryRow NameDirectory::make_row(const NameRecord& record, DirectoryOperation operation) const {
+  const Manifest* manifest = record.get_manifest();
+  if (manifest == nullptr || operation == DirectoryOperation::kResolve) return {.record = record};
+  return {.record = record, .holders = describe_holders(*manifest)};
 }
 
 std::vector<HolderInfo> NameDirectory::describe_holders(const Manifest& manifest) const {

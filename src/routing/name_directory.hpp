@@ -72,6 +72,7 @@ class NameDirectory {
   [[nodiscard]] std::vector<DirectoryRow> find_rows(const std::string& name, const OpenRequest& open) const;
   [[nodiscard]] std::vector<DirectoryRow> find_own_rows(const std::string& name,
                                                         const OpenRequest& open) const;
+  [[nodiscard]] DirectoryRow make_row(const NameRecord& record, DirectoryOperation operation) const;
   [[nodiscard]] std::vector<HolderInfo> describe_holders(const Manifest& manifest) const;
 
   /// Sends what the catalog has, without asking the origins.

@@ -1,6 +1,7 @@
 #include "routing/query_forwarder.hpp"
 
 #include "routing/answer_signatures.hpp"
+#include "routing/catalog_listing.hpp"
 
 namespace rankcast {
 namespace {
@@ -42,7 +43,7 @@ void QueryForwarder::request_content_entries(const ContentId& content_id) {
 }
 
 void QueryForwarder::handle_query(FaceId face_id, CatalogQuery query) {
-  const bool is_for_name = std::holds_alternative<std::string>(query.key);
+  const bool is_for_name = !std::holds_alternative<ContentId>(query.key);
   if (!is_for_name && !catalog_->find_entries(query.origin_id, query.key).empty()) {
     send_message_(face_id, make_answer(std::move(query)));
   } else if (routes_->get_route(query.origin_id).distance > 0) {
@@ -87,12 +88,15 @@ CatalogAnswer QueryForwarder::make_answer(CatalogQuery query) const {
   std::vector<CatalogEntry> entries = catalog_->find_entries(query.origin_id, query.key);
   entries.resize(std::min(entries.size(), kMaxEntriesPerMessage));
   const Digest query_digest = compute_query_digest(query);
+  const auto* range = std::get_if<NameRange>(&query.key);
+  const Digest listing_digest = range != nullptr ? compute_listing_digest(*catalog_, *range) : Digest{};
   query.vote_request.reset();
   return {.query = std::move(query),
           .description = log.description,
           .status = local_status_,
           .log_version = log.version,
           .entries = std::move(entries),
+          .listing_digest = listing_digest,
           .query_digest = query_digest};
 }
 
@@ -105,7 +109,7 @@ bool QueryForwarder::handle_answer(CatalogAnswer& answer) {
     return false;
   }
   const bool is_last_hop = answer.query.return_path.empty();
-  const bool is_result = is_last_hop && std::holds_alternative<std::string>(answer.query.key);
+  const bool is_result = is_last_hop && !std::holds_alternative<ContentId>(answer.query.key);
   if (is_result && (answer.query.nonce != compute_nonce(answer.query_digest) ||
                     !is_answer_signed(answer, origin->run_key))) {
     ++invalid_answer_count_;

@@ -80,16 +80,38 @@ CatalogDelta read_delta(ByteReader& reader) {
           .checkpoint = read_optional(reader, read_checkpoint)};
 }
 
+void write_catalog_key(ByteWriter& writer, const CatalogKey& key) {
+  writer.write_varint(key.index());
+  if (const auto* name = std::get_if<std::string>(&key)) {
+    writer.write_string(*name);
+  } else if (const auto* range = std::get_if<NameRange>(&key)) {
+    for (const std::string& bound : {range->name_prefix, range->after_name, range->last_name})
+      writer.write_string(bound);
+  } else {
+    writer.write_bytes(std::get<ContentId>(key).bytes);
+  }
+}
+
+std::string read_name_or_empty(ByteReader& reader) {
+  std::string name = reader.read_string();
+  if (!name.empty() && !validate_name(name)) reader.set_invalid();
+  return name;
+}
+
+CatalogKey read_catalog_key(ByteReader& reader) {
+  const uint64_t type = reader.read_varint(std::variant_size_v<CatalogKey> - 1);
+  if (type == 0) return read_name_or_empty(reader);
+  if (type == 1) return ContentId{reader.read_array<kDigestBytes>()};
+  NameRange range{reader.read_string(), read_name_or_empty(reader), read_name_or_empty(reader)};
+  if (range.name_prefix != "/" && !validate_name(range.name_prefix)) reader.set_invalid();
+  return range;
+}
+
 void write_body(ByteWriter& writer, const CatalogQuery& query) {
   write_node_id(writer, query.origin_id);
   writer.write_varint(query.query_id);
   write_list(writer, query.return_path, write_enumerator<FaceId>);
-  writer.write_varint(query.key.index());
-  if (const auto* name = std::get_if<std::string>(&query.key)) {
-    writer.write_string(*name);
-  } else {
-    writer.write_bytes(std::get<ContentId>(query.key).bytes);
-  }
+  write_catalog_key(writer, query.key);
   write_optional(writer, query.vote_request, write_vote_request);
   if (query.vote_request) writer.write_bytes(query.signature);
   writer.write_integer(query.nonce);
@@ -99,12 +121,7 @@ CatalogQuery read_query(ByteReader& reader) {
   CatalogQuery query{.origin_id = read_node_id(reader), .query_id = reader.read_varint()};
   query.return_path =
       read_list(reader, kMaxQueryHops, [](ByteReader& input) { return FaceId{input.read_varint()}; });
-  if (read_flag(reader)) {
-    query.key = ContentId{reader.read_array<kDigestBytes>()};
-  } else if (const std::string& name = query.key.emplace<std::string>(reader.read_string());
-             !name.empty() && !validate_name(name)) {
-    reader.set_invalid();
-  }
+  query.key = read_catalog_key(reader);
   query.vote_request = read_optional(reader, read_vote_request);
   if (query.vote_request) query.signature = reader.read_array<kSignatureBytes>();
   query.nonce = reader.read_integer<uint64_t>();
@@ -119,19 +136,23 @@ void write_body(ByteWriter& writer, const CatalogAnswer& answer) {
   writer.write_varint(answer.log_version);
   write_list(writer, answer.entries, write_entry);
   write_optional(writer, answer.vote_result, write_vote_result);
+  if (std::holds_alternative<NameRange>(answer.query.key)) writer.write_bytes(answer.listing_digest);
   writer.write_bytes(answer.query_digest);
   write_list(writer, answer.tree_path, std::mem_fn(&ByteWriter::write_bytes));
   writer.write_bytes(answer.signature);
 }
 
 CatalogAnswer read_answer(ByteReader& reader) {
+  CatalogQuery query = read_query(reader);
+  const bool has_listing_digest = std::holds_alternative<NameRange>(query.key);
   return {
-      .query = read_query(reader),
+      .query = std::move(query),
       .description = read_description(reader),
       .status = read_voter_status(reader),
       .log_version = reader.read_varint(),
       .entries = read_list(reader, kMaxEntriesPerMessage, read_entry),
       .vote_result = read_optional(reader, read_vote_result),
+      .listing_digest = has_listing_digest ? reader.read_array<kDigestBytes>() : Digest{},
       .query_digest = reader.read_array<kDigestBytes>(),
       .tree_path = read_list(reader, kMaxAnswerTreeDepth, std::mem_fn(&ByteReader::read_array<kDigestBytes>)),
       .signature = reader.read_array<kSignatureBytes>()};

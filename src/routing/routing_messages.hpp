@@ -71,8 +71,16 @@ struct CatalogDelta {
   bool operator==(const CatalogDelta&) const = default;
 };
 
-/// A name or a content ID. The empty name has no entries, and asks only for the state of the log.
-using CatalogKey = std::variant<std::string, ContentId>;
+/// The names that one page of a listing covers.
+struct NameRange {
+  std::string name_prefix;
+  std::string after_name;
+  std::string last_name;  ///< Empty for the last page.
+  auto operator<=>(const NameRange&) const = default;
+};
+
+/// The empty name has no entries, and asks only for the state of the log. A range asks for a listing digest.
+using CatalogKey = std::variant<std::string, ContentId, NameRange>;
 
 /// Travels along the route to one origin. Each node on the path appends the face on which it arrived.
 struct CatalogQuery {
@@ -89,13 +97,14 @@ struct CatalogQuery {
 struct CatalogAnswer {
   CatalogQuery query;  ///< Each node on the path removes the last face of the return path.
   OriginDescription description;
-  VoterStatus status;  ///< Valid in the answer for a name, which only the origin itself gives.
+  VoterStatus status;  ///< Valid unless the key is a content ID, for which any node can answer.
   uint64_t log_version = 0;
   std::vector<CatalogEntry> entries;
   std::optional<VoteResult> vote_result;  ///< Replaces the query's `vote_request`.
+  Digest listing_digest{};                ///< Only for a NameRange; see compute_listing_digest().
   Digest query_digest{};                  ///< compute_query_digest() of the query with its `vote_request`.
   std::vector<Digest> tree_path;          ///< See sign_answers().
-  Signature signature{};                  ///< In the answer for a name, by the origin's run key.
+  Signature signature{};                  ///< By the origin's run key, unless the key is a content ID.
   bool operator==(const CatalogAnswer&) const = default;
 };
 

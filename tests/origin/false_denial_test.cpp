@@ -1,5 +1,7 @@
-// A router that tells its own client that a published name is not found. All signatures are real.
+// A router that tells its own client that a published name is not found, or omits it from a listing. All
+// signatures are real.
 #include "client/fetch_node.hpp"
+#include "publisher/listing_node.hpp"
 #include "routing/answer_signatures.hpp"
 #include "routing/denial_proof.hpp"
 #include "routing/directory_messages.hpp"
@@ -9,6 +11,8 @@
 
 namespace rankcast::testbed {
 namespace {
+
+constexpr size_t kListedNameCount = 50;
 
 /// The client's router passes each request to an honest router, and can alter both it and the reply.
 class FalseDenialTest : public testing::Test {
@@ -57,6 +61,27 @@ class FalseDenialTest : public testing::Test {
     return *client.get_result();
   }
 
+  Result<size_t> count_listed_names(const std::string& name_prefix = "/") {
+    ListingOptions options{.faces = cluster.make_face_options(Role::kClient),
+                           .trust_store = *trust_store,
+                           .query = name_prefix,
+                           .timeout = 4s};
+    for (const NetworkPath& path : paths[0].routers) options.endpoints.push_back({path.remote});
+    ListingNode client(options);
+    network.start_node(client_host, client);
+    while (!client.get_result()) network.run_for(10ms);
+    network.stop_node(client_host);
+    return client.get_result()->map([](const auto& publications) { return publications.size(); });
+  }
+
+  /// Their long names fill several pages.
+  void publish_many_names() {
+    for (size_t index = 0; index < kListedNameCount; ++index) {
+      const std::string name = fmt::format("/many/{:02}{}", index, std::string(kMaxNameBytes - 8, 'x'));
+      ASSERT_THAT(cluster.publish_content(make_content(1), {0, 1}, name), is_success());
+    }
+  }
+
   void publish_name() { ASSERT_THAT(cluster.publish_content(make_content(1000), {0, 1}), is_success()); }
 
   /// Expects a true denial, and answers all later requests with it.
@@ -77,7 +102,7 @@ class FalseDenialTest : public testing::Test {
     alter_reply = [alter_proof](DirectoryReply& reply) {
       DenialProof proof = parse_denial_proof(reply.denial_proof).value();
       for (CatalogAnswer& answer : proof.answers) answer.query.key = kTestName;
-      EXPECT_TRUE(is_absence_confirmed({kTestName}, proof.answers));
+      EXPECT_TRUE(is_denial_confirmed({.reference = {kTestName}}, reply, proof.answers));
       alter_proof(proof);
       reply.denial_proof = encode_denial_proof(proof);
     };
@@ -170,6 +195,52 @@ TEST_F(FalseDenialTest, ClientWithOnlyAPublisherKeyAsksItsAlternateRoutersAndBac
   paths.pop_back();
   paths[0].routers.push_back(honest_path);
   EXPECT_THAT(fetch_name(), is_success());
+}
+
+TEST_F(FalseDenialTest, ListingThatOmitsANameIsRefused) {
+  publish_many_names();
+  EXPECT_EQ(count_listed_names(), kListedNameCount);
+  EXPECT_EQ(count_listed_names("/other"), size_t{0});
+  for (const auto& alteration : std::vector<std::function<void(DirectoryReply&)>>{
+           [](DirectoryReply& reply) { reply.rows.erase(reply.rows.begin()); },
+           [](DirectoryReply& reply) { reply.rows.pop_back(); },
+           [](DirectoryReply& reply) { reply.has_next_page = false; },
+           [](DirectoryReply& reply) { reply.denial_proof.clear(); },
+           [](DirectoryReply& reply) {
+             DenialProof proof = parse_denial_proof(reply.denial_proof).value();
+             proof.answers.assign(2, CatalogAnswer(proof.answers[0]));
+             reply.denial_proof = encode_denial_proof(proof);
+           }}) {
+    alter_reply = alteration;
+    EXPECT_THAT(count_listed_names(), is_refused());
+  }
+}
+
+TEST_F(FalseDenialTest, ProvenPageOfAnotherRangeOrRequestIsRefused) {
+  publish_name();
+  alter_request = [](DirectoryRequest& request) { request.after_name = kTestName; };
+  EXPECT_THAT(count_listed_names(), is_refused());
+  alter_request = [](DirectoryRequest& request) { request.name_prefix = "/other"; };
+  EXPECT_THAT(count_listed_names(), is_refused());
+  alter_request = [](DirectoryRequest& request) { ++request.denial_nonce; };
+  EXPECT_THAT(count_listed_names(), is_refused());
+  paths[0].routers.push_back(add_client_link(cluster.get_origin(0).host));
+  EXPECT_EQ(count_listed_names(), size_t{1});
+}
+
+TEST_F(FalseDenialTest, ClientWithOnlyAPublisherKeyMergesTheListingsOfItsRouters) {
+  *trust_store = make_trust_store();
+  publish_many_names();
+  alter_reply = [](DirectoryReply& reply) { reply.rows.erase(reply.rows.begin()); };
+  EXPECT_LT(count_listed_names().value(), kListedNameCount);
+  const LinkId slow_link =
+      network.add_link(client_host, cluster.get_origin(0).host, make_symmetric_link(100, 300ms));
+  paths[0].routers.push_back(network.get_uplink_path(slow_link));
+  EXPECT_EQ(count_listed_names(), kListedNameCount);
+  alter_reply = [](DirectoryReply& reply) {
+    reply = {.request_id = reply.request_id, .freshness = reply.freshness};
+  };
+  EXPECT_EQ(count_listed_names(), kListedNameCount);
 }
 
 }  // namespace
