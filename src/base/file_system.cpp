@@ -12,6 +12,22 @@ Result<> File::erase_range(uint64_t offset, size_t size_bytes) {
   return write_at(offset, Bytes(*read_bytes));
 }
 
+Result<bool> FileSystem::rename_without_replacing(const std::filesystem::path& source,
+                                                  const std::filesystem::path& destination) {
+  const auto status = get_link_status(destination);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (*status) return false;
+  return rename_file(source, destination).map([] { return true; });
+}
+
+Result<> FileSystem::remove_empty_directory(const std::filesystem::path& path) {
+  const auto status = get_link_status(path);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!*status || !(*status)->is_directory) return {};
+  return list_directory(path).and_then(
+      [&](const std::vector<std::string>& names) { return names.empty() ? remove_file(path) : Result<>(); });
+}
+
 Result<> FileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
   for (size_t index = 0; index < path_count; ++index) {
     const std::filesystem::path path = get_path(index);

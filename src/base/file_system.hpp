@@ -21,6 +21,8 @@ struct FileStatus {
   std::pair<uint64_t, uint64_t>
       file_id;  ///< Device and inode. Unique among the files that exist or are open.
   uint32_t link_count = 1;
+  int64_t modification_time_ns = 0;  ///< Unlike the change time, it survives a rename.
+  bool is_owned = true;              ///< This process may change the mode.
   bool operator==(const FileStatus&) const = default;
 };
 
@@ -68,7 +70,7 @@ class File {
   }
 
   /// Grants execution to whoever can read the file, or denies it to all. It has no effect on a file system
-  /// without modes.
+  /// without modes or on another user's file, so the caller must check get_status().
   virtual Result<> set_executable(bool is_executable) = 0;
 
   /// Takes an exclusive advisory lock until the file is closed. Returns false if it is held elsewhere.
@@ -118,6 +120,10 @@ class FileSystem {
   /// Returns whether this process can create and remove entries in the existing `directory`.
   virtual bool is_directory_writable(const std::filesystem::path& /*directory*/) { return true; }
 
+  /// Returns an opaque value that is equal for two directories whose new entries get the same group, ACL and
+  /// security label.
+  virtual std::string get_inherited_attributes(const std::filesystem::path& /*directory*/) { return {}; }
+
   /// Returns the bytes that this process can still allocate in `directory`, or nullopt if that is unknown.
   virtual std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) = 0;
 
@@ -129,13 +135,21 @@ class FileSystem {
   virtual Result<> rename_file(const std::filesystem::path& source,
                                const std::filesystem::path& destination) = 0;
 
+  /// Returns false if `destination` exists. The default implementation checks that before the rename, and so
+  /// is not atomic.
+  virtual Result<bool> rename_without_replacing(const std::filesystem::path& source,
+                                                const std::filesystem::path& destination);
+
+  /// Removes `path` if it is an empty directory and not a mount point, and otherwise has no effect.
+  virtual Result<> remove_empty_directory(const std::filesystem::path& path);
+
   /// Removes a file or an empty directory. A missing `path` is not an error.
   virtual Result<> remove_file(const std::filesystem::path& path) = 0;
 
   /// Makes the creations, renames and removals in the directory durable.
   virtual Result<> sync_directory(const std::filesystem::path& path) = 0;
 
-  /// Syncs regular files and directories of one volume. The default implementation syncs each in turn.
+  /// Syncs regular files, with their modes, and directories. The default implementation syncs each in turn.
   virtual Result<> sync_paths(size_t path_count, const PathGetter& get_path);
 };
 

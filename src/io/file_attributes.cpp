@@ -52,6 +52,18 @@ mode_t intersect_group_and_other(mode_t mode) {
 
 }  // namespace
 
+std::string read_inherited_attributes(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (::stat(directory.c_str(), &status) != 0) return {};
+  std::string attributes = fmt::format("{} {}", status.st_gid, status.st_mode & S_ISGID);
+  for (const char* name : {"system.posix_acl_default", "system.nfs4_acl", "security.selinux"}) {
+    std::string value(std::max<ssize_t>(0, ::getxattr(directory.c_str(), name, nullptr, 0)), '\0');
+    if (!value.empty()) ::getxattr(directory.c_str(), name, value.data(), value.size());
+    attributes += fmt::format(" {} {}", value.size(), value);
+  }
+  return attributes;
+}
+
 Result<> copy_file_attributes(const std::filesystem::path& source, int descriptor,
                               const std::filesystem::path& path, AttributeCopyMode copy_mode) {
   struct stat source_status{};

@@ -1,6 +1,7 @@
 #include "io/posix_file_system.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <map>
 
 #include "io/direct_read.hpp"
 #include "io/file_attributes.hpp"
@@ -23,6 +25,16 @@ using Path = std::filesystem::path;
 /// Each fsync() flushes the device. One syncfs() is faster for more paths, although it also writes the dirty
 /// pages of other programs.
 constexpr size_t kMaxIndividualSyncCount = 256;
+
+/// On other file systems, such as FUSE, syncfs() can return 0 without a request to the server or the device.
+constexpr std::array<uint32_t, 5> kVolumeSyncTypes{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                                   F2FS_SUPER_MAGIC, TMPFS_MAGIC};
+
+bool supports_volume_sync(int descriptor) {
+  struct statfs volume{};
+  return ::fstatfs(descriptor, &volume) == 0 &&
+         std::ranges::count(kVolumeSyncTypes, static_cast<uint32_t>(volume.f_type)) > 0;
+}
 
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
   if (result < 0) return make_file_error(operation, path);
@@ -41,15 +53,23 @@ Result<> check_sync_call(int result, std::string_view operation, const Path& pat
 /// The parent path of a bare file name is empty, and means the working directory.
 Path get_directory_path(const Path& path) { return path.empty() ? Path(".") : path; }
 
+/// Wraps around for a time after the year 2262, which a user can set.
+int64_t to_nanoseconds(const timespec& time) {
+  return static_cast<int64_t>((static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + time.tv_nsec);
+}
+
 FileStatus to_file_status(const struct stat& status) {
+  const uid_t user_id = ::geteuid();
   return {.size_bytes = static_cast<uint64_t>(status.st_size),
-          .change_time_ns = (status.st_ctim.tv_sec * 1'000'000'000) + status.st_ctim.tv_nsec,
+          .change_time_ns = to_nanoseconds(status.st_ctim),
           .is_regular_file = S_ISREG(status.st_mode),
           .is_directory = S_ISDIR(status.st_mode),
           .is_symbolic_link = S_ISLNK(status.st_mode),
           .is_executable = (status.st_mode & S_IXUSR) != 0,
           .file_id = {status.st_dev, status.st_ino},
-          .link_count = static_cast<uint32_t>(status.st_nlink)};
+          .link_count = static_cast<uint32_t>(status.st_nlink),
+          .modification_time_ns = to_nanoseconds(status.st_mtim),
+          .is_owned = user_id == 0 || user_id == status.st_uid};
 }
 
 class PosixFile final : public File {
@@ -225,6 +245,10 @@ bool PosixFileSystem::is_directory_writable(const Path& directory) {
   return ::faccessat(AT_FDCWD, get_directory_path(directory).c_str(), W_OK, AT_EACCESS) == 0;
 }
 
+std::string PosixFileSystem::get_inherited_attributes(const Path& directory) {
+  return read_inherited_attributes(directory);
+}
+
 std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
   struct statfs volume{};
   return ::statfs(directory.c_str(), &volume) == 0 ? get_usable_bytes(volume) : std::nullopt;
@@ -254,6 +278,20 @@ Result<> PosixFileSystem::rename_file(const Path& source, const Path& destinatio
   return check_system_call(::rename(source.c_str(), destination.c_str()), operation, destination);
 }
 
+Result<bool> PosixFileSystem::rename_without_replacing(const Path& source, const Path& destination) {
+  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0)
+    return true;
+  if (errno == EEXIST) return false;
+  // NFS and many FUSE file systems refuse the flag. Any other error recurs.
+  return FileSystem::rename_without_replacing(source, destination);
+}
+
+Result<> PosixFileSystem::remove_empty_directory(const Path& path) {
+  constexpr std::array kIgnoredErrors{ENOENT, ENOTDIR, ENOTEMPTY, EEXIST, EBUSY};
+  if (::rmdir(path.c_str()) == 0 || std::ranges::count(kIgnoredErrors, errno) > 0) return {};
+  return make_file_error("remove", path);
+}
+
 Result<> PosixFileSystem::remove_file(const Path& path) {
   if (::remove(path.c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path);
   return {};
@@ -269,11 +307,22 @@ Result<> PosixFileSystem::sync_directory(const Path& path) {
 }
 
 Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
-  if (path_count <= kMaxIndividualSyncCount) return FileSystem::sync_paths(path_count, get_path);
-  const Path path = get_path(0);
-  const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!descriptor.is_valid()) return make_file_error("open", path);
-  return check_sync_call(::syncfs(descriptor.get()), "sync the volume of", path, sync_support_);
+  std::map<dev_t, bool> is_volume_synced;
+  for (size_t index = 0; index < path_count; ++index) {
+    const Path path = get_directory_path(get_path(index));
+    struct stat status{};
+    if (::stat(path.c_str(), &status) != 0) return make_file_error("stat", path);
+    bool& is_synced = is_volume_synced[status.st_dev];
+    if (is_synced) continue;
+    const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    if (!descriptor.is_valid() && !S_ISDIR(status.st_mode)) return make_file_error("open", path);
+    is_synced = path_count > kMaxIndividualSyncCount && supports_volume_sync(descriptor.get());
+    RANKCAST_RETURN_IF_ERROR(
+        descriptor.is_valid()
+            ? check_sync_call((is_synced ? ::syncfs : ::fsync)(descriptor.get()), "sync", path, sync_support_)
+            : sync_directory(path));
+  }
+  return {};
 }
 
 Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {

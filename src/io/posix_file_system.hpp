@@ -22,11 +22,15 @@ class PosixFileSystem final : public FileSystem {
   Result<> create_link(const std::filesystem::path& path, const std::string& target) override;
   bool is_mount_point(const std::filesystem::path& path) override;
   bool is_directory_writable(const std::filesystem::path& directory) override;
+  std::string get_inherited_attributes(const std::filesystem::path& directory) override;
   std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
   Result<> create_directories(const std::filesystem::path& path) override;
   Result<> rename_file(const std::filesystem::path& source,
                        const std::filesystem::path& destination) override;
+  Result<bool> rename_without_replacing(const std::filesystem::path& source,
+                                        const std::filesystem::path& destination) override;
+  Result<> remove_empty_directory(const std::filesystem::path& path) override;
   Result<> remove_file(const std::filesystem::path& path) override;
   Result<> sync_directory(const std::filesystem::path& path) override;
   Result<> sync_paths(size_t path_count, const PathGetter& get_path) override;

@@ -42,7 +42,8 @@ struct SimulatedInode {
   std::optional<std::string> link_target;
   bool is_locked = false;
   size_t open_count = 0;
-  Version current;  ///< The page cache, which evicts nothing before a power loss.
+  int64_t modification_time_ns = 0;  ///< The value of SimulatedDisk::write_count at the last write.
+  Version current;                   ///< The page cache, which evicts nothing before a power loss.
   Version durable;
   std::set<uint64_t> dirty_blocks;
 };
@@ -68,6 +69,7 @@ struct SimulatedDisk {
   std::vector<Entries> pending_operations;
   std::vector<std::shared_ptr<SimulatedInode>> unlinked_open_inodes;
   uint64_t boot_count = 0;
+  int64_t write_count = 0;
   std::optional<uint64_t> capacity_bytes;
   DiskFaultInjector fault_injector;
 };

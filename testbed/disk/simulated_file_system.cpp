@@ -18,7 +18,8 @@ FileStatus get_inode_status(const SimulatedInode& inode) {
           .is_directory = inode.is_directory,
           .is_symbolic_link = inode.link_target.has_value(),
           .is_executable = inode.current.is_executable,
-          .file_id = {0, inode.number}};
+          .file_id = {0, inode.number},
+          .modification_time_ns = inode.modification_time_ns};
 }
 
 class SimulatedFile final : public File {
@@ -83,8 +84,9 @@ class SimulatedFile final : public File {
  private:
   Result<bool> start_operation(DiskOperation operation) {
     if (boot_count_ != disk_->boot_count) return make_disk_error(path_, std::errc::io_error);
-    if (is_read_only(mode_) && (operation == DiskOperation::kWrite || operation == DiskOperation::kSetSize)) {
-      return make_disk_error(path_, std::errc::bad_file_descriptor);
+    if (operation == DiskOperation::kWrite || operation == DiskOperation::kSetSize) {
+      if (is_read_only(mode_)) return make_disk_error(path_, std::errc::bad_file_descriptor);
+      inode_->modification_time_ns = ++disk_->write_count;
     }
     return disk_->inject_fault(operation, path_, inode_.get());
   }
@@ -247,6 +249,7 @@ void SimulatedFileSystem::copy_from(const SimulatedFileSystem& source, CopyKind 
     copy->durable = copy->current;
   }
   disk_->durable_entries = std::move(copies);
+  disk_->write_count = std::max(disk_->write_count, source.disk_->write_count);
   disk_->cut_power(nullptr);
 }
 
