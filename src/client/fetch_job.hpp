@@ -47,6 +47,7 @@ class FetchJob final : private FetchOutputListener {
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override;
   void request_hash_page(GenerationIndex index) override;
+  [[nodiscard]] size_t get_window_size() const override { return consumer_->get_max_active_generations(); }
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override;
   void handle_output_verified(TimePoint now) override;
   void handle_output_result(TimePoint now, Result<> result) override;

@@ -23,6 +23,9 @@ struct FetchProgress {
 /// The fetch, as its output sees it. The output calls it on the node's thread.
 class FetchOutputListener {
  public:
+  /// For a source without a network path.
+  static constexpr size_t kDefaultWindowSize = 64;
+
   virtual ~FetchOutputListener() = default;
 
   /// Requests the data generations [begin, end).
@@ -37,6 +40,9 @@ class FetchOutputListener {
   /// if that lets a router serve several readers in one pass.
   virtual void request_read_position(const GenerationKey& /*start*/,
                                      const std::function<void(GenerationIndex)>& /*handler*/) {}
+
+  /// Returns how many generations may be in flight now. It limits an output that requests them one by one.
+  [[nodiscard]] virtual size_t get_window_size() const { return kDefaultWindowSize; }
 
   /// Reports local work, which resets the timeout. It has found `resumed_bytes` more of the content on disk.
   virtual void handle_output_progress(TimePoint now, uint64_t resumed_bytes) = 0;

@@ -253,6 +253,10 @@ void Consumer::set_max_active_generations(size_t count) {
   implementation_->tables_.fetches.set_max_active_generations(count);
 }
 
+size_t Consumer::get_max_active_generations() const {
+  return implementation_->tables_.fetches.get_max_active_generations();
+}
+
 size_t Consumer::estimate_generations_in_flight() const {
   return implementation_->tables_.hops.estimate_generations_in_flight();
 }

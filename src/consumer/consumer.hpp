@@ -129,6 +129,7 @@ class Consumer {
 
   /// Replaces the value of ConsumerOptions. Active generations continue.
   void set_max_active_generations(size_t count);
+  [[nodiscard]] size_t get_max_active_generations() const;
 
   /// Returns how many generations must be active to fill the next hops at their present rates.
   [[nodiscard]] size_t estimate_generations_in_flight() const;

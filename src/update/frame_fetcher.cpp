@@ -8,15 +8,14 @@
 namespace rankcast {
 namespace {
 
-/// Generations of the frames in progress: 16 MiB. A slow disk therefore slows the download.
-constexpr size_t kMaxSlotCount = 64;
+/// Limits the generations that a batch requests before a router can have proposed a read position.
+constexpr size_t kMaxInitialSlotCount = 64;
 
 /// Beyond this count, a generation that two distant frames share is fetched twice.
 constexpr size_t kMaxIdleSlotCount = 48;
 
-/// One window is requested before a router has answered, so a shorter batch gains little from wrapping
-/// around.
-constexpr uint64_t kMinRotatedBytes = 4 * kMaxSlotCount * kGenerationBytes;
+/// A shorter batch gains little from wrapping around.
+constexpr uint64_t kMinRotatedBytes = 4 * kMaxInitialSlotCount * kGenerationBytes;
 
 bool is_valid_request(const FrameRequest& request) {
   return request.range.size_bytes > 0 && request.range.size_bytes <= kMaxFrameBytes &&
@@ -53,7 +52,7 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
   std::iota(start_order_.begin(), start_order_.end(), 0);
   record_last_uses();
   request_read_position();
-  start_frames();
+  start_frames(kMaxInitialSlotCount);
 }
 
 void FrameFetcher::request_read_position() {
@@ -95,12 +94,14 @@ std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) 
   return keys;
 }
 
-void FrameFetcher::start_frames() {
+// A frame keeps its slots until its handler has returned, so a slow disk slows the download.
+void FrameFetcher::start_frames(size_t max_slot_count) {
+  max_slot_count = std::min(max_slot_count, listener_->get_window_size());
   if (const auto position = std::exchange(*read_position_, std::nullopt)) skip_to_position(*position);
   while (started_count_ < requests_.size()) {
     const size_t slot_count = slots_.size() - idle_slot_count_ +
                               (requests_[start_order_[started_count_]].range.size_bytes / kGenerationBytes);
-    if (slot_count >= kMaxSlotCount && !missing_counts_.empty()) return;
+    if (slot_count >= max_slot_count && !missing_counts_.empty()) return;
     start_frame(start_order_[started_count_++]);
   }
 }

@@ -1,4 +1,4 @@
-// Fetches the generations of a list of frames through a bounded window, and decodes each frame in the
+// Fetches the generations of a list of frames through the window of the fetch, and decodes each frame in the
 // background.
 #pragma once
 
@@ -41,7 +41,7 @@ class FrameFetcher {
   void request_read_position();
   void skip_to_position(const GenerationKey& position);
   void record_last_uses();
-  void start_frames();
+  void start_frames(size_t max_slot_count = SIZE_MAX);
   void start_frame(size_t request_index);
   void process_frame(size_t request_index);
   void finish_frame(TimePoint now, size_t request_index);

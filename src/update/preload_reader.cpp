@@ -76,6 +76,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     if (!store_->has_content(start.content_id)) listener_->request_read_position(start, handler);
   }
 
+  [[nodiscard]] size_t get_window_size() const override { return listener_->get_window_size(); }
+
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override {
     listener_->handle_output_progress(now, resumed_bytes);
   }

@@ -18,50 +18,82 @@ struct RequestRecorder final : FetchOutputListener {
                              const std::function<void(GenerationIndex)>& handler) override {
     position_handler = handler;
   }
+  [[nodiscard]] size_t get_window_size() const override { return window_size; }
   void handle_output_progress(TimePoint /*now*/, uint64_t /*resumed_bytes*/) override {}
   void handle_output_verified(TimePoint /*now*/) override {}
   void handle_output_result(TimePoint /*now*/, Result<> /*result*/) override {}
 
+  size_t window_size = 160;
   std::vector<GenerationIndex> indexes;
   std::function<void(GenerationIndex)> position_handler;
 };
 
-TEST(FrameFetcherTest, LongBatchSkipsToTheReadPositionAndFetchesEachGenerationOnce) {
-  constexpr size_t kFrameCount = 500;
-  constexpr size_t kFrameBytes = 300'000;
-  constexpr GenerationIndex kPosition = 400;
-  const Pack pack{.content = std::make_shared<Manifest>(Manifest{.size_bytes = kFrameCount * kFrameBytes}),
-                  .is_raw = true};
-  std::vector<FrameRequest> requests(kFrameCount);
-  for (size_t index = 0; index < kFrameCount; ++index)
-    requests[index] = {&pack, {index * kFrameBytes, kFrameBytes}};
-  RandomExecutor executor;
-  DiskTasks tasks(executor, [](TimePoint /*now*/, const Result<>& result) { EXPECT_TRUE(result); });
-  RequestRecorder recorder;
-  FrameFetcher fetcher(tasks, recorder);
-  std::vector<int> frame_counts(kFrameCount);
-  bool is_complete = false;
-  fetcher.fetch_frames(
-      requests,
-      [&](size_t index, ByteSpan /*frame*/) {
-        ++frame_counts[index];
-        return Result<>();
-      },
-      [&](TimePoint /*now*/) { is_complete = true; });
-  const size_t window_count = recorder.indexes.size();
-  ASSERT_TRUE(recorder.position_handler);
-  recorder.position_handler(kPosition);
+class FrameFetcherTest : public testing::Test {
+ protected:
+  static constexpr size_t kFrameCount = 500;
+  static constexpr size_t kFrameBytes = 300'000;
 
-  const auto generation = Generation::allocate(kGenerationBytes);
-  for (size_t answered_count = 0; answered_count < recorder.indexes.size();) {
-    fetcher.handle_generation({{}, recorder.indexes[answered_count++]}, generation);
-    while (executor.run_step()) {
-    }
+  void start_batch() {
+    std::vector<FrameRequest> requests(kFrameCount);
+    for (size_t index = 0; index < kFrameCount; ++index)
+      requests[index] = {&pack_, {index * kFrameBytes, kFrameBytes}};
+    fetcher_.fetch_frames(
+        requests,
+        [this](size_t index, ByteSpan /*frame*/) {
+          ++frame_counts_[index];
+          return Result<>();
+        },
+        [this](TimePoint /*now*/) { is_complete_ = true; });
   }
-  EXPECT_TRUE(is_complete);
-  EXPECT_EQ(frame_counts, std::vector(kFrameCount, 1));
-  EXPECT_EQ(recorder.indexes.size(), (kFrameCount * kFrameBytes / kGenerationBytes) + 1);
-  EXPECT_NEAR(recorder.indexes.at(window_count), kPosition, 2);
+
+  /// Answers the oldest requests, and returns how many remain unanswered.
+  size_t answer_requests(size_t count) {
+    for (; count > 0 && answered_count_ < recorder_.indexes.size(); --count) {
+      fetcher_.handle_generation({{}, recorder_.indexes[answered_count_++]}, generation_);
+      while (executor_.run_step()) {
+      }
+    }
+    return recorder_.indexes.size() - answered_count_;
+  }
+
+  Pack pack_{.content = std::make_shared<Manifest>(Manifest{.size_bytes = kFrameCount * kFrameBytes}),
+             .is_raw = true};
+  std::shared_ptr<const Generation> generation_ = Generation::allocate(kGenerationBytes);
+  RandomExecutor executor_;
+  DiskTasks tasks_{executor_, [](TimePoint /*now*/, const Result<>& result) { EXPECT_TRUE(result); }};
+  RequestRecorder recorder_;
+  FrameFetcher fetcher_{tasks_, recorder_};
+  std::vector<int> frame_counts_ = std::vector(kFrameCount, 0);
+  size_t answered_count_ = 0;
+  bool is_complete_ = false;
+};
+
+TEST_F(FrameFetcherTest, LongBatchSkipsToTheReadPositionAndFetchesEachGenerationOnce) {
+  constexpr GenerationIndex kPosition = 400;
+  start_batch();
+  const size_t initial_count = recorder_.indexes.size();
+  EXPECT_LE(initial_count, 65);
+  ASSERT_TRUE(recorder_.position_handler);
+  recorder_.position_handler(kPosition);
+
+  answer_requests(SIZE_MAX);
+  EXPECT_TRUE(is_complete_);
+  EXPECT_EQ(frame_counts_, std::vector(kFrameCount, 1));
+  EXPECT_EQ(recorder_.indexes.size(), (kFrameCount * kFrameBytes / kGenerationBytes) + 1);
+  EXPECT_NEAR(recorder_.indexes.at(initial_count), kPosition, 2);
+}
+
+TEST_F(FrameFetcherTest, RequestsFollowTheWindowOfTheFetch) {
+  recorder_.window_size = 8;
+  start_batch();
+  EXPECT_LE(answer_requests(0), 8);
+  recorder_.window_size = 300;
+  EXPECT_NEAR(answer_requests(10), 300, 4);
+  recorder_.window_size = 20;
+  EXPECT_NEAR(answer_requests(350), 20, 4);
+  recorder_.window_size = 1;  // A frame that exceeds the window is fetched alone.
+  answer_requests(SIZE_MAX);
+  EXPECT_TRUE(is_complete_);
 }
 
 }  // namespace
