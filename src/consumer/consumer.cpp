@@ -66,6 +66,7 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
     if (std::exchange(has_stale_routes_, false)) refresh_routes();
     if (is_check_due) {
       tables_.next_check_time = now + kCheckInterval;
+      sender_.abandon_silent_hops(now);
       tables_.hops.update_waits(now, tables_.requests.get_requests());
       if (tables_.options.forwarding_context != nullptr) tables_.hops.decay_idle_waits();
       sender_.retry_blocked_fetches();
@@ -278,10 +279,12 @@ bool Consumer::can_wait_for(const GenerationKey& key, WaitLevel level) const {
 NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
   const NextHop* hop = implementation_->tables_.hops.find_hop(face_id);
   if (hop == nullptr) return {};
-  return {
-      hop->last_nack_reason,           hop->is_quarantined(implementation_->last_poll_time_),
-      hop->innovative_slice_count,     hop->dependent_slice_count,
-      hop->last_innovative_slice_time, hop->request_count > 0 && hop->waiting_count == hop->request_count};
+  return {hop->last_nack_reason,
+          hop->is_quarantined(implementation_->last_poll_time_),
+          hop->innovative_slice_count,
+          hop->dependent_slice_count,
+          hop->last_innovative_slice_time,
+          hop->is_up && hop->request_count > 0 && hop->waiting_count == hop->request_count};
 }
 
 const ConsumerCounters& Consumer::get_counters() const { return implementation_->tables_.counters; }

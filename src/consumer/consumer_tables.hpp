@@ -17,6 +17,17 @@ struct ConsumerTables {
   bool needs_scheduling = false;  ///< A pending generation may be able to start.
   TimePoint next_check_time;      ///< When moves are considered and blocked demand is retried.
 
+  /// Removes the matching requests without waiting for their neighbors, and reassigns their demand.
+  void abandon_requests(const std::function<bool(const OutstandingRequest&)>& is_abandoned) {
+    for (auto entry = requests.get_requests().begin(); entry != requests.get_requests().end();) {
+      const auto& [tag, request] = *entry++;
+      if (!is_abandoned(request)) continue;
+      fetches.queue_update(*request.fetch);
+      requests.remove_request(tag);
+      needs_scheduling = true;
+    }
+  }
+
   [[nodiscard]] uint16_t get_weight(const ContentFetch& content) const {
     const ForwardingContext* context = options.forwarding_context;
     return context == nullptr ? 1 : context->get_weight(content.manifest->content_id);

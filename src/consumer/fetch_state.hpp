@@ -64,6 +64,8 @@ struct NextHop {
   DetourBackoff detour_backoff;
   TimePoint quarantine_end_time;
   TimePoint next_corruption_report_time;
+  int corruption_report_count = 0;
+  TimePoint detour_retry_time;  ///< From this time, it may be a detour although it is quarantined.
   int quarantine_count = 0;
   TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
 
@@ -162,6 +164,7 @@ struct GenerationFetch {
   uint32_t non_innovative_count = 0;
   uint32_t move_count = 0;
   std::optional<FaceId> moved_from;  ///< The face that the next assignment avoids.
+  bool is_moving = false;            ///< A move has found a hop with room for the next assignment.
   RejectionList rejections;
 
   std::shared_ptr<const Generation> cached_page;  ///< Set if this hash page is already verified.

@@ -17,6 +17,10 @@ constexpr int kMaxCorrectionPenalty = 16;
 // Doubles with each quarantine of the same face, up to 16 times this.
 constexpr Duration kQuarantineDuration = 30s;
 
+// A short fault must not idle a fast link for a whole quarantine. It doubles with each report, so a lasting
+// fault costs a number of attempts that is logarithmic in its duration.
+constexpr Duration kDetourRetryDelay = 2s;
+
 // Each report can change routes, so this limits flapping between two corrupting neighbors.
 constexpr Duration kCorruptionReportInterval = 1s;
 
@@ -104,6 +108,7 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   hop->verified_only_end_time = now + kQuarantineDuration;
   if (!source.is_verified || now < hop->next_corruption_report_time) return;
   hop->next_corruption_report_time = now + kCorruptionReportInterval;
+  hop->detour_retry_time = now + apply_doublings(kDetourRetryDelay, hop->corruption_report_count++, 8);
   outcome.quarantined_hops.push_back(hop);
   if (hop->is_quarantined(now)) return;
   hop->quarantine_end_time = now + apply_doublings(kQuarantineDuration, hop->quarantine_count, 4);

@@ -41,20 +41,23 @@ std::vector<NextHop*> HopSelector::select_hops(TimePoint now, const GenerationFe
     return fetch.find_rejection(now, hop->face_id) != nullptr || !find_wait_level(fetch, hop->face_id);
   });
   if (context_ == nullptr) return hops;
-  if (hops.empty()) return list_detours(now, fetch, [](NextHop*) { return true; });
+  if (hops.empty())
+    return list_detours(now, fetch, [now](NextHop* hop) { return !hop->is_quarantined(now); });
 
   const Duration direct_time = estimate_delivery_time(
       hops, fetch.content->pending.size() + (fetch.stage == GenerationFetch::Stage::kPending ? 0 : 1));
   // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.
   if (const std::optional<OwnerPath> owner = find_owner(fetch); owner && fetch.move_count == 0) {
     std::vector<NextHop*> owner_hops = list_detours(now, fetch, [&](NextHop* hop) {
-      return hop->face_id == owner->face_id &&
+      return hop->face_id == owner->face_id && !hop->is_quarantined(now) &&
              estimate_detour_time(fetch, hop) < kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
     });
     if (!owner_hops.empty()) return owner_hops;
   }
   const auto is_faster = [&](NextHop* hop) {
-    return now >= hop->detour_backoff.end_time &&
+    const bool is_trusted =
+        !hop->is_quarantined(now) || (now >= hop->detour_retry_time && fetch.failure_count == 0);
+    return is_trusted && now >= hop->detour_backoff.end_time &&
            (kMinDetourSpeedup * estimate_detour_time(fetch, hop)) + kEstimateMargin < direct_time;
   };
   std::ranges::copy(list_detours(now, fetch, is_faster), std::back_inserter(hops));
@@ -81,8 +84,8 @@ std::vector<NextHop*> HopSelector::list_detours(TimePoint now, const GenerationF
   for (const FaceId face_id : context_->get_detour_faces()) {
     if (tables_->hops.is_next_hop(*fetch.content, face_id)) continue;
     NextHop* hop = tables_->hops.find_or_add_hop(face_id);
-    if (hop != nullptr && hop->is_up && !hop->is_quarantined(now) && is_useful(hop) &&
-        fetch.find_rejection(now, face_id) == nullptr && find_wait_level(fetch, face_id))
+    if (hop != nullptr && hop->is_up && is_useful(hop) && fetch.find_rejection(now, face_id) == nullptr &&
+        find_wait_level(fetch, face_id))
       detours.push_back(hop);
   }
   return detours;

@@ -117,15 +117,16 @@ void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch)
     std::erase_if(hops, [&](const NextHop* hop) { return hop->face_id == fetch.moved_from; });
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
   fetch.moved_from.reset();
+  fetch.is_moving = false;
   send_interests(now, fetch, hops, Priority::kUrgent);
 }
 
-// After a failover or a series of Nacks, a router would otherwise send its whole backlog to one neighbor,
-// where no turn, weight or small object can pass it. A move has checked the window of its target.
+// After a failover, a quarantine or a series of Nacks, a router would otherwise send its whole backlog to one
+// neighbor, where no turn, weight or small object can pass it. A move has checked the window of its target.
 bool InterestSender::must_wait_for_window(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
   ContentFetch& content = *fetch.content;
   return tables_->options.forwarding_context != nullptr && !content.is_small() &&
-         !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.moved_from &&
+         !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.is_moving &&
          sum_counts(fetch.get_unassigned_counts()) >= kStripeCount &&
          std::ranges::none_of(hops, &NextHop::has_open_window) &&
          !selector_->bypasses_next_hops(content, hops);
@@ -158,6 +159,7 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
   if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
     send_reservation(now, fetch, *request.hop);
   ++fetch.move_count;
+  fetch.is_moving = true;
   tables_->requests.cancel_request(move.tag);
 }
 
@@ -190,6 +192,15 @@ void InterestSender::send_reservation(TimePoint now, GenerationFetch& fetch, Nex
                           .is_urgent = true,
                           .is_relayed = fetch.target_ranks != fetch.full_ranks};
   send_interest(now, fetch, hop, interest, RequestKind::kReservation);
+}
+
+// A TCP face is silent while it retransmits a segment. Without their requests, the slices behind that segment
+// would be discarded. A router must instead reject the Interests that it cannot forward.
+void InterestSender::abandon_silent_hops(TimePoint now) {
+  tables_->abandon_requests([&](const OutstandingRequest& request) {
+    return !request.hop->is_up && (tables_->options.forwarding_context != nullptr ||
+                                   !selector_->select_hops(now, *request.fetch).empty());
+  });
 }
 
 void InterestSender::retry_blocked_fetches() {

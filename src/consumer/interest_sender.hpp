@@ -30,6 +30,9 @@ class InterestSender {
   /// Passes `fetch.is_stalled` on to the hops at which earlier requests wait.
   void report_stall(TimePoint now, GenerationFetch& fetch);
 
+  /// Ends the requests at silent hops, unless no other hop can take them.
+  void abandon_silent_hops(TimePoint now);
+
   /// Queues the blocked fetches for an update.
   void retry_blocked_fetches();
 

@@ -95,26 +95,14 @@ void SliceReceiver::handle_face_up(TimePoint now, FaceId face_id) {
   if (tables_->hops.find_hop(face_id) != nullptr) tables_->next_check_time = now;
 }
 
-void SliceReceiver::handle_face_down(TimePoint /*now*/, FaceId face_id) { abandon_requests(face_id); }
-
-void SliceReceiver::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
-  if (state == FaceState::kUp) {
-    handle_face_up(now, face_id);
-  } else {
-    abandon_requests(face_id);
-  }
+void SliceReceiver::handle_face_down(TimePoint /*now*/, FaceId face_id) {
+  if (tables_->hops.find_hop(face_id) == nullptr) return;
+  tables_->abandon_requests(
+      [face_id](const OutstandingRequest& request) { return request.hop->face_id == face_id; });
 }
 
-void SliceReceiver::abandon_requests(FaceId face_id) {
-  if (tables_->hops.find_hop(face_id) == nullptr) return;
-  const RequestTable::Requests& requests = tables_->requests.get_requests();
-  for (auto entry = requests.begin(); entry != requests.end();) {
-    const auto& [tag, request] = *entry++;
-    if (request.hop->face_id != face_id) continue;
-    tables_->fetches.queue_update(*request.fetch);
-    tables_->requests.remove_request(tag);
-  }
-  tables_->needs_scheduling = true;
+void SliceReceiver::handle_face_liveness(TimePoint now, FaceId face_id, FaceState /*state*/) {
+  handle_face_up(now, face_id);
 }
 
 void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlice& slice) {

@@ -44,7 +44,6 @@ class SliceReceiver final : private FaceListener, private SliceHandler {
 
   void record_progress(TimePoint now, NodeId node_id);
   void create_decoder(GenerationFetch& fetch);
-  void abandon_requests(FaceId face_id);
 
   ConsumerTables* tables_;
   TimePoint progress_time_;

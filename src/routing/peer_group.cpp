@@ -52,7 +52,9 @@ const PeerGroup::MemberRoute* PeerGroup::find_owner(const GenerationKey& key) co
 void PeerGroup::sort_router_faces() {
   std::set<std::tuple<Distance, Distance, FaceId>> faces;
   for (const auto& [face_id, neighbor] : *neighbors_) {
-    if (neighbor.role != Role::kRouter || neighbor.state != NeighborState::kUsable) continue;
+    const bool is_responding =
+        neighbor.state == NeighborState::kUsable || neighbor.state == NeighborState::kQuarantined;
+    if (neighbor.role != Role::kRouter || !is_responding) continue;
     const Distance distance = routes_->get_nearest_distance(face_id);
     Distance& last_distance = exchanges_[face_id].last_finite_distance;
     if (distance != kInfiniteDistance) last_distance = distance;

@@ -33,7 +33,7 @@ class PeerGroup {
   [[nodiscard]] const MemberRoute* find_owner(const GenerationKey& key) const;
   [[nodiscard]] const std::vector<MemberRoute>& get_members() const { return members_; }
 
-  /// Returns the usable faces to routers, those closest to an origin first.
+  /// Returns the usable and quarantined faces to routers, those closest to an origin first.
   [[nodiscard]] const std::vector<FaceId>& get_router_faces() const { return router_faces_; }
 
  private:

@@ -80,6 +80,21 @@ TEST_F(ConsumerTest, ResumesAfterAnOutageThatEndsTheSession) {
   EXPECT_TRUE(wait_for_content(3s));
 }
 
+TEST_F(ConsumerTest, KeepsTheRequestsOfItsOnlyHopWhileThatIsSilent) {
+  const MemoryServer& server = add_server(20, 20ms);
+  request_content(4 * kGenerationBytes);
+  network_.run_for(200ms);
+  network_.block_link(server.link);
+  network_.run_for(1s);
+  ASSERT_EQ(faces_.find_face(server.client_face_id)->state, FaceState::kSilent);
+  network_.unblock_link(server.link);
+  ASSERT_TRUE(wait_for_content(3s));
+  EXPECT_TRUE(std::ranges::none_of(server.interests, [&](const Interest& interest) {
+    return interest.key.index < data_generation_count_ && !interest.first_segment &&
+           sum_counts(interest.counts) > kGenerationSize;
+  }));
+}
+
 TEST_F(ConsumerTest, ReportsRejectionsAndRetriesAtTheirDelay) {
   MemoryServer& server = add_server(100, 20ms);
   server.behavior = MemoryServer::Behavior::kReject;

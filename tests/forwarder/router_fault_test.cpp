@@ -4,23 +4,12 @@
 #include "coding/generation.hpp"
 #include "forwarder/admission_queue.hpp"
 #include "forwarder/reverifier.hpp"
-#include "testbed/workload/corrupting_source.hpp"
 #include "tests/forwarder/router_network.hpp"
 
 namespace rankcast {
 namespace {
 
 using RouterFaultTest = RouterNetworkTest;
-
-RouterOptions make_corrupting_options() {
-  const auto control = std::make_shared<testbed::CorruptionControl>();
-  control->probability = 1;
-  RouterOptions options;
-  options.faces.hooks.wrap_source = [control](std::shared_ptr<const SliceSource> source) {
-    return testbed::make_corrupting_source(std::move(source), *control);
-  };
-  return options;
-}
 
 TEST_F(RouterFaultTest, RestartOfEitherTierOnlyDelaysFetch) {
   TestRouter& parent = add_router({{add_origin(80)}});
@@ -199,6 +188,30 @@ TEST_F(RouterFaultTest, CorruptParentIsQuarantinedAndLongerPathIsUsed) {
   const TestClient& client = add_client({{edge.host, kAccessLink}});
   complete_fetches(5s);
   EXPECT_GE(edge.get_metric("rankcast_quarantines_total"), 1);
+  EXPECT_EQ(client.node->get_counters().verification_failures, 0);
+}
+
+TEST_F(RouterFaultTest, QuarantinedParentIsUsedAgainAfterAShortFaultIfTheOtherIsSaturated) {
+  const testbed::HostId origin = add_origin(200);
+  const TestRouter& fast_parent = add_router({{origin}}, make_corrupting_options());
+  const TestRouter& slow_parent = add_router({{origin}});
+  const TestRouter& edge =
+      add_router({{fast_parent.host}, {slow_parent.host, testbed::make_symmetric_link(3, 10ms)}});
+  add_client({{edge.host, kAccessLink}});
+  ASSERT_TRUE(network.run_until([&] { return edge.get_metric("rankcast_quarantines_total") > 0; }, 3s));
+  corruption.probability = 0;
+  complete_fetches(14s);  // The access link needs 8.8 s, and a quarantine lasts for 30 s.
+}
+
+TEST_F(RouterFaultTest, ParentThatKeepsCorruptingIsRetriedAtDoublingIntervals) {
+  const testbed::HostId origin = add_origin(40);
+  const TestRouter& fast_parent = add_router({{origin}}, make_corrupting_options());
+  const TestRouter& slow_parent = add_router({{origin}});
+  const TestRouter& edge =
+      add_router({{fast_parent.host}, {slow_parent.host, testbed::make_symmetric_link(3, 10ms)}});
+  const TestClient& client = add_client({{edge.host, kAccessLink}});
+  complete_fetches(34s);  // The slow link needs 30 s.
+  EXPECT_LE(edge.get_metric("rankcast_verification_failures_total"), 20);
   EXPECT_EQ(client.node->get_counters().verification_failures, 0);
 }
 

@@ -143,6 +143,14 @@ ProbeNode& RouterNetworkTest::add_probe(const TestRouter& router, Role role) {
   return probe;
 }
 
+RouterOptions RouterNetworkTest::make_corrupting_options() {
+  RouterOptions options;
+  options.faces.hooks.wrap_source = [this](std::shared_ptr<const SliceSource> source) {
+    return testbed::make_corrupting_source(std::move(source), corruption);
+  };
+  return options;
+}
+
 void RouterNetworkTest::complete_fetches(Duration timeout) {
   const auto has_result = [](const TestClient& client) { return client.node->get_result().has_value(); };
   ASSERT_TRUE(network.run_until([&] { return std::ranges::all_of(clients_, has_result); }, timeout));

@@ -10,6 +10,7 @@
 #include "origin/origin_node.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
+#include "testbed/workload/corrupting_source.hpp"
 
 namespace rankcast {
 
@@ -99,6 +100,9 @@ class RouterNetworkTest : public testing::Test {
   /// Returns a trust store that limits the publisher's key to `name_prefix`.
   [[nodiscard]] TrustStore make_trust_store(const std::string& name_prefix) const;
 
+  /// Returns the options of a router that corrupts slices with `corruption.probability`.
+  RouterOptions make_corrupting_options();
+
   /// Runs until every client has a result, and expects that each has received the correct bytes.
   void complete_fetches(Duration timeout = 60s);
   FaceTableOptions make_face_options(Role role);
@@ -108,6 +112,7 @@ class RouterNetworkTest : public testing::Test {
   /// Returns the IP bytes delivered on the downlinks of `links`, divided by the content size.
   double count_copies(const std::vector<testbed::LinkId>& links);
 
+  testbed::CorruptionControl corruption{.probability = 1};
   testbed::Network network;
   testbed::SimulatedFileSystem router_disk;
   Manifest manifest;

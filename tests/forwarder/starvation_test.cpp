@@ -46,10 +46,16 @@ TEST_F(StarvationTest, ClientCannotClaimAStall) {
   EXPECT_EQ(router.get_metric("rankcast_pit_stalled_entries_total"), 0);
 }
 
-TEST_F(StarvationTest, SmallObjectPassesTheBacklogOfAFailedUplink) {
+enum class ParentFault : uint8_t { kCrash, kCorruption };
+class FailedUplinkTest : public RouterNetworkTest, public testing::WithParamInterface<ParentFault> {};
+INSTANTIATE_TEST_SUITE_P(Faults, FailedUplinkTest,
+                         testing::Values(ParentFault::kCrash, ParentFault::kCorruption));
+
+TEST_P(FailedUplinkTest, SmallObjectPassesTheBacklog) {
+  corruption.probability = 0;
   const testbed::HostId small_origin = add_origin(1, "/test/small");
   const testbed::HostId core = add_router({{small_origin}, {add_origin(200)}}).host;
-  const TestRouter& fast_parent = add_router({{core}});
+  const TestRouter& fast_parent = add_router({{core}}, make_corrupting_options());
   const TestRouter& slow_parent = add_router({{core}});
   const TestRouter& edge = add_router({{fast_parent.host, make_symmetric_link(150, 150ms)},
                                        {slow_parent.host, make_symmetric_link(5, 10ms)}});
@@ -57,7 +63,12 @@ TEST_F(StarvationTest, SmallObjectPassesTheBacklogOfAFailedUplink) {
   network.run_for(1s);
   for (GenerationIndex index = 0; index < 200; ++index) probe.send_interest({get_key(index)});
   network.run_for(2s);
-  network.stop_node(fast_parent.host);
+  if (GetParam() == ParentFault::kCrash) {
+    network.stop_node(fast_parent.host);
+  } else {
+    corruption.probability = 0.005;
+    ASSERT_TRUE(network.run_until([&] { return edge.get_metric("rankcast_quarantines_total") > 0; }, 2s));
+  }
   network.run_for(2s);
   add_client({{edge.host, kAccessLink}}, "/test/small");
   complete_fetches(2500ms);  // One generation needs 0.45 s.
