@@ -4,7 +4,8 @@
 #include "daemon/command_line.hpp"
 #include "daemon/router_daemon.hpp"
 #include "testbed/baselines/full_rank_only.hpp"
-#include "testbed/harness/corruption_file.hpp"
+#include "testbed/harness/shared_file.hpp"
+#include "testbed/workload/corrupting_source.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -18,10 +19,10 @@ struct ModifiedRouterArguments {
 void modify_router_options(const ModifiedRouterArguments& arguments, RouterOptions& options) {
   if (arguments.is_full_rank_only) options.faces.hooks.edit_interest = require_full_rank;
   if (arguments.corruption_path.empty()) return;
-  options.faces.hooks.wrap_source =
-      [control = map_corruption_file(arguments.corruption_path)](std::shared_ptr<const SliceSource> source) {
-        return make_corrupting_source(std::move(source), *control);
-      };
+  options.faces.hooks.wrap_source = [control = map_shared_file<CorruptionControl>(arguments.corruption_path)](
+                                        std::shared_ptr<const SliceSource> source) {
+    return make_corrupting_source(std::move(source), *control);
+  };
 }
 
 Result<int> run_modified_router(const ModifiedRouterArguments& arguments) {

@@ -4,6 +4,7 @@
 #include "config/key_files.hpp"
 #include "testbed/emulator/router_gateway.hpp"
 #include "testbed/workload/client_paths.hpp"
+#include "testbed/workload/tree_sink.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -18,12 +19,17 @@ constexpr size_t kMaxPausedDatagrams = 4096;
 
 SinkClient::Process::Process(const ContentObject& object, ClientRecord& record, const FetchOptions& options,
                              size_t start_count)
-    : checker(object),
-      output([this, &record](GenerationIndex index, const Generation& generation) {
-        if (!checker.check_generation(index, generation.get_bytes())) record.has_corrupt_output = true;
-      }),
-      node(options, output),
-      network_stack(node, start_count) {}
+    : output(create_output(object, record)), node(options, *output), network_stack(node, start_count) {}
+
+std::unique_ptr<FetchOutput> SinkClient::Process::create_output(const ContentObject& object,
+                                                                ClientRecord& record) {
+  if (object.is_tree) return make_tree_sink(object, executor, record);
+  checker.emplace(object);
+  return std::make_unique<CallbackOutput>(
+      [this, &record](GenerationIndex index, const Generation& generation) {
+        if (!checker->check_generation(index, generation.get_bytes())) record.has_corrupt_output = true;
+      });
+}
 
 SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
     : context_(&context),
@@ -134,8 +140,11 @@ void SinkClient::start_process() {
 
 TimePoint SinkClient::poll_node(TimePoint now) {
   TimePoint deadline = now;
-  for (int count = 0; count < kMaxPollsPerTick && deadline <= now && !process_->node.get_result(); ++count)
+  for (int count = 0; count < kMaxPollsPerTick && deadline <= now && !process_->node.get_result(); ++count) {
+    process_->executor.run_tasks(now);
     deadline = process_->network_stack.poll(now, *this);
+    if (process_->executor.has_tasks()) deadline = now;
+  }
   return deadline;
 }
 
@@ -154,7 +163,7 @@ void SinkClient::poll_process(TimePoint now) {
 void SinkClient::finish_fetch(TimePoint now, const Result<>& result) {
   report_counters(now);
   if (result) {
-    options_.record->has_partial_output = !process_->checker.is_complete();
+    if (process_->checker && !process_->checker->is_complete()) options_.record->has_partial_output = true;
     options_.handle_outcome(now, Outcome::kSuccess, {});
   } else {
     const Outcome outcome =

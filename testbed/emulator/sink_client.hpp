@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/fetch_node.hpp"
+#include "testbed/emulator/deferred_executor.hpp"
 #include "testbed/emulator/emulated_link.hpp"
 #include "testbed/faults/fault_state.hpp"
 #include "testbed/tcp_model/tcp_model_node.hpp"
@@ -44,8 +45,11 @@ class SinkClient final : private DatagramSink {
     Process(const ContentObject& object, ClientRecord& record, const FetchOptions& options,
             size_t start_count);
 
-    OutputChecker checker;
-    CallbackOutput output;
+    std::unique_ptr<FetchOutput> create_output(const ContentObject& object, ClientRecord& record);
+
+    std::optional<OutputChecker> checker;  ///< For a plain file.
+    DeferredExecutor executor;
+    std::unique_ptr<FetchOutput> output;
     FetchNode node;
     TcpModelNode network_stack;
     std::vector<std::pair<NetworkPath, Bytes>> paused_datagrams;

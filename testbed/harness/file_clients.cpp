@@ -40,19 +40,6 @@ std::string format_via_option(const PathOptions& path) {
 
 }  // namespace
 
-FileComparison compare_file(const std::filesystem::path& path, const ContentObject& object) {
-  if (!std::filesystem::exists(path)) return FileComparison::kPartial;
-  const std::shared_ptr<File> file = require_success(PosixFileSystem().open_file(path, OpenMode::kRead));
-  Bytes buffer(kGenerationBytes);
-  uint64_t offset = 0;
-  while (const size_t size_bytes = require_success(file->read_at(offset, buffer))) {
-    if (!matches_object_bytes(object, offset, ByteSpan(buffer).first(size_bytes)))
-      return FileComparison::kCorrupt;
-    offset += size_bytes;
-  }
-  return offset == object.size_bytes ? FileComparison::kIdentical : FileComparison::kPartial;
-}
-
 FileClients::FileClients(const RunContext& context, Emulator& emulator)
     : context_(&context), emulator_(&emulator) {
   const std::vector<ScenarioHost>& hosts = context.get_scenario().hosts;
@@ -106,18 +93,18 @@ void FileClients::stop_clients() {
   for (auto& [host_index, client] : clients_) {
     client.process.kill_process();
     client.process.wait_for_exit();
-    if (!client.is_finished && std::filesystem::exists(client.output_path)) start_comparison(client);
+    if (!client.is_finished) start_comparison(client, Outcome::kUnfinished);
     client.is_finished = true;
   }
 }
 
 void FileClients::finish_records(std::vector<ClientRecord>& clients) {
   for (auto& [host_index, client] : clients_) {
-    const FileComparison comparison =
-        client.comparison.valid() ? client.comparison.get() : FileComparison::kIdentical;
+    const OutputComparison comparison =
+        client.comparison.valid() ? client.comparison.get() : OutputComparison::kIdentical;
     ClientRecord& record = *std::ranges::lower_bound(clients, host_index, {}, &ClientRecord::client_index);
-    record.has_corrupt_output = comparison == FileComparison::kCorrupt;
-    record.has_partial_output = comparison == FileComparison::kPartial || client.has_partial_output;
+    record.has_corrupt_output = comparison == OutputComparison::kCorrupt;
+    record.has_partial_output = comparison == OutputComparison::kPartial || client.has_partial_output;
     record.peak_rss_mib = client.process.get_peak_rss_mib();
   }
 }
@@ -158,7 +145,7 @@ void FileClients::finish_fetch(size_t host_index, Client& client, int exit_code)
       is_success ? parse_fetch_counters(client.process.read_json_output()) : FetchCounters{});
   client.is_finished = true;
   inspect_output(client);
-  if (is_success || client.output_status) start_comparison(client);
+  start_comparison(client, outcome);
 }
 
 void FileClients::apply_state(Client& client) {
@@ -169,7 +156,8 @@ void FileClients::apply_state(Client& client) {
 
 void FileClients::inspect_output(Client& client) {
   struct stat status{};
-  if (::stat(client.output_path.c_str(), &status) != 0) return;
+  // A running fetch changes a directory in several steps, so a tree is compared only after the process ends.
+  if (client.object->is_tree || ::stat(client.output_path.c_str(), &status) != 0) return;
   // A file of the right size that is modified in place after it has become visible was incomplete too.
   const struct stat previous = std::exchange(client.output_status, status).value_or(status);
   const bool is_modified =
@@ -179,13 +167,18 @@ void FileClients::inspect_output(Client& client) {
     client.has_partial_output = true;
 }
 
-void FileClients::start_comparison(Client& client) {
-  client.comparison = std::async(std::launch::async, [path = client.output_path, object = client.object] {
-    ::setpriority(PRIO_PROCESS, 0, kLowestPriority);  // On Linux it applies to the calling thread.
-    const FileComparison comparison = compare_file(path, *object);
-    if (comparison == FileComparison::kIdentical) std::filesystem::remove(path);
-    return comparison;
-  });
+void FileClients::start_comparison(Client& client, Outcome outcome) {
+  const bool is_output_required = outcome == Outcome::kSuccess || client.output_status;
+  if (!is_output_required && !std::filesystem::exists(client.output_path)) return;
+  client.comparison =
+      std::async(std::launch::async, [is_output_required, path = client.output_path, object = client.object] {
+        ::setpriority(PRIO_PROCESS, 0, kLowestPriority);  // On Linux it applies to the calling thread.
+        PosixFileSystem file_system;
+        const OutputComparison comparison = require_success(compare_output(file_system, path, *object));
+        if (comparison == OutputComparison::kIdentical) std::filesystem::remove_all(path);
+        return comparison == OutputComparison::kMissing && is_output_required ? OutputComparison::kPartial
+                                                                              : comparison;
+      });
 }
 
 }  // namespace rankcast::testbed

@@ -6,13 +6,9 @@
 
 #include "testbed/emulator/emulator.hpp"
 #include "testbed/harness/run_context.hpp"
+#include "testbed/workload/object_files.hpp"
 
 namespace rankcast::testbed {
-
-enum class FileComparison : uint8_t { kIdentical, kPartial, kCorrupt };
-
-/// A missing file is kPartial.
-FileComparison compare_file(const std::filesystem::path& path, const ContentObject& object);
 
 class FileClients {
  public:
@@ -48,14 +44,14 @@ class FileClients {
     bool is_finished = false;
     bool has_partial_output = false;
     std::optional<struct stat> output_status;  ///< From the last inspection that found the output.
-    std::future<FileComparison> comparison;
+    std::future<OutputComparison> comparison;
   };
 
   void add_client(size_t host_index);
   void finish_fetch(size_t host_index, Client& client, int exit_code);
   static void apply_state(Client& client);
   static void inspect_output(Client& client);
-  static void start_comparison(Client& client);
+  static void start_comparison(Client& client, Outcome outcome);
 
   const RunContext* context_;
   Emulator* emulator_;

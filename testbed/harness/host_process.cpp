@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <fstream>
@@ -33,6 +34,7 @@ constexpr int kCloneFlags = CLONE_VM | CLONE_VFORK | SIGCHLD;
 
 struct SpawnRequest {
   char** arguments = nullptr;
+  char** environment = nullptr;
   int log_descriptor = -1;
   pid_t parent_id = 0;
 };
@@ -48,8 +50,25 @@ struct SpawnRequest {
   ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
   ::dup2(request.log_descriptor, STDOUT_FILENO);
   ::dup2(request.log_descriptor, STDERR_FILENO);
-  ::execv(request.arguments[0], request.arguments);
+  ::execve(request.arguments[0], request.arguments, request.environment);
   return kExecFailureExitCode;
+}
+
+/// The result ends with a null pointer.
+std::vector<char*> list_pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
+  return pointers;
+}
+
+std::vector<std::string> add_inherited_variables(std::vector<std::string> variables) {
+  for (char** entry = ::environ; *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    const std::string_view prefix = variable.substr(0, variable.find('=') + 1);
+    if (std::ranges::none_of(variables, [&](const std::string& other) { return other.starts_with(prefix); }))
+      variables.emplace_back(variable);
+  }
+  return variables;
 }
 
 double convert_to_seconds(const timeval& time) {
@@ -70,10 +89,13 @@ void HostProcess::start_process() {
       ::open(command_.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR),
       command_.log_path.c_str());
   log_offset_ = ::lseek(log.get(), 0, SEEK_END);
-  std::vector<char*> arguments(command_.arguments.size() + 1);
-  for (size_t index = 0; index < command_.arguments.size(); ++index)
-    arguments[index] = command_.arguments[index].data();
-  SpawnRequest request{.arguments = arguments.data(), .log_descriptor = log.get(), .parent_id = ::getpid()};
+  std::vector<std::string> variables = add_inherited_variables(command_.environment);
+  std::vector<char*> arguments = list_pointers(command_.arguments);
+  std::vector<char*> environment = list_pointers(variables);
+  SpawnRequest request{.arguments = arguments.data(),
+                       .environment = environment.data(),
+                       .log_descriptor = log.get(),
+                       .parent_id = ::getpid()};
   // posix_spawn() cannot set a parent-death signal, and fork() would stall the emulator threads with
   // copy-on-write faults.
   std::vector<std::byte> stack(kChildStackBytes);

@@ -4,6 +4,7 @@
 #include "io/system.hpp"
 #include "testbed/harness/metric_text.hpp"
 #include "testbed/harness/node_command.hpp"
+#include "testbed/harness/shared_file.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -18,10 +19,9 @@ bool is_process_fault(FaultAction action) {
   return action == kCrash || action == kStart || action == kPowerLoss || action == kPause;
 }
 
-bool is_corruption_target(const Scenario& scenario, size_t host_index) {
+bool is_fault_target(const Scenario& scenario, FaultAction action, size_t host_index) {
   return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
-    return fault.action == FaultAction::kCorruptPayload &&
-           std::ranges::count(fault.host_indices, host_index) > 0;
+    return fault.action == action && std::ranges::count(fault.host_indices, host_index) > 0;
   });
 }
 
@@ -54,6 +54,11 @@ void NodeProcesses::prepare_measurement() {
   for (auto& [host_index, node] : nodes_) {
     sample_node(node, -1, kLongRequestTimeout);
     node.initial_cpu_s = node.process.get_cpu_s();
+    if (node.clock && !node.clock->is_in_use()) {
+      throw std::runtime_error(
+          fmt::format("cannot offset the clock of {}: its program has not loaded the library in LD_PRELOAD",
+                      context_->get_scenario().get_host_name(host_index)));
+    }
   }
 }
 
@@ -72,6 +77,8 @@ void NodeProcesses::apply_fault(size_t host_index, const Fault& fault, bool is_a
   node.state.apply_fault(fault, is_active);
   if (fault.action == FaultAction::kCorruptPayload)
     node.corruption->probability = node.state.corruption_probability;
+  if (node.clock)
+    node.clock->set_offset(context_->get_scenario().hosts[host_index].clock_offset + node.state.clock_step);
   if (!is_process_fault(fault.action)) return;
   if (!node.state.is_crashed && !node.process.is_running()) {
     node.process.wait_for_exit();
@@ -112,17 +119,23 @@ RunRecord NodeProcesses::finish_record() {
 }
 
 void NodeProcesses::add_node(size_t host_index, const std::vector<SocketAddress>& peers) {
+  const Scenario& scenario = context_->get_scenario();
   Command command = make_node_command(*context_, host_index, peers);
   std::shared_ptr<CorruptionControl> corruption;
-  if (is_corruption_target(context_->get_scenario(), host_index)) {
+  if (is_fault_target(scenario, FaultAction::kCorruptPayload, host_index)) {
     const std::filesystem::path path = context_->get_path(fmt::format("corruption-{}", host_index));
-    corruption = map_corruption_file(path);
+    corruption = map_shared_file<CorruptionControl>(path);
     select_modified_router(command, *context_);
     command.add_option("--corruption-file", path);
   }
+  std::optional<NodeClock> clock;
+  if (const Duration offset = scenario.hosts[host_index].clock_offset;
+      offset != 0s || is_fault_target(scenario, FaultAction::kStepClock, host_index))
+    clock.emplace(context_->get_path(fmt::format("clock-{}", host_index)), command).set_offset(offset);
   NodeProcess& node = nodes_.try_emplace(host_index, std::move(command), series_).first->second;
   node.record.node_index = host_index;
   node.corruption = std::move(corruption);
+  node.clock = std::move(clock);
 }
 
 std::optional<uint64_t> NodeProcesses::sample_node(NodeProcess& node, double time_s, Duration timeout) {

@@ -4,8 +4,9 @@
 #include <condition_variable>
 
 #include "testbed/emulator/emulator.hpp"
-#include "testbed/harness/corruption_file.hpp"
+#include "testbed/harness/node_clock.hpp"
 #include "testbed/harness/run_context.hpp"
+#include "testbed/workload/corrupting_source.hpp"
 
 namespace rankcast::testbed {
 
@@ -20,7 +21,7 @@ class NodeProcesses {
   /// Blocks for at most `timeout`.
   [[nodiscard]] Result<MetricList> request_metrics(size_t host_index, Duration timeout) const;
 
-  /// Reads the initial counters. Call it just before time 0.
+  /// Reads the initial counters. Call it just before time 0. Throws if a clock offset has no effect.
   void prepare_measurement();
   void start_measurement(TimePoint time_zero);
 
@@ -42,6 +43,7 @@ class NodeProcesses {
     HostState state;
     std::atomic<bool> is_responsive = false;
     std::shared_ptr<CorruptionControl> corruption;
+    std::optional<NodeClock> clock;  ///< Only if the scenario offsets or steps it.
     double initial_cpu_s = 0;
     NodeRecord record;
     NodeMeter meter;

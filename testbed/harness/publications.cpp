@@ -5,7 +5,8 @@
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 #include "store/store_paths.hpp"
-#include "testbed/import/store_import.hpp"
+#include "testbed/harness/harness.hpp"
+#include "testbed/workload/object_files.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -47,7 +48,7 @@ void Publications::prepare_contents() {
     if (!emulator_->is_local_host(content.origin_host_indices.front())) continue;
     for (size_t index = content.first_object_index; index < content.first_object_index + content.count;
          ++index) {
-      write_source_file(index);
+      write_source(index);
       waiting_objects_.emplace(content.timed_publish ? content.timed_publish->start_time : kSetupTime, index);
     }
   }
@@ -58,7 +59,7 @@ std::vector<size_t> Publications::poll_publishes(Duration time) {
   running_publishes_.remove_if([&](Publish& publish) {
     const std::optional<PublishRecord> result = poll_result(publish, time);
     if (!result) return false;
-    std::filesystem::remove(get_source_path(publish.object_index));
+    std::filesystem::remove_all(get_source_path(publish.object_index));
     const ContentObject& object = scenario_->objects[publish.object_index];
     const ContentGroup& content = get_content(publish.object_index);
     const bool is_success = result->outcome == Outcome::kSuccess;
@@ -111,14 +112,9 @@ void Publications::import_content(const ContentGroup& content) {
   }
   if (targets.empty()) return;
   std::vector<ImportRequest> requests;
-  for (const ContentObject& object :
-       std::span(scenario_->objects).subspan(content.first_object_index, content.count)) {
-    const auto read_content = [&](uint64_t offset, MutableByteSpan destination) {
-      context_->wait_for_signal(0s);
-      generate_object_bytes(object, offset, destination);
-    };
-    requests.push_back({.name = object.name, .size_bytes = object.size_bytes, .read_content = read_content});
-  }
+  requests.reserve(content.count);
+  for (size_t index = 0; index < content.count; ++index)
+    requests.push_back(make_import_request(content.first_object_index + index));
   const RunKeys& keys = context_->get_keys();
   const std::vector<Manifest> manifests = require_success(
       import_contents(requests, targets, content.is_trusted ? keys.trusted_key : keys.untrusted_key));
@@ -126,17 +122,37 @@ void Publications::import_content(const ContentGroup& content) {
     content_ids_[content.first_object_index + index] = manifests[index].content_id;
 }
 
-void Publications::write_source_file(size_t object_index) {
+ImportRequest Publications::make_import_request(size_t object_index) {
   const ContentObject& object = scenario_->objects[object_index];
-  const auto file = require_success(
-      PosixFileSystem().open_file(get_source_path(object_index), OpenMode::kReadWriteOrCreate));
-  Bytes buffer(kGenerationBytes);
-  for (uint64_t offset = 0; offset < object.size_bytes; offset += kGenerationBytes) {
-    context_->wait_for_signal(0s);
-    buffer.resize(std::min(kGenerationBytes, object.size_bytes - offset));
-    generate_object_bytes(object, offset, buffer);
-    require_success(file->write_at(offset, buffer));
+  if (!object.is_tree) {
+    const auto read_content = [this, &object](uint64_t offset, MutableByteSpan destination) {
+      context_->wait_for_signal(0s);
+      generate_object_bytes(object, offset, destination);
+    };
+    return {.name = object.name, .size_bytes = object.size_bytes, .read_content = read_content};
   }
+  write_source(object_index);
+  PosixFileSystem file_system;
+  const std::filesystem::path packed_path = context_->get_path("packed-tree");
+  const auto file = require_success(file_system.open_file(packed_path, OpenMode::kReadWriteOrCreate));
+  std::filesystem::remove(packed_path);
+  const uint64_t size_bytes = require_success(
+      pack_directory(file_system, get_source_path(object_index), *file, count_available_cores()));
+  std::filesystem::remove_all(get_source_path(object_index));
+  const auto read_content = [this, file](uint64_t offset, MutableByteSpan destination) {
+    context_->wait_for_signal(0s);
+    require_success(file->read_at(offset, destination));
+  };
+  return {.name = object.name,
+          .size_bytes = size_bytes,
+          .read_content = read_content,
+          .format = ContentFormat::kTree};
+}
+
+void Publications::write_source(size_t object_index) {
+  PosixFileSystem file_system;
+  require_success(write_object(file_system, get_source_path(object_index), scenario_->objects[object_index],
+                               [this] { context_->wait_for_signal(0s); }));
 }
 
 void Publications::start_publish(size_t object_index) {

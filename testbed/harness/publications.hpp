@@ -5,6 +5,7 @@
 
 #include "testbed/emulator/emulator.hpp"
 #include "testbed/harness/run_context.hpp"
+#include "testbed/import/store_import.hpp"
 
 namespace rankcast::testbed {
 
@@ -41,7 +42,8 @@ class Publications {
   [[nodiscard]] const ContentGroup& get_content(size_t object_index) const;
   [[nodiscard]] std::filesystem::path get_source_path(size_t object_index) const;
   void import_content(const ContentGroup& content);
-  void write_source_file(size_t object_index);
+  ImportRequest make_import_request(size_t object_index);
+  void write_source(size_t object_index);
   void start_publish(size_t object_index);
 
   /// Returns the result once the process has ended.

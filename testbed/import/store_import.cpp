@@ -51,7 +51,8 @@ Result<Manifest> import_payload(const ImportRequest& request, std::span<const St
                                      .timestamp = request.timestamp,
                                      .size_bytes = request.size_bytes,
                                      .content_hash = content_hash.finish_digest(),
-                                     .tree_root = tree.root},
+                                     .tree_root = tree.root,
+                                     .format = request.format},
                                     private_key);
   RANKCAST_RETURN_IF_ERROR(write_content(request, manifest, tree, stores));
   return manifest;
@@ -60,13 +61,14 @@ Result<Manifest> import_payload(const ImportRequest& request, std::span<const St
 }  // namespace
 
 Manifest make_omitted_payload_manifest(const std::string& name, uint64_t timestamp, uint64_t size_bytes,
-                                       const PrivateKey& private_key) {
+                                       const PrivateKey& private_key, ContentFormat format) {
   const Digest digest = compute_sha256(size_bytes == 0 ? ByteSpan() : as_byte_span(name));
   return sign_manifest({.name = name,
                         .timestamp = timestamp,
                         .size_bytes = size_bytes,
                         .content_hash = digest,
-                        .tree_root = digest},
+                        .tree_root = digest,
+                        .format = format},
                        private_key);
 }
 
@@ -85,7 +87,8 @@ Result<std::vector<Manifest>> import_contents(std::span<const ImportRequest> req
     const Result<Manifest> manifest =
         payload_mode == PayloadMode::kIncluded
             ? import_payload(request, stores, private_key)
-            : make_omitted_payload_manifest(request.name, request.timestamp, request.size_bytes, private_key);
+            : make_omitted_payload_manifest(request.name, request.timestamp, request.size_bytes, private_key,
+                                            request.format);
     RANKCAST_RETURN_IF_ERROR(manifest);
     const CommittedRecord record{sign_name_record(1, *manifest, RecordStage::kCommitted, private_key), true};
     for (const Store& store : stores)

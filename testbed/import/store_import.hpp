@@ -23,6 +23,7 @@ struct ImportRequest {
   uint64_t timestamp = 1;
   uint64_t size_bytes = 0;
   ContentReader read_content;  ///< Called twice per generation. Unused with PayloadMode::kOmitted.
+  ContentFormat format = ContentFormat::kFile;
 };
 
 /// Hashes and signs each content, and stores it durably in every target, as the first record of its
@@ -35,6 +36,7 @@ Result<std::vector<Manifest>> import_contents(std::span<const ImportRequest> req
 /// Returns the manifest of a content under PayloadMode::kOmitted. Its hashes
 /// derive from `name`.
 Manifest make_omitted_payload_manifest(const std::string& name, uint64_t timestamp, uint64_t size_bytes,
-                                       const PrivateKey& private_key);
+                                       const PrivateKey& private_key,
+                                       ContentFormat format = ContentFormat::kFile);
 
 }  // namespace rankcast

@@ -11,7 +11,8 @@ namespace rankcast::testbed {
 struct TcpAckSample {
   Duration rtt{};
   double delivery_rate_pps = 0;
-  bool starts_round = false;  ///< The packet left after the previous round had started.
+  bool starts_round = false;    ///< The packet left after the previous round had started.
+  bool is_in_recovery = false;  ///< The packet left before the last loss was detected.
   size_t in_flight_count = 0;
 };
 

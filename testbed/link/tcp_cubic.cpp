@@ -10,6 +10,7 @@ namespace {
 class Cubic final : public TcpCongestionControl {
  public:
   void handle_ack(TimePoint now, const TcpAckSample& sample) override {
+    if (sample.is_in_recovery) return;
     if (is_in_slow_start()) {
       ++window_;
       return;

@@ -64,6 +64,7 @@ void TcpFlow::handle_ack(TimePoint now, uint64_t packet_number) {
       .delivery_rate_pps =
           static_cast<double>(delivered_count_ - packet.delivered_count) / to_seconds(interval),
       .starts_round = packet.delivered_count >= round_end_count_,
+      .is_in_recovery = packet_number < recovery_end_number_,
       .in_flight_count = in_flight_.size()};
   if (sample.starts_round) round_end_count_ = delivered_count_;
   smoothed_rtt_ += (sample.rtt - smoothed_rtt_) / 8;

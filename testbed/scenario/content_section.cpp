@@ -72,7 +72,7 @@ void read_warm_groups(TableReader& table, ExpansionState& state, const std::vect
 void expand_content(TableReader& table, ExpansionState& state) {
   table.reject_unknown_keys({"name", "count", "seed", "size_bytes", "sizes_bytes", "zipf_exponent",
                              "origin_indices", "signing_key", "publish_at_s", "publish_timeout_s",
-                             "expected_publish_result", "warm_groups"});
+                             "expected_publish_result", "warm_groups", "format"});
   Scenario& scenario = state.scenario;
   const std::string name = read_unique_name(table, list_names(scenario.contents));
   const std::vector<uint64_t> sizes = read_sizes(table, state.random);
@@ -91,12 +91,16 @@ void expand_content(TableReader& table, ExpansionState& state) {
                              table.get_choice<bool>("expected_publish_result", {"error", "success"}, true)};
   }
   read_warm_groups(table, state, sizes, content);
+  const bool is_tree = table.get_choice<bool>("format", {"file", "tree"}, false);
+  if (is_tree && uses_baseline_client(scenario.run.baseline))
+    table.throw_error("format", "must be \"file\" with this run.baseline, whose clients cannot read a tree");
   Random object_seeds(table.get_seed("seed", scenario.contents.size()));
   for (size_t index = 0; index < sizes.size(); ++index) {
     scenario.objects.push_back({.name = fmt::format("{}/{}", content.name_prefix, index),
                                 .content_index = scenario.contents.size(),
                                 .size_bytes = sizes[index],
-                                .seed = object_seeds()});
+                                .seed = object_seeds(),
+                                .is_tree = is_tree});
   }
   scenario.contents.push_back(std::move(content));
 }

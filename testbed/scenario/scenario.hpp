@@ -27,6 +27,11 @@ enum class Baseline : uint8_t {
   kPerRequestTimers,
 };
 
+/// Returns whether the baseline replaces the product's client.
+inline bool uses_baseline_client(Baseline baseline) {
+  return baseline == Baseline::kUncodedMultipath || baseline == Baseline::kPerRequestTimers;
+}
+
 struct RunSettings {
   Environment environment = Environment::kSingleHost;
   size_t cores = 1;
@@ -140,6 +145,7 @@ struct ContentObject {
   size_t content_index = 0;
   uint64_t size_bytes = 0;
   uint64_t seed = 0;
+  bool is_tree = false;  ///< Its bytes are divided among the files of a directory.
 };
 
 /// Writes the bytes of `object` from `offset`, at several GB/s and in any order.

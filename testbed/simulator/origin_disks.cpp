@@ -3,13 +3,29 @@
 #include <set>
 
 #include "store/store_paths.hpp"
-#include "testbed/import/store_import.hpp"
+#include "testbed/simulator/packed_tree.hpp"
 
 namespace rankcast::testbed {
 namespace {
 
-std::span<const ContentObject> get_objects(const Scenario& scenario, const ContentGroup& content) {
-  return std::span(scenario.objects).subspan(content.first_object_index, content.count);
+std::vector<ImportRequest> list_import_requests(const SimulationContext& context,
+                                                const ContentGroup& content) {
+  std::vector<ImportRequest> requests;
+  requests.reserve(content.count);
+  for (size_t index = 0; index < content.count; ++index)
+    requests.push_back(make_import_request(context, content.first_object_index + index));
+  return requests;
+}
+
+ImportRequest make_file_request(const ContentObject& object) {
+  return {.name = object.name,
+          .size_bytes = object.size_bytes,
+          .read_content = std::bind_front(generate_object_bytes, std::cref(object))};
+}
+
+std::filesystem::path compute_request_path(const ImportRequest& request) {
+  return get_payload_path(kSimulatedStoreDirectory,
+                          make_manifest(request.name, 1, read_stored_bytes(request), {}).content_id);
 }
 
 Result<> alter_byte(File& file, uint64_t offset, Random& random) {
@@ -22,15 +38,39 @@ Result<> alter_byte(File& file, uint64_t offset, Random& random) {
 
 }  // namespace
 
+Result<> pack_trees(SimulationContext& context) {
+  for (size_t index = 0; index < context.scenario->objects.size(); ++index) {
+    if (!context.scenario->objects[index].is_tree) continue;
+    Result<Bytes> content = pack_object(context.scenario->objects[index]);
+    RANKCAST_RETURN_IF_ERROR(content);
+    context.packed_trees[index] = std::move(*content);
+  }
+  return {};
+}
+
+ImportRequest make_import_request(const SimulationContext& context, size_t object_index) {
+  const ContentObject& object = context.scenario->objects[object_index];
+  if (!object.is_tree) return make_file_request(object);
+  const ByteSpan content = context.packed_trees.at(object_index);
+  const auto read_content = [content](uint64_t offset, MutableByteSpan destination) {
+    std::ranges::copy(content.subspan(offset, destination.size()), destination.begin());
+  };
+  return {.name = object.name,
+          .size_bytes = content.size(),
+          .read_content = read_content,
+          .format = ContentFormat::kTree};
+}
+
+Bytes read_stored_bytes(const ImportRequest& request) {
+  Bytes bytes(request.size_bytes);
+  request.read_content(0, bytes);
+  return bytes;
+}
+
 Result<> import_initial_contents(const SimulationContext& context, std::deque<SimulatedDaemon>& daemons) {
   for (const ContentGroup& content : context.scenario->contents) {
     if (content.timed_publish) continue;
-    std::vector<ImportRequest> requests;
-    for (const ContentObject& object : get_objects(*context.scenario, content)) {
-      requests.push_back({.name = object.name,
-                          .size_bytes = object.size_bytes,
-                          .read_content = std::bind_front(generate_object_bytes, std::cref(object))});
-    }
+    const std::vector<ImportRequest> requests = list_import_requests(context, content);
     std::vector<ImportTarget> targets;
     targets.reserve(content.origin_host_indices.size());
     for (const size_t index : content.origin_host_indices) {
@@ -44,16 +84,15 @@ Result<> import_initial_contents(const SimulationContext& context, std::deque<Si
 }
 
 std::filesystem::path compute_payload_path(const ContentObject& object) {
-  Bytes bytes(object.size_bytes);
-  generate_object_bytes(object, 0, bytes);
-  return get_payload_path(kSimulatedStoreDirectory, make_manifest(object.name, 1, bytes, {}).content_id);
+  return compute_request_path(make_file_request(object));
 }
 
-void corrupt_storage(const Scenario& scenario, const Fault& fault, Random& random, FileSystem& disk) {
+void corrupt_storage(const SimulationContext& context, const Fault& fault, Random& random, FileSystem& disk) {
   std::map<uint64_t, std::shared_ptr<File>> files;  // By offset in the concatenation of the files.
   uint64_t total_bytes = 0;
-  for (const ContentObject& object : get_objects(scenario, scenario.contents[fault.content_index])) {
-    if (const auto file = disk.open_file(compute_payload_path(object), OpenMode::kReadWrite)) {
+  for (const ImportRequest& request :
+       list_import_requests(context, context.scenario->contents[fault.content_index])) {
+    if (const auto file = disk.open_file(compute_request_path(request), OpenMode::kReadWrite)) {
       files[total_bytes] = *file;
       total_bytes += (*file)->get_status().value_or(FileStatus{}).size_bytes;
     }

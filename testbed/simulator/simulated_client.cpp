@@ -2,20 +2,16 @@
 
 #include <utility>
 
-#include "client/file_output.hpp"
 #include "coding/generation.hpp"
 #include "testbed/baselines/per_request_client.hpp"
 #include "testbed/baselines/uncoded_client.hpp"
+#include "testbed/simulator/packed_tree.hpp"
 #include "testbed/workload/client_paths.hpp"
+#include "testbed/workload/object_files.hpp"
+#include "testbed/workload/tree_sink.hpp"
+#include "update/output.hpp"
 
 namespace rankcast::testbed {
-namespace {
-
-bool uses_baseline_client(Baseline baseline) {
-  return baseline == Baseline::kUncodedMultipath || baseline == Baseline::kPerRequestTimers;
-}
-
-}  // namespace
 
 SimulatedClient::SimulatedClient(SimulationContext& context, size_t host_index, ClientRecord& record)
     : SimulatedProcess(context, host_index), record_(&record), meter_(record, series_) {
@@ -163,9 +159,17 @@ const ContentObject& SimulatedClient::get_object() const {
 }
 
 Result<std::unique_ptr<FetchOutput>> SimulatedClient::create_output() {
+  SimulationContext& context = get_context();
+  Executor& executor = context.network.get_executor(get_host_id());
   if (disk_) {
     check_output_file();
-    return open_file_output(*disk_, get_context().network.get_executor(get_host_id()), kSimulatedOutputPath);
+    if (get_object().is_tree) return open_output(*disk_, executor, kSimulatedOutputPath);
+    return open_file_output(*disk_, executor, kSimulatedOutputPath);
+  }
+  if (get_object().is_tree) {
+    std::unique_ptr<FetchOutput> sink = make_tree_sink(get_object(), executor, *record_);
+    if (context.network_options.payload_mode == PayloadMode::kIncluded) return sink;
+    return restore_payload(std::move(sink), context.packed_trees.at(get_host().fetch.object_index));
   }
   output_checker_.emplace(get_object());
   return std::make_unique<CallbackOutput>(std::bind_front(&SimulatedClient::check_generation, this));
@@ -179,10 +183,11 @@ void SimulatedClient::check_generation(GenerationIndex index, const Generation& 
 }
 
 bool SimulatedClient::check_output_file() {
-  const Result<Bytes> bytes = disk_->read_file(kSimulatedOutputPath);
-  if (bytes && bytes->size() < get_object().size_bytes) record_->has_partial_output = true;
-  if (bytes && !matches_object_bytes(get_object(), 0, *bytes)) record_->has_corrupt_output = true;
-  return bytes.has_value();
+  const OutputComparison comparison =
+      compare_output(*disk_, kSimulatedOutputPath, get_object()).value_or(OutputComparison::kMissing);
+  if (comparison == OutputComparison::kPartial) record_->has_partial_output = true;
+  if (comparison == OutputComparison::kCorrupt) record_->has_corrupt_output = true;
+  return comparison != OutputComparison::kMissing;
 }
 
 void SimulatedClient::record_result(TimePoint now) {
@@ -193,7 +198,7 @@ void SimulatedClient::record_result(TimePoint now) {
         result.error().message);
     return;
   }
-  const bool is_complete = disk_ ? check_output_file() : output_checker_->is_complete();
+  const bool is_complete = disk_ ? check_output_file() : !output_checker_ || output_checker_->is_complete();
   if (!is_complete && !record_->has_corrupt_output) record_->has_partial_output = true;
   meter_.finish_fetch(time_s, Outcome::kSuccess);
 }

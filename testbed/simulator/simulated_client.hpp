@@ -56,7 +56,7 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   std::unique_ptr<FetchOutput> output_;
   std::unique_ptr<FetchNode> node_;
   std::unique_ptr<BaselineClient> baseline_node_;   ///< Replaces `node_` in some baselines.
-  std::optional<OutputChecker> output_checker_;     ///< For a hash sink.
+  std::optional<OutputChecker> output_checker_;     ///< For a hash sink of a plain file.
   std::vector<std::string> quarantined_addresses_;  ///< Over all starts.
   uint64_t quarantine_count_ = 0;
   Node* network_stack_ = nullptr;  ///< Drives the node. The meter sees its TCP segments.

@@ -1,6 +1,6 @@
 #include "testbed/simulator/simulated_publisher.hpp"
 
-#include "testbed/import/store_import.hpp"
+#include "testbed/simulator/origin_disks.hpp"
 
 namespace rankcast::testbed {
 
@@ -29,14 +29,14 @@ void SimulatedPublisher::start_publish() {
   options.private_key = context_->get_signing_key(content.is_trusted);
   options.timeout = content.timed_publish->timeout;
 
+  const ImportRequest request = make_import_request(*context_, record_.object_index);
+  options.format = request.format;
   disk_ = std::make_unique<SimulatedFileSystem>();
   if (options.faces.hooks.payload_mode == PayloadMode::kIncluded) {
-    Bytes bytes(object.size_bytes);
-    generate_object_bytes(object, 0, bytes);
-    RANKCAST_ASSERT(disk_->write_file(options.source_path, bytes));
+    RANKCAST_ASSERT(disk_->write_file(options.source_path, read_stored_bytes(request)));
   } else {
-    options.precomputed_manifest =
-        make_omitted_payload_manifest(object.name, options.timestamp, object.size_bytes, options.private_key);
+    options.precomputed_manifest = make_omitted_payload_manifest(
+        object.name, options.timestamp, request.size_bytes, options.private_key, request.format);
   }
   node_ = std::make_unique<PublisherNode>(std::move(options), *disk_, context_->network.get_executor(host_));
   context_->network.start_node(host_, *this);

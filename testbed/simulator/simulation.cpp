@@ -37,6 +37,7 @@ Result<> Simulation::run_setup() {
         ErrorCode::kInvalidArgument,
         "the payload cannot be omitted: a fault corrupts it, or restarts a client with a file output");
   }
+  RANKCAST_RETURN_IF_ERROR(pack_trees(context_));
   RANKCAST_RETURN_IF_ERROR(import_initial_contents(context_, daemons_));
   for (SimulatedDaemon& daemon : daemons_) daemon.launch_process();
   if (!record_.unscheduled_exits.empty())

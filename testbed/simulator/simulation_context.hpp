@@ -44,6 +44,7 @@ struct SimulationContext {
   NetworkKey network_key;
   std::shared_ptr<const TrustStore> client_trust_store;
   TrustStore node_trust_store;
+  std::map<size_t, Bytes> packed_trees;  ///< By object, from the setup.
   TimePoint time_zero = kNoDeadline;
 };
 

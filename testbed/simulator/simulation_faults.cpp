@@ -64,7 +64,7 @@ void Simulation::apply_host_fault(const Fault& fault, size_t host_index, bool is
       get_daemon(host_index).set_clock_step(state.clock_step);
       break;
     case kCorruptStorage:
-      corrupt_storage(*context_.scenario, fault, random, *process.get_disk());
+      corrupt_storage(context_, fault, random, *process.get_disk());
       break;
     default:
       break;

@@ -1,1 +1,1 @@
-rankcast_add_library(testbed_workload rankcast_scenario rankcast_forwarder)
+rankcast_add_library(testbed_workload rankcast_testbed_record rankcast_forwarder rankcast_packer)

@@ -341,3 +341,22 @@ def test_discovery_keeps_clients_in_their_region(start_run):
                                 '"edge", role = "router", count = 4, region_count = 4')
     scenario = scenario.replace('router_group = "edge"', 'router_group = "edge", discovery = true')
     assert 0 < start_run(scenario).read_report()["metrics"]["remote_byte_ratio"]["max"] < 0.5
+
+
+@pytest.mark.parametrize("content", ["", "origin_indices = [0]"], ids=["published", "imported"])
+def test_run_installs_a_tree(start_run, content):
+    clients = [make_clients(output, name=output) for output in OUTPUTS]
+    report = start_run(make_scenario(*clients, content=f'format = "tree"\n{content}')).read_report()
+    assert [client["outcome"] for client in report["clients"]] == ["success", "success"]
+    assert report["metrics"]["receive_amplification"]["min"] > 1.04
+
+
+def test_run_has_tcp_flows_and_offset_clocks(start_run, tmp_path):
+    scenario = add_shared_links(make_scenario(
+        make_clients("hash_sink"), make_fault("step_clock", "edge", at_s=1, step_ms=-3000)))
+    scenario = scenario.replace("rtt_ms = 0", 'rtt_ms = 0, queue = "fq_codel", tcp_flow_count = 1')
+    scenario = scenario.replace('role = "router"', 'role = "router", clock_offset_ms = 315_576_000_000')
+    report = start_run(scenario, "--work-directory", tmp_path / "work").read_report()
+    assert report["clients"][0]["fair_time_s"] > 4
+    assert all(sum(link["tcp_flow_bytes"]) > 300_000 for link in report["shared_links"][:2])
+    assert str(time.gmtime().tm_year + 10) in (tmp_path / "work/logs/edge-0.log").read_text()

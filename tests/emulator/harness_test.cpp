@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 
 #include "io/posix_file_system.hpp"
+#include "io/system.hpp"
 #include "testbed/harness/disk_faults.hpp"
 #include "testbed/harness/file_clients.hpp"
 #include "testbed/harness/metric_text.hpp"
+#include "testbed/harness/node_clock.hpp"
 #include "testbed/harness/shard_files.hpp"
 #include "testbed/report/report.hpp"
 
@@ -16,6 +18,9 @@ class HarnessTest : public testing::Test {
 
   void write_file(ByteSpan contents) const { ASSERT_TRUE(write_text_file(path, as_string_view(contents))); }
 
+  OutputComparison compare_path() { return compare_output(file_system, path, object).value(); }
+
+  PosixFileSystem file_system;
   TemporaryDirectory directory;
   std::filesystem::path path = directory.get_path() / "file";
   ContentObject object{.size_bytes = kGenerationBytes + 4096, .seed = 7};
@@ -23,16 +28,48 @@ class HarnessTest : public testing::Test {
 };
 
 TEST_F(HarnessTest, FileComparisonDetectsMissingAndWrongBytes) {
-  EXPECT_EQ(compare_file(path, object), FileComparison::kPartial);
+  EXPECT_EQ(compare_path(), OutputComparison::kMissing);
   write_file(ByteSpan(bytes).first(bytes.size() - 1));
-  EXPECT_EQ(compare_file(path, object), FileComparison::kPartial);
+  EXPECT_EQ(compare_path(), OutputComparison::kPartial);
   write_file(bytes);
-  EXPECT_EQ(compare_file(path, object), FileComparison::kIdentical);
+  EXPECT_EQ(compare_path(), OutputComparison::kIdentical);
   corrupt_files({directory.get_path() / "missing", path}, 1, 1);
-  EXPECT_EQ(compare_file(path, object), FileComparison::kCorrupt);
+  EXPECT_EQ(compare_path(), OutputComparison::kCorrupt);
   bytes.push_back(0);
   write_file(bytes);
-  EXPECT_EQ(compare_file(path, object), FileComparison::kCorrupt);
+  EXPECT_EQ(compare_path(), OutputComparison::kCorrupt);
+}
+
+TEST_F(HarnessTest, TreeComparisonDetectsMissingAndWrongFiles) {
+  object.is_tree = true;
+  std::filesystem::create_directories(path / ".rankcast");
+  EXPECT_EQ(compare_path(), OutputComparison::kMissing);
+  ASSERT_TRUE(write_object(file_system, path, object));
+  EXPECT_EQ(compare_path(), OutputComparison::kIdentical);
+  const std::vector<ObjectFile> files = list_tree_files(object);
+  EXPECT_GT(files.size(), 50);
+  EXPECT_EQ(files.back().offset + files.back().size_bytes, object.size_bytes);
+  std::filesystem::remove(path / files[0].path);
+  EXPECT_EQ(compare_path(), OutputComparison::kPartial);
+  corrupt_files({path / files.back().path}, 1, 1);
+  EXPECT_EQ(compare_path(), OutputComparison::kCorrupt);
+}
+
+TEST_F(HarnessTest, ANodeClockOffsetsTheWallClockOfItsProcess) {
+  Command command{.arguments = {"/bin/date", "+%s"}, .log_path = path};
+  NodeClock clock(directory.get_path() / "clock", command);
+  HostProcess process(command);
+  EXPECT_FALSE(clock.is_in_use());
+  for (const Duration offset : {Duration(24h), Duration(-24h)}) {
+    clock.set_offset(offset);
+    const auto get_expected_s = [&] { return (get_unix_timestamp() * 1us + offset) / 1s; };
+    const auto min_time_s = get_expected_s();
+    process.start_process();
+    while (!process.poll_exit_code()) std::this_thread::sleep_for(1ms);
+    EXPECT_THAT(std::stoull(process.read_log_tail()),
+                testing::AllOf(testing::Ge(min_time_s), testing::Le(get_expected_s())));
+  }
+  EXPECT_TRUE(clock.is_in_use());
 }
 
 TEST_F(HarnessTest, OutputCheckerDetectsMissingAndWrongGenerations) {

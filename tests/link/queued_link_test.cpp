@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 namespace rankcast::testbed {
 namespace {
 
@@ -153,6 +155,53 @@ TEST(QueuedLinkTest, CrossTrafficTakesItsRateFromAFifo) {
   QueuedLink link(parameters, 1);
   offer_flow(link, 0, 100us, 10s);
   EXPECT_NEAR(collect_packets(link).size(), 7000, 30);
+}
+
+struct TcpFlowResult {
+  double rate_mbps = 0;
+  double queue_delay_ms = 0;
+};
+
+/// Runs TCP flows with an RTT of 40 ms for 60 s, beside one packet per `probe_interval`.
+TcpFlowResult run_tcp_flows(DirectionParameters parameters, size_t flow_count, TcpAlgorithm algorithm,
+                            Duration probe_interval = 100ms) {
+  parameters.tcp_flows = {flow_count, algorithm, 40ms};
+  QueuedLink link(parameters, 1);
+  offer_flow(link, 0, probe_interval, 60s);
+  const double queue_delay_ms = compute_mean_delay_ms(collect_packets(link));
+  const std::vector<uint64_t>& byte_counts = link.get_load().tcp_flow_bytes;
+  return {8e-6 / 60 * std::accumulate(byte_counts.begin(), byte_counts.end(), 0.0), queue_delay_ms};
+}
+
+TEST(TcpFlowTest, FlowsFillWhatOtherTrafficLeavesUnderEachQueue) {
+  for (const TcpAlgorithm algorithm : {TcpAlgorithm::kCubic, TcpAlgorithm::kBbr}) {
+    for (const QueueKind queue : {kFifo, kCodel, kPie, kFqCodel}) {
+      EXPECT_NEAR(run_tcp_flows(make_bottleneck(queue, 100ms), 1, algorithm).rate_mbps, 9.3, 0.7);
+      EXPECT_NEAR(run_tcp_flows(make_bottleneck(queue, 100ms), 20, algorithm).rate_mbps, 9.8, 0.2);
+    }
+    EXPECT_NEAR(run_tcp_flows(make_bottleneck(kFifo, 100ms), 2, algorithm, 2ms).rate_mbps, 5, 0.3);
+  }
+}
+
+TEST(TcpFlowTest, CubicFillsADeepBufferAndBbrDoesNot) {
+  EXPECT_GT(run_tcp_flows(make_bottleneck(kFifo, 300ms), 1, TcpAlgorithm::kCubic).queue_delay_ms, 200);
+  EXPECT_LT(run_tcp_flows(make_bottleneck(kFifo, 300ms), 1, TcpAlgorithm::kBbr).queue_delay_ms, 50);
+}
+
+TEST(TcpFlowTest, RandomLossLimitsCubicButNotBbr) {
+  DirectionParameters parameters = make_bottleneck(kFifo, 100ms);
+  parameters.loss_rate = 0.01;
+  // Reno's response function gives 1.22 / sqrt(0.01) packets per RTT.
+  EXPECT_NEAR(run_tcp_flows(parameters, 1, TcpAlgorithm::kCubic).rate_mbps, 3.66, 0.7);
+  EXPECT_GT(run_tcp_flows(parameters, 1, TcpAlgorithm::kBbr).rate_mbps, 9);
+}
+
+TEST(TcpFlowTest, FlowsHaveFilledTheQueueWhenAPacketArrivesAfterAnIdlePeriod) {
+  DirectionParameters parameters = make_bottleneck(kFifo, 200ms);
+  parameters.tcp_flows = {4, TcpAlgorithm::kCubic, 40ms};
+  QueuedLink link(parameters, 1);
+  offer_flow(link, 0, 100s, 1000s);
+  EXPECT_GT(compute_mean_delay_ms(collect_packets(link)), 80);
 }
 
 }  // namespace

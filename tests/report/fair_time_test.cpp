@@ -35,6 +35,7 @@ rate10 = {{downlink_mbps = 10, uplink_mbps = 1, rtt_ms = 1}}
 rate100 = {{downlink_mbps = 100, uplink_mbps = 1, rtt_ms = 1}}
 rate1000 = {{downlink_mbps = 1000, uplink_mbps = 1, rtt_ms = 1}}
 lossy1000 = {{downlink_mbps = 1000, uplink_mbps = 1, rtt_ms = 1, loss_rate = 0.5}}
+tcp100 = {{downlink_mbps = 100, uplink_mbps = 1, rtt_ms = 1, tcp_flow_count = 3}}
 random = {{downlink_mbps = [5, 100], uplink_mbps = 1, rtt_ms = 1, loss_rate = [0.01, 0.3]}}
 {})",
                                                                  edge_keys, backbone_class, tables),
@@ -66,6 +67,37 @@ TEST(FairTime, GivesTheRemainderOfASlowClientToTheOthers) {
   EXPECT_THAT(
       FluidScenario().add_clients(1, {kSlowInterface}).add_clients(2, {kFastInterface}).compute_fair_times(),
       match_times({10, 100.0 / 45, 100.0 / 45}));
+}
+
+TEST(FairTime, CountsEachTcpFlowAsOneClient) {
+  constexpr const char* kSharingInterface =
+      "link_class = 'rate1000'\nshared_link_class = 'tcp100'\nclients_per_shared_link = 2";
+  EXPECT_THAT(FluidScenario().add_clients(1, {"link_class = 'tcp100'"}).compute_fair_times(),
+              match_times({4}));
+  EXPECT_THAT(FluidScenario().add_clients(2, {kSharingInterface}).compute_fair_times(), match_times({5, 5}));
+  EXPECT_THAT(FluidScenario{.backbone_class = "tcp100"}.add_clients(2, {kFastInterface}).compute_fair_times(),
+              match_times({4, 4}));
+  // The fast client and the three flows divide the 90 Mbit/s that the slow one leaves.
+  EXPECT_THAT(FluidScenario{.edge_keys = "count = 1, egress_link_class = 'tcp100'"}
+                  .add_clients(1, {kSlowInterface})
+                  .add_clients(1, {kFastInterface})
+                  .compute_fair_times(),
+              match_times({10, 100 / 22.5}));
+  // One client and six flows divide two egress links.
+  EXPECT_THAT(FluidScenario{.edge_keys = "count = 2, egress_link_class = 'tcp100'"}
+                  .add_clients(1, {kFirstTwoRouters})
+                  .compute_fair_times(),
+              match_times({3.5}));
+}
+
+TEST(FairTime, DividesALinkThatSeveralGroupsShare) {
+  const std::string keys =
+      "\nshared_link_class = 'rate100'\nclients_per_shared_link = 3\nshared_across_groups = true";
+  EXPECT_THAT(FluidScenario{.edge_keys = "count = 1"}
+                  .add_clients(1, {kSlowInterface + keys})
+                  .add_clients(3, {kFastInterface + keys})
+                  .compute_fair_times(),
+              match_times({10, 100.0 / 45, 100.0 / 45, 1}));
 }
 
 TEST(FairTime, FollowsArrivalsAndCompletions) {

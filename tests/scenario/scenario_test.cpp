@@ -161,5 +161,26 @@ TEST(ObjectBytesTest, AnyRangeMatchesTheWholeObject) {
   EXPECT_FALSE(matches_object_bytes(object, 0, bytes));
 }
 
+TEST(ScenarioTest, ClockOffsetsAreUniformPerNodeAndMayBeNegative) {
+  const Scenario scenario =
+      expand_text("[[faults]]\naction = 'step_clock'\ngroup = 'edge'\nat_s = 1\nstep_ms = -250\n");
+  EXPECT_EQ(scenario.faults[0].clock_step, -250ms);
+  const auto count_offsets_below = [](std::string_view value, Duration limit) {
+    const Scenario nodes =
+        parse_scenario(fmt::format("schema_version = 1\nnode_groups = [{{name = 'edge', role = 'router', "
+                                   "count = 1000, clock_offset_ms = {}}}]",
+                                   value))
+            .value();
+    return std::ranges::count_if(nodes.hosts,
+                                 [&](const ScenarioHost& host) { return host.clock_offset < limit; });
+  };
+  EXPECT_NEAR(count_offsets_below("[-1000, 3000]", 0s), 250, 50);
+  EXPECT_NEAR(count_offsets_below("[0, 260]", 130ms), 500, 50);
+  EXPECT_EQ(count_offsets_below("-5", -4ms), 1000);
+  EXPECT_THAT(
+      get_error(fmt::format("{}[[faults]]\naction = 'step_clock'\ngroup = 'console'\nat_s = 1", kClientText)),
+      HasSubstr("must name a node group"));
+}
+
 }  // namespace
 }  // namespace rankcast::testbed

@@ -32,6 +32,7 @@ criteria = [{{metric = "send_amplification", groups = ["console"], min = 1.04}},
 [link_classes]
 fast = {{downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 10}}
 slow = {{downlink_mbps = 8, uplink_mbps = 8, rtt_ms = 0}}
+busy = {{downlink_mbps = 8, uplink_mbps = 8, rtt_ms = 0, queue = "fq_codel", tcp_flow_count = 4}}
 home = {{downlink_mbps = 4, uplink_mbps = 4, rtt_ms = 4, queue = "fq_codel", ecn = true, nat = true, loss_rate = 0.1}}
 )",
                                    text.edge_keys, text.content_keys, text.client_count, text.interface_keys,
@@ -52,6 +53,15 @@ TEST(SharedLinkTest, AnEgressLinkLimitsAllClientsTogether) {
   EXPECT_THAT(run.evaluation.get_sorted_samples("congestion_drop_ratio"),
               testing::ElementsAre(static_cast<double>(link.packets_dropped) /
                                    static_cast<double>(link.packets_offered)));
+}
+
+TEST(SharedLinkTest, TcpFlowsTakeTheirPartOfALink) {
+  const SimulatedRun run =
+      simulate_contention({.edge_keys = "egress_link_class = 'busy', clock_offset_ms = [-5000, 5000]"});
+  ASSERT_TRUE(run.has_passed()) << run.summary;
+  EXPECT_NEAR(run.evaluation.fair_schedule.fair_times_s[0], 8, 1e-6);
+  EXPECT_GT(get_slowest_console_s(run), 7);
+  EXPECT_THAT(run.get_metric("link_utilization"), testing::AllOf(testing::Gt(0.7), testing::Lt(1.001)));
 }
 
 TEST(SharedLinkTest, HouseholdsFetchThroughOneAddressAndLostPacketsCountAsSent) {
