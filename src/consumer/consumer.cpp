@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "consumer/client_strategy.hpp"
 #include "consumer/generation_hasher.hpp"
 #include "consumer/generation_starter.hpp"
 #include "consumer/generation_verifier.hpp"
 #include "consumer/range_rotator.hpp"
+#include "consumer/router_strategy.hpp"
 #include "consumer/slice_receiver.hpp"
 
 namespace rankcast {
@@ -13,6 +15,11 @@ namespace {
 
 // The period at which moves are considered and blocked demand is retried. It is the consumer's only timer.
 constexpr Duration kCheckInterval = 10ms;
+
+std::unique_ptr<ForwardingStrategy> make_strategy(NextHopTable& hops, const ForwardingContext* context) {
+  if (context == nullptr) return std::make_unique<ClientStrategy>(hops);
+  return std::make_unique<RouterStrategy>(hops, *context);
+}
 
 }  // namespace
 
@@ -24,7 +31,7 @@ class Consumer::Implementation {
         tables_{&faces, options, NextHopTable(faces, delegate), RequestTable(faces),
                 FetchTable(options, [this](GenerationFetch& fetch) { release_fetch(fetch); })},
         verifier_(faces, tables_.hops, tables_.counters),
-        sender_(tables_, selector_, delegate) {}
+        sender_(tables_, *strategy_, delegate) {}
 
   TimePoint poll(TimePoint now);
 
@@ -44,9 +51,10 @@ class Consumer::Implementation {
   GenerationVerifier verifier_;
   GenerationHasher hasher_{tables_};
   SliceReceiver receiver_{tables_};
-  HopSelector selector_{tables_};
+  std::unique_ptr<ForwardingStrategy> strategy_ =
+      make_strategy(tables_.hops, tables_.options.forwarding_context);
   InterestSender sender_;
-  GenerationStarter starter_{tables_, selector_, sender_};
+  GenerationStarter starter_{tables_, *strategy_, sender_};
   RangeRotator rotator_{tables_};
   bool has_stale_routes_ = false;
   TimePoint last_poll_time_;
@@ -68,7 +76,7 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
       tables_.next_check_time = now + kCheckInterval;
       sender_.abandon_silent_hops(now);
       tables_.hops.update_waits(now, tables_.requests.get_requests());
-      if (tables_.options.forwarding_context != nullptr) tables_.hops.decay_idle_waits();
+      strategy_->update_estimates();
       sender_.retry_blocked_fetches();
     }
     do {
@@ -101,7 +109,7 @@ void Consumer::Implementation::refresh_routes() {
 
 void Consumer::Implementation::run_periodic_check(TimePoint now) {
   const auto list_hops = [this, now](const GenerationFetch& fetch) {
-    return selector_.select_hops(now, fetch);
+    return strategy_->select_hops(now, fetch);
   };
   for (const Move& move : select_requests_to_move(now, tables_.requests.get_requests(), list_hops))
     sender_.move_request(now, move);
@@ -145,7 +153,7 @@ void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetc
     for (const auto& [tag, request] : tables_.requests.get_requests()) {
       if (request.hop == hop) tables_.requests.cancel_request(tag);
     }
-    delegate_->handle_quarantine(now, hop->face_id, hop->quarantine_end_time);
+    delegate_->handle_quarantine(now, hop->face_id, hop->quarantine.get_end_time());
   }
 }
 
@@ -181,7 +189,7 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
   if (fetch.stage == GenerationFetch::Stage::kPending) {
     if (request.partial_source != nullptr && !fetch.attempt && !fetch.has_sent_interest)
       implementation_->receiver_.restore_decoder(fetch, *request.partial_source);
-    if (tables.options.forwarding_context != nullptr) implementation_->starter_.add_request(fetch.key);
+    implementation_->starter_.add_request(fetch.key);
   } else if (fetch.target_ranks != previous_ranks || fetch.stage == GenerationFetch::Stage::kSuspended) {
     tables.fetches.start_generation(fetch);
     tables.fetches.queue_update(fetch);

@@ -27,11 +27,6 @@ struct ConsumerTables {
       needs_scheduling = true;
     }
   }
-
-  [[nodiscard]] uint16_t get_weight(const ContentFetch& content) const {
-    const ForwardingContext* context = options.forwarding_context;
-    return context == nullptr ? 1 : context->get_weight(content.manifest->content_id);
-  }
 };
 
 }  // namespace rankcast

@@ -60,7 +60,7 @@ std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Reque
   const StripeCounts counts = get_exclusive_counts(request);
   const size_t slice_count = sum_counts(counts);
   if (slice_count == 0) return std::nullopt;
-  std::vector<NextHop*> hops = list_hops(*request.fetch);
+  HopList hops = list_hops(*request.fetch);
   const bool has_closer_hop = std::ranges::any_of(
       hops, [&](const NextHop* hop) { return 2 * hop->get_latency() < request.hop->get_latency(); });
   std::erase_if(hops, [&](const NextHop* hop) {

@@ -6,6 +6,7 @@
 
 #include "coding/error_locator.hpp"
 #include "consumer/forwarding_context.hpp"
+#include "consumer/quarantine.hpp"
 #include "content/layout.hpp"
 #include "content/manifest.hpp"
 #include "face/face_options.hpp"
@@ -62,16 +63,11 @@ struct NextHop {
 
   std::optional<NackReason> last_nack_reason;
   DetourBackoff detour_backoff;
-  TimePoint quarantine_end_time;
-  TimePoint next_corruption_report_time;
-  int corruption_report_count = 0;
-  TimePoint detour_retry_time;  ///< From this time, it may be a detour although it is quarantined.
-  int quarantine_count = 0;
-  TimePoint verified_only_end_time;  ///< Set when one of its unverified slices was wrong.
+  Quarantine quarantine;
 
   [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }
   [[nodiscard]] bool has_open_window() const { return outstanding_slices < window_slices; }
-  [[nodiscard]] bool is_quarantined(TimePoint now) const { return now < quarantine_end_time; }
+  [[nodiscard]] bool is_quarantined(TimePoint now) const { return quarantine.is_active(now); }
   [[nodiscard]] bool is_lossy() const { return link.loss_rate > kNegligibleLossRate; }
 
   [[nodiscard]] Duration get_upstream_wait() const { return std::max(mean_wait, oldest_wait); }
@@ -82,11 +78,19 @@ struct NextHop {
     return from_seconds(static_cast<double>(slice_count) / get_rate_pps());
   }
 
+  /// Returns the time from an Interest to its first slice, behind the outstanding requests.
+  [[nodiscard]] Duration get_start_time() const {
+    return std::max(get_latency(), get_transfer_time(outstanding_slices));
+  }
+
   /// Returns the time from an urgent Interest to its first slice, if the neighbor has the generation.
   [[nodiscard]] Duration get_urgent_start_time() const {
     return std::max(smoothed_rtt, get_transfer_time(urgent_slices));
   }
 };
+
+using HopList = std::vector<NextHop*>;
+using HopSpan = std::span<NextHop* const>;
 
 /// The faces that are not asked again until the retry delays of their Nacks have passed.
 class RejectionList {

@@ -3,8 +3,6 @@
 #include <queue>
 #include <utility>
 
-#include "consumer/parent_affinity.hpp"
-
 namespace rankcast {
 namespace {
 
@@ -20,7 +18,7 @@ bool has_later_turn(const ContentFetch* left, const ContentFetch* right) {
 }
 
 // The ordinary windows can be full of requests that wait for their turns upstream.
-bool can_start_stalled_generation(const ContentFetch& content, std::span<NextHop* const> hops) {
+bool can_start_stalled_generation(const ContentFetch& content, HopSpan hops) {
   return !content.pending.empty() && content.pending.begin()->second->is_stalled &&
          std::ranges::any_of(hops,
                              [](const NextHop* hop) { return hop->stalled_slices < hop->window_slices; });
@@ -33,12 +31,15 @@ void GenerationStarter::start_generations(TimePoint now) {
     GenerationFetch* fetch = tables_->fetches.find_fetch(key);
     if (fetch != nullptr && fetch->stage == GenerationFetch::Stage::kPending) start_out_of_turn(now, *fetch);
   }
+  const auto get_weight = [this](const ContentFetch& content) {
+    return strategy_->get_weight(content, {.detour_budget = 0});
+  };
   std::priority_queue turns(has_later_turn, std::vector<ContentFetch*>());
   double total_weight = 0;
   for (auto& [content_id, content] : tables_->fetches.get_contents()) {
     if (!content.has_startable_generation()) continue;
     content.virtual_time = std::max(content.virtual_time, virtual_time_);
-    total_weight += tables_->get_weight(content);
+    total_weight += get_weight(content);
     turns.push(&content);
   }
   if (turns.empty()) {
@@ -53,29 +54,28 @@ void GenerationStarter::start_generations(TimePoint now) {
     if (slice_count == 0) continue;
     priority_slices_ = std::min(priority_slices_ + slice_count, kMaxPrioritySlices);
     virtual_time_ = content.virtual_time;
-    content.virtual_time += static_cast<double>(slice_count) / (tables_->get_weight(content) + equal_weight);
+    content.virtual_time += static_cast<double>(slice_count) / (get_weight(content) + equal_weight);
     turns.push(&content);
   }
 }
 
 void GenerationStarter::start_out_of_turn(TimePoint now, GenerationFetch& fetch) {
-  const std::vector<NextHop*> hops = selector_->select_hops(now, fetch);
+  const HopList hops = strategy_->select_hops(now, fetch);
   const size_t slice_count = sum_counts(fetch.full_ranks);
   if (fetch.content->is_small() && slice_count <= priority_slices_) {
     priority_slices_ -= slice_count;
-    start_generation(now, fetch, hops, InterestSender::Priority::kUrgent);
-  } else if (selector_->bypasses_next_hops(*fetch.content, hops)) {
-    start_generation(now, fetch, hops, InterestSender::Priority::kNormal);
+    start_generation(now, fetch, hops, RequestPriority::kUrgent);
+  } else if (!strategy_->needs_window(*fetch.content, hops)) {
+    start_generation(now, fetch, hops, RequestPriority::kNormal);
   }
 }
 
 size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& content) {
   FetchTable& fetches = tables_->fetches;
   if (!fetches.can_start_generation(content)) return 0;
-  std::vector<NextHop*> hops = content.pending.empty()
-                                   ? tables_->hops.list_usable_hops(now, content)
-                                   : selector_->select_hops(now, *content.pending.begin()->second);
-  if (!can_start_stalled_generation(content, hops) && !selector_->bypasses_next_hops(content, hops)) {
+  HopList hops = content.pending.empty() ? tables_->hops.list_usable_hops(now, content)
+                                         : strategy_->select_hops(now, *content.pending.begin()->second);
+  if (!can_start_stalled_generation(content, hops) && strategy_->needs_window(content, hops)) {
     if (content.pending.empty() && content.ranges.size() == 1)
       remove_late_hops(hops, content.count_unstarted_slices());
     hops = select_hops_for_new_generation(std::move(hops), fetches.get_max_active_generations());
@@ -84,21 +84,17 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
     // generation, and all of them would be requested at once when the route returns.
     if (content.active_count > 0 && std::ranges::all_of(hops, is_rejecting_content)) return 0;
   }
-  return start_generation(now, fetches.take_next_generation(content), hops,
-                          InterestSender::Priority::kNormal);
+  return start_generation(now, fetches.take_next_generation(content), hops, RequestPriority::kNormal);
 }
 
-size_t GenerationStarter::start_generation(TimePoint now, GenerationFetch& fetch,
-                                           std::span<NextHop* const> hops,
-                                           InterestSender::Priority priority) {
+size_t GenerationStarter::start_generation(TimePoint now, GenerationFetch& fetch, HopList hops,
+                                           RequestPriority priority) {
   const size_t slice_count = std::max<size_t>(1, sum_counts(fetch.get_unassigned_counts()));
   tables_->fetches.start_generation(fetch);
   if (hops.empty() || fetch.failure_count > 0 || fetch.content->layout.is_hash_page(fetch.key.index)) {
     tables_->fetches.queue_update(fetch);
   } else {
-    NextHop* parent =
-        tables_->options.forwarding_context == nullptr ? nullptr : select_preferred_parent(fetch.key, hops);
-    sender_->send_interests(now, fetch, parent == nullptr ? hops : std::span(&parent, 1), priority);
+    sender_->send_interests(now, fetch, strategy_->select_initial_hops(fetch, std::move(hops)), priority);
   }
   return slice_count;
 }

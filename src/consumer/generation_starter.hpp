@@ -8,11 +8,13 @@ namespace rankcast {
 
 class GenerationStarter {
  public:
-  GenerationStarter(ConsumerTables& tables, HopSelector& selector, InterestSender& sender)
-      : tables_(&tables), selector_(&selector), sender_(&sender) {}
+  GenerationStarter(ConsumerTables& tables, ForwardingStrategy& strategy, InterestSender& sender)
+      : tables_(&tables), strategy_(&strategy), sender_(&sender) {}
 
   /// Makes the next start_generations() check whether the pending generation needs to wait for its turn.
-  void add_request(const GenerationKey& key) { requested_keys_.push_back(key); }
+  void add_request(const GenerationKey& key) {
+    if (strategy_->has_competing_requesters()) requested_keys_.push_back(key);
+  }
 
   /// Starts generations until the request windows or the decoders are used up.
   void start_generations(TimePoint now);
@@ -25,11 +27,10 @@ class GenerationStarter {
 
   /// Returns the number of slices that it has requested, or 0 if the content's next generation must wait.
   size_t start_next_generation(TimePoint now, ContentFetch& content);
-  size_t start_generation(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
-                          InterestSender::Priority priority);
+  size_t start_generation(TimePoint now, GenerationFetch& fetch, HopList hops, RequestPriority priority);
 
   ConsumerTables* tables_;
-  HopSelector* selector_;
+  ForwardingStrategy* strategy_;
   InterestSender* sender_;
   std::vector<GenerationKey> requested_keys_;
   double virtual_time_ = 0;

@@ -14,16 +14,6 @@ constexpr size_t kMaxFailedAttempts = 16;
 // keep a fetch from timing out while it downloads many times the content's size.
 constexpr int kMaxCorrectionPenalty = 16;
 
-// Doubles with each quarantine of the same face, up to 16 times this.
-constexpr Duration kQuarantineDuration = 30s;
-
-// A short fault must not idle a fast link for a whole quarantine. It doubles with each report, so a lasting
-// fault costs a number of attempts that is logarithmic in its duration.
-constexpr Duration kDetourRetryDelay = 2s;
-
-// Each report can change routes, so this limits flapping between two corrupting neighbors.
-constexpr Duration kCorruptionReportInterval = 1s;
-
 // The first retries try other faces at once. Later ones slow down, because every face is evidently faulty.
 Duration get_retry_delay(uint32_t failure_count) {
   return failure_count <= 2 ? Duration{} : apply_doublings(10ms, failure_count, 7);
@@ -53,7 +43,7 @@ GenerationVerifier::Outcome GenerationVerifier::verify_generation(TimePoint now,
   report_mismatch(now, fetch, outcome);
   if (is_correction) {
     correction_penalty_ = std::min(correction_penalty_ + 2, kMaxCorrectionPenalty);
-    correction_retry_time_ = now + kQuarantineDuration;
+    correction_retry_time_ = now + Quarantine::kInitialDuration;
   } else {
     fetch.retry_time = now + get_retry_delay(++fetch.failure_count);
   }
@@ -104,16 +94,9 @@ void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source
   NextHop* hop = hops_->find_or_add_hop(source.face_id);
   if (hop == nullptr) return;
   outcome.blamed_hops.push_back(hop);
-  // An honest router can recode a wrong slice that it has had no way to check.
-  hop->verified_only_end_time = now + kQuarantineDuration;
-  if (!source.is_verified || now < hop->next_corruption_report_time) return;
-  hop->next_corruption_report_time = now + kCorruptionReportInterval;
-  hop->detour_retry_time = now + apply_doublings(kDetourRetryDelay, hop->corruption_report_count++, 8);
-  outcome.quarantined_hops.push_back(hop);
-  if (hop->is_quarantined(now)) return;
-  hop->quarantine_end_time = now + apply_doublings(kQuarantineDuration, hop->quarantine_count, 4);
-  ++hop->quarantine_count;
-  ++counters_->quarantines;
+  const Quarantine::Change change = hop->quarantine.record_wrong_slice(now, source.is_verified);
+  if (change != Quarantine::Change::kNone) outcome.quarantined_hops.push_back(hop);
+  if (change == Quarantine::Change::kStarted) ++counters_->quarantines;
 }
 
 void GenerationVerifier::release_failed_attempt(GenerationFetch& fetch) {

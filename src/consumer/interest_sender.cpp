@@ -12,24 +12,20 @@ constexpr uint64_t kMaxLatencyBoundBytes = 128 << 20;
 // A shorter wait is usually the round trip to an origin, and not a queue.
 constexpr Duration kMinReservedWait = 250ms;
 
-// A corrupting hop answers at once, so it would take every request from an intact hop that is slow.
-// The time doubles with each failed verification of the generation.
-constexpr Duration kMinWaitBeforeQuarantinedHop = 1500ms;
-
-bool is_latency_bound(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+bool is_latency_bound(const GenerationFetch& fetch, HopSpan hops) {
   const uint64_t range_bytes = fetch.content->range_bytes;
   return (fetch.has_latency_bound_demand || (range_bytes > 0 && range_bytes <= kMaxLatencyBoundBytes)) &&
          has_spare_capacity(hops);
 }
 
 // A long wait then shows distance, not saturation. Below full rank, each dependent slice would repeat it.
-bool is_short_fetch_in_startup(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+bool is_short_fetch_in_startup(const GenerationFetch& fetch, HopSpan hops) {
   return fetch.has_latency_bound_demand &&
          std::ranges::all_of(hops, [](const NextHop* hop) { return hop->link.is_in_startup; });
 }
 
 // After a mismatch one face supplies a whole attempt, and each failure selects the next face.
-NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+NextHop* select_single_hop(const GenerationFetch& fetch, HopSpan hops) {
   if (fetch.attempt && !fetch.attempt->sources.empty()) {
     const auto current = std::ranges::find(hops, fetch.attempt->sources.back().face_id, &NextHop::face_id);
     if (current != hops.end()) return *current;
@@ -41,24 +37,19 @@ NextHop* select_single_hop(const GenerationFetch& fetch, std::span<NextHop* cons
 
 }  // namespace
 
-void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
-                                    Priority priority) {
-  const ForwardingContext* context = tables_->options.forwarding_context;
-  // A detour fetches the whole generation for any share of it. So may a parent, which matters only if its
-  // upstream is saturated.
-  NextHop* single_hop = selector_->find_fastest_detour(fetch, hops);
-  if (single_hop != nullptr) hops = {&single_hop, 1};
+void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopList hops,
+                                    RequestPriority priority) {
+  hops = strategy_->select_sources(fetch, std::move(hops));
   if (fetch.target_ranks != fetch.full_ranks) {
     if (can_fill_generations(hops) || is_short_fetch_in_startup(fetch, hops)) {
-      if (context == nullptr || context->should_fill_generations(*fetch.content->manifest))
-        fetch.target_ranks = fetch.full_ranks;
-    } else if (priority == Priority::kNormal) {
-      single_hop = select_least_loaded_hop(hops);
-      hops = {&single_hop, 1};
+      if (strategy_->should_fill_generations(*fetch.content)) fetch.target_ranks = fetch.full_ranks;
+    } else if (priority == RequestPriority::kNormal) {
+      // Each parent may fetch the whole generation for its share, over an upstream that is saturated.
+      hops = {select_least_loaded_hop(hops)};
     }
   }
   const StripeCounts counts = fetch.get_unassigned_counts();
-  const bool is_urgent = priority == Priority::kUrgent;
+  const bool is_urgent = priority == RequestPriority::kUrgent;
   // Source segments are independent only within one plan for the whole generation.
   const bool is_systematic = counts == fetch.full_ranks && tables_->options.requests_source_segments;
   const bool needs_spare_slices = is_latency_bound(fetch, hops);
@@ -83,15 +74,12 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, std::
 
 bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,
                                    RequestKind kind) {
-  const std::optional<WaitLevel> level = selector_->find_wait_level(fetch, hop.face_id);
+  const std::optional<WaitLevel> level = strategy_->find_wait_level(fetch, hop.face_id);
   if (!level) return false;
   interest.distance = level->distance;
   interest.detour_budget = level->detour_budget;
   interest.is_stalled = fetch.is_stalled;
-  // Detours form cycles, in which forwarded weights would grow without limit.
-  interest.weight = level->detour_budget > 0
-                        ? tables_->options.forwarding_context->get_client_weight(fetch.key.content_id)
-                        : tables_->get_weight(*fetch.content);
+  interest.weight = strategy_->get_weight(*fetch.content, *level);
   if (!tables_->requests.send_request(now, fetch, hop, interest, kind)) return false;
   ++tables_->counters.interests_sent;
   tables_->counters.interests_retried += fetch.has_sent_interest ? 1 : 0;
@@ -99,11 +87,11 @@ bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHo
 }
 
 void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch) {
-  std::vector<NextHop*> hops = selector_->select_hops(now, fetch);
+  HopList hops = strategy_->select_hops(now, fetch);
   if (hops.empty() || now < fetch.retry_time) {
     const GenerationKey key = fetch.key;
     blocked_keys_.push_back(key);
-    if (const auto nack = fetch.is_requested ? selector_->find_common_rejection(now, fetch) : std::nullopt)
+    if (const auto nack = fetch.is_requested ? find_common_rejection(now, fetch) : std::nullopt)
       delegate_->handle_generation_rejected(now, key, *nack);
     return;
   }
@@ -118,18 +106,30 @@ void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch)
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
   fetch.moved_from.reset();
   fetch.is_moving = false;
-  send_interests(now, fetch, hops, Priority::kUrgent);
+  send_interests(now, fetch, hops, RequestPriority::kUrgent);
+}
+
+std::optional<Nack> InterestSender::find_common_rejection(TimePoint now, const GenerationFetch& fetch) {
+  std::optional<Nack> nack;
+  for (const FaceId face_id : tables_->hops.get_route(*fetch.content).next_hops) {
+    if (const auto* rejection = fetch.find_rejection(now, face_id)) {
+      nack = rejection->nack;
+    } else if (strategy_->find_wait_level(fetch, face_id)) {
+      return std::nullopt;
+    }
+  }
+  if (!strategy_->select_hops(now, fetch).empty()) return std::nullopt;
+  return nack ? nack : strategy_->find_unreachable_nack(now, fetch);
 }
 
 // After a failover, a quarantine or a series of Nacks, a router would otherwise send its whole backlog to one
 // neighbor, where no turn, weight or small object can pass it. A move has checked the window of its target.
-bool InterestSender::must_wait_for_window(const GenerationFetch& fetch, std::span<NextHop* const> hops) {
+bool InterestSender::must_wait_for_window(const GenerationFetch& fetch, HopSpan hops) {
   ContentFetch& content = *fetch.content;
-  return tables_->options.forwarding_context != nullptr && !content.is_small() &&
+  return strategy_->has_competing_requesters() && !content.is_small() &&
          !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.is_moving &&
          sum_counts(fetch.get_unassigned_counts()) >= kStripeCount &&
-         std::ranges::none_of(hops, &NextHop::has_open_window) &&
-         !selector_->bypasses_next_hops(content, hops);
+         std::ranges::none_of(hops, &NextHop::has_open_window) && strategy_->needs_window(content, hops);
 }
 
 bool InterestSender::send_duplicate(TimePoint now, const Duplicate& duplicate) {
@@ -152,8 +152,8 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
     return;
   }
   const Duration wait = request.get_wait(now);
-  if (move.target->is_quarantined(now) && !request.hop->is_quarantined(now) &&
-      wait < apply_doublings(kMinWaitBeforeQuarantinedHop, fetch.failure_count, 3) &&
+  if (!request.hop->is_quarantined(now) &&
+      wait < move.target->quarantine.get_min_wait_before_move(now, fetch.failure_count) &&
       tables_->requests.is_oldest_waiting_request(move.tag, RequestKind::kDemand))
     return;
   if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
@@ -194,12 +194,9 @@ void InterestSender::send_reservation(TimePoint now, GenerationFetch& fetch, Nex
   send_interest(now, fetch, hop, interest, RequestKind::kReservation);
 }
 
-// A TCP face is silent while it retransmits a segment. Without their requests, the slices behind that segment
-// would be discarded. A router must instead reject the Interests that it cannot forward.
 void InterestSender::abandon_silent_hops(TimePoint now) {
   tables_->abandon_requests([&](const OutstandingRequest& request) {
-    return !request.hop->is_up && (tables_->options.forwarding_context != nullptr ||
-                                   !selector_->select_hops(now, *request.fetch).empty());
+    return !request.hop->is_up && !strategy_->should_wait_for_silent_hop(now, *request.fetch);
   });
 }
 
@@ -217,7 +214,8 @@ bool InterestSender::needs_verified_source(TimePoint now, const GenerationFetch&
     return other != nullptr && other != &hop && other->node_id == hop.node_id;
   };
   return !tables_->hops.is_next_hop(*fetch.content, hop.face_id) || fetch.failure_count > 0 ||
-         fetch.non_innovative_count > kMaxChanceDependencies || now < hop.verified_only_end_time ||
+         fetch.non_innovative_count > kMaxChanceDependencies ||
+         hop.quarantine.requires_verified_source(now) ||
          std::ranges::any_of(tables_->hops.get_route(*fetch.content).next_hops, shares_neighbor);
 }
 

@@ -2,20 +2,17 @@
 #pragma once
 
 #include "consumer/endgame.hpp"
-#include "consumer/hop_selector.hpp"
+#include "consumer/forwarding_strategy.hpp"
 
 namespace rankcast {
 
 class InterestSender {
  public:
-  enum class Priority : uint8_t { kNormal, kUrgent };
-
-  InterestSender(ConsumerTables& tables, HopSelector& selector, ConsumerDelegate& delegate)
-      : tables_(&tables), selector_(&selector), delegate_(&delegate) {}
+  InterestSender(ConsumerTables& tables, ForwardingStrategy& strategy, ConsumerDelegate& delegate)
+      : tables_(&tables), strategy_(&strategy), delegate_(&delegate) {}
 
   /// Divides the demand among `hops`.
-  void send_interests(TimePoint now, GenerationFetch& fetch, std::span<NextHop* const> hops,
-                      Priority priority);
+  void send_interests(TimePoint now, GenerationFetch& fetch, HopList hops, RequestPriority priority);
 
   /// Requests what earlier Interests have left, or blocks the fetch if no hop can take it.
   void assign_urgent_demand(TimePoint now, GenerationFetch& fetch);
@@ -30,7 +27,7 @@ class InterestSender {
   /// Passes `fetch.is_stalled` on to the hops at which earlier requests wait.
   void report_stall(TimePoint now, GenerationFetch& fetch);
 
-  /// Ends the requests at silent hops, unless no other hop can take them.
+  /// Ends the requests at silent hops, unless the strategy waits for those.
   void abandon_silent_hops(TimePoint now);
 
   /// Queues the blocked fetches for an update.
@@ -41,11 +38,14 @@ class InterestSender {
   bool send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,
                      RequestKind kind = RequestKind::kDemand);
   void send_reservation(TimePoint now, GenerationFetch& fetch, NextHop& hop);
-  bool must_wait_for_window(const GenerationFetch& fetch, std::span<NextHop* const> hops);
+
+  /// Returns one of the Nacks if every neighbor that may be asked has rejected the generation.
+  std::optional<Nack> find_common_rejection(TimePoint now, const GenerationFetch& fetch);
+  bool must_wait_for_window(const GenerationFetch& fetch, HopSpan hops);
   bool needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop);
 
   ConsumerTables* tables_;
-  HopSelector* selector_;
+  ForwardingStrategy* strategy_;
   ConsumerDelegate* delegate_;
   std::vector<GenerationKey> blocked_keys_;
 };

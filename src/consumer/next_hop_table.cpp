@@ -5,12 +5,6 @@
 #include "consumer/path_scheduler.hpp"
 
 namespace rankcast {
-namespace {
-
-// A hop whose requests wait this long may have no working upstream, so quarantined hops become usable.
-constexpr Duration kStallTimeout = 4s;
-
-}  // namespace
 
 NextHop* NextHopTable::find_or_add_hop(FaceId face_id) {
   if (const auto entry = hops_.find(face_id); entry != hops_.end()) return &entry->second;
@@ -83,18 +77,24 @@ const Route& NextHopTable::get_route(ContentFetch& content) {
   return *content.route;
 }
 
-std::vector<NextHop*> NextHopTable::list_usable_hops(TimePoint now, ContentFetch& content) {
-  std::vector<NextHop*> hops;
+HopList NextHopTable::list_usable_hops(TimePoint now, ContentFetch& content) {
+  HopList hops;
   for (const FaceId face_id : get_route(content).next_hops) {
     NextHop* hop = find_or_add_hop(face_id);
     if (hop != nullptr && hop->is_up && content.rejections.find_rejection(now, face_id) == nullptr)
       hops.push_back(hop);
   }
-  const auto is_quarantined = [now](const NextHop* hop) { return hop->is_quarantined(now); };
-  const auto is_healthy = [&](const NextHop* hop) {
-    return !is_quarantined(hop) && hop->get_upstream_wait() < kStallTimeout;
+  const auto is_healthy = [now](const NextHop* hop) {
+    return hop->quarantine.is_healthy(now, hop->get_upstream_wait());
   };
-  if (std::ranges::any_of(hops, is_healthy)) std::erase_if(hops, is_quarantined);
+  if (std::ranges::any_of(hops, is_healthy))
+    std::erase_if(hops, [now](const NextHop* hop) { return hop->is_quarantined(now); });
+  return hops;
+}
+
+HopList NextHopTable::list_usable_hops(TimePoint now, const GenerationFetch& fetch) {
+  HopList hops = list_usable_hops(now, *fetch.content);
+  std::erase_if(hops, [&](const NextHop* hop) { return fetch.find_rejection(now, hop->face_id) != nullptr; });
   return hops;
 }
 

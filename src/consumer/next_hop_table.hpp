@@ -33,7 +33,10 @@ class NextHopTable {
 
   /// Returns the next hops that are up and have not rejected the content. Quarantined hops are returned only
   /// if there is no other: their slices are still verified, and a rarely faulty router is better than none.
-  std::vector<NextHop*> list_usable_hops(TimePoint now, ContentFetch& content);
+  HopList list_usable_hops(TimePoint now, ContentFetch& content);
+
+  /// Also omits the hops that have rejected the generation.
+  HopList list_usable_hops(TimePoint now, const GenerationFetch& fetch);
 
  private:
   void refresh_hop(NextHop& hop, const FaceInfo& info) const;

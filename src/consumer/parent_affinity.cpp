@@ -15,7 +15,7 @@ constexpr Duration kMaxUnsaturatedWait = 100ms;
 constexpr double kMaxRateRatio = 2;
 
 // Returns the queue that any choice would wait in, plus a margin for the hash's short-term imbalance.
-Duration compute_common_queue_time(std::span<NextHop* const> hops) {
+Duration compute_common_queue_time(HopSpan hops) {
   const auto [slowest, fastest] = std::ranges::minmax(hops, {}, &NextHop::get_rate_pps);
   if (fastest->get_rate_pps() > kMaxRateRatio * slowest->get_rate_pps()) return {};
   Duration queue_time = Duration::max();
@@ -26,14 +26,13 @@ Duration compute_common_queue_time(std::span<NextHop* const> hops) {
 
 }  // namespace
 
-NextHop* select_preferred_parent(const GenerationKey& key, std::span<NextHop* const> hops) {
+NextHop* select_preferred_parent(const GenerationKey& key, HopSpan hops) {
   NextHop* preferred = std::ranges::max(
       hops, {}, [&](const NextHop* hop) { return compute_rendezvous_score(key, hop->node_id); });
   const NextHop* fastest = std::ranges::min(hops, {}, &NextHop::get_latency);
   const Duration min_latency = std::min(fastest->get_latency(), fastest->smoothed_rtt + kMaxUnsaturatedWait);
-  const Duration start_time =
-      std::max(preferred->get_latency(), preferred->get_transfer_time(preferred->outstanding_slices));
-  const Duration finish_time = start_time + preferred->get_transfer_time(kGenerationSize * kStripeCount);
+  const Duration finish_time =
+      preferred->get_start_time() + preferred->get_transfer_time(kGenerationSize * kStripeCount);
   const Duration queue_time =
       fastest->get_latency() == min_latency ? compute_common_queue_time(hops) : Duration{};
   return finish_time <= std::max(min_latency, queue_time) + kMaxAddedDelay ? preferred : nullptr;

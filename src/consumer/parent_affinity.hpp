@@ -8,6 +8,6 @@ namespace rankcast {
 
 /// Returns the hop with the highest hash of `key` and its node ID, so routers with common parents agree.
 /// Returns nullptr if that hop is too slow or too busy to supply the generation alone.
-NextHop* select_preferred_parent(const GenerationKey& key, std::span<NextHop* const> hops);
+NextHop* select_preferred_parent(const GenerationKey& key, HopSpan hops);
 
 }  // namespace rankcast

@@ -30,8 +30,7 @@ Duration estimate_queue_time(const NextHop& hop, size_t slice_count) {
 
 // Gives each piece, one slice of every stripe that still needs one, to the assignment that `select` returns.
 template <class Select>
-std::vector<Assignment> assign_pieces(std::span<NextHop* const> hops, const StripeCounts& counts,
-                                      Select select) {
+std::vector<Assignment> assign_pieces(HopSpan hops, const StripeCounts& counts, Select select) {
   std::vector<Assignment> assignments;
   for (NextHop* hop : hops) assignments.push_back({hop, {}});
   for (uint8_t piece = 0; piece < std::ranges::max(counts); ++piece) {
@@ -81,10 +80,8 @@ size_t compute_request_window(const NextHop& hop) {
   return std::max(kMinWindowSlices, static_cast<size_t>(hop.get_rate_pps() * to_seconds(covered_time)));
 }
 
-void remove_late_hops(std::vector<NextHop*>& hops, size_t unstarted_slices) {
-  const auto get_start_time_s = [](const NextHop* hop) {
-    return to_seconds(std::max(hop->get_latency(), hop->get_transfer_time(hop->outstanding_slices)));
-  };
+void remove_late_hops(HopList& hops, size_t unstarted_slices) {
+  const auto get_start_time_s = [](const NextHop* hop) { return to_seconds(hop->get_start_time()); };
   while (hops.size() > 1) {
     const auto latest = std::ranges::max_element(hops, {}, get_start_time_s);
     const double first_piece_time_s =
@@ -99,8 +96,7 @@ void remove_late_hops(std::vector<NextHop*>& hops, size_t unstarted_slices) {
   }
 }
 
-std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
-                                                     size_t max_active_generations) {
+HopList select_hops_for_new_generation(HopList hops, size_t max_active_generations) {
   if (std::ranges::none_of(hops, &NextHop::has_open_window)) return {};
   double total_rate = 0;
   for (const NextHop* hop : hops) total_rate += hop->get_rate_pps();
@@ -125,7 +121,7 @@ std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
   return hops;
 }
 
-bool has_spare_capacity(std::span<NextHop* const> hops) {
+bool has_spare_capacity(HopSpan hops) {
   double spare_slices = 0;
   for (const NextHop* hop : hops) {
     if (hop->link.is_in_startup) return true;
@@ -137,13 +133,13 @@ bool has_spare_capacity(std::span<NextHop* const> hops) {
   return spare_slices > 0;
 }
 
-bool can_fill_generations(std::span<NextHop* const> hops) {
+bool can_fill_generations(HopSpan hops) {
   return has_spare_capacity(hops) && std::ranges::all_of(hops, [](const NextHop* hop) {
            return hop->get_upstream_wait() < kMaxWaitForFilling;
          });
 }
 
-NextHop* select_least_loaded_hop(std::span<NextHop* const> hops) {
+NextHop* select_least_loaded_hop(HopSpan hops) {
   constexpr size_t kTypicalSlices = kGenerationSize * kStripeCount / 2;
   return std::ranges::min(hops, {}, [](const NextHop* hop) {
     return static_cast<double>(hop->outstanding_slices + kTypicalSlices) /
@@ -151,7 +147,7 @@ NextHop* select_least_loaded_hop(std::span<NextHop* const> hops) {
   });
 }
 
-std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts) {
+std::vector<Assignment> split_by_rate(HopSpan hops, const StripeCounts& counts) {
   const auto get_weight = [](const NextHop* hop) {
     return hop->get_rate_pps() * std::max(1e-6, 2 - (static_cast<double>(hop->outstanding_slices) /
                                                      static_cast<double>(hop->window_slices)));
@@ -167,7 +163,7 @@ std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const Stri
   });
 }
 
-std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, std::span<NextHop* const> hops,
+std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, HopSpan hops,
                                              const StripeCounts& counts) {
   return assign_pieces(hops, counts, [&](std::vector<Assignment>& assignments) -> Assignment& {
     return *std::ranges::min_element(assignments, {}, [&](const Assignment& assignment) {

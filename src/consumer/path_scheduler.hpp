@@ -19,30 +19,29 @@ bool has_waiting_request(const RequestTable::Requests& requests, const Generatio
                          const NextHop* hop);
 
 /// Removes the hops whose next piece would arrive after the others have delivered all `unstarted_slices`.
-void remove_late_hops(std::vector<NextHop*>& hops, size_t unstarted_slices);
+void remove_late_hops(HopList& hops, size_t unstarted_slices);
 
 /// Returns the hops that share the next new generation, or none if all windows are full.
-std::vector<NextHop*> select_hops_for_new_generation(std::vector<NextHop*> hops,
-                                                     size_t max_active_generations);
+HopList select_hops_for_new_generation(HopList hops, size_t max_active_generations);
 
 /// Returns whether the links to the hops can carry more without delaying required slices.
-bool has_spare_capacity(std::span<NextHop* const> hops);
+bool has_spare_capacity(HopSpan hops);
 
 /// Returns whether the hops and their own upstreams have the spare capacity to supply full rank.
-bool can_fill_generations(std::span<NextHop* const> hops);
+bool can_fill_generations(HopSpan hops);
 
 /// Returns the hop whose window is least full after one more request.
-NextHop* select_least_loaded_hop(std::span<NextHop* const> hops);
+NextHop* select_least_loaded_hop(HopSpan hops);
 
 /// Splits a new generation in proportion to the hops' rates, corrected for their backlogs.
-std::vector<Assignment> split_by_rate(std::span<NextHop* const> hops, const StripeCounts& counts);
+std::vector<Assignment> split_by_rate(HopSpan hops, const StripeCounts& counts);
 
 /// Splits urgent demand so that its last slice arrives as early as possible.
-std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, std::span<NextHop* const> hops,
+std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, HopSpan hops,
                                              const StripeCounts& counts);
 
 /// Returns the hops that may serve a generation now.
-using HopLister = std::function<std::vector<NextHop*>(const GenerationFetch&)>;
+using HopLister = std::function<HopList(const GenerationFetch&)>;
 
 struct Move {
   uint64_t tag = 0;

@@ -1,0 +1,41 @@
+#include "consumer/quarantine.hpp"
+
+namespace rankcast {
+namespace {
+
+// Each report can change routes, so this limits flapping between two corrupting neighbors.
+constexpr Duration kCorruptionReportInterval = 1s;
+
+// A short fault must not idle a fast link for a whole quarantine. It doubles with each report, so a lasting
+// fault costs a number of attempts that is logarithmic in its duration.
+constexpr Duration kQuarantinedDetourDelay = 2s;
+
+// A hop whose requests wait this long may have no working upstream, so quarantined hops become usable.
+constexpr Duration kMaxHealthyWait = 4s;
+
+// A corrupting hop answers at once, so it would take every request from an intact hop that is slow.
+// The time doubles with each failed verification of the generation.
+constexpr Duration kMinWaitBeforeQuarantinedHop = 1500ms;
+
+}  // namespace
+
+Quarantine::Change Quarantine::record_wrong_slice(TimePoint now, bool is_verified) {
+  // An honest router can recode a wrong slice that it has had no way to check.
+  verified_only_end_time_ = now + kInitialDuration;
+  if (!is_verified || now < next_report_time_) return Change::kNone;
+  next_report_time_ = now + kCorruptionReportInterval;
+  detour_retry_time_ = now + apply_doublings(kQuarantinedDetourDelay, report_count_++, 8);
+  if (is_active(now)) return Change::kConfirmed;
+  end_time_ = now + apply_doublings(kInitialDuration, start_count_++, 4);
+  return Change::kStarted;
+}
+
+bool Quarantine::is_healthy(TimePoint now, Duration upstream_wait) const {
+  return !is_active(now) && upstream_wait < kMaxHealthyWait;
+}
+
+Duration Quarantine::get_min_wait_before_move(TimePoint now, uint32_t failure_count) const {
+  return is_active(now) ? apply_doublings(kMinWaitBeforeQuarantinedHop, failure_count, 3) : Duration{};
+}
+
+}  // namespace rankcast
