@@ -122,7 +122,7 @@ def test_run_measures_fetches_at_the_links(start_run, tmp_path):
     assert metrics["goodput_gbps_per_router_core"]["min"] > 0
     assert sum(report["series"]["verified_bytes"]) == 4_000_000
     html = (tmp_path / "report.html").read_text()
-    assert html.count("<svg") == 6 and not re.search("<script|src=|href=", html)
+    assert html.count("<svg") == 7 and not re.search("<script|src=|href=", html)
     assert not list(run.directory.glob("rankcast-testbed-*"))
 
 

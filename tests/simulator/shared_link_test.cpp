@@ -1,6 +1,7 @@
 // The scenario keys for contention. These tests hold for any congestion controller.
 #include <gmock/gmock.h>
 
+#include "testbed/report/report.hpp"
 #include "testbed/simulator/simulated_run.hpp"
 
 namespace rankcast::testbed {
@@ -62,6 +63,15 @@ TEST(SharedLinkTest, TcpFlowsTakeTheirPartOfALink) {
   EXPECT_NEAR(run.evaluation.fair_schedule.fair_times_s[0], 8, 1e-6);
   EXPECT_GT(get_slowest_console_s(run), 7);
   EXPECT_THAT(run.get_metric("link_utilization"), testing::AllOf(testing::Gt(0.7), testing::Lt(1.001)));
+}
+
+TEST(SharedLinkTest, TheHtmlReportChartsCompletionsAndEachClassOfSharedLinks) {
+  const SimulatedRun run = simulate_contention(
+      {.interface_keys = "link_class = 'fast', shared_link_class = 'home', clients_per_shared_link = 3"});
+  using testing::HasSubstr;
+  EXPECT_THAT(format_html_report(run.scenario, run.record, run.evaluation),
+              testing::AllOf(HasSubstr("Completed consoles"), HasSubstr("slow&#34; (2)"),
+                             HasSubstr("home&#34; (2)"), testing::Not(HasSubstr("nan"))));
 }
 
 TEST(SharedLinkTest, HouseholdsFetchThroughOneAddressAndLostPacketsCountAsSent) {
