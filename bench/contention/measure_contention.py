@@ -1,8 +1,9 @@
 """Measures rankcast and kernel TCP on shared links, and prints Markdown tables.
 
 A crowd case compares rankcast with nginx and BBR behind a kernel token bucket filter. A share case runs
-rankcast beside one TCP flow. Each cell is the median and the range of its runs. A ! marks a cell in which the
-emulated links have delivered over 1% of their packets over 5 ms late.
+consoles beside kernel TCP flows, and a minority case runs consoles without UDP, or with four routers, among
+other consoles. Each cell is the median and the range of its runs. A ! marks a cell in which the emulated
+links have delivered over 1% of their packets over 5 ms late.
 """
 
 import argparse
@@ -15,11 +16,12 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from cases import Record, SharingCase
-from compare_peers import format_cell, run_case
-from crowd_case import FULL_RATE_DURATION_S, CrowdCase
+from cases import Record
+from compare_peers import format_cell
+from crowd_case import CrowdCase
 from peers import RANKCAST, Content
-from topology import BUILD_DIRECTORY, Link
+from share_case import ShareCase, list_share_cases
+from topology import BUILD_DIRECTORY
 
 TCP_PEER_NAME = "curl-bbr"
 
@@ -27,9 +29,11 @@ TCP_PEER_NAME = "curl-bbr"
 TABLES = [("crowd", "value", "Slowest console's excess over its fair time, %"),
           ("crowd", "drop_percent", "Packets dropped at the bottleneck, %"),
           ("crowd", "sent_percent", "IP bytes sent per 100 content bytes"),
-          ("share", "value", "Share of rankcast, %")]
+          ("share", "value", "Rate per console, % of an equal share"),
+          ("share", "others_percent", "Rate per TCP flow beside them, % of an equal share"),
+          ("minority", "value", "Rate per console of the minority, % of an equal share")]
 
-ContentionCase = CrowdCase | SharingCase
+ContentionCase = CrowdCase | ShareCase
 
 
 def list_cases() -> list[ContentionCase]:
@@ -38,13 +42,13 @@ def list_cases() -> list[ContentionCase]:
           for console_count, access_mbps, shared_mbps in ((2, 100, 100), (20, 12, 200), (20, 100, 500),
                                                           (100, 40, 100), (120, 100, 300))
           for buffer_ms in (20, 200)),
-        *(SharingCase(f"share/{client_count}-beside-{algorithm}/{rate_mbps}Mbit/{queue}-{buffer_ms}ms",
-                      (Link(rate_mbps, rtt_ms=30, buffer_ms=buffer_ms, queue=queue),),
-                      rate_mbps * 10**6 // 8 * FULL_RATE_DURATION_S, f"curl-{algorithm}", client_count)
-          for client_count, rates_mbps in ((1, (10, 30, 100, 300)), (8, (100,)))
-          for algorithm in ("cubic", "bbr") for rate_mbps in rates_mbps
-          for queue, buffer_ms in (("fifo", 30), ("fifo", 200), ("codel", 200), ("pie", 200))),
+        *list_share_cases(),
     ]
+
+
+def has_tcp_column(case: ContentionCase) -> bool:
+    """Returns whether the case also runs with BBR flows in place of the consoles."""
+    return isinstance(case, CrowdCase) or case.others.kind == "cubic"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -71,15 +75,13 @@ def run_cases(cases: list[ContentionCase], arguments: argparse.Namespace,
     def measure_cell(case: ContentionCase, binary_path: Path | None, seed: int) -> Record:
         """Runs TCP if `binary_path` is None."""
         content = contents[case.size_bytes, binary_path or arguments.binary_paths[0]]
-        if isinstance(case, SharingCase):
-            record = run_case(case, "rankcast", seed, content, log_path)
-        else:
-            record = case.measure_run("rankcast" if binary_path else TCP_PEER_NAME, seed, content, log_path)
-            print(f"{case.name} {record['peer']} seed {seed}: {record['value']:.1f}", file=sys.stderr)
+        record = case.measure_run("rankcast" if binary_path else TCP_PEER_NAME, seed, content, log_path)
+        note = f" ({count} downloads failed)" if (count := record.get("failure_count")) else ""
+        print(f"{case.name} {record['peer']} seed {seed}: {record['value']:.1f}{note}", file=sys.stderr)
         return {**record, "column": str(binary_path or TCP_PEER_NAME)}
 
     runs = [(case, binary_path, seed) for seed in arguments.seeds for case in cases
-            for binary_path in [*arguments.binary_paths, None] if binary_path or isinstance(case, CrowdCase)]
+            for binary_path in [*arguments.binary_paths, None] if binary_path or has_tcp_column(case)]
     with concurrent.futures.ThreadPoolExecutor(arguments.parallel) as executor:
         yield from executor.map(measure_cell, *zip(*runs))
 

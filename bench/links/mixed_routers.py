@@ -60,7 +60,8 @@ class Mixer:
             "shared", make_bottleneck(self.sampler, link_mbps, **make_keys(link_mbps)))
         return count - count % link_count, share_link(link_class, count // link_count)
 
-    def add_sharing(self, count: int, rate_mbps: float, kind: str, make_keys: Callable[[float], Link]) -> None:
+    def add_sharing(self, count: int, rate_mbps: float, kind: str,
+                    make_keys: Callable[[float], Link]) -> None:
         """In some populations, a few of the consoles have no UDP or an access link below their share."""
         count, shared_keys = self.add_shared_links(count, rate_mbps, make_keys)
         access_mbps = min(MAX_RATE_MBPS / 1.2, rate_mbps * self.sampler.sample_range(1.5, 30))
@@ -90,7 +91,8 @@ class Mixer:
             return
         count, shared_keys = self.add_shared_links(count, 5 * rate_mbps, lambda _: {"nat": True})
         policer = self.make_policer(rate_mbps) if self.random.random() < 0.5 else {}
-        self.add_group(count, rate_mbps, [self.add_interface(rate_mbps, **policer) | shared_keys], "carrier-nat")
+        interface = self.add_interface(rate_mbps, **policer) | shared_keys
+        self.add_group(count, rate_mbps, [interface], "carrier-nat")
 
     def add_two_links(self, count: int, rate_mbps: float) -> None:
         """A private link, and a hotspot that is private, policed or in a cell behind a NAT."""
@@ -107,9 +109,9 @@ class Mixer:
 
     def add_consoles(self, count: int, total_mbps: float) -> None:
         """Divides the consoles and the rate at random among two to eight kinds."""
-        kinds = [self.add_private, self.add_fibre, self.add_without_udp, self.add_policed, self.add_aggregated,
-                 self.add_aggregated, self.add_aggregated, self.add_shared_policer, self.add_carrier_nat,
-                 self.add_two_links, self.add_two_links]
+        kinds = [self.add_private, self.add_fibre, self.add_without_udp, self.add_policed,
+                 self.add_aggregated, self.add_aggregated, self.add_aggregated, self.add_shared_policer,
+                 self.add_carrier_nat, self.add_two_links, self.add_two_links]
         chosen_kinds = self.random.sample(kinds, self.random.randint(2, max(2, min(8, count // 3))))
         weights = [self.sampler.sample_range(1, 10) for _ in chosen_kinds]
         for add_kind, weight in zip(chosen_kinds, weights):

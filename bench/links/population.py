@@ -121,9 +121,9 @@ def make_range(value: float, factor: float) -> list[float]:
 def make_access(sampler: LinkSampler, rate_mbps: float, **keys: Any) -> Link:
     """Returns a class of private links around `rate_mbps`, with 1 to 8% loss."""
     rtt_ms = sampler.sample_range(12, 70 if rate_mbps < 200 else 20)
-    link: Link = {"downlink_mbps": make_range(rate_mbps, 1.2), "uplink_mbps": round(max(rate_mbps / 5, 0.2), 3),
-                  "rtt_ms": make_range(rtt_ms, 1.8), "buffer_ms": sampler.sample_range(20, 200),
-                  "loss_rate": [0.01, 0.08]}
+    link: Link = {"downlink_mbps": make_range(rate_mbps, 1.2),
+                  "uplink_mbps": round(max(rate_mbps / 5, 0.2), 3), "rtt_ms": make_range(rtt_ms, 1.8),
+                  "buffer_ms": sampler.sample_range(20, 200), "loss_rate": [0.01, 0.08]}
     if sampler.random.random() < 0.3:
         link |= {"loss_model": "gilbert", "mean_burst_packets": [1.5, 4]}
     if sampler.random.random() < 0.3:

@@ -1,6 +1,7 @@
 """The figures that sweep_sharing.py derives from a report of rankcast-testbed."""
 
 import math
+import statistics
 from collections.abc import Iterable
 from typing import Any
 
@@ -78,10 +79,10 @@ def compute_drop_ratio(links: list[Record], start_s: float, end_s: float) -> flo
 
 def compute_mean_rate_bps(clients: list[Record], end_s: float) -> float:
     """Returns the mean rate at which `clients` received, from each one's arrival to its end or `end_s`."""
-    return sum(
+    return statistics.fmean(
         8 * sum(interface["bytes_received"] for interface in client["interfaces"])
         / min(float(client["completion_time_s"]), end_s - client["arrival_s"])
-        for client in clients) / len(clients)
+        for client in clients)
 
 
 def get_metric(report: Report, name: str, statistic: str) -> float:

@@ -1,4 +1,4 @@
-"""The suites of sweep_sharing.py. Each builds the scenarios of one seed and derives figures from their reports."""
+"""The suites of sweep_sharing.py. Each builds the scenarios of one seed, and evaluates their reports."""
 
 import math
 import statistics
@@ -88,21 +88,23 @@ def build_competition(seed: int, limits: Limits) -> list[Population]:
     population = start_endless_population("competition", seed, [1])
     sampler = population.sampler
     algorithm, queue = ["cubic", "bbr"][seed % 2], ["fifo", "codel", "pie"][seed % 3]
-    count, flow_count = round(sampler.sample_range(1, min(100, limits.console_count))), round(
-        sampler.sample_range(1, 20))
+    count = round(sampler.sample_range(1, min(100, limits.console_count)))
+    flow_count = round(sampler.sample_range(1, 20))
     link_mbps = min(limits.total_mbps, (count + flow_count) * sampler.sample_range(1, 20))
     shared_class = population.add_link_class("shared", make_bottleneck(
         sampler, link_mbps, queue=queue, tcp_flow_count=flow_count, tcp_algorithm=algorithm))
     access = make_access(sampler, 1.2 * link_mbps, loss_rate=sampler.random.choice([0, [0.01, 0.08]]))
     interface = make_interface(population.add_link_class("access", access)) | share_link(shared_class, count)
-    group = population.add_group(count, link_mbps / count, [interface], f"{queue}-beside-{flow_count}-{algorithm}-")
+    group = population.add_group(count, link_mbps / count, [interface],
+                                 f"{queue}-beside-{flow_count}-{algorithm}-")
     group.duration_s = 1.5 * ENDLESS_RUN_S
     return [population]
 
 
 def measure_competition(population: Population, reports: list[Report]) -> Figures:
     link = reports[0]["shared_links"][0]
-    flow_count, count = population.link_classes[link["link_class"]]["tcp_flow_count"], population.console_count
+    flow_count = population.link_classes[link["link_class"]]["tcp_flow_count"]
+    count = population.console_count
     share_bytes = link["downlink_mbps"] * 125_000 * (ENDLESS_RUN_S - CONVERGENCE_S) / (count + flow_count)
     console_bytes, tcp_bytes = (sum_series(link, name, CONVERGENCE_S, ENDLESS_RUN_S)
                                 for name in ("transmitted_bytes", "tcp_flow_bytes"))
@@ -123,8 +125,8 @@ def build_minority(seed: int, limits: Limits) -> list[Population]:
         population.add_link_class("shared", make_bottleneck(sampler, count * share_mbps, queue=queue)), count)
     access = make_access(sampler, share_mbps * sampler.sample_range(4, 20))
     access_class = population.add_link_class("access", access)
-    population.add_group(count - minority_count, share_mbps, [make_interface(access_class) | shared_keys], queue,
-                         "majority")
+    population.add_group(count - minority_count, share_mbps, [make_interface(access_class) | shared_keys],
+                         queue, "majority")
     interface = (make_interface(population.add_link_class("access", access | {"udp": "blocked"})) if has_tcp
                  else make_interface(access_class, 4))
     population.add_group(minority_count, share_mbps, [interface | shared_keys],
@@ -142,13 +144,14 @@ def measure_minority(population: Population, reports: list[Report]) -> Figures:
 
 
 def fill_ports(name: str, seed: int, limits: Limits) -> Population:
-    """Consoles with one or two links list all of three or four routers, and offer more than their ports carry."""
+    """Consoles with one or two links list all of three or four routers, and fill their ports."""
     population = start_endless_population(name, seed, [3, 4])
     sampler, router_count = population.sampler, population.router_count
     count = max(4 * router_count, sample_console_count(population, limits))
     share_mbps = min(limits.total_mbps / count, sampler.sample_range(1, 10))
     population.set_port(count * share_mbps / router_count)
-    access_class = population.add_link_class("access", make_access(sampler, share_mbps * sampler.sample_range(1.5, 10)))
+    access = make_access(sampler, share_mbps * sampler.sample_range(1.5, 10))
+    access_class = population.add_link_class("access", access)
     interfaces = [make_interface(access_class, router_count)] * sampler.random.randint(1, 2)
     population.add_group(count, share_mbps, interfaces, f"links{len(interfaces)}-")
     population.duration_s = 2 * ENDLESS_RUN_S
@@ -201,7 +204,8 @@ def build_private(seed: int, limits: Limits) -> list[Population]:
     population = start_population("private", seed, [1])
     sampler = population.sampler
     rate_mbps = sampler.sample_range(MIN_RATE_MBPS, min(MAX_RATE_MBPS, limits.total_mbps))
-    count = round(sampler.sample_range(1, max(1, min(limits.console_count, limits.total_mbps / rate_mbps))))
+    max_count = max(1, min(limits.console_count, limits.total_mbps / rate_mbps))
+    count = round(sampler.sample_range(1, max_count))
     interface = make_interface(population.add_link_class("access", make_access(sampler, rate_mbps)))
     population.add_group(count, rate_mbps, [interface], "private")
     reference = deepcopy(population)

@@ -54,12 +54,13 @@ def write_scenarios(arguments: argparse.Namespace, seeds: range) -> None:
 
 def format_seed(result: SeedResult) -> str:
     values = [f"{name} {value:.4g}" for name, value in result.figures.items() if not math.isnan(value)]
-    classes = {name: get_percentile(samples, 0.95) for name, samples in result.stretches.items() if name != "all"}
+    classes = {name: get_percentile(samples, 0.95) for name, samples in result.stretches.items()
+               if name != "all"}
     if classes:
         worst_class = max(classes, key=classes.__getitem__)
         values.append(f"worst p95 {classes[worst_class]:.3f} ({worst_class})")
-    validity = "" if result.is_valid else ", invalid"
-    return f"- {result.seed} ({result.wall_time_s:.0f} s{validity}): {'; '.join(values)} [{result.description}]"
+    status = f"{result.wall_time_s:.0f} s" + ("" if result.is_valid else ", invalid")
+    return f"- {result.seed} ({status}): {'; '.join(values)} [{result.description}]"
 
 
 def summarize_figures(suite_name: str, results: list[SeedResult]) -> Iterator[Row]:

@@ -92,21 +92,18 @@ class SharingCase(Case):
     """The peer's share of the IP bytes of a link on which another flow has started first."""
 
     competitor_name: str
-    client_count: int = 1  # Of the peer.
 
     def describe_value(self) -> str:
-        return f"{self.client_count / (self.client_count + 1):.0%}"
+        return "50%"
 
     def measure_run(self, peer_name: str, topology: Topology, content: Content, directory: Path) -> Record:
-        peers = [create_peer(peer_name, topology, content, directory / f"peer{index}")
-                 for index in range(self.client_count)]
+        peer = create_peer(peer_name, topology, content, directory / "peer")
         competitor = create_peer(self.competitor_name, topology, content, directory / "competitor")
-        peers[0].start_server()
+        peer.start_server()
         if self.competitor_name != peer_name:
             competitor.start_server()
-        for flows, address in (([competitor], COMPETITOR_ADDRESS), (peers, get_client_address(1))):
-            for flow in flows:
-                topology.client.start_process(flow.get_client_command([address], expects_faults=False))
+        for flow, address in ((competitor, COMPETITOR_ADDRESS), (peer, get_client_address(1))):
+            topology.client.start_process(flow.get_client_command([address], expects_faults=False))
             time.sleep(SHARE_WARM_UP_S)
         topology.reset_byte_counts()
         time.sleep(SHARE_DURATION_S)

@@ -83,12 +83,15 @@ def link_or_copy_file(source: str, destination: str) -> None:
 class Rankcast(Peer):
     """One origin behind one router, whose cache is empty."""
 
-    def start_server(self) -> Process:
+    def start_origin(self) -> None:
         store_directory = self.directory / "store"
         if not store_directory.exists():
             shutil.copytree(self.content.directory / "store0", store_directory,
                             copy_function=link_or_copy_file)
             self.content.start_origin(self.topology.server, ORIGIN_ADDRESSES[0], store_directory)
+
+    def start_server(self) -> Process:
+        self.start_origin()
         router = self.topology.server.start_process(
             [self.content.binary_path, "router", "--listen", ROUTER_ADDRESS, "--peer", ORIGIN_ADDRESSES[0],
              "--threads=1", "--cache-size=256MiB", self.content.trust_option,
@@ -107,6 +110,9 @@ class HttpPeer(Peer):
 
     def start_server(self) -> Process:
         self.topology.set_tcp_congestion_control(self.tcp_algorithm)
+        return self.start_nginx()
+
+    def start_nginx(self) -> Process:
         pid_path = self.directory / "nginx.pid"
         pid_path.unlink(missing_ok=True)
         temporary_paths = "".join(f"{module}_temp_path {self.directory}/{module};"

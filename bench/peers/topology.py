@@ -83,13 +83,18 @@ class Topology:
         self._link_namespace = self.server  # Has the upstream end of each link.
         self._links: dict[int, Process] = {}
 
+    def _start_link(self, number: int, link: Link, seed: int, device: str, upstream: Namespace,
+                    downstream: Namespace) -> None:
+        """Creates `device` in both namespaces."""
+        options = [f"--{key.replace('_', '-')}={value}" for key, value in dataclasses.asdict(link).items()]
+        self._links[number] = upstream.start_process(
+            [BUILD_DIRECTORY / "bench/bin/tun_link_benchmark", upstream.name, downstream.name, device,
+             *options, f"--seed={seed * 10 + number}"])
+        read_line(self._links[number])
+
     def add_link(self, number: int, link: Link, seed: int) -> None:
         device = f"link{number}"
-        options = [f"--{key.replace('_', '-')}={value}" for key, value in dataclasses.asdict(link).items()]
-        self._links[number] = self._link_namespace.start_process(
-            [BUILD_DIRECTORY / "bench/bin/tun_link_benchmark", self._link_namespace.name, self.client.name,
-             device, *options, f"--seed={seed * 10 + number}"])
-        read_line(self._links[number])
+        self._start_link(number, link, seed, device, self._link_namespace, self.client)
         for host, namespace in enumerate((self._link_namespace, self.client), start=1):
             namespace.run_ip_commands(f"address add 198.18.{number}.{host}/24 dev {device}",
                                       f"link set {device} mtu 1500 txqueuelen 4096 up")
