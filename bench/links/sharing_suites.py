@@ -200,7 +200,7 @@ def measure_stalls(_population: Population, reports: list[Report]) -> Figures:
 
 
 def build_private(seed: int, limits: Limits) -> list[Population]:
-    """One rate class on one router. The second scenario is for --reference, and has only the keys of 0.1.0."""
+    """One rate class on one router. The second scenario, for --reference, has only the keys of 0.1.0."""
     population = start_population("private", seed, [1])
     sampler = population.sampler
     rate_mbps = sampler.sample_range(MIN_RATE_MBPS, min(MAX_RATE_MBPS, limits.total_mbps))

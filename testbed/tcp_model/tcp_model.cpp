@@ -22,11 +22,19 @@ TcpModel::Connection& TcpModel::add_connection(const NetworkPath& path, uint16_t
   connection.path = path;
   connection.path.connection_id = connection_id;
   connection.port = connection.ack.port = port;
+  schedule_flush(connection);
   return connection;
+}
+
+void TcpModel::schedule_flush(Connection& connection, TimePoint time) {
+  if (time == connection.flush_time) return;
+  flush_schedule_.erase({std::exchange(connection.flush_time, time), connection.path.connection_id});
+  if (time != kNoDeadline) flush_schedule_.emplace(time, connection.path.connection_id);
 }
 
 void TcpModel::remove_connection(ConnectionId connection_id) {
   const auto entry = connections_.extract(connection_id);
+  schedule_flush(entry.mapped(), kNoDeadline);
   connection_ids_.erase({entry.mapped().path, entry.mapped().port});
   if (!entry.mapped().is_closing) events_.push_back({connection_id, ConnectionEvent::Kind::kClosed});
 }
@@ -34,6 +42,7 @@ void TcpModel::remove_connection(ConnectionId connection_id) {
 void TcpModel::discard_connections() {
   connections_.clear();
   connection_ids_.clear();
+  flush_schedule_.clear();
   events_.clear();
 }
 
@@ -47,8 +56,10 @@ ConnectionId TcpModel::open_connection(const NetworkPath& path, SegmentSize segm
 }
 
 void TcpModel::close_connection(ConnectionId connection_id) {
-  if (const auto entry = connections_.find(connection_id); entry != connections_.end())
-    entry->second.is_closing = true;
+  const auto entry = connections_.find(connection_id);
+  if (entry == connections_.end()) return;
+  entry->second.is_closing = true;
+  schedule_flush(entry->second);
 }
 
 size_t TcpModel::get_writable_bytes(ConnectionId connection_id) {
@@ -66,6 +77,7 @@ void TcpModel::send_datagram(ConnectionId connection_id, ByteSpan datagram, size
   const auto entry = connections_.find(connection_id);
   if (entry == connections_.end()) return;
   Connection& connection = entry->second;
+  schedule_flush(connection);
   const size_t max_bytes = connection.port % 2 == 1 ? kMinimumFragmentBytes : kMaxDatagramBytes;
   while (datagram.size() + omitted_bytes > 0) {
     const ByteSpan payload = datagram.first(std::min(datagram.size(), max_bytes));
@@ -95,6 +107,7 @@ void TcpModel::handle_segment(TimePoint now, const NetworkPath& path, ByteSpan p
   Connection& connection =
       entry == connection_ids_.end() ? add_connection(key.first, key.second) : connections_.at(entry->second);
   connection.expiry_time = now + kIdleTimeout;
+  schedule_flush(connection);
   if (segment->kind == Segment::Kind::kReset) {
     remove_connection(connection.path.connection_id);
   } else if (segment->kind == Segment::Kind::kAck) {
@@ -128,17 +141,21 @@ void TcpModel::receive_fragment(TimePoint now, Connection& connection, Segment f
 }
 
 TimePoint TcpModel::flush(TimePoint now, const PacketHandler& send_segment) {
-  TimePoint deadline = kNoDeadline;
-  for (auto entry = connections_.begin(); entry != connections_.end();) {
-    Connection& connection = (entry++)->second;
-    deadline = std::min(deadline, flush_connection(now, connection, send_segment));
+  due_ids_.clear();
+  for (auto entry = flush_schedule_.begin(); entry != flush_schedule_.end() && entry->first <= now; ++entry)
+    due_ids_.push_back(entry->second);
+  std::ranges::sort(due_ids_);
+  for (const ConnectionId connection_id : due_ids_) {
+    Connection& connection = connections_.at(connection_id);
+    schedule_flush(connection, flush_connection(now, connection, send_segment));
     if (!connection.is_closing && now < connection.expiry_time) continue;
     if (connection.expiry_time != kNoDeadline) due_resets_.emplace_back(connection.path, connection.port);
     remove_connection(connection.path.connection_id);
   }
   for (const auto& [path, port] : std::exchange(due_resets_, {}))
     send_segment(path, encode_segment({.kind = Segment::Kind::kReset, .port = port}));
-  return events_.empty() ? deadline : now;
+  if (!events_.empty()) return now;
+  return flush_schedule_.empty() ? kNoDeadline : flush_schedule_.begin()->first;
 }
 
 TimePoint TcpModel::flush_connection(TimePoint now, Connection& connection,

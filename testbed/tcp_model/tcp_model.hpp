@@ -48,11 +48,14 @@ class TcpModel final : public ConnectionDriver {
     TimePoint expiry_time = kNoDeadline;
     std::map<uint32_t, Segment> early_fragments;
     Bytes partial_datagram;
+    TimePoint flush_time = kNoDeadline;  ///< Its key in `flush_schedule_`.
     bool needs_writable_event = false;
     bool is_closing = false;
   };
 
   Connection& add_connection(const NetworkPath& path, uint16_t port);
+  /// The default makes the next flush() visit the connection.
+  void schedule_flush(Connection& connection, TimePoint time = TimePoint::min());
   void remove_connection(ConnectionId connection_id);
   static void receive_fragment(TimePoint now, Connection& connection, Segment fragment,
                                const PacketHandler& handle_datagram);
@@ -60,6 +63,8 @@ class TcpModel final : public ConnectionDriver {
 
   std::map<ConnectionId, Connection> connections_;
   std::map<std::pair<NetworkPath, uint16_t>, ConnectionId> connection_ids_;
+  std::set<std::pair<TimePoint, ConnectionId>> flush_schedule_;
+  std::vector<ConnectionId> due_ids_;
   std::vector<std::pair<NetworkPath, uint16_t>> due_resets_;
   std::vector<ConnectionEvent> events_;
   uint64_t connection_count_;
