@@ -19,7 +19,7 @@ All figures are measured on an AMD EPYC virtual machine with SHA and VPCLMULQDQ 
 | With ipsec-mb and [input moderation](wake-ups.md) | 2.65 (2.13-3.36) |
 | Also with pairs and prefaulting | 3.02 (2.40-4.45) |
 
-The primitives predicted 1.3 times. On an idle machine, all changes together give [1.07 times](../docs/performance.md#wire-version-2-beside-release-010)
+The primitives predicted 1.3 times. On an idle machine, all changes together give [1.07 times](measurement-sweeps.md#wire-version-2-beside-release-010)
 0.1.0 per core, and the hash threads give 1.5 times its rate with 8 workers.
 
 - **Page faults.** On the busy machine, clearing new huge pages took 58% of a cold router's profile, and hashing 11%. A background

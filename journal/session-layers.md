@@ -40,7 +40,7 @@ other tenants. Gbit/s per router core, in three alternating runs.
 | cold | 4.09, 4.27, 4.31 | 3.90, 3.87, 4.07 |
 
 The cold case was 5 to 10% lower in each pair. A profile showed no cause, and the later comparison with 0.1.0 in
-[performance.md](../docs/performance.md#wire-version-2-beside-release-010) did not repeat the difference.
+[The later comparison](measurement-sweeps.md#wire-version-2-beside-release-010) did not repeat the difference.
 
 ## Trying to win back the paced case
 

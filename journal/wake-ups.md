@@ -31,7 +31,7 @@ against a limit of 1 s. Control timers lost a slack of 1 ms, and a table of unde
 
 ## Result
 
-The gain did not carry over to `zipf-catalog.toml` and `slow-consoles.toml`, which are [within the spread](../docs/performance.md#wire-version-2-beside-release-010)
+The gain did not carry over to `zipf-catalog.toml` and `slow-consoles.toml`, which are [within the spread](measurement-sweeps.md#wire-version-2-beside-release-010)
 of 0.1.0. The slow consoles only won back an earlier loss: 0.77 for 0.1.0, 0.70 before the change and 0.87 after it, in one run each.
 
 ## Roofline
