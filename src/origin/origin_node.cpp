@@ -48,7 +48,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
         scrubber_(get_scrub_options(options_),
                   SecureRandom(derive_seed(options_, "scrub order")).generate_integer(), store_, executor,
                   inventory_, replicator_),
-        uploads_(options_, store_.get_id(), faces_, routing_.get_catalog(), inventory_, transfers_, escrow_),
+        uploads_(options_, store_, executor, faces_, routing_.get_catalog(), inventory_, transfers_,
+                 replicator_, escrow_),
         publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_),
         server_(faces_, executor, *this, options_.cache_size_bytes) {
     routing_.start_origin(

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "origin/executor_queues.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -61,10 +63,11 @@ TimePoint UploadService::poll(TimePoint now) {
   TimePoint deadline = kNoDeadline;
   for (auto session = sessions_.begin(); session != sessions_.end();) {
     if (const std::optional<Result<>> result = poll_session(now, session->first, session->second)) {
-      send_store_result(*faces_, session->first, store_id_, *result);
+      send_store_result(*faces_, session->first, store_->get_id(), *result);
       session = sessions_.erase(session);
     } else {
-      deadline = std::min(deadline, session->second.next_report_time);
+      deadline = std::min({deadline, session->second.next_report_time,
+                           verify_reused_data(now, session->first, session->second)});
       ++session;
     }
   }
@@ -90,7 +93,9 @@ std::optional<Result<>> UploadService::poll_session(TimePoint now, FaceId face_i
   };
   if (!entry || (session.is_committed && !entry->record)) return make_removal_error();
   session.is_committed |= has_manifest(entry->record);
-  const bool is_complete = session.is_alias ? entry->is_complete : result.has_value();
+  const bool is_complete = session.is_alias
+                               ? entry->is_complete && (!session.verifier || session.verifier->is_verified())
+                               : result.has_value();
   if (!is_complete || escrow_->lacks_durable_key(*session.manifest)) return std::nullopt;
   if (!std::exchange(session.has_sent_receipt, true)) send_publish_message(*faces_, face_id, UploadReceipt{});
   if (!session.is_committed || entry->held_record != entry->record) return std::nullopt;
@@ -107,13 +112,29 @@ void UploadService::admit_session(FaceId face_id, Session& session) {
   session.is_admitted = true;
   if (session.is_alias) {
     inventory_->add_alias(session.manifest);
+    const size_t group = sessions_.size() % kTransferGroupCount;
+    if (options_->faces.hooks.payload_mode == PayloadMode::kIncluded)
+      session.verifier = std::make_unique<CopyVerifier>(
+          *store_, *executor_, kFirstTransferQueue + (group * kQueuesPerTransferGroup), session.manifest);
   } else {
     session.handle = transfers_->start_transfer(session.manifest, face_id);
   }
   session.entry = inventory_->find_entry(get_reference(*session.manifest));
-  send_publish_message(*faces_, face_id, UploadProgress{.store_id = store_id_});
+  send_publish_message(*faces_, face_id, UploadProgress{.store_id = store_->get_id()});
   if (session.manifest->is_embargoed())
     send_publish_message(*faces_, face_id, DepositRequest{escrow_->get_sealing_key()});
+}
+
+TimePoint UploadService::verify_reused_data(TimePoint now, FaceId face_id, Session& session) {
+  const std::shared_ptr<const Inventory::Entry> entry = session.entry.lock();
+  if (!session.verifier || session.verifier->is_verified() || !entry->is_complete) return kNoDeadline;
+  if (const auto& damage = session.verifier->get_damage();
+      damage && std::exchange(session.reported_damage_index, damage->index) != damage->index) {
+    replicator_->handle_damage({session.manifest->content_id, damage->index}, damage->error);
+    session.handle = transfers_->start_transfer(session.manifest, face_id);
+  }
+  const TimePoint deadline = session.verifier->poll(now);
+  return session.verifier->is_verified() ? now : deadline;
 }
 
 void UploadService::report_progress(TimePoint now, FaceId face_id, Session& session) {
@@ -123,12 +144,22 @@ void UploadService::report_progress(TimePoint now, FaceId face_id, Session& sess
     send_publish_message(*faces_, face_id, PublishDeferral{"has the name with different content"});
     return;
   }
-  UploadProgress progress{.store_id = store_id_};
-  if (session.handle) {
-    progress.stored_bytes = session.handle->transfer->get_stored_bytes();
-    progress.step_count = session.handle->transfer->get_step_count();
+  UploadProgress progress{.store_id = store_->get_id()};
+  // Reused data can depend on a replication that this publish has not started.
+  if (const auto transfer = session.handle ? session.handle->transfer
+                                           : transfers_->find_transfer(session.manifest->content_id)) {
+    progress.stored_bytes = transfer->get_stored_bytes();
+    progress.step_count = transfer->get_step_count();
   }
+  if (session.verifier) progress.step_count += session.verifier->get_next_index();
   send_publish_message(*faces_, face_id, progress);
+  if (session.verifier && session.verifier->get_damage()) {
+    send_publish_message(
+        *faces_, face_id,
+        PublishDeferral{fmt::format("waits for an intact copy of generation {} of the content {}",
+                                    session.verifier->get_damage()->index,
+                                    to_string(session.manifest->content_id))});
+  }
 }
 
 bool UploadService::is_content_in_use(const Manifest& manifest) const {

@@ -1,8 +1,10 @@
 // The origin's side of the upload of a publish: admits offers, and issues receipts and confirmations.
 #pragma once
 
+#include "origin/copy_verifier.hpp"
 #include "origin/key_escrow.hpp"
 #include "origin/origin_options.hpp"
+#include "origin/replicator.hpp"
 #include "origin/transfer_manager.hpp"
 #include "upload/publish_messages.hpp"
 
@@ -10,14 +12,17 @@ namespace rankcast {
 
 class UploadService {
  public:
-  UploadService(const OriginOptions& options, const StoreId& store_id, FaceTable& faces,
-                const Catalog& catalog, Inventory& inventory, TransferManager& transfers, KeyEscrow& escrow)
+  UploadService(const OriginOptions& options, const Store& store, Executor& executor, FaceTable& faces,
+                const Catalog& catalog, Inventory& inventory, TransferManager& transfers,
+                Replicator& replicator, KeyEscrow& escrow)
       : options_(&options),
-        store_id_(store_id),
+        store_(&store),
+        executor_(&executor),
         faces_(&faces),
         catalog_(&catalog),
         inventory_(&inventory),
         transfers_(&transfers),
+        replicator_(&replicator),
         escrow_(&escrow) {}
 
   /// The caller sends an error to the publisher.
@@ -34,7 +39,9 @@ class UploadService {
  private:
   struct Session {
     std::shared_ptr<const Manifest> manifest;
-    std::shared_ptr<TransferHandle> handle;  ///< Null for an alias, and while the offer is deferred.
+    std::shared_ptr<TransferHandle> handle;  ///< Null while the offer is deferred, or reuses intact data.
+    std::unique_ptr<CopyVerifier> verifier;  ///< Set if the offer reuses stored data.
+    std::optional<GenerationIndex> reported_damage_index;
     std::weak_ptr<const Inventory::Entry> entry;
     TimePoint last_response_time;
     TimePoint next_report_time;
@@ -48,14 +55,20 @@ class UploadService {
   /// Returns the result of a session that has ended.
   std::optional<Result<>> poll_session(TimePoint now, FaceId face_id, Session& session);
   void admit_session(FaceId face_id, Session& session);
+
+  /// Has the reused data read, and repaired from the other holders and the publisher. Returns the next
+  /// deadline.
+  TimePoint verify_reused_data(TimePoint now, FaceId face_id, Session& session);
   void report_progress(TimePoint now, FaceId face_id, Session& session);
 
   const OriginOptions* options_;
-  StoreId store_id_;
+  const Store* store_;
+  Executor* executor_;
   FaceTable* faces_;
   const Catalog* catalog_;
   Inventory* inventory_;
   TransferManager* transfers_;
+  Replicator* replicator_;
   KeyEscrow* escrow_;
   std::map<FaceId, Session> sessions_;
 };

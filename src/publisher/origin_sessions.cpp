@@ -36,6 +36,7 @@ bool apply_reply(const std::optional<PublishMessage>& parsed, OriginReplies& rep
   }
   if (const auto* progress = std::get_if<UploadProgress>(message)) {
     const bool has_advanced = !replies.store_id || progress->step_count > replies.step_count;
+    if (has_advanced) replies.deferral_reason.clear();
     replies.store_id = progress->store_id;
     replies.stored_bytes = progress->stored_bytes;
     replies.step_count = progress->step_count;
@@ -158,8 +159,8 @@ std::string OriginSessions::describe_session(const OriginSession& session) const
   if (replies.is_confirmed) return "confirmed";
   if (session.face.state != FaceState::kUp) return "no response";
   if (replies.has_receipt) return "stored, but not committed";
-  if (replies.store_id) return fmt::format("receiving ({} bytes stored)", replies.stored_bytes);
-  return replies.deferral_reason.empty() ? "connected" : replies.deferral_reason;
+  if (!replies.deferral_reason.empty()) return replies.deferral_reason;
+  return replies.store_id ? fmt::format("receiving ({} bytes stored)", replies.stored_bytes) : "connected";
 }
 
 std::vector<OriginStatus> OriginSessions::get_statuses() const {

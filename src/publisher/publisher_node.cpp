@@ -105,6 +105,10 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
     for (OriginSession& session : origins_.get_sessions()) {
       OriginReplies& replies = session.replies;
       if (replies.has_receipt && manifest_) replies.stored_bytes = manifest_->size_bytes;
+      if (aliases_ && replies.store_id && !aliases_->store_ids.contains(*replies.store_id)) {
+        replies.is_confirmed = false;
+        replies.rejection = {ErrorCode::kUnavailable, "has not verified all data that the version reuses"};
+      }
       if (replies.rejection || session.face.state != FaceState::kUp) continue;
       if (replies.has_receipt && replies.store_id) holders[*replies.store_id] = session.face.remote_node_id;
       has_deferral |= !replies.store_id && !replies.deferral_reason.empty();
@@ -122,7 +126,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       return make_error(ErrorCode::kConflict,
                         "it is a channel; publish under another name, then run `rankcast channel set`");
     const auto published = records.find_manifest({.name = options_.name});
-    if (!published && records.get_sequence_number() > max_sequence_number_)
+    if (!published && aliases_ && records.get_sequence_number() > aliases_->sequence_number)
       return make_error(ErrorCode::kUnavailable, "a concurrent unpublish has cancelled it");
     if (!published) return *manifest_;
     if (const auto same = records.find_manifest(get_reference(*manifest_))) {
@@ -201,7 +205,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   std::shared_ptr<const Manifest> manifest_;
   bool is_vote_deferred_ = false;
   TimePoint vote_start_time_ = TimePoint::min();
-  uint64_t max_sequence_number_ = UINT64_MAX;
+  std::optional<AliasOutcome> aliases_;
   std::optional<Error> local_error_;
   std::optional<Result<Manifest>> result_;
 };
@@ -222,10 +226,10 @@ TimePoint PublisherNode::poll(TimePoint now, DatagramSink& sink) {
 
 bool PublisherNode::is_vote_deferred() const { return implementation_->is_vote_deferred_ && !get_result(); }
 
-void PublisherNode::allow_vote(TimePoint now, uint64_t sequence_number) {
+void PublisherNode::allow_vote(TimePoint now, AliasOutcome aliases) {
   implementation_->options_.defers_vote = implementation_->is_vote_deferred_ = false;
   implementation_->vote_start_time_ = now;
-  implementation_->max_sequence_number_ = sequence_number;
+  implementation_->aliases_ = std::move(aliases);
 }
 
 void PublisherNode::cancel_publish() {

@@ -1,6 +1,8 @@
 // The publisher role: hashes and signs a file, lets origins pull it, and has a majority commit its record.
 #pragma once
 
+#include <set>
+
 #include "base/executor.hpp"
 #include "base/file_system.hpp"
 #include "face/face_table.hpp"
@@ -43,6 +45,12 @@ struct PublishProgress {
   std::vector<OriginStatus> origins;
 };
 
+/// What the publish of a version's aliases has established.
+struct AliasOutcome {
+  uint64_t sequence_number = 0;  ///< The publish fails if a later record has unpublished the name.
+  std::set<StoreId> store_ids;   ///< Only these stores have verified all reused data, and count as copies.
+};
+
 class PublisherNode final : public Node {
  public:
   /// Starts with the first poll(). `file_system` and `executor` must outlive the node.
@@ -55,8 +63,7 @@ class PublisherNode final : public Node {
   /// Returns whether two stores have the content, and only allow_vote() is missing.
   [[nodiscard]] bool is_vote_deferred() const;
 
-  /// The publish fails if it finds the name unpublished by a record after `sequence_number`.
-  void allow_vote(TimePoint now, uint64_t sequence_number);
+  void allow_vote(TimePoint now, AliasOutcome aliases);
 
   /// Ends the publish at the next poll(). It still succeeds if the record is committed and two stores have
   /// confirmed.

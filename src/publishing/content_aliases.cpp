@@ -27,7 +27,8 @@ void run_concurrently(std::span<const Manifest> aliases,
   for (std::future<void>& call : calls) call.get();
 }
 
-void publish_alias(const PublisherContext& context, const Manifest& alias) {
+/// Returns the stores that have verified the generations of `alias`.
+std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest& alias) {
   EventLoop loop;
   add_default_socket(loop);
   PosixFileSystem file_system;
@@ -42,8 +43,18 @@ void publish_alias(const PublisherContext& context, const Manifest& alias) {
                       .is_alias = true},
                      file_system, executor);
   loop.run_node(node, [&] { return node.get_result().has_value(); });
-  if (const Result<Manifest>& result = *node.get_result(); !result)
-    throw CommandError({result.error().code, "cannot keep the data of --base: " + result.error().message});
+  if (const Result<Manifest>& result = *node.get_result(); !result) {
+    throw CommandError(
+        {result.error().code,
+         fmt::format("cannot keep the data of --base: {}\n  if no origin has an intact copy, publish the "
+                     "base again from its own source, or this version without --base",
+                     result.error().message)});
+  }
+  std::set<StoreId> store_ids;
+  for (const OriginStatus& origin : node.get_progress().origins) {
+    if (origin.is_confirmed) store_ids.insert(*origin.store_id);
+  }
+  return store_ids;
 }
 
 /// All of `aliases` belong to versions of `name`.
@@ -84,11 +95,18 @@ std::vector<Manifest> make_aliases(const ContentReference& version, std::span<co
   return aliases;
 }
 
-uint64_t publish_aliases(const PublisherContext& context, const ContentReference& version,
-                         std::span<const Manifest> contents) {
+AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
+                             std::span<const Manifest> contents) {
   const uint64_t sequence_number = look_up_name(context, version.name).get_sequence_number();
-  run_concurrently(make_aliases(version, contents), std::bind_front(publish_alias, std::cref(context)));
-  return sequence_number;
+  std::mutex mutex;
+  std::optional<std::set<StoreId>> common_store_ids;
+  run_concurrently(make_aliases(version, contents), [&](const Manifest& alias) {
+    const std::set<StoreId> store_ids = publish_alias(context, alias);
+    const std::scoped_lock lock(mutex);
+    if (!common_store_ids) common_store_ids = store_ids;
+    std::erase_if(*common_store_ids, [&](const StoreId& store_id) { return !store_ids.contains(store_id); });
+  });
+  return {sequence_number, common_store_ids.value()};
 }
 
 void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases) {

@@ -3,6 +3,7 @@
 // journal/withdrawn-bases.md.
 #pragma once
 
+#include "publisher/publisher_node.hpp"
 #include "publishing/publisher_context.hpp"
 
 namespace rankcast {
@@ -11,9 +12,9 @@ namespace rankcast {
 /// size of one manifest.
 std::vector<Manifest> make_aliases(const ContentReference& version, std::span<const Manifest> contents);
 
-/// Returns the sequence number for PublisherNode::allow_vote().
-uint64_t publish_aliases(const PublisherContext& context, const ContentReference& version,
-                         std::span<const Manifest> contents);
+/// `contents` must not be empty.
+AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
+                             std::span<const Manifest> contents);
 
 /// Removes those of `aliases` whose version is not published, after it has cancelled any publish of that
 /// version.

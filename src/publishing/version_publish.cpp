@@ -88,9 +88,9 @@ class VersionUpload {
   /// Runs on its own thread, while the loop keeps the sessions of the upload open.
   void prepare_vote(const ContentReference& version) {
     try {
-      const uint64_t sequence_number =
+      const AliasOutcome aliases =
           publish_aliases(context_->copy_without_handlers(), version, referenced_contents_);
-      loop_.post_task([this, sequence_number](TimePoint now) { node_.allow_vote(now, sequence_number); });
+      loop_.post_task([this, aliases](TimePoint now) { node_.allow_vote(now, aliases); });
     } catch (const std::exception&) {
       loop_.post_task([this](TimePoint /*now*/) { node_.cancel_publish(); });
       throw;

@@ -23,6 +23,13 @@ class AliasCluster : public OriginCluster {
     return finish_publish(add_alias_publisher(name, generations));
   }
 
+  static std::set<StoreId> list_store_ids(const TestPublisher& publisher) {
+    std::set<StoreId> store_ids;
+    for (const OriginStatus& origin : publisher.node->get_progress().origins)
+      store_ids.insert(origin.store_id.value());
+    return store_ids;
+  }
+
   /// Waits until the origin has `generations`, and zeros in the place of the others.
   bool wait_for_generations(size_t origin_index, const GenerationSet& generations) {
     Bytes expected(content.size());
@@ -116,8 +123,42 @@ TEST_F(AliasTest, FenceCancelsAPublishThatWaitsForItsVote) {
   get_network().run_for(2 * publisher.options.timeout);
   ASSERT_TRUE(publisher.node->is_vote_deferred());
   ASSERT_THAT(change_name(make_fence_request("/next", kTestPrivateKey), {0}), is_success());
-  publisher.node->allow_vote(get_network().get_time(), 0);
+  publisher.node->allow_vote(get_network().get_time(), {0, list_store_ids(publisher)});
   EXPECT_THAT(finish_publish(publisher), has_error(ErrorCode::kUnavailable, "concurrent unpublish"));
+}
+
+TEST_F(AliasTest, ConfirmedOriginHasRepairedTheReusedDataDurably) {
+  for (const GenerationIndex index : {0, 3, 5}) corrupt_file(0, payload_path, index * kGenerationBytes);
+  corrupt_file(1, get_hash_pages_path(kStoreDirectory, manifest.content_id), 0);
+  TestPublisher& publisher = add_alias_publisher("/second", manifest.get_generations());
+  ASSERT_THAT(finish_publish(publisher), is_success());
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_TRUE(publisher.node->get_progress().origins[index].is_confirmed);
+    stop_origin(index);
+    get_origin(index).disk.cut_power();
+    EXPECT_EQ(get_origin(index).disk.read_file(payload_path), content);
+  }
+  isolate_origins();
+  EXPECT_TRUE(serves_content({1}, content));
+}
+
+TEST_F(AliasTest, DamageOnAllOriginsFailsOnlyThePublishThatReusesIt) {
+  for (const size_t index : {0, 1, 2}) corrupt_file(index, payload_path, 3 * kGenerationBytes);
+  EXPECT_THAT(publish_alias("/second", {{2, 4}}),
+              has_error(ErrorCode::kUnavailable, "intact copy of generation 3"));
+  EXPECT_THAT(publish_alias("/third", kept), is_success());
+  ASSERT_THAT(publish_content(content, {0, 1, 2}), is_success());
+  EXPECT_THAT(publish_alias("/second", {{2, 4}}), is_success());
+}
+
+TEST_F(AliasTest, StoreThatHasNotVerifiedTheAliasesIsNoCopyOfTheVersion) {
+  TestPublisher& publisher = add_publisher(Bytes(5), {0, 1}, "/next");
+  publisher.options.defers_vote = true;
+  start_publisher(publisher);
+  ASSERT_TRUE(wait_until([&] { return publisher.node->is_vote_deferred(); }));
+  publisher.node->allow_vote(get_network().get_time(), {0, {*list_store_ids(publisher).begin()}});
+  EXPECT_THAT(finish_publish(publisher), has_error(ErrorCode::kUnavailable, "has not verified"));
+  EXPECT_THAT(fetch_content({0}, "/next"), has_error(ErrorCode::kNotFound, ""));
 }
 
 TEST(AliasPowerLossTest, ErasureCompletesAfterAPowerLossAtAnyOperationOnTheContent) {
