@@ -12,10 +12,16 @@ struct PurgeArguments : OriginCommandArguments {
   bool is_dry_run = false;
 };
 
-void run_unpublish(const NameChangeArguments& arguments) {
+struct UnpublishArguments : NameChangeArguments {
+  bool is_forced = false;
+};
+
+void run_unpublish(const UnpublishArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
   const std::vector<OriginStatus> origins =
-      unpublish_name(load_publisher_context(arguments), reference).origins;
+      unpublish_name(load_publisher_context(arguments), reference,
+                     arguments.is_forced ? LiveChannelPolicy::kForce : LiveChannelPolicy::kRefuse)
+          .origins;
   if (arguments.prints_json) {
     print_json({{"name", to_string(reference)}, {"origins", describe_origins(origins)}});
   } else {
@@ -70,10 +76,12 @@ void run_purge(const PurgeArguments& arguments) {
 }  // namespace
 
 void add_unpublish_command(CLI::App& app) {
-  const auto arguments = std::make_shared<NameChangeArguments>();
+  const auto arguments = std::make_shared<UnpublishArguments>();
   CLI::App& command =
       *app.add_subcommand("unpublish", "Withdraw a name and delete its content from all origins");
   add_name_change_options(command, *arguments, "NAME, or NAME@CONTENT_ID to withdraw only that content");
+  command.add_flag("--force", arguments->is_forced,
+                   "Also if a channel points to the name; its fetches then fail");
   command.callback([arguments] { run_unpublish(*arguments); });
 }
 

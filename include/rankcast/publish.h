@@ -75,6 +75,7 @@ rankcast_status rankcast_publish_version(const rankcast_publisher* publisher,
                                          const rankcast_publish_request* request,
                                          rankcast_publication* publication);
 rankcast_status rankcast_unpublish_name(const rankcast_publisher* publisher, const char* name);
+rankcast_status rankcast_force_unpublish_name(const rankcast_publisher* publisher, const char* name);
 
 /* release_time_us counts from the Unix epoch. 0 releases now. */
 rankcast_status rankcast_release_name(const rankcast_publisher* publisher, const char* name,

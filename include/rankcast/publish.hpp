@@ -68,8 +68,12 @@ class Publisher {
 
   // Each `name` below is NAME or NAME@CONTENT_ID.
 
-  /// Withdraws a published name or a channel.
+  /// Withdraws a published name or a channel. It fails with Status::kMismatch if the name is public and the
+  /// target of a channel.
   void unpublish_name(const std::string& name) const;
+
+  /// Also withdraws the target of a channel. Fetches of that channel then fail until set_channel().
+  void force_unpublish_name(const std::string& name) const;
 
   /// Ends an embargo now or, with `release_time`, has the origins end it then. That replaces an earlier
   /// schedule.

@@ -75,7 +75,8 @@ std::string FetchJob::describe_path_error(PathIndex index) const {
   if (!face_id) return paths_->describe_path_error(index);
   const NextHopStatus status = consumer_->get_next_hop_status(*face_id);
   if (status.is_quarantined) return "the router has sent corrupt data";
-  if (!manifest_ || state != PathState::kActive) return resolver_->get_path_status(*face_id);
+  if (!manifest_ || !resolution_.manifest || state != PathState::kActive)
+    return resolver_->get_path_status(*face_id);
   return status.last_nack_reason ? describe_nack(*status.last_nack_reason)
                                  : paths_->describe_path_error(index);
 }
@@ -190,6 +191,8 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
       paths_->probe_all_routers(now);
       return now;
     }
+    resolver_->load_channel_records();
+    if (!resolver_->is_record_confirmed()) return now;
     finish_content(now);
   }
   if (result_ || phase_ == Phase::kCommitting) return deadline;

@@ -141,6 +141,26 @@ std::vector<std::shared_ptr<const Manifest>> RecordSet::list_manifests() const {
   return manifests;
 }
 
+uint64_t RecordSet::choose_next_sequence_number(const NameChange& change, uint64_t min_epoch) const {
+  const uint64_t next_number = get_sequence_number() + 1;
+  const auto* manifest = std::get_if<Manifest>(&change);
+  if (manifest != nullptr && find_manifest(get_reference(*manifest))) return next_number;
+  const uint64_t epoch = get_epoch(next_number) + (manifest != nullptr && !records_.empty() ? 1 : 0);
+  return (std::max(epoch, min_epoch) * kSlotsPerEpoch) + get_slot(next_number);
+}
+
+std::vector<std::shared_ptr<const Manifest>> resolve_reference(const ContentReference& reference,
+                                                               const RecordSet& records,
+                                                               const RecordSet& target_records) {
+  const ChannelPointer* pointer = records.find_channel_pointer();
+  if (pointer != nullptr && target_records.is_republished_after(*pointer)) return {};
+  auto manifests = target_records.list_manifests();
+  std::erase_if(manifests, [target = records.follow_channel(reference)](const auto& manifest) {
+    return !matches_reference(*manifest, target);
+  });
+  return manifests;
+}
+
 void write_name_record(ByteWriter& writer, const NameRecord& record) {
   write_numbered_change(writer, record);
   if (record.sequence_number == 0) return;

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "content/channel_pointer.hpp"
+#include "content/sequence_number.hpp"
 
 namespace rankcast {
 
@@ -82,6 +83,16 @@ class RecordSet {
   /// Returns the target if the name is a channel that matches `reference`, and otherwise `reference`.
   [[nodiscard]] ContentReference follow_channel(const ContentReference& reference) const;
 
+  /// Returns whether these records, of the target of `pointer`, belong to a publication that has started
+  /// after the channel was set. The channel does not resolve to it, even if the content is the same.
+  [[nodiscard]] bool is_republished_after(const ChannelPointer& pointer) const {
+    return get_epoch(get_sequence_number()) > get_epoch(pointer.target_sequence_number);
+  }
+
+  /// Returns the sequence number of `change` as the next record. A change that keeps the published content
+  /// keeps the epoch. Any other has at least `min_epoch`, and a new publication starts a new epoch.
+  [[nodiscard]] uint64_t choose_next_sequence_number(const NameChange& change, uint64_t min_epoch) const;
+
   /// Returns 0 for an empty set.
   [[nodiscard]] uint64_t get_sequence_number() const {
     return records_.empty() ? 0 : records_.front()->sequence_number;
@@ -90,6 +101,12 @@ class RecordSet {
  private:
   std::vector<RecordPointer> records_;
 };
+
+/// Returns the manifests to which `reference` resolves. `records` are those of its name, and `target_records`
+/// those of the name of `records.follow_channel(reference)`.
+std::vector<std::shared_ptr<const Manifest>> resolve_reference(const ContentReference& reference,
+                                                               const RecordSet& records,
+                                                               const RecordSet& target_records);
 
 void write_name_record(ByteWriter& writer, const NameRecord& record);
 

@@ -18,9 +18,11 @@ struct Vote {
   Ballot ballot;
   NameRecord proposal;  ///< Signed as RecordStage::kProposed.
 
-  /// Of two votes on one name, only the one with the higher precedence can still matter.
-  [[nodiscard]] std::pair<uint64_t, Ballot> get_precedence() const {
-    return {proposal.sequence_number, ballot};
+  /// Of two votes on one name, only the one that takes precedence can still matter.
+  [[nodiscard]] bool takes_precedence_over(const Vote& other) const {
+    const std::strong_ordering order =
+        compare_slots(proposal.sequence_number, other.proposal.sequence_number);
+    return std::is_eq(order) ? ballot > other.ballot : std::is_gt(order);
   }
   bool operator==(const Vote&) const = default;
 };

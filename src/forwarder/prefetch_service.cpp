@@ -78,10 +78,10 @@ TimePoint PrefetchService::poll(TimePoint now) {
 
 void PrefetchService::resolve_name(Job& job) const {
   const Catalog& catalog = routing_->get_catalog();
-  const ContentReference target = catalog.get_records(job.reference.name).follow_channel(job.reference);
-  const auto manifest = catalog.get_records(target.name).find_manifest(target);
+  const auto manifests = catalog.resolve_reference(job.reference);
+  const auto manifest = manifests.empty() ? nullptr : manifests.front();
   if (!manifest || manifest->is_alias() || !catalog.is_trusted(*manifest)) return;
-  const std::string prefix = get_alias_prefix(target.name, manifest->content_id);
+  const std::string prefix = get_alias_prefix(manifest->name, manifest->content_id);
   for (const std::string* name = catalog.find_next_name(prefix, ""); name != nullptr;
        name = catalog.find_next_name(prefix, *name))
     std::ranges::copy(catalog.get_records(*name).list_manifests(), std::back_inserter(job.manifests));

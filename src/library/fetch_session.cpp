@@ -63,8 +63,8 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
           ? StateDirectory::get_channel_directory(
                 file_system, remove_trailing_separator(resolve_output_path(options.output_path)))
           : remove_trailing_separator(resolve_output_path(options.state_directory));
-  resolve.saved_records = unwrap_result(load_channel_records(
-      file_system, directory, unwrap_result(parse_content_reference(options.name)).name));
+  resolve.load_channel_records = std::bind_front(load_channel_records, std::ref(file_system), directory,
+                                                 unwrap_result(parse_content_reference(options.name)).name);
   if (options.mode != Mode::kVerify)
     resolve.save_channel_record = std::bind_front(save_channel_record, std::ref(file_system), directory);
   return resolve;

@@ -50,6 +50,8 @@ void Acceptor::handle_request(const std::string& name, const VoteRequest& reques
   if (std::holds_alternative<PrepareRequest>(request)) {
     grant.stored_content_ids = delegate_->list_stored_contents(name);
     grant.stored_content_ids.resize(std::min(grant.stored_content_ids.size(), kMaxStoredContentIds));
+    grant.channel_names = routing_->get_catalog().list_channels(name);
+    grant.channel_names.resize(std::min(grant.channel_names.size(), kMaxReportedChannels));
   }
   // The wait also makes the answer to a prepare show every vote that was accepted before it.
   writer_->run_after_writes([this, is_durable = *decision, grant, send_result] {
@@ -82,8 +84,9 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Accept
     return make_refusal({ErrorCode::kUnavailable, "does not hold the content"});
   const Decision promise = promise_ballot(name, vote.ballot);
   RANKCAST_RETURN_IF_ERROR(promise);
-  if (routing_->get_catalog().get_records(name).get_sequence_number() >= vote.proposal.sequence_number ||
-      (votes_.contains(name) && votes_.at(name).get_precedence() > vote.get_precedence())) {
+  if (!is_slot_open(vote.proposal.sequence_number,
+                    routing_->get_catalog().get_records(name).get_sequence_number()) ||
+      (votes_.contains(name) && votes_.at(name).takes_precedence_over(vote))) {
     return make_outdated_refusal(vote.ballot.round);
   }
   store_vote(vote);
@@ -127,7 +130,8 @@ void Acceptor::store_vote(const Vote& vote) {
 
 void Acceptor::handle_durable_record(const NameRecord& record) {
   const auto vote = votes_.find(record.get_name());
-  if (vote == votes_.end() || vote->second.proposal.sequence_number > record.sequence_number) return;
+  if (vote == votes_.end() || is_slot_open(vote->second.proposal.sequence_number, record.sequence_number))
+    return;
   writer_->remove_record(vote->second);
   votes_.erase(vote);
 }

@@ -98,8 +98,7 @@ void Inventory::handle_durable_record(const RecordPointer& record, bool is_compl
   const bool is_held =
       is_complete && found != entries_.end() && found->second->record && found->second->is_complete;
   if (is_held) found->second->held_record = record;
-  routing_->add_local_record(
-      record, is_held && is_served(*found->second) ? HoldingState::kHeld : HoldingState::kAbsent);
+  announce_record(record, is_held);
   delegate_->handle_durable_record(*record);
   remove_superseded(*record);
 }
@@ -233,11 +232,21 @@ void Inventory::erase_unused_generations(const ContentId& content_id) {
 }
 
 void Inventory::update_announcements() {
-  for (const auto& [reference, entry] : entries_) {
-    if (entry->held_record)
-      routing_->add_local_record(entry->held_record,
-                                 is_served(*entry) ? HoldingState::kHeld : HoldingState::kAbsent);
-  }
+  const auto announce_if_durable = [this](const RecordPointer& record) {
+    if (record && writer_->is_durable(CommittedRecord{*record})) announce_record(record, false);
+  };
+  for (const auto& [reference, entry] : entries_)
+    entry->held_record ? announce_record(entry->held_record, true) : announce_if_durable(entry->record);
+  for (const auto& [key, record] : contentless_records_) announce_if_durable(record);
+}
+
+void Inventory::announce_record(const RecordPointer& record, bool is_held) {
+  HoldingState state = is_held ? HoldingState::kHeld : HoldingState::kAbsent;
+  if (!std::holds_alternative<Tombstone>(record->change) &&
+      !routing_->get_catalog().get_trust_store().is_key_trusted(record->get_publisher_key(),
+                                                                record->get_name()))
+    state = HoldingState::kUntrusted;
+  routing_->add_local_record(record, state);
 }
 
 bool Inventory::is_served(const Entry& entry) const {

@@ -74,7 +74,7 @@ class Inventory {
   /// Reads all records from disk, and writes the lost or corrupt ones again.
   void repair_records() { writer_->repair_records(); }
 
-  /// Announces or withdraws each held content after the trust store has changed.
+  /// Announces each record again after the trust store has changed.
   void update_announcements();
 
   /// Returns false if the content was already marked.
@@ -116,6 +116,7 @@ class Inventory {
   void write_upload_record(const Entry& entry);
   void write_record(const RecordPointer& record, bool is_complete);
   void handle_durable_record(const RecordPointer& record, bool is_complete);
+  void announce_record(const RecordPointer& record, bool is_held);
   void remove_superseded(const NameRecord& record);
 
   /// Returns the uncommitted aliases whose generations no other entry keeps after the removal.

@@ -36,6 +36,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   }
   const MemberId member_id{load_big_endian(fingerprint_.data(), sizeof(MemberId))};
   if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
+  previous_origin_count_ = record_.origin_count;
   if (configured_count > 0 && configured_count != record_.configured_count)
     record_.origin_count = record_.configured_count = configured_count;
   write_record();
@@ -49,11 +50,12 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   if (origin_ids != read_origin_ids_ || (phase_ == Phase::kReadingLogs && now >= next_read_time_)) {
     read_origin_ids_ = std::move(origin_ids);
     next_read_time_ = now + kCatchUpRetryInterval;
-    routing_->read_logs(now, [this](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
-      // Waiting for every reachable origin also covers a rollback that the fingerprint cannot detect.
-      if (is_last) handle_reports(reports);
-      return is_last;
-    });
+    routing_->read_logs(
+        now, [this, unix_time](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
+          // Waiting for every reachable origin also covers a rollback that the fingerprint cannot detect.
+          if (is_last) handle_reports(reports, unix_time);
+          return is_last;
+        });
     deadline = now;
   }
   // An intact store has all that it has acknowledged, so a full disk must not keep it from the vote that
@@ -91,14 +93,18 @@ void Membership::advance_replicated_version() {
   }
 }
 
-void Membership::handle_reports(std::span<const OriginReport> reports) {
+void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t unix_time) {
   size_t origin_count = get_origin_count(reports);
   if (std::ranges::any_of(reports,
                           [](const OriginReport& report) { return report.status.origin_count > 0; })) {
     // A configured origin does not keep the counts of others, or the count could never be lowered.
     raise_origin_count(record_.configured_count > 0 ? reports.size() : origin_count);
-  } else {
+  } else if (routing_->has_configured_peer()) {
     origin_count = std::max<size_t>(2, origin_count + routing_->count_unconnected_peers());
+  } else {
+    // The origins that a publisher or a router shows can be any subset, and another subset could vote too.
+    wait_reason_ = "no origin knows the number of origins; restart each one with --origin-count";
+    return;
   }
   update_members(reports);
   if (phase_ != Phase::kReadingLogs) return;
@@ -123,7 +129,24 @@ void Membership::handle_reports(std::span<const OriginReport> reports) {
   }
   for (const OriginReport& report : reports)
     record_.max_round = std::max(record_.max_round, report.status.max_round);
+  if (intact_count < get_read_quorum(std::max(origin_count, previous_origin_count_)) &&
+      has_history(reports)) {
+    spdlog::warn("too few stores are intact to show every committed change, so sequence numbers skip ahead");
+    // Publishers take the epoch from the round. No name changes often enough to overtake the clock.
+    record_.max_round = std::max(record_.max_round + kSlotsPerEpoch, unix_time - get_slot(unix_time));
+  }
   store_logs(origin_count);
+}
+
+bool Membership::has_history(std::span<const OriginReport> reports) const {
+  const auto is_restored = [](const OriginReport& report) {
+    return report.status.state == VoterState::kIncomplete && report.status.max_round > 0;
+  };
+  const Catalog& catalog = routing_->get_catalog();
+  return std::ranges::any_of(reports, is_restored) ||
+         std::ranges::any_of(catalog.list_names(), [&](const std::string& name) {
+           return catalog.get_records(name).get_sequence_number() > 0;
+         });
 }
 
 void Membership::update_members(std::span<const OriginReport> reports) {

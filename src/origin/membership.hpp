@@ -40,7 +40,11 @@ class Membership {
   };
 
   void advance_replicated_version();
-  void handle_reports(std::span<const OriginReport> reports);
+  void handle_reports(std::span<const OriginReport> reports, uint64_t unix_time);
+
+  /// Returns false if the network is new, or has only the records of store format 1.
+  [[nodiscard]] bool has_history(std::span<const OriginReport> reports) const;
+
   void update_members(std::span<const OriginReport> reports);
 
   /// Returns whether another store has taken the position of this one, whose votes it may have replaced.
@@ -58,6 +62,7 @@ class Membership {
   Phase phase_ = Phase::kReadingLogs;
   bool is_new_store_;
   bool is_discovering_ = true;
+  size_t previous_origin_count_ = 0;  ///< Before --origin-count of this run was applied.
   uint64_t initial_round_ = 0;
   uint64_t durable_round_ = 0;
   uint64_t replicated_version_ = 0;  ///< See VoterStatus.

@@ -72,7 +72,14 @@ Publication Publisher::publish_version(const Request& request) const {
 
 void Publisher::unpublish_name(const std::string& name) const {
   run_operation(*context_, [&](const PublisherContext& context) {
-    rankcast::unpublish_name(context, get_or_throw(parse_content_reference(name)));
+    rankcast::unpublish_name(context, get_or_throw(parse_content_reference(name)),
+                             LiveChannelPolicy::kRefuse);
+  });
+}
+
+void Publisher::force_unpublish_name(const std::string& name) const {
+  run_operation(*context_, [&](const PublisherContext& context) {
+    rankcast::unpublish_name(context, get_or_throw(parse_content_reference(name)), LiveChannelPolicy::kForce);
   });
 }
 

@@ -99,6 +99,11 @@ rankcast_status rankcast_unpublish_name(const rankcast_publisher* publisher, con
       [&] { check_pointer(publisher, "publisher")->unpublish_name(check_pointer(name, "name")); });
 }
 
+rankcast_status rankcast_force_unpublish_name(const rankcast_publisher* publisher, const char* name) {
+  return catch_errors(
+      [&] { check_pointer(publisher, "publisher")->force_unpublish_name(check_pointer(name, "name")); });
+}
+
 rankcast_status rankcast_release_name(const rankcast_publisher* publisher, const char* name,
                                       uint64_t release_time_us) {
   return catch_errors([&] {

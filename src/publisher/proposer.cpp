@@ -150,8 +150,8 @@ void Proposer::finish_call(TimePoint now) {
 void Proposer::choose_proposal(TimePoint now) {
   const RecordSet& records = get_records();
   const uint64_t sequence_number = records.get_sequence_number();
-  if (own_proposal_ && sequence_number >= own_proposal_->sequence_number) {
-    may_be_superseded_ |= sequence_number > own_proposal_->sequence_number;
+  if (own_proposal_ && !is_slot_open(own_proposal_->sequence_number, sequence_number)) {
+    may_be_superseded_ |= std::is_neq(compare_slots(sequence_number, own_proposal_->sequence_number));
     if (is_own_proposal(*records.get_records().front())) {
       proposal_ = *own_proposal_;
       start_commit();
@@ -168,7 +168,9 @@ void Proposer::choose_proposal(TimePoint now) {
     finish_read(now, {});
     return;
   }
-  const Result<NameChange> change = options_.choose_change(records);
+  Result<NameChange> change = options_.choose_change(records);
+  if (change && options_.check_channels && !has_proposed())
+    change = options_.check_channels(records, list_channel_names()).and_then([&] { return change; });
   if (may_be_superseded_ && !(change && is_in_effect(*change, records))) {
     // Proposing again could apply the change twice, and undo the change that has followed it.
     result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");
@@ -177,9 +179,19 @@ void Proposer::choose_proposal(TimePoint now) {
   } else if (holder_ids_.size() < options_.required_holder_count) {
     abandon_ballot(now);
   } else {
-    own_proposal_ = {sequence_number + 1, *change};
+    // An earlier ballot may have chosen the proposal, so its number must not change.
+    own_proposal_ = {own_proposal_ ? own_proposal_->sequence_number
+                                   : records.choose_next_sequence_number(*change, get_epoch(ballot_.round)),
+                     *change};
     start_accept(*own_proposal_);
   }
+}
+
+std::set<std::string> Proposer::list_channel_names() const {
+  std::set<std::string> channel_names;
+  for (const auto& [report, result] : call_->list_answers())
+    channel_names.insert(result.channel_names.begin(), result.channel_names.end());
+  return channel_names;
 }
 
 bool Proposer::are_records_replicated() const {

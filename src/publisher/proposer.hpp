@@ -24,6 +24,10 @@ struct ProposerOptions {
   /// The change withdraws any content, so it need not wait for an origin that may have the last copy of an
   /// unfinished publish.
   bool is_withdrawal = false;
+
+  /// If set, runs before the first proposal, with the channels that some origin shows as pointing to the
+  /// name. Those include every committed one. An error ends the operation.
+  std::function<Result<>(const RecordSet&, const std::set<std::string>& channel_names)> check_channels;
 };
 
 /// Returns a change that leaves the name as `records` have it.
@@ -73,6 +77,7 @@ class Proposer final : private RoutingDelegate {
   void found_network_if_new();
   void finish_call(TimePoint now);
   void choose_proposal(TimePoint now);
+  [[nodiscard]] std::set<std::string> list_channel_names() const;
   [[nodiscard]] bool are_records_replicated() const;
 
   /// Ends the operation with a `result` that follows from the current records, once a majority has them.

@@ -1,5 +1,7 @@
 #include "publishing/name_operations.hpp"
 
+#include <fmt/ranges.h>
+
 #include "base/timestamp.hpp"
 #include "io/system.hpp"
 #include "publishing/content_aliases.hpp"
@@ -38,13 +40,73 @@ void collect_aliases_or_warn(const PublisherContext& context, const std::string&
   }
 }
 
+/// One origin's report of a channel can be outdated, so this asks a majority.
+bool does_channel_resolve_to(const PublisherContext& context, const std::string& channel_name,
+                             const ContentReference& reference, const RecordSet& records) {
+  try {
+    return std::ranges::any_of(
+        resolve_reference({channel_name}, look_up_name(context, channel_name), records),
+        [&](const auto& manifest) { return matches_reference(*manifest, reference); });
+  } catch (const CommandError& error) {
+    if (error.get_code() != ErrorCode::kUntrusted) throw;
+    return true;  // The key is not trusted for the channel, so the report cannot be checked.
+  }
+}
+
+/// A channel is live if its target is public. Breaking any other one only needs a warning.
+void check_broken_channels(const PublisherContext& context, const ContentReference& reference,
+                           const RecordSet& records, std::set<std::string> channel_names,
+                           LiveChannelPolicy policy) {
+  std::erase_if(channel_names, [&](const std::string& channel_name) {
+    return !does_channel_resolve_to(context, channel_name, reference, records);
+  });
+  if (channel_names.empty()) return;
+  const std::string names = fmt::to_string(fmt::join(channel_names, ", "));
+  const auto manifest = records.find_manifest(reference);
+  if (policy == LiveChannelPolicy::kRefuse && manifest && !manifest->is_embargoed()) {
+    throw CommandError(
+        {ErrorCode::kConflict,
+         fmt::format("cannot unpublish {}: it is the target of the channel {}\n  run `rankcast channel "
+                     "set` with another name first, or add --force",
+                     reference.name, names)});
+  }
+  context.handle_warning(fmt::format("fetches of {} will fail until the next `rankcast channel set`", names));
+}
+
+/// The vote reports the channels that point to the name. It stops for new ones, and restarts after their
+/// check.
+NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentReference& reference,
+                                LiveChannelPolicy policy) {
+  std::set<std::string> checked_names;
+  std::set<std::string> unchecked_names;
+  RecordSet target_records;
+  NameChangeRequest request = make_unpublish_request(reference, get_unix_timestamp(), context.private_key);
+  request.proposer_options.check_channels = [&](const RecordSet& records,
+                                                const std::set<std::string>& channel_names) -> Result<> {
+    target_records = records;
+    std::ranges::set_difference(channel_names, checked_names,
+                                std::inserter(unchecked_names, unchecked_names.end()));
+    if (unchecked_names.empty()) return {};
+    return make_error(ErrorCode::kConflict, "a channel may point to {}", reference.name);
+  };
+  while (true) {
+    try {
+      return run_name_change(context, request);
+    } catch (const CommandError& error) {
+      if (error.get_code() != ErrorCode::kConflict || unchecked_names.empty()) throw;
+    }
+    checked_names.insert(unchecked_names.begin(), unchecked_names.end());
+    check_broken_channels(context, reference, target_records, std::exchange(unchecked_names, {}), policy);
+  }
+}
+
 }  // namespace
 
-NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference) {
+NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference,
+                                 LiveChannelPolicy policy) {
   NameChangeOutcome outcome;
   try {
-    outcome = run_name_change(context,
-                              make_unpublish_request(reference, get_unix_timestamp(), context.private_key));
+    outcome = withdraw_name(context, reference, policy);
   } catch (const CommandError& error) {
     // A killed publish can have left aliases.
     if (error.get_code() == ErrorCode::kNotFound) collect_aliases_or_warn(context, reference.name);

@@ -5,8 +5,12 @@
 
 namespace rankcast {
 
+/// What an unpublish does if the name is public, and the target of a channel.
+enum class LiveChannelPolicy : uint8_t { kRefuse, kForce };
+
 /// Also frees the data that only unpublished versions have used.
-NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference);
+NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference,
+                                 LiveChannelPolicy policy);
 
 /// `release_time` is as in Embargo.
 NameChangeOutcome release_name(const PublisherContext& context, const ContentReference& reference,

@@ -13,7 +13,7 @@ Result<std::shared_ptr<const Manifest>> OutputFetcher::fetch_content(const std::
                        .name = name,
                        .trust_store = trust_store,
                        .timeout = timeout,
-                       .resolve = {EmbargoPolicy::kAccept}};
+                       .resolve = {embargo_policy}};
   for (const OriginEndpoint& endpoint : endpoints) {
     options.paths.push_back({.routers = {{.remote = endpoint.address}}, .label = endpoint.label});
   }

@@ -15,6 +15,9 @@ struct OutputFetcher {
   /// Runs ten times per second.
   std::function<void(TimePoint, FetchNode&)> handle_tick;
 
+  /// With kAccept, an outdated router can supply the manifest of a released name without its key.
+  EmbargoPolicy embargo_policy = EmbargoPolicy::kFail;
+
   /// Blocks until the fetch has ended, and returns the manifest of `name`.
   [[nodiscard]] Result<std::shared_ptr<const Manifest>> fetch_content(const std::string& name,
                                                                       const OutputFactory& make_output) const;

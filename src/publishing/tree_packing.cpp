@@ -18,12 +18,14 @@ OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherO
   const auto trust_store =
       std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications)));
   trust_store->add_key(derive_public_key(options.private_key));
-  return {options.origins, trust_store, options.timeout, [&progress](TimePoint /*now*/, FetchNode& node) {
+  return {options.origins, trust_store, options.timeout,
+          [&progress](TimePoint /*now*/, FetchNode& node) {
             progress.begin_step("reading the base", 0);
             if (!progress.add_completed_bytes(node.get_counters().generations_verified * kGenerationBytes)) {
               node.cancel_fetch();
             }
-          }};
+          },
+          EmbargoPolicy::kAccept};
 }
 
 Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,

@@ -23,6 +23,26 @@ void Catalog::set_trust_store(TrustStore trust_store) {
   ++revision_;
 }
 
+bool Catalog::is_key_trusted(const PublicKey& public_key, std::string_view name) const {
+  if (!trust_store_.is_key_trusted(public_key, name)) return false;
+  const std::vector<StoredEntry>& entries = get_name(name).entries;
+  const auto rejects_key = [&](const StoredEntry& stored) {
+    return stored.entry.state == HoldingState::kUntrusted &&
+           stored.entry.record->get_publisher_key() == public_key;
+  };
+  if (std::ranges::none_of(entries, rejects_key)) return true;
+  std::set<StoreId> store_ids;
+  std::set<StoreId> rejecting_store_ids;
+  size_t origin_count = 0;
+  for (const StoredEntry& stored : entries) {
+    const OriginDescription& description = logs_.at(stored.origin_id).state.description;
+    origin_count = std::max<size_t>(origin_count, description.origin_count);
+    store_ids.insert(description.store_id);
+    if (rejects_key(stored)) rejecting_store_ids.insert(description.store_id);
+  }
+  return rejecting_store_ids.size() < get_majority(origin_count > 0 ? origin_count : store_ids.size());
+}
+
 LogState& Catalog::open_log(const KnownOrigin& origin) {
   const OriginCredential& credential = origin.credentials.back();
   LogState& state = logs_[credential.origin_id].state;
@@ -34,11 +54,12 @@ LogState& Catalog::open_log(const KnownOrigin& origin) {
 void Catalog::remove_log(NodeId origin_id) {
   for (const auto& item : logs_.at(origin_id).names_by_version) {
     const auto name = item.second;
+    if (has_untrusted_entry(name->second)) note_change(name);
     entry_count_ -= std::erase_if(name->second.entries, [&](const StoredEntry& stored) {
       return stored.origin_id == origin_id && stored.entry.version == item.first;
     });
     if (!name->second.entries.empty()) continue;
-    remove_from_content_index(name);
+    remove_from_indexes(name);
     names_.erase(name);
   }
   logs_.erase(origin_id);
@@ -95,6 +116,7 @@ void Catalog::store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck c
   if (!intern_record(entry, check)) return;
 
   const auto name = names_.try_emplace(entry.record->get_name()).first;
+  if (entry.state == HoldingState::kUntrusted || has_untrusted_entry(name->second)) note_change(name);
   std::vector<StoredEntry>& entries = name->second.entries;
   for (const StoredEntry& other : entries) {
     if (!is_replaced(other)) continue;
@@ -128,7 +150,7 @@ void Catalog::remove_unlogged_names() {
     const auto name = next++;
     if (!name->second.entries.empty()) continue;
     note_change(name);
-    remove_from_content_index(name);
+    remove_from_indexes(name);
     names_.erase(name);
     ++revision_;
   }
@@ -195,6 +217,21 @@ std::set<ContentId> Catalog::take_revoked_contents() {
   return std::exchange(revocation_candidates_, {});
 }
 
+std::vector<std::shared_ptr<const Manifest>> Catalog::resolve_reference(
+    const ContentReference& reference) const {
+  const RecordSet& records = get_records(reference.name);
+  return rankcast::resolve_reference(reference, records, get_records(records.follow_channel(reference).name));
+}
+
+std::vector<std::string> Catalog::list_channels(const std::string& target_name) const {
+  std::vector<std::string> channel_names;
+  for (auto item = channels_by_target_.lower_bound({target_name, {}});
+       item != channels_by_target_.end() && item->first == target_name; ++item) {
+    if (!resolve_reference({std::string(item->second)}).empty()) channel_names.emplace_back(item->second);
+  }
+  return channel_names;
+}
+
 std::vector<RecordPointer> Catalog::list_records_missing_from(std::span<const NodeId> origin_ids) const {
   std::vector<RecordPointer> records;
   for (const auto& [name, state] : names_) {
@@ -232,9 +269,10 @@ std::optional<Vote> Catalog::find_pending_vote(std::string_view name) const {
   const NameState& state = get_name(name);
   std::optional<Vote> highest;
   for (const auto& [origin_id, entry] : state.entries) {
-    if (!entry.ballot || entry.record->sequence_number <= state.records.get_sequence_number()) continue;
+    if (!entry.ballot || !is_slot_open(entry.record->sequence_number, state.records.get_sequence_number()))
+      continue;
     Vote vote{*entry.ballot, *entry.record};
-    if (!highest || vote.get_precedence() > highest->get_precedence()) highest = std::move(vote);
+    if (!highest || vote.takes_precedence_over(*highest)) highest = std::move(vote);
   }
   return highest;
 }
@@ -347,15 +385,24 @@ void Catalog::add_record(NameMap::iterator name, const RecordPointer& record) {
   RecordSet& records = name->second.records;
   if (records.covers_record(*record)) return;
   note_change(name);
-  remove_from_content_index(name);
+  remove_from_indexes(name);
   records.add_record(record);
   for (const auto& manifest : records.list_manifests())
     names_by_content_.emplace(manifest->content_id, name->first);
+  if (const ChannelPointer* pointer = records.find_channel_pointer())
+    channels_by_target_.emplace(pointer->target.name, name->first);
 }
 
-void Catalog::remove_from_content_index(NameMap::iterator name) {
+void Catalog::remove_from_indexes(NameMap::iterator name) {
   for (const auto& manifest : name->second.records.list_manifests())
     names_by_content_.erase({manifest->content_id, name->first});
+  if (const ChannelPointer* pointer = name->second.records.find_channel_pointer())
+    channels_by_target_.erase({pointer->target.name, name->first});
+}
+
+bool Catalog::has_untrusted_entry(const NameState& name) {
+  return std::ranges::any_of(
+      name.entries, [](const StoredEntry& stored) { return stored.entry.state == HoldingState::kUntrusted; });
 }
 
 void Catalog::note_change(NameMap::const_iterator name) {

@@ -34,8 +34,11 @@ class Catalog {
 
   void set_trust_store(TrustStore trust_store);
   [[nodiscard]] const TrustStore& get_trust_store() const { return trust_store_; }
+
+  /// Returns whether this node trusts the key for `name`, and no majority of the origins rejects it there.
+  [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;
   [[nodiscard]] bool is_trusted(const Manifest& manifest) const {
-    return trust_store_.is_key_trusted(manifest.publisher_key, manifest.name);
+    return is_key_trusted(manifest.publisher_key, manifest.name);
   }
 
   /// Creates the log if it does not exist.
@@ -89,6 +92,13 @@ class Catalog {
 
   /// Returns the current records. They outlive the logs that brought them while any log has the name.
   [[nodiscard]] const RecordSet& get_records(std::string_view name) const { return get_name(name).records; }
+
+  /// Returns the manifests that match `reference` or, for a channel, its target. They need not be trusted.
+  [[nodiscard]] std::vector<std::shared_ptr<const Manifest>> resolve_reference(
+      const ContentReference& reference) const;
+
+  /// Returns the channels that resolve to a manifest of `target_name`.
+  [[nodiscard]] std::vector<std::string> list_channels(const std::string& target_name) const;
 
   /// Returns the current records that none of `origin_ids` has in its log.
   [[nodiscard]] std::vector<RecordPointer> list_records_missing_from(
@@ -172,9 +182,11 @@ class Catalog {
   /// Replaces the record of `entry` by an equal one that is stored. Returns false if it is invalid.
   bool intern_record(CatalogEntry& entry, SignatureCheck check);
   void add_record(NameMap::iterator name, const RecordPointer& record);
-  void remove_from_content_index(NameMap::iterator name);
+  void remove_from_indexes(NameMap::iterator name);
 
-  /// Call it before a change of the name's records or of the trust store.
+  static bool has_untrusted_entry(const NameState& name);
+
+  /// Call it before a change of the name's records or of the trust in them.
   void note_change(NameMap::const_iterator name);
 
   TrustStore trust_store_;
@@ -182,6 +194,7 @@ class Catalog {
 
   /// Indexes the current manifests. The views are keys of `names_`.
   std::set<std::pair<ContentId, std::string_view>> names_by_content_;
+  std::set<std::pair<std::string, std::string_view>> channels_by_target_;
   std::map<NodeId, Log> logs_;
   std::set<std::string> changed_names_;
   std::set<ContentId> revocation_candidates_;

@@ -7,7 +7,8 @@ std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const st
   if (is_hidden_name(name, name_prefix, audience)) return {};
   const RecordSet& own_records = catalog.get_records(name);
   const ChannelPointer* pointer = own_records.find_channel_pointer();
-  if (pointer != nullptr && !catalog.get_trust_store().is_key_trusted(pointer->publisher_key, name))
+  if (pointer != nullptr &&
+      (!catalog.is_key_trusted(pointer->publisher_key, name) || catalog.resolve_reference({name}).empty()))
     return {};
   const ContentReference target = own_records.follow_channel({.name = name});
   std::vector<RecordPointer> records;

@@ -51,7 +51,7 @@ bool is_absence_confirmed(const ContentReference& reference, std::span<const Cat
   if (!records) return false;
   const ContentReference target = records->follow_channel(reference);
   const std::optional<RecordSet> target_records = find_confirmed_records(target.name, answers);
-  return target_records && !target_records->find_manifest(target);
+  return target_records && resolve_reference(reference, *records, *target_records).empty();
 }
 
 /// Each committed record is on an origin of every read quorum, so a page on which one agrees lacks none.

@@ -225,9 +225,8 @@ std::optional<DirectoryStatus> NameDirectory::find_publication_status(
     const ContentReference& reference) const {
   std::optional<DirectoryStatus> status;
   if (is_untrusted_channel(reference.name)) return DirectoryStatus::kUntrusted;
-  const ContentReference target = catalog_->get_records(reference.name).follow_channel(reference);
-  for (const auto& manifest : catalog_->get_records(target.name).list_manifests()) {
-    if (!matches_reference(*manifest, target) || manifest->is_alias()) continue;
+  for (const auto& manifest : catalog_->resolve_reference(reference)) {
+    if (manifest->is_alias()) continue;
     if (catalog_->is_trusted(*manifest)) return DirectoryStatus::kOk;
     status = DirectoryStatus::kUntrusted;
   }
@@ -260,7 +259,7 @@ std::vector<std::string_view> NameDirectory::add_listing_page(const OpenRequest&
 
 bool NameDirectory::is_untrusted_channel(const std::string& name) const {
   const ChannelPointer* pointer = catalog_->get_records(name).find_channel_pointer();
-  return pointer != nullptr && !catalog_->get_trust_store().is_key_trusted(pointer->publisher_key, name);
+  return pointer != nullptr && !catalog_->is_key_trusted(pointer->publisher_key, name);
 }
 
 std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name, const OpenRequest& open) const {

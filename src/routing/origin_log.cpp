@@ -28,9 +28,14 @@ OriginLog::OriginLog(const KnownOrigin& origin, const SigningKey& run_signer, Ca
 }
 
 void OriginLog::add_record(const RecordPointer& record, HoldingState state) {
-  if (state != HoldingState::kAbsent) {
-    const auto damaged = damaged_contents_.find(record->get_manifest()->content_id);
-    state = damaged == damaged_contents_.end() ? HoldingState::kHeld : damaged->second.state;
+  const Manifest* manifest = record->get_manifest();
+  if (manifest != nullptr && damaged_contents_.contains(manifest->content_id)) {
+    DamagedContent& damaged = damaged_contents_.at(manifest->content_id);
+    damaged.withdrawn_names.erase(manifest->name);
+    if (damaged.is_withdrawn && state == HoldingState::kHeld) {
+      damaged.withdrawn_names.insert(manifest->name);
+      state = HoldingState::kAbsent;
+    }
   }
   append_entry({.state = state, .record = record});
 }
@@ -47,13 +52,15 @@ bool OriginLog::mark_current() {
 
 void OriginLog::end_withdrawal(TimePoint now, const ContentId& content_id) {
   const auto damaged = damaged_contents_.find(content_id);
-  if (damaged != damaged_contents_.end() && damaged->second.state == HoldingState::kDamaged &&
+  if (damaged != damaged_contents_.end() && damaged->second.is_withdrawn &&
       now >= damaged->second.state_end_time - kMaxWithdrawalTime + kMinWithdrawalTime)
     damaged->second.state_end_time = TimePoint();
 }
 
 void OriginLog::mark_repaired(const ContentId& content_id) {
-  if (damaged_contents_.erase(content_id) > 0) announce_again(content_id);
+  if (!damaged_contents_.contains(content_id)) return;
+  announce_withdrawal(content_id, {});
+  damaged_contents_.erase(content_id);
 }
 
 TimePoint OriginLog::poll(TimePoint now) {
@@ -62,14 +69,12 @@ TimePoint OriginLog::poll(TimePoint now) {
     const bool has_other_holder =
         !routes_->get_anycast_route(catalog_->find_holders(content_id)).next_hops.empty();
     const bool has_expired = now >= damaged.state_end_time;
-    if (damaged.state == HoldingState::kHeld && has_other_holder && has_expired) {
-      damaged = {.state = HoldingState::kDamaged, .state_end_time = now + kMaxWithdrawalTime};
-      announce_again(content_id);
-    } else if (damaged.state == HoldingState::kDamaged && (!has_other_holder || has_expired)) {
+    if (!damaged.is_withdrawn && has_other_holder && has_expired) {
+      announce_withdrawal(content_id, {.is_withdrawn = true, .state_end_time = now + kMaxWithdrawalTime});
+    } else if (damaged.is_withdrawn && (!has_other_holder || has_expired)) {
       const Duration backoff =
           1ms + from_seconds(random_.sample_uniform() * to_seconds(kMaxWithdrawalBackoff));
-      damaged = {.state = HoldingState::kHeld, .state_end_time = now + backoff};
-      announce_again(content_id);
+      announce_withdrawal(content_id, {.state_end_time = now + backoff});
     }
     if (damaged.state_end_time > now) deadline = std::min(deadline, damaged.state_end_time);
   }
@@ -91,9 +96,12 @@ void OriginLog::append_entry(CatalogEntry entry) {
                       Catalog::SignatureCheck::kDone);
 }
 
-void OriginLog::announce_again(const ContentId& content_id) {
+void OriginLog::announce_withdrawal(const ContentId& content_id, DamagedContent state) {
+  const DamagedContent previous = std::exchange(damaged_contents_.at(content_id), std::move(state));
   for (const CatalogEntry& entry : catalog_->find_entries(node_id_, content_id)) {
-    if (entry.state != HoldingState::kAbsent) add_record(entry.record, entry.state);
+    if (entry.ballot || !entry.record->has_content(content_id)) continue;
+    if (entry.state == HoldingState::kHeld || previous.withdrawn_names.contains(entry.record->get_name()))
+      add_record(entry.record, HoldingState::kHeld);
   }
 }
 

@@ -28,12 +28,15 @@ class OriginLog {
 
  private:
   struct DamagedContent {
-    HoldingState state = HoldingState::kHeld;
+    bool is_withdrawn = false;
+    std::set<std::string> withdrawn_names;  ///< Those that are held, but announced as absent.
     TimePoint state_end_time = TimePoint::min();
   };
 
   void append_entry(CatalogEntry entry);
-  void announce_again(const ContentId& content_id);
+
+  /// Starts or ends the withdrawal of a damaged content, according to `state`.
+  void announce_withdrawal(const ContentId& content_id, DamagedContent state);
 
   NodeId node_id_;
   const SigningKey* run_signer_;

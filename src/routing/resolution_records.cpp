@@ -23,16 +23,15 @@ RecordPointer ResolutionRecords::find_channel_record() const {
 }
 
 std::vector<std::shared_ptr<const Manifest>> ResolutionRecords::list_manifests() const {
-  const ContentReference target = records_.follow_channel(reference_);
-  auto manifests = get_records(target.name).list_manifests();
-  std::erase_if(manifests, [&](const auto& manifest) { return !matches_reference(*manifest, target); });
-  return manifests;
+  return resolve_reference(reference_, records_, get_records(records_.follow_channel(reference_).name));
 }
 
 std::optional<std::string> ResolutionRecords::find_withdrawal_reason() const {
   const ContentReference target = records_.follow_channel(reference_);
   const RecordSet& records = get_records(target.name);
-  if (records.get_records().empty() || records.find_manifest(target)) return std::nullopt;
+  if (records.get_records().empty() || !list_manifests().empty()) return std::nullopt;
+  if (records.find_manifest(target))
+    return fmt::format("its target {} was unpublished after the channel was set", target.name);
   const char* state = std::holds_alternative<Tombstone>(records.get_records().front()->change)
                           ? "was unpublished"
                           : "is published with different content";

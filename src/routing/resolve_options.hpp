@@ -20,8 +20,9 @@ struct ResolveOptions {
   /// The operation waits while the name is a channel whose record has at most this sequence number.
   uint64_t after_channel_version = 0;
 
-  /// Records of the name from earlier runs. Each counts like the record of a path, if it is trusted.
-  std::vector<NameRecord> saved_records;
+  /// If set, returns the records of the name that earlier and concurrent runs have saved. Each counts like
+  /// the record of a path, if it is trusted. An error ends the operation.
+  std::function<Result<std::vector<NameRecord>>()> load_channel_records;
 
   /// If set, receives each newer record of a channel before its manifest is delivered. An error ends the
   /// operation.

@@ -43,13 +43,30 @@ void Resolver::start_operation(DirectoryOperation operation, const ContentRefere
   handler_ = std::move(handler);
   options_ = std::move(options);
   records_ = ResolutionRecords(reference);
-  for (const NameRecord& record : options_.saved_records) std::ignore = accept_record(record, reference.name);
-  saved_sequence_number_ = records_.get_records(reference.name).get_sequence_number();
+  saved_sequence_number_ = 0;
+  state_result_ = {};
   holders_.clear();
   outranking_record_.reset();
   newest_manifest_ = delivered_manifest_ = nullptr;
   error_time_ = kNoDeadline;
   is_record_confirmed_ = was_waiting_ = false;
+  load_channel_records();
+}
+
+void Resolver::load_channel_records() {
+  if (!options_.load_channel_records) return;
+  const std::string name = get_request().reference.name;
+  const uint64_t previous_number = records_.get_records(name).get_sequence_number();
+  state_result_ = options_.load_channel_records().map([&](const std::vector<NameRecord>& saved_records) {
+    for (const NameRecord& record : saved_records) std::ignore = accept_record(record, name);
+  });
+  if (!state_result_) is_record_confirmed_ = false;
+  if (records_.get_records(name).get_sequence_number() == previous_number) return;
+  saved_sequence_number_ = records_.get_records(name).get_sequence_number();
+  newest_manifest_ = nullptr;
+  is_record_confirmed_ = false;
+  has_restarted_request_ = true;
+  start_request(get_request());  // The replies so far were checked against an older record.
 }
 
 Result<> Resolver::accept_rows(const DirectoryReply& reply) {
@@ -112,6 +129,8 @@ Result<> Resolver::check_channel_version(const DirectoryReply& reply) const {
 }
 
 TimePoint Resolver::report_result(TimePoint now) {
+  if (state_result_) save_channel_record();
+  if (std::exchange(has_restarted_request_, false)) return now;  // The next poll has the paths again.
   update_outranking_record();
   if (std::exchange(was_waiting_, is_waiting()) || was_waiting_) wait_end_time_ = now;
   if (is_waiting()) repeat_unconfirmed_requests(now);
@@ -154,18 +173,19 @@ Resolution Resolver::get_resolution() const {
           wait_end_time_};
 }
 
-Result<> Resolver::save_channel_record() {
+void Resolver::save_channel_record() {
   const RecordSet& records = records_.get_records(get_request().reference.name);
   const bool has_been_channel = saved_sequence_number_ > 0 || records.find_channel_pointer() != nullptr;
   if (!options_.save_channel_record || !has_been_channel ||
       records.get_sequence_number() <= saved_sequence_number_)
-    return {};
+    return;
   saved_sequence_number_ = records.get_sequence_number();
-  return options_.save_channel_record(*records.get_records().front());
+  state_result_ = options_.save_channel_record(*records.get_records().front());
+  if (state_result_) load_channel_records();
 }
 
 std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answered) {
-  if (const Result<> result = save_channel_record(); !result) return result.error();
+  if (!state_result_) return state_result_.error();
   // A launcher that waits for the next version must also see the rollback that follows a withdrawal.
   if (is_waiting() && !newest_manifest_) return std::nullopt;
   // A router can replay both a manifest and its withdrawal, although the name has been published again.

@@ -20,6 +20,10 @@ class Resolver final : public DirectoryClient {
   /// Returns whether, at the last poll(), no path could still replace the manifest that was delivered last.
   [[nodiscard]] bool is_record_confirmed() const { return is_record_confirmed_; }
 
+  /// Reads the saved records again, because a concurrent fetch can have installed a newer one. If so, the
+  /// delivered manifest is no longer confirmed. Call it before a commit, while the output is locked.
+  void load_channel_records();
+
   /// Returns whether the newest record is one that ResolveOptions says to wait past.
   [[nodiscard]] bool is_waiting() const;
   [[nodiscard]] Resolution get_resolution() const;
@@ -40,7 +44,7 @@ class Resolver final : public DirectoryClient {
   TimePoint report_result(TimePoint now) override;
 
   /// Passes a new record of a channel to ResolveOptions::save_channel_record.
-  Result<> save_channel_record();
+  void save_channel_record();
   [[nodiscard]] std::optional<Error> find_error(TimePoint now, bool have_paths_answered);
   [[nodiscard]] bool is_blocked_by_embargo() const;
 
@@ -64,9 +68,11 @@ class Resolver final : public DirectoryClient {
   std::shared_ptr<const Manifest> delivered_manifest_;
   std::optional<OutrankingRecord> outranking_record_;  ///< It holds until a path confirms the trusted one.
   uint64_t saved_sequence_number_ = 0;                 ///< Above 0 if the name is, or has been, a channel.
+  Result<> state_result_;                              ///< Of the last load or save of the channel's records.
   TimePoint error_time_ = kNoDeadline;
   TimePoint wait_end_time_;
   bool was_waiting_ = false;
+  bool has_restarted_request_ = false;
   bool is_record_confirmed_ = false;
 };
 

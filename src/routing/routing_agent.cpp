@@ -361,6 +361,14 @@ std::vector<NodeId> RoutingAgent::list_remote_origins() const {
 
 bool RoutingAgent::has_loading_logs() const { return implementation_->queries_.has_loading_logs(); }
 
+bool RoutingAgent::has_configured_peer() const {
+  const NeighborTable& neighbors = implementation_->neighbors_;
+  return std::ranges::any_of(neighbors.get_peers(), [&](const auto& peer) {
+    const FaceInfo* face = implementation_->faces_->find_face(peer.second);
+    return face == nullptr || face->remote_node_id != implementation_->node_id_;
+  });
+}
+
 size_t RoutingAgent::count_unconnected_peers() const {
   return std::ranges::count_if(implementation_->neighbors_.get_peers(), [this](const auto& peer) {
     const FaceInfo* face = implementation_->faces_->find_face(peer.second);

@@ -85,6 +85,9 @@ class RoutingAgent {
 
   /// Returns the number of configured peers that have no session.
   [[nodiscard]] size_t count_unconnected_peers() const;
+
+  /// Returns whether set_peers() has named another node than this one.
+  [[nodiscard]] bool has_configured_peer() const;
   [[nodiscard]] const Catalog& get_catalog() const;
   [[nodiscard]] const PeerGroup& get_peer_group() const;
 
@@ -103,7 +106,7 @@ class RoutingAgent {
   void start_origin(OriginDescription description);
   void set_voter_status(const VoterStatus& status);
 
-  /// These announce what is verified and durable. `state` is kHeld or kAbsent.
+  /// These announce what is verified and durable.
   void add_local_record(const RecordPointer& record, HoldingState state);
   void add_local_vote(const Vote& vote);
 

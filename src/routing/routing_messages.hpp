@@ -36,8 +36,8 @@ struct RouteUpdate {
 
 enum class HoldingState : uint8_t {
   kHeld,
-  kDamaged,  ///< Routes must lead to another holder until the copy is repaired.
-  kAbsent,
+  kUntrusted,  ///< The origin does not trust the key of the manifest or channel pointer.
+  kAbsent,     ///< Also while a damaged copy is withdrawn.
 };
 
 /// One change in the log of an origin: a record or a vote that its store has durably.

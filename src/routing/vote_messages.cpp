@@ -1,8 +1,15 @@
 #include "routing/vote_messages.hpp"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "base/message_fields.hpp"
 
 namespace rankcast {
+
+/// A grant has no reason, so that field holds its channel names. No name contains this character.
+constexpr char kChannelNameSeparator = '@';
 
 std::string_view to_string(VoterState state) {
   constexpr std::array kNames{"empty", "incomplete", "intact", "current"};
@@ -72,7 +79,10 @@ VoteRequest read_vote_request(ByteReader& reader) {
 
 void write_vote_result(ByteWriter& writer, const VoteResult& result) {
   write_enumerator(writer, result.outcome);
-  writer.write_string(result.reason);
+  writer.write_string(
+      result.channel_names.empty()
+          ? result.reason
+          : fmt::to_string(fmt::join(result.channel_names, std::string(1, kChannelNameSeparator))));
   writer.write_varint(result.promised_round);
   write_list(writer, result.stored_content_ids,
              [](ByteWriter& output, const ContentId& content_id) { output.write_bytes(content_id.bytes); });
@@ -80,10 +90,16 @@ void write_vote_result(ByteWriter& writer, const VoteResult& result) {
 }
 
 VoteResult read_vote_result(ByteReader& reader) {
-  return {reader.read_enum(VoteOutcome::kUntrusted), read_printable_text(reader), reader.read_varint(),
-          read_list(reader, kMaxStoredContentIds,
-                    [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; }),
-          read_optional(reader, std::mem_fn(&ByteReader::read_array<kSealedKeyBytes>))};
+  VoteResult result{reader.read_enum(VoteOutcome::kUntrusted), read_printable_text(reader),
+                    reader.read_varint(),
+                    read_list(reader, kMaxStoredContentIds,
+                              [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; }),
+                    read_optional(reader, std::mem_fn(&ByteReader::read_array<kSealedKeyBytes>))};
+  if (result.outcome != VoteOutcome::kGranted) return result;
+  const std::string text = std::exchange(result.reason, {});
+  for (const auto part : std::views::split(text, kChannelNameSeparator))
+    result.channel_names.emplace_back(part.begin(), part.end());
+  return result;
 }
 
 }  // namespace rankcast

@@ -12,6 +12,9 @@ inline constexpr Duration kOriginDiscoveryTime = 2s;
 
 inline constexpr size_t kMaxStoredContentIds = 256;
 
+/// Keeps a grant below kMaxMessageBytes.
+inline constexpr size_t kMaxReportedChannels = 16;
+
 enum class VoterState : uint8_t {
   kEmpty,       ///< The store is new, and the origin has never heard of a record.
   kIncomplete,  ///< The store may lack what the origin has acknowledged: it is wiped, restored or damaged.
@@ -79,6 +82,9 @@ struct VoteResult {
   /// In the grant of a prepare: the name's contents of which the origin has a complete copy or a record.
   std::vector<ContentId> stored_content_ids;
   std::optional<SealedKey> sealed_key;  ///< In the grant of a KeyRequest.
+
+  /// In the grant of a prepare: the channels that point to the name, as far as the origin knows.
+  std::vector<std::string> channel_names;
   bool operator==(const VoteResult&) const = default;
 };
 

@@ -214,3 +214,31 @@ def test_released_version_moves_to_a_new_key(network):
     network.keys = new_keys
     studio.run_fetch(second.name, router=network.start_router())
     studio.assert_installed(second)
+
+
+def test_unpublish_of_a_live_target_needs_force(studio):
+    first, second = studio.network.publish_content(1000), studio.network.publish_content(1000)
+    studio.change_name("channel", "set", CHANNEL, first.name)
+    assert CHANNEL in studio.change_name("unpublish", first.name, expected_code=7).stderr
+    studio.run_fetch(CHANNEL)
+    assert CHANNEL in studio.change_name("unpublish", first.name, "--force").stderr
+    studio.network.start_publish(first).wait_for_exit()
+    studio.run_fetch(CHANNEL, expected_code=4)
+    assert studio.list_names() == sorted([first.name, second.name])
+    studio.change_name("channel", "set", CHANNEL, first.name)
+    studio.run_fetch(CHANNEL)
+    studio.change_name("channel", "set", CHANNEL, second.name)
+    assert CHANNEL not in studio.change_name("unpublish", first.name).stderr
+
+
+def test_verify_ignores_a_router_that_has_missed_the_release(studio):
+    network = studio.network
+    content = network.create_content(1000)
+    network.start_publish(content, "--embargo").wait_for_exit()
+    relay = network.start_relay(studio.router)
+    stale_router = network.start_router(peers=[relay])
+    studio.run_fetch(content.name, "--preload", router=stale_router)
+    relay.byte_limit = 0
+    studio.change_name("release", content.name)
+    run_rankcast("verify", content.path, content.name, *repeat_option("--via", [stale_router, studio.router]),
+                 "--trust", network.keys.public_key)

@@ -105,7 +105,8 @@ TEST_F(PublishLibraryTest, UnpublishOfABaseRemovesTheAliasesOfAKilledPublish) {
                                  {{first_origin.get_address()}, {second_origin.get_address()}}};
   std::vector<Manifest> contents = list_manifests(context, "/game/1");
   contents.at(0).alias_generations = GenerationSet{{0, 1}};
-  const uint64_t sequence_number = publish_aliases(context, {"/game/2", ContentId{{7}}}, contents);
+  const uint64_t sequence_number =
+      publish_aliases(context, {"/game/2", ContentId{{7}}}, contents).sequence_number;
   publisher.unpublish_name("/game/stable");
   EXPECT_EQ(list_manifests(context, "/game/2").size(), 1);
   publisher.unpublish_name("/game/1");
@@ -161,7 +162,10 @@ TEST_F(PublishLibraryTest, CApiRunsEveryOperation) {
   EXPECT_EQ(fetch_version("/game/next"), "exit 5");
   EXPECT_EQ(rankcast_release_name(c_publisher, "/game/2", 0), RANKCAST_OK);
   EXPECT_EQ(rankcast_unpublish_name(c_publisher, "/game/1"), RANKCAST_OK);
+  EXPECT_EQ(rankcast_unpublish_name(c_publisher, "/game/2"), RANKCAST_CONFLICT);
   EXPECT_EQ(fetch_version("/game/next"), "two");
+  EXPECT_EQ(rankcast_force_unpublish_name(c_publisher, "/game/2"), RANKCAST_OK);
+  EXPECT_EQ(fetch_version("/game/next"), "exit 4");
   rankcast_destroy_publisher(c_publisher);
 }
 

@@ -25,10 +25,10 @@ class ChannelTest : public testing::Test, public ReleaseFixture {
   }
 
   ResolveOptions load_console_state() {
-    return {.saved_records = load_channel_records(console_disk, "/state", kChannel).value(),
-            .save_channel_record = [this](const NameRecord& record) {
-              return save_channel_record(console_disk, "/state", record);
-            }};
+    return {
+        .load_channel_records = [this] { return load_channel_records(console_disk, "/state", kChannel); },
+        .save_channel_record =
+            [this](const NameRecord& record) { return save_channel_record(console_disk, "/state", record); }};
   }
 
   HostId router = add_router(all_origins);
@@ -65,6 +65,80 @@ TEST_F(ChannelTest, DoesNotFollowItsTargetToOtherContent) {
               has_error(ErrorCode::kNotFound, "its target /game/1 was unpublished"));
   ASSERT_THAT(cluster.publish_content(Bytes(7), {0, 1}, "/game/1"), is_success());
   EXPECT_THAT(resolve_name(kChannel, router), has_error(ErrorCode::kNotFound, "different content"));
+}
+
+TEST_F(ChannelTest, FollowsARenewedTargetButNotARepublishedOne) {
+  ASSERT_THAT(cluster.publish_content(make_content(1000, 1), {0, 1}, "/game/1"), is_success());
+  EXPECT_THAT(resolve_name(kChannel, router), is_success());
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_THAT(cluster.unpublish_name({"/game/1"}, all_origins), is_success());
+    ASSERT_THAT(cluster.publish_content(make_content(1000, 1), {0, 1}, "/game/1"), is_success());
+    EXPECT_THAT(resolve_name(kChannel, router), has_error(ErrorCode::kNotFound, "after the channel was set"));
+    ASSERT_THAT(set_channel("/game/1"), is_success());
+    EXPECT_THAT(resolve_name(kChannel, router), is_success());
+  }
+}
+
+TEST_F(ChannelTest, VersionExceedsThoseThatARestoreOfAllOriginsHasLost) {
+  std::array<SimulatedFileSystem, 3> backups;
+  for (const size_t index : all_origins) backups.at(index).copy_from(cluster.get_origin(index).disk);
+  for (int restore = 0; restore < 2; ++restore) {
+    for (int change = 0; change < 3; ++change) ASSERT_THAT(set_channel("/game/1"), is_success());
+    EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+    network.stop_node(router);
+    for (const size_t index : all_origins) cluster.stop_origin(index);
+    network.run_for(5s);
+    for (const size_t index : all_origins) {
+      cluster.get_origin(index).disk.copy_from(backups.at(index));
+      cluster.restart_origin(index);
+    }
+    router = add_router(all_origins);
+    ASSERT_THAT(set_channel("/game/2"), is_success());
+    EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/2");
+  }
+}
+
+TEST_F(ChannelTest, VersionsStayConsecutiveWhileAReadQuorumOfStoresIsIntact) {
+  for (const size_t index : all_origins) cluster.stop_origin(index);
+  cluster.wipe_origin(0);
+  for (const size_t index : {1, 2}) cluster.restart_origin(index);
+  EXPECT_EQ(set_channel("/game/2").value().get_sequence_number(), 2);
+}
+
+TEST_F(ChannelTest, FetchCommitsNoRecordThatAConcurrentFetchHasReplaced) {
+  const HostId stale_router = add_router(all_origins);
+  network.run_for(1s);
+  disconnect_host(stale_router, all_origins);
+  const NameRecord newer_record = *set_channel("/game/2").value().get_records().front();
+  network.run_for(10s);
+  // The other fetch saves its record after this one has started, or after it has saved its own.
+  for (const size_t saved_file_count : {0, 1}) {
+    console_disk = SimulatedFileSystem();
+    ResolveOptions options = load_console_state();
+    options.load_channel_records = [&, load_records = options.load_channel_records] {
+      const auto records = load_records();
+      if (records.value().size() == saved_file_count) {
+        EXPECT_THAT(save_channel_record(console_disk, "/state", newer_record), is_success());
+      }
+      return records;
+    };
+    EXPECT_THAT(resolve_name(kChannel, stale_router, options),
+                has_error(ErrorCode::kUnavailable, "has seen version 2"));
+  }
+}
+
+TEST_F(ChannelTest, WarmRouterRefusesAKeyWhileAMajorityOfTheOriginsRejectsIt) {
+  cluster.get_origin(0).node->set_trust_store({});
+  EXPECT_THAT(resolve_name(kChannel, router), is_success());
+  cluster.get_origin(1).options.trust_store = {};
+  cluster.restart_origin(1);
+  cluster.stop_origin(2);
+  network.run_for(5s);
+  for (const char* name : {kChannel, "/game/2"})
+    EXPECT_THAT(resolve_name(name, router), has_error(ErrorCode::kUntrusted, "does not trust"));
+  cluster.get_origin(0).node->set_trust_store(make_trust_store());
+  network.run_for(1s);
+  EXPECT_THAT(resolve_name(kChannel, router), is_success());
 }
 
 TEST_F(ChannelTest, ConsolesThatStartDuringASwitchGetOneOfBothVersions) {

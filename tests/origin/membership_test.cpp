@@ -61,6 +61,22 @@ TEST_F(MembershipTest, WipedOriginsWithoutACountStartNoNetworkWhileTheirPeersAre
   expect_no_decision({2, 3});
 }
 
+TEST_F(MembershipTest, OriginsWithoutACountOrPeersStartNoNetwork) {
+  stop_origins({0, 1, 2, 3});
+  for (const size_t index : {0, 1, 2, 3}) {
+    cluster.get_origin(index).options.origin_count = 0;
+    cluster.get_origin(index).options.peers.clear();
+    cluster.wipe_origin(index);
+  }
+  const HostId router_host = cluster.add_host({2, 3});
+  const auto router = cluster.start_router(router_host, {2, 3}, make_trust_store());
+  for (const OriginIndexes& pair : {OriginIndexes{0, 1}, OriginIndexes{2, 3}})
+    EXPECT_THAT(cluster.publish_content(content, pair), has_error(ErrorCode::kUnavailable, "--origin-count"));
+  restart_with_count({0}, 4);
+  EXPECT_THAT(cluster.publish_content(content, {0, 1, 2, 3}), is_success());
+  cluster.get_network().stop_node(router_host);
+}
+
 TEST_F(MembershipTest, WipedMajorityStartsNoNetworkWhileARouterKnowsARecord) {
   ASSERT_THAT(cluster.publish_content(content, {0, 3}), is_success());
   const HostId router_host = cluster.add_host({0});
