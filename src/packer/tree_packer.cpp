@@ -153,7 +153,7 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
 
 }  // namespace
 
-Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
+Result<PackedTree> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
                              const PackOptions& options, File& output, PackProgress& progress) {
   ContentWriter writer(output, options.key);
   PackPlan plan =
@@ -166,7 +166,7 @@ Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersi
   TreeFooter footer{.referenced_contents = list_referenced_contents(plan.layout, plan.referenced_ranges)};
   RANKCAST_RETURN_IF_ERROR(
       write_update(source, bases, plan, *layout_frame, options.thread_count, writer, footer, progress));
-  return footer;
+  return PackedTree{std::move(footer), std::move(plan.layout)};
 }
 
 }  // namespace rankcast

@@ -11,9 +11,14 @@ struct PackOptions {
   std::optional<ReleaseKey> key;
 };
 
+struct PackedTree {
+  TreeFooter footer;
+  PackLayout layout;
+};
+
 /// Writes the content to `output`. It references the packs of the first base, and has a delta from each base.
 /// There are at most kMaxBaseCount bases. The same arguments give the same bytes, for any thread count.
-Result<TreeFooter> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
+Result<PackedTree> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
                              const PackOptions& options, File& output, PackProgress& progress);
 
 }  // namespace rankcast

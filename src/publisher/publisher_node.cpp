@@ -35,18 +35,23 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   }
 
   std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) override {
-    return manifest_ && !options_.is_alias && manifest_->content_id == key.content_id ? manifest_ : nullptr;
+    if (!manifest_ || manifest_->content_id != key.content_id) return nullptr;
+    const bool can_repair =
+        options_.repair_source && !ContentLayout(manifest_->size_bytes).is_hash_page(key.index);
+    return !options_.is_alias || can_repair ? manifest_ : nullptr;
   }
 
-  ReadFunction make_read_function(const std::shared_ptr<const Manifest>& /*manifest*/,
+  ReadFunction make_read_function(const std::shared_ptr<const Manifest>& manifest,
                                   GenerationIndex index) override {
+    if (options_.is_alias)
+      return std::bind_front(options_.repair_source, GenerationKey{manifest->content_id, index});
     return [source = source_, index](MutableByteSpan destination) {
       return source->read_generation(index, destination);
     };
   }
 
   void handle_read_failure(const GenerationKey& /*key*/, const Error& error) override {
-    local_error_ = error;
+    if (!options_.is_alias) local_error_ = error;  // Another holder can still supply the repair.
   }
 
  private:

@@ -13,6 +13,9 @@ namespace rankcast {
 
 inline constexpr size_t kPublisherQueueCount = kReadQueueCount;
 
+/// Fills `destination` with a data generation, or fails. It runs on executor threads.
+using GenerationSource = std::function<Result<>(const GenerationKey& key, MutableByteSpan destination)>;
+
 struct PublisherOptions {
   FaceTableOptions faces;  ///< Needs Role::kPublisher and an identity.
   std::vector<OriginEndpoint> origins;
@@ -31,6 +34,9 @@ struct PublisherOptions {
 
   /// The origins hold the content of `precomputed_manifest` under another name, so there is no upload.
   bool is_alias = false;
+
+  /// If set, the publish of an alias offers it to the origins whose copy is damaged.
+  GenerationSource repair_source;
 
   /// After the upload, the node waits for allow_vote().
   bool defers_vote = false;

@@ -28,11 +28,12 @@ void run_concurrently(std::span<const Manifest> aliases,
 }
 
 /// Returns the stores that have verified the generations of `alias`.
-std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest& alias) {
+std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest& alias,
+                                const GenerationSource& repair_source) {
   EventLoop loop;
   add_default_socket(loop);
   PosixFileSystem file_system;
-  ThreadPoolExecutor executor(loop, 1);  // An alias has no source to read.
+  ThreadPoolExecutor executor(loop, 1);  // Only a repair reads the source.
   PublisherNode node({.faces = make_face_options(Role::kPublisher, context.identity),
                       .origins = context.origins,
                       .name = alias.name,
@@ -40,7 +41,8 @@ std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest&
                       .private_key = context.private_key,
                       .timeout = context.timeout,
                       .precomputed_manifest = alias,
-                      .is_alias = true},
+                      .is_alias = true,
+                      .repair_source = repair_source},
                      file_system, executor);
   loop.run_node(node, [&] { return node.get_result().has_value(); });
   if (const Result<Manifest>& result = *node.get_result(); !result) {
@@ -96,12 +98,12 @@ std::vector<Manifest> make_aliases(const ContentReference& version, std::span<co
 }
 
 AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
-                             std::span<const Manifest> contents) {
+                             std::span<const Manifest> contents, const GenerationSource& repair_source) {
   const uint64_t sequence_number = look_up_name(context, version.name).get_sequence_number();
   std::mutex mutex;
   std::optional<std::set<StoreId>> common_store_ids;
   run_concurrently(make_aliases(version, contents), [&](const Manifest& alias) {
-    const std::set<StoreId> store_ids = publish_alias(context, alias);
+    const std::set<StoreId> store_ids = publish_alias(context, alias, repair_source);
     const std::scoped_lock lock(mutex);
     if (!common_store_ids) common_store_ids = store_ids;
     std::erase_if(*common_store_ids, [&](const StoreId& store_id) { return !store_ids.contains(store_id); });

@@ -14,7 +14,7 @@ std::vector<Manifest> make_aliases(const ContentReference& version, std::span<co
 
 /// `contents` must not be empty.
 AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
-                             std::span<const Manifest> contents);
+                             std::span<const Manifest> contents, const GenerationSource& repair_source = {});
 
 /// Removes those of `aliases` whose version is not published, after it has cancelled any publish of that
 /// version.

@@ -5,6 +5,7 @@
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
 #include "publishing/embargo_dependencies.hpp"
+#include "publishing/generation_rebuilder.hpp"
 #include "publishing/output_fetcher.hpp"
 #include "tree/preload_plan.hpp"
 
@@ -64,6 +65,13 @@ Digest hash_pack_inputs(const SourceTree& source, std::span<const BaseVersion> b
   return compute_sha256(inputs);
 }
 
+GenerationSource make_repair_source(SourceTree source, PackLayout layout, const TreeArguments& arguments) {
+  return std::bind_front(&GenerationRebuilder::rebuild_generation,
+                         std::make_shared<GenerationRebuilder>(
+                             std::move(source), std::move(layout),
+                             arguments.compression_level.value_or(PackOptions().compression_level)));
+}
+
 PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                         const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
   if (arguments.base_names.size() > kMaxBaseCount) {
@@ -86,7 +94,7 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
     base.temporary_path = temporary_directory / fmt::format("base-{}", bases.size());
     bases.push_back(get_or_throw(BaseVersion::fetch(file_system, base, pack_options.thread_count, progress)));
   }
-  const SourceTree source =
+  SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
   const std::vector<Manifest> dependencies = list_dependencies(context, bases);
   if (arguments.is_embargoed) {
@@ -97,9 +105,10 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   options.format = ContentFormat::kTree;
   options.source_path = temporary_directory / "content";
   const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
-  const TreeFooter footer = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
-  return {summarize_tree(source.files, source.file_hash), footer.update_offset,
-          list_alias_contents(footer, dependencies)};
+  auto [footer, layout] = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
+  const TreeSummary summary = summarize_tree(source.files, source.file_hash);
+  options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
+  return {summary, footer.update_offset, list_alias_contents(footer, dependencies)};
 }
 
 std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, std::string& warning,
@@ -123,7 +132,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   const BaseVersion version =
       get_or_throw(BaseVersion::fetch(file_system, *published, get_pack_thread_count(), progress));
   const TreeIndex& index = version.index;
-  const SourceTree source =
+  SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress));
   if (source.file_hash != index.file_hash ||
       (!source.file_hash && encode_tree_index({source.files}) != encode_tree_index({index.files})))
@@ -131,7 +140,8 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
   options.is_alias = true;
-  return PackedSource{summarize_tree(source.files, source.file_hash), version.footer.update_offset,
+  options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
+  return PackedSource{summarize_tree(index.files, index.file_hash), version.footer.update_offset,
                       list_referenced_contents(version.layout, version.plan.referenced_ranges)};
 }
 

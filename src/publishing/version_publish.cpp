@@ -59,6 +59,7 @@ class VersionUpload {
                 std::vector<Manifest> referenced_contents)
       : context_(&context),
         referenced_contents_(std::move(referenced_contents)),
+        repair_source_(options.repair_source),
         node_(options, file_system_, executor_) {
     add_default_socket(loop_);
     loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) {
@@ -89,7 +90,7 @@ class VersionUpload {
   void prepare_vote(const ContentReference& version) {
     try {
       const AliasOutcome aliases =
-          publish_aliases(context_->copy_without_handlers(), version, referenced_contents_);
+          publish_aliases(context_->copy_without_handlers(), version, referenced_contents_, repair_source_);
       loop_.post_task([this, aliases](TimePoint now) { node_.allow_vote(now, aliases); });
     } catch (const std::exception&) {
       loop_.post_task([this](TimePoint /*now*/) { node_.cancel_publish(); });
@@ -99,6 +100,7 @@ class VersionUpload {
 
   const PublisherContext* context_;
   std::vector<Manifest> referenced_contents_;
+  GenerationSource repair_source_;
   EventLoop loop_;
   PosixFileSystem file_system_;
   ThreadPoolExecutor executor_{loop_, kPublisherQueueCount};
