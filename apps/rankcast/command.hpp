@@ -29,6 +29,7 @@ void add_revoke_command(CLI::App& app);
 void add_origin_command(CLI::App& app);
 void add_router_command(CLI::App& app);
 void add_prefetch_command(CLI::App& app);
+void add_rollout_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);

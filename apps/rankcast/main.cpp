@@ -23,6 +23,7 @@ void add_commands(CLI::App& app) {
   add_origin_command(app);
   add_router_command(app);
   add_prefetch_command(app);
+  add_rollout_command(app);
   add_drain_command(app);
   add_status_command(app);
   add_cluster_command(app);

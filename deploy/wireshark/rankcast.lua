@@ -19,7 +19,8 @@ local PACKET_TYPES = {
 }
 local FRAME_TYPES = { [0] = "Content", "Interest", "Cancel", "Loss report", "Waiting", "Ready", "Nack" }
 local ROLES = { [0] = "client", "router", "origin", "publisher" }
-local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", "discovery", [7] = "read position" }
+local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", "discovery", [7] = "read position",
+  [8] = "rollout" }
 local PARAMETERS = { "max_open_interests", "idle_timeout" }
 local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie", "invalid identity" }
 local NACK_REASONS = { [0] = "no route", "not closer", "overloaded", "unavailable", "invalid", "cancelled" }

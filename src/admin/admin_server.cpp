@@ -10,6 +10,7 @@
 #include "admin/connection_limiter.hpp"
 #include "admin/libevent_handles.hpp"
 #include "admin/prometheus_format.hpp"
+#include "admin/status_checks.hpp"
 #include "cli/output.hpp"
 #include "io/file_descriptor.hpp"
 #include "io/native_address.hpp"
@@ -35,6 +36,10 @@ Response make_response(const Result<std::string>& body, const char* content_type
   return {.body = *body, .content_type = content_type};
 }
 
+Response make_check_response(const Result<>& result) {
+  return make_response(result.map([] { return std::string("ok\n"); }), kPlainTextType);
+}
+
 Response route_request(AdminSource& source, evhttp_cmd_type method, std::string_view path) {
   if (method != EVHTTP_REQ_GET && method != EVHTTP_REQ_HEAD) {
     return {.status_code = HTTP_BADMETHOD, .body = "the admin endpoint is read-only\n"};
@@ -44,11 +49,12 @@ Response route_request(AdminSource& source, evhttp_cmd_type method, std::string_
                          "text/plain; version=0.0.4; charset=utf-8");
   }
   if (path == "/status") return make_response(source.get_status().map(format_json), "application/json");
-  if (path == "/healthz" || path == "/livez") {
-    const Result<> result = path == "/livez" ? source.check_liveness() : source.check_health();
-    return make_response(result.map([] { return std::string("ok\n"); }), kPlainTextType);
-  }
-  return {.status_code = HTTP_NOTFOUND, .body = "expected /metrics, /status, /healthz or /livez\n"};
+  if (path == "/livez") return make_check_response(source.check_liveness());
+  if (path == "/healthz") return make_check_response(source.check_health());
+  if (path == "/readyz")
+    return make_check_response(
+        source.check_liveness().and_then([&] { return source.get_status(); }).and_then(check_readiness));
+  return {.status_code = HTTP_NOTFOUND, .body = "expected /metrics, /status, /healthz, /livez or /readyz\n"};
 }
 
 void handle_request(evhttp_request* request, void* source) {

@@ -1,5 +1,5 @@
-// The HTTP endpoint of a daemon: /metrics, /status, /healthz and /livez. It has its own thread. No request
-// changes state, so none is authenticated.
+// The HTTP endpoint of a daemon: /metrics, /status, /healthz, /livez and /readyz. It has its own thread. No
+// request changes state, so none is authenticated.
 #pragma once
 
 #include <functional>

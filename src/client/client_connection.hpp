@@ -25,6 +25,7 @@ class ClientConnection final : private ConsumerDelegate, private FaceListener {
   /// Call it after the paths, the resolver and the consumer have been polled.
   TimePoint poll_faces(TimePoint now, DatagramSink& sink);
 
+  FaceTable& get_faces() { return faces_; }
   PathSet& get_paths() { return paths_; }
   Resolver& get_resolver() { return resolver_; }
   Consumer& get_consumer() { return consumer_; }

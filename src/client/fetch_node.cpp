@@ -1,6 +1,7 @@
 #include "client/fetch_node.hpp"
 
 #include "client/fetch_job.hpp"
+#include "rollout/fetch_reporter.hpp"
 
 namespace rankcast {
 namespace {
@@ -22,6 +23,7 @@ void FetchNode::start_next_fetch(const FetchOptions& options, FetchOutput& outpu
   keep_alive_time_ = options.keep_alive_time;
   close_time_ = kNoDeadline;
   job_ = std::make_unique<FetchJob>(*connection_, options, output);
+  reporter_ = std::make_unique<FetchReporter>(connection_->get_faces(), count_useful_bytes());
 }
 
 void FetchNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
@@ -31,10 +33,35 @@ void FetchNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
 TimePoint FetchNode::poll(TimePoint now, DatagramSink& sink) {
   if (now - kSuspensionThreshold > next_poll_time_) job_->reset_timeout(now);
   TimePoint deadline = job_->poll(now);
+  if (reporter_ && get_manifest()) report_fetch(now);
   if (const auto& result = get_result())
     deadline = poll_idle_connection(now, *result ? keep_alive_time_ : 0s);
   next_poll_time_ = std::max(now, std::min(deadline, connection_->poll_faces(now, sink)));
   return next_poll_time_;
+}
+
+uint64_t FetchNode::count_useful_bytes() const {
+  const ConsumerCounters& counters = get_counters();
+  return (counters.slices_received - counters.slices_non_innovative) * kSliceBytes;
+}
+
+void FetchNode::report_fetch(TimePoint now) {
+  const std::optional<Result<>>& result = get_result();
+  if (!reporter_->is_report_due(now) && !result) return;
+  const bool is_idle = connection_->get_paths().is_paused() || get_resolution().is_waiting;
+  if (is_idle && !result && !reporter_->has_received_bytes(count_useful_bytes())) {
+    reporter_->skip_report(now);
+    return;
+  }
+  FetchPhase phase = FetchPhase::kActive;
+  if (result) {
+    // A fetch that has only verified its output is no download.
+    const FetchProgress progress = *result ? get_progress() : FetchProgress{};
+    phase = progress.verified_bytes > progress.resumed_bytes ? FetchPhase::kCompleted : FetchPhase::kAborted;
+  }
+  reporter_->send_report(now, connection_->get_paths().list_faces(), get_manifest()->content_id, phase,
+                         count_useful_bytes());
+  if (result) reporter_.reset();
 }
 
 TimePoint FetchNode::poll_idle_connection(TimePoint now, Duration keep_alive_time) {

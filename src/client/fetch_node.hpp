@@ -11,6 +11,7 @@ namespace rankcast {
 
 class ClientConnection;
 class FetchJob;
+class FetchReporter;
 
 /// The fetch starts with the first poll(). Without FetchOptions::keep_alive_time, the poll() after which
 /// get_result() has a value has also closed the connection, so the driver may then destroy the node.
@@ -76,9 +77,12 @@ class FetchNode final : public Node {
 
  private:
   TimePoint poll_idle_connection(TimePoint now, Duration keep_alive_time);
+  [[nodiscard]] uint64_t count_useful_bytes() const;
+  void report_fetch(TimePoint now);
 
   std::unique_ptr<ClientConnection> connection_;
   std::unique_ptr<FetchJob> job_;
+  std::unique_ptr<FetchReporter> reporter_;  ///< Null once the outcome is reported.
   Duration keep_alive_time_{};
   TimePoint close_time_ = kNoDeadline;
   TimePoint next_poll_time_ = kNoDeadline;

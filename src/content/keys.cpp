@@ -55,7 +55,9 @@ Result<PublicKey> export_public_key(const EVP_PKEY* key) {
 }
 
 BufferHandle open_pem_text(std::string_view text) {
-  const std::string_view pem = trim_text(text).substr(0, kMaxPemBytes);
+  std::string pem(trim_text(text).substr(0, kMaxPemBytes));
+  // RFC 7468 also permits lines that end with CR alone, which OpenSSL does not read.
+  if (pem.find('\n') == std::string::npos) std::ranges::replace(pem, '\r', '\n');
   BufferHandle buffer(BIO_new(BIO_s_mem()));
   check_openssl_call(buffer && BIO_write(buffer.get(), pem.data(), static_cast<int>(pem.size())) >= 0);
   return buffer;

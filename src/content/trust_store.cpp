@@ -35,6 +35,14 @@ std::vector<PublicKey> TrustStore::list_overlapping_root_keys(std::string_view n
   return root_keys;
 }
 
+std::vector<std::string> TrustStore::describe_keys() const {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(entries_.size());
+  for (const Entry& entry : entries_)
+    descriptions.push_back(format_hex(entry.public_key.bytes) + "=" + entry.name_prefix);
+  return descriptions;
+}
+
 bool TrustStore::is_key_trusted(const PublicKey& public_key, std::string_view name) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.public_key == public_key && has_name_prefix(name, entry.name_prefix);

@@ -20,6 +20,9 @@ class TrustStore {
   /// The same for any name under `name_prefix`.
   [[nodiscard]] std::vector<PublicKey> list_overlapping_root_keys(std::string_view name_prefix) const;
 
+  /// Returns KEY=PREFIX for each publisher key, with the key in hexadecimal.
+  [[nodiscard]] std::vector<std::string> describe_keys() const;
+
   /// Returns whether there is no publisher key.
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;

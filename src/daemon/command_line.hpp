@@ -7,10 +7,12 @@
 
 namespace rankcast {
 
-/// Adds --config and one option per setting of `role`. `arguments` must outlive the parsing.
+/// Adds --config, --check and one option per setting of `role`. `arguments` must outlive the parsing.
 inline void add_daemon_options(CLI::App& command, Role role, DaemonArguments& arguments) {
   command.add_option("--config", arguments.config_path, "TOML file that can give any of the other options")
       ->type_name("FILE");
+  command.add_flag("--check", arguments.is_check,
+                   "Check the configuration and the key files, print the settings, and exit");
   for (const SettingDefinition& definition : list_setting_definitions(role)) {
     const auto store_values = [&arguments, key = definition.key](const std::vector<std::string>& values) {
       arguments.values[key] = values;

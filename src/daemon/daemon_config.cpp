@@ -170,6 +170,11 @@ void read_common_settings(SettingsReader& reader, DaemonConfig& config) {
   reader.visit_values("trust", [&](const SettingValue& value) {
     return add_trusted_key(config.trust_store, value.text, value.base_directory);
   });
+  reader.visit_values("trust", [&](const SettingValue& /*value*/) -> Result<> {
+    if (!config.trust_store.is_empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "found only the network's key; add a publisher's, such as publisher.pub");
+  });
 }
 
 void read_identity(SettingsReader& reader, Role role, IdentityPointer& identity) {

@@ -7,9 +7,11 @@
 
 #include "admin/admin_server.hpp"
 #include "admin/process_metrics.hpp"
+#include "admin/status_checks.hpp"
 #include "cli/output.hpp"
 #include "coding/coding_buffer.hpp"
 #include "config/key_files.hpp"
+#include "daemon/config_check.hpp"
 #include "daemon/ipsec_mb_gmac.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "daemon/worker_group.hpp"
@@ -142,6 +144,7 @@ class Daemon final : private AdminSource {
   MetricList collect_worker_metrics(size_t worker_index) {
     MetricList list;
     service_->collect_metrics(worker_index, list);
+    if (worker_index == 0) collect_neighbor_metrics(service_->get_status(), list);
     workers_.get_loop(worker_index).collect_metrics(list);
     list.metrics.push_back({.name = "rankcast_worker_cpu_seconds_total",
                             .help = "User and system CPU time of a worker thread.",
@@ -205,6 +208,7 @@ class Daemon final : private AdminSource {
 }  // namespace
 
 Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFactory& create_service) {
+  if (arguments.is_check) return check_daemon_config(role, arguments);
   const SignalReceiver signals{SIGTERM, SIGINT, SIGHUP};
   enable_heap_trimming();
   const std::jthread prefault_thread(prefault_coding_buffers);

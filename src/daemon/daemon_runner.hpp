@@ -42,7 +42,8 @@ struct DaemonContext {
 using ServiceFactory = std::function<Result<std::unique_ptr<DaemonService>>(const DaemonContext&)>;
 
 /// Prints "listening on ADDRESS" once it is ready, and returns after SIGTERM or SIGINT. It takes over the
-/// process's signals and log format, so call it before any other thread starts.
+/// process's signals and log format, so call it before any other thread starts. With --check, it only checks
+/// the configuration.
 Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFactory& create_service);
 
 }  // namespace rankcast

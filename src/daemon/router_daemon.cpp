@@ -33,6 +33,7 @@ class RouterService final : public DaemonService {
 
   void collect_metrics(size_t worker_index, MetricList& metrics) override {
     router_->get_worker(worker_index).collect_metrics(metrics);
+    if (worker_index == 0) router_->collect_name_metrics(get_current_time(), metrics);
   }
 
   void set_identity(size_t worker_index, const IdentityPointer& identity) override {

@@ -46,12 +46,19 @@ Result<std::vector<SettingValue>> convert_values(const toml::node& node, const S
   return values;
 }
 
-/// Returns the text before the '=' in a line, or nothing if it has none.
-std::string_view find_key_of_line(std::string_view text, size_t line_number) {
+std::string_view get_line(std::string_view text, size_t line_number) {
   for (size_t number = 1; number < line_number; ++number) text.remove_prefix(text.find('\n') + 1);
-  const size_t end_index = text.find_first_of("=\n");
-  return end_index != std::string_view::npos && text[end_index] == '=' ? trim_text(text.substr(0, end_index))
-                                                                       : "";
+  return trim_text(text.substr(0, text.find('\n')));
+}
+
+/// Returns a second line for the message of a syntax error in `line`, or nothing.
+std::string_view suggest_syntax_fix(std::string_view line) {
+  if (std::ranges::any_of(line,
+                          [](unsigned char byte) { return (byte < ' ' && byte != '\t') || byte > '~'; }))
+    return "\n  the line has a character that is not printable ASCII; use plain quotes, spaces and line "
+           "ends, and save it as UTF-8";
+  return line.find('=') == std::string_view::npos ? ""
+                                                  : "\n  addresses, paths and sizes with a unit need quotes";
 }
 
 Result<toml::table> parse_toml(std::string_view text, const std::filesystem::path& path) {
@@ -63,14 +70,13 @@ Result<toml::table> parse_toml(std::string_view text, const std::filesystem::pat
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
     const size_t line_number = error.source().begin.line;
-    const std::string_view key = find_key_of_line(text, line_number);
-    if (key.empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.native(), line_number,
-                        error.description());
-    }
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{}:{}: {}: {}\n  addresses, paths and sizes with a unit need quotes", path.native(),
-                      line_number, key, error.description());
+    const std::string_view line = get_line(text, line_number);
+    const size_t key_length = line.find('=');
+    const std::string key = key_length == std::string_view::npos
+                                ? ""
+                                : fmt::format("{}: ", trim_text(line.substr(0, key_length)));
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}{}{}", path.native(), line_number, key,
+                      error.description(), suggest_syntax_fix(line));
   }
 }
 
@@ -91,7 +97,7 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
       {"identity", "FILE", "This node's identity, from `rankcast enroll` (required, or --network-key)"},
       {"network-key", "FILE", "The network's root secret, with which the node enrolls itself"},
       {"peer", "ADDRESS", "A neighboring router or origin; one side naming the other is enough", kRepeated},
-      {"admin", "ADDRESS", "TCP address that serves /metrics, /status, /healthz and /livez (default: off)"},
+      {"admin", "ADDRESS", "TCP address that serves /metrics, /status and the health checks (default: off)"},
       {"socket-buffer", "SIZE", "Kernel buffer of each UDP socket, per direction (default: 8MiB)"},
       {"log-level", "LEVEL", "debug, info, warning or error (default: info)"},
   };

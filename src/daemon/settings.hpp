@@ -33,6 +33,7 @@ using Settings = std::map<std::string, std::vector<SettingValue>>;
 struct DaemonArguments {
   std::string config_path;                                 ///< Empty without --config.
   std::map<std::string, std::vector<std::string>> values;  ///< By SettingDefinition::key.
+  bool is_check = false;
 };
 
 /// Parses the TOML `text` of the file `path`. Errors are kInvalidArgument and name the line and the key.

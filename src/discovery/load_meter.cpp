@@ -21,8 +21,14 @@ void LoadMeter::set_worker_load(size_t worker_index, const WorkerLoad& load) {
     cpu_fraction = std::max(cpu_fraction, worker_load.cpu_fraction);
     egress_bps += worker_load.client_egress_bps;
   }
-  const double utilization = std::max(cpu_fraction, egress_bps / egress_limit_bps_.value_or(INFINITY));
-  is_busy_ = utilization >= (is_busy_ ? kNormalUtilization : kBusyUtilization);
+  const double egress_fraction = egress_bps / egress_limit_bps_.value_or(INFINITY);
+  is_busy_ = std::max(cpu_fraction, egress_fraction) >= (is_busy_ ? kNormalUtilization : kBusyUtilization);
+  utilization_ = {cpu_fraction, egress_bps, egress_fraction, is_busy_};
+}
+
+RouterUtilization LoadMeter::get_utilization() const {
+  const std::scoped_lock lock(mutex_);
+  return utilization_;
 }
 
 RouterLoad LoadMeter::get_load() const {

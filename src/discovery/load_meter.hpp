@@ -14,6 +14,13 @@ struct WorkerLoad {
   double client_egress_bps = 0;
 };
 
+struct RouterUtilization {
+  double cpu_fraction = 0;  ///< Of the busiest worker.
+  double client_egress_bps = 0;
+  double egress_fraction = 0;  ///< Of the egress limit, or 0 without one.
+  bool is_busy = false;
+};
+
 class LoadMeter {
  public:
   LoadMeter(size_t worker_count, std::optional<double> egress_limit_bps)
@@ -25,12 +32,14 @@ class LoadMeter {
   void remove_client() { --client_count_; }
 
   [[nodiscard]] RouterLoad get_load() const;
+  [[nodiscard]] RouterUtilization get_utilization() const;
   [[nodiscard]] size_t get_client_count() const { return client_count_; }
 
  private:
   std::optional<double> egress_limit_bps_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::vector<WorkerLoad> worker_loads_;
+  RouterUtilization utilization_;
   std::atomic<bool> is_busy_ = false;
   std::atomic<bool> is_draining_ = false;
   std::atomic<size_t> client_count_ = 0;

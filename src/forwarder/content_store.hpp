@@ -28,6 +28,12 @@ class ContentStore {
   /// Returns nullptr on a miss. The generation is pinned, and cannot be evicted, while the result is held.
   [[nodiscard]] GenerationPointer find_generation(size_t worker_index, const GenerationKey& key) const;
 
+  /// Unlike find_generation(), it does not count as a hit.
+  [[nodiscard]] bool has_generation(const GenerationKey& key) const {
+    const Entry* entry = index_.find_value(key);
+    return entry != nullptr && entry->generation != nullptr;
+  }
+
   /// Evicts until `size_bytes` fit. Returns nullptr if the remaining memory is pinned or reserved.
   MemoryBudget::Charge reserve_memory(uint64_t size_bytes);
 

@@ -3,7 +3,8 @@
 namespace rankcast {
 
 Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store, FaceTable& faces,
-                     WorkerChannels& channels, ContentStore& store, DiskCache* disk_cache)
+                     WorkerChannels& channels, ContentStore& store, DiskCache* disk_cache,
+                     const LoadMeter& load_meter)
     : faces_(&faces),
       channels_(&channels),
       store_(&store),
@@ -13,6 +14,7 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       misses_(options, faces, routing_, channels, local_fetcher_, store, disk_cache),
       reverifier_(store, local_fetcher_),
       prefetch_service_(faces, routing_, local_fetcher_, store.get_budget(), disk_cache),
+      rollout_(faces, routing_.get_catalog(), store, disk_cache, load_meter, prefetch_service_),
       revocations_(routing_, store, disk_cache) {
   if (options.disk_cache) record_file_.emplace(*options.disk_cache, routing_);
   if (options.state_directory) revoked_node_writer_.emplace(*options.state_directory);
@@ -32,7 +34,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   if (record_file_) deadline = std::min(deadline, record_file_->poll(now));
   if (revoked_node_writer_) deadline = std::min(deadline, revoked_node_writer_->poll(now));
   local_fetcher_.dispatch_replies(now);
-  deadline = std::min(deadline, prefetch_service_.poll(now));
+  deadline = std::min({deadline, rollout_.poll(now), prefetch_service_.poll(now)});
   for (const ForwarderMessage& message : channels_->take_forwarder_messages()) {
     std::visit([&](const auto& alternative) { handle_worker_message(now, alternative); }, message);
   }

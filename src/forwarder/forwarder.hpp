@@ -8,6 +8,7 @@
 #include "forwarder/reverifier.hpp"
 #include "forwarder/revocation_tracker.hpp"
 #include "forwarder/revoked_node_files.hpp"
+#include "forwarder/rollout/rollout_monitor.hpp"
 
 namespace rankcast {
 
@@ -15,12 +16,14 @@ class Forwarder final : private RoutingDelegate {
  public:
   /// `disk_cache` is nullptr if the router has none.
   Forwarder(const RouterOptions& options, const TrustStore& trust_store, FaceTable& faces,
-            WorkerChannels& channels, ContentStore& store, DiskCache* disk_cache);
+            WorkerChannels& channels, ContentStore& store, DiskCache* disk_cache,
+            const LoadMeter& load_meter);
 
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
   [[nodiscard]] RoutingAgent& get_routing_agent() { return routing_; }
+  [[nodiscard]] const RolloutMonitor& get_rollout_monitor() const { return rollout_; }
   [[nodiscard]] nlohmann::json get_status() const;
   void collect_metrics(MetricList& metrics) const;
 
@@ -30,6 +33,12 @@ class Forwarder final : private RoutingDelegate {
   void handle_worker_message(TimePoint now, const DirectoryMessage& request);
   void handle_worker_message(TimePoint now, const MismatchNotice& notice);
   void handle_worker_message(TimePoint now, const ReadPositionMessage& request);
+  void handle_worker_message(TimePoint now, const FetchReportMessage& message) {
+    rollout_.add_report(now, message);
+  }
+  void handle_worker_message(TimePoint now, const StarvationSample& sample) {
+    rollout_.add_sample(now, sample);
+  }
 
   /// Ends the PIT entries, upstream requests, prefetches and queued answers of revoked contents.
   void cancel_transfers(TimePoint now, ContentSet content_ids);
@@ -47,6 +56,7 @@ class Forwarder final : private RoutingDelegate {
   MissPipeline misses_;
   Reverifier reverifier_;
   PrefetchService prefetch_service_;
+  RolloutMonitor rollout_;
   RevocationTracker revocations_;
   std::optional<RecordFile> record_file_;
   std::optional<RevokedNodeWriter> revoked_node_writer_;

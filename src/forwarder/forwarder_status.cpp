@@ -40,6 +40,7 @@ void Forwarder::collect_metrics(MetricList& metrics) const {
   routing_.collect_metrics(metrics);
   misses_.collect_metrics(metrics);
   reverifier_.collect_metrics(metrics);
+  rollout_.collect_metrics(metrics);
   if (disk_cache_ != nullptr) disk_cache_->collect_metrics(metrics);
 }
 

@@ -50,4 +50,34 @@ std::optional<PrefetchProgress> parse_prefetch_progress(ByteSpan message) {
   return progress;
 }
 
+std::optional<Result<>> find_prefetch_outcome(const PrefetchProgress& progress, std::string_view name,
+                                              std::string_view router) {
+  switch (progress.state) {
+    case PrefetchState::kComplete:
+      return Result<>{};
+    case PrefetchState::kInvalidName:
+      return make_error(ErrorCode::kInvalidArgument, "{} refuses the name as invalid", router);
+    case PrefetchState::kTooLarge:
+      return make_error(ErrorCode::kOther,
+                        "{} ({} bytes plus hash pages) does not fit the cache of {} ({} bytes); raise its "
+                        "--cache-size or --disk-cache-size",
+                        name, progress.size_bytes, router, progress.capacity_bytes);
+    case PrefetchState::kOverloaded:
+      return make_error(ErrorCode::kUnavailable, "{} runs too many prefetches; try again later", router);
+    case PrefetchState::kRevoked:
+      return make_error(ErrorCode::kNotFound,
+                        "{} was unpublished during the prefetch, or {} no longer trusts its publisher", name,
+                        router);
+    case PrefetchState::kResolving:
+    case PrefetchState::kFetching:
+      break;
+  }
+  return std::nullopt;
+}
+
+std::string_view describe_prefetch_stall(PrefetchState state) {
+  return state == PrefetchState::kResolving ? "the name is not in the router's catalog"
+                                            : "the router receives no data from an origin";
+}
+
 }  // namespace rankcast

@@ -30,4 +30,11 @@ std::optional<std::string> parse_prefetch_request(ByteSpan message);
 Bytes encode_prefetch_progress(const PrefetchProgress& progress);
 std::optional<PrefetchProgress> parse_prefetch_progress(ByteSpan message);
 
+/// Returns nullopt unless the state is final. `name` and `router` are for the error message.
+std::optional<Result<>> find_prefetch_outcome(const PrefetchProgress& progress, std::string_view name,
+                                              std::string_view router);
+
+/// Returns why a prefetch in a state that is not final would make no progress.
+std::string_view describe_prefetch_stall(PrefetchState state);
+
 }  // namespace rankcast

@@ -8,12 +8,6 @@ FaceTableOptions make_face_options(FaceTableOptions options) {
   return options;
 }
 
-std::string_view describe_stall(const FaceInfo& face, PrefetchState state) {
-  if (face.state != FaceState::kUp) return "no response";
-  return state == PrefetchState::kResolving ? "the name is not in the router's catalog"
-                                            : "the router receives no data from an origin";
-}
-
 }  // namespace
 
 PrefetchNode::PrefetchNode(PrefetchOptions options)
@@ -59,30 +53,12 @@ std::optional<Result<>> PrefetchNode::evaluate_progress(TimePoint now) const {
   if (face.state == FaceState::kUp && face.remote_role != Role::kRouter) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a router", router);
   }
-  switch (progress_.state) {
-    case PrefetchState::kComplete:
-      return Result<>{};
-    case PrefetchState::kInvalidName:
-      return make_error(ErrorCode::kInvalidArgument, "{} refuses the name as invalid", router);
-    case PrefetchState::kTooLarge:
-      return make_error(ErrorCode::kOther,
-                        "{} ({} bytes plus hash pages) does not fit the cache of {} ({} bytes); raise its "
-                        "--cache-size or --disk-cache-size",
-                        options_.name, progress_.size_bytes, router, progress_.capacity_bytes);
-    case PrefetchState::kOverloaded:
-      return make_error(ErrorCode::kUnavailable, "{} runs too many prefetches; try again later", router);
-    case PrefetchState::kRevoked:
-      return make_error(ErrorCode::kNotFound,
-                        "{} was unpublished during the prefetch, or {} no longer trusts its publisher",
-                        options_.name, router);
-    case PrefetchState::kResolving:
-    case PrefetchState::kFetching:
-      break;
-  }
+  if (auto outcome = find_prefetch_outcome(progress_, options_.name, router)) return outcome;
   if (now < deadline_) return std::nullopt;
   return make_error(ErrorCode::kUnavailable,
                     "{} is unavailable: no progress for {:g} s (--timeout)\n  via {}: {}", options_.name,
-                    to_seconds(options_.timeout), router, describe_stall(face, progress_.state));
+                    to_seconds(options_.timeout), router,
+                    face.state == FaceState::kUp ? describe_prefetch_stall(progress_.state) : "no response");
 }
 
 }  // namespace rankcast

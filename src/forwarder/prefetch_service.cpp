@@ -12,6 +12,9 @@ constexpr size_t kMaxPendingGenerations = 256;
 constexpr Duration kReportInterval = 200ms;
 constexpr Duration kRetryDelay = 200ms;
 
+/// A job survives the loss of several surveys, and the repair of a route.
+constexpr Duration kSurveyJobLifetime = 15s;
+
 }  // namespace
 
 PrefetchService::PrefetchService(FaceTable& faces, const RoutingAgent& routing, LocalFetcher& fetcher,
@@ -44,8 +47,19 @@ void PrefetchService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   if (!job.empty()) cancel_demands(*job.mapped());
 }
 
+PrefetchProgress PrefetchService::renew_job(TimePoint now, PrefetchId prefetch_id,
+                                            const ContentReference& reference) {
+  if (!jobs_.contains(prefetch_id)) {
+    if (jobs_.size() >= kMaxJobs) return {.state = PrefetchState::kOverloaded};
+    jobs_.emplace(prefetch_id, std::make_shared<Job>(Job{.reference = reference}));
+  }
+  Job& job = *jobs_.at(prefetch_id);
+  job.expiry_time = now + kSurveyJobLifetime;
+  return job.progress;
+}
+
 void PrefetchService::cancel_jobs(const ContentSet& content_ids) {
-  for (const auto& [face_id, job] : jobs_) {
+  for (const auto& [owner, job] : jobs_) {
     if (std::ranges::none_of(
             job->manifests, [&](const auto& manifest) { return content_ids.contains(manifest->content_id); }))
       continue;
@@ -61,31 +75,37 @@ void PrefetchService::cancel_demands(Job& job) {
 TimePoint PrefetchService::poll(TimePoint now) {
   TimePoint deadline = kNoDeadline;
   for (auto position = jobs_.begin(); position != jobs_.end();) {
-    const auto& [face_id, job] = *position;
+    const auto& [owner, job] = *position;
     const PrefetchState& state = job->progress.state;
     if (state == PrefetchState::kResolving) resolve_name(*job);
     if (state == PrefetchState::kFetching) advance_job(now, job);
-    const bool has_ended = state != PrefetchState::kResolving && state != PrefetchState::kFetching;
-    if (has_ended || now >= job->report_time) {
-      send_progress(face_id, job->progress);
-      job->report_time = now + kReportInterval;
+    const FaceId* face_id = std::get_if<FaceId>(&owner);
+    const TimePoint job_deadline =
+        face_id != nullptr ? report_progress(now, *face_id, *job) : job->expiry_time;
+    if (job_deadline == kNoDeadline || job_deadline <= now) {
+      cancel_demands(*job);
+      position = jobs_.erase(position);
+    } else {
+      deadline = std::min({deadline, job_deadline, job->retry_time > now ? job->retry_time : kNoDeadline});
+      ++position;
     }
-    deadline = std::min(deadline, job->report_time);
-    position = has_ended ? jobs_.erase(position) : std::next(position);
   }
   return deadline;
 }
 
+TimePoint PrefetchService::report_progress(TimePoint now, FaceId face_id, Job& job) {
+  const PrefetchState state = job.progress.state;
+  const bool has_ended = state != PrefetchState::kResolving && state != PrefetchState::kFetching;
+  if (has_ended || now >= job.report_time) {
+    send_progress(face_id, job.progress);
+    job.report_time = now + kReportInterval;
+  }
+  return has_ended ? kNoDeadline : job.report_time;
+}
+
 void PrefetchService::resolve_name(Job& job) const {
-  const Catalog& catalog = routing_->get_catalog();
-  const auto manifests = catalog.resolve_reference(job.reference);
-  const auto manifest = manifests.empty() ? nullptr : manifests.front();
-  if (!manifest || manifest->is_alias() || !catalog.is_trusted(*manifest)) return;
-  const std::string prefix = get_alias_prefix(manifest->name, manifest->content_id);
-  for (const std::string* name = catalog.find_next_name(prefix, ""); name != nullptr;
-       name = catalog.find_next_name(prefix, *name))
-    std::ranges::copy(catalog.get_records(*name).list_manifests(), std::back_inserter(job.manifests));
-  job.manifests.push_back(manifest);
+  job.manifests = list_name_contents(routing_->get_catalog(), job.reference);
+  if (job.manifests.empty()) return;
   size_t generation_count = 0;
   for (const auto& content : job.manifests) {
     const ContentLayout layout(content->size_bytes);
@@ -96,7 +116,7 @@ void PrefetchService::resolve_name(Job& job) const {
   }
   job.progress.state =
       generation_count <= capacity_generations_ ? PrefetchState::kFetching : PrefetchState::kTooLarge;
-  job.progress.capacity_bytes = capacity_generations_ * kGenerationBytes;
+  job.progress.capacity_bytes = get_capacity_bytes();
 }
 
 void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job) {

@@ -1,4 +1,5 @@
-// The router's side of cache warming. Each requesting face has one job, which ends with its session.
+// The router's side of cache warming. A job belongs to a requesting face and ends with its session, or to
+// the surveys that renew it.
 #pragma once
 
 #include <deque>
@@ -6,6 +7,7 @@
 #include "forwarder/disk_cache.hpp"
 #include "forwarder/local_fetcher.hpp"
 #include "forwarder/prefetch_messages.hpp"
+#include "forwarder/rollout/name_contents.hpp"
 #include "routing/routing_agent.hpp"
 
 namespace rankcast {
@@ -19,20 +21,27 @@ class PrefetchService final : private FaceListener {
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
+  /// Starts the job unless it exists, and keeps it for some seconds more.
+  PrefetchProgress renew_job(TimePoint now, PrefetchId prefetch_id, const ContentReference& reference);
+
+  /// Returns the most that a content may have.
+  [[nodiscard]] uint64_t get_capacity_bytes() const { return capacity_generations_ * kGenerationBytes; }
+
   /// Ends the jobs of revoked contents.
   void cancel_jobs(const ContentSet& content_ids);
 
  private:
   struct Job {
     ContentReference reference;
-    std::vector<std::shared_ptr<const Manifest>> manifests;  ///< The name's aliases, then its own.
+    ManifestList manifests;
     PrefetchProgress progress;
     size_t next_manifest_index = 0;
     GenerationIndex next_index = 0;
     std::map<GenerationKey, DemandId> pending_demands;
     std::deque<std::pair<const Manifest*, GenerationIndex>> rejected_generations;
     TimePoint retry_time;
-    TimePoint report_time;
+    TimePoint report_time;  ///< For a face.
+    TimePoint expiry_time;  ///< For surveys.
   };
 
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
@@ -41,6 +50,9 @@ class PrefetchService final : private FaceListener {
   void resolve_name(Job& job) const;
   void advance_job(TimePoint now, const std::shared_ptr<Job>& job);
   void request_generation(const std::shared_ptr<Job>& job, const Manifest& manifest, GenerationIndex index);
+
+  /// Returns the time of the next report, or kNoDeadline after the last.
+  TimePoint report_progress(TimePoint now, FaceId face_id, Job& job);
   void send_progress(FaceId face_id, const PrefetchProgress& progress);
 
   FaceTable* faces_;
@@ -48,7 +60,7 @@ class PrefetchService final : private FaceListener {
   LocalFetcher* fetcher_;
   DiskCache* disk_cache_;
   size_t capacity_generations_;
-  std::map<FaceId, std::shared_ptr<Job>> jobs_;
+  std::map<std::variant<FaceId, PrefetchId>, std::shared_ptr<Job>> jobs_;
   size_t pending_count_ = 0;  ///< Over all jobs, ended ones included.
 };
 

@@ -70,8 +70,9 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
         std::make_unique<ServingWorker>(face_options, state->store, state->channels, state->discovery));
   }
   ServingWorker& first_worker = *state->workers.front();
-  state->forwarder = std::make_unique<Forwarder>(options, trust_store, first_worker.get_faces(),
-                                                 state->channels, state->store, state->disk_cache.get());
+  state->forwarder =
+      std::make_unique<Forwarder>(options, trust_store, first_worker.get_faces(), state->channels,
+                                  state->store, state->disk_cache.get(), state->discovery.load_meter);
   first_worker.attach_forwarder(*state->forwarder);
   if (options.state_directory) {
     const auto revocations = load_revoked_nodes(*options.state_directory);
@@ -108,6 +109,10 @@ std::vector<ServiceError> Router::list_service_errors() const {
   if (state_->discovery.load_meter.get_load() == RouterLoad::kDraining)
     errors.push_back({"draining", "`rankcast drain` sends clients elsewhere until --cancel or a restart"});
   return errors;
+}
+
+void Router::collect_name_metrics(TimePoint now, MetricList& metrics) const {
+  state_->forwarder->get_rollout_monitor().collect_name_metrics(now, metrics);
 }
 
 nlohmann::json Router::get_status() const {

@@ -49,6 +49,9 @@ class Router {
   [[nodiscard]] nlohmann::json get_status() const;
   [[nodiscard]] std::vector<ServiceError> list_service_errors() const;
 
+  /// Adds the series of the names that are used most. It searches the caches.
+  void collect_name_metrics(TimePoint now, MetricList& metrics) const;
+
  private:
   struct State;
   explicit Router(std::unique_ptr<State> state);

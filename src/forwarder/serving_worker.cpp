@@ -37,6 +37,7 @@ void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, Byte
 
 TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
   if (now >= get_silence_check_time()) reject_silent_faces(now);
+  sampler_.poll(now);
   const TimePoint deadline = forwarder_ == nullptr ? kNoDeadline : forwarder_->poll(now);
   for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
@@ -54,6 +55,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   metrics.add_drop_counter("content_revoked", revocation_drop_count_);
   metrics.add_drop_counter("silent_requester", silence_drop_count_);
   faces_.collect_metrics(metrics);
+  sampler_.collect_metrics(metrics);
   if (discovery_agent_) discovery_agent_->collect_metrics(metrics);
   if (directory_service_) directory_service_->collect_metrics(metrics);
   if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);

@@ -6,6 +6,7 @@
 #include "discovery/referral_service.hpp"
 #include "forwarder/content_store.hpp"
 #include "forwarder/pin_limiter.hpp"
+#include "forwarder/rollout/worker_sampler.hpp"
 #include "forwarder/router.hpp"
 #include "forwarder/silence_detector.hpp"
 #include "forwarder/worker_channels.hpp"
@@ -66,6 +67,8 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;
   PinLimiter pin_limiter_;
   SilenceDetector silence_detector_{faces_};
+  WorkerSampler sampler_{faces_, *channels_,
+                         [this](FaceId face_id) { return count_answered_interests(face_id); }};
   uint64_t hit_count_ = 0;
   uint64_t miss_count_ = 0;
   uint64_t backlog_drop_count_ = 0;

@@ -8,6 +8,7 @@
 #include "forwarder/content_set.hpp"
 #include "forwarder/demand.hpp"
 #include "forwarder/mailbox.hpp"
+#include "forwarder/rollout/worker_samples.hpp"
 
 namespace rankcast {
 
@@ -50,8 +51,8 @@ struct RevocationNotice {
   std::shared_ptr<const ContentSet> content_ids;
 };
 
-using ForwarderMessage =
-    std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice, ReadPositionMessage>;
+using ForwarderMessage = std::variant<Demand, DemandCancellation, DirectoryMessage, MismatchNotice,
+                                      ReadPositionMessage, FetchReportMessage, StarvationSample>;
 using WorkerMessage =
     std::variant<DemandReply, DirectoryMessage, ShedRequest, RevocationNotice, ReadPositionMessage>;
 

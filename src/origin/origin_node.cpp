@@ -7,6 +7,7 @@
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
 #include "origin/scrubber.hpp"
+#include "rollout/survey_relay.hpp"
 #include "upload/generation_server.hpp"
 
 namespace rankcast {
@@ -134,6 +135,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   FaceTable faces_;
   RoutingAgent routing_;
   DiscoveryAgent discovery_{faces_, nullptr};
+  SurveyRelay surveys_{faces_};
   RecordWriter writer_;
   RevocationStore revocations_;
   Membership membership_;
@@ -181,7 +183,7 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
                    node.transfers_.poll(now), node.server_.poll(now), node.discovery_.poll(now, sink),
-                   node.faces_.poll(now, sink)});
+                   node.surveys_.poll(now), node.faces_.poll(now, sink)});
 }
 
 void OriginNode::set_peers(const std::vector<SocketAddress>& peers) {

@@ -68,11 +68,13 @@ enum class MessageChannel : uint8_t {
   kPrefetch,          ///< Cache warming. Authenticated faces only.
   kDiscovery = 5,     ///< Announcements between nodes, and referrals to clients.
   kReadPosition = 7,  ///< Where a client should start a long range.
+  kRollout = 8,       ///< Fetch reports of clients, and surveys between nodes.
 };
 
 inline bool is_open_to_clients(MessageChannel channel) {
   return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity ||
-         channel == MessageChannel::kDiscovery || channel == MessageChannel::kReadPosition;
+         channel == MessageChannel::kDiscovery || channel == MessageChannel::kReadPosition ||
+         channel == MessageChannel::kRollout;
 }
 
 /// No release opens these channels to clients, so their use ends a client's session.

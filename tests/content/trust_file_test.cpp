@@ -30,6 +30,7 @@ class TrustFileTest : public testing::Test {
 TEST_F(TrustFileTest, ReadsConcatenatedFilesAndComments) {
   const std::string byte_order_mark = "\xEF\xBB\xBF";
   expect_both_keys(publisher_pem + root_pem);
+  expect_both_keys(replace_all(publisher_pem + root_pem, "\n", "\r"));
   expect_both_keys(root_pem.substr(0, root_pem.size() - 1) + publisher_pem);
   expect_both_keys(replace_all(byte_order_mark + publisher_pem + byte_order_mark + root_pem, "\n", " \r\n"));
   expect_both_keys("# The public key of the studio\n" + publisher_pem + "\nNetwork key:\n" + root_pem +

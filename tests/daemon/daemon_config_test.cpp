@@ -60,6 +60,12 @@ TEST_F(DaemonConfigTest, ReadsALogLevelInAnyCase) {
   EXPECT_EQ(load_config("log-level = 'WARNING'").value().log_level, spdlog::level::warn);
 }
 
+TEST_F(DaemonConfigTest, SyntaxErrorNamesItsCause) {
+  EXPECT_THAT(load_config("cache-size = 8GiB").error().message, HasSubstr("need quotes"));
+  for (const char* line : {"threads\u00A0= 4", "admin = \u201C127.0.0.1:1\u201D"})
+    EXPECT_THAT(load_config(line).error().message, HasSubstr("not printable ASCII"));
+}
+
 TEST_F(DaemonConfigTest, ReadsOriginSettings) {
   const OriginOptions options = load_config(
                                     "store = '/srv/store'\norigin-count = 4\nprefix = ['/a/', '/b']\n"

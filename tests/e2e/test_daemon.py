@@ -178,3 +178,20 @@ def test_prefetch_needs_the_network_key_and_warms_the_cache(network):
     assert json.loads(run_rankcast(*arguments, network.keys.network_key).stdout)["size_bytes"] == 5_000_000
     network.fetch_content(content, [router])
     assert router.get_metric("rankcast_cache_misses_total") == 0
+
+
+def test_check_reads_the_configuration_of_a_running_daemon_and_changes_nothing(network):
+    origin = network.start_origin()
+    assert "the configuration of the origin is valid" in run_rankcast(*origin.arguments[1:], "--check").stdout
+    cache_directory = network.make_path("cache")
+    arguments = ["router", "--check", "--network-key", network.keys.network_key, "--listen", "192.0.2.1:6363",
+                 "--disk-cache-size", "2 gb"]
+    trust_arguments = ["--trust", network.keys.public_key]
+    result = run_rankcast(*arguments, *trust_arguments, "--disk-cache", cache_directory / "nested")
+    assert "2.0 GB" in result.stdout and "warning: listen: cannot bind" in result.stderr
+    assert not cache_directory.exists()
+    run_rankcast(*arguments, *trust_arguments, "--disk-cache", network.keys.public_key, expected_code=6)
+    root_key_path = network.make_path("network.pub")
+    root_key_path.write_text(run_rankcast("export-key", "--network-key", network.keys.network_key).stdout)
+    result = run_rankcast(*arguments, "--trust", root_key_path, "--disk-cache", cache_directory, expected_code=2)
+    assert "only the network's key" in result.stderr

@@ -25,7 +25,7 @@ def test_tshark_decodes_every_datagram(network, max_gso_segments):
     assert values["malformed"] == set()
     assert values["type"] >= {"1", "2", "3", "6", "128"}
     assert values["role"] == {"0", "1", "2", "3"}
-    assert values["channel"] == {"0", "1", "2"}
+    assert values["channel"] == {"0", "1", "2", "8"}
     assert values["frame"] >= {"0", "1", "3"}
     assert values["content_id"] == {report["content_id"]}
     assert values["generation"] == {"0", "1", "2", "3"}

@@ -3,6 +3,7 @@ import json
 import re
 import resource
 import socket
+import string
 import time
 import urllib.error
 from pathlib import Path
@@ -117,9 +118,10 @@ def test_metrics_pass_promtool_and_cover_the_rules_and_the_manual(network, route
         assert set(re.findall(r"(?<!:)\brankcast_\w+", path.read_text())) - exposed_names == set()
 
 
-def test_prometheus_scrapes_the_daemons_and_fires_an_alert(network, router):
+def start_prometheus(network, daemons):
+    """Returns a function that evaluates an expression, once all daemons are scraped."""
     config_path = network.make_path("prometheus")
-    targets = [daemon.admin_address for daemon in [router, *network.origins]]
+    targets = [daemon.admin_address for daemon in daemons]
     config_path.write_text(json.dumps({
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
         "rule_files": [str(RULES_PATH)],
@@ -133,9 +135,64 @@ def test_prometheus_scrapes_the_daemons_and_fires_an_alert(network, router):
     def run_query(expression):
         return run_command("promtool", "query", "instant", f"http://{address}", expression).stdout.strip()
 
-    wait_until(lambda: run_query("sum(up) == 3"), "three healthy targets")
+    wait_until(lambda: run_query(f"sum(up) == {len(daemons)}"), "healthy targets")
+    return run_query
+
+
+def test_prometheus_scrapes_the_daemons_and_fires_an_alert(network, router):
+    run_query = start_prometheus(network, [router, *network.origins])
     assert run_query(f'rankcast_generations_verified_total{{instance="{router.admin_address}"}} == 5')
     assert not run_query('ALERTS{alertstate="firing"}')
     network.keys.network_key.unlink()
     router.reload_config()
     wait_until(lambda: run_query('ALERTS{alertname="RankcastReloadFailed", alertstate="firing"}'), "an alert")
+
+
+def test_each_query_of_the_dashboard_has_a_result(network, router):
+    content = network.publish_content(20_000_000, name='/test/"quoted" \\ name')
+    network.start_fetch(content, [router], "--rate-limit", "1Mbit/s")
+    run_query = start_prometheus(network, [router, *network.origins])
+    dashboard = json.loads((SOURCE_DIRECTORY / "deploy/grafana/rankcast.json").read_text())
+    variables = {"__rate_interval": "10s"}
+    for variable in dashboard["templating"]["list"][1:]:
+        metric, label = re.fullmatch(r"label_values\((\w+), (\w+)\)", variable["query"]).groups()
+        wait_until(lambda: run_query(f'{metric}{{{label}!=""}}'), variable["query"])
+        variables[variable["name"]] = variable["allValue"]
+    expressions = {}
+    for panel in dashboard["panels"]:
+        for target in panel["targets"]:
+            expression = expressions[panel["title"]] = string.Template(target["expr"]).substitute(variables)
+            result = wait_until(lambda: run_query(expression), f"a result of {expression}")
+            assert "NaN" not in result
+            assert all(f'{label}="' in result for label in re.findall(r"{{(\w+)}}", target["legendFormat"]))
+    assert run_query(expressions["Active fetches"] + " == 1")
+    assert run_query(expressions["Completed fetches"] + " == 1")
+    assert run_query(expressions["Nodes that cannot serve"] + " == 0")
+
+
+def test_number_of_series_is_bounded(network):
+    network.start_origins()
+    silent_peer = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    silent_peer.bind(("", 0))
+    port = silent_peer.getsockname()[1]
+    router = network.start_router(peers=[*network.origins, *(f"127.0.1.{host}:{port}" for host in range(1, 41))])
+    for _ in range(20):
+        content = network.publish_content(1000)
+        network.fetch_content(content, [router])
+    metrics = router.request_admin("/metrics")
+    assert metrics.count("\nrankcast_name_size_bytes{") == 16
+    assert router.get_metric("rankcast_name_cached_bytes", name=content.name) == 1000
+    assert metrics.count("\nrankcast_neighbor_usable{") == 32
+    assert router.get_metric("rankcast_neighbor_usable") == 2
+    assert router.get_metric("rankcast_omitted_neighbors") == 10
+
+
+def test_origin_is_ready_once_it_votes(network):
+    first = network.start_origin("--origin-count", 2)
+    assert first.request_admin("/healthz") == "ok\n"
+    with pytest.raises(urllib.error.HTTPError, match="503") as error:
+        first.request_admin("/readyz")
+    assert "not_voting: " in error.value.read().decode()
+    assert not network.start_router(peers=[]).is_ready()
+    network.start_origin("--origin-count", 2)
+    wait_until(first.is_ready, "the origin to be ready")

@@ -128,7 +128,9 @@ void ControlSender::send_path_challenge(TimePoint now, DatagramSink& sink, const
 }
 
 void ControlSender::send_close(TimePoint now, DatagramSink& sink) {
-  if (!state_->has_ended && state_->streams.get_backlog_bytes(kMessageStream) > 0) send_packet(now, sink);
+  // No retransmission follows, so the last messages are sent as often as the Close.
+  const bool has_messages = !state_->has_ended && state_->streams.get_backlog_bytes(kMessageStream) > 0;
+  for (int index = 0; has_messages && index < kClosePacketCount; ++index) send_packet(now, sink);
   const int packet_count = state_->has_ended ? 1 : kClosePacketCount;
   for (int index = 0; index < packet_count; ++index)
     transmit_packet(now, sink, state_->output.info->path, {.is_close = true});

@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -122,10 +123,17 @@ class Daemon(Process):
         with opener.open(request, timeout=TIMEOUT_S) as response:
             return response.read().decode()
 
+    def is_ready(self):
+        try:
+            return self.request_admin("/readyz") == "ok\n"
+        except urllib.error.HTTPError as error:
+            assert error.code == 503
+            return False
+
     def get_status(self):
         return json.loads(self.request_admin("/status"))
 
-    def get_metric(self, name, **labels):
+    def get_metric(self, name, /, **labels):
         """Returns the sum of the samples of `name` that have `labels`."""
         samples = re.findall(rf"^{name}({{.*}})? (\S+)$", self.request_admin("/metrics"), re.MULTILINE)
         values = [float(value) for label_text, value in samples

@@ -1,0 +1,13 @@
+// The --check option of the daemons. It binds no configured port and writes no file, so the daemon may be
+// running.
+#pragma once
+
+#include "daemon/settings.hpp"
+
+namespace rankcast {
+
+/// Fails as a start would if a setting, a key file or a directory is unusable. Logs a warning for what can be
+/// temporary or intended, and prints the effective settings.
+Result<> check_daemon_config(Role role, const DaemonArguments& arguments);
+
+}  // namespace rankcast

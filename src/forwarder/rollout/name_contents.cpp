@@ -1,0 +1,18 @@
+#include "forwarder/rollout/name_contents.hpp"
+
+namespace rankcast {
+
+ManifestList list_name_contents(const Catalog& catalog, const ContentReference& reference) {
+  const ManifestList matches = catalog.resolve_reference(reference);
+  const auto manifest = matches.empty() ? nullptr : matches.front();
+  if (!manifest || manifest->is_alias() || !catalog.is_trusted(*manifest)) return {};
+  ManifestList manifests;
+  const std::string prefix = get_alias_prefix(manifest->name, manifest->content_id);
+  for (const std::string* name = catalog.find_next_name(prefix, ""); name != nullptr;
+       name = catalog.find_next_name(prefix, *name))
+    std::ranges::copy(catalog.get_records(*name).list_manifests(), std::back_inserter(manifests));
+  manifests.push_back(manifest);
+  return manifests;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,44 @@
+// Follows a prefetch into all routers through the results of its surveys.
+#pragma once
+
+#include "base/result.hpp"
+#include "rollout/survey_result.hpp"
+
+namespace rankcast {
+
+struct RouterPrefetchFailure {
+  std::string router;
+  Error error;
+};
+
+class NetworkPrefetch {
+ public:
+  /// `timeout` is the longest time in which no router makes progress.
+  NetworkPrefetch(std::string name, Duration timeout) : name_(std::move(name)), timeout_(timeout) {}
+
+  /// Returns whether the prefetch continues.
+  bool add_result(TimePoint now, const SurveyResult& result);
+
+  struct Summary {
+    size_t complete_count = 0;
+    size_t pending_count = 0;
+    uint64_t size_bytes = 0;                      ///< Of the content.
+    uint64_t cached_bytes = 0;                    ///< The sum over the routers that are complete or pending.
+    std::vector<RouterPrefetchFailure> failures;  ///< Of every router that is not complete.
+  };
+
+  /// Describes the last result.
+  [[nodiscard]] const Summary& get_summary() const { return summary_; }
+
+ private:
+  void add_router(const RouterReport& router);
+
+  std::string name_;
+  Duration timeout_;
+  Summary summary_;
+  uint64_t max_cached_bytes_ = 0;
+  TimePoint deadline_ = kNoDeadline;
+  int idle_survey_count_ = 0;
+};
+
+}  // namespace rankcast

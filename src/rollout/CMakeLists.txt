@@ -1,0 +1,1 @@
+rankcast_add_library(rollout rankcast_content rankcast_face rankcast_identity)

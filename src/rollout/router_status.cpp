@@ -1,0 +1,65 @@
+#include "rollout/router_status.hpp"
+
+#include "base/extension_fields.hpp"
+#include "base/message_fields.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint8_t kMaxPercent = 100;
+
+FetchSpeeds read_fetch_speeds(ByteReader& reader) {
+  return {SpeedHistogram::read_fields(reader), SpeedHistogram::read_fields(reader)};
+}
+
+}  // namespace
+
+std::string_view to_string(RouterLimit limit) {
+  constexpr std::array kNames{"none", "cpu", "egress", "uplink", "cache"};
+  return kNames.at(static_cast<size_t>(limit));
+}
+
+Bytes encode_router_status(const RouterStatus& status) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_optional(writer, status.content_id, [](ByteWriter& output, const ContentId& content_id) {
+    output.write_bytes(content_id.bytes);
+  });
+  writer.write_varint(status.size_bytes);
+  writer.write_varint(status.cached_bytes);
+  for (const FetchSpeeds* speeds : {&status.fetches, &status.primary_fetches}) {
+    speeds->active.write_fields(writer);
+    speeds->completed.write_fields(writer);
+  }
+  write_enumerator(writer, status.limit);
+  writer.write_varint(status.client_face_count);
+  writer.write_varint(status.egress_bps);
+  writer.write_varint(status.cpu_percent);
+  writer.write_varint(status.starved_percent);
+  write_flag(writer, status.is_draining);
+  writer.write_sized_bytes(status.prefetch_progress);
+  return bytes;
+}
+
+std::optional<RouterStatus> parse_router_status(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  RouterStatus status{
+      .content_id = read_optional(
+          reader, [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; }),
+      .size_bytes = reader.read_varint(),
+      .cached_bytes = reader.read_varint(),
+      .fetches = read_fetch_speeds(reader),
+      .primary_fetches = read_fetch_speeds(reader),
+      .limit = read_extensible_enum(reader, RouterLimit::kCache, RouterLimit::kNone),
+      .client_face_count = reader.read_varint(),
+      .egress_bps = reader.read_varint(),
+      .cpu_percent = reader.read_varint<uint8_t>(kMaxPercent),
+      .starved_percent = reader.read_varint<uint8_t>(kMaxPercent),
+      .is_draining = read_flag(reader)};
+  const ByteSpan progress = reader.read_sized_bytes();
+  status.prefetch_progress.assign(progress.begin(), progress.end());
+  skip_extensions(reader);
+  return reader.accept_if_complete(std::move(status));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,42 @@
+// What one router reports about one name.
+#pragma once
+
+#include "base/identifiers.hpp"
+#include "rollout/speed_histogram.hpp"
+
+namespace rankcast {
+
+/// What keeps a router from serving faster.
+enum class RouterLimit : uint8_t {
+  kNone,  ///< It has Data for its consoles, which take it as fast as the network between them allows.
+  kCpu,
+  kEgress,
+  kUplink,
+  kCache,
+};
+
+std::string_view to_string(RouterLimit limit);
+
+struct RouterStatus {
+  std::optional<ContentId> content_id;  ///< Empty if the router has no trusted manifest of the name.
+  uint64_t size_bytes = 0;              ///< With the data that the content reads from its bases.
+  uint64_t cached_bytes = 0;
+  FetchSpeeds fetches;
+  FetchSpeeds primary_fetches;  ///< Those that no other router has as primary.
+
+  // These describe all names together.
+  RouterLimit limit = RouterLimit::kNone;
+  uint64_t client_face_count = 0;
+  uint64_t egress_bps = 0;
+  uint8_t cpu_percent = 0;      ///< Of the busiest worker.
+  uint8_t starved_percent = 0;  ///< Of the faces with open Interests: all of them wait for a miss.
+  bool is_draining = false;
+
+  Bytes prefetch_progress;  ///< Empty, or a result of encode_prefetch_progress().
+  bool operator==(const RouterStatus&) const = default;
+};
+
+Bytes encode_router_status(const RouterStatus& status);
+std::optional<RouterStatus> parse_router_status(ByteSpan bytes);
+
+}  // namespace rankcast
