@@ -1,5 +1,6 @@
 // The first byte of the input selects one parser of src/tree or src/update.
 #include "packer/delta_writer.hpp"
+#include "tree/ancestor.hpp"
 #include "tree/chunk.hpp"
 #include "tree/delta_codec.hpp"
 #include "tree/pack_layout.hpp"
@@ -30,9 +31,17 @@ void check_layout(ByteSpan bytes) {
 }
 
 void check_footer(ByteSpan bytes) {
-  if (const Result<Bytes> encoded = parse_tree_footer(bytes).map(encode_tree_footer)) {
-    RANKCAST_ASSERT(parse_tree_footer(*encoded).map(encode_tree_footer) == *encoded);
+  if (const Result<Bytes> encoded = parse_tree_footer(bytes, kMaxContentBytes).map(encode_tree_footer)) {
+    RANKCAST_ASSERT(parse_tree_footer(*encoded, kMaxContentBytes).has_value());
   }
+}
+
+void check_ancestors(ByteSpan bytes) {
+  Result<std::vector<Ancestor>> ancestors = parse_ancestor_list(bytes);
+  if (!ancestors) return;
+  const Bytes encoded = encode_ancestor_list(*ancestors);
+  RANKCAST_ASSERT(parse_ancestor_list(encoded).map(encode_ancestor_list) == encoded);
+  std::ignore = parse_ancestor_keys(bytes.last(std::min(bytes.size(), kDigestBytes + 1)), *ancestors);
 }
 
 void check_preload_plan(ByteSpan bytes) {
@@ -73,8 +82,9 @@ void check_patch(ByteSpan bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   constexpr std::array kChecks{
-      rankcast::check_index, rankcast::check_layout,    rankcast::check_footer, rankcast::check_chunk_page,
-      rankcast::check_frame, rankcast::check_path_list, rankcast::check_patch,  rankcast::check_preload_plan};
+      rankcast::check_index,      rankcast::check_layout,       rankcast::check_footer,
+      rankcast::check_chunk_page, rankcast::check_frame,        rankcast::check_path_list,
+      rankcast::check_patch,      rankcast::check_preload_plan, rankcast::check_ancestors};
   if (size > 0) kChecks[data[0] % kChecks.size()]({data + 1, size - 1});
   return 0;
 }

@@ -36,6 +36,7 @@ ClientConnection::ClientConnection(const FetchOptions& options)
 void ClientConnection::begin_fetch(const FetchOptions& options, GenerationHandler handler) {
   generation_handler_ = std::move(handler);
   resolver_.set_trust_store(*options.trust_store);
+  lookup_.set_trust_store(*options.trust_store);
   paths_.begin_fetch(options.timeout);
   paths_.set_rate_limit(options.rate_limit_bps);
   max_window_generations_ = options.window_limit_bytes / kGenerationBytes;

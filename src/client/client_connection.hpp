@@ -4,6 +4,7 @@
 
 #include "client/fetch_options.hpp"
 #include "client/path_set.hpp"
+#include "routing/name_lookup.hpp"
 #include "routing/resolver.hpp"
 
 namespace rankcast {
@@ -28,6 +29,7 @@ class ClientConnection final : private ConsumerDelegate, private FaceListener {
   FaceTable& get_faces() { return faces_; }
   PathSet& get_paths() { return paths_; }
   Resolver& get_resolver() { return resolver_; }
+  NameLookup& get_lookup() { return lookup_; }
   Consumer& get_consumer() { return consumer_; }
   void collect_metrics(MetricList& metrics) const;
 
@@ -45,6 +47,7 @@ class ClientConnection final : private ConsumerDelegate, private FaceListener {
 
   FaceTable faces_;
   Resolver resolver_;
+  NameLookup lookup_{faces_};
   Consumer consumer_;
   PathSet paths_;
   GenerationHandler generation_handler_;

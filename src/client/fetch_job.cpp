@@ -14,6 +14,9 @@ constexpr Duration kMinConfirmationTimeout = 10s;
 /// A wait can last for days, so it must rarely wake the CPU.
 constexpr Duration kWaitingPollInterval = 1s;
 
+/// Outlasts the rejections of a router whose routes converge.
+constexpr Duration kOptionalRequestTimeout = 2s;
+
 /// Returns a text such as "4.1 of 6.0 GB".
 std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
   constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
@@ -51,8 +54,10 @@ FetchJob::FetchJob(ClientConnection& connection, const FetchOptions& options, Fe
       deadline_(options.deadline),
       output_(&output),
       resolver_(&connection.get_resolver()),
+      lookup_(&connection.get_lookup()),
       consumer_(&connection.get_consumer()),
-      paths_(&connection.get_paths()) {
+      paths_(&connection.get_paths()),
+      is_preloading_(options.resolve.embargo_policy == EmbargoPolicy::kAcceptAndWait) {
   connection.begin_fetch(options, std::bind_front(&FetchJob::handle_generation, this));
   resolve_name(options.resolve);
 }
@@ -86,7 +91,8 @@ void FetchJob::handle_generation(TimePoint now, const GenerationKey& key,
   if (result_) return;
   last_progress_time_ = now;
   --requested_count_;
-  if (key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
+  optional_requests_.erase(key);
+  if (generation && key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
   output_->handle_generation(now, key, std::move(generation));
   apply_back_pressure();
 }
@@ -100,6 +106,41 @@ void FetchJob::request_content_range(const std::shared_ptr<const Manifest>& cont
   requested_count_ += end - begin;
   requested_contents_.insert(content->content_id);
   if (!result_) consumer_->request_range(content, begin, end);
+}
+
+void FetchJob::request_optional_generation(const std::shared_ptr<const Manifest>& content,
+                                           GenerationIndex index) {
+  optional_requests_.insert({content->content_id, index});
+  request_content_range(content, index, index + 1);
+}
+
+void FetchJob::look_up_name(const std::string& name, const RecordHandler& handler) {
+  lookup_->look_up_name(name, [this, handler](TimePoint now, const RecordPointer& record) {
+    resolver_->restart_request();
+    handler(now, record);
+  });
+}
+
+TimePoint FetchJob::check_optional_requests(TimePoint now) {
+  if (optional_requests_.empty() || result_) return kNoDeadline;
+  const auto has_rejected = [this](FaceId face_id) {
+    const std::optional<NackReason> reason = consumer_->get_next_hop_status(face_id).last_nack_reason;
+    return reason == NackReason::kNoRoute || reason == NackReason::kUnavailable;
+  };
+  const TimePoint end_time = std::max(last_progress_time_, consumer_->get_last_progress_time()) +
+                             std::min<Duration>(kOptionalRequestTimeout, timeout_ / 2);
+  if (now >= end_time && resolver_->has_current_path() &&
+      std::ranges::any_of(paths_->list_faces(), has_rejected)) {
+    for (const GenerationKey& key : optional_requests_) unavailable_contents_.insert(key.content_id);
+  }
+  std::vector<GenerationKey> failed_keys;
+  std::ranges::copy_if(optional_requests_, std::back_inserter(failed_keys), [this](const GenerationKey& key) {
+    return unavailable_contents_.contains(key.content_id);
+  });
+  for (const GenerationKey& key : failed_keys) consumer_->cancel_content(key.content_id);
+  for (const GenerationKey& key : failed_keys) handle_generation(now, key, nullptr);
+  if (!failed_keys.empty()) return now;
+  return now < end_time ? end_time : kNoDeadline;
 }
 
 void FetchJob::request_hash_page(GenerationIndex index) {
@@ -118,6 +159,11 @@ void FetchJob::handle_output_verified(TimePoint /*now*/) { phase_ = Phase::kConf
 void FetchJob::handle_output_result(TimePoint /*now*/, Result<> result) {
   if (result_) return;
   if (!result) result.error().message += "\n  fix the cause, then run the same command to resume";
+  if (phase_ == Phase::kCommitting && result && is_preloading_ && manifest_->is_embargoed()) {
+    phase_ = Phase::kWaiting;
+    resolver_->wait_for_release(manifest_->content_id);
+    return;
+  }
   if (phase_ == Phase::kCommitting) {
     result_ = std::move(result);
     return;
@@ -144,11 +190,15 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
     const bool is_withdrawn =
         manifest.error().code == ErrorCode::kNotFound && !resolver_->get_resolution().manifest;
     if (manifest_ && is_withdrawn) output_->discard_content(now);
+    if (const auto reference = resolver_->find_withdrawn_reference()) output_->handle_withdrawal(*reference);
     result_ = tl::unexpected(std::move(manifest.error()));
     return;
   }
   const std::shared_ptr<const Manifest> previous_manifest = std::exchange(manifest_, std::move(*manifest));
-  if (previous_manifest && previous_manifest->content_id == manifest_->content_id) return;
+  if (previous_manifest && previous_manifest->content_id == manifest_->content_id) {
+    if (phase_ == Phase::kWaiting) result_ = Result<>();
+    return;
+  }
   cancel_requests();
   requested_contents_ = {manifest_->content_id};
   phase_ = Phase::kTransferring;
@@ -162,6 +212,9 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
 
 void FetchJob::cancel_requests() {
   for (const ContentId& content_id : requested_contents_) consumer_->cancel_content(content_id);
+  optional_requests_.clear();
+  if (lookup_->is_running()) resolver_->restart_request();
+  lookup_->cancel_lookup();
 }
 
 FetchProgress FetchJob::get_progress() const { return output_->get_progress().value_or(progress_); }
@@ -169,7 +222,8 @@ FetchProgress FetchJob::get_progress() const { return output_->get_progress().va
 TimePoint FetchJob::poll_transfer(TimePoint now) {
   const bool expects_only_record =
       resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
-  const bool is_idle = paths_->is_paused() || output_->is_backlogged() || expects_only_record;
+  const bool is_idle =
+      paths_->is_paused() || output_->is_backlogged() || expects_only_record || lookup_->is_running();
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
   if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
   // An alternate router or a backup path may refute a denial or an untrusted manifest.
@@ -182,7 +236,9 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   apply_back_pressure();
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));
-  const TimePoint deadline = std::min({path_deadline, resolver_->poll(now), consumer_->poll(now)});
+  const TimePoint deadline =
+      std::min({path_deadline, lookup_->poll(now), lookup_->is_running() ? kNoDeadline : resolver_->poll(now),
+                consumer_->poll(now), check_optional_requests(now)});
   if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
   last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);
   if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {

@@ -36,6 +36,7 @@ class FetchJob final : private FetchOutputListener {
     kTransferring,  ///< Includes the first resolution of the name.
     kConfirming,    ///< The output is verified or has failed, but a path can still show a newer record.
     kCommitting,    ///< The content can become visible at any time, so only the output can end the fetch.
+    kWaiting,       ///< For the release of the committed content, or for another content.
   };
 
   void handle_generation(TimePoint now, const GenerationKey& key,
@@ -46,6 +47,9 @@ class FetchJob final : private FetchOutputListener {
   }
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override;
+  void request_optional_generation(const std::shared_ptr<const Manifest>& content,
+                                   GenerationIndex index) override;
+  void look_up_name(const std::string& name, const RecordHandler& handler) override;
   void request_hash_page(GenerationIndex index) override;
   [[nodiscard]] size_t get_window_size() const override { return consumer_->get_max_active_generations(); }
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override;
@@ -56,6 +60,9 @@ class FetchJob final : private FetchOutputListener {
   /// Runs for the first record of the name, and again for each newer one.
   void handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest);
   TimePoint poll_transfer(TimePoint now);
+
+  /// Gives up the optional requests once routers that reach the origins have only rejected them for a while.
+  TimePoint check_optional_requests(TimePoint now);
   void finish_content(TimePoint now);
   void apply_back_pressure();
   TimePoint check_timeout(TimePoint now);
@@ -68,6 +75,7 @@ class FetchJob final : private FetchOutputListener {
   std::optional<Duration> deadline_;
   FetchOutput* output_;
   Resolver* resolver_;
+  NameLookup* lookup_;
   Consumer* consumer_;
   PathSet* paths_;
 
@@ -76,6 +84,8 @@ class FetchJob final : private FetchOutputListener {
   GenerationIndex data_generation_count_ = 0;
   size_t requested_count_ = 0;  ///< Generations that the output has requested and not received.
   std::set<ContentId> requested_contents_;
+  std::set<GenerationKey> optional_requests_;
+  std::set<ContentId> unavailable_contents_;  ///< Their optional requests fail at once.
   FetchProgress progress_;
   Phase phase_ = Phase::kTransferring;
   std::optional<Error> output_error_;
@@ -84,6 +94,7 @@ class FetchJob final : private FetchOutputListener {
   TimePoint last_progress_time_;
   bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
   bool has_probed_routers_ = false;
+  bool is_preloading_ = false;  ///< A commit under embargo does not end the fetch.
   bool is_cancelled_ = false;
 };
 

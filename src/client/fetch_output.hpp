@@ -11,7 +11,9 @@
 namespace rankcast {
 
 class Generation;
+struct ContentReference;
 struct Manifest;
+struct NameRecord;
 
 struct FetchProgress {
   std::optional<uint64_t> size_bytes;  ///< Unknown until the name is resolved.
@@ -35,6 +37,24 @@ class FetchOutputListener {
   /// Like request_range(), for any content. `content` needs no name and no signature.
   virtual void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                                      GenerationIndex end) = 0;
+
+  /// Requests a generation of a content that may have been unpublished. If no router has it, the output
+  /// receives a null generation.
+  virtual void request_optional_generation(const std::shared_ptr<const Manifest>& content,
+                                           GenerationIndex index) {
+    request_content_range(content, index, index + 1);
+  }
+
+  /// Receives the newest trusted record, or nullptr if no router has shown one.
+  using RecordHandler = std::function<void(TimePoint, const std::shared_ptr<const NameRecord>&)>;
+
+  /// Reads the record of another name, one at a time. A failure of the output cancels the lookup.
+  virtual void look_up_name(const std::string& /*name*/, const RecordHandler& handler) {
+    handler({}, nullptr);
+  }
+
+  /// Returns whether a request for the generation needs no download. It may block, and is thread-safe.
+  [[nodiscard]] virtual bool is_generation_local(const GenerationKey& /*key*/) const { return false; }
 
   /// Asks where a long read should continue instead of at `start`. `handler` is called at most once, and only
   /// if that lets a router serve several readers in one pass.
@@ -72,6 +92,9 @@ class FetchOutput {
 
   /// The content is withdrawn, so no later fetch can use what the output has stored.
   virtual void discard_content(TimePoint /*now*/) {}
+
+  /// The fetch has ended because `reference` is withdrawn, possibly before any content has begun.
+  virtual void handle_withdrawal(const ContentReference& /*reference*/) {}
 
   /// While it returns true, no further generation starts.
   [[nodiscard]] virtual bool is_backlogged() const { return false; }

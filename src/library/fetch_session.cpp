@@ -55,7 +55,9 @@ std::filesystem::path resolve_output_path(const std::filesystem::path& path) {
 ResolveOptions make_resolve_options(FileSystem& file_system, const Options& options) {
   ResolveOptions resolve{options.waits_for_release ? EmbargoPolicy::kWait : EmbargoPolicy::kFail,
                          options.after_channel_version};
-  if (options.mode == Mode::kPreload || (options.mode == Mode::kResolve && !options.waits_for_release))
+  if (options.mode == Mode::kPreload && options.waits_for_release)
+    resolve.embargo_policy = EmbargoPolicy::kAcceptAndWait;
+  if ((options.mode == Mode::kPreload || options.mode == Mode::kResolve) && !options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAccept;
   if (options.state_directory.empty() && options.output_path.empty()) return resolve;
   const std::filesystem::path directory =

@@ -73,6 +73,7 @@ Result<> BaseVersion::fetch_tree() {
   const auto fetch_tables = [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
     footer = tree.get_footer();
     plan = tree.get_plan();
+    ancestors = tree.get_ancestors();
     index = tree.get_index();
     layout = tree.get_layout();
     tree.fetch_chunks(std::array{ByteRange{0, index.files.get_stream_size()}}, add_page, completion);

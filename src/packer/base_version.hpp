@@ -4,7 +4,7 @@
 #include "base/executor.hpp"
 #include "client/fetch_output.hpp"
 #include "packer/source_tree.hpp"
-#include "tree/preload_plan.hpp"
+#include "tree/ancestor.hpp"
 
 namespace rankcast {
 
@@ -28,7 +28,9 @@ class BaseVersion {
   /// Returns a reader of `ranges` of the stream, which are sorted and disjoint.
   [[nodiscard]] Result<StreamReader> fetch_ranges(std::span<const ByteRange> ranges) const;
 
+  [[nodiscard]] const Pack& get_pack() const { return options_.pack; }
   [[nodiscard]] const Manifest& get_manifest() const { return *options_.pack.content; }
+  [[nodiscard]] bool is_tree() const { return get_manifest().format == ContentFormat::kTree; }
 
   /// Returns whether the base has a path that `files` lacks.
   [[nodiscard]] bool has_other_paths(const FileTable& files) const;
@@ -41,6 +43,7 @@ class BaseVersion {
 
   TreeFooter footer;
   PreloadPlan plan;
+  std::vector<Ancestor> ancestors;
   TreeIndex index;
   PackLayout layout;  ///< It has no extents if the content is not worth referencing.
   ChunkTable chunks;
@@ -49,7 +52,6 @@ class BaseVersion {
   BaseVersion(FileSystem& file_system, BaseOptions options)
       : file_system_(&file_system), options_(std::move(options)) {}
 
-  [[nodiscard]] bool is_tree() const { return options_.pack.content->format == ContentFormat::kTree; }
   Result<> fetch_tree();
   Result<> fetch_plain_file(size_t thread_count, PackProgress& progress);
 

@@ -194,6 +194,16 @@ Bytes make_patch(ByteSpan source, ByteSpan target) {
   return patch;
 }
 
+Result<> write_index_patch(const TreeIndex& base, ByteSpan index, uint64_t frame_bytes, ContentWriter& writer,
+                           TreeFooter& footer) {
+  if (frame_bytes < kMinPatchedIndexBytes) return {};
+  const Bytes base_bytes = encode_tree_index(base);
+  const Bytes patch = make_patch(base_bytes, index);
+  if (patch.size() > frame_bytes / 4) return {};
+  return writer.write_frame(patch).map(
+      [&](ByteRange frame) { footer.index_patches.push_back({compute_short_hash(base_bytes), frame}); });
+}
+
 DeltaVersion make_delta_version(const SourceTree& source) {
   return {&source.files, &source.chunks, [&source](std::span<const ByteRange> /*ranges*/) -> StreamReader {
             return [&source](uint64_t offset, MutableByteSpan destination) {

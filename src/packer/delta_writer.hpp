@@ -9,6 +9,10 @@ namespace rankcast {
 /// The inverse of apply_patch().
 Bytes make_patch(ByteSpan source, ByteSpan target);
 
+/// Adds a patch from `base` to the encoded `index` to `footer`, if that saves much of `frame_bytes`.
+Result<> write_index_patch(const TreeIndex& base, ByteSpan index, uint64_t frame_bytes, ContentWriter& writer,
+                           TreeFooter& footer);
+
 /// The source or the target of a delta.
 struct DeltaVersion {
   const FileTable* files = nullptr;

@@ -4,15 +4,11 @@
 
 #include "packer/delta_writer.hpp"
 #include "packer/pack_plan.hpp"
-#include "tree/preload_plan.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr size_t kChunksPerPage = 4096;
-
-/// A smaller index shares all its generations with the deltas and the footer, so a patch would save nothing.
-constexpr size_t kMinPatchedIndexBytes = 2 * kGenerationBytes;
 
 /// Keeps the index from growing with the history. Only a client without its list of installed paths needs
 /// more.
@@ -102,32 +98,66 @@ Result<> write_index(const TreeIndex& index, std::span<const BaseVersion* const>
   RANKCAST_RETURN_IF_ERROR(index_frame);
   footer.index_frame = *index_frame;
   // A client keeps no index beside a single file.
-  if (index.file_hash || index_frame->size_bytes < kMinPatchedIndexBytes) return {};
+  if (index.file_hash) return {};
   for (const BaseVersion* base : bases) {
     if (base->is_confidential(index.files)) continue;
-    const Bytes base_bytes = encode_tree_index(base->index);
-    const Bytes patch = make_patch(base_bytes, bytes);
-    if (patch.size() > index_frame->size_bytes / 4) continue;
-    const Result<ByteRange> frame = writer.write_frame(patch);
-    RANKCAST_RETURN_IF_ERROR(frame);
-    footer.index_patches.push_back({compute_short_hash(base_bytes), *frame});
+    RANKCAST_RETURN_IF_ERROR(write_index_patch(base->index, bytes, index_frame->size_bytes, writer, footer));
   }
   return {};
 }
 
+/// Returns the nearest ancestors first. A confidential base hides those behind it.
+std::vector<Ancestor> list_ancestors(const FileTable& files, std::vector<const BaseVersion*> bases) {
+  std::erase_if(bases, [&](const BaseVersion* base) {
+    return base->plan.deltas.empty() || base->is_confidential(files);
+  });
+  std::vector<Ancestor> ancestors;
+  const auto add_ancestor = [&](const Ancestor& ancestor) {
+    const auto has_same_content = [&](const Ancestor& other) {
+      return other.pack.content->content_id == ancestor.pack.content->content_id;
+    };
+    if (ancestors.size() < kMaxAncestorCount && std::ranges::none_of(ancestors, has_same_content))
+      ancestors.push_back(ancestor);
+  };
+  for (const BaseVersion* base : bases)
+    add_ancestor(
+        {base->get_pack(), identify_version(base->index).hash, base->footer.index_frame, base->plan.deltas});
+  for (const BaseVersion* base : bases) std::ranges::for_each(base->ancestors, add_ancestor);
+  return ancestors;
+}
+
+Result<> write_plan(const PreloadPlan& plan, const std::vector<Ancestor>& ancestors, ContentWriter& writer,
+                    TreeFooter& footer) {
+  const Result<ByteRange> preload_frame = writer.write_unencrypted_frame(encode_preload_plan(plan));
+  RANKCAST_RETURN_IF_ERROR(preload_frame);
+  footer.preload_frame = *preload_frame;
+  if (ancestors.empty()) return {};
+  const Result<ByteRange> list_frame = writer.write_unencrypted_frame(encode_ancestor_list(ancestors));
+  RANKCAST_RETURN_IF_ERROR(list_frame);
+  return writer.write_frame(encode_ancestor_keys(ancestors)).map([&](ByteRange key_frame) {
+    footer.ancestor_frames = {*list_frame, key_frame};
+  });
+}
+
+/// Returns a segment without pieces. It keeps anyone from guessing the index, and thus the VersionIdentity,
+/// of a version under embargo that only deletes or renames files.
+DeltaSegment make_salt_segment(const ReleaseKey& key) {
+  return {.source_hash = compute_short_hash(compute_hmac(key.bytes, as_byte_span("rankcast index salt")))};
+}
+
 /// Writes the sections that an updating client needs.
 Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bases, const PackPlan& plan,
-                      ByteRange layout_frame, size_t thread_count, ContentWriter& writer, TreeFooter& footer,
+                      const PackOptions& options, ContentWriter& writer, PackedTree& tree,
                       PackProgress& progress) {
+  TreeFooter& footer = tree.footer;
+  TreeIndex& index = tree.index;
   // The output of a single file cannot hold a directory, nor the reverse.
   std::vector<const BaseVersion*> delta_bases;
   for (const BaseVersion& base : bases) {
     if (base.index.file_hash.has_value() == source.file_hash.has_value()) delta_bases.push_back(&base);
   }
-  TreeIndex index{.files = source.files,
-                  .retired_files = list_retired_files(source.files, delta_bases),
-                  .file_hash = source.file_hash,
-                  .layout_frame = layout_frame};
+  index.retired_files = list_retired_files(source.files, delta_bases);
+  if (options.key) index.delta_segments.push_back(make_salt_segment(*options.key));
   if (index.retired_files.get_entries().size() > kMaxEntryCount) {
     return make_error(ErrorCode::kInvalidArgument, "the base versions have more than {} other paths",
                       kMaxEntryCount);
@@ -139,15 +169,13 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
   for (const BaseVersion* base : delta_bases) {
     const uint64_t offset = writer.get_size();
     RANKCAST_RETURN_IF_ERROR(write_delta(make_delta_version(source), make_delta_version(*base), index, writer,
-                                         thread_count, progress));
-    preload_plan.deltas.push_back({compute_version_hash(base->index), {offset, writer.get_size() - offset}});
+                                         options.thread_count, progress));
+    preload_plan.deltas.push_back({identify_version(base->index).hash, {offset, writer.get_size() - offset}});
   }
   RANKCAST_RETURN_IF_ERROR(write_index(index, delta_bases, writer, footer));
-  if (!bases.empty()) {
-    const Result<ByteRange> preload_frame = writer.write_unencrypted_frame(encode_preload_plan(preload_plan));
-    RANKCAST_RETURN_IF_ERROR(preload_frame);
-    footer.preload_frame = *preload_frame;
-  }
+  if (!bases.empty())
+    RANKCAST_RETURN_IF_ERROR(
+        write_plan(preload_plan, list_ancestors(source.files, delta_bases), writer, footer));
   return writer.write_footer(footer);
 }
 
@@ -163,10 +191,11 @@ Result<PackedTree> pack_tree(const SourceTree& source, std::span<const BaseVersi
       write_chunk_pages(source.chunks.get_chunks(), plan.layout, options.thread_count, writer));
   const Result<ByteRange> layout_frame = writer.write_frame(encode_pack_layout(plan.layout));
   RANKCAST_RETURN_IF_ERROR(layout_frame);
-  TreeFooter footer{.referenced_contents = list_referenced_contents(plan.layout, plan.referenced_ranges)};
-  RANKCAST_RETURN_IF_ERROR(
-      write_update(source, bases, plan, *layout_frame, options.thread_count, writer, footer, progress));
-  return PackedTree{std::move(footer), std::move(plan.layout)};
+  PackedTree tree{{.referenced_contents = list_referenced_contents(plan.layout, plan.referenced_ranges)},
+                  {.files = source.files, .file_hash = source.file_hash, .layout_frame = *layout_frame}};
+  RANKCAST_RETURN_IF_ERROR(write_update(source, bases, plan, options, writer, tree, progress));
+  tree.layout = std::move(plan.layout);
+  return tree;
 }
 
 }  // namespace rankcast

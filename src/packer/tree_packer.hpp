@@ -13,6 +13,7 @@ struct PackOptions {
 
 struct PackedTree {
   TreeFooter footer;
+  TreeIndex index;
   PackLayout layout;
 };
 

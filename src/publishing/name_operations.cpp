@@ -10,20 +10,20 @@
 namespace rankcast {
 namespace {
 
-/// Removes the aliases of `unpublished_name`, and those with which an interrupted command keeps withdrawn
-/// data. The aliases of a running publish stay while its base is published.
+/// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
+/// keeps withdrawn data. The aliases of a running publish stay while its base is published.
 void collect_aliases(const PublisherContext& context, const std::string& unpublished_name) {
   std::vector<Manifest> manifests = list_manifests(context, "/");
   std::set<ContentReference> versions;
   std::set<ContentId> named_contents;
   for (const Manifest& manifest : manifests) {
-    if (manifest.is_alias()) continue;
+    if (parse_alias_owner(manifest.name)) continue;
     versions.insert(get_reference(manifest));
     named_contents.insert(manifest.content_id);
   }
   std::erase_if(manifests, [&](const Manifest& manifest) {
     const Result<ContentReference> version = parse_alias_owner(manifest.name);
-    if (!manifest.is_alias() || !version || versions.contains(*version)) return true;
+    if (!version || versions.contains(*version)) return true;
     return version->name != unpublished_name && named_contents.contains(manifest.content_id);
   });
   remove_unused_aliases(context, manifests);

@@ -4,6 +4,7 @@
 
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
+#include "packer/rollback_packer.hpp"
 #include "publishing/embargo_dependencies.hpp"
 #include "publishing/generation_rebuilder.hpp"
 #include "publishing/output_fetcher.hpp"
@@ -72,6 +73,22 @@ GenerationSource make_repair_source(SourceTree source, PackLayout layout, const 
                              arguments.compression_level.value_or(PackOptions().compression_level)));
 }
 
+std::vector<PackedRollback> pack_rollbacks(const SourceTree& source, const TreeIndex& index,
+                                           std::span<const BaseVersion> bases,
+                                           const std::filesystem::path& temporary_directory,
+                                           PackProgress& progress) {
+  std::vector<PackedRollback> rollbacks;
+  for (const BaseVersion& base : bases) {
+    if (!needs_rollback(source, base)) continue;
+    const std::filesystem::path path = temporary_directory / fmt::format("rollback-{}", rollbacks.size());
+    const auto file = get_or_throw(source.file_system->open_file(path, OpenMode::kReadWriteOrCreate));
+    rollbacks.push_back(
+        {base.get_manifest().name,
+         get_or_throw(pack_rollback(source, index, base, get_pack_thread_count(), *file, progress)), path});
+  }
+  return rollbacks;
+}
+
 PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                         const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
   if (arguments.base_names.size() > kMaxBaseCount) {
@@ -105,10 +122,12 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   options.format = ContentFormat::kTree;
   options.source_path = temporary_directory / "content";
   const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
-  auto [footer, layout] = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
-  const TreeSummary summary = summarize_tree(source.files, source.file_hash);
+  auto [footer, index, layout] = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
+  PackedSource packed{summarize_tree(source.files, source.file_hash), footer.update_offset,
+                      list_alias_contents(footer, dependencies),
+                      pack_rollbacks(source, index, bases, temporary_directory, progress)};
   options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
-  return {summary, footer.update_offset, list_alias_contents(footer, dependencies)};
+  return packed;
 }
 
 std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, std::string& warning,

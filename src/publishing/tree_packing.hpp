@@ -16,10 +16,18 @@ struct TreeArguments {
   bool is_embargoed = false;
 };
 
+/// A rollback delta in the temporary directory.
+struct PackedRollback {
+  std::string base_name;
+  std::string name;
+  std::filesystem::path path;
+};
+
 struct PackedSource {
   TreeSummary summary;
   uint64_t update_offset = 0;  ///< See TreeFooter.
   std::vector<Manifest> alias_contents;
+  std::vector<PackedRollback> rollbacks;
 };
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);

@@ -118,13 +118,31 @@ PublishOutcome upload_tree(const PublisherContext& context, PublisherOptions opt
   return outcome;
 }
 
+/// The version is already published, so a failure is only a warning.
+void upload_rollback(const PublisherContext& context, PublisherOptions options,
+                     const PackedRollback& rollback) {
+  try {
+    options.faces = make_face_options(Role::kPublisher, context.identity);
+    options.name = get_or_throw(parse_name(rollback.name));
+    options.source_path = rollback.path;
+    VersionUpload(context, options, {}).run_upload();
+  } catch (const CommandError& error) {
+    if (error.get_code() == ErrorCode::kConflict)
+      return;  // An earlier publish has stored an equivalent delta.
+    context.handle_warning(fmt::format("a rollback to {} has no delta until the same command runs again: {}",
+                                       rollback.base_name, error.what()));
+  }
+}
+
 PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments& arguments,
                             PublisherOptions options) {
   try {
     const TemporaryDirectory temporary_directory;
     PublisherOptions packed_options = options;
     const PackedSource tree = pack_source(arguments, temporary_directory.get_path(), context, packed_options);
-    return upload_tree(context, packed_options, tree);
+    PublishOutcome outcome = upload_tree(context, packed_options, tree);
+    for (const PackedRollback& rollback : tree.rollbacks) upload_rollback(context, options, rollback);
+    return outcome;
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.
     if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kConflict) throw;

@@ -1,6 +1,14 @@
 #include "routing/catalog_listing.hpp"
 
 namespace rankcast {
+namespace {
+
+/// An internal content is a rollback delta, which would show that its base has a successor under embargo.
+bool is_listed_publicly(const Manifest& manifest) {
+  return !manifest.is_embargoed() && (manifest.is_alias() || !is_internal_name(manifest.name));
+}
+
+}  // namespace
 
 std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,
                                                 std::string_view name_prefix, ListingAudience audience) {
@@ -15,7 +23,7 @@ std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const st
   for (const RecordPointer& record : catalog.get_records(target.name).get_records()) {
     const Manifest* manifest = record->get_manifest();
     if (manifest != nullptr && matches_reference(*manifest, target) && catalog.is_trusted(*manifest) &&
-        (audience == ListingAudience::kPublisher || !manifest->is_embargoed()) &&
+        (audience == ListingAudience::kPublisher || is_listed_publicly(*manifest)) &&
         records.size() < kMaxRowsPerName)
       records.push_back(record);
   }

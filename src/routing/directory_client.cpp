@@ -69,10 +69,11 @@ std::vector<FaceId> list_queried_faces(const FaceTable& faces) {
 
 }  // namespace
 
-DirectoryClient::DirectoryClient(FaceTable& faces, TrustStore trust_store)
+DirectoryClient::DirectoryClient(FaceTable& faces, TrustStore trust_store, uint64_t first_request_id)
     : faces_(&faces),
       trust_store_(std::move(trust_store)),
-      nonce_random_(compute_hmac(faces.get_options().random_seed, as_byte_span("denial nonce"))) {
+      nonce_random_(compute_hmac(faces.get_options().random_seed, as_byte_span("denial nonce"))),
+      request_{.request_id = first_request_id} {
   faces.add_listener(*this);
 }
 

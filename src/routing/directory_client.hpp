@@ -24,13 +24,18 @@ class DirectoryClient : public FaceListener {
   using ListingHandler = std::function<void(TimePoint, Result<std::vector<PublicationInfo>>)>;
 
   /// Registers itself with `faces`. Faces may be opened and closed at any time.
-  DirectoryClient(FaceTable& faces, TrustStore trust_store);
+  DirectoryClient(FaceTable& faces, TrustStore trust_store, uint64_t first_request_id = 0);
 
   /// Applies to the next operation.
   void set_trust_store(TrustStore trust_store) { trust_store_ = std::move(trust_store); }
 
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
+
+  /// Asks every path again, after another client has replaced the request at the servers.
+  void restart_request() {
+    if (is_running_) start_request(request_);
+  }
 
   /// Returns why the face has not produced a result, such as "no response" or "no route to an origin".
   [[nodiscard]] std::string get_path_status(FaceId face_id) const;

@@ -9,9 +9,10 @@
 namespace rankcast {
 
 enum class EmbargoPolicy : uint8_t {
-  kFail,    ///< With ErrorCode::kUntrusted.
-  kWait,    ///< Until the release.
-  kAccept,  ///< The manifest is delivered without its key.
+  kFail,           ///< With ErrorCode::kUntrusted.
+  kWait,           ///< Until the release.
+  kAccept,         ///< The manifest is delivered without its key.
+  kAcceptAndWait,  ///< Like kAccept. A fetch then waits for the release, or accepts the name's next content.
 };
 
 struct ResolveOptions {

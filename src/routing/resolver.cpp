@@ -47,6 +47,7 @@ void Resolver::start_operation(DirectoryOperation operation, const ContentRefere
   state_result_ = {};
   holders_.clear();
   outranking_record_.reset();
+  awaited_content_id_.reset();
   newest_manifest_ = delivered_manifest_ = nullptr;
   error_time_ = kNoDeadline;
   is_record_confirmed_ = was_waiting_ = false;
@@ -147,7 +148,8 @@ TimePoint Resolver::report_result(TimePoint now) {
     end_request();
     std::exchange(handler_, nullptr)(now, newest_manifest_);
   } else if (get_request().operation == DirectoryOperation::kResolve && is_deliverable &&
-             newest_manifest_ != delivered_manifest_) {
+             (newest_manifest_ != delivered_manifest_ || awaited_content_id_)) {
+    awaited_content_id_.reset();
     delivered_manifest_ = newest_manifest_;
     handler_(now, newest_manifest_);
   } else {
@@ -158,19 +160,27 @@ TimePoint Resolver::report_result(TimePoint now) {
 
 bool Resolver::is_blocked_by_embargo() const {
   return newest_manifest_ && newest_manifest_->is_embargoed() &&
-         options_.embargo_policy != EmbargoPolicy::kAccept;
+         (options_.embargo_policy == EmbargoPolicy::kFail ||
+          options_.embargo_policy == EmbargoPolicy::kWait ||
+          newest_manifest_->content_id == awaited_content_id_);
 }
 
 bool Resolver::is_waiting() const {
   const RecordPointer channel_record = records_.find_channel_record();
   return (channel_record && channel_record->sequence_number <= options_.after_channel_version) ||
-         (is_blocked_by_embargo() && options_.embargo_policy == EmbargoPolicy::kWait);
+         (is_blocked_by_embargo() && options_.embargo_policy != EmbargoPolicy::kFail);
 }
 
 Resolution Resolver::get_resolution() const {
   const RecordPointer channel_record = records_.find_channel_record();
   return {newest_manifest_, channel_record ? channel_record->sequence_number : 0, is_waiting(),
           wait_end_time_};
+}
+
+std::optional<ContentReference> Resolver::find_withdrawn_reference() const {
+  if (!records_.find_withdrawal_reason()) return std::nullopt;
+  const ContentReference& reference = get_request().reference;
+  return records_.get_records(reference.name).follow_channel(reference);
 }
 
 void Resolver::save_channel_record() {

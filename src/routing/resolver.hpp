@@ -17,6 +17,9 @@ class Resolver final : public DirectoryClient {
   /// channel delivers the manifest of its target. An error ends the operation.
   void resolve_name(const ContentReference& reference, ManifestHandler handler, ResolveOptions options = {});
 
+  /// Waits while the content is under embargo, and then delivers the newest manifest again.
+  void wait_for_release(const ContentId& content_id) { awaited_content_id_ = content_id; }
+
   /// Returns whether, at the last poll(), no path could still replace the manifest that was delivered last.
   [[nodiscard]] bool is_record_confirmed() const { return is_record_confirmed_; }
 
@@ -27,6 +30,9 @@ class Resolver final : public DirectoryClient {
   /// Returns whether the newest record is one that ResolveOptions says to wait past.
   [[nodiscard]] bool is_waiting() const;
   [[nodiscard]] Resolution get_resolution() const;
+
+  /// Returns the reference, or the target of its channel, if a trusted record has withdrawn that.
+  [[nodiscard]] std::optional<ContentReference> find_withdrawn_reference() const;
 
   /// Delivers, once, every publication that matches `reference` with its holders, or kNotFound, or
   /// kUntrusted.
@@ -66,6 +72,7 @@ class Resolver final : public DirectoryClient {
   std::map<ContentId, std::vector<HolderInfo>> holders_;
   std::shared_ptr<const Manifest> newest_manifest_;  ///< The one in `records_` that matches the reference.
   std::shared_ptr<const Manifest> delivered_manifest_;
+  std::optional<ContentId> awaited_content_id_;
   std::optional<OutrankingRecord> outranking_record_;  ///< It holds until a path confirms the trusted one.
   uint64_t saved_sequence_number_ = 0;                 ///< Above 0 if the name is, or has been, a channel.
   Result<> state_result_;                              ///< Of the last load or save of the channel's records.

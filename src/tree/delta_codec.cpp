@@ -43,6 +43,12 @@ void DeltaEncoder::add_approximate_copy(uint64_t source_offset, ByteSpan source,
   }
 }
 
+void DeltaEncoder::add_changed_byte(uint64_t source_offset, uint8_t difference) {
+  add_instruction({source_offset, 1});
+  ByteWriter(gaps_).write_varint(std::exchange(pending_gap_bytes_, 0));
+  differences_.push_back(difference);
+}
+
 Bytes DeltaEncoder::encode_delta() const {
   Bytes literal_sizes;
   Bytes copy_sizes;
@@ -64,73 +70,122 @@ Bytes DeltaEncoder::encode_delta() const {
   return delta;
 }
 
-DeltaDecoder::DeltaDecoder(ByteSpan delta, SourceReader read_source)
-    : read_source_(std::move(read_source)),
-      literals_(delta),
-      literal_sizes_(literals_.read_sized_bytes()),
-      copy_sizes_(literals_.read_sized_bytes()),
-      seeks_(literals_.read_sized_bytes()),
-      gaps_(literals_.read_sized_bytes()),
-      differences_(literals_.read_sized_bytes()) {
-  read_gap();
-}
-
-void DeltaDecoder::read_instruction() {
-  if (copy_sizes_.get_remaining_size() == 0) {
-    remainder_ = {.literal_bytes = literals_.get_remaining_size()};
-    return;
+Result<DeltaTable> DeltaTable::parse(ByteSpan delta, uint64_t source_bytes, uint64_t target_bytes) {
+  if (target_bytes > kMaxFrameBytes) return make_format_error("delta");
+  ByteReader reader(delta);
+  ByteReader literal_sizes(reader.read_sized_bytes());
+  ByteReader copy_sizes(reader.read_sized_bytes());
+  ByteReader seeks(reader.read_sized_bytes());
+  ByteReader gaps(reader.read_sized_bytes());
+  DeltaTable table;
+  table.differences_ = reader.read_sized_bytes();
+  table.literals_ = reader.read_remainder();
+  uint64_t target_end = 0;
+  const auto add_run = [&](uint64_t size_bytes, uint64_t offset, bool is_literal) {
+    if (size_bytes > 0) table.runs_.push_back({{target_end, size_bytes}, offset, is_literal});
+    target_end += size_bytes;
+    return offset + size_bytes;
+  };
+  uint64_t literal_end = 0;
+  uint64_t source_end = 0;
+  while (copy_sizes.get_remaining_size() > 0) {
+    const uint64_t literal_bytes = literal_sizes.read_varint(table.literals_.size() - literal_end);
+    literal_end = add_run(literal_bytes, literal_end, true);
+    const uint64_t offset = source_end + literal_bytes + decode_zigzag(seeks.read_varint());
+    if (offset > source_bytes || target_end > target_bytes) return make_format_error("delta");
+    source_end = add_run(copy_sizes.read_varint(source_bytes - offset), offset, false);
   }
-  remainder_.literal_bytes = literal_sizes_.read_varint(literals_.get_remaining_size());
-  remainder_.source.size_bytes = copy_sizes_.read_varint(kMaxContentBytes);
-  remainder_.source.offset += remainder_.literal_bytes + decode_zigzag(seeks_.read_varint());
-}
-
-void DeltaDecoder::read_gap() {
-  gap_bytes_ = gaps_.get_remaining_size() > 0 ? gaps_.read_varint() : std::numeric_limits<uint64_t>::max();
-}
-
-void DeltaDecoder::add_differences(MutableByteSpan bytes) {
-  while (gap_bytes_ < bytes.size()) {
-    bytes[gap_bytes_] += differences_.read_integer<uint8_t>();
-    bytes = bytes.subspan(gap_bytes_ + 1);
-    read_gap();
+  add_run(table.literals_.size() - literal_end, literal_end, true);
+  if (target_end != target_bytes) return make_format_error("delta");
+  table.locate_differences(gaps);
+  if (!reader.is_valid() || !literal_sizes.is_complete() || !copy_sizes.is_complete() ||
+      !seeks.is_complete() || !gaps.is_complete()) {
+    return make_format_error("delta");
   }
-  gap_bytes_ -= bytes.size();
+  return table;
 }
 
-Result<> DeltaDecoder::decode_bytes(MutableByteSpan target) {
-  while (!target.empty()) {
-    if (remainder_.literal_bytes + remainder_.source.size_bytes == 0) read_instruction();
-    const ByteSpan literals =
-        literals_.read_bytes(std::min<uint64_t>(remainder_.literal_bytes, target.size()));
-    std::ranges::copy(literals, target.begin());
-    remainder_.literal_bytes -= literals.size();
-    target = target.subspan(literals.size());
-
-    const MutableByteSpan copy =
-        target.first(std::min<uint64_t>(remainder_.source.size_bytes, target.size()));
-    if (literals.empty() && copy.empty()) return make_format_error("delta");
-    if (!copy.empty()) RANKCAST_RETURN_IF_ERROR(read_source_(remainder_.source.offset, copy));
-    add_differences(copy);
-    remainder_.source.offset += copy.size();
-    remainder_.source.size_bytes -= copy.size();
-    target = target.subspan(copy.size());
+void DeltaTable::locate_differences(ByteReader& gaps) {
+  difference_offsets_.resize(differences_.size());
+  auto next_run = runs_.begin();
+  ByteRange remainder;  // Of the current copy.
+  for (uint32_t& offset : difference_offsets_) {
+    uint64_t gap_bytes = gaps.read_varint();
+    while (gap_bytes >= remainder.size_bytes) {
+      gap_bytes -= remainder.size_bytes;
+      next_run = std::ranges::find(next_run, runs_.end(), false, &Run::is_literal);
+      if (next_run == runs_.end()) {
+        gaps.set_invalid();
+        return;
+      }
+      remainder = next_run++->range;
+    }
+    offset = remainder.offset + gap_bytes;
+    remainder = {offset + 1, remainder.size_bytes - gap_bytes - 1};
   }
-  return {};
+}
+
+template <class Visitor>
+void DeltaTable::visit_runs(ByteRange target_range, const Visitor& visit) const {
+  auto run = std::ranges::upper_bound(runs_, target_range.offset, {},
+                                      [](const Run& other) { return other.range.get_end(); });
+  for (; run != runs_.end() && run->range.offset < target_range.get_end(); ++run) {
+    const ByteRange range = intersect_ranges(run->range, target_range);
+    visit(Run{range, run->offset + range.offset - run->range.offset, run->is_literal});
+  }
+}
+
+size_t DeltaTable::find_difference(uint64_t target_offset) const {
+  return std::ranges::lower_bound(difference_offsets_, target_offset) - difference_offsets_.begin();
+}
+
+void DeltaTable::add_target(uint64_t target_offset, MutableByteSpan destination,
+                            const CopyHandler& handle_copy) const {
+  visit_runs({target_offset, destination.size()}, [&](const Run& run) {
+    const MutableByteSpan part = destination.subspan(run.range.offset - target_offset, run.range.size_bytes);
+    run.is_literal ? add_byte_values(literals_.subspan(run.offset, part.size()), part)
+                   : handle_copy(run.offset, part);
+  });
+  const size_t end_index = find_difference(target_offset + destination.size());
+  for (size_t index = find_difference(target_offset); index < end_index; ++index)
+    destination[difference_offsets_[index] - target_offset] += differences_[index];
+}
+
+Bytes DeltaTable::encode_part(ByteRange target_range) const {
+  DeltaEncoder encoder;
+  size_t index = find_difference(target_range.offset);
+  visit_runs(target_range, [&](const Run& run) {
+    if (run.is_literal) {
+      encoder.add_literals(literals_.subspan(run.offset, run.range.size_bytes));
+      return;
+    }
+    uint64_t source_offset = run.offset;
+    for (; index < differences_.size() && difference_offsets_[index] < run.range.get_end(); ++index) {
+      const uint64_t changed_offset = run.offset + difference_offsets_[index] - run.range.offset;
+      encoder.add_exact_copy({source_offset, changed_offset - source_offset});
+      encoder.add_changed_byte(changed_offset, differences_[index]);
+      source_offset = changed_offset + 1;
+    }
+    encoder.add_exact_copy({source_offset, run.offset + run.range.size_bytes - source_offset});
+  });
+  return encoder.encode_delta();
+}
+
+void add_byte_values(ByteSpan source, MutableByteSpan destination) {
+  std::transform(source.begin(), source.end(), destination.begin(), destination.begin(), std::plus());
 }
 
 Result<Bytes> apply_patch(ByteSpan patch, ByteSpan source) {
   ByteReader reader(patch);
-  Bytes target(reader.read_varint(kMaxFrameBytes));
-  DeltaDecoder decoder(reader.read_remainder(),
-                       [&](uint64_t offset, MutableByteSpan destination) -> Result<> {
-                         if (offset > source.size() || destination.size() > source.size() - offset)
-                           return make_format_error("patch");
-                         std::copy_n(source.begin() + offset, destination.size(), destination.begin());
-                         return {};
-                       });
-  RANKCAST_RETURN_IF_ERROR(decoder.decode_bytes(target));
-  return target;
+  const uint64_t target_bytes = reader.read_varint();
+  return DeltaTable::parse(reader.read_remainder(), source.size(), target_bytes)
+      .map([&](const DeltaTable& table) {
+        Bytes target(target_bytes);
+        table.add_target(0, target, [&](uint64_t offset, MutableByteSpan destination) {
+          add_byte_values(source.subspan(offset, destination.size()), destination);
+        });
+        return target;
+      });
 }
 
 }  // namespace rankcast

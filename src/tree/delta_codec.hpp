@@ -23,6 +23,9 @@ class DeltaEncoder {
   /// `source` and `target` have the same size.
   void add_approximate_copy(uint64_t source_offset, ByteSpan source, ByteSpan target);
 
+  /// Continues a copy by one byte, to which `difference` is added.
+  void add_changed_byte(uint64_t source_offset, uint8_t difference);
+
   /// The caller may translate the source offsets.
   [[nodiscard]] std::span<DeltaInstruction> get_instructions() { return instructions_; }
   [[nodiscard]] Bytes encode_delta() const;
@@ -38,32 +41,44 @@ class DeltaEncoder {
   uint64_t pending_gap_bytes_ = 0;
 };
 
-class DeltaDecoder {
+/// A parsed delta, from which any range of the target can be produced.
+class DeltaTable {
  public:
-  /// Fills the destination from an offset of the source, or fails.
-  using SourceReader = std::function<Result<>(uint64_t offset, MutableByteSpan destination)>;
+  /// Must add the source from an offset to the destination, modulo 256. It may do so later.
+  using CopyHandler = std::function<void(uint64_t source_offset, MutableByteSpan destination)>;
 
-  /// Borrows `delta`.
-  DeltaDecoder(ByteSpan delta, SourceReader read_source);
+  /// Borrows `delta`. Fails unless it has `target_bytes`, and copies only from a source of `source_bytes`.
+  static Result<DeltaTable> parse(ByteSpan delta, uint64_t source_bytes, uint64_t target_bytes);
 
-  /// Fills `target` with the next bytes. No further call may follow a failure.
-  Result<> decode_bytes(MutableByteSpan target);
+  /// Adds the target from `target_offset` to `destination`, modulo 256. Sums need no order, so a source that
+  /// is itself the target of a delta can be added in the same way, without a copy of it.
+  void add_target(uint64_t target_offset, MutableByteSpan destination, const CopyHandler& handle_copy) const;
+
+  /// Returns a delta with the same source whose target is `target_range`.
+  [[nodiscard]] Bytes encode_part(ByteRange target_range) const;
 
  private:
-  void read_instruction();
-  void read_gap();
-  void add_differences(MutableByteSpan bytes);
+  /// A range of the target that is all literals, or one copy.
+  struct Run {
+    ByteRange range;
+    uint64_t offset = 0;  ///< In the literals or in the source.
+    bool is_literal = false;
+  };
 
-  SourceReader read_source_;
-  ByteReader literals_;
-  ByteReader literal_sizes_;
-  ByteReader copy_sizes_;
-  ByteReader seeks_;
-  ByteReader gaps_;
-  ByteReader differences_;
-  DeltaInstruction remainder_;  ///< Of the current instruction.
-  uint64_t gap_bytes_ = 0;      ///< Copied bytes before the next difference.
+  /// Calls `visit` with the part of each run that overlaps `target_range`.
+  template <class Visitor>
+  void visit_runs(ByteRange target_range, const Visitor& visit) const;
+  [[nodiscard]] size_t find_difference(uint64_t target_offset) const;
+  void locate_differences(ByteReader& gaps);
+
+  std::vector<Run> runs_;
+  ByteSpan literals_;
+  ByteSpan differences_;
+  std::vector<uint32_t> difference_offsets_;  ///< In the target.
 };
+
+/// Adds `source` to `destination`, which has the same size, modulo 256.
+void add_byte_values(ByteSpan source, MutableByteSpan destination);
 
 /// Applies a patch to a source in memory. A patch is the size of its target, followed by a delta.
 Result<Bytes> apply_patch(ByteSpan patch, ByteSpan source);

@@ -10,10 +10,19 @@ namespace rankcast {
 inline constexpr size_t kMaxReferencedContentCount = 32;
 inline constexpr size_t kMaxBaseCount = 16;
 
+/// A smaller index shares all its generations with the deltas and the footer, so a patch would save nothing.
+inline constexpr size_t kMinPatchedIndexBytes = 2 * kGenerationBytes;
+
 /// A frame that turns the encoded index of a base version into that of this one.
 struct IndexPatch {
   ShortHash base_hash{};
   ByteRange frame;
+};
+
+/// The frames with the earlier versions whose deltas lead to a base. See Ancestor.
+struct AncestorFrames {
+  ByteRange list_frame;  ///< It is never encrypted.
+  ByteRange key_frame;
 };
 
 struct TreeFooter {
@@ -26,14 +35,26 @@ struct TreeFooter {
   std::vector<Manifest> referenced_contents;
   std::vector<IndexPatch> index_patches;
   std::optional<ByteRange> preload_frame;  ///< A version without a base has none.
+
+  /// It needs `preload_frame`, and is encoded where a reader of version 1 does not look.
+  std::optional<AncestorFrames> ancestor_frames;
+
+  [[nodiscard]] std::optional<ByteRange> find_index_patch(const ShortHash& base_hash) const {
+    const auto patch = std::ranges::find(index_patches, base_hash, &IndexPatch::base_hash);
+    return patch == index_patches.end() ? std::nullopt : std::optional(patch->frame);
+  }
 };
 
 /// Returns the range of the last generation, which holds the whole footer.
 ByteRange get_footer_range(uint64_t content_size_bytes);
 
+/// Encodes the size and the hashes by which a client can request and verify a content without its name.
+void write_content_identity(ByteWriter& writer, const Manifest& content);
+Manifest read_content_identity(ByteReader& reader);
+
 Bytes encode_tree_footer(const TreeFooter& footer);
 
 /// `suffix` is any range that ends with the content and includes the footer.
-Result<TreeFooter> parse_tree_footer(ByteSpan suffix);
+Result<TreeFooter> parse_tree_footer(ByteSpan suffix, uint64_t content_size_bytes);
 
 }  // namespace rankcast

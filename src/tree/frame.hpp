@@ -12,7 +12,8 @@ inline constexpr size_t kMaxFrameBytes = size_t{256} << 20;
 struct Pack {
   std::shared_ptr<const Manifest> content;
   std::optional<ReleaseKey> key;
-  bool is_raw = false;  ///< The content is a plain file, whose frames are ranges without any encoding.
+  bool is_raw = false;       ///< The content is a plain file, whose frames are ranges without any encoding.
+  bool is_optional = false;  ///< The version does not keep the content, which may thus be unpublished.
 };
 
 /// `compression_level` is a level of zstd.

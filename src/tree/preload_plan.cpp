@@ -4,9 +4,19 @@
 
 namespace rankcast {
 
-ShortHash compute_version_hash(const TreeIndex& index) {
-  return index.file_hash ? compute_short_hash(*index.file_hash)
-                         : compute_short_hash(encode_tree_index(index));
+VersionIdentity identify_file_version(const Digest& file_hash) {
+  return {file_hash, compute_short_hash(file_hash)};
+}
+
+VersionIdentity identify_directory_version(ByteSpan encoded_index) {
+  VersionIdentity identity{compute_sha256(encoded_index)};
+  std::copy_n(identity.digest.begin(), kShortHashBytes, identity.hash.begin());
+  return identity;
+}
+
+VersionIdentity identify_version(const TreeIndex& index) {
+  return index.file_hash ? identify_file_version(*index.file_hash)
+                         : identify_directory_version(encode_tree_index(index));
 }
 
 std::vector<std::vector<ByteRange>> list_frame_ranges(const PackLayout& layout) {
@@ -36,15 +46,27 @@ std::vector<Manifest> list_referenced_contents(const PackLayout& layout, const R
   return contents;
 }
 
+void write_base_deltas(ByteWriter& writer, const std::vector<BaseDelta>& deltas) {
+  write_list(writer, deltas, [](ByteWriter& output, const BaseDelta& delta) {
+    output.write_bytes(delta.base_hash);
+    write_byte_range(output, delta.range);
+  });
+}
+
+std::vector<BaseDelta> read_base_deltas(ByteReader& reader, uint64_t end_offset) {
+  return read_list(reader, kMaxBaseCount, [&](ByteReader& input) {
+    const BaseDelta delta{input.read_array<kShortHashBytes>(), read_byte_range(input)};
+    if (delta.range.get_end() > end_offset) input.set_invalid();
+    return delta;
+  });
+}
+
 Bytes encode_preload_plan(const PreloadPlan& plan) {
   Bytes bytes;
   ByteWriter writer(bytes);
   for (const std::vector<ByteRange>& ranges : plan.referenced_ranges)
     write_list(writer, ranges, write_byte_range);
-  write_list(writer, plan.deltas, [](ByteWriter& output, const BaseDelta& delta) {
-    output.write_bytes(delta.base_hash);
-    write_byte_range(output, delta.range);
-  });
+  write_base_deltas(writer, plan.deltas);
   return bytes;
 }
 
@@ -59,11 +81,7 @@ Result<PreloadPlan> parse_preload_plan(ByteSpan bytes, const TreeFooter& footer)
       end_offset = range.get_end();
     }
   }
-  plan.deltas = read_list(reader, kMaxBaseCount, [&](ByteReader& input) {
-    const BaseDelta delta{input.read_array<kShortHashBytes>(), read_byte_range(input)};
-    if (delta.range.get_end() > footer.index_frame.offset) input.set_invalid();
-    return delta;
-  });
+  plan.deltas = read_base_deltas(reader, footer.index_frame.offset);
   return accept_tree_part(reader, std::move(plan), "preload plan");
 }
 

@@ -7,7 +7,7 @@
 namespace rankcast {
 
 struct BaseDelta {
-  ShortHash base_hash{};  ///< See compute_version_hash().
+  ShortHash base_hash{};  ///< See VersionIdentity.
   ByteRange range;        ///< Of the delta segments from that version.
 };
 
@@ -20,8 +20,17 @@ struct PreloadPlan {
   std::vector<BaseDelta> deltas;
 };
 
-/// Hashes the SHA-256 of a single file, or the encoded index of a directory.
-ShortHash compute_version_hash(const TreeIndex& index);
+/// Identifies a version by what its installation holds. The digest is a secret until the release, and does
+/// not follow from the hash.
+struct VersionIdentity {
+  Digest digest{};  ///< The SHA-256 of a single file, or of the encoded index of a directory.
+  ShortHash hash{};
+  bool operator==(const VersionIdentity&) const = default;
+};
+
+VersionIdentity identify_file_version(const Digest& file_hash);
+VersionIdentity identify_directory_version(ByteSpan encoded_index);
+VersionIdentity identify_version(const TreeIndex& index);
 
 /// Returns the sorted ranges of the frames in each of `layout.packs`.
 std::vector<std::vector<ByteRange>> list_frame_ranges(const PackLayout& layout);
@@ -31,6 +40,11 @@ Manifest make_alias_content(const Manifest& content, GenerationSet generations);
 
 /// Returns the earlier contents of `layout`, without names, as aliases of the generations of `ranges`.
 std::vector<Manifest> list_referenced_contents(const PackLayout& layout, const ReferencedRanges& ranges);
+
+void write_base_deltas(ByteWriter& writer, const std::vector<BaseDelta>& deltas);
+
+/// Checks that the deltas end at `end_offset` or before.
+std::vector<BaseDelta> read_base_deltas(ByteReader& reader, uint64_t end_offset);
 
 Bytes encode_preload_plan(const PreloadPlan& plan);
 

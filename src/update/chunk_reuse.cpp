@@ -31,7 +31,8 @@ std::vector<LocalRange> list_search_ranges(const LocalTree& local, const StagedP
 /// The chunks that overlap the missing pieces.
 class ChunkSearch {
  public:
-  ChunkSearch(const LocalTree& local, StagedPieces& staged) : local_(&local), staged_(&staged) {}
+  explicit ChunkSearch(const ChunkQuery& query)
+      : local_(query.local), missing_ranges_(query.missing_ranges), store_chunk_(query.store_chunk) {}
 
   [[nodiscard]] std::span<const ByteRange> get_missing_ranges() const { return missing_ranges_; }
 
@@ -105,14 +106,14 @@ class ChunkSearch {
     }
     for (const MissingChunk& chunk : matches) {
       if (chunk.get_end() - chunk.offset != bytes.size()) return make_format_error("chunk page");
-      RANKCAST_RETURN_IF_ERROR(staged_->store_range(DataOrigin::kDisk, chunk.offset, bytes));
+      RANKCAST_RETURN_IF_ERROR(store_chunk_(chunk.offset, bytes));
     }
     return {};
   }
 
   const LocalTree* local_;
-  StagedPieces* staged_;
-  std::vector<ByteRange> missing_ranges_ = staged_->list_missing_ranges();
+  std::vector<ByteRange> missing_ranges_;
+  RemoteTree::StreamHandler store_chunk_;
   std::mutex mutex_;  ///< Guards `is_found_`, and `chunks_` until finish_pages().
   std::deque<MissingChunk> chunks_;
   std::vector<bool> is_found_;
@@ -120,10 +121,10 @@ class ChunkSearch {
 
 }  // namespace
 
-void reuse_chunks(DiskTasks& tasks, RemoteTree& remote, const LocalTree& local, StagedPieces& staged,
+void reuse_chunks(DiskTasks& tasks, RemoteTree& remote, const ChunkQuery& query,
                   const RemainderHandler& handle_remainder) {
-  const auto search = std::make_shared<ChunkSearch>(local, staged);
-  std::vector<LocalRange> ranges = list_search_ranges(local, staged);
+  const auto search = std::make_shared<ChunkSearch>(query);
+  std::vector<LocalRange> ranges = list_search_ranges(*query.local, *query.staged);
   if (ranges.empty()) {
     handle_remainder(search->get_missing_ranges());
     return;

@@ -7,11 +7,19 @@
 
 namespace rankcast {
 
-/// Receives the sorted ranges of the stream that are still not staged.
+struct ChunkQuery {
+  const LocalTree* local = nullptr;
+  const StagedPieces* staged = nullptr;
+  std::vector<ByteRange> missing_ranges;  ///< Of the stream, sorted.
+  RemoteTree::StreamHandler
+      store_chunk;  ///< Receives each chunk that is found, once for each of its offsets.
+};
+
+/// Receives the sorted ranges of the stream that are still missing.
 using RemainderHandler = std::function<void(std::span<const ByteRange>)>;
 
 /// `remote` must have its layout.
-void reuse_chunks(DiskTasks& tasks, RemoteTree& remote, const LocalTree& local, StagedPieces& staged,
+void reuse_chunks(DiskTasks& tasks, RemoteTree& remote, const ChunkQuery& query,
                   const RemainderHandler& handle_remainder);
 
 }  // namespace rankcast

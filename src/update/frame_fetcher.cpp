@@ -113,11 +113,15 @@ void FrameFetcher::start_frame(size_t request_index) {
     const auto [entry, is_new] = slots_.try_emplace(key);
     Slot& slot = entry->second;
     if (slot.user_count++ == 0 && !is_new) --idle_slot_count_;
+    const Pack& pack = *requests_[request_index].pack;
+    const bool needs_retry = slot.generation && slot.generation->get_size() == 0 && !pack.is_optional;
+    if (needs_retry) slot.generation = nullptr;
     if (slot.generation) continue;
     ++missing_count;
     slot.waiting_requests.push_back(request_index);
-    if (is_new)
-      listener_->request_content_range(requests_[request_index].pack->content, key.index, key.index + 1);
+    if (!is_new && !needs_retry) continue;
+    pack.is_optional ? listener_->request_optional_generation(pack.content, key.index)
+                     : listener_->request_content_range(pack.content, key.index, key.index + 1);
   }
   // The generations at the ends of a batch stay, because a later batch can read the adjacent section.
   if (request_index == 0) ++slots_.at(keys.front()).user_count;
@@ -127,7 +131,8 @@ void FrameFetcher::start_frame(size_t request_index) {
 
 void FrameFetcher::handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation) {
   Slot& slot = slots_.at(key);
-  slot.generation = std::move(generation);
+  if (!generation) unavailable_contents_.insert(key.content_id);
+  slot.generation = generation ? std::move(generation) : Generation::allocate(0);
   for (const size_t request_index : std::exchange(slot.waiting_requests, {})) {
     if (--missing_counts_.at(request_index) == 0) process_frame(request_index);
   }
@@ -142,7 +147,10 @@ void FrameFetcher::process_frame(size_t request_index) {
   ++queued_frame_counts_[queue_index];
   tasks_->run_task(
       static_cast<DiskQueue>(queue_index),
-      [this, request_index, generations = std::move(generations)] {
+      [this, request_index, generations = std::move(generations)]() -> Result<> {
+        if (std::ranges::any_of(generations,
+                                [](const auto& generation) { return generation->get_size() == 0; }))
+          return {};
         const auto& [pack, range] = requests_[request_index];
         Result<Bytes> frame = join_generations(generations, range);
         if (!pack->is_raw) frame = decode_frame(std::move(*frame), pack->key);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/disk_tasks.hpp"
 #include "client/file_output.hpp"
@@ -30,9 +31,16 @@ class FrameFetcher {
                     DiskTasks::Completion completion);
   void handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation);
 
+  /// Returns whether a frame of the optional pack was unavailable. The handler is not called for such frames.
+  [[nodiscard]] bool is_unavailable(const Pack& pack) const {
+    return unavailable_contents_.contains(pack.content->content_id);
+  }
+  [[nodiscard]] FetchOutputListener& get_listener() const { return *listener_; }
+
  private:
   struct Slot {
-    std::shared_ptr<const Generation> generation;  ///< Null while it is requested.
+    std::shared_ptr<const Generation>
+        generation;  ///< Null while it is requested, and empty if it is unavailable.
     std::vector<size_t> waiting_requests;
     size_t user_count = 0;  ///< Started frames that are not yet decoded.
   };
@@ -49,6 +57,7 @@ class FrameFetcher {
   DiskTasks* tasks_;
   FetchOutputListener* listener_;
   std::map<GenerationKey, Slot> slots_;
+  std::set<ContentId> unavailable_contents_;
   size_t idle_slot_count_ = 0;  ///< Slots that only a later frame uses.
   std::array<size_t, kFileOutputQueueCount> queued_frame_counts_{};
 

@@ -63,6 +63,13 @@ class LocalTree {
   /// must be a directory.
   [[nodiscard]] Result<> check_kept_entries() const;
 
+  /// Returns an unscanned tree of the same output.
+  [[nodiscard]] LocalTree copy_with_index(const TreeIndex& index) const {
+    return {*file_system_, root_, index};
+  }
+
+  [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
+  [[nodiscard]] const std::filesystem::path& get_root_path() const { return root_; }
   [[nodiscard]] const TreeIndex& get_index() const { return *index_; }
   [[nodiscard]] const LocalEntry& get_entry(size_t path_index) const { return entries_[path_index]; }
 

@@ -76,8 +76,10 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   auto output = make_format_dispatcher(
       executor, {staging.map([&](const auto& area) { return make_file_output(area, executor); }), installer,
                  std::bind_front(&TreeInstaller::remove_unused_staging, installer)});
-  return add_preload_reader(
-      std::move(output), {file_system, StateDirectory::get_preload_directory(file_system, path)}, executor);
+  const auto store =
+      std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
+  if (!store->open_existing_contents()) return output;
+  return add_preload_reader(std::move(output), store, PreloadRole::kInstall, executor);
 }
 
 }  // namespace rankcast

@@ -1,14 +1,28 @@
 // Produces whole pieces from those at the output: by copying them, or by applying deltas to them.
 #pragma once
 
-#include "update/local_tree.hpp"
-#include "update/remote_tree.hpp"
-#include "update/staged_pieces.hpp"
+#include "update/delta_planner.hpp"
+#include "update/segment_applier.hpp"
 
 namespace rankcast {
 
-/// A piece whose sources cannot be read, or have changed since the scan, stays missing.
-void reuse_pieces(DiskTasks& tasks, RemoteTree& remote, const LocalTree& local, StagedPieces& staged,
-                  DiskTasks::Completion completion);
+class PieceReuse {
+ public:
+  /// Starts the work. A piece whose sources cannot be read, or have changed since the scan, stays missing.
+  /// `completion` may destroy this object.
+  PieceReuse(DiskTasks& tasks, RemoteTree& remote, const LocalTree& local, StagedPieces& staged,
+             const DiskTasks::Completion& completion);
+
+ private:
+  /// Returns the missing pieces that the output has elsewhere, by their positions in the version.
+  [[nodiscard]] std::vector<LocalRange> list_copied_pieces() const;
+  [[nodiscard]] Result<> copy_pieces(std::span<const LocalRange> pieces) const;
+  void apply_round(size_t round_index, const DiskTasks::Completion& completion);
+
+  FrameFetcher* fetcher_;
+  DeltaPlanner planner_;
+  DeltaSpool spool_;
+  SegmentContext context_;
+};
 
 }  // namespace rankcast

@@ -1,22 +1,20 @@
 #include "update/preload_output.hpp"
 
-#include "tree/preload_plan.hpp"
-#include "update/frame_fetcher.hpp"
-#include "update/preload_store.hpp"
+#include "update/download_planner.hpp"
+#include "update/preload_reader.hpp"
 #include "update/state_directory.hpp"
 
 namespace rankcast {
 namespace {
 
-/// Bounds the time that a cancellation waits for a task.
-constexpr size_t kPreloadTaskBytes = 16 * kGenerationBytes;
-
+/// It saves every generation that it receives, which includes the tables that the planner reads.
 class PreloadOutput final : public FileOutput {
  public:
-  PreloadOutput(FileSystem& file_system, Executor& executor, const std::filesystem::path& output_path)
+  PreloadOutput(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
+                std::shared_ptr<PreloadStore> store)
       : file_system_(&file_system),
-        output_path_(output_path),
-        store_(file_system, StateDirectory::get_preload_directory(file_system, output_path)),
+        output_path_(std::move(output_path)),
+        store_(std::move(store)),
         tasks_(executor, std::bind_front(&PreloadOutput::handle_task_result, this)) {}
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
@@ -27,26 +25,34 @@ class PreloadOutput final : public FileOutput {
     tasks_.cancel_tasks(now, [this, manifest = std::move(manifest)](TimePoint /*now*/) {
       is_reading_ = true;
       fetcher_.emplace(tasks_, *listener_);
-      version_ = {.packs = {{.content = manifest, .is_raw = true}},
-                  .unencrypted_pack = {.content = manifest}};
-      manifest->format == ContentFormat::kTree ? fetch_footer() : open_store();
+      pack_ = {manifest, manifest->get_release_key()};
+      tasks_.run_task(
+          DiskQueue::kScanAndCommit, [this] { return store_->begin_version(*pack_.content); },
+          [this](TimePoint /*now*/) { plan_download(); });
     });
   }
 
-  void handle_generation(TimePoint /*now*/, const GenerationKey& key,
+  void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override {
-    if (is_reading_) fetcher_->handle_generation(key, std::move(generation));
+    if (!is_reading_) return;
+    const auto deliver = [=, this](TimePoint /*now*/) { fetcher_->handle_generation(key, generation); };
+    if (!generation) {
+      deliver(now);
+      return;
+    }
+    tasks_.run_task(
+        static_cast<DiskQueue>(key.index % kFileOutputQueueCount),
+        [=, this] { return store_->save_generation(key, generation->get_bytes()); }, deliver);
   }
 
   void commit_content(TimePoint /*now*/) override {
     tasks_.run_task(
-        DiskQueue::kScanAndCommit, [this] { return store_.sync_files(); },
+        DiskQueue::kScanAndCommit, [this] { return store_->sync_files(); },
         [this](TimePoint now) { listener_->handle_output_result(now, {}); });
   }
 
   void discard_content(TimePoint now) override {
     is_reading_ = false;
-    is_discarded_ = progress_.size_bytes.has_value();
     tasks_.cancel_tasks(now);
   }
 
@@ -61,176 +67,127 @@ class PreloadOutput final : public FileOutput {
     return progress;
   }
 
-  void remove_unused_staging() override {
-    if (is_discarded_) store_.remove_files();
-  }
+  void remove_unused_staging() override {}
 
  private:
-  struct Version {
-    std::vector<Pack> packs;  ///< The version's own content, then the referenced ones. All are raw.
-    Pack unencrypted_pack;
-    TreeFooter footer;
-    PreloadPlan plan;
-    ShortHash installed_hash{};  ///< See compute_version_hash().
-    std::vector<FrameRequest> missing_generations;
-  };
-
   void handle_task_result(TimePoint now, const Result<>& result) {
     is_reading_ = result.has_value();
     result ? listener_->handle_output_progress(now, 0) : listener_->handle_output_result(now, result);
   }
 
-  DiskTasks::Completion continue_with(void (PreloadOutput::*step)()) {
-    return [this, step](TimePoint /*now*/) { (this->*step)(); };
+  void plan_download() {
+    const auto handle_ranges = std::bind_front(&PreloadOutput::scan_store, this);
+    if (pack_.content->format != ContentFormat::kTree) {
+      handle_ranges(std::vector<FrameRequest>{{&pack_, {0, pack_.content->size_bytes}}});
+      return;
+    }
+    planner_.emplace(tasks_, tree_.emplace(pack_, *fetcher_), *file_system_, output_path_);
+    if (pack_.content->is_embargoed()) {
+      tree_->fetch_footer([=, this](TimePoint /*now*/) { planner_->plan_from_footer(handle_ranges); });
+    } else {
+      tree_->fetch_index([this] { return StateDirectory::read_installed_index(*file_system_, output_path_); },
+                         [=, this](TimePoint /*now*/) { planner_->plan_from_index(handle_ranges); });
+    }
   }
 
-  [[nodiscard]] uint64_t get_content_size() const { return version_.packs.front().content->size_bytes; }
-
-  void fetch_footer() {
-    const auto parse_footer = [this](size_t /*index*/, ByteSpan bytes) {
-      return parse_tree_footer(bytes).map([this](const TreeFooter& footer) { version_.footer = footer; });
-    };
-    fetcher_->fetch_frames(
-        {{version_.packs.data(), get_footer_range(get_content_size())}}, parse_footer,
-        [this](TimePoint /*now*/) { version_.footer.preload_frame ? fetch_plan() : open_store(); });
-  }
-
-  void fetch_plan() {
-    for (const Manifest& content : version_.footer.referenced_contents)
-      version_.packs.push_back({.content = std::make_shared<const Manifest>(content), .is_raw = true});
-    const auto parse_plan = [this](size_t /*index*/, ByteSpan bytes) {
-      return parse_preload_plan(bytes, version_.footer).map([this](const PreloadPlan& plan) {
-        version_.plan = plan;
-      });
-    };
-    fetcher_->fetch_frames({{&version_.unencrypted_pack, *version_.footer.preload_frame}}, parse_plan,
-                           continue_with(&PreloadOutput::identify_installed_version));
-  }
-
-  void identify_installed_version() {
-    const auto file = std::make_shared<std::shared_ptr<File>>();
-    const auto inspect_output = [this, file] {
-      const auto status = file_system_->get_status(output_path_).value_or(std::nullopt);
-      if (status && status->is_directory) {
-        version_.installed_hash =
-            compute_short_hash(StateDirectory::read_installed_index(*file_system_, output_path_));
-      } else if (status && status->is_regular_file && !version_.plan.deltas.empty()) {
-        *file = file_system_->open_file(output_path_, OpenMode::kRead).value_or(nullptr);
-      }
-      return Result<>();
-    };
-    tasks_.run_task(DiskQueue::kScanAndCommit, inspect_output, [this, file](TimePoint /*now*/) {
-      *file ? hash_installed_file(*file, std::make_shared<Sha256>(), 0) : open_store();
-    });
-  }
-
-  void hash_installed_file(const std::shared_ptr<File>& file, const std::shared_ptr<Sha256>& hash,
-                           uint64_t offset) {
-    const auto bytes = std::make_shared<Bytes>();
-    const auto hash_block = [=] {
-      bytes->resize(kPreloadTaskBytes);
-      bytes->resize(file->read_at(offset, *bytes).value_or(0));
-      hash->add_bytes(*bytes);
-      return Result<>();
-    };
-    tasks_.run_task(DiskQueue::kHash, hash_block, [=, this](TimePoint /*now*/) {
-      if (bytes->empty()) version_.installed_hash = compute_short_hash(hash->finish_digest());
-      bytes->empty() ? open_store() : hash_installed_file(file, hash, offset + bytes->size());
-    });
-  }
-
-  void open_store() {
-    std::vector<ContentId> content_ids;
-    std::ranges::transform(version_.packs, std::back_inserter(content_ids),
-                           [](const Pack& pack) { return pack.content->content_id; });
-    tasks_.run_task(
-        DiskQueue::kScanAndCommit, [this, content_ids] { return store_.select_contents(content_ids); },
-        continue_with(&PreloadOutput::scan_store));
-  }
-
-  /// Returns one request for each generation that the update or the installation reads. The empty footer of a
-  /// plain file selects all of it.
-  [[nodiscard]] std::vector<FrameRequest> list_needed_generations() const {
-    const auto delta =
-        std::ranges::find(version_.plan.deltas, version_.installed_hash, &BaseDelta::base_hash);
-    const bool has_delta = delta != version_.plan.deltas.end();
-    std::vector<std::vector<ByteRange>> pack_ranges{
-        {has_delta ? delta->range : ByteRange{0, version_.footer.update_offset},
-         {version_.footer.index_frame.offset, get_content_size()}}};
-    if (!has_delta) std::ranges::copy(version_.plan.referenced_ranges, std::back_inserter(pack_ranges));
-    std::vector<FrameRequest> requests;
-    for (size_t pack_index = 0; pack_index < pack_ranges.size(); ++pack_index) {
-      const Pack& pack = version_.packs[pack_index];
-      const ByteRange content_range{0, pack.content->size_bytes};
-      uint64_t offset = 0;
-      for (const ByteRange& range : pack_ranges[pack_index]) {
-        offset = std::max(offset, range.offset - (range.offset % kGenerationBytes));
-        for (; offset < std::min(range.get_end(), content_range.size_bytes); offset += kGenerationBytes)
-          requests.push_back({&pack, intersect_ranges({offset, kGenerationBytes}, content_range)});
+  /// Replaces `generations_` with one request for each generation of `ranges`.
+  void list_generations(std::span<const FrameRequest> ranges) {
+    generations_.clear();
+    raw_packs_.clear();
+    std::set<GenerationKey> keys;
+    for (const auto& [pack, range] : ranges) {
+      const Manifest& content = *pack->content;
+      Pack& raw_pack =
+          raw_packs_.try_emplace(content.content_id, Pack{pack->content, {}, true, true}).first->second;
+      raw_pack.is_optional &= pack->is_optional;
+      const ByteRange content_range{0, content.size_bytes};
+      const auto [begin, end] = get_generation_range(intersect_ranges(range, content_range));
+      for (GenerationIndex index = begin; index < end && range.size_bytes > 0; ++index) {
+        if (keys.insert({content.content_id, index}).second)
+          generations_.push_back(
+              {&raw_pack,
+               intersect_ranges({uint64_t{index} * kGenerationBytes, kGenerationBytes}, content_range)});
       }
     }
-    return requests;
   }
 
-  void scan_store() {
-    const std::vector<FrameRequest> requests = list_needed_generations();
+  void scan_store(const std::vector<FrameRequest>& ranges) {
+    list_generations(ranges);
     progress_.size_bytes = found_bytes_ = written_bytes_ = 0;
-    for (const FrameRequest& request : requests) *progress_.size_bytes += request.range.size_bytes;
-    for (const ByteRange& part : split_range({0, requests.size()}, kPreloadTaskBytes / kGenerationBytes)) {
-      const auto batch = std::span(requests).subspan(part.offset, part.size_bytes);
-      tasks_.run_task(DiskQueue::kScanAndCommit,
-                      std::bind_front(&PreloadOutput::find_missing_generations, this,
-                                      std::vector(batch.begin(), batch.end())),
-                      [](TimePoint /*now*/) {});
+    std::vector<LocalRange> items;
+    for (const FrameRequest& request : generations_) {
+      *progress_.size_bytes += request.range.size_bytes;
+      items.push_back({items.size(), request.range});
     }
-    const auto check_space = [this, size_bytes = *progress_.size_bytes] {
-      return store_.check_free_space(size_bytes - found_bytes_);
-    };
-    tasks_.run_task(DiskQueue::kScanAndCommit, check_space,
-                    continue_with(&PreloadOutput::fetch_missing_generations));
+    process_ranges(tasks_, std::move(items), std::bind_front(&PreloadOutput::clear_stored_generations, this),
+                   [this](TimePoint /*now*/) { prepare_store(); });
   }
 
-  Result<> find_missing_generations(const std::vector<FrameRequest>& requests) {
-    for (const FrameRequest& request : requests) {
-      if (store_.read_generation(*request.pack->content, request.range.offset / kGenerationBytes)) {
-        found_bytes_ += request.range.size_bytes;
-      } else {
-        version_.missing_generations.push_back(request);
-      }
+  /// Each path index is an index of `generations_`.
+  Result<> clear_stored_generations(std::span<const LocalRange> items) {
+    for (const auto& [index, range] : items) {
+      FrameRequest& request = generations_[index];
+      if (!store_->read_generation({request.pack->content->content_id, get_generation_range(range).begin},
+                                   range.size_bytes))
+        continue;
+      found_bytes_ += range.size_bytes;
+      request.pack = nullptr;
     }
     return {};
   }
 
-  void fetch_missing_generations() {
-    const auto store_generation = [this](size_t index, ByteSpan bytes) {
-      const auto& [pack, range] = version_.missing_generations[index];
-      written_bytes_ += bytes.size();
-      return store_.write_generation(
-          {pack->content->content_id, static_cast<GenerationIndex>(range.offset / kGenerationBytes)}, bytes);
+  void prepare_store() {
+    std::erase_if(generations_, [](const FrameRequest& request) { return request.pack == nullptr; });
+    const auto free_space = [this, missing_bytes = *progress_.size_bytes - found_bytes_] {
+      std::set<ContentId> content_ids;
+      for (const auto& [content_id, pack] : raw_packs_) content_ids.insert(content_id);
+      return store_->remove_unused_contents(content_ids).and_then([&] {
+        return store_->check_free_space(missing_bytes);
+      });
     };
-    fetcher_->fetch_frames(version_.missing_generations, store_generation,
-                           std::bind_front(&FetchOutputListener::handle_output_verified, listener_));
+    tasks_.run_task(DiskQueue::kScanAndCommit, free_space,
+                    [this](TimePoint /*now*/) { fetch_generations(); });
+  }
+
+  void fetch_generations() {
+    const auto count_generation = [this](size_t /*index*/, ByteSpan bytes) {
+      written_bytes_ += bytes.size();
+      return Result<>();
+    };
+    // The next plan avoids the deltas that have turned out to be unpublished.
+    fetcher_->fetch_frames(generations_, count_generation, [this](TimePoint now) {
+      found_bytes_ + written_bytes_ == *progress_.size_bytes ? listener_->handle_output_verified(now)
+                                                             : plan_download();
+    });
   }
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;
-  PreloadStore store_;
+  std::shared_ptr<PreloadStore> store_;
   DiskTasks tasks_;
   FetchOutputListener* listener_ = nullptr;
   std::optional<FrameFetcher> fetcher_;
-  Version version_;
+  Pack pack_;
+  std::optional<RemoteTree> tree_;
+  std::optional<DownloadPlanner> planner_;
+  std::map<ContentId, Pack> raw_packs_;
+  std::vector<FrameRequest> generations_;
   FetchProgress progress_;
   std::atomic<uint64_t> found_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
   bool is_reading_ = false;
-  bool is_discarded_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<FileOutput> make_preload_output(FileSystem& file_system, Executor& executor,
                                                 const std::filesystem::path& output_path) {
-  return std::make_unique<PreloadOutput>(file_system, executor, remove_trailing_separator(output_path));
+  const std::filesystem::path path = remove_trailing_separator(output_path);
+  const auto store =
+      std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
+  store->open_existing_contents();
+  return add_preload_reader(std::make_unique<PreloadOutput>(file_system, executor, path, store), store,
+                            PreloadRole::kPreload, executor);
 }
 
 }  // namespace rankcast

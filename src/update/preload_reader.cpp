@@ -4,6 +4,8 @@
 
 #include "base/task_scope.hpp"
 #include "client/disk_tasks.hpp"
+#include "content/layout.hpp"
+#include "content/name_record.hpp"
 
 namespace rankcast {
 namespace {
@@ -12,16 +14,16 @@ constexpr size_t kMaxPreloadReadCount = 16;
 
 class PreloadReader final : public FileOutput, private FetchOutputListener {
  public:
-  PreloadReader(std::unique_ptr<FileOutput> output, PreloadStore store, Executor& executor)
-      : output_(std::move(output)),
-        store_(std::make_shared<PreloadStore>(std::move(store))),
-        tasks_(executor) {}
+  PreloadReader(std::unique_ptr<FileOutput> output, std::shared_ptr<PreloadStore> store, PreloadRole role,
+                Executor& executor)
+      : output_(std::move(output)), store_(std::move(store)), role_(role), tasks_(executor) {}
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override {
     cancel_reads();
     listener_ = &listener;
     manifest_ = std::move(manifest);
+    has_read_version_ = false;
     output_->begin_content(now, manifest_, *this);
   }
 
@@ -34,8 +36,13 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void discard_content(TimePoint now) override {
     cancel_reads();
-    is_store_obsolete_ = store_->is_preload_of(manifest_->content_id);
+    is_store_obsolete_ |= store_->get_version().content_id == manifest_->content_id;
     output_->discard_content(now);
+  }
+
+  void handle_withdrawal(const ContentReference& reference) override {
+    const ContentReference version = store_->get_version();
+    is_store_obsolete_ |= version.name == reference.name && (!reference.content_id || reference == version);
   }
 
   [[nodiscard]] bool is_backlogged() const override { return output_->is_backlogged(); }
@@ -54,6 +61,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     std::shared_ptr<const Manifest> content;
     GenerationIndex begin = 0;
     GenerationIndex end = 0;
+    bool is_optional = false;
   };
 
   void request_range(GenerationIndex begin, GenerationIndex end) override {
@@ -63,7 +71,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override {
-    if (begin < end && store_->has_content(content->content_id)) {
+    if (begin < end && store_->has_earlier_content(content->content_id)) {
       pending_ranges_.push_back({content, begin, end});
       start_reads();
     } else {
@@ -71,9 +79,22 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     }
   }
 
+  void request_optional_generation(const std::shared_ptr<const Manifest>& content,
+                                   GenerationIndex index) override {
+    pending_ranges_.push_back({content, index, index + 1, true});
+    start_reads();
+  }
+
+  void look_up_name(const std::string& name, const RecordHandler& handler) override {
+    listener_->look_up_name(name, handler);
+  }
+  [[nodiscard]] bool is_generation_local(const GenerationKey& key) const override {
+    return store_->has_generation(key);
+  }
+
   void request_read_position(const GenerationKey& start,
                              const std::function<void(GenerationIndex)>& handler) override {
-    if (!store_->has_content(start.content_id)) listener_->request_read_position(start, handler);
+    if (!store_->has_earlier_content(start.content_id)) listener_->request_read_position(start, handler);
   }
 
   [[nodiscard]] size_t get_window_size() const override { return listener_->get_window_size(); }
@@ -81,35 +102,54 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override {
     listener_->handle_output_progress(now, resumed_bytes);
   }
-  void handle_output_verified(TimePoint now) override { listener_->handle_output_verified(now); }
+
+  /// The preload of another version survives an installation only while that version is published.
+  void handle_output_verified(TimePoint now) override {
+    const ContentReference version = store_->get_version();
+    if (version.name.empty() || version.content_id == manifest_->content_id || has_read_version_) {
+      listener_->handle_output_verified(now);
+      return;
+    }
+    listener_->look_up_name(version.name, [this, version](TimePoint time, const RecordPointer& record) {
+      is_store_obsolete_ |= record && !record->has_content(*version.content_id);
+      listener_->handle_output_verified(time);
+    });
+  }
 
   void handle_output_result(TimePoint now, Result<> result) override {
     cancel_reads();
-    is_store_obsolete_ = result && store_->is_preload_of(manifest_->content_id);
+    is_store_obsolete_ |= role_ == PreloadRole::kInstall && result &&
+                          (has_read_version_ || store_->get_version().content_id == manifest_->content_id);
     listener_->handle_output_result(now, std::move(result));
   }
 
   /// The reads share a queue with the writes of the output, so they cannot run ahead of those.
   void start_reads() {
     for (; read_count_ < kMaxPreloadReadCount && !pending_ranges_.empty(); ++read_count_) {
-      const std::shared_ptr<const Manifest> content = pending_ranges_.front().content;
-      const GenerationIndex index = pending_ranges_.front().begin++;
-      if (index + 1 == pending_ranges_.front().end) pending_ranges_.pop_front();
-      tasks_.submit_task(
-          static_cast<size_t>(DiskQueue::kWrite),
-          [store = store_, content, index] { return store->read_generation(*content, index); },
-          std::bind_front(&PreloadReader::finish_read, this, content, index));
+      const PendingRange range = pending_ranges_.front();
+      if (++pending_ranges_.front().begin == range.end) pending_ranges_.pop_front();
+      const auto read_generation = [store = store_, range] {
+        return store->read_generation(
+            {range.content->content_id, range.begin},
+            ContentLayout(range.content->size_bytes).get_generation_size(range.begin));
+      };
+      tasks_.submit_task(static_cast<size_t>(DiskQueue::kWrite), read_generation,
+                         std::bind_front(&PreloadReader::finish_read, this, range));
     }
   }
 
-  void finish_read(const std::shared_ptr<const Manifest>& content, GenerationIndex index, TimePoint now,
+  /// Only the first generation of `range` has been read.
+  void finish_read(const PendingRange& range, TimePoint now,
                    const std::shared_ptr<const Generation>& generation) {
     --read_count_;
     if (generation) {
+      has_read_version_ |= range.content->content_id == store_->get_version().content_id;
       listener_->handle_output_progress(now, generation->get_size());
-      output_->handle_generation(now, {content->content_id, index}, generation);
+      output_->handle_generation(now, {range.content->content_id, range.begin}, generation);
+    } else if (range.is_optional) {
+      listener_->request_optional_generation(range.content, range.begin);
     } else {
-      listener_->request_content_range(content, index, index + 1);
+      listener_->request_content_range(range.content, range.begin, range.begin + 1);
     }
     start_reads();
   }
@@ -122,20 +162,22 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   std::unique_ptr<FileOutput> output_;
   std::shared_ptr<PreloadStore> store_;
+  PreloadRole role_;
   TaskScope tasks_;
   FetchOutputListener* listener_ = nullptr;
   std::shared_ptr<const Manifest> manifest_;
   std::deque<PendingRange> pending_ranges_;
   size_t read_count_ = 0;
+  bool has_read_version_ = false;  ///< The current content is the preloaded version, or derived from it.
   bool is_store_obsolete_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<FileOutput> add_preload_reader(std::unique_ptr<FileOutput> output, PreloadStore store,
+std::unique_ptr<FileOutput> add_preload_reader(std::unique_ptr<FileOutput> output,
+                                               std::shared_ptr<PreloadStore> store, PreloadRole role,
                                                Executor& executor) {
-  if (!store.open_existing_contents()) return output;
-  return std::make_unique<PreloadReader>(std::move(output), std::move(store), executor);
+  return std::make_unique<PreloadReader>(std::move(output), std::move(store), role, executor);
 }
 
 }  // namespace rankcast

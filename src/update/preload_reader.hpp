@@ -6,8 +6,13 @@
 
 namespace rankcast {
 
-/// The result removes the files of `store` once it has installed the version that they belong to.
-std::unique_ptr<FileOutput> add_preload_reader(std::unique_ptr<FileOutput> output, PreloadStore store,
+/// What the fetch does with its content.
+enum class PreloadRole : uint8_t { kInstall, kPreload };
+
+/// The result removes the files of `store` if their version turns out to be withdrawn, or once it has
+/// installed that version or a successor from them. `store` must be open.
+std::unique_ptr<FileOutput> add_preload_reader(std::unique_ptr<FileOutput> output,
+                                               std::shared_ptr<PreloadStore> store, PreloadRole role,
                                                Executor& executor);
 
 }  // namespace rankcast

@@ -1,5 +1,6 @@
 #include "update/preload_store.hpp"
 
+#include "base/whole_files.hpp"
 #include "content/layout.hpp"
 
 namespace rankcast {
@@ -7,8 +8,17 @@ namespace {
 
 constexpr const char* kVersionExtension = ".version";
 
+/// It holds the name of the version.
+constexpr const char* kNameFileName = "name";
+
 uint64_t get_slot_offset(GenerationIndex index) {
   return uint64_t{index} * (kDigestBytes + kGenerationBytes);
+}
+
+/// Returns zeros for a missing generation.
+Digest read_slot_checksum(File& file, GenerationIndex index) {
+  Digest checksum{};
+  return file.read_at(get_slot_offset(index), checksum) ? checksum : Digest{};
 }
 
 Digest compute_slot_checksum(const GenerationKey& key, ByteSpan bytes) {
@@ -32,35 +42,76 @@ std::vector<std::filesystem::path> PreloadStore::list_files() const {
 
 std::filesystem::path PreloadStore::get_path(const ContentId& content_id) const {
   return directory_ /
-         (to_string(content_id) + (is_preload_of(content_id) ? kVersionExtension : ".referenced"));
+         (to_string(content_id) + (content_id == version_.content_id ? kVersionExtension : ".referenced"));
+}
+
+std::shared_ptr<File> PreloadStore::find_file(const ContentId& content_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto file = files_.find(content_id);
+  return file == files_.end() ? nullptr : file->second;
 }
 
 bool PreloadStore::open_existing_contents() {
+  const std::scoped_lock lock(mutex_);
   for (const std::filesystem::path& path : list_files()) {
     const Result<ContentId> content_id = parse_content_id(path.stem().string());
     const auto file = file_system_->open_file(path, OpenMode::kRead);
     if (!content_id || !file) continue;
     files_[*content_id] = *file;
-    if (path.extension() == kVersionExtension) version_id_ = *content_id;
+    earlier_ids_.insert(*content_id);
+    if (path.extension() == kVersionExtension) version_.content_id = *content_id;
   }
-  return !files_.empty();
+  if (files_.empty()) return false;
+  const auto reference = parse_content_reference(
+      as_string_view(read_whole_file(*file_system_, directory_ / kNameFileName).value_or(Bytes())));
+  if (reference && reference->content_id == version_.content_id) version_ = *reference;
+  return true;
 }
 
-Result<> PreloadStore::select_contents(const std::vector<ContentId>& content_ids) {
+Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
+  return file_system_->open_replacement_file(get_path(content_id), OpenMode::kReadWriteOrCreate, {})
+      .map([&](const std::shared_ptr<File>& file) { files_[content_id] = file; });
+}
+
+Result<> PreloadStore::begin_version(const Manifest& version) {
+  const std::scoped_lock lock(mutex_);
+  version_ = get_reference(version);
   files_.clear();
-  version_id_ = content_ids.front();
+  earlier_ids_.clear();
+  saved_ids_.clear();
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory_));
   for (const std::filesystem::path& path : list_files()) {
-    if (std::ranges::count(content_ids, path, std::bind_front(&PreloadStore::get_path, this)) == 0)
-      RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(path));
+    const Result<ContentId> content_id = parse_content_id(path.stem().string());
+    if (!content_id) continue;
+    if (path != get_path(*content_id))
+      RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(path, get_path(*content_id)));
+    RANKCAST_RETURN_IF_ERROR(open_for_writing(*content_id));
+    earlier_ids_.insert(*content_id);
   }
-  for (const ContentId& content_id : content_ids) {
-    const auto file =
-        file_system_->open_replacement_file(get_path(content_id), OpenMode::kReadWriteOrCreate, {});
-    RANKCAST_RETURN_IF_ERROR(file);
-    files_[content_id] = *file;
+  RANKCAST_RETURN_IF_ERROR(open_for_writing(version.content_id));
+  return replace_whole_file(*file_system_, directory_ / kNameFileName, as_byte_span(to_string(version_)));
+}
+
+Result<> PreloadStore::remove_unused_contents(const std::set<ContentId>& content_ids) {
+  const std::scoped_lock lock(mutex_);
+  for (const ContentId& content_id : earlier_ids_) {
+    if (content_ids.contains(content_id) || saved_ids_.contains(content_id) ||
+        content_id == version_.content_id)
+      continue;
+    files_.erase(content_id);
+    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_path(content_id)));
   }
   return {};
+}
+
+bool PreloadStore::has_earlier_content(const ContentId& content_id) const {
+  const std::scoped_lock lock(mutex_);
+  return earlier_ids_.contains(content_id);
+}
+
+ContentReference PreloadStore::get_version() const {
+  const std::scoped_lock lock(mutex_);
+  return version_;
 }
 
 Result<> PreloadStore::check_free_space(uint64_t size_bytes) const {
@@ -70,37 +121,50 @@ Result<> PreloadStore::check_free_space(uint64_t size_bytes) const {
                     directory_.string(), free_bytes);
 }
 
-std::shared_ptr<const Generation> PreloadStore::read_generation(const Manifest& content,
-                                                                GenerationIndex index) const {
-  File& file = *files_.at(content.content_id);
-  Digest checksum{};
-  if (!file.read_at(get_slot_offset(index), checksum) || checksum == Digest{}) return nullptr;
-  auto generation = Generation::allocate(ContentLayout(content.size_bytes).get_generation_size(index));
-  if (file.read_at(get_slot_offset(index) + kDigestBytes, generation->get_mutable_bytes()).value_or(0) !=
-          generation->get_size() ||
-      checksum != compute_slot_checksum({content.content_id, index}, generation->get_bytes())) {
+bool PreloadStore::has_generation(const GenerationKey& key) const {
+  const std::shared_ptr<File> file = find_file(key.content_id);
+  return file && read_slot_checksum(*file, key.index) != Digest{};
+}
+
+std::shared_ptr<const Generation> PreloadStore::read_generation(const GenerationKey& key,
+                                                                size_t size_bytes) const {
+  const std::shared_ptr<File> file = find_file(key.content_id);
+  const Digest checksum = file ? read_slot_checksum(*file, key.index) : Digest{};
+  if (checksum == Digest{}) return nullptr;
+  auto generation = Generation::allocate(size_bytes);
+  if (file->read_at(get_slot_offset(key.index) + kDigestBytes, generation->get_mutable_bytes()).value_or(0) !=
+          size_bytes ||
+      checksum != compute_slot_checksum(key, generation->get_bytes())) {
     return nullptr;
   }
   return generation;
 }
 
-Result<> PreloadStore::write_generation(const GenerationKey& key, ByteSpan bytes) const {
-  File& file = *files_.at(key.content_id);
+Result<> PreloadStore::save_generation(const GenerationKey& key, ByteSpan bytes) {
+  if (const std::scoped_lock lock(mutex_); saved_ids_.insert(key.content_id).second)
+    RANKCAST_RETURN_IF_ERROR(open_for_writing(key.content_id));
+  if (read_generation(key, bytes.size())) return {};
+  const std::shared_ptr<File> file = find_file(key.content_id);
+  if (!file) return make_error(ErrorCode::kIo, "cannot create a file in {}", directory_.string());
   const uint64_t offset = get_slot_offset(key.index);
-  RANKCAST_RETURN_IF_ERROR(file.write_at(offset, compute_slot_checksum(key, bytes)));
-  RANKCAST_RETURN_IF_ERROR(file.write_at(offset + kDigestBytes, bytes));
-  file.start_writeback(offset, kDigestBytes + bytes.size());
+  RANKCAST_RETURN_IF_ERROR(file->write_at(offset, compute_slot_checksum(key, bytes)));
+  RANKCAST_RETURN_IF_ERROR(file->write_at(offset + kDigestBytes, bytes));
+  file->start_writeback(offset, kDigestBytes + bytes.size());
   return {};
 }
 
 Result<> PreloadStore::sync_files() const {
   const std::filesystem::path parent = directory_.parent_path();
   std::vector<std::string> paths{directory_, parent, parent.parent_path()};
-  for (const auto& [content_id, file] : files_) paths.push_back(get_path(content_id));
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [content_id, file] : files_) paths.push_back(get_path(content_id));
+  }
   return file_system_->sync_paths(paths.size(), [&](size_t index) { return paths[index]; });
 }
 
 void PreloadStore::remove_files() {
+  const std::scoped_lock lock(mutex_);
   files_.clear();
   for (const std::filesystem::path& path : list_files()) std::ignore = file_system_->remove_file(path);
   if (file_system_->remove_file(directory_))

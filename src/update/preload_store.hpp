@@ -1,8 +1,11 @@
 // Verified generations on disk, exactly as the network has delivered them. Each content has one sparse file,
-// in which generation i follows its checksum at the offset 262,176 i. Every method that is not inline blocks.
+// in which generation i follows its checksum at the offset 262,176 i. The methods can block, and are
+// thread-safe.
 #pragma once
 
 #include <map>
+#include <mutex>
+#include <set>
 
 #include "base/file_system.hpp"
 #include "coding/generation.hpp"
@@ -19,33 +22,48 @@ class PreloadStore {
   /// it ignores errors.
   bool open_existing_contents();
 
-  /// Opens or creates the files of `content_ids`, and removes all others. The first is the version's own
-  /// content.
-  Result<> select_contents(const std::vector<ContentId>& content_ids);
+  /// Makes `version` the preloaded one. The contents of an earlier preload stay until
+  /// remove_unused_contents().
+  Result<> begin_version(const Manifest& version);
 
-  [[nodiscard]] bool has_content(const ContentId& content_id) const { return files_.contains(content_id); }
-  [[nodiscard]] bool is_preload_of(const ContentId& content_id) const { return content_id == version_id_; }
+  /// Keeps `content_ids`, and each content that has been saved to since begin_version().
+  Result<> remove_unused_contents(const std::set<ContentId>& content_ids);
+
+  /// Returns whether the content had a file at open_existing_contents() or at begin_version().
+  [[nodiscard]] bool has_earlier_content(const ContentId& content_id) const;
+
+  /// The name is empty if an earlier release has written the preload.
+  [[nodiscard]] ContentReference get_version() const;
   [[nodiscard]] Result<> check_free_space(uint64_t size_bytes) const;
 
-  /// Returns nullptr if the generation is missing or damaged. It and write_generation() need has_content(),
-  /// and are thread-safe.
-  [[nodiscard]] std::shared_ptr<const Generation> read_generation(const Manifest& content,
-                                                                  GenerationIndex index) const;
-  [[nodiscard]] Result<> write_generation(const GenerationKey& key, ByteSpan bytes) const;
+  /// It does not check the bytes of the generation.
+  [[nodiscard]] bool has_generation(const GenerationKey& key) const;
 
+  /// Returns nullptr if the generation is missing or damaged.
+  [[nodiscard]] std::shared_ptr<const Generation> read_generation(const GenerationKey& key,
+                                                                  size_t size_bytes) const;
+
+  /// Writes the generation unless the store has it intact. It needs begin_version().
+  Result<> save_generation(const GenerationKey& key, ByteSpan bytes);
   [[nodiscard]] Result<> sync_files() const;
 
   /// Also removes the directory and its parent, if they are then empty.
   void remove_files();
 
  private:
+  // The first three need the lock.
   [[nodiscard]] std::vector<std::filesystem::path> list_files() const;
   [[nodiscard]] std::filesystem::path get_path(const ContentId& content_id) const;
+  Result<> open_for_writing(const ContentId& content_id);
+  [[nodiscard]] std::shared_ptr<File> find_file(const ContentId& content_id) const;
 
   FileSystem* file_system_;
   std::filesystem::path directory_;
-  ContentId version_id_;
+  mutable std::mutex mutex_;
+  ContentReference version_;
   std::map<ContentId, std::shared_ptr<File>> files_;
+  std::set<ContentId> earlier_ids_;
+  std::set<ContentId> saved_ids_;
 };
 
 }  // namespace rankcast

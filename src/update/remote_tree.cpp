@@ -20,68 +20,97 @@ Result<> assign_result(Value& destination, Result<Value> result) {
 RemoteTree::RemoteTree(Pack pack, FrameFetcher& fetcher)
     : pack_(std::move(pack)), raw_pack_{.content = pack_.content, .is_raw = true}, fetcher_(&fetcher) {}
 
-void RemoteTree::fetch_index(std::function<Bytes()> read_installed_index, Completion completion) {
+void RemoteTree::fetch_frame(const Pack& pack, const std::optional<ByteRange>& range,
+                             std::function<Result<>(ByteSpan)> handle_frame, Completion completion) {
   fetcher_->fetch_frames(
-      {{&raw_pack_, get_footer_range(pack_.content->size_bytes)}},
-      [this, read_index = std::move(read_installed_index)](size_t /*index*/, ByteSpan bytes) {
-        return assign_result(footer_, parse_tree_footer(bytes)).map([&] { select_index_frame(read_index); });
-      },
-      [this, completion = std::move(completion)](TimePoint /*now*/) {
-        fetcher_->fetch_frames(
-            {{&pack_, index_frame_}},
-            [this](size_t /*index*/, ByteSpan bytes) { return parse_index_frame(bytes); }, completion);
-      });
-}
-
-void RemoteTree::select_index_frame(const std::function<Bytes()>& read_installed_index) {
-  index_frame_ = footer_.index_frame;
-  if (footer_.index_patches.empty()) return;
-  Bytes installed_index = read_installed_index();
-  const auto patch =
-      std::ranges::find(footer_.index_patches, compute_short_hash(installed_index), &IndexPatch::base_hash);
-  if (patch == footer_.index_patches.end()) return;
-  index_frame_ = patch->frame;
-  patch_source_ = std::move(installed_index);
-}
-
-Result<> RemoteTree::parse_index_frame(ByteSpan bytes) {
-  const std::optional<Bytes> source = std::exchange(patch_source_, std::nullopt);
-  return assign_result(
-      index_, source ? apply_patch(bytes, *source).and_then(parse_tree_index) : parse_tree_index(bytes));
-}
-
-void RemoteTree::fetch_deltas(std::vector<const DeltaSegment*> segments, DeltaHandler handler,
-                              Completion completion) {
-  std::vector<FrameRequest> requests;
-  requests.reserve(segments.size());
-  for (const DeltaSegment* segment : segments) requests.push_back({&pack_, segment->frame});
-  fetcher_->fetch_frames(
-      std::move(requests),
-      [segments = std::move(segments), handler = std::move(handler)](size_t index, ByteSpan bytes) {
-        return handler(*segments[index], bytes);
-      },
+      range ? std::vector<FrameRequest>{{&pack, *range}} : std::vector<FrameRequest>(),
+      [handler = std::move(handle_frame)](size_t /*index*/, ByteSpan bytes) { return handler(bytes); },
       std::move(completion));
 }
 
-void RemoteTree::fetch_plan(Completion completion) {
-  std::vector<FrameRequest> requests;
-  if (footer_.preload_frame) requests.push_back({&unencrypted_pack_, *footer_.preload_frame});
-  fetcher_->fetch_frames(
-      std::move(requests),
-      [this](size_t /*index*/, ByteSpan bytes) {
-        return assign_result(plan_, parse_preload_plan(bytes, footer_));
-      },
-      std::move(completion));
+Result<> RemoteTree::parse_footer(ByteSpan bytes) {
+  RANKCAST_RETURN_IF_ERROR(assign_result(footer_, parse_tree_footer(bytes, pack_.content->size_bytes)));
+  for (const Manifest& content : footer_.referenced_contents)
+    referenced_packs_.push_back({.content = std::make_shared<const Manifest>(content), .is_raw = true});
+  return {};
+}
+
+void RemoteTree::fetch_footer(Completion completion) {
+  fetch_frame(raw_pack_, get_footer_range(pack_.content->size_bytes),
+              std::bind_front(&RemoteTree::parse_footer, this), std::move(completion));
+}
+
+void RemoteTree::fetch_index(const std::function<Bytes()>& read_installed_index,
+                             const Completion& completion) {
+  const auto read_footer = [=, this](ByteSpan bytes) {
+    return parse_footer(bytes).map([&] {
+      if (footer_.index_frame.size_bytes < kMinPatchedIndexBytes) return;
+      Bytes index = read_installed_index();
+      const VersionIdentity identity = identify_directory_version(index);
+      if (!index.empty()) installed_index_ = {std::move(index), identity};
+    });
+  };
+  const Completion fetch_whole = [=, this](TimePoint /*now*/) { fetch_whole_index(completion); };
+  const auto fetch_rollback_patch = [=, this](TimePoint now) {
+    const std::optional<TreeFooter>& footer = rollback_.get_footer();
+    footer ? fetch_index_patch(rollback_.get_pack(), *footer, fetch_whole) : fetch_whole(now);
+  };
+  const auto find_rollback = [=, this](TimePoint now) {
+    has_index_ ? fetch_whole(now) : rollback_.fetch_footer(installed_index_->identity, fetch_rollback_patch);
+  };
+  fetch_frame(raw_pack_, get_footer_range(pack_.content->size_bytes), read_footer, [=, this](TimePoint now) {
+    installed_index_ ? fetch_index_patch(pack_, footer_, find_rollback) : fetch_whole(now);
+  });
+}
+
+void RemoteTree::fetch_index_patch(const Pack& pack, const TreeFooter& footer, const Completion& completion) {
+  const auto apply_index_patch = [this](ByteSpan patch) {
+    has_index_ = true;
+    const Result<Bytes> bytes = apply_patch(patch, std::exchange(installed_index_, std::nullopt)->bytes);
+    return assign_result(index_, bytes.and_then(parse_tree_index));
+  };
+  fetch_frame(pack, footer.find_index_patch(installed_index_->identity.hash), apply_index_patch, completion);
+}
+
+void RemoteTree::fetch_whole_index(const Completion& completion) {
+  installed_index_.reset();
+  fetch_frame(
+      pack_, has_index_ ? std::nullopt : std::optional(footer_.index_frame),
+      [this](ByteSpan bytes) { return assign_result(index_, parse_tree_index(bytes)); }, completion);
+}
+
+void RemoteTree::fetch_plan(const Completion& completion) {
+  const auto fetch_keys = [=, this](TimePoint /*now*/) {
+    const bool has_key = pack_.key || !pack_.content->is_embargoed();
+    fetch_frame(
+        pack_, has_key ? std::optional(footer_.ancestor_frames->key_frame) : std::nullopt,
+        [this](ByteSpan bytes) { return parse_ancestor_keys(bytes, ancestors_); }, completion);
+  };
+  const Completion fetch_ancestors = [=, this](TimePoint /*now*/) {
+    fetch_frame(
+        unencrypted_pack_, footer_.ancestor_frames->list_frame,
+        [this](ByteSpan bytes) { return assign_result(ancestors_, parse_ancestor_list(bytes)); }, fetch_keys);
+  };
+  fetch_frame(
+      unencrypted_pack_, footer_.preload_frame,
+      [this](ByteSpan bytes) { return assign_result(plan_, parse_preload_plan(bytes, footer_)); },
+      footer_.ancestor_frames ? fetch_ancestors : completion);
+}
+
+std::vector<FrameRequest> RemoteTree::list_installation_ranges() const {
+  std::vector<FrameRequest> requests{{&raw_pack_, {0, footer_.update_offset}}};
+  for (size_t index = 0; index < plan_.referenced_ranges.size(); ++index) {
+    for (const ByteRange& range : plan_.referenced_ranges[index])
+      requests.push_back({&referenced_packs_[index], range});
+  }
+  return requests;
 }
 
 void RemoteTree::fetch_layout(Completion completion) {
-  fetcher_->fetch_frames(
-      {{&pack_, index_.layout_frame}},
-      [this](size_t /*index*/, ByteSpan bytes) {
-        return assign_result(layout_,
-                             parse_pack_layout(bytes, pack_, footer_, index_.files.get_stream_size()));
-      },
-      std::move(completion));
+  const auto parse_layout = [this](ByteSpan bytes) {
+    return assign_result(layout_, parse_pack_layout(bytes, pack_, footer_, index_.files.get_stream_size()));
+  };
+  fetch_frame(pack_, index_.layout_frame, parse_layout, std::move(completion));
 }
 
 void RemoteTree::fetch_chunks(std::span<const ByteRange> ranges, ChunkHandler handler,
@@ -102,8 +131,7 @@ void RemoteTree::fetch_chunks(std::span<const ByteRange> ranges, ChunkHandler ha
 }
 
 // Frames are fetched in the order of the stream, so that pieces complete early and an interruption loses few.
-void RemoteTree::fetch_stream(std::span<const ByteRange> ranges, StreamHandler handler,
-                              Completion completion) {
+RemoteTree::StreamFrames RemoteTree::find_stream_frames(std::span<const ByteRange> ranges) const {
   std::vector<FrameRequest> requests;
   std::vector<std::vector<Extent>> request_extents;
   std::unordered_map<uint32_t, size_t> request_indexes;
@@ -118,6 +146,16 @@ void RemoteTree::fetch_stream(std::span<const ByteRange> ranges, StreamHandler h
       request_extents[entry->second].push_back(extent.get_part(range));
     }
   }
+  return {std::move(requests), std::move(request_extents)};
+}
+
+std::vector<FrameRequest> RemoteTree::list_stream_frames(std::span<const ByteRange> ranges) const {
+  return find_stream_frames(ranges).requests;
+}
+
+void RemoteTree::fetch_stream(std::span<const ByteRange> ranges, StreamHandler handler,
+                              Completion completion) {
+  auto [requests, request_extents] = find_stream_frames(ranges);
   fetcher_->fetch_frames(
       std::move(requests),
       [extents = std::move(request_extents), handler = std::move(handler)](size_t index,

@@ -1,9 +1,9 @@
 // Fetches and parses the sections of a tree.
 #pragma once
 
+#include "tree/ancestor.hpp"
 #include "tree/chunk.hpp"
-#include "tree/preload_plan.hpp"
-#include "update/frame_fetcher.hpp"
+#include "update/remote_rollback.hpp"
 
 namespace rankcast {
 
@@ -14,16 +14,19 @@ class RemoteTree {
   using Completion = DiskTasks::Completion;
   using ChunkHandler = std::function<void(std::span<const Chunk>)>;
   using StreamHandler = std::function<Result<>(uint64_t stream_offset, ByteSpan bytes)>;
-  using DeltaHandler = std::function<Result<>(const DeltaSegment&, ByteSpan delta)>;
 
   RemoteTree(Pack pack, FrameFetcher& fetcher);
+  RemoteTree(const RemoteTree&) = delete;
+  RemoteTree& operator=(const RemoteTree&) = delete;
 
-  /// It must be complete before any other call. `read_installed_index` returns any bytes, and saves most of
-  /// the download if they are the encoded index of a base version.
-  void fetch_index(std::function<Bytes()> read_installed_index, Completion completion);
-  void fetch_deltas(std::vector<const DeltaSegment*> segments, DeltaHandler handler, Completion completion);
+  /// One of these two must be complete before any other call. The footer and the plan need no release key.
+  /// `read_installed_index` returns any bytes, and saves most of the download if they are the encoded index
+  /// of a base or of a successor.
+  void fetch_footer(Completion completion);
+  void fetch_index(const std::function<Bytes()>& read_installed_index, const Completion& completion);
 
-  void fetch_plan(Completion completion);
+  /// Also fetches the ancestors.
+  void fetch_plan(const Completion& completion);
 
   /// It must be complete before the next two methods are called.
   void fetch_layout(Completion completion);
@@ -34,28 +37,57 @@ class RemoteTree {
   /// Delivers each byte of `ranges` once.
   void fetch_stream(std::span<const ByteRange> ranges, StreamHandler handler, Completion completion);
 
+  /// Returns the frames that fetch_stream() reads.
+  [[nodiscard]] std::vector<FrameRequest> list_stream_frames(std::span<const ByteRange> ranges) const;
+
+  /// Returns the ranges that a first installation can read, without the index. It needs the plan.
+  [[nodiscard]] std::vector<FrameRequest> list_installation_ranges() const;
+
   /// Returns the SHA-256 of a single file, or of the content of a directory.
   [[nodiscard]] Digest get_version_hash() const {
     return index_.file_hash.value_or(pack_.content->content_hash);
   }
+  [[nodiscard]] const Pack& get_pack() const { return pack_; }
+  [[nodiscard]] FrameFetcher& get_fetcher() const { return *fetcher_; }
+  [[nodiscard]] RemoteRollback& get_rollback() { return rollback_; }
+  [[nodiscard]] const std::vector<Ancestor>& get_ancestors() const { return ancestors_; }
   [[nodiscard]] const TreeFooter& get_footer() const { return footer_; }
   [[nodiscard]] const TreeIndex& get_index() const { return index_; }
   [[nodiscard]] const PreloadPlan& get_plan() const { return plan_; }
   [[nodiscard]] const PackLayout& get_layout() const { return layout_; }
 
  private:
-  void select_index_frame(const std::function<Bytes()>& read_installed_index);
-  Result<> parse_index_frame(ByteSpan bytes);
+  /// The extents that each frame supplies to some ranges of the stream.
+  struct StreamFrames {
+    std::vector<FrameRequest> requests;
+    std::vector<std::vector<Extent>> extents;
+  };
+
+  /// The encoded index of the output, while fetch_index() runs.
+  struct InstalledIndex {
+    Bytes bytes;
+    VersionIdentity identity;
+  };
+
+  void fetch_frame(const Pack& pack, const std::optional<ByteRange>& range,
+                   std::function<Result<>(ByteSpan)> handle_frame, Completion completion);
+  Result<> parse_footer(ByteSpan bytes);
+  void fetch_index_patch(const Pack& pack, const TreeFooter& footer, const Completion& completion);
+  void fetch_whole_index(const Completion& completion);
+  [[nodiscard]] StreamFrames find_stream_frames(std::span<const ByteRange> ranges) const;
 
   Pack pack_;
   Pack raw_pack_;
   Pack unencrypted_pack_{pack_.content};
   FrameFetcher* fetcher_;
   TreeFooter footer_;
-  ByteRange index_frame_;
-  std::optional<Bytes> patch_source_;  ///< Set if `index_frame_` is a patch.
+  RemoteRollback rollback_{pack_, *fetcher_};
+  std::optional<InstalledIndex> installed_index_;
+  bool has_index_ = false;
   TreeIndex index_;
   PreloadPlan plan_;
+  std::vector<Ancestor> ancestors_;
+  std::vector<Pack> referenced_packs_;  ///< They are raw.
   PackLayout layout_;
 };
 

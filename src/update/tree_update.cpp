@@ -1,7 +1,6 @@
 #include "update/tree_update.hpp"
 
 #include "update/chunk_reuse.hpp"
-#include "update/piece_reuse.hpp"
 
 namespace rankcast {
 
@@ -64,7 +63,8 @@ void TreeUpdate::scan_staging() {
 }
 
 void TreeUpdate::reuse_local_pieces() {
-  reuse_pieces(*tasks_, *remote_, *local_, staged_, [this](TimePoint now) {
+  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, [this](TimePoint now) {
+    piece_reuse_.reset();
     if (staged_.list_missing_ranges().empty()) {
       completion_(now);
     } else {
@@ -74,7 +74,9 @@ void TreeUpdate::reuse_local_pieces() {
 }
 
 void TreeUpdate::fetch_missing_pieces() {
-  reuse_chunks(*tasks_, *remote_, *local_, staged_, [this](std::span<const ByteRange> remainder) {
+  const ChunkQuery query{&*local_, &staged_, staged_.list_missing_ranges(),
+                         std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kDisk)};
+  reuse_chunks(*tasks_, *remote_, query, [this](std::span<const ByteRange> remainder) {
     remote_->fetch_stream(
         remainder, std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kNetwork), completion_);
   });

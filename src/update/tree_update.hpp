@@ -3,8 +3,7 @@
 #pragma once
 
 #include "update/installation.hpp"
-#include "update/remote_tree.hpp"
-#include "update/staged_pieces.hpp"
+#include "update/piece_reuse.hpp"
 
 namespace rankcast {
 
@@ -35,6 +34,7 @@ class TreeUpdate {
                        std::bind_front(&Installation::open_staged_file, installation_)};
   std::optional<LocalTree> local_;
   std::vector<LocalRange> resumable_pieces_;
+  std::optional<PieceReuse> piece_reuse_;
 };
 
 }  // namespace rankcast

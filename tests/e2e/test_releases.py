@@ -202,6 +202,70 @@ def test_each_publication_of_a_name_has_its_own_release_key(studio):
     assert len(release_keys) == 3
 
 
+def publish_edited_versions(network, count):
+    """Each version changes every 20,000th byte of 6 MB, so only a delta is small."""
+    data = bytearray(os.urandom(6_000_000))
+    versions = []
+    for number in range(count):
+        data[number::20_000] = os.urandom(300)
+        version = Content(f"/game/{number}", network.make_path("tree"))
+        version.path.mkdir()
+        (version.path / "data").write_bytes(data)
+        arguments = ["--base", versions[-1].name] if versions else []
+        network.start_publish(version, *arguments).wait_for_exit()
+        versions.append(version)
+    return versions
+
+
+def install_version(studio, version):
+    """Returns the received bytes."""
+    report = studio.run_fetch(version.name, "--wait")
+    studio.assert_installed(version)
+    return sum(path["bytes_received"] for path in report["paths"])
+
+
+def test_chain_and_rollback_need_only_deltas_until_those_are_unpublished(studio):
+    first, second, third = publish_edited_versions(studio.network, 3)
+    install_version(studio, first)
+    assert install_version(studio, third) < 1_000_000
+    listing = run_rankcast("list", f"{second.name}/.rankcast", "--via", studio.router.address, "--json")
+    assert all(row["name"].endswith("/0") for row in json.loads(listing.stdout)["publications"])
+    assert install_version(studio, second) < 1_000_000
+    studio.network.run_unpublish(second)
+    studio.router = studio.network.start_router()  # The previous one can serve its cache for another 2 s.
+    assert install_version(studio, first) < 1_000_000
+    assert install_version(studio, third) > 4_000_000
+
+
+def test_waiting_preload_follows_its_channel_to_a_fixed_build(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    fixed = Content("/game/fixed", shutil.copytree(second.path, studio.network.make_path("tree")))
+    (fixed.path / "fix").write_bytes(os.urandom(1000))
+    publish = studio.network.start_publish(fixed, "--base", second.name, "--embargo")
+    publish.wait_for_exit()
+    studio.run_fetch(first.name)
+    studio.change_name("channel", "set", "/game/next", second.name)
+    fetch = studio.start_fetch("/game/next", "--preload", "--wait")
+    wait_until(lambda: "waiting" in fetch.read_stderr(), "the end of the preload")
+    studio.change_name("channel", "set", "/game/next", fixed.name)
+    preload_path = studio.output_path.with_suffix(".rankcast") / "preload"
+    fixed_path = preload_path / f"{json.loads(publish.read_stdout())['content_id']}.version"
+    wait_until(lambda: fixed_path.exists() and fixed_path.stat().st_size > 0, "the preload of the fixed build")
+    studio.network.run_unpublish(second)
+    studio.change_name("release", fixed.name)
+    fetch.wait_for_exit()
+    studio.assert_installed(fixed)
+    assert json.loads(fetch.read_stdout())["slices_received"] == 0 and not preload_path.exists()
+
+
+def test_fetch_of_a_withdrawn_name_erases_its_preload(studio):
+    _, second = studio.publish_two_trees("--embargo")
+    studio.run_fetch(second.name, "--preload")
+    studio.network.run_unpublish(second)
+    studio.run_fetch(second.name, expected_code=4)
+    assert not studio.output_path.with_suffix(".rankcast").exists()
+
+
 def test_released_version_moves_to_a_new_key(network):
     new_keys = Keys(network.make_path("keys"))
     new_keys.network_key = network.keys.network_key

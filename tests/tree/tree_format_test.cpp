@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tree/ancestor.hpp"
 #include "tree/chunk.hpp"
 #include "tree/delta_codec.hpp"
 #include "tree/tree_index.hpp"
@@ -76,18 +77,57 @@ TEST(DeltaCodecTest, DecodesInPartsOfAnySize) {
   encoder.add_literals(as_byte_span("c"));
   const Bytes delta = encoder.encode_delta();
   const std::string_view expected = "ab678xy12c";
-  for (size_t part_bytes = 1; part_bytes <= expected.size(); ++part_bytes) {
-    DeltaDecoder decoder(delta, [&](uint64_t offset, MutableByteSpan destination) {
-      std::ranges::copy(source.subspan(offset, destination.size()), destination.begin());
-      return Result<>();
+  const auto decode_range = [&](const DeltaTable& table, ByteRange range) {
+    Bytes target(range.size_bytes);
+    table.add_target(range.offset, target, [&](uint64_t offset, MutableByteSpan destination) {
+      add_byte_values(source.subspan(offset, destination.size()), destination);
     });
-    Bytes target(expected.size());
-    for (const ByteRange& part : split_range({0, target.size()}, part_bytes)) {
-      ASSERT_TRUE(decoder.decode_bytes(MutableByteSpan(target).subspan(part.offset, part.size_bytes)));
+    return std::string(as_string_view(target));
+  };
+  const DeltaTable table = DeltaTable::parse(delta, source.size(), expected.size()).value();
+  for (size_t part_bytes = 1; part_bytes <= expected.size(); ++part_bytes) {
+    for (const ByteRange& range : split_range({0, expected.size()}, part_bytes)) {
+      EXPECT_EQ(decode_range(table, range), expected.substr(range.offset, range.size_bytes));
+      const Bytes part = table.encode_part(range);
+      EXPECT_EQ(decode_range(DeltaTable::parse(part, source.size(), range.size_bytes).value(),
+                             {0, range.size_bytes}),
+                expected.substr(range.offset, range.size_bytes));
     }
-    EXPECT_EQ(as_string_view(target), expected);
-    EXPECT_FALSE(decoder.decode_bytes(target));
   }
+  EXPECT_FALSE(DeltaTable::parse(delta, source.size() - 1, expected.size()));
+  EXPECT_FALSE(DeltaTable::parse(delta, source.size(), expected.size() + 1));
+}
+
+TEST(TreeFooterTest, ExtensionLeavesTheFieldsOfVersion1Unchanged) {
+  TreeFooter footer{.index_frame = {0, 10}, .preload_frame = {{10, 10}}};
+  const Bytes plain = encode_tree_footer(footer);
+  footer.ancestor_frames = {{20, 5}, {25, 5}};
+  const Bytes extended = encode_tree_footer(footer);
+  EXPECT_TRUE(std::ranges::equal(ByteSpan(extended).last(plain.size()), plain));
+  EXPECT_EQ(parse_tree_footer(extended, 30 + extended.size()).value().ancestor_frames.value().key_frame,
+            (ByteRange{25, 5}));
+  // The same bytes are now the end of the plan.
+  EXPECT_FALSE(parse_tree_footer(extended, 20 + plain.size()).value().ancestor_frames);
+}
+
+TEST(AncestorTest, ChainIsTheCheapestAndNotTheShortest) {
+  const Ancestor third{
+      .version_hash = {3}, .index_frame = {0, 1}, .deltas = {{{1}, {0, 50}}, {{2}, {0, 10}}}};
+  const Ancestor second{
+      .version_hash = {2}, .index_frame = {0, 1}, .deltas = {{{1}, {0, 20}}, {{3}, {0, 0}}}};
+  const std::vector<BaseDelta> own_deltas{{{3}, {0, 5}}, {{1}, {0, 40}}, {{2}, {0, 15}}};
+  const auto list_sizes = [&](uint8_t installed, const std::vector<const Ancestor*>& ancestors) {
+    std::vector<uint64_t> sizes;
+    for (const ChainStep& step :
+         find_cheapest_chain({installed}, own_deltas, ancestors,
+                             [](const Ancestor* /*ancestor*/, ByteRange range) { return range.size_bytes; }))
+      sizes.push_back(step.range.size_bytes);
+    return sizes;
+  };
+  EXPECT_EQ(list_sizes(1, {&third, &second}), (std::vector<uint64_t>{20, 15}));
+  EXPECT_EQ(list_sizes(1, {&third}), std::vector<uint64_t>{40});
+  EXPECT_EQ(list_sizes(3, {&third, &second}), std::vector<uint64_t>{5});
+  EXPECT_TRUE(list_sizes(9, {&third, &second}).empty());
 }
 
 }  // namespace

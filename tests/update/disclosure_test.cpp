@@ -21,12 +21,6 @@ class DisclosureTest : public TreeFixture {
     return snapshot;
   }
 
-  static Version hide_key(const Version& version) {
-    const auto manifest = std::make_shared<Manifest>(*version);
-    manifest->embargo->key.reset();
-    return manifest;
-  }
-
   Snapshot base_snapshot;
 };
 

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "tests/update/tree_fixture.hpp"
-#include "update/preload_output.hpp"
 
 namespace rankcast {
 namespace {
@@ -16,16 +15,6 @@ class PreloadTest : public TreeFixture, public testing::WithParamInterface<bool>
     return GetParam() ? make_directory_snapshot({{"data", file}}) : Snapshot{{"", file}};
   }
 
-  /// Returns the fetched bytes.
-  Result<uint64_t> preload_version(const Version& version, const std::function<bool()>& should_stop = {}) {
-    const auto embargoed = std::make_shared<Manifest>(*version);
-    embargoed->embargo.emplace();
-    MemoryFetch fetch(contents);
-    const auto output = make_preload_output(disk, fetch.executor, kOutputPath);
-    fetch.begin_content(*output, embargoed);
-    return fetch.run_fetch(should_stop).map([&] { return fetch.fetched_bytes; });
-  }
-
   std::string old_bytes = make_random_text(3'000'000, 1);
   Snapshot old_snapshot = make_snapshot(old_bytes);
   Snapshot new_snapshot = make_snapshot(old_bytes + make_random_text(300'000, 2));
@@ -35,7 +24,7 @@ class PreloadTest : public TreeFixture, public testing::WithParamInterface<bool>
 
 TEST_P(PreloadTest, UpdateLoadsOnlyItsDeltaAndThenNeedsNoNetwork) {
   expect_installation(old_version, old_snapshot);
-  EXPECT_LT(preload_version(new_version).value(), 400'000);
+  EXPECT_LT(preload_version(hide_key(new_version)).value(), 400'000);
   EXPECT_EQ(read_snapshot(disk), old_snapshot);
   disk.cut_power();
   expect_installation(old_version, old_snapshot);
@@ -44,14 +33,14 @@ TEST_P(PreloadTest, UpdateLoadsOnlyItsDeltaAndThenNeedsNoNetwork) {
 }
 
 TEST_P(PreloadTest, InterruptedFirstInstallationResumesAndThenNeedsNoNetwork) {
-  ASSERT_FALSE(preload_version(new_version, [&] { return disk.get_used_bytes() > 2'500'000; }));
-  EXPECT_LT(preload_version(new_version).value(), 2'500'000);
+  ASSERT_FALSE(preload_version(hide_key(new_version), [&] { return disk.get_used_bytes() > 2'500'000; }));
+  EXPECT_LT(preload_version(hide_key(new_version)).value(), 2'500'000);
   EXPECT_EQ(read_snapshot(disk), Snapshot());
   EXPECT_EQ(expect_installation(new_version, new_snapshot), 0);
 }
 
 TEST_P(PreloadTest, DamagedGenerationIsFetchedAgain) {
-  ASSERT_TRUE(preload_version(new_version));
+  ASSERT_TRUE(preload_version(hide_key(new_version)));
   const std::string path =
       fmt::format("{}/{}.referenced", kPreloadDirectory, to_string(old_version->content_id));
   Bytes bytes = disk.read_file(path).value();
@@ -62,7 +51,24 @@ TEST_P(PreloadTest, DamagedGenerationIsFetchedAgain) {
 
 TEST_P(PreloadTest, FullDiskFailsBeforeTheDownload) {
   disk.set_capacity(1'000'000);
-  EXPECT_THAT(preload_version(new_version).error().message, testing::HasSubstr("the preload needs"));
+  EXPECT_THAT(preload_version(hide_key(new_version)).error().message,
+              testing::HasSubstr("the preload needs"));
+}
+
+TEST_P(PreloadTest, PublicVersionLoadsOnlyWhatTheOutputLacks) {
+  expect_installation(old_version, old_snapshot);
+  const Version unrelated_version = publish_tree(new_snapshot);
+  EXPECT_LT(preload_version(unrelated_version).value(), 1'500'000);
+  EXPECT_EQ(expect_installation(unrelated_version, new_snapshot), 0);
+}
+
+TEST_P(PreloadTest, InstallationErasesThePreloadOfAWithdrawnVersion) {
+  ASSERT_TRUE(preload_version(hide_key(new_version)));
+  expect_installation(old_version, old_snapshot);
+  EXPECT_TRUE(disk.get_status(kPreloadDirectory).value());
+  unpublish_version(new_version);
+  expect_installation(old_version, old_snapshot);
+  EXPECT_FALSE(disk.get_status(kPreloadDirectory).value());
 }
 
 INSTANTIATE_TEST_SUITE_P(OutputKinds, PreloadTest, testing::Bool());

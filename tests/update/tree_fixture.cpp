@@ -1,7 +1,9 @@
 #include "tests/update/tree_fixture.hpp"
 
 #include "coding/generation.hpp"
+#include "packer/rollback_packer.hpp"
 #include "update/output.hpp"
+#include "update/preload_output.hpp"
 
 namespace rankcast {
 namespace {
@@ -84,6 +86,7 @@ void MemoryFetch::begin_content(FetchOutput& output, const std::shared_ptr<const
   output_ = &output;
   manifest_ = manifest;
   requests_.clear();
+  finish_lookup_ = nullptr;
   is_verified = false;
   output.begin_content({}, manifest, *this);
 }
@@ -93,9 +96,16 @@ void MemoryFetch::request_content_range(const std::shared_ptr<const Manifest>& c
   for (GenerationIndex index = begin; index < end; ++index) requests_.push_back({content->content_id, index});
 }
 
+void MemoryFetch::look_up_name(const std::string& name, const RecordHandler& handler) {
+  const auto record = contents_->records.find(name);
+  finish_lookup_ =
+      std::bind_front(handler, TimePoint(), record == contents_->records.end() ? nullptr : record->second);
+}
+
 Result<> MemoryFetch::run_fetch(const std::function<bool()>& should_stop) {
   while (!result_) {
     if (should_stop && should_stop()) return make_error(ErrorCode::kOther, "stopped");
+    if (finish_lookup_) std::exchange(finish_lookup_, nullptr)();
     if (std::exchange(is_verified, false)) output_->commit_content({});
     if (!executor.run_step() && requests_.empty())
       return make_error(ErrorCode::kOther, "the output is deadlocked");
@@ -103,6 +113,10 @@ Result<> MemoryFetch::run_fetch(const std::function<bool()>& should_stop) {
     std::swap(requests_.front(), requests_[random_.sample_below(std::min<size_t>(4, requests_.size()))]);
     const GenerationKey key = requests_.front();
     requests_.pop_front();
+    if (!contents_->contains(key.content_id)) {
+      output_->handle_generation({}, key, nullptr);
+      continue;
+    }
     const ByteSpan remainder = ByteSpan(contents_->at(key.content_id)).subspan(key.index * kGenerationBytes);
     const ByteSpan bytes = remainder.first(std::min(remainder.size(), kGenerationBytes));
     fetched_bytes += bytes.size();
@@ -135,16 +149,32 @@ TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const s
                          std::bind_front(&TreeFixture::fetch_base, this));
   const SourceTree source = read_source_tree(publisher_disk, kOutputPath, 1, progress).value();
   const auto file = publisher_disk.open_file("/content", OpenMode::kReadWriteOrCreate).value();
-  EXPECT_TRUE(pack_tree(source, base_versions, {.compression_level = 1, .key = key}, *file, progress));
+  const PackedTree tree =
+      pack_tree(source, base_versions, {.compression_level = 1, .key = key}, *file, progress).value();
+  for (const BaseVersion& base : base_versions) {
+    if (!needs_rollback(source, base)) continue;
+    const std::string path = "/rollback-" + to_string(base.get_manifest().content_id);
+    const auto rollback_file = publisher_disk.open_file(path, OpenMode::kReadWriteOrCreate).value();
+    const std::string name = pack_rollback(source, tree.index, base, 1, *rollback_file, progress).value();
+    const Version rollback = publish_content(publisher_disk.read_file(path).value(), ContentFormat::kFile);
+    contents.records[name] = contents.records.at(rollback->name);
+  }
   return publish_content(publisher_disk.read_file("/content").value(), ContentFormat::kTree, key);
+}
+
+void TreeFixture::unpublish_version(const Version& version) {
+  contents.erase(version->content_id);
+  contents.records[version->name] = std::make_shared<NameRecord>(NameRecord{.change = Tombstone()});
 }
 
 TreeFixture::Version TreeFixture::publish_content(const Bytes& content, ContentFormat format,
                                                   std::optional<ReleaseKey> key) {
-  const auto manifest = std::make_shared<Manifest>(make_manifest("/game", 1, content, PrivateKey()));
+  const auto manifest = std::make_shared<Manifest>(
+      make_manifest(fmt::format("/game/{}", contents.records.size()), 1, content, PrivateKey()));
   manifest->format = format;
   if (key) manifest->embargo = {.key = keys_[manifest->content_id] = *key};
   contents[manifest->content_id] = content;
+  contents.records[manifest->name] = std::make_shared<NameRecord>(NameRecord{.change = *manifest});
   return manifest;
 }
 
@@ -157,6 +187,20 @@ Result<uint64_t> TreeFixture::install_version(const Version& version,
   const Result<> result = fetch.run_fetch(should_stop);
   if (!should_stop || !should_stop()) (*output)->remove_unused_staging();
   return result.map([&] { return fetch.fetched_bytes; });
+}
+
+TreeFixture::Version TreeFixture::hide_key(const Version& version) {
+  const auto manifest = std::make_shared<Manifest>(*version);
+  manifest->embargo.emplace();
+  return manifest;
+}
+
+Result<uint64_t> TreeFixture::preload_version(const Version& version,
+                                              const std::function<bool()>& should_stop) {
+  MemoryFetch fetch(contents);
+  const auto output = make_preload_output(disk, fetch.executor, kOutputPath);
+  fetch.begin_content(*output, version);
+  return fetch.run_fetch(should_stop).map([&] { return fetch.fetched_bytes; });
 }
 
 uint64_t TreeFixture::expect_installation(const Version& version, const Snapshot& expected) {

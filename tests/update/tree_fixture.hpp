@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "content/name_record.hpp"
 #include "packer/tree_packer.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 
@@ -47,7 +48,9 @@ class RandomExecutor final : public Executor {
   Random random_{1};
 };
 
-using ContentStore = std::map<ContentId, Bytes>;
+struct ContentStore : std::map<ContentId, Bytes> {
+  std::map<std::string, RecordPointer> records;  ///< For lookups.
+};
 
 /// Answers the requests of an output from memory.
 class MemoryFetch final : public FetchOutputListener {
@@ -67,6 +70,7 @@ class MemoryFetch final : public FetchOutputListener {
   }
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override;
+  void look_up_name(const std::string& name, const RecordHandler& handler) override;
   void handle_output_progress(TimePoint /*now*/, uint64_t /*resumed_bytes*/) override {}
   void handle_output_verified(TimePoint /*now*/) override { is_verified = true; }
   void handle_output_result(TimePoint /*now*/, Result<> result) override { result_ = result; }
@@ -80,6 +84,7 @@ class MemoryFetch final : public FetchOutputListener {
   FetchOutput* output_ = nullptr;
   std::shared_ptr<const Manifest> manifest_;
   std::deque<GenerationKey> requests_;
+  std::function<void()> finish_lookup_;
   std::optional<Result<>> result_;
   Random random_{2};
 };
@@ -92,6 +97,9 @@ class TreeFixture : public testing::Test {
 
   static ReleaseKey make_key(uint8_t seed) { return {{seed}}; }
 
+  /// Returns `version` as it is before its release.
+  static Version hide_key(const Version& version);
+
   /// `version` may be under embargo.
   BaseVersion fetch_base(const Version& version);
   Version publish_tree(const Snapshot& snapshot, const std::vector<Version>& bases = {},
@@ -99,9 +107,14 @@ class TreeFixture : public testing::Test {
   Version publish_content(const Bytes& content, ContentFormat format,
                           std::optional<ReleaseKey> key = std::nullopt);
 
+  void unpublish_version(const Version& version);
+
   /// Fetches `version` to kOutputPath of `disk`, and returns the fetched bytes. If `should_stop` returns
   /// true, the fetch ends as a killed process does.
   Result<uint64_t> install_version(const Version& version, const std::function<bool()>& should_stop = {});
+
+  /// Like install_version().
+  Result<uint64_t> preload_version(const Version& version, const std::function<bool()>& should_stop = {});
 
   /// Installs `version`, expects the output to equal `expected`, and returns the fetched bytes.
   uint64_t expect_installation(const Version& version, const Snapshot& expected);

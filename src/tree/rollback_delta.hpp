@@ -1,0 +1,13 @@
+// A *rollback delta* leads from a version back to one of its bases. It is a content of its own, which belongs
+// to the base, and which only a console with the version can find and decrypt. See docs/tree-format.md.
+#pragma once
+
+#include "tree/preload_plan.hpp"
+
+namespace rankcast {
+
+/// `base` is the signed manifest.
+std::string get_rollback_name(const Manifest& base, const VersionIdentity& version);
+ReleaseKey derive_rollback_key(const Pack& base, const VersionIdentity& version);
+
+}  // namespace rankcast

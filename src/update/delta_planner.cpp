@@ -1,0 +1,183 @@
+#include "update/delta_planner.hpp"
+
+#include "update/download_costs.hpp"
+#include "update/installed_version.hpp"
+
+namespace rankcast {
+namespace {
+
+/// The search for an unknown version may spend this fraction of the remaining download on indexes.
+constexpr double kMaxSearchFraction = 0.125;
+
+/// A partly local chain shows that the preload has chosen it.
+bool has_preloaded_ancestor(const RemoteTree& remote) {
+  return std::ranges::any_of(remote.get_ancestors(), [&](const Ancestor& ancestor) {
+    return count_download_bytes(remote, {&ancestor.pack, ancestor.index_frame}) == 0;
+  });
+}
+
+}  // namespace
+
+void DeltaPlanner::run_in_background(const Step& work, const Step& next_step) {
+  tasks_->run_task(
+      DiskQueue::kScanAndCommit, [work] { return Result<>().map(work); },
+      [next_step](TimePoint /*now*/) { next_step(); });
+}
+
+void DeltaPlanner::plan_deltas(std::function<void()> completion) {
+  completion_ = std::move(completion);
+  const auto list_local_pieces = [this] {
+    local_pieces_.add_tree(*local_);
+    schedule_ = schedule_deltas(inventory_, {}, {});
+  };
+  run_in_background(list_local_pieces, [this] {
+    if (schedule_.open_ranges.empty()) {
+      completion_();
+    } else {
+      remote_->fetch_plan([this](TimePoint /*now*/) { try_own_deltas(); });
+    }
+  });
+}
+
+// Identifying a single file reads all of it, so that happens only if the version's own deltas do not suffice.
+void DeltaPlanner::try_own_deltas() {
+  const auto needs_identity = std::make_shared<bool>();
+  const auto evaluate = [=, this] {
+    installation_bytes_ = estimate_installation_bytes(*remote_);
+    evaluate_inputs({});
+    *needs_identity =
+        !remote_->get_index().file_hash || !schedule_.open_ranges.empty() || has_preloaded_ancestor(*remote_);
+  };
+  run_in_background(evaluate, [=, this] {
+    if (!*needs_identity || schedule_bytes_ == 0) {
+      completion_();
+      return;
+    }
+    identify_installed_version(*tasks_, local_->get_file_system(), local_->get_root_path(),
+                               [this](const auto& identity) {
+                                 installed_ = identity;
+                                 installed_ ? try_cheapest_chain() : try_longer_chain({});
+                               });
+  });
+}
+
+void DeltaPlanner::try_cheapest_chain() {
+  const auto chain = std::make_shared<std::vector<ChainStep>>();
+  const auto is_repair = std::make_shared<bool>();
+  const auto find_chain = [=, this] {
+    *chain = find_cheapest_chain(*remote_, *installed_);
+    *is_repair = chain->empty() && identify_version(remote_->get_index()) == installed_;
+  };
+  run_in_background(find_chain, [=, this] {
+    if (chain->empty()) {
+      *is_repair ? completion_() : try_rollback();
+    } else {
+      try_chain(*chain, [this](bool is_available) { is_available ? completion_() : try_cheapest_chain(); });
+    }
+  });
+}
+
+void DeltaPlanner::try_rollback() {
+  RemoteRollback& rollback = remote_->get_rollback();
+  rollback.fetch_footer(*installed_, [this, &rollback](TimePoint /*now*/) {
+    if (!rollback.get_footer()) {
+      try_longer_chain({});
+      return;
+    }
+    rollback.fetch_index(remote_->get_index(), [this, &rollback](TimePoint /*now*/) {
+      rollback.get_index() ? scan_rollback_sources() : completion_();
+    });
+  });
+}
+
+void DeltaPlanner::scan_rollback_sources() {
+  const RemoteRollback& rollback = remote_->get_rollback();
+  added_paths_ = {.retired_files = rollback.get_index()->retired_files};
+  const auto evaluate = [this, &rollback] {
+    local_pieces_.add_tree(*added_files_);
+    evaluate_inputs({{&rollback.get_pack(), &*rollback.get_index()}});
+  };
+  added_files_.emplace(local_->copy_with_index(added_paths_))
+      .scan_entries(*tasks_, {}, [=, this](TimePoint /*now*/) { run_in_background(evaluate, completion_); });
+}
+
+void DeltaPlanner::try_longer_chain(std::vector<ChainStep> chain) {
+  const auto get_first_delta = [this](const Ancestor* ancestor) {
+    const std::vector<BaseDelta>& deltas =
+        ancestor != nullptr ? ancestor->deltas : remote_->get_plan().deltas;
+    return deltas.empty() ? BaseDelta() : deltas.front();
+  };
+  if (chain.empty()) chain.push_back({nullptr, get_first_delta(nullptr).range});
+  const std::vector<Ancestor>& ancestors = remote_->get_ancestors();
+  const auto base = std::ranges::find(ancestors, get_first_delta(chain.front().ancestor).base_hash,
+                                      &Ancestor::version_hash);
+  if (base == ancestors.end() || chain.size() > ancestors.size() || local_pieces_.is_empty() ||
+      schedule_.open_ranges.empty() ||
+      static_cast<double>(chain.size() * (base->index_frame.size_bytes + kGenerationBytes)) >
+          kMaxSearchFraction * schedule_bytes_) {
+    completion_();
+    return;
+  }
+  chain.insert(chain.begin(), {&*base, get_first_delta(&*base).range});
+  try_chain(chain,
+            [this, chain](bool is_available) { is_available ? try_longer_chain(chain) : completion_(); });
+}
+
+void DeltaPlanner::try_chain(const std::vector<ChainStep>& chain,
+                             const std::function<void(bool)>& next_step) {
+  std::vector<FrameRequest> requests;
+  std::vector<std::optional<TreeIndex>*> indexes;
+  for (const auto& [ancestor, range] : chain) {
+    if (ancestor == nullptr || ancestor_indexes_[ancestor]) continue;
+    requests.push_back({&ancestor->pack, ancestor->index_frame});
+    indexes.push_back(&ancestor_indexes_[ancestor]);
+  }
+  const auto parse_index = [indexes](size_t request_index, ByteSpan bytes) {
+    return parse_tree_index(bytes).map([&](TreeIndex index) { *indexes[request_index] = std::move(index); });
+  };
+  const auto evaluate = [this, chain] {
+    std::vector<DeltaInput> inputs;
+    for (const auto& [ancestor, range] : chain) {
+      inputs.push_back(
+          {.pack = ancestor != nullptr ? &ancestor->pack : &remote_->get_pack(),
+           .index = ancestor != nullptr ? &*ancestor_indexes_.at(ancestor) : &remote_->get_index(),
+           .range = range,
+           .base_files = inputs.empty() ? nullptr : &inputs.back().index->files,
+           .is_intermediate = ancestor != nullptr});
+    }
+    evaluate_inputs(std::move(inputs));
+  };
+  remote_->get_fetcher().fetch_frames(std::move(requests), parse_index, [=, this](TimePoint /*now*/) {
+    if (std::ranges::all_of(indexes, &std::optional<TreeIndex>::has_value)) {
+      run_in_background(evaluate, [next_step] { next_step(true); });
+    } else {
+      next_step(false);
+    }
+  });
+}
+
+void DeltaPlanner::evaluate_inputs(std::vector<DeltaInput> inputs) {
+  // All fresh installs read the same frames of the packs, although some segments need no source.
+  if (!local_pieces_.is_empty()) inputs.push_back({&remote_->get_pack(), &remote_->get_index()});
+  DeltaSchedule schedule = schedule_deltas(inventory_, inputs, [this](const FrameRequest& frame) {
+    if (remote_->get_fetcher().is_unavailable(*frame.pack)) return false;
+    return installation_bytes_ > 0 || count_download_bytes(*remote_, frame) == 0;
+  });
+  double size_bytes = estimate_pack_bytes(schedule.open_ranges);
+  for (const std::vector<ScheduledSegment>& round : schedule.rounds) {
+    for (const ScheduledSegment& segment : round)
+      size_bytes += static_cast<double>(count_download_bytes(*remote_, segment.frame));
+  }
+  if (size_bytes > schedule_bytes_) return;
+  schedule_bytes_ = size_bytes;
+  schedule_ = std::move(schedule);
+}
+
+// Each range also costs the rest of the frames at its ends.
+double DeltaPlanner::estimate_pack_bytes(std::span<const ByteRange> ranges) const {
+  const auto decoded_bytes = static_cast<double>(sum_range_sizes(ranges) + (ranges.size() * kPackFrameBytes));
+  return static_cast<double>(installation_bytes_) *
+         std::min(1.0, decoded_bytes / static_cast<double>(inventory_.files->get_stream_size()));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,131 @@
+// Updates without a direct delta: chains through skipped versions, and rollbacks.
+#include <gmock/gmock.h>
+
+#include "tests/update/tree_fixture.hpp"
+
+namespace rankcast {
+namespace {
+
+/// The versions edit every piece, so any download without a delta is above this.
+constexpr uint64_t kMaxDeltaDownloadBytes = 1'200'000;
+
+/// The parameter selects a directory instead of a single file.
+class DeltaChainTest : public TreeFixture, public testing::WithParamInterface<bool> {
+ protected:
+  /// Inserts and changes bytes throughout the data. A directory also gets a file, and loses an earlier one.
+  Snapshot make_next_snapshot() {
+    for (size_t offset = random.sample_below(20'000); offset < data.size(); offset += 20'000) {
+      data[offset] ^= 1;
+      if (random.sample_below(10) == 0) data.insert(offset, make_random_text(100, random()));
+    }
+    if (!GetParam()) return {{"", {EntryType::kFile, data}}};
+    const std::string moved_path = fmt::format("moved-{}", snapshots.size());
+    return make_directory_snapshot({{"data", {EntryType::kFile, data.substr(0, 2'500'000)}},
+                                    {moved_path, {EntryType::kFile, data.substr(2'500'000)}}});
+  }
+
+  /// Each version is the base of the next.
+  void publish_versions(size_t count, bool is_encrypted = false) {
+    for (size_t index = 0; index < count; ++index) {
+      snapshots.push_back(make_next_snapshot());
+      const auto key = is_encrypted ? std::optional(make_key(versions.size())) : std::nullopt;
+      versions.push_back(
+          publish_tree(snapshots.back(), versions.empty() ? versions : std::vector{versions.back()}, key));
+    }
+  }
+
+  uint64_t install_index(size_t index) { return expect_installation(versions[index], snapshots[index]); }
+
+  Random random{7};
+  std::string data = make_random_text(4'000'000, 1);
+  std::vector<Snapshot> snapshots;
+  std::vector<Version> versions;
+};
+
+TEST_P(DeltaChainTest, SkippedVersionsCostTheirDeltasAndAreNotWritten) {
+  publish_versions(4, true);
+  install_index(0);
+  disk.set_capacity(disk.get_used_bytes() + data.size() + 300'000);
+  EXPECT_LT(install_index(3), kMaxDeltaDownloadBytes);
+  EXPECT_FALSE(disk.get_status(fmt::format("{}.rankcast/preload", kOutputPath)).value());
+}
+
+TEST_P(DeltaChainTest, UnpublishedAncestorLeavesThePacks) {
+  publish_versions(3);
+  install_index(0);
+  unpublish_version(versions[1]);
+  EXPECT_GT(install_index(2), kMaxDeltaDownloadBytes);
+}
+
+TEST_P(DeltaChainTest, DamagedSourceIsReplacedFromThePacks) {
+  publish_versions(3);
+  install_index(0);
+  Snapshot damaged = snapshots[0];
+  damaged.rbegin()->second.bytes[1000] ^= 1;
+  write_snapshot(disk, damaged);
+  install_index(2);
+}
+
+TEST_P(DeltaChainTest, RollbackCostsADeltaEvenAfterTheUnpublishOfTheInstalledVersion) {
+  publish_versions(2, true);
+  install_index(1);
+  unpublish_version(versions[1]);
+  EXPECT_LT(install_index(0), kMaxDeltaDownloadBytes);
+}
+
+TEST_P(DeltaChainTest, PreloadOfAChainLeavesNothingToDownload) {
+  publish_versions(3, true);
+  for (const Version& version : {hide_key(versions[2]), versions[2]}) {
+    install_index(0);
+    EXPECT_LT(preload_version(version).value(), kMaxDeltaDownloadBytes);
+    EXPECT_EQ(read_snapshot(disk), snapshots[0]);
+    EXPECT_EQ(install_index(2), 0);
+    disk = {};
+    write_snapshot(disk, {});
+  }
+}
+
+TEST_P(DeltaChainTest, PreloadAvoidsAnUnpublishedAncestor) {
+  publish_versions(3, true);
+  install_index(0);
+  unpublish_version(versions[1]);
+  ASSERT_TRUE(preload_version(hide_key(versions[2])));
+  EXPECT_EQ(install_index(2), 0);
+}
+
+TEST_P(DeltaChainTest, PreloadOfARollbackLeavesNothingToDownload) {
+  publish_versions(2);
+  install_index(1);
+  EXPECT_LT(preload_version(versions[0]).value(), kMaxDeltaDownloadBytes);
+  EXPECT_EQ(install_index(0), 0);
+}
+
+TEST_P(DeltaChainTest, FixedBuildReusesThePreloadOfItsWithdrawnBase) {
+  publish_versions(1);
+  install_index(0);
+  data += make_random_text(2'000'000, 2);
+  publish_versions(1, true);
+  EXPECT_GT(preload_version(hide_key(versions[1])).value(), 2'000'000);
+  Snapshot fixed_snapshot = snapshots[1];
+  fixed_snapshot.rbegin()->second.bytes.insert(2'000'000, "fix");
+  const Version fixed = publish_tree(fixed_snapshot, {versions[0], hide_key(versions[1])}, make_key(9));
+  unpublish_version(versions[1]);
+  EXPECT_LT(preload_version(hide_key(fixed)).value(), 2 * kGenerationBytes);
+  EXPECT_EQ(expect_installation(fixed, fixed_snapshot), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(OutputKinds, DeltaChainTest, testing::Bool());
+
+class DirectoryChainTest : public DeltaChainTest {};
+
+TEST_P(DirectoryChainTest, CopiedInstallationFindsItsChain) {
+  publish_versions(3);
+  write_snapshot(disk, snapshots[0]);
+  EXPECT_LT(install_version(versions[2]).value(), kMaxDeltaDownloadBytes);
+  EXPECT_THAT(read_snapshot(disk), testing::IsSupersetOf(snapshots[2]));
+}
+
+INSTANTIATE_TEST_SUITE_P(OutputKinds, DirectoryChainTest, testing::Values(true));
+
+}  // namespace
+}  // namespace rankcast
