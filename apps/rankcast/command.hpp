@@ -15,6 +15,7 @@ namespace rankcast {
 void add_fetch_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
 void add_release_command(CLI::App& app);
+void add_embargoes_command(CLI::App& app);
 void add_channel_command(CLI::App& app);
 void add_channel_wait_command(CLI::App& channel_command);
 void add_unpublish_command(CLI::App& app);

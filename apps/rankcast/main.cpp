@@ -10,6 +10,7 @@ void add_commands(CLI::App& app) {
   add_fetch_command(app);
   add_publish_command(app);
   add_release_command(app);
+  add_embargoes_command(app);
   add_channel_command(app);
   add_unpublish_command(app);
   add_purge_command(app);

@@ -1,6 +1,7 @@
-// rankcast release and rankcast channel set
+// rankcast release and rankcast embargoes
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
+#include "config/units.hpp"
 #include "publishing/name_operations.hpp"
 
 namespace rankcast {
@@ -8,10 +9,6 @@ namespace {
 
 struct ReleaseArguments : NameChangeArguments {
   std::optional<std::string> release_time;
-};
-
-struct ChannelSetArguments : NameChangeArguments {
-  std::string channel_name;
 };
 
 void run_release(const ReleaseArguments& arguments) {
@@ -35,21 +32,17 @@ void run_release(const ReleaseArguments& arguments) {
   }
 }
 
-void run_channel_set(const ChannelSetArguments& arguments) {
-  const std::string channel_name = get_or_throw(parse_name(arguments.channel_name));
-  const ContentReference target = get_or_throw(parse_content_reference(arguments.reference));
-  const auto [channel_version, content_id, origins] =
-      set_channel(load_publisher_context(arguments), channel_name, target);
-  if (arguments.prints_json) {
-    print_json({{"channel", channel_name},
-                {"channel_version", channel_version},
-                {"name", target.name},
-                {"content_id", to_string(content_id)},
-                {"origins", describe_origins(origins)}});
-  } else {
-    print_line(fmt::format("set {} to {} (version {})\n{}", channel_name, target.name, channel_version,
-                           format_origins(origins)));
+void run_embargoes(const NameChangeArguments& arguments) {
+  const std::string name_prefix = get_or_throw(parse_name_prefix(arguments.reference));
+  nlohmann::json publications = nlohmann::json::array();
+  std::vector<std::vector<std::string>> rows = {{"NAME", "STORED", "PUBLISHED", "RELEASE"}};
+  for (const Manifest& manifest : list_embargoed_builds(load_publisher_context(arguments), name_prefix)) {
+    const std::optional<uint64_t> release_time = manifest.get_scheduled_time();
+    publications.push_back(describe_manifest(manifest));
+    rows.push_back({manifest.name, format_size(manifest.size_bytes), format_timestamp(manifest.timestamp),
+                    release_time ? format_timestamp(*release_time) : "not scheduled"});
   }
+  print_line(arguments.prints_json ? format_json({{"publications", publications}}) : format_table(rows));
 }
 
 }  // namespace
@@ -65,18 +58,15 @@ void add_release_command(CLI::App& app) {
   command.callback([arguments] { run_release(*arguments); });
 }
 
-void add_channel_command(CLI::App& app) {
-  CLI::App& channel_command =
-      *app.add_subcommand("channel", "Point a channel to a name, or wait for its next change");
-  channel_command.require_subcommand(1);
-  const auto arguments = std::make_shared<ChannelSetArguments>();
-  CLI::App& command = *channel_command.add_subcommand(
-      "set", "Point a channel to a published name; an older name is a rollback");
-  command.add_option("CHANNEL", arguments->channel_name, "A name such as /cilverne/starfall/stable")
-      ->required();
-  add_name_change_options(command, *arguments, "NAME or NAME@CONTENT_ID");
-  command.callback([arguments] { run_channel_set(*arguments); });
-  add_channel_wait_command(channel_command);
+void add_embargoes_command(CLI::App& app) {
+  const auto arguments = std::make_shared<NameChangeArguments>();
+  arguments->reference = "/";
+  CLI::App& command =
+      *app.add_subcommand("embargoes", "List the names of a publisher key that are under embargo");
+  command.add_option("PREFIX", arguments->reference, "Only names under this prefix")->capture_default_str();
+  add_private_key_option(command, arguments->private_key_path);
+  add_origin_command_options(command, *arguments);
+  command.callback([arguments] { run_embargoes(*arguments); });
 }
 
 }  // namespace rankcast

@@ -57,6 +57,23 @@ typedef struct rankcast_publication {
   uint64_t update_bytes;
 } rankcast_publication;
 
+/* In these two, a time counts microseconds from the Unix epoch, and is 0 if absent. */
+typedef struct rankcast_embargoed_build {
+  const char* name;
+  const char* content_id;
+  uint64_t stored_bytes;
+  uint64_t publish_time_us;
+  uint64_t release_time_us;
+} rankcast_embargoed_build;
+
+typedef struct rankcast_channel_change {
+  uint64_t version;
+  const char* name;
+  const char* content_id;
+  uint64_t set_time_us;
+  bool is_scheduled;
+} rankcast_channel_change;
+
 typedef struct rankcast_publisher rankcast_publisher;
 
 /* Returns the message of the calling thread's last error in this library. It is valid until that thread's
@@ -84,6 +101,19 @@ rankcast_status rankcast_release_name(const rankcast_publisher* publisher, const
 /* channel_version may be NULL. */
 rankcast_status rankcast_set_channel(const rankcast_publisher* publisher, const char* channel,
                                      const char* name, uint64_t* channel_version);
+rankcast_status rankcast_set_channel_at_release(const rankcast_publisher* publisher, const char* channel,
+                                                const char* name, uint64_t* channel_version);
+
+/* These call the function for each item, on the calling thread. Its pointers are valid only during that call.
+ * name_prefix may be NULL. */
+rankcast_status rankcast_list_embargoed_builds(const rankcast_publisher* publisher, const char* name_prefix,
+                                               void (*on_build)(void* user_data,
+                                                                const rankcast_embargoed_build* build),
+                                               void* user_data);
+rankcast_status rankcast_list_channel_history(const rankcast_publisher* publisher, const char* channel,
+                                              void (*on_change)(void* user_data,
+                                                                const rankcast_channel_change* change),
+                                              void* user_data);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

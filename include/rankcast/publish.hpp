@@ -57,6 +57,22 @@ struct Publication {
   std::uint64_t update_bytes = 0;  ///< The index and all deltas, or 0 without a base.
 };
 
+struct EmbargoedBuild {
+  std::string name;
+  std::string content_id;
+  std::uint64_t stored_bytes = 0;
+  std::chrono::system_clock::time_point publish_time;
+  std::optional<std::chrono::system_clock::time_point> release_time;  ///< Empty unless it is scheduled.
+};
+
+struct ChannelChange {
+  std::uint64_t version = 0;
+  std::string name;  ///< Of the target. It and `content_id` are empty if the channel was unpublished.
+  std::string content_id;
+  std::optional<std::chrono::system_clock::time_point> set_time;  ///< Empty for a switch at the release.
+  bool is_scheduled = false;                                      ///< The switch has not happened yet.
+};
+
 /// The methods block until a majority of the origins has committed the change, and throw Exception otherwise.
 /// They are thread-safe. A call that has failed can still take effect, and is safe to repeat.
 class Publisher {
@@ -82,6 +98,17 @@ class Publisher {
 
   /// Returns the new version of the channel. An older `name` is a rollback.
   std::uint64_t set_channel(const std::string& channel, const std::string& name) const;
+
+  /// Has the origins set the channel at the release of `name`, or now if that is public. Returns the version
+  /// that the channel will then have. It needs two origins. Any later change of the channel cancels the
+  /// switch.
+  std::uint64_t set_channel_at_release(const std::string& channel, const std::string& name) const;
+
+  /// Returns the names under embargo that this publisher's key has signed.
+  [[nodiscard]] std::vector<EmbargoedBuild> list_embargoed_builds(const std::string& name_prefix = "/") const;
+
+  /// Returns the oldest change first, and any scheduled switch last.
+  [[nodiscard]] std::vector<ChannelChange> list_channel_history(const std::string& channel) const;
 
  private:
   struct __attribute__((visibility("hidden"))) Context;

@@ -44,6 +44,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
         inventory_(store_, executor, routing_, writer_, *this),
         escrow_(options_.faces.node_id, derive_seed(options_, "sealing key"), records, routing_, writer_),
         releases_(options_, store_.get_id(), routing_, inventory_, escrow_),
+        history_(records, writer_),
+        switches_(records, routing_.get_catalog(), inventory_, writer_),
         transfers_(faces_, routing_, inventory_, store_, executor),
         replicator_(options_, routing_, inventory_, transfers_),
         scrubber_(get_scrub_options(options_),
@@ -51,7 +53,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
                   inventory_, replicator_),
         uploads_(options_, store_, executor, faces_, routing_.get_catalog(), inventory_, transfers_,
                  replicator_, escrow_),
-        publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_),
+        publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_, history_,
+                         switches_),
         server_(faces_, executor, *this, options_.cache_size_bytes) {
     routing_.start_origin(
         {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
@@ -95,7 +98,11 @@ class OriginNode::Implementation final : public RoutingDelegate,
     return inventory_.list_stored_contents(name);
   }
 
-  void handle_durable_record(const NameRecord& record) override { acceptor_.handle_durable_record(record); }
+  void handle_durable_record(const NameRecord& record) override {
+    acceptor_.handle_durable_record(record);
+    history_.handle_durable_record(record);
+    switches_.handle_durable_record(record);
+  }
 
   void handle_removed_entry(const ContentReference& reference) override {
     escrow_.remove_key(reference);
@@ -143,6 +150,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
   Inventory inventory_;
   KeyEscrow escrow_;
   ReleaseScheduler releases_;
+  ChannelHistory history_;
+  SwitchScheduler switches_;
   TransferManager transfers_;
   Replicator replicator_;
   Scrubber scrubber_;
@@ -180,6 +189,7 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   const TimePoint deadline =
       std::min({node.routing_.poll(now), node.writer_.poll(now),
                 node.membership_.poll(now, node.options_.get_unix_time(now)), node.releases_.poll(now)});
+  node.switches_.announce_due_switches();
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
                    node.transfers_.poll(now), node.server_.poll(now), node.discovery_.poll(now, sink),

@@ -20,14 +20,17 @@ PurgeReport measure_removals(const Store& store, const std::vector<Inventory::Re
 
 PublishService::PublishService(const Store& store, Executor& executor, FaceTable& faces,
                                const Membership& membership, Inventory& inventory, UploadService& uploads,
-                               RevocationStore& revocations)
+                               RevocationStore& revocations, const ChannelHistory& history,
+                               SwitchScheduler& switches)
     : store_(&store),
       tasks_(executor),
       faces_(&faces),
       membership_(&membership),
       inventory_(&inventory),
       uploads_(&uploads),
-      revocations_(&revocations) {
+      revocations_(&revocations),
+      history_(&history),
+      switches_(&switches) {
   faces.add_listener(*this);
 }
 
@@ -41,6 +44,9 @@ void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChanne
   const std::optional<PublishMessage> parsed = parse_publish_message(message);
   const bool is_from_publisher = faces_->find_face(face_id)->remote_role == Role::kPublisher;
   const PublishMessage* request = parsed && is_from_publisher ? &*parsed : nullptr;
+  const auto send_result = [this, face_id](const Result<>& result) {
+    send_store_result(*faces_, face_id, store_->get_id(), result);
+  };
   Result<> result;
   if (const auto* offer = std::get_if<PublishOffer>(request)) {
     result = uploads_->handle_offer(now, face_id, *offer);
@@ -51,14 +57,24 @@ void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChanne
     if (const Result<> current = membership_->check_current(); !current)
       send_publish_message(*faces_, face_id, PublishDeferral{current.error().message});
   } else if (const auto* revocation = std::get_if<NodeRevocation>(request)) {
-    revocations_->revoke_node(*revocation, [this, face_id](const Result<>& store_result) {
-      send_store_result(*faces_, face_id, store_->get_id(), store_result);
-    });
+    revocations_->revoke_node(*revocation, send_result);
+  } else if (const auto* scheduled = std::get_if<ScheduledSwitch>(request)) {
+    switches_->schedule_switch(scheduled->record, send_result);
+  } else if (const auto* history = std::get_if<HistoryRequest>(request)) {
+    send_history(face_id, history->channel_name);
+    send_result({});
   } else {
     ++invalid_message_count_;
     result = make_error(ErrorCode::kOther, "the message is malformed or has an unsupported version");
   }
-  if (!result && is_from_publisher) send_store_result(*faces_, face_id, store_->get_id(), result);
+  if (!result && is_from_publisher) send_result(result);
+}
+
+void PublishService::send_history(FaceId face_id, const std::string& channel_name) {
+  for (NameRecord& record : history_->list_records(channel_name))
+    send_publish_message(*faces_, face_id, HistoryEntry{std::move(record)});
+  if (const RecordPointer record = switches_->find_switch(channel_name))
+    send_publish_message(*faces_, face_id, ScheduledSwitch{*record});
 }
 
 void PublishService::start_pending_purges() {

@@ -1,8 +1,10 @@
-// Receives MessageChannel::kPublish on an origin. It runs purges, and passes offers and revocations on.
+// Receives MessageChannel::kPublish on an origin. It runs purges, and passes the other requests on.
 #pragma once
 
+#include "origin/channel_history.hpp"
 #include "origin/membership.hpp"
 #include "origin/revocation_store.hpp"
+#include "origin/switch_scheduler.hpp"
 #include "origin/upload_service.hpp"
 
 namespace rankcast {
@@ -11,7 +13,8 @@ class PublishService final : public FaceListener {
  public:
   /// Registers itself with `faces`.
   PublishService(const Store& store, Executor& executor, FaceTable& faces, const Membership& membership,
-                 Inventory& inventory, UploadService& uploads, RevocationStore& revocations);
+                 Inventory& inventory, UploadService& uploads, RevocationStore& revocations,
+                 const ChannelHistory& history, SwitchScheduler& switches);
 
   /// Call it after Membership::poll().
   void start_pending_purges();
@@ -21,6 +24,7 @@ class PublishService final : public FaceListener {
   void handle_face_down(TimePoint now, FaceId face_id) override;
 
  private:
+  void send_history(FaceId face_id, const std::string& channel_name);
   void purge_uploads(FaceId face_id, const PurgeRequest& request, const std::set<ContentId>& content_ids);
 
   const Store* store_;
@@ -30,6 +34,8 @@ class PublishService final : public FaceListener {
   Inventory* inventory_;
   UploadService* uploads_;
   RevocationStore* revocations_;
+  const ChannelHistory* history_;
+  SwitchScheduler* switches_;
   std::map<FaceId, PurgeRequest> pending_purges_;
   uint64_t invalid_message_count_ = 0;
 };

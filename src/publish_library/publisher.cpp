@@ -1,5 +1,6 @@
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
+#include "publishing/channel_operations.hpp"
 #include "publishing/name_operations.hpp"
 #include "publishing/version_publish.hpp"
 #include "rankcast/publish.hpp"
@@ -46,6 +47,21 @@ PublisherContext load_context(const Options& options) {
     return resolve_endpoints(options.origins, 1, copy.handle_warning);
   });
   return context;
+}
+
+std::uint64_t run_set_channel(const PublisherContext& shared_context, const std::string& channel,
+                              const std::string& name, SwitchTime switch_time) {
+  return run_operation(shared_context, [&](const PublisherContext& context) {
+    return set_channel(context, get_or_throw(parse_name(channel)),
+                       get_or_throw(parse_content_reference(name)), switch_time)
+        .channel_version;
+  });
+}
+
+/// A time after the year 2262 becomes the last one that the clock can represent.
+std::chrono::system_clock::time_point convert_timestamp(uint64_t timestamp) {
+  constexpr uint64_t kMaxTimestamp = std::chrono::system_clock::duration::max() / 1us;
+  return std::chrono::system_clock::time_point(std::chrono::microseconds(std::min(timestamp, kMaxTimestamp)));
 }
 
 }  // namespace
@@ -95,10 +111,38 @@ void Publisher::release_name(const std::string& name,
 }
 
 std::uint64_t Publisher::set_channel(const std::string& channel, const std::string& name) const {
+  return run_set_channel(*context_, channel, name, SwitchTime::kNow);
+}
+
+std::uint64_t Publisher::set_channel_at_release(const std::string& channel, const std::string& name) const {
+  return run_set_channel(*context_, channel, name, SwitchTime::kAtRelease);
+}
+
+std::vector<EmbargoedBuild> Publisher::list_embargoed_builds(const std::string& name_prefix) const {
   return run_operation(*context_, [&](const PublisherContext& context) {
-    return rankcast::set_channel(context, get_or_throw(parse_name(channel)),
-                                 get_or_throw(parse_content_reference(name)))
-        .channel_version;
+    std::vector<EmbargoedBuild> builds;
+    for (const Manifest& manifest :
+         rankcast::list_embargoed_builds(context, get_or_throw(parse_name_prefix(name_prefix)))) {
+      builds.push_back({manifest.name, to_string(manifest.content_id), manifest.size_bytes,
+                        convert_timestamp(manifest.timestamp)});
+      if (const auto release_time = manifest.get_scheduled_time())
+        builds.back().release_time = convert_timestamp(*release_time);
+    }
+    return builds;
+  });
+}
+
+std::vector<ChannelChange> Publisher::list_channel_history(const std::string& channel) const {
+  return run_operation(*context_, [&](const PublisherContext& context) {
+    std::vector<ChannelChange> changes;
+    for (const auto& change : rankcast::list_channel_history(context, get_or_throw(parse_name(channel)))) {
+      changes.push_back({.version = change.version,
+                         .name = change.target ? change.target->name : "",
+                         .content_id = change.target ? to_string(*change.target->content_id) : "",
+                         .is_scheduled = change.is_scheduled});
+      if (change.timestamp) changes.back().set_time = convert_timestamp(*change.timestamp);
+    }
+    return changes;
   });
 }
 

@@ -65,6 +65,10 @@ std::optional<std::chrono::system_clock::time_point> convert_release_time(uint64
   return Clock::time_point(std::chrono::microseconds(release_time_us));
 }
 
+uint64_t count_microseconds(std::optional<std::chrono::system_clock::time_point> time) {
+  return time ? time->time_since_epoch() / std::chrono::microseconds(1) : 0;
+}
+
 }  // namespace
 
 const char* rankcast_get_publisher_error_message() { return rankcast::client::last_error_message.c_str(); }
@@ -119,5 +123,46 @@ rankcast_status rankcast_set_channel(const rankcast_publisher* publisher, const 
         check_pointer(publisher, "publisher")
             ->set_channel(check_pointer(channel, "channel"), check_pointer(name, "name"));
     if (channel_version != nullptr) *channel_version = version;
+  });
+}
+
+rankcast_status rankcast_set_channel_at_release(const rankcast_publisher* publisher, const char* channel,
+                                                const char* name, uint64_t* channel_version) {
+  return catch_errors([&] {
+    const uint64_t version =
+        check_pointer(publisher, "publisher")
+            ->set_channel_at_release(check_pointer(channel, "channel"), check_pointer(name, "name"));
+    if (channel_version != nullptr) *channel_version = version;
+  });
+}
+
+rankcast_status rankcast_list_embargoed_builds(const rankcast_publisher* publisher, const char* name_prefix,
+                                               void (*on_build)(void* user_data,
+                                                                const rankcast_embargoed_build* build),
+                                               void* user_data) {
+  return catch_errors([&] {
+    check_argument(on_build != nullptr, "on_build is NULL");
+    for (const auto& build : check_pointer(publisher, "publisher")
+                                 ->list_embargoed_builds(name_prefix != nullptr ? name_prefix : "/")) {
+      const rankcast_embargoed_build converted{build.name.c_str(), build.content_id.c_str(),
+                                               build.stored_bytes, count_microseconds(build.publish_time),
+                                               count_microseconds(build.release_time)};
+      on_build(user_data, &converted);
+    }
+  });
+}
+
+rankcast_status rankcast_list_channel_history(const rankcast_publisher* publisher, const char* channel,
+                                              void (*on_change)(void* user_data,
+                                                                const rankcast_channel_change* change),
+                                              void* user_data) {
+  return catch_errors([&] {
+    check_argument(on_change != nullptr, "on_change is NULL");
+    for (const auto& change :
+         check_pointer(publisher, "publisher")->list_channel_history(check_pointer(channel, "channel"))) {
+      const rankcast_channel_change converted{change.version, change.name.c_str(), change.content_id.c_str(),
+                                              count_microseconds(change.set_time), change.is_scheduled};
+      on_change(user_data, &converted);
+    }
   });
 }

@@ -40,6 +40,22 @@ Result<Manifest> find_published_manifest(const ContentReference& reference, cons
   return make_error(ErrorCode::kNotFound, "{} is not published", to_string(reference));
 }
 
+ChannelPointer make_channel_pointer(const std::string& channel_name, const ContentReference& target,
+                                    const RecordSet& target_records, uint64_t timestamp,
+                                    const PrivateKey& private_key) {
+  return sign_channel_pointer({.name = channel_name,
+                               .target = get_reference(*target_records.find_manifest(target)),
+                               .target_sequence_number = target_records.get_sequence_number(),
+                               .timestamp = timestamp},
+                              private_key);
+}
+
+tl::unexpected<Error> make_not_a_channel_error(const std::string& name) {
+  return make_error(ErrorCode::kConflict,
+                    "{} is a published name, not a channel; choose another name, or unpublish this one first",
+                    name);
+}
+
 Result<> check_schedulable(const Manifest& manifest, uint64_t release_time) {
   if (manifest.is_embargoed() || release_time == kImmediateRelease) return {};
   return make_error(ErrorCode::kConflict, "cannot schedule the release of {}: it is already public",
@@ -104,20 +120,42 @@ NameChangeRequest make_channel_request(const std::string& channel_name, const Co
                                        const RecordSet& target_records, uint64_t timestamp,
                                        const PrivateKey& private_key) {
   const ChannelPointer pointer =
-      sign_channel_pointer({.name = channel_name,
-                            .target = get_reference(*target_records.find_manifest(target)),
-                            .target_sequence_number = target_records.get_sequence_number(),
-                            .timestamp = timestamp},
-                           private_key);
+      make_channel_pointer(channel_name, target, target_records, timestamp, private_key);
   const auto choose_change = [pointer](const RecordSet& records) -> Result<NameChange> {
     if (records.list_manifests().empty() && pointer.name != pointer.target.name) return pointer;
-    return make_error(
-        ErrorCode::kConflict,
-        "{} is a published name, not a channel; choose another name, or unpublish this one first",
-        pointer.name);
+    return make_not_a_channel_error(pointer.name);
   };
   return {"set the channel " + channel_name,
           {.name = channel_name, .private_key = private_key, .choose_change = choose_change}};
+}
+
+NameChangeRequest make_switch_cancellation_request(const std::string& channel_name, uint64_t timestamp,
+                                                   const PrivateKey& private_key) {
+  const auto is_published = [](const RecordSet& records) { return !records.list_manifests().empty(); };
+  const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
+    if (is_published(records)) return make_not_a_channel_error(channel_name);
+    // A timestamp of its own lets the record supersede a switch that has the same sequence number.
+    const ChannelPointer* current = records.find_channel_pointer();
+    if (current == nullptr) return make_tombstone({channel_name, kNoContentId}, timestamp, private_key);
+    ChannelPointer pointer = *current;
+    pointer.timestamp = timestamp;
+    return sign_channel_pointer(std::move(pointer), private_key);
+  };
+  const auto check_result = [=](const RecordSet& records) -> Result<> {
+    if (is_published(records)) return make_not_a_channel_error(channel_name);
+    return {};
+  };
+  return {"set the channel " + channel_name,
+          {.name = channel_name, .private_key = private_key, .choose_change = choose_change},
+          check_result};
+}
+
+NameRecord make_scheduled_switch(const RecordSet& records, const ContentReference& target,
+                                 const RecordSet& target_records, const PrivateKey& private_key) {
+  return sign_name_record(records.get_sequence_number() + 1,
+                          make_channel_pointer(records.get_records().front()->get_name(), target,
+                                               target_records, kScheduledSwitchTimestamp, private_key),
+                          RecordStage::kCommitted, private_key);
 }
 
 NameChangeRequest make_release_request(const ContentReference& reference, uint64_t release_time,

@@ -1,5 +1,5 @@
 // The rules of unpublish, channel set and release: which change follows which records.
-// Each `timestamp` is in microseconds since the Unix epoch, and orders nothing.
+// Each `timestamp` is in microseconds since the Unix epoch, and orders no voted records.
 #pragma once
 
 #include "publisher/proposer.hpp"
@@ -37,6 +37,17 @@ NameChangeRequest make_target_lookup_request(const ContentReference& target, con
 NameChangeRequest make_channel_request(const std::string& channel_name, const ContentReference& target,
                                        const RecordSet& target_records, uint64_t timestamp,
                                        const PrivateKey& private_key);
+
+/// Repeats the current record of a channel, which cancels its scheduled switch.
+NameChangeRequest make_switch_cancellation_request(const std::string& channel_name, uint64_t timestamp,
+                                                   const PrivateKey& private_key);
+
+/// The timestamp of a scheduled switch. A voted record with the same sequence number thus supersedes it.
+inline constexpr uint64_t kScheduledSwitchTimestamp = 0;
+
+/// Returns the record that follows `records`, which are the result of make_switch_cancellation_request().
+NameRecord make_scheduled_switch(const RecordSet& records, const ContentReference& target,
+                                 const RecordSet& target_records, const PrivateKey& private_key);
 
 /// Sets or replaces Embargo::release_time.
 NameChangeRequest make_release_request(const ContentReference& reference, uint64_t release_time,

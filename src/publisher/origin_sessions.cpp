@@ -48,6 +48,11 @@ bool apply_reply(const std::optional<PublishMessage>& parsed, OriginReplies& rep
     replies.sealing_key = request->sealing_key;
   } else if (const auto* report = std::get_if<PurgeReport>(message)) {
     replies.purge_report = *report;
+  } else if (const auto* entry = std::get_if<HistoryEntry>(message);
+             entry != nullptr && replies.history.size() < kMaxHistoryEntries) {
+    replies.history.push_back(entry->record);
+  } else if (const auto* scheduled = std::get_if<ScheduledSwitch>(message)) {
+    replies.scheduled_switch = scheduled->record;
   } else if (const auto* confirmation = std::get_if<StoreConfirmation>(message)) {
     replies.store_id = confirmation->store_id;
     replies.is_confirmed = true;

@@ -20,6 +20,8 @@ struct OriginReplies {
   std::optional<SealingKey> sealing_key;  ///< Of a DepositRequest that is not answered yet.
   bool has_receipt = false;
   PurgeReport purge_report;
+  std::vector<NameRecord> history;
+  std::optional<NameRecord> scheduled_switch;
   bool is_confirmed = false;
   std::optional<PublishRejection> rejection;
 };

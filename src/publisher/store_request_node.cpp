@@ -3,6 +3,15 @@
 #include <utility>
 
 namespace rankcast {
+namespace {
+
+const char* describe_request(const PublishMessage& request) {
+  if (std::holds_alternative<PurgeRequest>(request)) return "purge";
+  if (std::holds_alternative<NodeRevocation>(request)) return "revocation";
+  return std::holds_alternative<ScheduledSwitch>(request) ? "switch" : "history";
+}
+
+}  // namespace
 
 StoreRequestNode::StoreRequestNode(StoreRequestOptions options)
     : options_(std::move(options)), faces_(options_.faces), origins_(faces_, options_.origins) {}
@@ -18,17 +27,20 @@ TimePoint StoreRequestNode::poll(TimePoint now, DatagramSink& sink) {
 
 std::optional<Result<>> StoreRequestNode::decide_result(TimePoint now) const {
   const auto sessions = origins_.get_sessions();
-  if (std::ranges::all_of(sessions,
-                          [](const OriginSession& session) { return session.replies.is_confirmed; }))
-    return Result<>{};
-  const bool has_timed_out = now >= origins_.get_progress_time() + options_.timeout;
-  const bool is_refused = origins_.get_failure_code() == ErrorCode::kUntrusted;
+  const std::optional<size_t>& store_count = options_.sufficient_store_count;
+  const bool is_confirmed =
+      store_count
+          ? origins_.count_confirmed_stores() >= *store_count
+          : std::ranges::all_of(sessions, [](const auto& session) { return session.replies.is_confirmed; });
+  const bool is_decided = is_confirmed || origins_.get_failure_code() == ErrorCode::kUntrusted;
   const auto is_pending = [&](const OriginSession& session) {
-    return !session.has_ended() && (!is_refused || origins_.is_responsive(now, session));
+    return !session.has_ended() && (!is_decided || origins_.is_responsive(now, session));
   };
-  if (!has_timed_out && std::ranges::any_of(sessions, is_pending)) return std::nullopt;
-  return make_error(origins_.get_failure_code(), "not every origin confirmed the {}{}",
-                    std::holds_alternative<PurgeRequest>(options_.request) ? "purge" : "revocation",
+  if (now < origins_.get_progress_time() + options_.timeout && std::ranges::any_of(sessions, is_pending))
+    return std::nullopt;
+  if (is_confirmed) return Result<>{};
+  return make_error(origins_.get_failure_code(), "{} confirmed the {}{}",
+                    store_count ? "too few origins" : "not every origin", describe_request(options_.request),
                     origins_.format_statuses());
 }
 

@@ -1,4 +1,4 @@
-// Sends a request that needs no vote, a purge or a revocation, to each named origin.
+// Sends a request that needs no vote, such as a purge or a revocation, to each named origin.
 #pragma once
 
 #include "publisher/origin_sessions.hpp"
@@ -10,6 +10,9 @@ struct StoreRequestOptions {
   std::vector<OriginEndpoint> origins;
   PublishMessage request;
   Duration timeout = 60s;  ///< The longest time without progress.
+
+  /// If set, this many distinct stores suffice once the other origins have ended or are silent.
+  std::optional<size_t> sufficient_store_count;
 };
 
 class StoreRequestNode final : public Node {
@@ -21,7 +24,7 @@ class StoreRequestNode final : public Node {
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
-  /// Empty until the request has ended. It succeeds when every named origin has confirmed.
+  /// Empty until the request has ended. By default, it succeeds when every named origin has confirmed.
   [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
   [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
 

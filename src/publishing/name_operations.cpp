@@ -128,20 +128,12 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
   return outcome;
 }
 
-ChannelOutcome set_channel(const PublisherContext& context, const std::string& channel_name,
-                           const ContentReference& target) {
-  const RecordSet target_records =
-      run_name_change(context, make_target_lookup_request(target, context.private_key)).records;
-  const auto [records, origins] = run_name_change(
-      context,
-      make_channel_request(channel_name, target, target_records, get_unix_timestamp(), context.private_key));
-  const auto manifest = target_records.find_manifest(target);
-  if (manifest->is_embargoed()) {
-    context.handle_warning(fmt::format(
-        "{} is under embargo: the channel shows its name, and can only be preloaded until the release",
-        target.name));
-  }
-  return {records.get_sequence_number(), manifest->content_id, origins};
+std::vector<Manifest> list_embargoed_builds(const PublisherContext& context, const std::string& name_prefix) {
+  std::vector<Manifest> manifests = list_manifests(context, name_prefix);
+  std::erase_if(manifests, [public_key = derive_public_key(context.private_key)](const Manifest& manifest) {
+    return !manifest.is_embargoed() || manifest.publisher_key != public_key;
+  });
+  return manifests;
 }
 
 }  // namespace rankcast

@@ -1,4 +1,4 @@
-// Unpublish, release and channel set.
+// Unpublish, release, and the list of names that await their release.
 #pragma once
 
 #include "publishing/publisher_context.hpp"
@@ -16,13 +16,7 @@ NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentR
 NameChangeOutcome release_name(const PublisherContext& context, const ContentReference& reference,
                                uint64_t release_time);
 
-struct ChannelOutcome {
-  uint64_t channel_version = 0;
-  ContentId content_id;  ///< Of the target.
-  std::vector<OriginStatus> origins;
-};
-
-ChannelOutcome set_channel(const PublisherContext& context, const std::string& channel_name,
-                           const ContentReference& target);
+/// Returns those that the key of `context` has signed.
+std::vector<Manifest> list_embargoed_builds(const PublisherContext& context, const std::string& name_prefix);
 
 }  // namespace rankcast

@@ -7,6 +7,7 @@
 #include "config/key_files.hpp"
 #include "publisher/listing_node.hpp"
 #include "publisher/name_change_node.hpp"
+#include "publisher/store_request_node.hpp"
 
 namespace rankcast {
 namespace {
@@ -33,11 +34,8 @@ Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& option
   return manifests;
 }
 
-}  // namespace
-
-NameChangeOutcome run_name_change(const PublisherContext& context, const NameChangeRequest& request) {
-  NameChangeNode node(
-      {make_face_options(Role::kPublisher, context.identity), context.origins, request, context.timeout});
+template <class OriginCommandNode>
+void run_origin_node(const PublisherContext& context, OriginCommandNode& node) {
   EventLoop loop;
   add_default_socket(loop);
   loop.add_recurring_task(kFirstWaitReportDelay, [&](TimePoint /*now*/) {
@@ -49,7 +47,27 @@ NameChangeOutcome run_name_change(const PublisherContext& context, const NameCha
   loop.run_node(node, [&] { return node.get_result().has_value(); });
   if (!node.get_result())
     throw CommandError({ErrorCode::kOther, "interrupted; the change may still take effect"});
+}
+
+}  // namespace
+
+NameChangeOutcome run_name_change(const PublisherContext& context, const NameChangeRequest& request) {
+  NameChangeNode node(
+      {make_face_options(Role::kPublisher, context.identity), context.origins, request, context.timeout});
+  run_origin_node(context, node);
   return {get_or_throw(*node.get_result()), node.get_origins().get_statuses()};
+}
+
+StoreRequestOutcome run_store_request(const PublisherContext& context, const PublishMessage& request,
+                                      size_t store_count) {
+  StoreRequestNode node({make_face_options(Role::kPublisher, context.identity), context.origins, request,
+                         context.timeout, store_count});
+  run_origin_node(context, node);
+  if (const Result<>& result = *node.get_result(); !result) throw CommandError(result.error());
+  StoreRequestOutcome outcome{.origins = node.get_origins().get_statuses()};
+  for (const OriginSession& session : node.get_origins().get_sessions())
+    outcome.replies.push_back(session.replies);
+  return outcome;
 }
 
 RecordSet look_up_name(const PublisherContext& context, const std::string& name) {

@@ -6,7 +6,7 @@
 #include "config/command_error.hpp"
 #include "io/event_loop.hpp"
 #include "publisher/name_changes.hpp"
-#include "publisher/origin_endpoint.hpp"
+#include "publisher/origin_sessions.hpp"
 
 namespace rankcast {
 
@@ -39,6 +39,15 @@ struct NameChangeOutcome {
 };
 
 NameChangeOutcome run_name_change(const PublisherContext& context, const NameChangeRequest& request);
+
+struct StoreRequestOutcome {
+  std::vector<OriginReplies> replies;
+  std::vector<OriginStatus> origins;
+};
+
+/// Sends `request` to each origin of `context`, and fails unless `store_count` distinct stores confirm it.
+StoreRequestOutcome run_store_request(const PublisherContext& context, const PublishMessage& request,
+                                      size_t store_count);
 
 /// Returns the records that a majority of the origins shows.
 RecordSet look_up_name(const PublisherContext& context, const std::string& name);

@@ -43,6 +43,13 @@ void write_body(ByteWriter& writer, const NodeRevocation& revocation) {
   write_node_revocation(writer, revocation);
 }
 
+void write_body(ByteWriter& writer, const HistoryRecord& history) {
+  write_name_record(writer, history.record);
+}
+void write_body(ByteWriter& writer, const SwitchRecord& scheduled) {
+  write_name_record(writer, scheduled.record);
+}
+
 Record read_body(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
     case 0:
@@ -62,6 +69,10 @@ Record read_body(ByteReader& reader) {
       return EscrowRecord{read_content_reference(reader), {read_digest(reader)}};
     case 6:
       return read_node_revocation(reader);
+    case 7:
+      return HistoryRecord{read_name_record(reader)};
+    case 8:
+      return SwitchRecord{read_name_record(reader)};
     default:
       reader.set_invalid();
       return {};
@@ -136,6 +147,11 @@ std::string get_record_file_name(const Record& record) {
     return make_file_name(escrow->reference, ".key");
   if (const auto* revocation = std::get_if<NodeRevocation>(&record))
     return make_file_name({format_hex(revocation->root_key.bytes) + revocation->name}, ".revocation");
+  if (const auto* history = std::get_if<HistoryRecord>(&record))
+    return make_file_name({fmt::format("{}@{}", history->record.get_name(), history->record.sequence_number)},
+                          ".history");
+  if (const auto* scheduled = std::get_if<SwitchRecord>(&record))
+    return make_file_name({scheduled->record.get_name()}, ".switch");
   return std::holds_alternative<StoreId>(record) ? "identity" : "origins.membership";
 }
 

@@ -42,9 +42,21 @@ struct EscrowRecord {
   bool operator==(const EscrowRecord&) const = default;
 };
 
+/// A committed record of a channel, which the store keeps after it is superseded.
+struct HistoryRecord {
+  NameRecord record;
+  bool operator==(const HistoryRecord&) const = default;
+};
+
+/// The next record of a channel, which the origin announces at the release of its target.
+struct SwitchRecord {
+  NameRecord record;
+  bool operator==(const SwitchRecord&) const = default;
+};
+
 /// The index of an alternative is its type byte on disk.
 using Record = std::variant<StoreId, UploadRecord, CommittedRecord, Vote, MembershipRecord, EscrowRecord,
-                            NodeRevocation>;
+                            NodeRevocation, HistoryRecord, SwitchRecord>;
 
 Bytes encode_record(const Record& record);
 

@@ -15,7 +15,9 @@ constexpr const char* kTemporaryKeyFileName = "key.tmp";
 
 /// A record gets the larger share the more an unpublish depends on it, so that a full disk can be freed.
 size_t count_usable_spare_files(const Record& record) {
-  if (std::holds_alternative<UploadRecord>(record)) return 0;
+  if (std::holds_alternative<UploadRecord>(record) || std::holds_alternative<HistoryRecord>(record) ||
+      std::holds_alternative<SwitchRecord>(record))
+    return 0;
   const auto* vote = std::get_if<Vote>(&record);
   if (vote != nullptr && vote->proposal.get_manifest() != nullptr) return kSpareFileCount / 4;
   const auto* committed = std::get_if<CommittedRecord>(&record);
@@ -24,9 +26,9 @@ size_t count_usable_spare_files(const Record& record) {
 }
 
 bool is_record_file_name(std::string_view file_name) {
-  return std::ranges::any_of(
-      std::array{".publication", ".tombstone", ".channel", ".vote", ".key", ".membership", ".revocation"},
-      [&](const char* extension) { return file_name.ends_with(extension); });
+  return std::ranges::any_of(std::array{".publication", ".tombstone", ".channel", ".vote", ".key",
+                                        ".membership", ".revocation", ".history", ".switch"},
+                             [&](const char* extension) { return file_name.ends_with(extension); });
 }
 
 }  // namespace

@@ -95,6 +95,27 @@ void write_body(ByteWriter& writer, const NodeRevocation& revocation) {
 }
 void read_body(ByteReader& reader, NodeRevocation& revocation) { revocation = read_node_revocation(reader); }
 
+void write_body(ByteWriter& writer, const ScheduledSwitch& scheduled) {
+  write_name_record(writer, scheduled.record);
+}
+
+void read_body(ByteReader& reader, ScheduledSwitch& scheduled) {
+  scheduled.record = read_name_record(reader);
+  if (scheduled.record.get_channel_pointer() == nullptr) reader.set_invalid();
+}
+
+void write_body(ByteWriter& writer, const HistoryRequest& request) {
+  writer.write_string(request.channel_name);
+}
+
+void read_body(ByteReader& reader, HistoryRequest& request) {
+  request.channel_name = reader.read_string();
+  if (!validate_name(request.channel_name)) reader.set_invalid();
+}
+
+void write_body(ByteWriter& writer, const HistoryEntry& entry) { write_name_record(writer, entry.record); }
+void read_body(ByteReader& reader, HistoryEntry& entry) { entry.record = read_name_record(reader); }
+
 template <size_t kIndex = 0>
 std::optional<PublishMessage> read_alternative(ByteReader& reader, size_t type_index) {
   if constexpr (kIndex < std::variant_size_v<PublishMessage>) {

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "content/manifest.hpp"
+#include "content/name_record.hpp"
 #include "content/sealed_key.hpp"
 #include "content/store_id.hpp"
 #include "identity/revocation.hpp"
@@ -11,6 +12,9 @@
 namespace rankcast {
 
 class FaceTable;
+
+/// An origin keeps this many records per channel.
+inline constexpr size_t kMaxHistoryEntries = 256;
 
 /// Keeps a PurgeReport within kMaxMessageBytes.
 inline constexpr size_t kMaxPurgeReportEntries = 48;
@@ -42,8 +46,8 @@ struct UploadReceipt {
   bool operator==(const UploadReceipt&) const = default;
 };
 
-/// Origin to publisher: the store has the content and its committed record durably, or the purge or
-/// revocation has ended.
+/// Origin to publisher: the store has the content and its committed record durably, or any other request has
+/// ended.
 struct StoreConfirmation {
   StoreId store_id;
   bool operator==(const StoreConfirmation&) const = default;
@@ -87,10 +91,28 @@ struct KeyDeposit {
   bool operator==(const KeyDeposit&) const = default;
 };
 
+/// To an origin: announce this channel record at the release of its target. From an origin: it will.
+struct ScheduledSwitch {
+  NameRecord record;
+  bool operator==(const ScheduledSwitch&) const = default;
+};
+
+/// Asks for a HistoryEntry per stored record of the channel, and for its ScheduledSwitch.
+struct HistoryRequest {
+  std::string channel_name;
+  bool operator==(const HistoryRequest&) const = default;
+};
+
+struct HistoryEntry {
+  NameRecord record;
+  bool operator==(const HistoryEntry&) const = default;
+};
+
 /// The index of an alternative is its type byte on the wire.
 using PublishMessage =
     std::variant<PublishOffer, PublishDeferral, UploadProgress, UploadReceipt, StoreConfirmation,
-                 PublishRejection, PurgeRequest, PurgeReport, DepositRequest, KeyDeposit, NodeRevocation>;
+                 PublishRejection, PurgeRequest, PurgeReport, DepositRequest, KeyDeposit, NodeRevocation,
+                 ScheduledSwitch, HistoryRequest, HistoryEntry>;
 
 Bytes encode_publish_message(const PublishMessage& message);
 

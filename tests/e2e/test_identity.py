@@ -71,7 +71,7 @@ def test_client_with_the_public_key_of_a_network_accepts_only_its_denials(networ
         listing = run_rankcast("list", "--via", server.address, "--trust", trust_path).stdout
         assert f"/stable -> {content.name}" in listing
     run_fetch(f"{content.name}@{'1' * 64}", router, "--trust", trust_path, expected_code=4)
-    run_rankcast("unpublish", content.name, *publisher_arguments)
+    run_rankcast("unpublish", content.name, "--force", *publisher_arguments)
     for server in [router, origins[0]]:
         for name in ["/missing", content.name, "/stable"]:
             run_fetch(name, server, "--trust", trust_path, expected_code=4)

@@ -306,3 +306,32 @@ def test_verify_ignores_a_router_that_has_missed_the_release(studio):
     studio.change_name("release", content.name)
     run_rankcast("verify", content.path, content.name, *repeat_option("--via", [stale_router, studio.router]),
                  "--trust", network.keys.public_key)
+
+
+def list_channel_history(studio):
+    changes = json.loads(studio.change_name("channel", "history", CHANNEL, "--json").stdout)["changes"]
+    return [(change["channel_version"], change["name"], change["scheduled"]) for change in changes]
+
+
+def test_live_channel_switches_at_the_release_time(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    studio.change_name("channel", "set", CHANNEL, first.name)
+    studio.change_name("channel", "set", CHANNEL, second.name, "--at-release")
+    assert second.name in studio.change_name("embargoes").stdout
+    assert studio.list_names() == [first.name, (CHANNEL, first.name)]
+    for origin in studio.network.origins:
+        origin.kill()
+        origin.restart()
+    history = [(1, first.name, False), (2, first.name, False)]
+    assert list_channel_history(studio) == [*history, (3, second.name, True)]
+    waiter = studio.network.start_process(RANKCAST, "channel", "wait", CHANNEL, "--after", 2, "--via",
+                                          studio.router.address, "--trust", studio.network.keys.public_key)
+    release_time = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=1)
+    studio.change_name("release", second.name, "--at", release_time.isoformat())
+    waiter.wait_for_exit()
+    assert time.time() >= release_time.timestamp()
+    studio.run_fetch(CHANNEL)
+    studio.assert_installed(second)
+    studio.change_name("unpublish", CHANNEL)
+    assert list_channel_history(studio) == [*history, (3, second.name, False), (4, None, False)]
+    assert json.loads(studio.change_name("embargoes", "--json").stdout) == {"publications": []}

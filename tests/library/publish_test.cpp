@@ -72,6 +72,28 @@ TEST_F(PublishLibraryTest, ShipsAnUpdateUnderEmbargoAndRollsItBack) {
   EXPECT_EQ(fetch_version("/game/2"), "exit 4");
 }
 
+TEST_F(PublishLibraryTest, ListsAnEmbargoAndSwitchesTheChannelAtItsRelease) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  EXPECT_EQ(publisher.set_channel_at_release("/game/stable", "/game/1"), 1);
+  const Publication publication =
+      publisher.publish_version({write_version("two"), "/game/2", {"/game/1"}, true});
+  const auto release_time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + 24h;
+  publisher.release_name("/game/2", release_time);
+  EXPECT_THAT(publisher.list_embargoed_builds(),
+              testing::ElementsAre(testing::FieldsAre("/game/2", publication.content_id,
+                                                      publication.stored_bytes, testing::_, release_time)));
+  const uint64_t version = publisher.set_channel_at_release("/game/stable", "/game/2");
+  EXPECT_EQ(fetch_version("/game/stable"), "one");
+  EXPECT_THAT(publisher.list_channel_history("/game/stable").back(),
+              testing::FieldsAre(version, "/game/2", publication.content_id, std::nullopt, true));
+  publisher.release_name("/game/2");
+  while (publisher.list_channel_history("/game/stable").back().is_scheduled) std::this_thread::yield();
+  EXPECT_EQ(fetch_version("/game/stable"), "two");
+  EXPECT_THAT(publisher.list_embargoed_builds(), testing::IsEmpty());
+  EXPECT_EQ(get_call_status([&] { std::ignore = publisher.list_channel_history("/game/1"); }),
+            Status::kNotFound);
+}
+
 TEST_F(PublishLibraryTest, ErrorsHaveTheExitCodesOfTheCommands) {
   publisher.publish_version({write_file("plain", "text"), "/file"});
   EXPECT_EQ(get_call_status([&] { publisher.publish_version({write_file("other", "other"), "/file"}); }),
@@ -160,6 +182,14 @@ TEST_F(PublishLibraryTest, CApiRunsEveryOperation) {
   EXPECT_THAT(warnings, testing::HasSubstr("under embargo"));
   EXPECT_EQ(rankcast_release_name(c_publisher, "/game/2", 1'900'000'000), RANKCAST_INVALID_ARGUMENT);
   EXPECT_EQ(fetch_version("/game/next"), "exit 5");
+  EXPECT_EQ(rankcast_set_channel_at_release(c_publisher, "/game/stable", "/game/2", nullptr), RANKCAST_OK);
+  std::string names;
+  const auto append_name = [](void* text, const auto* item) {
+    *static_cast<std::string*>(text) += item->name;
+  };
+  EXPECT_EQ(rankcast_list_embargoed_builds(c_publisher, nullptr, append_name, &names), RANKCAST_OK);
+  EXPECT_EQ(rankcast_list_channel_history(c_publisher, "/game/stable", append_name, &names), RANKCAST_OK);
+  EXPECT_EQ(names, "/game/2/game/2");
   EXPECT_EQ(rankcast_release_name(c_publisher, "/game/2", 0), RANKCAST_OK);
   EXPECT_EQ(rankcast_unpublish_name(c_publisher, "/game/1"), RANKCAST_OK);
   EXPECT_EQ(rankcast_unpublish_name(c_publisher, "/game/2"), RANKCAST_CONFLICT);

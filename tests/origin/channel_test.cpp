@@ -211,5 +211,89 @@ TEST_F(ChannelTest, WaitingConsoleLeavesARouterThatLosesTheOrigins) {
   EXPECT_EQ(wait_for_manifest(console, 5s).value().name, "/game/2");
 }
 
+TEST_F(ChannelTest, HistoryKeepsTheLastRecordsAcrossAPowerLoss) {
+  for (size_t index = 0; index < kMaxHistoryEntries; ++index)
+    ASSERT_THAT(set_channel("/game/2"), is_success());
+  network.run_for(1s);
+  cluster.stop_origin(2);
+  cluster.get_origin(2).disk.cut_power();
+  cluster.restart_origin(2);
+  const std::vector<NameRecord> history =
+      cluster.send_store_request(2, HistoryRequest{kChannel}).value().history;
+  ASSERT_EQ(history.size(), kMaxHistoryEntries);
+  EXPECT_EQ(history.front().sequence_number, 2);
+  EXPECT_EQ(history.back().sequence_number, kMaxHistoryEntries + 1);
+}
+
+/// Origins 0 and 1 have a switch of the channel to kTestName, which is under embargo.
+class ScheduledSwitchTest : public ChannelTest {
+ protected:
+  void SetUp() override {
+    ChannelTest::SetUp();
+    ASSERT_THAT(publish_target(), is_success());
+    const RecordSet target_records =
+        cluster.change_name(make_lookup_request(kTestName, kTestPrivateKey), all_origins).value();
+    const RecordSet records =
+        cluster.change_name(make_switch_cancellation_request(kChannel, 1, kTestPrivateKey), all_origins)
+            .value();
+    scheduled_switch = {make_scheduled_switch(records, {kTestName}, target_records, kTestPrivateKey)};
+    for (const size_t index : {0, 1})
+      ASSERT_THAT(cluster.send_store_request(index, scheduled_switch), is_success());
+  }
+
+  Result<Manifest> publish_target() {
+    TestPublisher& publisher = cluster.add_publisher(Bytes(7), {0, 1, 2});
+    publisher.options.embargo_salt = Digest{};
+    return cluster.finish_publish(publisher);
+  }
+
+  void release_target() {
+    ASSERT_THAT(cluster.change_name(make_release_request({kTestName}, kImmediateRelease, kTestPrivateKey),
+                                    all_origins),
+                is_success());
+    network.run_for(1s);
+  }
+
+  ScheduledSwitch scheduled_switch;
+};
+
+TEST_F(ScheduledSwitchTest, OneHolderSwitchesAtTheReleaseAfterAPowerLoss) {
+  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+  cluster.get_origin(1).disk.cut_power();
+  cluster.restart_origin(1);
+  network.run_for(1min);
+  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+  const FetchNode& console = start_console(kChannel, {router}, {.after_channel_version = 2});
+  release_target();
+  EXPECT_EQ(wait_for_manifest(console, 1ms).value().name, kTestName);
+  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, kTestName);
+  EXPECT_EQ(set_channel("/game/1").value().get_sequence_number(), 4);
+  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+}
+
+TEST_F(ScheduledSwitchTest, LaterChangeCancelsItAlsoOnAnOriginThatWasDown) {
+  cluster.stop_origin(0);
+  ASSERT_THAT(set_channel("/game/2"), is_success());
+  release_target();
+  cluster.restart_origin(0);
+  network.run_for(5s);
+  EXPECT_EQ(resolve_name(kChannel, add_router({0})).value().name, "/game/2");
+  EXPECT_FALSE(cluster.send_store_request(0, HistoryRequest{kChannel}).value().scheduled_switch);
+}
+
+TEST_F(ScheduledSwitchTest, DoesNotFollowARepublishedTarget) {
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+  ASSERT_THAT(publish_target(), is_success());
+  release_target();
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+}
+
+TEST_F(ScheduledSwitchTest, OriginRefusesAnUntrustedSigner) {
+  const NameRecord record =
+      sign_name_record(9, scheduled_switch.record.change, RecordStage::kCommitted, PrivateKey{{9}});
+  EXPECT_THAT(cluster.send_store_request(0, ScheduledSwitch{record}),
+              has_error(ErrorCode::kUntrusted, "untrusted key"));
+}
+
 }  // namespace
 }  // namespace rankcast::testbed

@@ -185,11 +185,15 @@ Result<> OriginCluster::unpublish_name(const ContentReference& reference, const 
   return {};
 }
 
-Result<PurgeReport> OriginCluster::purge_uploads(size_t index, const PurgeRequest& request) {
+Result<OriginReplies> OriginCluster::send_store_request(size_t index, const PublishMessage& request) {
   StoreRequestNode node(
       {make_face_options(Role::kPublisher), get_endpoints({index}), request, kOperationTimeout});
-  return run_command(node, {index}).map([&] {
-    return node.get_origins().get_sessions().front().replies.purge_report;
+  return run_command(node, {index}).map([&] { return node.get_origins().get_sessions().front().replies; });
+}
+
+Result<PurgeReport> OriginCluster::purge_uploads(size_t index, const PurgeRequest& request) {
+  return send_store_request(index, request).map([](const OriginReplies& replies) {
+    return replies.purge_report;
   });
 }
 

@@ -91,6 +91,9 @@ class OriginCluster {
   Result<RecordSet> change_name(const NameChangeRequest& request, const OriginIndexes& indexes);
   Result<> unpublish_name(const ContentReference& reference, const OriginIndexes& indexes,
                           const PrivateKey& private_key = kTestPrivateKey);
+
+  /// Returns the replies of the origin.
+  Result<OriginReplies> send_store_request(size_t index, const PublishMessage& request);
   Result<PurgeReport> purge_uploads(size_t index, const PurgeRequest& request = {});
 
   /// Starts a router whose peers are the given origins. The caller stops `host` before it destroys the

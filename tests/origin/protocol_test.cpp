@@ -99,7 +99,10 @@ TEST(PublishProtocolTest, EveryMessageRoundTripsAndEveryTruncationIsRefused) {
       PurgeReport{3, 400, {{"/a/b", manifest.content_id, 200}}},
       DepositRequest{{{5}}},
       KeyDeposit{{6}},
-      make_node_revocation(kTestNetworkKey, "edge-1")};
+      make_node_revocation(kTestNetworkKey, "edge-1"),
+      ScheduledSwitch{{2, ChannelPointer{"/a/stable", get_reference(manifest)}}},
+      HistoryRequest{"/a/stable"},
+      HistoryEntry{{1, manifest}}};
   for (const PublishMessage& message : messages) {
     Bytes bytes = encode_publish_message(message);
     EXPECT_EQ(bytes[1], &message - messages.data());
