@@ -68,6 +68,8 @@ void Consumer::Implementation::release_fetch(GenerationFetch& fetch) {
 
 TimePoint Consumer::Implementation::poll(TimePoint now) {
   last_poll_time_ = now;
+  for (const GenerationKey& key : std::exchange(tables_.new_decoder_keys, {}))
+    delegate_->handle_decoder_created(key);
   const bool is_check_due = now >= tables_.next_check_time || has_stale_routes_;
   if (is_check_due || tables_.needs_scheduling || tables_.fetches.has_update()) {
     tables_.hops.refresh_hops();

@@ -20,6 +20,9 @@ class ConsumerDelegate {
   /// The result is cached until Consumer::invalidate_routes().
   virtual Route get_route(const ContentId& content_id) = 0;
 
+  /// The generation has started to occupy memory. The call precedes its delivery.
+  virtual void handle_decoder_created(const GenerationKey& /*key*/) {}
+
   /// Delivers a requested generation that matches its manifest, and ends the request.
   virtual void handle_generation(TimePoint now, const GenerationKey& key,
                                  std::shared_ptr<const Generation> generation) = 0;

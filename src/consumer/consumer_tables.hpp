@@ -14,8 +14,9 @@ struct ConsumerTables {
   RequestTable requests;
   FetchTable fetches;
   ConsumerCounters counters;
-  bool needs_scheduling = false;  ///< A pending generation may be able to start.
-  TimePoint next_check_time;      ///< When moves are considered and blocked demand is retried.
+  std::vector<GenerationKey> new_decoder_keys;  ///< Not yet reported to the delegate.
+  bool needs_scheduling = false;                ///< A pending generation may be able to start.
+  TimePoint next_check_time;                    ///< When moves are considered and blocked demand is retried.
 
   /// Removes the matching requests without waiting for their neighbors, and reassigns their demand.
   void abandon_requests(const std::function<bool(const OutstandingRequest&)>& is_abandoned) {

@@ -58,6 +58,7 @@ struct NextHop {
   size_t window_slices = 0;   ///< New generations start while `outstanding_slices` is below it.
   Duration mean_wait{};       ///< How long requests have recently waited for the neighbor's upstream.
   Duration oldest_wait{};     ///< The longest get_delay() of its requests.
+  Duration answer_delay{};    ///< The same, without the requests that wait for its upstream.
   size_t waiting_count = 0;   ///< Its requests that wait for the neighbor's upstream.
   double split_credit = 0;    ///< Rounding remainder of its shares of generations, in pieces.
 

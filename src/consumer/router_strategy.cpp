@@ -13,6 +13,11 @@ constexpr int kMinDetourSpeedup = 2;
 // Bypassing the owner makes a second copy enter the group, so the owner may be this many times slower.
 constexpr int kMaxOwnerSlowdown = 4;
 
+// A member waits for an owner's upstream as long as its own next hops need for this many generations. A
+// second copy costs little on a fast uplink, but prolongs the saturation of a thin one.
+constexpr size_t kOwnerWaitGenerations = 32;
+constexpr Duration kMaxOwnerWait = 4s;
+
 // Smaller differences between two estimates are noise.
 constexpr Duration kEstimateMargin = 50ms;
 
@@ -34,6 +39,18 @@ Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {
   return fetch.is_held_by(*hop) ? hop->get_urgent_start_time() : estimate_delivery_time({&hop, 1}, 1);
 }
 
+// A wait at the owner means that the generation has not entered the group yet. Bypassing the owner would add
+// a copy to the group's uplinks, and the owner can itself take a detour.
+bool is_owner_usable(const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops, Duration direct_time) {
+  constexpr size_t kSliceCount = kGenerationSize * kStripeCount;
+  const Duration max_time = kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
+  const Duration max_wait = std::min(kMaxOwnerWait, estimate_delivery_time(next_hops, kOwnerWaitGenerations));
+  const size_t waiting_slices = std::min(hop->outstanding_slices, hop->waiting_count * kSliceCount);
+  return estimate_detour_time(fetch, hop) < max_time ||
+         (hop->waiting_count > 0 && hop->answer_delay == Duration{} && hop->get_upstream_wait() < max_wait &&
+          hop->get_transfer_time(hop->outstanding_slices - waiting_slices + kSliceCount) < max_time);
+}
+
 }  // namespace
 
 HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch) {
@@ -48,7 +65,7 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
   if (const std::optional<OwnerPath> owner = find_owner(fetch); owner && fetch.move_count == 0) {
     HopList owner_hops = list_detours(now, fetch, [&](NextHop* hop) {
       return hop->face_id == owner->face_id && !hop->is_quarantined(now) &&
-             estimate_detour_time(fetch, hop) < kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
+             is_owner_usable(fetch, hop, hops, direct_time);
     });
     if (!owner_hops.empty()) return owner_hops;
   }

@@ -89,6 +89,7 @@ void SliceReceiver::record_progress(TimePoint now, NodeId node_id) {
 void SliceReceiver::create_decoder(GenerationFetch& fetch) {
   fetch.attempt = std::make_unique<DecodeAttempt>(fetch.content->layout.get_generation_size(fetch.key.index),
                                                   tables_->faces->get_options().hooks.payload_mode);
+  tables_->new_decoder_keys.push_back(fetch.key);
 }
 
 void SliceReceiver::handle_face_up(TimePoint now, FaceId face_id) {

@@ -255,6 +255,12 @@ size_t FaceTable::get_open_interest_count(FaceId face_id) const {
   return session == nullptr ? 0 : session->get_open_interests().size();
 }
 
+FaceTable::AnswerCounts FaceTable::get_answer_counts(FaceId face_id) const {
+  const Session* session = implementation_->find_session(face_id);
+  if (session == nullptr) return {};
+  return {session->get_answers().get_queued_count(), session->get_answers().get_sent_count()};
+}
+
 std::vector<std::pair<RequestId, GenerationKey>> FaceTable::list_open_interests(FaceId face_id) const {
   std::vector<std::pair<RequestId, GenerationKey>> interests;
   if (const Session* session = implementation_->find_session(face_id)) {

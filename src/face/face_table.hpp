@@ -81,6 +81,12 @@ class FaceTable final : public Node {
   [[nodiscard]] size_t get_open_interest_count(FaceId face_id) const;
   [[nodiscard]] std::vector<std::pair<RequestId, GenerationKey>> list_open_interests(FaceId face_id) const;
 
+  struct AnswerCounts {
+    size_t queued_slice_count = 0;
+    uint64_t sent_slice_count = 0;  ///< In this session.
+  };
+  [[nodiscard]] AnswerCounts get_answer_counts(FaceId face_id) const;
+
   /// Returns nullopt if the face has no session or too many open requests. The request ends when all of its
   /// slices have arrived, with a Nack, with abandon_request(), or with its session.
   std::optional<RequestId> send_interest(FaceId face_id, const Interest& interest, uint64_t tag);

@@ -23,6 +23,7 @@ class Session final : private TransportListener {
     return transport_->get_memory_bytes() + answers_.get_memory_bytes();
   }
   [[nodiscard]] const auto& get_open_interests() const { return answers_.get_interests(); }
+  [[nodiscard]] const AnswerQueue& get_answers() const { return answers_; }
 
  private:
   bool handle_frame(TimePoint now, ByteSpan frame) override;

@@ -8,6 +8,12 @@ namespace {
 /// 512 MiB of decoders cover 40 Gbit/s at an upstream round trip of 100 ms.
 constexpr uint64_t kMaxAdmittedGenerations = 2048;
 
+/// These entries have their memory from their admission, so they complete whatever the faces pin meanwhile.
+constexpr size_t kMinReservedGenerations = 8;
+
+/// A moved request must find its decoder again, or it could move forever without completing.
+constexpr size_t kMinIdleCount = 4;
+
 /// The coefficient matrices of a decoder.
 constexpr uint64_t kDecoderOverheadBytes = 16 * uint64_t{1024};
 
@@ -96,15 +102,20 @@ void AdmissionQueue::remove_entry(const GenerationKey& key) {
 }
 
 TimePoint AdmissionQueue::poll(TimePoint now) {
-  // Idle decoders would otherwise displace half of a small cache.
   while (!idle_entries_.empty() &&
-         (idle_entries_.begin()->first <= now || idle_entries_.size() > data_.max_admitted_count / 4))
+         (idle_entries_.begin()->first <= now || idle_entries_.size() > get_max_idle_count()))
     expire_oldest_entry();
   admit_pages(now);
   admit_data(now);
   const TimePoint deadline = check_memory_pressure(now);
   needs_poll_ = false;
   return idle_entries_.empty() ? deadline : std::min(deadline, idle_entries_.begin()->first);
+}
+
+// An idle entry holds a decoder and often a partial result, which in a full cache displace two generations.
+size_t AdmissionQueue::get_max_idle_count() const {
+  const size_t count = data_.max_admitted_count / 4;
+  return store_->has_free_memory() ? count : std::max(count / 4, std::min(count, kMinIdleCount));
 }
 
 MemoryBudget::Charge AdmissionQueue::reserve_memory(uint64_t size_bytes) {
@@ -114,6 +125,20 @@ MemoryBudget::Charge AdmissionQueue::reserve_memory(uint64_t size_bytes) {
     charge = store_->reserve_memory(size_bytes);
   }
   return charge;
+}
+
+bool AdmissionQueue::claim_memory(const GenerationKey& key) {
+  Admission& admission = pit_->find_entry(key)->get_admission();
+  if (!admission.charge) admission.charge = store_->reserve_memory(get_footprint(key));
+  if (admission.charge) return true;
+  preempt_entry(key);
+  return false;
+}
+
+void AdmissionQueue::preempt_entry(const GenerationKey& key) {
+  // The entry has had its turn in the queue. At the end, it would wait for a greedy requester's backlog.
+  queue_entry(key, pit_->find_entry(key)->is_stalled() ? ++next_priority_round_ : current_round_ + 1);
+  delegate_->handle_preemption(key);
 }
 
 void AdmissionQueue::admit_pages(TimePoint now) {
@@ -129,7 +154,10 @@ void AdmissionQueue::admit_data(TimePoint now) {
   while (!data_.queue.empty()) {
     const auto [round, key] = *data_.queue.begin();
     const bool has_free_slot = data_.admitted_count < data_.max_admitted_count;
-    if (auto charge = has_free_slot ? store_->reserve_memory(get_footprint(key)) : nullptr) {
+    const bool is_deferred =
+        has_free_slot && data_.admitted_count >= kMinReservedGenerations && store_->can_defer_reservation();
+    auto charge = has_free_slot && !is_deferred ? store_->reserve_memory(get_footprint(key)) : nullptr;
+    if (charge || is_deferred) {
       current_round_ = std::max(current_round_, round);
       if (++admission_count_ % kProgressAdmissions == 0) last_progress_time_ = now;
       admit_entry(now, key, std::move(charge));
@@ -203,12 +231,9 @@ void AdmissionQueue::preempt_for_starved_entries() {
   std::ranges::sort(admitted);
 
   for (const GenerationKey& starved_key : starved_keys) {
-    const GenerationKey victim = std::get<GenerationKey>(admitted.back());
+    preempt_entry(std::get<GenerationKey>(admitted.back()));
     admitted.pop_back();
-    // The victim has had its turn in the queue. At the end, it would wait for a greedy requester's backlog.
-    queue_entry(victim, pit_->find_entry(victim)->is_stalled() ? ++next_priority_round_ : current_round_ + 1);
     queue_entry(starved_key, INT64_MIN);
-    delegate_->handle_preemption(victim);
   }
 }
 

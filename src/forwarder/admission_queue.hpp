@@ -46,6 +46,11 @@ class AdmissionQueue {
   /// Moves a queued entry ahead of all turns, behind the entries of earlier calls.
   void prioritize_entry(const GenerationKey& key);
 
+  /// Call it before an admitted entry uses its memory. A full cache evicts only then, so entries that wait
+  /// for their upstream displace nothing. Preempts the entry and returns false if all memory is pinned by
+  /// now.
+  bool claim_memory(const GenerationKey& key);
+
   /// Starts the idle lifetime of an admitted entry. It expires earlier if a queued entry needs its memory.
   void mark_idle(TimePoint now, const GenerationKey& key);
 
@@ -77,12 +82,14 @@ class AdmissionQueue {
 
   PriorityClass& get_priority_class(const PitEntry& entry) { return entry.is_hash_page() ? pages_ : data_; }
   [[nodiscard]] uint64_t get_footprint(const GenerationKey& key) const;
+  [[nodiscard]] size_t get_max_idle_count() const;
   Round assign_round(const AdmissionFlow& flow);
   void refund_turn(const AdmissionFlow& flow);
   void queue_entry(const GenerationKey& key, Round round);
   void admit_pages(TimePoint now);
   void admit_data(TimePoint now);
   void admit_entry(TimePoint now, GenerationKey key, MemoryBudget::Charge charge);
+  void preempt_entry(const GenerationKey& key);
   void expire_oldest_entry();
   TimePoint check_memory_pressure(TimePoint now);
   void preempt_for_starved_entries();

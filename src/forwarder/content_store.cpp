@@ -24,12 +24,18 @@ GenerationPointer ContentStore::find_generation(size_t worker_index, const Gener
 MemoryBudget::Charge ContentStore::reserve_memory(uint64_t size_bytes) {
   while (!budget_.can_fit(size_bytes)) {
     // A victim that another worker pins after this check keeps its charge, and the loop evicts another.
-    const auto victim = index_.select_victim([](const Entry& entry) { return !entry.is_pinned(); });
+    const auto victim = index_.select_victim(std::mem_fn(&Entry::is_evictable));
     if (!victim) return nullptr;
     remove_generation(*victim);
     ++eviction_count_;
   }
   return budget_.charge_bytes(size_bytes);
+}
+
+bool ContentStore::can_defer_reservation() {
+  constexpr double kMinEvictableFraction = 0.25;
+  return has_free_memory() ||
+         index_.estimate_evictable_fraction(std::mem_fn(&Entry::is_evictable)) > kMinEvictableFraction;
 }
 
 void ContentStore::set_capacity(uint64_t capacity_bytes) {

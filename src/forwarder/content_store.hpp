@@ -37,6 +37,12 @@ class ContentStore {
   /// Evicts until `size_bytes` fit. Returns nullptr if the remaining memory is pinned or reserved.
   MemoryBudget::Charge reserve_memory(uint64_t size_bytes);
 
+  /// Returns whether a quarter of the capacity is unused.
+  [[nodiscard]] bool has_free_memory() const { return budget_.can_fit(budget_.get_capacity_bytes() / 4); }
+
+  /// Returns whether a later reserve_memory() is likely to succeed, because much is free or evictable.
+  bool can_defer_reservation();
+
   /// Evicts the generations that exceed the new capacity, unless they are pinned.
   void set_capacity(uint64_t capacity_bytes);
 
@@ -76,8 +82,8 @@ class ContentStore {
     GenerationPointer generation;
     std::unique_ptr<PartialResult> partial_result;
 
-    [[nodiscard]] bool is_pinned() const {
-      return (generation ? generation.use_count() : partial_result->source.use_count()) > 1;
+    [[nodiscard]] bool is_evictable() const {
+      return (generation ? generation.use_count() : partial_result->source.use_count()) <= 1;
     }
   };
 

@@ -166,7 +166,7 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
     ++counters_.merged_demands;
   }
   if (entry.can_answer_partially(pit_.add_demand(demand))) {
-    answer_demand(demand.id, entry.get_partial_source());
+    answer_demand(entry, demand, entry.get_partial_source());
     return;
   }
   if (entry.get_stage() == MissStage::kNew && !entry.is_hash_page() && !context_.fits_cache(*manifest))
@@ -238,10 +238,15 @@ void MissPipeline::send_reply(DemandReply reply) {
   }
 }
 
-void MissPipeline::answer_demand(DemandId id, std::shared_ptr<const SliceSource> source) {
+void MissPipeline::answer_demand(const PitEntry& entry, const Demand& demand,
+                                 std::shared_ptr<const SliceSource> source) {
+  const DemandId id = demand.id;
+  const bool needs_pacing = demand.client_address && disk_cache_ == nullptr &&
+                            !context_.fits_cache(*entry.get_manifest()) &&
+                            !routing_->get_peer_group().get_members().empty();
   if (!source->is_verified()) ++counters_.partial_answers;
   pit_.remove_demand(id, DemandOutcome::kAnswered);
-  send_reply({.id = id, .source = std::move(source)});
+  send_reply({.id = id, .source = std::move(source), .needs_pacing = needs_pacing});
 }
 
 void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
@@ -274,6 +279,13 @@ void MissPipeline::remove_entry(const GenerationKey& key) {
   pit_.remove_entry(key);
 }
 
+void MissPipeline::handle_decoder_created(const GenerationKey& key) {
+  const PitEntry* entry = pit_.find_entry(key);
+  if (entry != nullptr && entry->is_admitted() && !admission_.claim_memory(key) &&
+      entry->get_demands().empty())
+    remove_entry(key);
+}
+
 void MissPipeline::handle_generation(TimePoint /*now*/, const GenerationKey& key,
                                      GenerationPointer generation) {
   const PitEntry* entry = pit_.find_entry(key);
@@ -281,7 +293,8 @@ void MissPipeline::handle_generation(TimePoint /*now*/, const GenerationKey& key
   admission_.remove_entry(key);
   const GenerationPointer cached_generation = store_->insert_generation(key, std::move(generation));
   if (disk_cache_ != nullptr) disk_cache_->write_generation(key, cached_generation);
-  while (!entry->get_demands().empty()) answer_demand(entry->get_demands().begin()->first, cached_generation);
+  while (!entry->get_demands().empty())
+    answer_demand(*entry, entry->get_demands().begin()->second.demand, cached_generation);
   pit_.remove_entry(key);
 }
 
@@ -297,7 +310,8 @@ void MissPipeline::handle_partial_generation(TimePoint now, const GenerationKey&
   }
   entry->set_partial_source(attach_charge(generation, std::move(charge)));
   for (const PendingDemand& pending : list_demands(*entry)) {
-    if (entry->can_answer_partially(pending)) answer_demand(pending.demand.id, entry->get_partial_source());
+    if (entry->can_answer_partially(pending))
+      answer_demand(*entry, pending.demand, entry->get_partial_source());
   }
   retire_entry_if_unused(now, key);
 }
@@ -324,7 +338,7 @@ void MissPipeline::handle_generation_rejected(TimePoint now, const GenerationKey
 void MissPipeline::handle_admission(TimePoint now, const GenerationKey& key) {
   PitEntry& entry = *pit_.find_entry(key);
   if (context_.is_on_disk(key)) {
-    start_disk_read(now, key, entry);
+    if (admission_.claim_memory(key)) start_disk_read(now, key, entry);
     return;
   }
   request_upstream(key, entry);

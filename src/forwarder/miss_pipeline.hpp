@@ -61,7 +61,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   void finish_disk_read(TimePoint now, const GenerationKey& key, GenerationPointer generation);
 
   void send_reply(DemandReply reply);
-  void answer_demand(DemandId id, std::shared_ptr<const SliceSource> source);
+  void answer_demand(const PitEntry& entry, const Demand& demand, std::shared_ptr<const SliceSource> source);
   void reject_demand(TimePoint now, DemandId id, const Nack& nack);
   void suspend_entry_if_unused(TimePoint now, const GenerationKey& key);
   void retire_entry_if_unused(TimePoint now, const GenerationKey& key);
@@ -70,6 +70,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   void remove_entry(const GenerationKey& key);
 
   Route get_route(const ContentId& content_id) override { return find_route(content_id).value_or(Route{}); }
+  void handle_decoder_created(const GenerationKey& key) override;
   void handle_generation(TimePoint now, const GenerationKey& key, GenerationPointer generation) override;
   void handle_partial_generation(TimePoint now, const GenerationKey& key,
                                  const std::shared_ptr<const PartialGeneration>& generation) override;

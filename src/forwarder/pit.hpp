@@ -37,7 +37,7 @@ struct AdmissionFlow {
 struct Admission {
   int64_t round = 0;
   std::optional<AdmissionFlow> flow;  ///< The requester that was charged for `round`.
-  MemoryBudget::Charge charge;
+  MemoryBudget::Charge charge;        ///< An admitted entry may lack it until AdmissionQueue::claim_memory().
   TimePoint time;
   TimePoint expiry_time;
 };

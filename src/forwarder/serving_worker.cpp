@@ -13,7 +13,9 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
       store_(&store),
       channels_(&channels),
       faces_(face_options),
-      referral_service_(faces_, discovery) {
+      referral_service_(faces_, discovery),
+      miss_pacer_(faces_, store.get_budget().get_capacity_bytes() / face_options.worker_count,
+                  [this](FaceId face_id) { return count_waiting_interests(face_id); }) {
   faces_.set_interest_handler(*this);
   faces_.add_listener(*this);
   if (worker_index_ == 0) {
@@ -38,13 +40,15 @@ void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, Byte
 TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
   if (now >= get_silence_check_time()) reject_silent_faces(now);
   sampler_.poll(now);
+  for (const Demand& demand : miss_pacer_.take_due_demands(now))
+    channels_->send_to_forwarder(worker_index_, demand);
   const TimePoint deadline = forwarder_ == nullptr ? kNoDeadline : forwarder_->poll(now);
   for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
-  return std::min({deadline, get_silence_check_time(), referral_service_.poll(now),
-                   discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline,
-                   faces_.poll(now, sink)});
+  return std::min(
+      {deadline, miss_pacer_.get_deadline(), get_silence_check_time(), referral_service_.poll(now),
+       discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline, faces_.poll(now, sink)});
 }
 
 void ServingWorker::collect_metrics(MetricList& metrics) const {
@@ -85,7 +89,7 @@ void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId req
                 .interest = interest,
                 .requester = face.remote_node_id};
   if (face.remote_role == Role::kClient) demand.client_address = get_quota_address(face.path.remote.ip);
-  if (forward_request(demand)) {
+  if (miss_pacer_.delay_demand(demand) || forward_request(demand)) {
     waiting_serial_numbers_[{face_id, request_id}] = demand.id.serial_number;
   } else {
     faces_.reject_interest(face_id, request_id, kOverloadNack);
@@ -96,11 +100,11 @@ void ServingWorker::handle_cancel(TimePoint /*now*/, FaceId face_id, RequestId r
                                   const GenerationKey& /*key*/) {
   const auto waiting = waiting_serial_numbers_.extract({face_id, request_id});
   if (waiting.empty()) return;
+  const DemandId id{{worker_index_, face_id}, waiting.mapped(), request_id};
+  if (miss_pacer_.cancel_demand(id)) return;
   const FaceInfo* face = faces_.find_face(face_id);
   const bool may_return = face != nullptr && face->state == FaceState::kUp;
-  channels_->send_to_forwarder(
-      worker_index_,
-      DemandCancellation{{{worker_index_, face_id}, waiting.mapped(), request_id}, may_return});
+  channels_->send_to_forwarder(worker_index_, DemandCancellation{id, may_return});
 }
 
 void ServingWorker::handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) { channels_->add_face(); }
@@ -108,6 +112,7 @@ void ServingWorker::handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) { chan
 void ServingWorker::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   channels_->remove_face();
   pin_limiter_.remove_face(face_id);
+  miss_pacer_.remove_face(face_id);
 }
 
 void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
@@ -131,6 +136,7 @@ void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const DemandRepl
   const auto waiting = waiting_serial_numbers_.find({face_id, reply.id.request_id});
   if (waiting == waiting_serial_numbers_.end() || waiting->second != reply.id.serial_number) return;
   waiting_serial_numbers_.erase(waiting);
+  if (reply.needs_pacing) miss_pacer_.add_face(face_id);
   if (reply.source) {
     pin_limiter_.count_answer(face_id);
     faces_.answer_interest(face_id, reply.id.request_id, reply.source);
@@ -204,12 +210,14 @@ bool ServingWorker::forward_request(ForwarderMessage message) {
   return true;
 }
 
+size_t ServingWorker::count_waiting_interests(FaceId face_id) const {
+  return std::distance(waiting_serial_numbers_.lower_bound({face_id, RequestId{0}}),
+                       waiting_serial_numbers_.upper_bound({face_id, RequestId{UINT16_MAX}}));
+}
+
 size_t ServingWorker::count_answered_interests(FaceId face_id) const {
-  const auto waiting_count =
-      std::distance(waiting_serial_numbers_.lower_bound({face_id, RequestId{0}}),
-                    waiting_serial_numbers_.upper_bound({face_id, RequestId{UINT16_MAX}}));
   const size_t open_count = faces_.get_open_interest_count(face_id);
-  return open_count - std::min(open_count, static_cast<size_t>(waiting_count));
+  return open_count - std::min(open_count, count_waiting_interests(face_id));
 }
 
 }  // namespace rankcast

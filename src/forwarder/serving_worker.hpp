@@ -5,6 +5,7 @@
 #include "discovery/discovery_agent.hpp"
 #include "discovery/referral_service.hpp"
 #include "forwarder/content_store.hpp"
+#include "forwarder/miss_pacer.hpp"
 #include "forwarder/pin_limiter.hpp"
 #include "forwarder/rollout/worker_sampler.hpp"
 #include "forwarder/router.hpp"
@@ -54,6 +55,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
 
   /// Returns false, and counts a drop, if the forwarder's mailbox is full.
   bool forward_request(ForwarderMessage message);
+  [[nodiscard]] size_t count_waiting_interests(FaceId face_id) const;
   [[nodiscard]] size_t count_answered_interests(FaceId face_id) const;
 
   size_t worker_index_;
@@ -66,6 +68,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.
   std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;
   PinLimiter pin_limiter_;
+  MissPacer miss_pacer_;
   SilenceDetector silence_detector_{faces_};
   WorkerSampler sampler_{faces_, *channels_,
                          [this](FaceId face_id) { return count_answered_interests(face_id); }};

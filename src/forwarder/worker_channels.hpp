@@ -37,6 +37,9 @@ struct DemandReply {
   DemandId id;
   std::shared_ptr<const SliceSource> source;
   Nack nack;  ///< Applies if `source` is nullptr.
+
+  /// The requester is a client, and the answer takes memory from the router's share of a peer group's cache.
+  bool needs_pacing = false;
 };
 
 /// Asks a worker to release generations that its faces pin without consuming them.

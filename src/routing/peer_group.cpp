@@ -56,20 +56,27 @@ void PeerGroup::sort_router_faces() {
         neighbor.state == NeighborState::kUsable || neighbor.state == NeighborState::kQuarantined;
     if (neighbor.role != Role::kRouter || !is_responding) continue;
     const Distance distance = routes_->get_nearest_distance(face_id);
-    Distance& last_distance = exchanges_[face_id].last_finite_distance;
-    if (distance != kInfiniteDistance) last_distance = distance;
-    faces.emplace(distance, last_distance, face_id);
+    Exchange& exchange = exchanges_[face_id];
+    if (distance != kInfiniteDistance) exchange.last_finite_distance = distance;
+    exchange.min_neighbor_distance = std::min(exchange.min_neighbor_distance, distance);
+    exchange.min_own_distance = std::min(exchange.min_own_distance, routes_->get_nearest_distance());
+    faces.emplace(distance, exchange.last_finite_distance, face_id);
   }
   router_faces_.clear();
   for (const auto& [distance, last_distance, face_id] : faces) router_faces_.push_back(face_id);
 }
 
+// A member whose uplink fails is farther from the origins, but still has its share of the group's cache.
 bool PeerGroup::is_peer(FaceId face_id) const {
   const Neighbor& neighbor = neighbors_->at(face_id);
+  if (neighbor.role != Role::kRouter || neighbor.state != NeighborState::kUsable ||
+      faces_->find_face(face_id)->min_rtt > kMaxPeerRtt)
+    return false;
   const Distance distance = routes_->get_nearest_distance(face_id);
-  return neighbor.role == Role::kRouter && neighbor.state == NeighborState::kUsable &&
-         distance < kOriginTransitCost && distance == routes_->get_nearest_distance() &&
-         faces_->find_face(face_id)->min_rtt <= kMaxPeerRtt;
+  const Distance own_distance = routes_->get_nearest_distance();
+  const Exchange& exchange = exchanges_.at(face_id);
+  return std::max(distance, own_distance) < kOriginTransitCost &&
+         (distance == own_distance || exchange.min_neighbor_distance == exchange.min_own_distance);
 }
 
 PeerAnnouncement PeerGroup::make_announcement(FaceId face_id) const {

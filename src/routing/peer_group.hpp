@@ -41,6 +41,10 @@ class PeerGroup {
     PeerAnnouncement received;
     PeerAnnouncement sent;
     Distance last_finite_distance = kInfiniteDistance;  ///< Orders the routers while no origin is reachable.
+
+    // The lowest distances of this router and of the neighbor since the session began.
+    Distance min_own_distance = kInfiniteDistance;
+    Distance min_neighbor_distance = kInfiniteDistance;
   };
 
   void sort_router_faces();

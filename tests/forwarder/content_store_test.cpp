@@ -40,6 +40,25 @@ TEST_F(ContentStoreTest, EvictsGenerationThatReaderReachesLast) {
   EXPECT_TRUE(store.find_generation(0, {.index = 110}));
 }
 
+TEST_F(ContentStoreTest, EvictsTheOnlyReplicaAmongManyOwnedGenerations) {
+  constexpr GenerationIndex kOwnedCount = 200;
+  store.set_capacity((kOwnedCount + 1) * footprint_bytes);
+  store.set_replica_predicate([](const GenerationKey& key) { return key.index >= kOwnedCount; });
+  for (GenerationIndex index = 0; index < 2 * kOwnedCount; ++index) insert_generation(index);
+  for (GenerationIndex index = 0; index < kOwnedCount; ++index)
+    EXPECT_TRUE(store.find_generation(0, {.index = index})) << index;
+}
+
+TEST_F(ContentStoreTest, EvictionFollowsAChangeOfOwners) {
+  GenerationIndex replica_index = 0;
+  store.set_replica_predicate([&](const GenerationKey& key) { return key.index == replica_index; });
+  for (const GenerationIndex index : {0, 1, 2}) insert_generation(index);
+  replica_index = 2;
+  insert_generation(3);
+  EXPECT_TRUE(store.find_generation(0, {.index = 0}));
+  EXPECT_FALSE(store.find_generation(0, {.index = 2}));
+}
+
 TEST_F(ContentStoreTest, ReaderThreadRunsConcurrentlyWithEviction) {
   const std::jthread reader([&](const std::stop_token& stop_token) {
     for (GenerationIndex index = 0; !stop_token.stop_requested(); ++index) {

@@ -69,6 +69,77 @@ TEST_F(DetourTest, SmallCachesOfPeersAddUpAndAFailureCostsOneShare) {
   EXPECT_LE(count_group_copies(ring), 1.5);
 }
 
+TEST_F(DetourTest, MemberKeepsItsShareWhileItsUplinkIsDown) {
+  const auto ring = add_ring(4, {add_router({{add_origin(100)}}).host}, {.cache_size_bytes = 12 << 20});
+  add_client({{ring[0]->host, kAccessLink}});
+  complete_fetches();
+  network.block_link(ring[2]->links[0]);
+  network.run_for(2s);
+  for (const TestRouter* router : ring) EXPECT_EQ(router->get_metric("rankcast_routing_group_peers"), 3);
+  add_client({{ring[2]->host, kAccessLink}});
+  complete_fetches();
+  EXPECT_LE(count_group_copies(ring), 1.15);
+}
+
+TEST_F(DetourTest, MemberWithoutAnUplinkFetchesItsShareThroughItsPeers) {
+  const auto ring = add_ring(4, {add_router({{add_origin(100)}}).host});
+  network.block_link(ring[2]->links[0]);
+  network.run_for(2s);
+  for (const TestRouter* router : ring) add_client({{router->host, kAccessLink}});
+  complete_fetches(5500ms);  // The access link needs 4.4 s.
+  EXPECT_LE(count_group_copies(ring), 1.3);
+}
+
+TEST_F(DetourTest, MemberWaitsForAnOwnerWhoseUplinkIsSaturated) {
+  const auto ring = add_ring(3, {add_router({{add_origin(60)}}).host, make_symmetric_link(8, 20ms)});
+  std::vector<ProbeNode*> probes;
+  for (const TestRouter* router : ring) probes.push_back(&add_probe(*router));
+  std::vector<const ProbeNode::Request*> requests;
+  for (GenerationIndex index = 0; index < 60; ++index) {
+    for (ProbeNode* probe : probes) requests.push_back(&probe->send_interest({get_key(index)}));
+    network.run_for(50ms);
+  }
+  network.run_for(5s);
+  for (const ProbeNode::Request* request : requests)
+    EXPECT_EQ(request->verified_slice_count, kGenerationSize * kStripeCount);
+  EXPECT_LE(count_group_copies(ring), 1.15);
+}
+
+TEST_F(DetourTest, LargeWindowOfASlowConsoleDoesNotDisplaceTheShareOfItsRouter) {
+  const auto ring = add_ring(4, {add_router({{add_origin(160)}}).host}, {.cache_size_bytes = 16 << 20});
+  add_client({{ring[2]->host}});
+  complete_fetches();
+  const double copy_count = count_group_copies(ring);
+  ProbeNode& probe = add_probe(*ring[0]);
+  probe.limit_rate(2000);
+  std::vector<const ProbeNode::Request*> requests;
+  for (GenerationIndex index = 0; index < 80; ++index) {
+    requests.push_back(&probe.send_interest({get_key(index)}));
+    network.run_for(20ms);
+  }
+  probe.cancel_request(*requests.back());
+  requests.pop_back();
+  network.run_for(8s);  // The probe needs 9 s in all.
+  for (const ProbeNode::Request* request : requests)
+    EXPECT_EQ(request->verified_slice_count, kGenerationSize * kStripeCount);
+  add_client({{ring[2]->host}});
+  complete_fetches();
+  EXPECT_NEAR(count_group_copies(ring), copy_count, 0.01);
+}
+
+TEST_F(RouterNetworkTest, MissesThatWaitForTheUplinkEvictNothing) {
+  const testbed::HostId origin = add_origin(100);
+  const TestRouter& edge =
+      add_router({{origin, make_symmetric_link(20, 20ms)}}, {.cache_size_bytes = 16 << 20});
+  ProbeNode& probe = add_probe(edge);
+  for (GenerationIndex index = 0; index < 64; ++index) probe.send_interest({get_key(index)});
+  network.run_for(9s);
+  const double generation_count = edge.get_metric("rankcast_cache_generations");
+  for (GenerationIndex index = 64; index < 100; ++index) probe.send_interest({get_key(index)});
+  network.run_for(500ms);
+  EXPECT_GE(edge.get_metric("rankcast_cache_generations"), generation_count - 10);
+}
+
 TEST_F(DetourTest, PeersWithTheSmallestCacheDoNotDeadlock) {
   const auto ring =
       add_ring(4, {add_origin(30), make_symmetric_link(20, 20ms)}, {.cache_size_bytes = kMinCacheSizeBytes});
