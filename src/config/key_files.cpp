@@ -83,8 +83,8 @@ FaceTableOptions make_face_options(Role role, const IdentityPointer& identity) {
           .node_id = generate_node_id(),
           .identity = identity,
           .random_seed = generate_random_seed(),
-          .wall_clock_offset = std::chrono::system_clock::now().time_since_epoch() -
-                               std::chrono::steady_clock::now().time_since_epoch()};
+          .probe_clock = ProbeClock(std::chrono::system_clock::now().time_since_epoch() -
+                                    std::chrono::steady_clock::now().time_since_epoch())};
 }
 
 }  // namespace rankcast

@@ -21,17 +21,6 @@ inline constexpr double kClientInitialWindowPackets = 32;
 /// that of each node behind it.
 inline constexpr double kPeerInitialWindowPackets = 256;
 
-/// Below this CongestionSummary::agreement, the faces are on different bottlenecks and have no fair rate.
-inline constexpr double kMinCrowdAgreement = 0.5;
-
-/// Jitter makes many private links look shared.
-inline constexpr double kMinSharedFraction = 0.59;
-
-/// Returns whether so many faces share one bottleneck that a new face probably does too.
-inline bool is_crowd_dominant(const CongestionSummary& summary) {
-  return summary.shared_fraction > kMinSharedFraction && summary.agreement > kMinCrowdAgreement;
-}
-
 /// The arrival of one Data packet that is not a duplicate.
 struct DataArrival {
   uint64_t sequence_number = 0;  ///< Consecutive from 0 at the sender, so gaps are losses or reordering.
@@ -39,6 +28,8 @@ struct DataArrival {
   bool is_application_limited =
       false;  ///< The sender had nothing to send at some time since the previous packet.
   bool is_congestion_marked = false;  ///< By ECN.
+  bool is_streamed =
+      false;  ///< A kernel has paced and batched the packets, so their spacing shows no link rate.
 };
 
 /// What the receiver tells the sender. All Data packets count as equal, about 1,220 IP bytes.
@@ -57,8 +48,8 @@ class CongestionController {
   /// Returns true to send feedback immediately.
   virtual bool handle_data(TimePoint now, const DataArrival& arrival) = 0;
 
-  /// Reports the latest summary of the sender's ReportPool.
-  virtual void handle_summary(const CongestionSummary& /*summary*/) {}
+  /// Reports the latest result of RatePool::compute_hint_pps() at the sender.
+  virtual void handle_rate_hint(double /*goodput_pps*/) {}
 
   /// See FaceTable::set_coupled_rate().
   virtual void set_coupled_rate(double /*goodput_pps*/) {}
@@ -77,8 +68,7 @@ class CongestionController {
   /// Returns the rate of the slowest link of the path, or 0 if it is unknown.
   [[nodiscard]] virtual double get_link_rate_pps() const { return 0; }
 
-  /// Returns whether loss limits the rate although no queue forms, and no crowd explains it. In a crowd, a
-  /// change to TCP would gain only what it takes from the other consoles.
+  /// Returns whether loss limits the rate although no queue forms.
   [[nodiscard]] virtual bool is_policed() const { return false; }
 
   /// Returns whether the capacity has not been reached yet, so that the delivery rate is only a lower bound.

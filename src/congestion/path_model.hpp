@@ -17,24 +17,24 @@ inline constexpr double kMaxRandomLoss = 0.35;
 /// The delay of an idle path varies by less than this.
 inline constexpr double kIdleNoiseSeconds = 0.0002;
 
-/// A crowd with a shorter queue than this is limited by policers, if at all.
-inline constexpr Duration kMinCrowdQueueDelay = 1500us;
-
-/// While a crowd has no congestion, a new flow assumes this multiple of the fair rate.
-inline constexpr double kUncongestedFairRateGain = 1.65;
-
 /// A sample ends at the first burst after this time, however few packets it has.
 inline constexpr double kMaxSampleSeconds = 0.03;
 
-enum class ControlState : uint8_t {
-  kStartup,  ///< No congestion yet. The rate rises to the link rate, or on a busy link towards the fair rate.
-  kJoining,  ///< The base delay can include a queue until a drain, so the rate stays below the fair rate.
-  kSteady,   ///< The rate laws decide.
-  kCompeting,  ///< Other traffic keeps the queue above the target, so the rate has a lower bound.
-};
+inline constexpr double kTargetDelayPerJitter = 1.5;
+
+/// A queue below this fraction of the target delay counts as empty.
+inline constexpr double kEmptyQueueFraction = 0.25;
+
+/// The time constant of the arrival rate, in loop delays.
+inline constexpr double kRateSmoothingLoops = 0.81;
+
+/// How long peaks, overflows and the growth of a competitor are remembered.
+inline constexpr double kMemorySeconds = 6.2;
 
 /// Rates count lost packets too.
 struct PathModel {
+  bool is_in_startup = true;
+  bool has_baseline = false;
   double base_rtt_s = 0;
   double sample_duration_s = 0;  ///< 0 before the first sample.
 
@@ -43,18 +43,17 @@ struct PathModel {
   double link_rate_pps = 0;  ///< See LinkRateEstimator.
   double max_link_rate_pps = 0;
 
-  /// Behind fair queueing, `link_rate_pps` is the share of this flow except while the queue is empty.
-  double peak_link_rate_pps = 0;
-
   double queue_delay_s = 0;
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
+  double peak_queue_delay_s = 0;  ///< Includes the pulses, and follows them downwards only slowly.
   double jitter_s = 0;
 
-  double congestion_loss = 0;  ///< The loss that drains remove, plus ECN marks.
-  double own_loss = 0;         ///< See LossEstimator::get_own_loss().
-  double random_loss = 0;      ///< At most kSupportedLoss.
+  double random_loss = 0;  ///< At most kSupportedLoss.
   double recent_loss = 0;
-  bool is_loss_limited = false;               ///< Congestion loss has occurred recently.
+  double excess_loss = 0;        ///< The recent loss minus that of the baselines. It is unbiased, but noisy.
+  double loss_noise = 0;         ///< The standard error of `excess_loss`.
+  double congestion_loss = 0;    ///< The excess loss that is significant, plus ECN marks.
+  bool is_loss_limited = false;  ///< Congestion loss has occurred recently.
   double time_since_overflow_s = INFINITY;    ///< Since the congestion loss last exceeded its target.
   double time_since_deep_queue_s = INFINITY;  ///< Since the queueing delay was far above its target.
 
@@ -62,46 +61,29 @@ struct PathModel {
   /// together get the share of one flow, and take it from the least congested routers.
   double coupled_goodput_pps = 0;
 
-  CongestionSummary summary;  ///< From the sender.
+  double hint_pps = 0;            ///< See RatePool.
+  double pooled_goodput_pps = 0;  ///< This flow's goodput, with the delay that it has in the hint.
 
-  /// From 0 to 1: how certain it is that this flow shares one bottleneck with the faces of `summary`.
-  double crowd_confidence = 0;
-  double relative_weight = 1;  ///< The weight of this flow divided by their mean weight.
+  [[nodiscard]] double get_own_goodput_pps() const { return rate_pps * (1 - random_loss); }
+  [[nodiscard]] double get_goodput_pps() const { return get_own_goodput_pps() + coupled_goodput_pps; }
 
-  [[nodiscard]] double get_goodput_pps() const {
-    return (rate_pps * (1 - random_loss)) + coupled_goodput_pps;
+  /// Excludes the packets that an overload drops.
+  [[nodiscard]] double get_reported_goodput_pps() const {
+    return get_goodput_pps() * (1 - get_unexpected_loss());
   }
 
-  /// Returns this face's part of get_goodput_pps().
-  [[nodiscard]] double get_own_fraction() const { return rate_pps * (1 - random_loss) / get_goodput_pps(); }
+  /// Returns the logarithm of the hint over `goodput_pps`, from -1 to 1, or 0 without a hint.
+  [[nodiscard]] double compute_hint_error(double goodput_pps) const;
 
   /// Returns whether the buffer gives the delay law a signal long before it overflows.
-  [[nodiscard]] bool is_buffer_deep() const { return time_since_deep_queue_s < 3 * get_loss_window_s(); }
+  [[nodiscard]] bool is_buffer_deep() const { return time_since_deep_queue_s < 2 * get_loss_window_s(); }
 
   /// The equilibrium: the rate is constant when the queueing delay or the congestion loss is at its target.
-  /// Both targets fall with the goodput, so the flows of one bottleneck converge to the same goodput.
   [[nodiscard]] double get_target_delay_s() const;
   [[nodiscard]] double get_target_loss() const;
 
-  /// Returns the weighted fair rate divided by this flow's goodput. Without a fair rate, a flow that has most
-  /// of a shared link compares itself with the other traffic.
-  [[nodiscard]] double get_fair_rate_ratio() const;
-  [[nodiscard]] double get_fair_rate_pps() const { return rate_pps * get_fair_rate_ratio(); }
-
-  /// Returns from 0 to 1 how far this flow's own delay and loss support multiplying its rate by `ratio`. An
-  /// increase needs signals near those of the crowd, and a decrease needs some congestion.
-  [[nodiscard]] double get_signal_support(double ratio) const;
-
-  [[nodiscard]] bool has_crowd_queue() const { return summary.queue_delay >= kMinCrowdQueueDelay; }
-
-  /// Without congestion, the fair rate is only a lower bound.
-  [[nodiscard]] bool is_crowd_congested() const {
-    return summary.excess_loss > kSummaryLossUnit ||
-           to_seconds(summary.queue_delay) > get_target_delay_s() / 4;
-  }
-
   /// A link's jitter spreads the packets of a burst, and waiting behind the bursts of other flows does not.
-  [[nodiscard]] bool is_dispersion_regular() const { return max_link_rate_pps < 1.15 * link_rate_pps; }
+  [[nodiscard]] bool is_dispersion_regular() const;
 
   /// Returns the part of the jitter that can occur without a queue.
   [[nodiscard]] double get_link_jitter_s() const;
@@ -118,10 +100,13 @@ struct PathModel {
 
   /// Returns the fraction of the slowest link that this flow uses.
   [[nodiscard]] double get_link_share() const;
-  [[nodiscard]] bool is_link_shared() const { return get_link_share() < 0.95; }
-  [[nodiscard]] double get_peak_link_share() const;
-  [[nodiscard]] bool may_be_in_crowd() const { return get_peak_link_share() < 0.95; }
-  [[nodiscard]] bool is_queue_empty() const { return queue_delay_s < get_target_delay_s() / 4; }
+  [[nodiscard]] bool is_link_shared() const;
+  [[nodiscard]] bool is_queue_empty() const;
+
+  /// Returns whether loss limits the rate before the queue reaches its target.
+  [[nodiscard]] bool is_buffer_short() const {
+    return is_loss_limited && mean_queue_delay_s < get_target_delay_s();
+  }
 };
 
 }  // namespace rankcast

@@ -42,7 +42,7 @@ std::optional<PathSample> PathSampler::add_arrival(TimePoint now, const DataArri
     // A run of late packets has been counted as one gap.
     const bool continues_run =
         arrival.sequence_number == std::exchange(late_run_end_, arrival.sequence_number + 1);
-    count_packets(arrival.send_time, {.received = 1, .gaps = continues_run ? 0.0 : -1.0});
+    sample_.counts.add_counts({.received = 1, .gaps = continues_run ? 0.0 : -1.0});
     return std::nullopt;
   }
   Duration send_spacing{};
@@ -53,10 +53,11 @@ std::optional<PathSample> PathSampler::add_arrival(TimePoint now, const DataArri
   newest_arrival_time_ = now;
   if (std::exchange(newest_arrival_, arrival) && send_spacing == 0ns) return std::nullopt;
 
-  const DrainPhase phase = get_drain_phase(arrival.send_time);
+  const ProbePhase phase = get_probe_phase(arrival.send_time);
   std::optional<PathSample> sample;
   if (phase != sample_.phase && sample_.burst_count > 0) {
-    sample_.includes_pause = phase < sample_.phase && send_spacing < kMaxFeedbackInterval;
+    sample_.includes_pause = (phase < sample_.phase || sample_.phase == ProbePhase::kPlateau) &&
+                             send_spacing < kMaxFeedbackInterval;
     sample = finish_interval();
   }
   sample_.phase = phase;
@@ -70,13 +71,12 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
   const double arrival_spacing_s = to_seconds(now - newest_arrival_time_);
   const double send_spacing_s = to_seconds(arrival.send_time - previous.send_time);
   uint64_t gap = arrival.sequence_number - previous.sequence_number - 1;
-  if (gap == 0 && send_spacing_s == 0) link_rate_.add_pair(arrival_spacing_s);
+  if (gap == 0 && send_spacing_s == 0) link_rate_.add_pair(arrival.is_streamed ? 0 : arrival_spacing_s);
   gap = std::exchange(is_next_gap_ignored_, false) ? 0 : std::min(gap, kMaxGapPackets);
-  if (gap > 0)
-    count_packets((previous.send_time + arrival.send_time) / 2,
-                  {.sent = static_cast<double>(gap), .gaps = 1});
-  count_packets(arrival.send_time,
-                {.sent = 1, .received = 1, .marked = arrival.is_congestion_marked ? 1.0 : 0.0});
+  sample_.counts.add_counts({.sent = static_cast<double>(gap + 1),
+                             .received = 1,
+                             .gaps = gap > 0 ? 1.0 : 0.0,
+                             .marked = arrival.is_congestion_marked ? 1.0 : 0.0});
 
   // The last burst before an empty queue can be a single repair, and pacing waits only for what was sent.
   uint64_t burst_packets = gap + allowance.burst_packets;
@@ -90,11 +90,6 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
       was_sender_idle ? std::min(arrival_spacing_s, paced_spacing_s) : arrival_spacing_s;
   sample_.duration_s += arrival_spacing_s;
   sample_.send_duration_s += send_spacing_s;
-}
-
-void PathSampler::count_packets(Duration send_time, const PacketCounts& counts) {
-  sample_.counts.add_counts(counts);
-  if (get_drain_phase(send_time) <= DrainPhase::kMeasure) sample_.drain_counts.add_counts(counts);
 }
 
 void PathSampler::add_burst(double delay_s, double send_spacing_s) {
@@ -114,22 +109,12 @@ void PathSampler::add_burst(double delay_s, double send_spacing_s) {
   jitter_s_ = std::lerp(jitter_s_, (2 * reversal_s) + (batch_duration_s_ / 2),
                         1 / std::min(++total_burst_count_, kJitterHistoryBursts));
 
-  if (std::max(delay_s - delay_run_.min_delay_s, delay_run_.max_delay_s - delay_s) > kIdleNoiseSeconds)
-    delay_run_ = {};
-  delay_run_ = {std::min(delay_run_.min_delay_s, delay_s), std::max(delay_run_.max_delay_s, delay_s),
-                delay_run_.burst_count + 1, delay_run_.duration_s + send_spacing_s};
-
   sample_.max_delay_step_s = std::max(sample_.max_delay_step_s, step_s);
   if (is_stalled_) return;
   if (sample_.burst_count == 0) sample_.min_delay_s = sample_.first_delay_s = delay_s;
   sample_.min_delay_s = std::min(sample_.min_delay_s, delay_s);
   sample_.last_delay_s = delay_s;
   sample_.mean_delay_s += (delay_s - sample_.mean_delay_s) / ++sample_.burst_count;
-}
-
-double PathSampler::get_idle_duration_s() const {
-  if (delay_run_.burst_count <= kMinSamplePackets || delay_run_.duration_s < kMaxSampleSeconds) return 0;
-  return has_delay_varied() ? delay_run_.duration_s : INFINITY;
 }
 
 bool PathSampler::is_interval_complete(double min_interval_s) const {

@@ -9,6 +9,9 @@
 
 namespace rankcast {
 
+/// Fewer bursts cannot tell jitter from a queue.
+inline constexpr double kMinJitterBursts = 10;
+
 struct PacketCounts {
   double sent = 0;      ///< From the sequence numbers, so random loss adds no noise to a rate.
   double received = 0;  ///< Can exceed `sent` after reordering.
@@ -23,10 +26,9 @@ struct PacketCounts {
 /// the offset between the clocks. They are those of the first packet of each burst, because the other packets
 /// also wait for their own burst.
 struct PathSample {
-  DrainPhase phase = DrainPhase::kNormal;
+  ProbePhase phase = ProbePhase::kNormal;
   bool includes_pause = false;  ///< A pause can be much of its duration, which then gives no rate.
   PacketCounts counts;
-  PacketCounts drain_counts;  ///< The part of `counts` that was sent at the reduced rate of a drain.
   double burst_count = 0;
   double duration_s = 0;
   double active_duration_s = 0;  ///< Without the time in which the sender was idle.
@@ -60,24 +62,10 @@ class PathSampler {
 
   /// Returns the typical variation of the delay from one burst to the next, without its trend.
   [[nodiscard]] double get_jitter_s() const { return jitter_s_; }
-  [[nodiscard]] bool is_jitter_known() const { return total_burst_count_ >= 10; }
-
-  /// Returns for how long the delay has been constant, which shows that no other traffic queues on the path.
-  /// Is infinite if the delay has never varied, and 0 until several bursts agree.
-  [[nodiscard]] double get_idle_duration_s() const;
-  [[nodiscard]] bool has_delay_varied() const { return delay_run_.burst_count < total_burst_count_; }
+  [[nodiscard]] bool is_jitter_known() const { return total_burst_count_ >= kMinJitterBursts; }
 
  private:
-  /// The latest bursts whose delays are within kIdleNoiseSeconds of each other.
-  struct DelayRun {
-    double min_delay_s = INFINITY;
-    double max_delay_s = -INFINITY;
-    double burst_count = 0;
-    double duration_s = 0;
-  };
-
   void add_packet(TimePoint now, const DataArrival& arrival, const SendAllowance& allowance);
-  void count_packets(Duration send_time, const PacketCounts& counts);
   void add_burst(double delay_s, double send_spacing_s);
   [[nodiscard]] bool is_interval_complete(double min_interval_s) const;
   PathSample finish_interval();
@@ -93,7 +81,6 @@ class PathSampler {
   double burst_delay_s_ = 0;
   double burst_delay_step_s_ = 0;
   double batch_duration_s_ = 0;  ///< The range of the send times of the bursts that arrived together.
-  DelayRun delay_run_;
 
   /// A host or a radio link has paused, and delivers the backlog at once. Those delays are not a queue.
   bool is_stalled_ = false;

@@ -7,8 +7,8 @@ namespace rankcast {
 namespace {
 
 // The multiples of the jitter by which the mean of one sample, and the delay of one burst, can deviate.
-constexpr double kSampleJitterMargin = 2.3;
-constexpr double kBurstJitterMargin = 4;
+constexpr double kSampleJitterMargin = 1.9;
+constexpr double kBurstJitterMargin = 3.6;
 
 /// Returns whether a change of this flow's rate has a visible effect on the queue. A full queue stays full.
 bool can_control_queue(const PathModel& model) {
@@ -21,25 +21,22 @@ void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model
   jitter_s_ = model.jitter_s;
   max_jitter_s_ = std::max(max_jitter_s_, model.get_link_jitter_s());
   if (std::isinf(get_base_delay_s())) min_sample_delay_s_ = sample.first_delay_s;
-  if (sample.phase != DrainPhase::kPause)
+  if (sample.phase != ProbePhase::kPause)
     min_sample_delay_s_ = std::min(min_sample_delay_s_, sample.mean_delay_s);
 }
 
-void QueueEstimator::add_drain(const DrainResult& drain, const PathModel& model) {
-  const double delay_s = std::min(
-      {drain.mean_delay_s, get_sample_bound_s(), drain.delay_after_s + (kBurstJitterMargin * max_jitter_s_)});
-  std::shift_right(drain_delays_s_.begin(), drain_delays_s_.end(), 1);
-  drain_delays_s_.front() = delay_s + jitter_s_;
+void QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {
+  const double baseline_s = probe.get_delay(ProbePhase::kBaseline).mean_s;
+  std::shift_right(baseline_delays_s_.begin(), baseline_delays_s_.end(), 1);
+  baseline_delays_s_.front() = std::min(baseline_s, get_sample_bound_s()) + jitter_s_;
   min_sample_delay_s_ = INFINITY;
   max_jitter_s_ = jitter_s_;
 
   // The pause of this flow alone would have shortened a queue by twice as much, so none is left.
-  const double min_decrease_s = model.get_link_share() * drain.pause_s / 2;
-  const bool is_delay_constant =
-      std::abs(drain.delay_before_s - drain.mean_delay_s) < min_decrease_s &&
-      drain.delay_before_s - drain.delay_after_s < min_decrease_s + (kBurstJitterMargin * jitter_s_);
+  const double min_decrease_s = model.get_link_share() * to_seconds(probe.plan.pause) / 2;
+  const bool is_delay_constant = std::abs(probe.delay_before_s - baseline_s) < min_decrease_s;
   if (is_delay_constant && can_control_queue(model) && model.get_unexpected_loss() == 0)
-    drain_delays_s_.fill(drain.mean_delay_s + jitter_s_);
+    baseline_delays_s_.fill(baseline_s + jitter_s_);
 }
 
 std::optional<double> QueueEstimator::detect_route_change(const PathSample& sample, const PathModel& model) {
@@ -65,18 +62,18 @@ std::optional<double> QueueEstimator::detect_route_change(const PathSample& samp
   const double increase_s = std::min(step.size_s, queue_delay_s);
   if (queue_delay_s < target_delay_s + noise_s) return std::nullopt;  // The rate was not lowered.
   min_sample_delay_s_ += increase_s;
-  for (double& delay_s : drain_delays_s_) delay_s += increase_s;
+  for (double& delay_s : baseline_delays_s_) delay_s += increase_s;
   return step.previous_rate_pps;
 }
 
 double QueueEstimator::get_sample_bound_s() const {
   // The first sample of a flow can be a single burst.
-  const double margin = std::isinf(drain_delays_s_.front()) ? kBurstJitterMargin : kSampleJitterMargin;
+  const double margin = std::isfinite(baseline_delays_s_.front()) ? kSampleJitterMargin : kBurstJitterMargin;
   return min_sample_delay_s_ + (margin * max_jitter_s_);
 }
 
 double QueueEstimator::get_base_delay_s() const {
-  return std::min(get_sample_bound_s(), std::ranges::min(drain_delays_s_) - jitter_s_);
+  return std::min(get_sample_bound_s(), std::ranges::min(baseline_delays_s_) - jitter_s_);
 }
 
 double QueueEstimator::get_queue_delay_s(double delay_s) const {

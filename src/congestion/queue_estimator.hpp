@@ -4,18 +4,20 @@
 #include <array>
 #include <cmath>
 
-#include "congestion/drain_meter.hpp"
 #include "congestion/path_model.hpp"
+#include "congestion/probe_meter.hpp"
 
 namespace rankcast {
 
-/// Tracks the base delay, which is the delay with empty queues: the lowest delay of the recent drains.
+/// Tracks the base delay, which is the delay with empty queues: the lowest delay of the recent baselines.
 class QueueEstimator {
  public:
-  QueueEstimator() { drain_delays_s_.fill(INFINITY); }
+  QueueEstimator() { baseline_delays_s_.fill(INFINITY); }
 
   void add_sample(const PathSample& sample, const PathModel& model);
-  void add_drain(const DrainResult& drain, const PathModel& model);
+
+  /// Requires a baseline.
+  void add_probe(const ProbeResult& probe, const PathModel& model);
 
   /// A longer route shows as a step of the delay that a lower rate does not undo. In that case, adopts the
   /// new base delay and returns the rate from before the step.
@@ -24,7 +26,7 @@ class QueueEstimator {
   [[nodiscard]] double get_queue_delay_s(double delay_s) const;
 
  private:
-  static constexpr size_t kBaseDelayDrainCount = 8;
+  static constexpr size_t kBaselineCount = 8;
 
   struct DelayStep {
     double size_s = 0;
@@ -33,15 +35,15 @@ class QueueEstimator {
     double duration_s = 0;  ///< For which the delay has stayed at `delay_s`.
   };
 
-  /// Returns the upper bound on the base delay that the samples since the last drain give.
+  /// Returns the upper bound on the base delay that the samples since the last baseline give.
   [[nodiscard]] double get_sample_bound_s() const;
   [[nodiscard]] double get_base_delay_s() const;
 
   /// Newest first. Each includes the jitter of its time: jitter that preserves the order falls with the rate,
   /// and the mean delay rises by about as much.
-  std::array<double, kBaseDelayDrainCount> drain_delays_s_{};
-  double min_sample_delay_s_ = INFINITY;  ///< Since the last drain.
-  double max_jitter_s_ = 0;               ///< Since the last drain.
+  std::array<double, kBaselineCount> baseline_delays_s_{};
+  double min_sample_delay_s_ = INFINITY;  ///< Since the last baseline.
+  double max_jitter_s_ = 0;               ///< Since the last baseline.
   double jitter_s_ = 0;
   std::optional<DelayStep> step_;
 };

@@ -7,65 +7,51 @@ namespace rankcast {
 namespace {
 
 /// The fraction of the delay error that one loop delay removes.
-constexpr double kDelayGain = 0.8;
-
-/// The fair rate is a mean over many flows, so it follows the reductions of one flow much less.
-constexpr double kCrowdDelayGain = 1.6;
+constexpr double kDelayGain = 1.2;
 
 // A step is the relative change of the rate in one loop delay, or in one loss window.
-constexpr double kMaxStep = 0.45;
-constexpr double kMaxLossStep = 0.2;
+constexpr double kMaxStep = 0.51;
+constexpr double kMaxLossStep = 0.31;
 
-/// The time per doubling of the loss law's boost.
-constexpr double kLossBoostWindows = 1.7;
-
-// The limits on one increase towards the fair rate, and towards an earlier share of the link.
-constexpr double kMaxFairRateGain = 1.5;
+/// The limit on one increase towards an earlier share of the link.
 constexpr double kMaxLinkRateGain = 3;
 
-/// In overload, a flow approaches the fair rate at least this fast, whatever the confidence is.
-constexpr double kOverloadExponent = 0.14;
+/// The time per doubling of the loss law's boost.
+constexpr double kLossBoostWindows = 2.6;
 
-/// Returns the rate that a law multiplies by its gain: the fair rate in a crowd, and otherwise
-/// `own_rate_pps`.
-double compute_base_rate_pps(const PathModel& model, double own_rate_pps) {
-  const double ratio = std::min(model.get_fair_rate_pps() / own_rate_pps, kMaxFairRateGain);
-  // A flow that fills its link with the help of other routers leaves a congested one to its crowd.
-  if (!model.may_be_in_crowd() && model.is_crowd_congested())
-    return own_rate_pps * std::pow(model.get_own_fraction(), kOverloadExponent * model.crowd_confidence);
-  if (!model.may_be_in_crowd()) return own_rate_pps;
-  // The delay does not show whether a fair rate applies, but without one, its jitter shows other traffic.
-  const bool is_overloaded =
-      model.congestion_loss > 0 || (model.summary.fair_rate_pps == 0 && model.jitter_s > kIdleNoiseSeconds &&
-                                    model.mean_queue_delay_s > model.get_target_delay_s());
-  return own_rate_pps * std::pow(ratio, std::max(model.crowd_confidence * model.get_signal_support(ratio),
-                                                 is_overloaded ? kOverloadExponent : 0));
-}
+/// In standard errors. Noise alone must not lower the rate for long.
+constexpr double kNoiseAllowance = 0.2;
+
+// The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
+constexpr double kHintIncreaseGain = 0.67;
+constexpr double kHintDecreaseGain = 6.9;
+constexpr double kDecreaseMargin = 0.35;
+constexpr double kHintWindows = 36;
 
 }  // namespace
 
-double DelayLaw::update_rate(const PathSample& sample, const PathModel& model) {
+double DelayLaw::update_rate(const PathSample& sample, const PathModel& model, double drift) {
   const double loop_delay_s = model.get_loop_delay_s();
   const double target_delay_s = model.get_target_delay_s();
   const double error_s = target_delay_s - model.queue_delay_s;
   if (error_s < 0 || model.congestion_loss > 0) record_congestion(model);
 
-  const bool is_probing = std::max(model.queue_delay_s, model.mean_queue_delay_s) < target_delay_s / 4;
+  // Until its first baseline, a face takes the queue of the faces that it joins for base delay.
+  const bool is_probing = (model.has_baseline || model.coupled_goodput_pps == 0) && model.is_queue_empty() &&
+                          model.mean_queue_delay_s < kEmptyQueueFraction * target_delay_s;
   const double loop_count = sample.was_sender_idle() ? 0 : sample.duration_s / loop_delay_s;
   boost_ = is_probing ? std::min(boost_ * std::exp2(loop_count), 1e6) : 1;
+  // Other flows never lower a rate at which the queue is empty.
+  if (drift < 0) drift *= std::min(1.0, model.queue_delay_s / target_delay_s);
   const double step = std::clamp(
-      boost_ *
-          std::lerp(kDelayGain, kCrowdDelayGain, model.crowd_confidence * (1 - model.get_peak_link_share())) *
-          error_s / loop_delay_s,
+      (boost_ * kDelayGain * error_s / loop_delay_s) + ((1 + kRateSmoothingLoops) * loop_delay_s * drift),
       -kMaxStep / (1 + kMaxStep), kMaxStep);
-  const double rate_pps =
-      compute_base_rate_pps(model, std::min(model.rate_pps, model.max_link_rate_pps)) * (1 + step);
+  const double rate_pps = std::min(model.rate_pps, model.max_link_rate_pps) * (1 + step);
   if (!model.is_queue_empty()) return rate_pps;
 
   const double previous_share_pps = congested_rate_pps_ * model.link_rate_pps / congested_link_rate_pps_;
   if (!std::isfinite(previous_share_pps)) return rate_pps;
-  return std::max(rate_pps, (1 - model.crowd_confidence) *
-                                std::min(previous_share_pps, kMaxLinkRateGain * model.rate_pps));
+  return std::max(rate_pps, std::min(previous_share_pps, kMaxLinkRateGain * model.rate_pps));
 }
 
 void DelayLaw::record_congestion(const PathModel& model) {
@@ -79,14 +65,35 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
   const double weight = std::exp(-window_count);
   packet_count_ = (weight * packet_count_) + (rate_pps * sample.active_duration_s);
   duration_s_ = (weight * duration_s_) + sample.active_duration_s;
+  const double share_step = update_share_step(window_count, model);
 
-  const double error = model.get_target_loss() - model.congestion_loss;
-  boost_ = error > 0 ? boost_ * std::exp2(window_count / kLossBoostWindows) : 1;
+  if (model.congestion_loss > model.get_target_loss()) boost_ = 1;
   if (model.congestion_loss == 0 && model.is_buffer_deep()) boost_ = INFINITY;
+  // The law is linear, so the noise of many flows cancels at their bottleneck.
+  const double loss =
+      std::max(model.excess_loss, model.congestion_loss > 0 ? model.congestion_loss : -model.loss_noise);
+  const double noise_allowance = kNoiseAllowance * model.loss_noise;
+  const double headroom = std::clamp(1 - (loss / (model.get_target_loss() + noise_allowance)), -1.0, 1.0);
+  boost_ = std::max(1.0, boost_ * std::exp2(headroom * window_count / kLossBoostWindows));
+  const double growth = boost_ * model.get_target_loss();
+  if (growth >= kMaxLossStep) return boost_ = INFINITY;
+  return packet_count_ / duration_s_ *
+         std::max(1 + growth + noise_allowance - loss + share_step, 1 - (2 * kMaxStep));
+}
 
-  const double step = boost_ * error;
-  if (step >= kMaxLossStep) return INFINITY;
-  return compute_base_rate_pps(model, packet_count_ / duration_s_) * (1 + step);
+double LossLaw::update_share_step(double window_count, const PathModel& model) {
+  // A flow that has most of a shared link has more than its share, whatever the sender knows.
+  const double max_error = model.is_link_shared() ? -std::log(2 * model.get_link_share()) : 0;
+  const double error = std::min(model.compute_hint_error(model.get_reported_goodput_pps()), max_error);
+  mean_excess_loss_ = std::lerp(mean_excess_loss_, model.excess_loss, std::min(1.0, window_count));
+  lasting_hint_error_ = std::lerp(lasting_hint_error_, model.is_loss_limited ? std::max(error, 0.0) : 0,
+                                  std::min(1.0, window_count / kHintWindows));
+
+  // The other flows can have policers of their own. So an increase fades unless it succeeds, and only the
+  // flow's own loss supports a decrease.
+  if (error > 0) return kHintIncreaseGain * std::max(0.0, error - lasting_hint_error_);
+  return error * std::clamp(kHintDecreaseGain * (mean_excess_loss_ - (kDecreaseMargin * model.loss_noise)),
+                            0.0, kHintIncreaseGain);
 }
 
 }  // namespace rankcast

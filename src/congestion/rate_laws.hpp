@@ -1,6 +1,5 @@
-// The two control laws. Each multiplies the arrival rate, or in a crowd the fair rate, by a gain, and the
-// lower result is the pacing rate. Those rates add up to the capacity, so the loop gain does not depend on
-// the number of flows.
+// The two control laws. Each multiplies the arrival rate by a gain, and the lower result is the pacing rate.
+// The arrival rates add up to the capacity, so the loop gain does not depend on the number of flows.
 #pragma once
 
 #include "congestion/path_model.hpp"
@@ -11,7 +10,8 @@ namespace rankcast {
 /// Steers the queueing delay to its target.
 class DelayLaw {
  public:
-  double update_rate(const PathSample& sample, const PathModel& model);
+  /// `drift` is the result of ShareEstimator::compute_drift().
+  double update_rate(const PathSample& sample, const PathModel& model, double drift);
 
   /// Remembers the share of the link rate to return to when the queue is empty.
   void record_congestion(const PathModel& model);
@@ -29,12 +29,18 @@ class LossLaw {
   double update_rate(const PathSample& sample, const PathModel& model);
 
  private:
-  double boost_ =
-      INFINITY;  ///< Multiplies the step, and grows exponentially while the loss is below its target.
+  /// Returns the part of the step that leads to the rate of the other flows.
+  double update_share_step(double window_count, const PathModel& model);
+
+  /// Multiplies the target, and grows exponentially while the loss is below it.
+  double boost_ = INFINITY;
 
   // The mean rate has the same window as the loss, so that a reduction is not repeated.
   double packet_count_ = 0;
   double duration_s_ = 0;
+
+  double mean_excess_loss_ = 0;
+  double lasting_hint_error_ = 0;
 };
 
 }  // namespace rankcast

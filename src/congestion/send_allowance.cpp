@@ -8,40 +8,39 @@ namespace {
 // A burst costs the sender one system call, so it is as long as the path permits. On a shared link it delays
 // the packets of other flows, and occupies the slowest link for a shorter time.
 constexpr double kMaxBurstSeconds = 0.014;
-constexpr double kSharedBurstSeconds = 0.001;
-constexpr double kBurstJitterSeconds = 0.0003;
+constexpr double kSharedBurstSeconds = 0.0011;
+constexpr double kBurstJitterSeconds = 0.00027;
 constexpr double kMaxBurstPackets = 48;
+
+/// Below this rate, pairs would leave phases of the probes without a packet.
+constexpr double kMinPairRatePps = 70;
+
 constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported queue.
-constexpr double kOverflowMemorySeconds = 10;
 
 // Pacing controls the queue. The window only stops a sender that has lost this many feedback packets in a
 // row.
 constexpr double kFeedbackLossTolerance = 16;
 constexpr double kMaxWindowMarginSeconds = 2;
 
-/// The part of a pause that the refill does not make up for, in target delays. It is the cost of a drain.
+/// The part of a pause that the pulse does not make up for, in target delays. It is the cost of the probes.
 constexpr double kPauseMargin = 0.25;
 
-/// A flow that starts beside others takes their queue for base delay, and pauses this much longer to find it.
-constexpr double kHiddenQueueSeconds = 0.008;
-
 /// With congestion loss, the pause and the depth each withhold this many times the overload.
-constexpr double kDrainPerLoss = 2;
+constexpr double kDepthPerLoss = 1.7;
 
-/// While the delay is far below its target, this much of the loss may be overload that no drain has shown
-/// yet.
-constexpr double kMaxSuspectedLoss = 0.04;
+/// This much of the loss of a loss-limited flow may be overload that the baselines have not shown.
+constexpr double kSuspectedLossFraction = 0.44;
 
-double compute_burst_packets(const PathModel& model, ControlState state) {
+double compute_burst_packets(const PathModel& model) {
   const double max_packets = std::min(kMaxBurstSeconds * model.rate_pps, kMaxBurstPackets);
   // A full buffer drops most from the flow with the longest bursts. Pairs measure the link rate.
   const bool is_buffer_full = model.congestion_loss > 0.02 && !model.is_buffer_deep();
+  if (model.rate_pps < kMinPairRatePps && model.is_link_shared()) return 1;
   if (max_packets < 2 || is_buffer_full) return 2;
 
   // After an overflow, the present queue is the only evidence that the buffer holds a burst.
   const double buffer_packets = std::max(kSafeBurstPackets, 1.5 * model.mean_queue_delay_s * model.rate_pps);
-  const bool may_fill_buffer = state != ControlState::kStartup &&
-                               model.time_since_overflow_s > kOverflowMemorySeconds &&
+  const bool may_fill_buffer = !model.is_in_startup && model.time_since_overflow_s > 2 * kMemorySeconds &&
                                model.mean_queue_delay_s > model.get_target_delay_s() / 2;
   if (model.peak_rate_pps < 0.9 * model.link_rate_pps) {
     const double short_packets =
@@ -49,17 +48,16 @@ double compute_burst_packets(const PathModel& model, ControlState state) {
     // In a crowd, the slowest link is often not the shared one. The jitter shows how much bursts delay
     // others.
     const double headroom = std::clamp(2 - (model.jitter_s / kBurstJitterSeconds), 0.0, 1.0);
-    return std::lerp(short_packets, max_packets,
-                     may_fill_buffer && !model.is_loss_limited ? model.crowd_confidence * headroom : 0);
+    return std::lerp(short_packets, max_packets, may_fill_buffer && !model.is_loss_limited ? headroom : 0);
   }
   return may_fill_buffer ? max_packets : std::min(buffer_packets, max_packets);
 }
 
-double compute_window_packets(const PathModel& model, ControlState state, double pacing_rate_pps) {
+double compute_window_packets(const PathModel& model, double pacing_rate_pps) {
   const bool has_sample = model.sample_duration_s > 0;
   // Only a rate that may be far too high needs a small window, which one loss burst can exhaust.
   const bool is_rate_untested =
-      state == ControlState::kStartup && (!has_sample || pacing_rate_pps > 1.5 * model.rate_pps);
+      model.is_in_startup && (!has_sample || pacing_rate_pps > 1.5 * model.rate_pps);
   const double margin_s =
       is_rate_untested
           ? (2 * model.get_min_sample_interval_s()) + (has_sample ? model.get_target_delay_s() : 0)
@@ -71,32 +69,30 @@ double compute_window_packets(const PathModel& model, ControlState state, double
 
 }  // namespace
 
-SendAllowance compute_send_allowance(const PathModel& model, ControlState state, double pacing_rate_pps) {
+SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_pps) {
   return {.pacing_rate_pps = pacing_rate_pps,
-          .window_packets = static_cast<uint32_t>(compute_window_packets(model, state, pacing_rate_pps)),
-          .burst_packets = static_cast<uint32_t>(compute_burst_packets(model, state)),
+          .window_packets = static_cast<uint32_t>(compute_window_packets(model, pacing_rate_pps)),
+          .burst_packets = static_cast<uint32_t>(compute_burst_packets(model)),
           .feedback_interval = from_seconds(model.get_feedback_interval_s())};
 }
 
-DrainPlan compute_drain_plan(const PathModel& model, ControlState state) {
-  // Overload that persists through a drain would be learned as random loss.
-  const bool lacks_queue = model.mean_queue_delay_s < model.get_target_delay_s() / 2;
-  double loss = std::max(model.congestion_loss,
-                         lacks_queue || model.may_be_in_crowd() ? model.get_unexpected_loss() : 0);
-  if (state != ControlState::kStartup && lacks_queue)
-    loss = std::max(loss, std::min(model.recent_loss, kMaxSuspectedLoss));
-  const double depth = std::min(kDrainPerLoss * loss, kMaxDrainDepth);
-  if (state == ControlState::kStartup) return {.depth = depth};
-
+ProbePlan compute_probe_plan(const PathModel& model, double pulse_s) {
+  // Overload that persists through the baseline would be learned as random loss.
+  const bool may_be_overloaded =
+      model.is_link_shared() || model.mean_queue_delay_s < model.get_target_delay_s() / 2;
+  const double loss = std::max({model.congestion_loss, may_be_overloaded ? model.get_unexpected_loss() : 0,
+                                model.is_loss_limited ? kSuspectedLossFraction * model.recent_loss : 0});
+  const double depth = std::min(kDepthPerLoss * loss, kMaxProbeDepth);
+  const double margin_s = (kPauseMargin * model.get_target_delay_s()) +
+                          (depth * to_seconds(get_phase_duration(ProbePhase::kBaseline)));
   const auto limit_time = [](double time_s) {
-    return from_seconds(std::min(time_s, to_seconds(kMaxDrainPause)));
+    return from_seconds(std::min(time_s, to_seconds(kMaxProbePause)));
   };
-  const double hidden_queue_s = state == ControlState::kJoining ? kHiddenQueueSeconds : 0;
-  const double margin_s = hidden_queue_s + (kPauseMargin * model.get_target_delay_s()) +
-                          (depth * to_seconds(kDrainMeasureEnd - kMaxDrainPause));
+  // Without a share to find, the pulse only restores the queue.
   return {.pause = limit_time(model.mean_queue_delay_s + margin_s),
           .depth = depth,
-          .refill = limit_time(model.mean_queue_delay_s)};
+          .pulse = limit_time(pulse_s > 0 ? pulse_s : model.mean_queue_delay_s),
+          .has_return_pause = pulse_s > 0};
 }
 
 }  // namespace rankcast

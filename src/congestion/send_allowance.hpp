@@ -1,13 +1,14 @@
-// Sizes the window, the bursts and the drain for a pacing rate.
+// Derives the sender's instructions, other than the rate, from the model of the path.
 #pragma once
 
 #include "congestion/path_model.hpp"
 
 namespace rankcast {
 
-/// The result has an empty report.
-SendAllowance compute_send_allowance(const PathModel& model, ControlState state, double pacing_rate_pps);
+/// Leaves the report empty.
+SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_pps);
 
-DrainPlan compute_drain_plan(const PathModel& model, ControlState state);
+/// `pulse_s` is the result of ShareEstimator::compute_pulse_s().
+ProbePlan compute_probe_plan(const PathModel& model, double pulse_s);
 
 }  // namespace rankcast

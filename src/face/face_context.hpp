@@ -2,11 +2,11 @@
 #pragma once
 
 #include "base/random.hpp"
-#include "congestion/report_pool.hpp"
+#include "congestion/rate_pool.hpp"
 #include "face/face_counters.hpp"
 #include "face/face_options.hpp"
+#include "face/pacer.hpp"
 #include "face/session_limits.hpp"
-#include "face/udp/pacer.hpp"
 #include "face/udp/probe_limiter.hpp"
 #include "identity/revocation.hpp"
 #include "wire/handshake_packet.hpp"
@@ -40,6 +40,12 @@ struct FaceContext {
   [[nodiscard]] bool is_anonymous(const FaceInfo& info) const {
     return options.role == Role::kClient || info.is_incoming_client();
   }
+
+  /// Returns whether the ends of the face align their probe clocks.
+  [[nodiscard]] bool is_clock_shared(const FaceInfo& info) const {
+    const auto is_daemon = [](Role role) { return role == Role::kRouter || role == Role::kOrigin; };
+    return is_daemon(options.role) && is_daemon(info.remote_role);
+  }
   [[nodiscard]] const SessionLimits& get_limits(const FaceInfo& info) const {
     return is_anonymous(info) ? kAnonymousLimits : kAuthenticatedLimits;
   }
@@ -64,9 +70,9 @@ struct FaceContext {
             .parameters = encode_session_parameters(get_parameters(confirm.hello.role))};
   }
 
-  /// A face to a peer serves many clients, so the fair rate of one client must not limit it.
-  ReportPool& get_report_pool(Role remote_role) {
-    return remote_role == Role::kClient ? client_report_pool : peer_report_pool;
+  /// A face to a peer serves many clients, so the rate of one client must not limit it.
+  RatePool& get_rate_pool(Role remote_role) {
+    return remote_role == Role::kClient ? client_rate_pool : peer_rate_pool;
   }
 
   FaceTableOptions options;
@@ -76,8 +82,8 @@ struct FaceContext {
   Random random;
   FaceCounters counters;
   ProbeLimiter probe_limiter;  ///< Limits nothing unless the role is kClient.
-  ReportPool client_report_pool;
-  ReportPool peer_report_pool;
+  RatePool client_rate_pool;
+  RatePool peer_rate_pool;
   std::vector<FaceListener*> listeners;
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/address.hpp"
+#include "congestion/probe_clock.hpp"
 #include "face/experiment_hooks.hpp"
 #include "face/face_events.hpp"
 #include "identity/identity.hpp"
@@ -23,10 +24,7 @@ struct FaceTableOptions {
   SessionParameters client_parameters;            ///< Announced in sessions that have a client at either end.
   std::shared_ptr<EgressLimiter> egress_limiter;  ///< If set, caps the traffic to clients of all its tables.
 
-  /// The wall clock minus the monotonic clock. Data timestamps include it, so that all senders with
-  /// synchronized clocks drain at the same time.
-  Duration wall_clock_offset{};
-
+  ProbeClock probe_clock;  ///< The tables of one node have copies of one clock.
   ExperimentHooks hooks;
 };
 

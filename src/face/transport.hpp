@@ -57,7 +57,7 @@ class Transport {
   virtual void set_receive_rate_limit(std::optional<double> rate_pps) = 0;
 
   /// See FaceTable::set_coupled_rate().
-  virtual void set_coupled_rate(double /*goodput_pps*/) {}
+  virtual void set_coupled_rate(double goodput_pps) = 0;
   virtual LinkEstimate get_link_estimate() = 0;
 
   /// Runs the timers that are due, and sends. It is called at get_deadline(), and after any other operation

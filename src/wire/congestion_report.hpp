@@ -1,48 +1,39 @@
-// What receivers tell their sender about congestion, and the summary that it returns to all of them.
+// What a receiver tells its sender besides the rate, and the hint that the sender returns.
 #pragma once
 
-#include <optional>
-
-#include "wire/drain_schedule.hpp"
+#include "wire/probe_schedule.hpp"
 
 namespace rankcast {
 
 enum class LinkUse : uint8_t {
-  kUnknown,  ///< The face is in start-up.
-  kPrivate,  ///< The face fills its slowest link, or its sender is idle.
+  kUnknown,  ///< The face is new.
+  kPrivate,  ///< The face fills its slowest link, or has found no limit.
   kShared,   ///< Other traffic or a policer limits the face.
 };
 
-/// Encoding rounds the values and limits their range.
+/// Faces whose signatures differ by at most 1 in each byte probably have the same bottleneck.
+using BottleneckSignature = std::array<uint8_t, 2>;
+inline constexpr BottleneckSignature kNoSignature{};
+
+/// The first byte of the signature of a face that loss limits.
+inline constexpr uint8_t kLossSignatureRow = 255;
+
+/// Encoding rounds the values of the plan and limits their range.
 struct CongestionReport {
-  DrainPlan drain_plan;
-  std::optional<double> excess_loss;  ///< The loss rate outside drains minus the loss rate inside them.
+  ProbePlan probe_plan;
   LinkUse link_use = LinkUse::kUnknown;
-  double agreement = 0;  ///< From 0 to 1: how close the rate, the delay and the loss are to the summary.
-  double weight = 1;     ///< The face's claim on a shared link, relative to that of other faces.
-  uint32_t goodput_pps = 0;
+  BottleneckSignature signature{};
+  uint32_t goodput_pps =
+      0;  ///< Includes the receiver's other faces on the same link. 0 before the first Data.
 
   bool operator==(const CongestionReport&) const = default;
 };
 
-/// The resolution of CongestionSummary::excess_loss.
-inline constexpr double kSummaryLossUnit = 1.0 / 512;
-
-/// Describes the faces of one sender that report LinkUse::kShared. With fewer than two, it is the default.
-struct CongestionSummary {
-  double excess_loss = 0;      ///< A lower confidence bound on their mean.
-  uint32_t fair_rate_pps = 0;  ///< Their total goodput, divided among them and the faces in start-up.
-  double mean_weight = 1;
-  double agreement = 0;        ///< Their mean. It is near 1 if they share one bottleneck.
-  double shared_fraction = 0;  ///< Their part of all faces past start-up.
-  Duration queue_delay{};      ///< The mean of their DrainPlan::refill.
-
-  bool operator==(const CongestionSummary&) const = default;
-};
-
 void write_congestion_report(ByteWriter& writer, const CongestionReport& report);
 CongestionReport read_congestion_report(ByteReader& reader);
-void write_congestion_summary(ByteWriter& writer, const CongestionSummary& summary);
-CongestionSummary read_congestion_summary(ByteReader& reader);
+
+/// A rate hint is the mean goodput of similar faces of the sender, in packets per second.
+void write_rate_hint(ByteWriter& writer, uint32_t hint_pps);
+uint32_t read_rate_hint(ByteReader& reader);
 
 }  // namespace rankcast

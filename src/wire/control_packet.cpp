@@ -16,8 +16,13 @@ constexpr uint32_t kPathChallengeFlag = 0x200;
 constexpr uint32_t kPathResponseFlag = 0x400;
 constexpr uint32_t kCloseFlag = 0x800;
 constexpr uint32_t kCongestionReportFlag = 0x1000;
-constexpr uint32_t kCongestionSummaryFlag = 0x2000;
+constexpr uint32_t kRateHintFlag = 0x2000;
 constexpr uint32_t kExtensionsFlag = 0x4000;  // Higher flags have no fields, so a reader can ignore them.
+
+constexpr uint64_t kProbeTimeType = 1;
+
+// About 140 years, so that sums of times cannot overflow.
+constexpr uint64_t kMaxProbeTicks = uint64_t{1} << 50;
 
 // Keeps sums of numbers from overflowing.
 constexpr uint64_t kMaxNumber = (uint64_t{1} << 56) - 1;
@@ -29,7 +34,8 @@ uint32_t get_flags(const ControlPacket& packet) {
   set_flag(kNextSequenceFlag, packet.next_sequence_number.has_value());
   set_flag(kFeedbackFlag, packet.feedback.has_value());
   set_flag(kCongestionReportFlag, packet.feedback && packet.feedback->congestion_report);
-  set_flag(kCongestionSummaryFlag, packet.congestion_summary != CongestionSummary{});
+  set_flag(kRateHintFlag, packet.rate_hint_pps > 0);
+  set_flag(kExtensionsFlag, packet.probe_time.has_value());
   set_flag(kQueuedDataFlag, packet.has_queued_data);
   set_flag(kPingFlag, packet.is_ping);
   set_flag(kPathChallengeFlag, packet.path_challenge.has_value());
@@ -96,13 +102,18 @@ void encode_control_packet(const ControlPacket& packet, Bytes& output) {
     writer.write_integer(packet.feedback->burst_packets);
     if (const auto& report = packet.feedback->congestion_report) write_congestion_report(writer, *report);
   }
-  if (packet.congestion_summary != CongestionSummary{})
-    write_congestion_summary(writer, packet.congestion_summary);
+  if (packet.rate_hint_pps > 0) write_rate_hint(writer, packet.rate_hint_pps);
   if (packet.path_challenge) writer.write_integer(*packet.path_challenge);
   if (packet.path_response) writer.write_integer(*packet.path_response);
   for (const StreamSection& section : packet.streams) {
     if (section.ack) write_ack(writer, *section.ack);
     if (!section.chunks.empty()) write_chunks(writer, section.chunks);
+  }
+  if (packet.probe_time) {
+    Bytes extensions;
+    ByteWriter extension_writer(extensions);
+    write_varint_extension(extension_writer, kProbeTimeType, *packet.probe_time / kTimestampUnit);
+    writer.write_sized_bytes(extensions);
   }
 }
 
@@ -123,7 +134,7 @@ std::optional<ControlPacket> parse_control_packet(ByteSpan body) {
                                reader.read_integer<uint8_t>()};
     if (has_flag(kCongestionReportFlag)) packet.feedback->congestion_report = read_congestion_report(reader);
   }
-  if (has_flag(kCongestionSummaryFlag)) packet.congestion_summary = read_congestion_summary(reader);
+  if (has_flag(kRateHintFlag)) packet.rate_hint_pps = read_rate_hint(reader);
   if (has_flag(kPathChallengeFlag)) packet.path_challenge = reader.read_integer<uint64_t>();
   if (has_flag(kPathResponseFlag)) packet.path_response = reader.read_integer<uint64_t>();
   for (size_t stream = 0; stream < kStreamCount; ++stream) {
@@ -132,7 +143,11 @@ std::optional<ControlPacket> parse_control_packet(ByteSpan body) {
   }
   if (has_flag(kExtensionsFlag)) {
     ByteReader extensions(reader.read_sized_bytes());
-    skip_extensions(extensions);
+    read_extensions(extensions, [&packet](uint64_t type, ByteReader& field) {
+      if (type != kProbeTimeType) return;
+      if (const uint64_t ticks = field.read_varint(); ticks <= kMaxProbeTicks)
+        packet.probe_time = static_cast<int64_t>(ticks) * kTimestampUnit;
+    });
     if (!extensions.is_valid()) return std::nullopt;
   }
   return reader.accept_if_complete(std::move(packet));

@@ -56,7 +56,9 @@ struct ControlPacket {
       timestamp_echo;  ///< A timestamp received just now, plus the time since its arrival.
   std::optional<uint64_t> next_sequence_number;  ///< Of Data. It reveals the loss of the last packets.
   std::optional<Feedback> feedback;
-  CongestionSummary congestion_summary;
+  uint32_t rate_hint_pps = 0;  ///< 0 is no hint.
+  std::optional<Duration>
+      probe_time;  ///< See ProbeClock. Not negative. Encoding rounds it to kTimestampUnit.
   std::optional<uint64_t> path_challenge;
   std::optional<uint64_t> path_response;
   std::array<StreamSection, kStreamCount> streams;
@@ -65,7 +67,7 @@ struct ControlPacket {
 };
 
 /// Upper bounds on the encoded size of a packet without its chunks and tag, and of a chunk without its bytes.
-inline constexpr size_t kMaxControlHeaderBytes = 184;
+inline constexpr size_t kMaxControlHeaderBytes = 195;
 inline constexpr size_t kMaxChunkHeaderBytes = 4;
 
 /// Appends the packet without its tag.

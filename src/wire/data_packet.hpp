@@ -23,6 +23,22 @@ struct DataPacket {
   ReceivedSlice slice;
 };
 
+/// Restores the high bits of the Data timestamps of one session.
+class TimestampExpander {
+ public:
+  /// Returns the time on the sender's clock, which has an arbitrary but constant offset.
+  Duration expand_timestamp(TimePoint now, uint32_t timestamp) {
+    const int64_t local_ticks = now.time_since_epoch() / kTimestampUnit;
+    const int64_t sender_ticks =
+        offset_ticks_ ? expand_truncated(timestamp, local_ticks + *offset_ticks_) : timestamp;
+    offset_ticks_ = sender_ticks - local_ticks;
+    return sender_ticks * kTimestampUnit;
+  }
+
+ private:
+  std::optional<int64_t> offset_ticks_;  ///< The sender's clock minus ours at the last packet.
+};
+
 inline constexpr uint8_t kDataStripeMask = 0x07;
 inline constexpr uint8_t kDataExplicitCoefficientsFlag = 0x08;
 inline constexpr uint8_t kDataApplicationLimitedFlag = 0x10;
@@ -31,10 +47,21 @@ inline constexpr size_t kDataTimestampOffset = 8;
 inline constexpr size_t kDataRequestOffset = 11;
 inline constexpr size_t kDataHeaderBytes = 13;
 
+inline uint8_t make_data_type_byte(const DataHeader& header) {
+  return static_cast<uint8_t>(PacketType::kData) | header.stripe |
+         (header.has_explicit_coefficients ? kDataExplicitCoefficientsFlag : 0) |
+         (header.is_application_limited ? kDataApplicationLimitedFlag : 0);
+}
+
+/// Returns a header with only the fields of the first byte.
+inline DataHeader parse_data_type_byte(uint8_t type) {
+  return {.stripe = static_cast<StripeIndex>(type & kDataStripeMask),
+          .has_explicit_coefficients = (type & kDataExplicitCoefficientsFlag) != 0,
+          .is_application_limited = (type & kDataApplicationLimitedFlag) != 0};
+}
+
 inline void write_data_header(const DataHeader& header, uint8_t* packet) {
-  packet[0] = static_cast<uint8_t>(PacketType::kData) | header.stripe |
-              (header.has_explicit_coefficients ? kDataExplicitCoefficientsFlag : 0) |
-              (header.is_application_limited ? kDataApplicationLimitedFlag : 0);
+  packet[0] = make_data_type_byte(header);
   store_big_endian(packet + 1, static_cast<uint32_t>(header.token), sizeof header.token);
   store_big_endian(packet + kDataSequenceOffset, header.truncated_sequence_number, kTruncatedBytes);
   store_big_endian(packet + kDataTimestampOffset, header.timestamp, kTruncatedBytes);
@@ -45,15 +72,12 @@ inline void write_data_header(const DataHeader& header, uint8_t* packet) {
 /// Parses a Data packet without its tag.
 inline std::optional<DataPacket> parse_data_packet(ByteSpan body, PayloadMode mode) {
   if (!is_data_packet(body) || body.size() < kDataHeaderBytes) return std::nullopt;
-  const DataHeader header{
-      .token = static_cast<SessionToken>(load_big_endian(&body[1], sizeof(SessionToken))),
-      .truncated_sequence_number =
-          static_cast<uint32_t>(load_big_endian(&body[kDataSequenceOffset], kTruncatedBytes)),
-      .timestamp = static_cast<uint32_t>(load_big_endian(&body[kDataTimestampOffset], kTruncatedBytes)),
-      .request_id = static_cast<RequestId>(load_big_endian(&body[kDataRequestOffset], sizeof(RequestId))),
-      .stripe = static_cast<StripeIndex>(body[0] & kDataStripeMask),
-      .has_explicit_coefficients = (body[0] & kDataExplicitCoefficientsFlag) != 0,
-      .is_application_limited = (body[0] & kDataApplicationLimitedFlag) != 0};
+  DataHeader header = parse_data_type_byte(body[0]);
+  header.token = static_cast<SessionToken>(load_big_endian(&body[1], sizeof(SessionToken)));
+  header.truncated_sequence_number =
+      static_cast<uint32_t>(load_big_endian(&body[kDataSequenceOffset], kTruncatedBytes));
+  header.timestamp = static_cast<uint32_t>(load_big_endian(&body[kDataTimestampOffset], kTruncatedBytes));
+  header.request_id = static_cast<RequestId>(load_big_endian(&body[kDataRequestOffset], sizeof(RequestId)));
   const auto slice =
       parse_slice(body.subspan(kDataHeaderBytes), header.stripe, header.has_explicit_coefficients, mode);
   if (!slice) return std::nullopt;

@@ -3,10 +3,11 @@
 #include "base/message_fields.hpp"
 #include "base/node.hpp"
 #include "base/result.hpp"
-#include "wire/data_packet.hpp"
 
 namespace rankcast {
 namespace {
+
+constexpr uint8_t kTcpTimestampFlag = 0x20;
 
 enum class TcpPacketType : uint8_t {
   kPadding,
@@ -38,8 +39,15 @@ struct TcpFieldWriter {
   void operator()(const TcpPing& ping) {
     writer.write_varint(ping.timestamp);
     writer.write_varint(ping.rate_limit_pps);
+    if (!ping.feedback) return;
+    writer.write_varint(ping.feedback->pacing_rate_pps);
+    writer.write_integer(ping.feedback->burst_packets);
+    write_congestion_report(writer, ping.feedback->congestion_report.value_or(CongestionReport{}));
   }
-  void operator()(const TcpPong& pong) { writer.write_varint(pong.timestamp); }
+  void operator()(const TcpPong& pong) {
+    writer.write_varint(pong.timestamp);
+    if (pong.rate_hint_pps > 0) writer.write_varint(pong.rate_hint_pps);
+  }
   void operator()(const TcpData& /*data*/) { RANKCAST_ASSERT(false); }
 };
 
@@ -50,6 +58,14 @@ TcpHello read_tcp_hello(ByteReader& reader) {
   const auto parameters = parse_session_parameters(reader.read_remainder());
   if (!parameters) reader.set_invalid();
   return {version, node_id, parameters.value_or(SessionParameters{})};
+}
+
+TcpPing read_tcp_ping(ByteReader& reader) {
+  TcpPing ping{reader.read_varint<uint32_t>(kTruncatedMask), reader.read_varint<uint32_t>()};
+  if (reader.get_remaining_size() > 0)
+    ping.feedback = Feedback{0, reader.read_varint<uint32_t>(), reader.read_integer<uint8_t>(),
+                             read_congestion_report(reader)};
+  return ping;
 }
 
 /// Bytes after the known fields are ignored.
@@ -66,9 +82,10 @@ TcpPacket read_tcp_fields(TcpPacketType type, ByteReader& reader) {
     case TcpPacketType::kMessagePart:
       return TcpMessagePart{reader.read_remainder()};
     case TcpPacketType::kPing:
-      return TcpPing{reader.read_varint<uint32_t>(kTruncatedMask), reader.read_varint<uint32_t>()};
+      return read_tcp_ping(reader);
     case TcpPacketType::kPong:
-      return TcpPong{reader.read_varint<uint32_t>(kTruncatedMask)};
+      return TcpPong{reader.read_varint<uint32_t>(kTruncatedMask),
+                     reader.get_remaining_size() > 0 ? reader.read_varint<uint32_t>() : 0};
     case TcpPacketType::kPadding:
       break;
   }
@@ -77,11 +94,11 @@ TcpPacket read_tcp_fields(TcpPacketType type, ByteReader& reader) {
 
 }  // namespace
 
-void write_tcp_data_header(RequestId request_id, StripeIndex stripe, bool has_explicit_coefficients,
-                           uint8_t* packet) {
-  packet[0] = static_cast<uint8_t>(PacketType::kData) | stripe |
-              (has_explicit_coefficients ? kDataExplicitCoefficientsFlag : 0);
-  store_big_endian(packet + 1, static_cast<uint16_t>(request_id), sizeof request_id);
+void write_tcp_data_header(const DataHeader& header, bool has_timestamp, uint8_t* packet) {
+  packet[0] = make_data_type_byte(header) | (has_timestamp ? kTcpTimestampFlag : 0);
+  store_big_endian(packet + 1, static_cast<uint16_t>(header.request_id), sizeof header.request_id);
+  if (has_timestamp)
+    store_big_endian(packet + get_tcp_data_header_bytes(false), header.timestamp, kTruncatedBytes);
 }
 
 Bytes encode_tcp_packet(const TcpPacket& packet) {
@@ -94,11 +111,14 @@ std::optional<TcpPacket> parse_tcp_packet(ByteSpan datagram, PayloadMode mode) {
   ByteReader reader(datagram);
   const auto type = reader.read_integer<uint8_t>();
   if (is_data_packet(datagram)) {
-    const RequestId request_id{reader.read_integer<uint16_t>()};
-    const auto slice = parse_slice(reader.read_remainder(), type & kDataStripeMask,
-                                   (type & kDataExplicitCoefficientsFlag) != 0, mode);
+    DataHeader header = parse_data_type_byte(type);
+    header.request_id = RequestId{reader.read_integer<uint16_t>()};
+    const bool has_timestamp = (type & kTcpTimestampFlag) != 0;
+    if (has_timestamp) header.timestamp = read_timestamp(reader);
+    const auto slice =
+        parse_slice(reader.read_remainder(), header.stripe, header.has_explicit_coefficients, mode);
     if (!slice) return std::nullopt;
-    return TcpData{request_id, *slice};
+    return TcpData{header, has_timestamp, *slice};
   }
   const TcpPacket packet = read_tcp_fields(TcpPacketType{type}, reader);
   if (!reader.is_valid()) return std::nullopt;

@@ -4,6 +4,8 @@
 
 #include <variant>
 
+#include "wire/control_packet.hpp"
+#include "wire/data_packet.hpp"
 #include "wire/handshake_packet.hpp"
 #include "wire/session_parameters.hpp"
 #include "wire/slice.hpp"
@@ -41,14 +43,19 @@ struct TcpMessagePart {
 struct TcpPing {
   uint32_t timestamp = 0;
   uint32_t rate_limit_pps = 0;  ///< For the slices that the sender of the ping receives. 0 is no limit.
+
+  /// Has a report and no credit. It asks for timestamps in Data packets.
+  std::optional<Feedback> feedback;
 };
 
 struct TcpPong {
   uint32_t timestamp = 0;
+  uint32_t rate_hint_pps = 0;
 };
 
 struct TcpData {
-  RequestId request_id{};
+  DataHeader header;  ///< Has no token and no sequence number.
+  bool has_timestamp = false;
   ReceivedSlice slice;
 };
 
@@ -57,9 +64,10 @@ using TcpPacket = std::variant<TcpPadding, TcpHello, TcpRefusal, TcpFrame, TcpMe
                                TcpPing, TcpPong, TcpData>;
 
 /// The slice follows this header.
-inline constexpr size_t kTcpDataHeaderBytes = 3;
-void write_tcp_data_header(RequestId request_id, StripeIndex stripe, bool has_explicit_coefficients,
-                           uint8_t* packet);
+constexpr size_t get_tcp_data_header_bytes(bool has_timestamp) {
+  return 3 + (has_timestamp ? kTruncatedBytes : 0);
+}
+void write_tcp_data_header(const DataHeader& header, bool has_timestamp, uint8_t* packet);
 
 /// `packet` must not be TcpData. TcpPadding fills a datagram.
 Bytes encode_tcp_packet(const TcpPacket& packet);

@@ -91,7 +91,7 @@ Result<Node*> SimulatedDaemon::create_router() {
   const SimulationContext& context = get_context();
   RouterOptions options;
   options.faces = make_simulated_face_options(context, Role::kRouter, get_host_id(), get_start_count());
-  options.faces.wall_clock_offset = get_clock_offset();
+  options.faces.probe_clock = ProbeClock(get_clock_offset());
   options.cache_size_bytes = get_host().cache_bytes;
   if (const std::optional<size_t> area_index = get_host().service_area_index) {
     options.discovery = {

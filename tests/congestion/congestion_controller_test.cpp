@@ -28,7 +28,7 @@ TEST(CongestionControllerTest, IdleSenderDoesNotLowerTheDeliveryRate) {
 
 TEST(CongestionControllerTest, LossBurstAmongTheFirstPacketsDoesNotEndStartup) {
   const auto controller = make_congestion_controller(20ms, kClientInitialWindowPackets);
-  TimePoint now{kDrainRefillEnd};
+  TimePoint now{get_phase_end(ProbePhase::kReference)};
   for (const uint64_t sequence_number : {0U, 20U}) {
     now += 50ms;
     controller->handle_data(now, {sequence_number, now.time_since_epoch()});
@@ -39,7 +39,7 @@ TEST(CongestionControllerTest, LossBurstAmongTheFirstPacketsDoesNotEndStartup) {
 TEST(CongestionControllerTest, QueueOfOneGenerationDoesNotEndStartupFarBelowTheLinkRate) {
   constexpr Duration kLinkPacketTime = 80us;
   const auto controller = make_congestion_controller(200ms, kPeerInitialWindowPackets);
-  TimePoint send_time{100 * kDrainPeriod + kDrainRefillEnd};
+  TimePoint send_time{100 * kProbePeriod + get_phase_end(ProbePhase::kReference)};
   TimePoint now = send_time;
   uint64_t sequence_number = 0;
   const auto send_packets = [&](int packet_count, Duration idle_time, Duration spacing) {
@@ -78,7 +78,7 @@ TEST(CongestionControllerTest, PathThatMarksEveryPacketKeepsItsRate) { EXPECT_GE
 TEST(PathSamplerTest, ReorderedRunLeavesNoGap) {
   PathSampler sampler;
   const SendAllowance allowance{.pacing_rate_pps = 1000};
-  const TimePoint start_time{kDrainRefillEnd};
+  const TimePoint start_time{get_phase_end(ProbePhase::kReference)};
   std::optional<PathSample> sample;
   for (const uint64_t number : {0U, 4U, 1U, 2U, 3U, 5U}) {
     const TimePoint time = start_time + (number == 5 ? 10ms : 0ms);
@@ -94,7 +94,7 @@ TEST(PathSamplerTest, SingleRepairsDoNotCountAsWholeBursts) {
   const SendAllowance allowance{.pacing_rate_pps = 7000, .burst_packets = 48};
   std::optional<PathSample> sample;
   for (uint64_t number = 0; !sample; ++number) {
-    const TimePoint time{kDrainRefillEnd + (number * 3ms)};
+    const TimePoint time{get_phase_end(ProbePhase::kReference) + (number * 3ms)};
     sample = sampler.add_arrival(time, {number, time.time_since_epoch(), true}, allowance, 0.02);
   }
   EXPECT_NEAR(sample->get_active_rate_pps(), allowance.pacing_rate_pps, 1);
@@ -129,11 +129,7 @@ TEST(CongestionControllerTest, ArbitraryTimestampsAndSequenceNumbersGiveUsableAl
       arrival.is_application_limited = random.sample_below(8) == 0;
       arrival.is_congestion_marked = random.sample_below(16) == 0;
       controller->handle_data(now, arrival);
-      controller->handle_summary(
-          {static_cast<double>(sample_magnitude(9)) * kSummaryLossUnit,
-           static_cast<uint32_t>(sample_magnitude(32)), static_cast<double>(1 + sample_magnitude(9)) / 64,
-           static_cast<double>(random.sample_below(256)) / 255,
-           static_cast<double>(random.sample_below(256)) / 255, Duration(sample_magnitude(26))});
+      controller->handle_rate_hint(static_cast<double>(sample_magnitude(32)));
       controller->handle_rtt_sample(now, Duration(sample_magnitude(33)));
       ASSERT_NO_FATAL_FAILURE(expect_usable_outputs(*controller, now))
           << "seed " << seed << ", step " << step;

@@ -20,8 +20,7 @@ class FaceSender final : InterestHandler {
         faces_({.role = Role::kRouter,
                 .identity = enroll_self({}, Role::kRouter),
                 .random_seed = {1},
-
-                .wall_clock_offset = wall_clock_offset,
+                .probe_clock = ProbeClock(wall_clock_offset),
                 .hooks = {.payload_mode = PayloadMode::kOmitted}}) {
     faces_.set_interest_handler(*this);
     network.start_node(host_, faces_);

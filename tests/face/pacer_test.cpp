@@ -1,4 +1,4 @@
-#include "face/udp/pacer.hpp"
+#include "face/pacer.hpp"
 
 #include <gtest/gtest.h>
 
@@ -7,22 +7,26 @@
 namespace rankcast {
 namespace {
 
-TEST(PacerTest, FollowsTheDrainPlanOnTheWallClock) {
+TEST(PacerTest, FollowsTheProbePlanOnTheProbeClock) {
   constexpr Duration kClockOffset = 123456789ms;
-  const TimePoint start_time{(200'000 * kDrainPeriod) - kClockOffset};
-  Pacer pacer(kClockOffset);
-  pacer.set_rate(start_time - 1ns, 10'000, 1, {{.pause = kMaxDrainPause, .depth = 0.25, .refill = 20ms}});
+  const TimePoint start_time{(200'000 * kProbePeriod) - kClockOffset};
+  Pacer pacer;
+  pacer.set_clock_offset(kClockOffset);
+  pacer.set_rate(start_time - 1ns, 10'000, 1,
+                 {{.pause = kMaxProbePause, .depth = 0.25, .pulse = 20ms, .has_return_pause = true}});
   ASSERT_EQ(pacer.take_tokens(start_time - 1ns, 1, {}), 1);
 
-  std::map<DrainPhase, double> packet_counts;
-  for (TimePoint now = start_time; now < start_time + kDrainPeriod; now = pacer.get_send_time(1)) {
-    packet_counts[get_drain_phase(now.time_since_epoch() + kClockOffset)] +=
+  std::map<ProbePhase, double> packet_counts;
+  for (TimePoint now = start_time; now < start_time + kProbePeriod; now = pacer.get_send_time(1)) {
+    packet_counts[get_probe_phase(now.time_since_epoch() + kClockOffset)] +=
         static_cast<double>(pacer.take_tokens(now, 1, {}));
   }
-  EXPECT_EQ(packet_counts[DrainPhase::kPause], 0);
-  EXPECT_NEAR(packet_counts[DrainPhase::kMeasure], 0.75 * 819, 1);
-  EXPECT_NEAR(packet_counts[DrainPhase::kRefill], 492 + 200, 1);
-  EXPECT_NEAR(packet_counts[DrainPhase::kNormal], 8684, 1);
+  EXPECT_EQ(packet_counts[ProbePhase::kPause], 0);
+  EXPECT_NEAR(packet_counts[ProbePhase::kBaseline], 0.75 * 819, 1);
+  EXPECT_NEAR(packet_counts[ProbePhase::kPulse], 492 + 200, 1);
+  EXPECT_NEAR(packet_counts[ProbePhase::kPlateau], 655, 1);
+  EXPECT_NEAR(packet_counts[ProbePhase::kReturn], 328 - 100, 1);
+  EXPECT_NEAR(packet_counts[ProbePhase::kReference] + packet_counts[ProbePhase::kNormal], 7700, 1);
 }
 
 TEST(PacerTest, BurstSizeDoesNotMoveTheNextSendTime) {

@@ -72,7 +72,7 @@ TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
   const Bytes bytes(200, 7);
   const StreamSection section{StreamAck{kLarge, std::bitset<kStreamWindowChunks>().set(3).set(255)},
                               {{kLarge, bytes}}};
-  const CongestionReport report{{2560us, 0.25, 512us}, -0.0625, LinkUse::kShared, 1, 2.5, UINT32_MAX};
+  const CongestionReport report{{2560us, 0.25, 512us, true}, LinkUse::kShared, {3, 4}, UINT32_MAX};
   const ControlPacket packet{SessionToken{1},
                              kLarge,
                              5,
@@ -82,7 +82,8 @@ TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
                              6,
                              kLarge,
                              Feedback{kLarge, UINT32_MAX, 9, report},
-                             {0.125, UINT32_MAX},
+                             UINT32_MAX,
+                             (int64_t{1} << 50) * kTimestampUnit,
                              10,
                              11,
                              {section, section}};

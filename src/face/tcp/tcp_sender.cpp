@@ -16,8 +16,20 @@ void TcpSender::queue_message(MessageChannel channel, ByteSpan message) {
   message_queue_.push_packet(encode_tcp_packet(TcpMessage{channel, message}));
 }
 
+void TcpSender::handle_ping(TimePoint now, const TcpPing& ping) {
+  rate_limit_pps_ = ping.rate_limit_pps == 0 ? INFINITY : static_cast<double>(ping.rate_limit_pps);
+  if (ping.feedback) {
+    if (!pacer_) pacer_.emplace(*context_, info_->remote_role);
+    pacer_->handle_feedback(now, *ping.feedback);
+  }
+  queue_packet(TcpPong{ping.timestamp, pacer_ ? pacer_->get_rate_hint_pps() : 0});
+}
+
 TimePoint TcpSender::get_slice_time() const {
-  return listener_->get_queued_slice_count() > 0 ? rate_limiter_.get_send_time() : kNoDeadline;
+  const size_t queued_count = listener_->get_queued_slice_count();
+  if (queued_count == 0) return kNoDeadline;
+  return std::max(rate_limiter_.get_send_time(),
+                  pacer_ ? pacer_->get_send_time(queued_count) : TimePoint::min());
 }
 
 TimePoint TcpSender::get_send_time() const {
@@ -47,16 +59,22 @@ size_t TcpSender::send_queued_packets(DatagramSink& sink, size_t writable_bytes)
 
 void TcpSender::send_slices(TimePoint now, DatagramSink& sink, size_t max_count) {
   const size_t queued_count = listener_->get_queued_slice_count();
-  const size_t count =
+  size_t count =
       std::min({max_count, queued_count, rate_limiter_.begin_burst(now, rate_limit_pps_, queued_count)});
+  if (pacer_) count = pacer_->take_tokens(now, count);
+  const size_t header_bytes = get_tcp_data_header_bytes(pacer_.has_value());
   for (size_t sent_count = 0; sent_count < count;) {
     const SliceBatch batch = listener_->take_slices(count - sent_count);
-    const size_t size_bytes = kTcpDataHeaderBytes + get_slice_size(batch.has_explicit_coefficients,
-                                                                   context_->options.hooks.payload_mode);
+    const size_t size_bytes =
+        header_bytes + get_slice_size(batch.has_explicit_coefficients, context_->options.hooks.payload_mode);
     const MutableByteSpan packets = allocate_packets(sink, size_bytes, batch.run.count);
-    batch.write_slices(&packets[kTcpDataHeaderBytes], size_bytes, [&](size_t index) {
-      write_tcp_data_header(batch.run.request_id, batch.run.stripe, batch.has_explicit_coefficients,
-                            &packets[index * size_bytes]);
+    const DataHeader header{.timestamp = pacer_ ? pacer_->make_data_timestamp(now) : 0,
+                            .request_id = batch.run.request_id,
+                            .stripe = batch.run.stripe,
+                            .has_explicit_coefficients = batch.has_explicit_coefficients,
+                            .is_application_limited = pacer_ && batch.follows_empty_queue};
+    batch.write_slices(&packets[header_bytes], size_bytes, [&](size_t index) {
+      write_tcp_data_header(header, pacer_.has_value(), &packets[index * size_bytes]);
     });
     sent_count += batch.run.count;
     listener_->handle_slices_delivered(batch.run);

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "face/face_context.hpp"
+#include "face/paced_sender.hpp"
 #include "face/slice_rate_limiter.hpp"
 #include "face/transport.hpp"
 #include "wire/tcp_packet.hpp"
@@ -44,10 +45,8 @@ class TcpSender {
   void queue_packet(const TcpPacket& packet) { control_queue_.push_packet(encode_tcp_packet(packet)); }
   void queue_message(MessageChannel channel, ByteSpan message);
 
-  /// 0 removes the limit.
-  void set_rate_limit(uint32_t rate_pps) {
-    rate_limit_pps_ = rate_pps == 0 ? INFINITY : static_cast<double>(rate_pps);
-  }
+  /// Applies its rate limit and its feedback, and queues the reply.
+  void handle_ping(TimePoint now, const TcpPing& ping);
   void handle_writable() { is_blocked_ = false; }
 
   /// Writes at most kMaxBurstDatagrams slices, so that the faces of a table take turns.
@@ -71,6 +70,7 @@ class TcpSender {
   TcpPacketQueue control_queue_;
   TcpPacketQueue message_queue_;
   SliceRateLimiter rate_limiter_;
+  std::optional<PacedSender> pacer_;  ///< From the first feedback.
   double rate_limit_pps_ = INFINITY;
   bool is_blocked_ = false;
 };

@@ -9,7 +9,7 @@ LivenessPolicy make_tcp_liveness(Duration idle_timeout) {
   return {make_client_liveness(idle_timeout).idle_interval, 100ms, 100ms, 5, 2s};
 }
 
-/// While slices arrive, pings renew the rate limit, and let the kernel detect a lost request without a
+/// While slices arrive, pings carry feedback, and let the kernel detect a lost request without a
 /// timeout.
 constexpr Duration kTcpPingInterval = 50ms;
 
@@ -68,9 +68,8 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpMessage& message) {
          listener_->handle_message(now, message.channel, std::exchange(partial_message_, {}));
 }
 
-bool TcpTransport::handle_packet(TimePoint /*now*/, const TcpPing& ping) {
-  sender_.set_rate_limit(ping.rate_limit_pps);
-  sender_.queue_packet(TcpPong{ping.timestamp});
+bool TcpTransport::handle_packet(TimePoint now, const TcpPing& ping) {
+  sender_.handle_ping(now, ping);
   check_backlog(sender_.get_control_backlog());
   return true;
 }
@@ -79,6 +78,10 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
   const Duration rtt = std::max(get_timestamp_age(now, pong.timestamp), kTimestampUnit);
   if (!info_->is_outgoing || now - rtt < liveness_.get_resume_time()) return true;
   rtt_.add_sample(rtt);
+  if (controller_) {
+    controller_->handle_rtt_sample(now, rtt);
+    controller_->handle_rate_hint(pong.rate_hint_pps);
+  }
   info_->min_rtt = rtt_.get_minimum();
   info_->smoothed_rtt = limit_queue_delay(rtt_.get_smoothed(), info_->min_rtt);
   return true;
@@ -87,7 +90,16 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
 bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
   if (!info_->is_outgoing) return false;
   arrival_meter_.count_slice(now, info_->min_rtt);
-  listener_->handle_slice(now, data.request_id, data.slice);
+  if (controller_ && data.has_timestamp) {
+    const bool is_urgent = controller_->handle_data(
+        now,
+        {.sequence_number = slice_count_++,
+         .send_time = timestamps_.expand_timestamp(now, data.header.timestamp),
+         .is_application_limited = data.header.is_application_limited || feedback_writer_.is_rate_limited(),
+         .is_streamed = true});
+    is_feedback_urgent_ = is_feedback_urgent_ || is_urgent;
+  }
+  listener_->handle_slice(now, data.header.request_id, data.slice);
   is_receiving_ = is_receiving_ && listener_->has_open_requests();
   return true;
 }
@@ -95,7 +107,9 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
 void TcpTransport::send_frame(TimePoint now, ByteSpan frame, FrameUrgency /*urgency*/) {
   if (!std::exchange(is_receiving_, listener_->has_open_requests()) && is_receiving_) {
     arrival_meter_.skip_idle_time(now + info_->min_rtt);
-    send_ping(now);  // The rate limit must precede the first Interest.
+    if (!controller_)
+      controller_ = context_->options.hooks.make_controller(info_->min_rtt, kClientInitialWindowPackets);
+    send_ping(now);  // The rate must precede the first Interest.
   }
   sender_.queue_packet(TcpFrame{frame});
   check_backlog(sender_.get_control_backlog());
@@ -117,8 +131,7 @@ void TcpTransport::end_with_error(FaceDropReason reason) {
 
 LinkEstimate TcpTransport::get_link_estimate() {
   LinkEstimate estimate = arrival_meter_.get_estimate();
-  estimate.delivery_rate_pps =
-      std::min(estimate.delivery_rate_pps, receive_rate_limit_pps_.value_or(INFINITY));
+  estimate.delivery_rate_pps = std::min(estimate.delivery_rate_pps, feedback_writer_.get_rate_limit_pps());
   return estimate;
 }
 
@@ -130,6 +143,7 @@ size_t TcpTransport::get_memory_bytes() const {
 TimePoint TcpTransport::get_ping_time() const {
   const bool has_pinged = last_ping_time_ != TimePoint{};
   const bool is_due = !has_pinged || (is_receiving_ && liveness_.get_receive_time() > last_ping_time_);
+  if (is_feedback_urgent_) return last_ping_time_;
   return is_due ? last_ping_time_ + kTcpPingInterval : kNoDeadline;
 }
 
@@ -171,8 +185,15 @@ void TcpTransport::poll_liveness(TimePoint now) {
 
 void TcpTransport::send_ping(TimePoint now) {
   last_ping_time_ = now;
-  const double rate_pps = receive_rate_limit_pps_ ? std::clamp(*receive_rate_limit_pps_, 1.0, 1e9) : 0;
-  sender_.queue_packet(TcpPing{make_timestamp(now), static_cast<uint32_t>(std::lround(rate_pps))});
+  is_feedback_urgent_ = false;
+  TcpPing ping{make_timestamp(now)};
+  if (const double limit_pps = feedback_writer_.get_rate_limit_pps(); std::isfinite(limit_pps))
+    ping.rate_limit_pps = static_cast<uint32_t>(std::lround(std::clamp(limit_pps, 1.0, 1e9)));
+  if (controller_) {
+    controller_->set_coupled_rate(coupled_goodput_pps_);
+    ping.feedback = feedback_writer_.make_feedback(controller_->update_allowance(now));
+  }
+  sender_.queue_packet(ping);
 }
 
 void TcpTransport::send_close(TimePoint /*now*/, DatagramSink& sink) {

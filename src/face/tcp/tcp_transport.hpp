@@ -1,7 +1,9 @@
-// A session between a client and a router over one TCP connection. The kernel retransmits, paces and controls
-// congestion, so every slice that is written counts as delivered. See journal/tcp-transport.md.
+// A session between a client and a router over one TCP connection. The kernel retransmits, so every slice
+// that is written counts as delivered. The rate is that of the same controller as over UDP, unless the
+// kernel's is lower. See journal/tcp-transport.md.
 #pragma once
 
+#include "face/feedback_writer.hpp"
 #include "face/liveness_monitor.hpp"
 #include "face/rtt_estimator.hpp"
 #include "face/tcp/arrival_meter.hpp"
@@ -21,7 +23,10 @@ class TcpTransport final : public Transport {
 
   void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) override;
   void send_message(TimePoint now, MessageChannel channel, ByteSpan message) override;
-  void set_receive_rate_limit(std::optional<double> rate_pps) override { receive_rate_limit_pps_ = rate_pps; }
+  void set_receive_rate_limit(std::optional<double> rate_pps) override {
+    feedback_writer_.set_rate_limit(rate_pps);
+  }
+  void set_coupled_rate(double goodput_pps) override { coupled_goodput_pps_ = goodput_pps; }
   LinkEstimate get_link_estimate() override;
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;
@@ -57,7 +62,12 @@ class TcpTransport final : public Transport {
   ArrivalMeter arrival_meter_;
   TcpPacketQueue deferred_frames_;  ///< Received before TransportListener::get_frame_resume_time().
   Bytes partial_message_;
-  std::optional<double> receive_rate_limit_pps_;
+  std::unique_ptr<CongestionController> controller_;  ///< From the first request.
+  FeedbackWriter feedback_writer_;
+  TimestampExpander timestamps_;
+  uint64_t slice_count_ = 0;
+  double coupled_goodput_pps_ = 0;
+  bool is_feedback_urgent_ = false;
   TimePoint last_ping_time_;
   bool is_receiving_ = false;  ///< A request was open at the last frame or slice.
   bool has_ended_ = false;

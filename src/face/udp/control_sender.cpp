@@ -140,8 +140,10 @@ void ControlSender::transmit_packet(TimePoint now, DatagramSink& sink, const Net
                                     ControlPacket packet) {
   packet.timestamp = make_timestamp(now);
   packet.has_queued_data = state_->sender.has_queued_slices();
-  packet.congestion_summary = state_->sender.get_congestion_summary();
+  packet.rate_hint_pps = state_->sender.get_rate_hint_pps();
   PacketOutput& output = state_->output;
+  if (output.context->is_clock_shared(*output.info))
+    packet.probe_time = std::max(output.context->options.probe_clock.get_time(now), 0ns);
   Bytes& datagram = output.context->packet_buffer;
   output.channel.seal_control_packet(packet, datagram);
   std::ranges::copy(datagram, output.allocate_packets(sink, path, datagram.size(), 1).begin());

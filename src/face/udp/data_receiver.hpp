@@ -2,6 +2,7 @@
 #pragma once
 
 #include "face/face_context.hpp"
+#include "face/feedback_writer.hpp"
 #include "face/transport.hpp"
 #include "face/udp/loss_detector.hpp"
 #include "wire/control_packet.hpp"
@@ -31,7 +32,7 @@ class DataReceiver {
   /// Call it for each Control packet, after take_loss_report(). Returns nullopt if no request is open.
   std::optional<Feedback> take_feedback(TimePoint now);
 
-  void set_rate_limit(std::optional<double> rate_pps) { rate_limit_pps_ = rate_pps; }
+  void set_rate_limit(std::optional<double> rate_pps) { feedback_writer_.set_rate_limit(rate_pps); }
   void set_coupled_rate(double goodput_pps) { controller_->set_coupled_rate(goodput_pps); }
 
   [[nodiscard]] TimePoint get_feedback_time() const { return feedback_time_; }
@@ -50,14 +51,11 @@ class DataReceiver {
   const TransportListener* listener_;
   std::unique_ptr<CongestionController> controller_;
   LossDetector loss_detector_;
-  std::optional<int64_t>
-      clock_offset_;  // The sender's clock minus ours at the last packet, in kTimestampUnit.
+  TimestampExpander timestamps_;
   uint64_t lost_packet_count_ = 0;
   uint64_t max_sequence_limit_ = 0;
   uint64_t credit_refresh_number_ = 0;
-  std::optional<double> rate_limit_pps_;
-  double rate_rounding_error_pps_ = 0;  // Carried over, because 1 packet/s is much of a low rate.
-  bool is_rate_limited_ = false;
+  FeedbackWriter feedback_writer_;
   bool is_sender_active_ = false;
   TimePoint periodic_feedback_time_;
   TimePoint feedback_time_ = kNoDeadline;

@@ -9,27 +9,14 @@ namespace {
 // Bounds the memory for a receiver that grants credit and never reports packets.
 constexpr size_t kMaxRunsInFlight = 16384;
 
-// The part of the fair rate that a new face gets while the other faces still reduce their rates.
-constexpr double kJoiningFraction = 0.75;
-
 }  // namespace
 
 void DataSender::handle_feedback(TimePoint now, const Feedback& feedback) {
   sequence_limit_ = feedback.sequence_limit;
-  const CongestionReport report = feedback.congestion_report.value_or(CongestionReport{});
-  has_congestion_report_ = feedback.congestion_report.has_value();
-  reporter_.submit_report(now, report);
-
-  // The receiver chooses its first rate before it has seen a summary.
-  uint32_t rate_pps = feedback.pacing_rate_pps;
-  if (const CongestionSummary summary = get_congestion_summary();
-      !has_loss_report_ && is_crowd_dominant(summary))
-    rate_pps = std::min(rate_pps, static_cast<uint32_t>(kJoiningFraction * summary.fair_rate_pps));
-  pacer_.set_rate(now, rate_pps, feedback.burst_packets, report);
+  pacer_.handle_feedback(now, feedback);
 }
 
 bool DataSender::handle_loss_report(TimePoint now, const LossReportFrame& report) {
-  has_loss_report_ = true;
   bool is_lost = false;
   for (uint32_t remaining_count : report.run_lengths) {
     while (remaining_count > 0) {
@@ -78,7 +65,7 @@ int DataSender::count_tail_probe(TimePoint now) {
 void DataSender::send_burst(TimePoint now, DatagramSink& sink) {
   const size_t queued_count = listener_->get_queued_slice_count();
   const size_t max_count = limits_.begin_burst(now, get_sendable_count(), queued_count);
-  const size_t count = pacer_.take_tokens(now, max_count, output_->context->poll_lateness);
+  const size_t count = pacer_.take_tokens(now, max_count);
   for (size_t sent_count = 0; sent_count < count;) sent_count += send_run(now, sink, count - sent_count);
   limits_.finish_burst(now, count, queued_count - count);
   tail_probe_base_time_ = now;
@@ -101,7 +88,7 @@ size_t DataSender::send_run(TimePoint now, DatagramSink& sink, size_t max_count)
   const size_t stride_bytes = sink.get_stride_bytes(packet_size);
 
   DataHeader header{.token = channel.get_remote_token(),
-                    .timestamp = make_timestamp(now + context.options.wall_clock_offset),
+                    .timestamp = pacer_.make_data_timestamp(now),
                     .request_id = run.request_id,
                     .stripe = run.stripe,
                     .has_explicit_coefficients = batch.has_explicit_coefficients};

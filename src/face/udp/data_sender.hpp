@@ -4,9 +4,9 @@
 
 #include <deque>
 
+#include "face/paced_sender.hpp"
 #include "face/transport.hpp"
 #include "face/udp/ecn_validator.hpp"
-#include "face/udp/pacer.hpp"
 #include "face/udp/packet_output.hpp"
 #include "face/udp/send_limits.hpp"
 
@@ -41,10 +41,7 @@ class DataSender {
   [[nodiscard]] uint64_t get_next_sequence_number() const { return next_sequence_number_; }
   [[nodiscard]] size_t get_memory_bytes() const { return runs_in_flight_.size() * sizeof(SliceRun); }
 
-  /// Returns an empty summary if the receiver sends no reports.
-  [[nodiscard]] CongestionSummary get_congestion_summary() const {
-    return has_congestion_report_ ? reporter_.get_summary() : CongestionSummary{};
-  }
+  [[nodiscard]] uint32_t get_rate_hint_pps() const { return pacer_.get_rate_hint_pps(); }
   [[nodiscard]] bool has_queued_slices() const { return listener_->get_queued_slice_count() > 0; }
   [[nodiscard]] bool has_packets_in_flight() const { return !runs_in_flight_.empty(); }
 
@@ -62,10 +59,7 @@ class DataSender {
   SendLimits limits_;
   EcnValidator ecn_validator_;
   std::deque<SliceRun> runs_in_flight_;  // Sent, and not covered by a loss report.
-  Pacer pacer_{output_->context->options.wall_clock_offset};
-  ReportPool::Reporter reporter_{output_->context->get_report_pool(output_->info->remote_role)};
-  bool has_congestion_report_ = false;
-  bool has_loss_report_ = false;
+  PacedSender pacer_{*output_->context, output_->info->remote_role};
   uint64_t next_sequence_number_ = 0;
   uint64_t sequence_limit_ = 0;
   TimePoint tail_probe_base_time_;

@@ -96,6 +96,9 @@ void UdpTransport::handle_control_packet(TimePoint now, const NetworkPath& path,
   // Only an echo shows that the neighbor also receives. Data shows it too, because it needs credit.
   if (packet->timestamp_echo || info_->is_incoming_client()) record_response(now);
   if (packet->timestamp_echo) add_rtt_sample(now, get_timestamp_age(now, *packet->timestamp_echo));
+  // Only an echo makes `min_rtt` a measurement.
+  if (packet->probe_time && packet->timestamp_echo && context_->is_clock_shared(*info_))
+    context_->options.probe_clock.handle_neighbor_time(now, *packet->probe_time, info_->min_rtt);
   if (packet->feedback) state_.sender.handle_feedback(now, *packet->feedback);
   if (state_.receiver) state_.receiver->handle_sender_status(now, *packet);
   control_.handle_packet(now, *packet);

@@ -13,12 +13,13 @@ class Pacer {
  public:
   static constexpr Duration kMaxSlack = 3ms;
 
-  /// `clock_offset` converts a TimePoint to the clock of the drain schedule.
-  explicit Pacer(Duration clock_offset = {}) : clock_offset_(clock_offset) {}
+  /// `clock_offset` converts a TimePoint to the clock of the probe schedule.
+  void set_clock_offset(Duration clock_offset) { clock_offset_ = clock_offset; }
+  [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
 
   void set_rate(TimePoint now, double rate_pps, size_t burst_packets, const CongestionReport& report = {}) {
     update_tokens(now);
-    drain_plan_ = report.drain_plan;
+    probe_plan_ = report.probe_plan;
     const bool is_first_rate = rate_pps_ == 0;
     rate_pps_ = std::max(rate_pps, 1.0);
 
@@ -34,6 +35,7 @@ class Pacer {
     const size_t growth_packets = std::min((burst_packets_ + 1) / 2, kMaxBurstDatagrams - burst_packets_);
     slack_ = std::min(from_seconds(static_cast<double>(growth_packets) / rate_pps_), kMaxSlack);
     if (report.link_use != LinkUse::kPrivate) slack_ /= kSharedLinkSlackDivisor;
+    if (report.signature[0] == kLossSignatureRow) slack_ = {};
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
 
@@ -42,7 +44,7 @@ class Pacer {
     const double deficit = static_cast<double>(std::min(queued_count, burst_packets_)) - tokens_;
     if (deficit <= 0) return update_time_;
     return update_time_ +
-           drain_plan_.compute_elapsed_time(to_drain_clock(update_time_), deficit / rate_pps_) + 2ns;
+           probe_plan_.compute_elapsed_time(to_probe_clock(update_time_), deficit / rate_pps_) + 2ns;
   }
 
   /// Returns how long a burst may wait after its send time. The rate stays the same, because the burst grows.
@@ -79,10 +81,10 @@ class Pacer {
   static constexpr Duration kOverloadMemory = 2s;
   static constexpr int kLatenessHistoryBursts = 32;
 
-  // Bursts that leave together can meet in the buffer of a shared link.
+  // Bursts that leave together can meet in the buffer of a shared link. A policer would drop the later ones.
   static constexpr int kSharedLinkSlackDivisor = 4;
 
-  [[nodiscard]] Duration to_drain_clock(TimePoint time) const {
+  [[nodiscard]] Duration to_probe_clock(TimePoint time) const {
     return time.time_since_epoch() + clock_offset_;
   }
 
@@ -90,13 +92,13 @@ class Pacer {
     const double capacity =
         static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(used_slack + kMaxLateness));
     const double sending_time_s =
-        drain_plan_.compute_sending_time_s(to_drain_clock(update_time_), to_drain_clock(now));
+        probe_plan_.compute_sending_time_s(to_probe_clock(update_time_), to_probe_clock(now));
     tokens_ = std::min(capacity, tokens_ + (rate_pps_ * sending_time_s));
     update_time_ = now;
   }
 
-  Duration clock_offset_;
-  DrainPlan drain_plan_;
+  Duration clock_offset_{};
+  ProbePlan probe_plan_;
   double rate_pps_ = 0;
   double tokens_ = 0;
   size_t burst_packets_ = 1;

@@ -1,0 +1,89 @@
+#include "congestion/competition_estimator.hpp"
+
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+constexpr double kCompetingShare = 0.59;
+
+/// The fraction of the error in the logarithm of the rate that one period removes.
+constexpr double kCompetingGain = 0.7;
+
+constexpr double kEvidenceMemory = 0.65;
+constexpr double kEntryEvidence = 0.6;
+constexpr double kExitEvidence = 0.073;
+
+// The growth of a TCP window of W packets: this many packets per round trip, or, in CUBIC's own region, this
+// factor times W^(2/3) per second, whichever is more.
+constexpr double kRenoGrowthPackets = 1;
+constexpr double kCubicGrowthFactor = 0.83;
+
+double get_rtt_s(const PathModel& model) { return model.base_rtt_s + model.mean_queue_delay_s; }
+
+}  // namespace
+
+void CompetitionEstimator::add_sample(const PathSample& sample, const PathModel& model) {
+  if (sample.phase < ProbePhase::kReference) {
+    interval_s_ = interval_delay_sum_ = 0;
+    previous_delay_s_ = NAN;
+    return;
+  }
+  interval_s_ += sample.duration_s;
+  interval_delay_sum_ += sample.duration_s * sample.mean_delay_s;
+  if (interval_s_ < std::clamp(get_rtt_s(model), kMaxSampleSeconds, to_seconds(kMaxFeedbackInterval))) return;
+  const double interval_s = std::exchange(interval_s_, 0);
+  const double delay_s = std::exchange(interval_delay_sum_, 0) / interval_s;
+  const double rise_s = delay_s - std::exchange(previous_delay_s_, delay_s);
+  if (!(rise_s > 0)) return;
+  const double decay = std::exp(-interval_s / kMemorySeconds);
+  rise_s_ = (decay * rise_s_) + rise_s;
+  rise_duration_s_ = (decay * rise_duration_s_) + interval_s;
+}
+
+double CompetitionEstimator::estimate_tcp_rate_pps(const PathModel& model) const {
+  if (rise_s_ == 0) return INFINITY;
+  // The round trip grows at the same relative rate as the windows of the flows that fill the queue.
+  const double rtt_s = get_rtt_s(model);
+  const double growth_per_s = rise_s_ / rise_duration_s_ / rtt_s;
+  return std::max(kRenoGrowthPackets / (growth_per_s * rtt_s),
+                  std::pow(kCubicGrowthFactor / growth_per_s, 3)) /
+         rtt_s;
+}
+
+void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_delay_s,
+                                     const PathModel& model) {
+  // A starved flow has a high target, which would hide the competitor.
+  const PathModel unstarved_model{.rate_pps = std::max(model.get_goodput_pps(), rate_pps_),
+                                  .jitter_s = model.jitter_s};
+  // Flows that take each other for competitors must not overload the link for long.
+  const bool has_residual =
+      residual_delay_s > unstarved_model.get_target_delay_s() && model.get_unexpected_loss() < kSupportedLoss;
+
+  // The pause shortens the queue in proportion to the share of the flows that take part.
+  const double delay_after_s =
+      std::min(probe.get_delay(ProbePhase::kPause).min_s, probe.get_delay(ProbePhase::kBaseline).min_s);
+  const double pause_s = to_seconds(std::max(probe.plan.pause, kTimestampUnit));
+  const double share =
+      has_residual ? std::clamp((probe.delay_before_s - delay_after_s) / pause_s, 0.0, 1.0) : 0;
+  evidence_ = std::lerp(has_residual && (has_competitor_ || share < kCompetingShare) ? 1.0 : 0.0, evidence_,
+                        kEvidenceMemory);
+
+  const double own_fraction = model.get_own_goodput_pps() / model.get_goodput_pps();
+  const double max_rate_pps =
+      own_fraction * std::min(estimate_tcp_rate_pps(model), kCompetingShare * model.link_rate_pps);
+  if (has_competitor_) {
+    const double share_error = has_residual ? 1 - (share / kCompetingShare) : -(1 - kEvidenceMemory);
+    rate_pps_ *=
+        std::exp(kCompetingGain * std::max(-1.0, std::min(share_error, std::log(max_rate_pps / rate_pps_))));
+  } else {
+    // Until the competitor is certain, the delay law yields to it.
+    rate_pps_ = std::max(kCompetingShare * model.rate_pps,
+                         rate_pps_ * std::exp(-to_seconds(kProbePeriod) / kMemorySeconds));
+    if (evidence_ > kEntryEvidence) rate_pps_ = std::max(model.rate_pps, std::min(rate_pps_, max_rate_pps));
+  }
+  rate_pps_ = std::max(rate_pps_, 1.0);
+  has_competitor_ = evidence_ > (has_competitor_ ? kExitEvidence : kEntryEvidence);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,79 @@
+#include "congestion/share_estimator.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Well below kMaxEncodedRatePps, the pulse is this much longer at 1/e of the rate. It has 10 ms at 10
+/// Mbit/s.
+constexpr double kPulseSlopeSeconds = 0.0019;
+constexpr double kMaxEncodedRatePps = 33000;
+
+/// In the logarithm of the rate. A larger error of one period is more likely a disturbance of the queue.
+constexpr double kMaxProbeError = 1.6;
+
+// The drift per second and unit of error. The error of a probe moves all flows of a bottleneck together, and
+// a higher gain would make their queue oscillate. The errors of the hints add up to 0.
+constexpr double kProbeGain = 0.14;
+constexpr double kHintGain = 1.4;
+
+constexpr double kErrorMemory = 0.53;
+constexpr double kCorrectionMemory = 0.91;
+constexpr double kCorrectionGain = 0.21;
+
+constexpr double kSignatureUnitSeconds = 0.0014;
+
+double encode_rate_s(const PathModel& model) {
+  return kPulseSlopeSeconds * std::log1p(kMaxEncodedRatePps / model.get_goodput_pps());
+}
+
+uint8_t quantize_delay(double delay_s) {
+  constexpr double kZeroValue = 64;
+  // The lowest and the highest values stay apart from kNoSignature and kLossSignatureRow.
+  return static_cast<uint8_t>(
+      std::clamp(kZeroValue + (delay_s / kSignatureUnitSeconds), 2.0, kLossSignatureRow - 2.0));
+}
+
+}  // namespace
+
+void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {
+  const PhaseDelay& baseline = probe.get_delay(ProbePhase::kBaseline);
+  const PhaseDelay& plateau = probe.get_delay(ProbePhase::kPlateau);
+  const PhaseDelay& reference = probe.get_delay(ProbePhase::kReference);
+  const double burst_count = std::min({baseline.burst_count, plateau.burst_count, reference.burst_count});
+  signature_ = kNoSignature;
+  mean_error_ *= kErrorMemory;
+  if (burst_count == 0) return;
+  signature_ = {quantize_delay(plateau.mean_s - baseline.mean_s),
+                quantize_delay(reference.mean_s - baseline.mean_s)};
+
+  // The steps up and down add to one and a half pulses, and a constant trend of the queue cancels.
+  response_s_ = ((2 * plateau.mean_s) - baseline.mean_s - reference.mean_s) * 2 / 3;
+  const double variance = std::pow(model.jitter_s / kPulseSlopeSeconds, 2) / burst_count;
+  // A flow that sends no pulse learns only whether it is too fast.
+  const double error = std::clamp((encode_rate_s(model) - response_s_) / kPulseSlopeSeconds / (1 + variance),
+                                  -kMaxProbeError, probe.plan.has_return_pause ? kMaxProbeError : 0);
+  mean_error_ += (1 - kErrorMemory) * error;
+  pulse_correction_s_ =
+      (kCorrectionMemory * pulse_correction_s_) + (kCorrectionGain * kPulseSlopeSeconds * error);
+}
+
+double ShareEstimator::compute_drift(const PathModel& model) const {
+  const bool has_queue_hint = model.is_link_shared() && !model.is_buffer_short();
+  return (kProbeGain * mean_error_) +
+         (has_queue_hint ? kHintGain * model.compute_hint_error(model.pooled_goodput_pps) : 0);
+}
+
+double ShareEstimator::compute_pulse_s(const PathModel& model) const {
+  const bool is_policed = model.is_loss_limited && model.peak_queue_delay_s < model.get_target_delay_s() / 2;
+  if (!model.is_link_shared() || is_policed) return 0;
+  const double pulse_s = encode_rate_s(model);
+  return std::clamp(pulse_s + pulse_correction_s_, pulse_s / 4, 2 * pulse_s);
+}
+
+BottleneckSignature ShareEstimator::compute_signature(const PathModel& model) const {
+  if (!model.is_buffer_short()) return signature_;
+  // Loss is too noisy for a signature, so the flows with a similar rate stand for the bottleneck.
+  return {kLossSignatureRow, static_cast<uint8_t>(std::log2(1 + model.get_goodput_pps()) / 2)};
+}
+
+}  // namespace rankcast

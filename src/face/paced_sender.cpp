@@ -1,0 +1,23 @@
+#include "face/paced_sender.hpp"
+
+namespace rankcast {
+
+void PacedSender::handle_feedback(TimePoint now, const Feedback& feedback) {
+  const CongestionReport report = feedback.congestion_report.value_or(CongestionReport{});
+  hint_pps_ = 0;
+  if (feedback.congestion_report) {
+    pool_->add_report(now, report, now - std::exchange(report_time_, now).value_or(now));
+    hint_pps_ = pool_->compute_hint_pps(report);
+  }
+  // The receiver chooses its first rate before it has seen a hint.
+  const bool is_first_rate = hint_pps_ > 0 && report.link_use == LinkUse::kUnknown && report.goodput_pps == 0;
+  pacer_.set_rate(now, std::min(feedback.pacing_rate_pps, is_first_rate ? hint_pps_ : UINT32_MAX),
+                  feedback.burst_packets, report);
+  pacer_.set_clock_offset(context_->options.probe_clock.update_timestamp_offset());
+}
+
+size_t PacedSender::take_tokens(TimePoint now, size_t max_count) {
+  return pacer_.take_tokens(now, max_count, context_->poll_lateness);
+}
+
+}  // namespace rankcast

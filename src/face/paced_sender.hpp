@@ -1,0 +1,41 @@
+// The sender's half of congestion control, for any transport. It follows the receiver's rate and probe plan,
+// and connects the receiver with the RatePool.
+#pragma once
+
+#include "face/face_context.hpp"
+#include "wire/control_packet.hpp"
+
+namespace rankcast {
+
+class PacedSender {
+ public:
+  /// `context` outlives the sender.
+  PacedSender(FaceContext& context, Role remote_role)
+      : context_(&context), pool_(&context.get_rate_pool(remote_role)) {}
+
+  /// Ignores the credit of `feedback`.
+  void handle_feedback(TimePoint now, const Feedback& feedback);
+
+  /// Returns 0 if there is none, or if the receiver sends no reports.
+  [[nodiscard]] uint32_t get_rate_hint_pps() const { return hint_pps_; }
+
+  /// See Pacer. Both require feedback.
+  [[nodiscard]] TimePoint get_send_time(size_t queued_count) const {
+    return pacer_.get_send_time(queued_count);
+  }
+  size_t take_tokens(TimePoint now, size_t max_count);
+
+  [[nodiscard]] Duration get_slack() const { return pacer_.get_slack(); }
+  [[nodiscard]] uint32_t make_data_timestamp(TimePoint now) const {
+    return make_timestamp(now + pacer_.get_clock_offset());
+  }
+
+ private:
+  FaceContext* context_;
+  RatePool* pool_;
+  Pacer pacer_;
+  std::optional<TimePoint> report_time_;
+  uint32_t hint_pps_ = 0;
+};
+
+}  // namespace rankcast
