@@ -99,7 +99,7 @@ module, so those queues are the testbed's. The simulated columns have the same l
 | 1-four-routers-among-29 | 196 | 120 |
 | 6-four-routers-among-24 | 169 | 134 |
 
-The model of CUBIC gives each side within a factor of 1.4 of its share beside the kernel's in 14 of 15 cases. The model of BBR deviates more: beside 20
+The model of CUBIC gives each side within a factor of 1.4 of its share beside the kernel's in 13 of 15 cases, and 1.9 in the others. The model of BBR deviates more: beside 20
 flows, one console gets 5 times as much as beside the kernel's in a FIFO, and half as much under PIE. The cause is unknown. Linux adds to BBR's
 window for aggregated acknowledgements, and the model does not. Confirm results beside BBR on real processes.
 
