@@ -82,7 +82,7 @@ Result<TrustFile> parse_trust_file(std::string_view text) {
     const Result<size_t> length = parse_trust_file_item(rest, file);
     if (!length) {
       return make_error(ErrorCode::kInvalidArgument, "line {}: {}",
-                        1 + std::count(text.data(), rest.data(), '\n'), length.error().message);
+                        1 + std::count(text.begin(), rest.begin(), '\n'), length.error().message);
     }
     rest.remove_prefix(*length);
   }

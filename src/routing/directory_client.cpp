@@ -121,19 +121,22 @@ void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChann
   }
 }
 
+Result<> DirectoryClient::accept_reply(const DirectoryReply& reply) {
+  Result<> proof_result = check_proof(reply);
+  // An unproven denial still has signed records, but an unproven page is of no use.
+  if (!proof_result && request_.operation == DirectoryOperation::kList) return proof_result;
+  Result<> row_result = accept_rows(reply);
+  if (confirmed_rows_ && has_outdated_row(*confirmed_rows_)) confirmed_rows_.reset();
+  if (row_result && reply.freshness == Freshness::kConfirmed && !has_outdated_row(reply.rows))
+    confirmed_rows_ = reply.rows;
+  RANKCAST_RETURN_IF_ERROR(proof_result);
+  RANKCAST_RETURN_IF_ERROR(check_status(request_, reply));
+  return row_result;
+}
+
 void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply) {
-  Result<> result = make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
-  if (reply) {
-    const Result<> proof_result = check_proof(*reply);
-    // An unproven denial still has signed records, but an unproven page is of no use.
-    const Result<> row_result =
-        proof_result || request_.operation != DirectoryOperation::kList ? accept_rows(*reply) : proof_result;
-    result = proof_result ? check_status(request_, *reply) : proof_result;
-    if (result) result = row_result;
-    if (confirmed_rows_ && has_outdated_row(*confirmed_rows_)) confirmed_rows_.reset();
-    if (row_result && reply->freshness == Freshness::kConfirmed && !has_outdated_row(reply->rows))
-      confirmed_rows_ = reply->rows;
-  }
+  const Result<> result = reply ? accept_reply(*reply)
+                                : make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
   const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
   // The provisional reply to a repeated request says less than the final reply to the previous one.
   if (!is_final && (result || path.result) && std::exchange(path.has_final_reply, false))

@@ -108,6 +108,9 @@ class DirectoryClient : public FaceListener {
   /// Runs the handler if there is something to report. Returns the next deadline.
   virtual TimePoint report_result(TimePoint now) = 0;
 
+  /// Takes the rows, and returns the path's result.
+  Result<> accept_reply(const DirectoryReply& reply);
+
   /// `reply` is empty if it was malformed.
   void handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply);
 

@@ -52,9 +52,9 @@ TEST_F(TrustFileTest, RefusesEachKindOfDamageToEitherKey) {
                                                                       {"([^])", std::string("$1\0", 3)}};
   for (const auto& [pattern, replacement] : replacements) {
     for (const auto& [intact, other] : {std::pair(publisher_pem, root_pem), {root_pem, publisher_pem}}) {
-      const std::string damaged = replace_all(other, pattern, replacement);
+      const std::string damaged = replace_all(other, pattern, replacement) + '\n';
       EXPECT_FALSE(parse_trust_file(intact + damaged)) << damaged;
-      EXPECT_FALSE(parse_trust_file(damaged + "\n" + intact)) << damaged;
+      EXPECT_FALSE(parse_trust_file(damaged + intact)) << damaged;
     }
   }
 }

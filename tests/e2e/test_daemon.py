@@ -193,5 +193,6 @@ def test_check_reads_the_configuration_of_a_running_daemon_and_changes_nothing(n
     run_rankcast(*arguments, *trust_arguments, "--disk-cache", network.keys.public_key, expected_code=6)
     root_key_path = network.make_path("network.pub")
     root_key_path.write_text(run_rankcast("export-key", "--network-key", network.keys.network_key).stdout)
-    result = run_rankcast(*arguments, "--trust", root_key_path, "--disk-cache", cache_directory, expected_code=2)
+    result = run_rankcast(*arguments, "--trust", root_key_path, "--disk-cache", cache_directory,
+                          expected_code=2)
     assert "only the network's key" in result.stderr

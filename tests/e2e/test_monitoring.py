@@ -175,7 +175,8 @@ def test_number_of_series_is_bounded(network):
     silent_peer = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
     silent_peer.bind(("", 0))
     port = silent_peer.getsockname()[1]
-    router = network.start_router(peers=[*network.origins, *(f"127.0.1.{host}:{port}" for host in range(1, 41))])
+    silent_addresses = [f"127.0.1.{host}:{port}" for host in range(1, 41)]
+    router = network.start_router(peers=[*network.origins, *silent_addresses])
     for _ in range(20):
         content = network.publish_content(1000)
         network.fetch_content(content, [router])

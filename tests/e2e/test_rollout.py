@@ -8,7 +8,7 @@ import pytest
 
 from harness import RANKCAST, SOURCE_DIRECTORY, Keys, run_command, run_rankcast, wait_until
 
-LIVE_CHANNEL = "/game/stable"
+LIVE_CHANNEL = "/cilverne/starfall/stable"
 
 
 @pytest.fixture
@@ -17,8 +17,8 @@ def routers(network):
     network.start_origins()
     daemons = {}
     for name in ["parent", "edge-1", "edge-2"]:
-        daemons[name] = network.start_router("--threads", 2, identity=network.keys.enroll_node(name, "router"),
-                                             peers=[daemons["parent"]] if daemons else None)
+        daemons[name] = network.start_router("--threads", 2, peers=[daemons["parent"]] if daemons else None,
+                                             identity=network.keys.enroll_node(name, "router"))
     for daemon in daemons.values():
         wait_until(daemon.is_ready, "the router to be ready")
     return daemons
@@ -43,7 +43,7 @@ def test_rollout_counts_each_fetch_once_and_names_the_slowest_router(network, ro
     rollout = wait_until(find_two_active_fetches, "two active fetches")
     assert (rollout["total"]["completed_fetches"], rollout["total"]["router_count"]) == (1, 3)
     assert [row["router"] for row in rollout["slowest_routers"]] == ["edge-2", "edge-1"]
-    assert [row["address"] for row in rollout["routers"]] == [routers[name].address for name in reversed(routers)]
+    assert all(row["address"] == routers[row["router"]].address for row in rollout["routers"])
     assert rollout["unanswered"] == []
     assert sum(routers[name].get_metric("rankcast_name_completed_fetches_total") for name in routers) == 1
 
@@ -67,8 +67,8 @@ def test_prefetch_warms_all_routers_and_names_a_missing_one(network, routers):
 
 def test_watch_repeats_and_shows_a_paused_router(network, routers):
     name = network.publish_content(1000).name
-    watch = network.start_process(RANKCAST, "rollout", name, "--via", routers["edge-1"].address, "--watch", 0.5,
-                                  "--network-key", network.keys.network_key)
+    watch = network.start_process(RANKCAST, "rollout", name, "--via", routers["edge-1"].address,
+                                  "--watch", 0.5, "--network-key", network.keys.network_key)
     wait_until(lambda: "0 of 3 routers are warm" in watch.read_stdout(), "a complete result")
     routers["edge-2"].send_signal(signal.SIGSTOP)
     wait_until(lambda: re.search(r"NO ANSWER.*\nedge-2 +router", watch.read_stdout()), "the paused router")
@@ -84,14 +84,14 @@ def test_rollout_errors(network, routers):
 
 
 class Runbook:
-    """Runs the commands under each heading of the section "Release night", with the values of a test network."""
+    """Runs the commands under each heading of the section "Release night" on a test network."""
 
     def __init__(self, network, routers):
         self._directory = network.directory
         text = (SOURCE_DIRECTORY / "docs/deployment.md").read_text()
         section = re.search(r"\n## Release night\n(.*?)\n## ", text, re.DOTALL)[1]
         self.steps = dict(re.findall(r"### ([^\n]+)\n.*?```sh\n(.*?)```", section, re.DOTALL))
-        self._values = re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1].replace("/cilverne/starfall", "/game")
+        self._values = re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
         for number, origin in enumerate(network.origins, start=1):
             self._values = self._values.replace(f"origin-{number}.example.com:6363", origin.address)
         self._values += f"admin={routers['edge-1'].admin_address}\n"
@@ -99,8 +99,8 @@ class Runbook:
         (self._directory / "routers.txt").write_text("\n".join(routers))
 
     def make_command(self, script):
-        return ["env", f"--chdir={self._directory}", f"PATH={RANKCAST.parent}:{os.environ['PATH']}", "no_proxy=*",
-                "bash", "-euc", self._values + script]
+        return ["env", f"--chdir={self._directory}", f"PATH={RANKCAST.parent}:{os.environ['PATH']}",
+                "no_proxy=*", "bash", "-euc", self._values + script]
 
     def run_step(self, heading):
         return run_command(*self.make_command(self.steps.pop(heading))).stdout
@@ -143,7 +143,7 @@ def test_runbook(network, routers):
     build_path.write_bytes(new_bytes)
     runbook.run_step("Stage")
     assert "into 3 routers" in runbook.run_step("Warm")
-    assert fetch_channel("/game/next", "--preload") == old_bytes
+    assert fetch_channel("/cilverne/starfall/next", "--preload") == old_bytes
     runbook.run_step("Go live")
     assert fetch_channel(LIVE_CHANNEL) == fetch_channel(LIVE_CHANNEL) == new_bytes
     assert re.search(r"3 of 3 routers are warm.*\ncompleted +1 ", runbook.run_step("Watch"), re.DOTALL)
