@@ -38,11 +38,14 @@ function(rankcast_add_test name)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
 
-# Adds each subdirectory of the current directory that has a CMakeLists.txt.
+# Adds each subdirectory of the current directory that has a CMakeLists.txt, except those in the arguments.
 function(rankcast_add_subdirectories)
   file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
   foreach(list_file IN LISTS list_files)
     cmake_path(GET list_file PARENT_PATH directory)
-    add_subdirectory(${directory})
+    cmake_path(GET directory FILENAME name)
+    if(NOT name IN_LIST ARGN)
+      add_subdirectory(${directory})
+    endif()
   endforeach()
 endfunction()

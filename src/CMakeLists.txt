@@ -1,1 +1,5 @@
-rankcast_add_subdirectories()
+if(PROJECT_IS_TOP_LEVEL)
+  rankcast_add_subdirectories()
+else()
+  rankcast_add_subdirectories(admin cli daemon)
+endif()

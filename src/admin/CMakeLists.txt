@@ -1,1 +1,1 @@
-rankcast_add_library(admin rankcast_rollout rankcast_cli PkgConfig::EVENT PkgConfig::PROMETHEUS)
+rankcast_add_library(admin rankcast_rollout rankcast_cli PkgConfig::RANKCAST_EVENT PkgConfig::RANKCAST_PROMETHEUS)

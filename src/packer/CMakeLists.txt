@@ -1,1 +1,1 @@
-rankcast_add_library(packer rankcast_update PkgConfig::UTF8PROC)
+rankcast_add_library(packer rankcast_update PkgConfig::RANKCAST_UTF8PROC)

@@ -1,1 +1,1 @@
-rankcast_add_library(tree rankcast_content PkgConfig::ZSTD)
+rankcast_add_library(tree rankcast_content PkgConfig::RANKCAST_ZSTD)

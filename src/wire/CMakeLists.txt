@@ -1,1 +1,1 @@
-rankcast_add_library(wire rankcast_base PkgConfig::ISAL)
+rankcast_add_library(wire rankcast_base PkgConfig::RANKCAST_ISAL)
