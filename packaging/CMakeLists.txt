@@ -7,9 +7,17 @@ install(TARGETS rankcast_shared rankcast-publish_shared EXPORT rankcast INCLUDES
 install(DIRECTORY ../include/rankcast TYPE INCLUDE)
 install(DIRECTORY ../docs ../examples TYPE DOC)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
-install(FILES ../LICENSE TYPE DOC RENAME copyright)
+install(FILES copyright TYPE DOC)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ../deploy/ DESTINATION ${CMAKE_INSTALL_DATADIR}/rankcast)
+
+# Debian requires a changelog in its own format.
+set(RANKCAST_MAINTAINER "The rankcast project <rankcast@example.org>" CACHE STRING "Maintainer of the package")
+string(TIMESTAMP changelog_date "%a, %d %b %Y %H:%M:%S +0000" UTC)
+configure_file(changelog.in changelog @ONLY)
+execute_process(COMMAND gzip --best --no-name --force changelog WORKING_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
+                COMMAND_ERROR_IS_FATAL ANY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz TYPE DOC)
 
 set(cmake_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rankcast)
 install(EXPORT rankcast NAMESPACE rankcast:: FILE rankcast-config.cmake DESTINATION ${cmake_directory})
@@ -26,13 +34,18 @@ install_pkgconfig_file(rankcast-publish "Publishes and releases versions on a ra
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
-set(CPACK_PACKAGE_CONTACT "The rankcast project")
+set(CPACK_PACKAGE_CONTACT ${RANKCAST_MAINTAINER})
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Coded multipath content network")
-set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Origin, router, client, libraries and testbed.")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "rankcast delivers signed content by name, over several lossy paths at once.
+This package has the origin, the router, the client, the libraries for
+launchers and for publishing, and the testbed.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

@@ -58,7 +58,8 @@ def build_example(prefix, example, program, library, directory):
 
 
 def test_installed_product_publishes_and_fetches(network, prefix):
-    origins = [start_unit(network, prefix, "origin", f'store = "store{index}"') for index in range(2)]
+    origins = [start_unit(network, prefix, "origin", f'store = "store{index}"\norigin-count = 2')
+               for index in range(2)]
     router = start_unit(network, prefix, "router", f"peer = {origins}")
     content, keys = network.create_content(3_000_000), network.keys
     run_command(prefix / "bin/rankcast", "publish", content.path, content.name, "--origin", origins[0],
@@ -103,6 +104,10 @@ def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix
         symbols = run_command("nm", "-DCj", "--defined-only", prefix / path).stdout.splitlines()
         assert [name for name in symbols if namespace not in name and not name.startswith("rankcast_")
                 and "for rankcast::client::Exception" not in name] == ["RANKCAST_0"]
+
+
+def test_debian_package_has_no_lintian_error(package_paths):
+    run_command("lintian", "--allow-root", "--fail-on", "error", package_paths["deb"])
 
 
 def test_demo_fetches_an_identical_file():
