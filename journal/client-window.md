@@ -55,4 +55,5 @@ of every generation would then take an ordinary console to the full 256 MiB.
 
 The first test of this window reached only 530 of 1,000 Mbit/s. We suspected the limit of 512 open requests per face, but the cause was that
 it fetched from an origin, which gives one client a quarter of its 256 MiB cache. In the cold 10 Gbit/s case, whose goal is 1.2, allowing 921 open
-requests raised the stretch from 1.26 to 2.23. We have not traced why.
+requests raised the stretch from 1.26 to 2.23. The router's PIT admitted only 512 waiting Interests per face, and probably rejected the rest. That path has
+about 710 generations in flight. With both limits at 1,024, its stretch is 1.06 (simulated, one seed).

@@ -26,11 +26,14 @@ struct StateDirectoryOptions {
   std::filesystem::path directory;
 };
 
+/// The requests that a client keeps open on one face: 10 Gbit/s with 200 ms from Interest to last repair.
+inline constexpr size_t kMaxClientRequests = 1024;
+
 /// Limits on the Interests that wait in the PIT. Each occupies about 400 bytes.
 struct PitLimits {
   size_t max_demands = 65'536;
-  size_t max_demands_per_address = 49'152;   ///< Many consoles can share one carrier NAT address.
-  size_t max_demands_per_client_face = 512;  ///< 2.5 Gbit/s with 400 ms from Interest to Data.
+  size_t max_demands_per_address = 49'152;  ///< Many consoles can share one carrier NAT address.
+  size_t max_demands_per_client_face = kMaxClientRequests;
 };
 
 struct RouterOptions {

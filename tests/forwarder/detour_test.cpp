@@ -127,6 +127,14 @@ TEST_F(DetourTest, LargeWindowOfASlowConsoleDoesNotDisplaceTheShareOfItsRouter) 
   EXPECT_NEAR(count_group_copies(ring), copy_count, 0.01);
 }
 
+TEST_F(RouterNetworkTest, ClientMayWaitForTheWindowOfATenGigabitPath) {
+  const TestRouter& edge = add_router({{add_origin(4), make_symmetric_link(1, 20ms)}});
+  ProbeNode& probe = add_probe(edge);
+  for (GenerationIndex index = 0; index < 1000; ++index) probe.send_interest({get_key(index % 4)}, 1);
+  network.run_for(200ms);
+  EXPECT_EQ(edge.get_metric("rankcast_pit_interests_total"), 1000);
+}
+
 TEST_F(RouterNetworkTest, MissesThatWaitForTheUplinkEvictNothing) {
   const testbed::HostId origin = add_origin(100);
   const TestRouter& edge =

@@ -25,7 +25,7 @@ class InterestThrottle {
  private:
   static constexpr Duration kTokenInterval = 20ms;
   static constexpr int kSlicesPerToken = 100;
-  static constexpr int kMaxTokens = 512;  ///< The requests that a client may have open.
+  static constexpr int kMaxTokens = 512;  ///< More than the open requests of a gigabit client.
 
   TimePoint empty_time_ = TimePoint{} - (kMaxTokens * kTokenInterval);
   uint64_t sent_slice_count_ = 0;
