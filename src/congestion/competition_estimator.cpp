@@ -10,6 +10,8 @@ constexpr double kCompetingShare = 0.59;
 /// The fraction of the error in the logarithm of the rate that one period removes.
 constexpr double kCompetingGain = 0.7;
 
+constexpr double kMaxRateError = 1.5;
+
 constexpr double kEvidenceMemory = 0.65;
 constexpr double kEntryEvidence = 0.6;
 constexpr double kExitEvidence = 0.073;
@@ -73,9 +75,13 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
   const double max_rate_pps =
       own_fraction * std::min(estimate_tcp_rate_pps(model), kCompetingShare * model.link_rate_pps);
   if (has_competitor_) {
-    const double share_error = has_residual ? 1 - (share / kCompetingShare) : -(1 - kEvidenceMemory);
+    // A sawtooth that has just emptied the queue says nothing about the share.
+    const double share_error =
+        has_residual ? std::log(kCompetingShare / share) : std::min(0.0, evidence_ - (kEntryEvidence / 2));
     rate_pps_ *=
-        std::exp(kCompetingGain * std::max(-1.0, std::min(share_error, std::log(max_rate_pps / rate_pps_))));
+        std::exp(kCompetingGain *
+                 std::clamp(std::min(share_error, std::log(max_rate_pps / rate_pps_)), -1.0, kMaxRateError));
+    if (model.get_unexpected_loss() >= kSupportedLoss) rate_pps_ *= kEvidenceMemory;
   } else {
     // Until the competitor is certain, the delay law yields to it.
     rate_pps_ = std::max(kCompetingShare * model.rate_pps,

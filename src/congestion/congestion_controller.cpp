@@ -106,7 +106,8 @@ class ProbingController final : public CongestionController {
  private:
   [[nodiscard]] LinkUse get_link_use() const {
     if (joining_.is_joining()) return LinkUse::kUnknown;
-    return model_.is_link_shared() && !model_.is_in_startup ? LinkUse::kShared : LinkUse::kPrivate;
+    return (model_.is_link_shared() || model_.is_buffer_short()) && !model_.is_in_startup ? LinkUse::kShared
+                                                                                          : LinkUse::kPrivate;
   }
 
   void handle_sample(const PathSample& sample) {

@@ -13,6 +13,7 @@ std::optional<ProbeResult> ProbeMeter::add_sample(const PathSample& sample, cons
   PhaseDelay& delay = result_->phases[static_cast<size_t>(sample.phase)];
   delay.burst_count += sample.burst_count;
   delay.mean_s += (sample.min_delay_s - delay.mean_s) * sample.burst_count / delay.burst_count;
+  delay.burst_mean_s += (sample.mean_delay_s - delay.burst_mean_s) * sample.burst_count / delay.burst_count;
   delay.min_s = std::min(delay.min_s, sample.min_delay_s);
   return std::nullopt;
 }

@@ -13,6 +13,7 @@ struct PhaseDelay {
   double burst_count = 0;
   double mean_s = 0;  ///< Of the lowest delay of each sample.
   double min_s = INFINITY;
+  double burst_mean_s = 0;  ///< Of all bursts, so it includes the mean jitter.
 };
 
 struct ProbeResult {

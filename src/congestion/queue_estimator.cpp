@@ -26,7 +26,7 @@ void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model
 }
 
 void QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {
-  const double baseline_s = probe.get_delay(ProbePhase::kBaseline).mean_s;
+  const double baseline_s = probe.get_delay(ProbePhase::kBaseline).burst_mean_s;
   std::shift_right(baseline_delays_s_.begin(), baseline_delays_s_.end(), 1);
   baseline_delays_s_.front() = std::min(baseline_s, get_sample_bound_s()) + jitter_s_;
   min_sample_delay_s_ = INFINITY;

@@ -20,12 +20,13 @@ constexpr double kMaxLinkRateGain = 3;
 constexpr double kLossBoostWindows = 2.6;
 
 /// In standard errors. Noise alone must not lower the rate for long.
-constexpr double kNoiseAllowance = 0.2;
+constexpr double kNoiseAllowance = 0.35;
 
 // The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
 constexpr double kHintIncreaseGain = 0.67;
 constexpr double kHintDecreaseGain = 6.9;
-constexpr double kDecreaseMargin = 0.35;
+constexpr double kDecreaseMargin = 0.6;
+constexpr double kPairDivisor = 2;
 constexpr double kHintWindows = 36;
 
 }  // namespace
@@ -82,9 +83,13 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
 }
 
 double LossLaw::update_share_step(double window_count, const PathModel& model) {
-  // A flow that has most of a shared link has more than its share, whatever the sender knows.
-  const double max_error = model.is_link_shared() ? -std::log(2 * model.get_link_share()) : 0;
-  const double error = std::min(model.compute_hint_error(model.get_reported_goodput_pps()), max_error);
+  // Without a hint, a flow whose link queues other traffic assumes one other flow.
+  const bool has_other_traffic = model.is_dispersion_regular() && model.jitter_s > kIdleNoiseSeconds / 2;
+  const double pair_error = model.is_link_shared() && has_other_traffic
+                                ? std::min(1.0, -std::log(2 * model.get_link_share())) / kPairDivisor
+                                : 0;
+  const double error =
+      model.hint_pps > 0 ? model.compute_hint_error(model.get_reported_goodput_pps()) : pair_error;
   mean_excess_loss_ = std::lerp(mean_excess_loss_, model.excess_loss, std::min(1.0, window_count));
   lasting_hint_error_ = std::lerp(lasting_hint_error_, model.is_loss_limited ? std::max(error, 0.0) : 0,
                                   std::min(1.0, window_count / kHintWindows));

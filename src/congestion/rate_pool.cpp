@@ -11,6 +11,9 @@ constexpr Duration kReportLifetime = kMaxFeedbackInterval;
 constexpr Duration kDecayInterval = kReportLifetime / 16;
 constexpr double kNegligibleFaceCount = 0.001;
 
+/// The reports of a single face add up to less.
+constexpr double kMinGroupFaceCount = 1.6;
+
 /// With fewer shared faces, a new face probably has a link of its own.
 constexpr double kMinSharedFraction = 0.21;
 
@@ -74,10 +77,12 @@ uint32_t RatePool::compute_hint_pps(const CongestionReport& report) const {
       group = {group.face_count + entry->second.face_count, group.goodput_pps + entry->second.goodput_pps};
     }
   }
+  if (report.signature != kNoSignature && group.face_count > kMinGroupFaceCount) return group.get_mean_pps();
   // A starved face can be too slow to measure a signature, or far from the rate of its group.
-  const bool is_unmatched = report.signature == kNoSignature ||
-                            (report.signature[0] == kLossSignatureRow && group.face_count < 1.5);
-  return is_unmatched ? std::max(shared_faces_.get_mean_pps(), report.goodput_pps) : group.get_mean_pps();
+  const bool may_be_starved = report.signature == kNoSignature || report.signature[0] == kLossSignatureRow;
+  return may_be_starved && shared_faces_.face_count > kMinGroupFaceCount
+             ? std::max(shared_faces_.get_mean_pps(), report.goodput_pps)
+             : 0;
 }
 
 }  // namespace rankcast

@@ -14,6 +14,7 @@ constexpr double kMaxProbeError = 1.6;
 // The drift per second and unit of error. The error of a probe moves all flows of a bottleneck together, and
 // a higher gain would make their queue oscillate. The errors of the hints add up to 0.
 constexpr double kProbeGain = 0.14;
+constexpr double kUngroupedProbeGain = 0.45;
 constexpr double kHintGain = 1.4;
 
 constexpr double kErrorMemory = 0.53;
@@ -58,9 +59,9 @@ void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
 }
 
 double ShareEstimator::compute_drift(const PathModel& model) const {
-  const bool has_queue_hint = model.is_link_shared() && !model.is_buffer_short();
-  return (kProbeGain * mean_error_) +
-         (has_queue_hint ? kHintGain * model.compute_hint_error(model.pooled_goodput_pps) : 0);
+  if (model.hint_pps == 0 || !model.is_link_shared() || model.is_buffer_short())
+    return kUngroupedProbeGain * mean_error_;
+  return (kProbeGain * mean_error_) + (kHintGain * model.compute_hint_error(model.pooled_goodput_pps));
 }
 
 double ShareEstimator::compute_pulse_s(const PathModel& model) const {
