@@ -6,7 +6,7 @@
 #include "tree/pack_layout.hpp"
 #include "tree/preload_plan.hpp"
 #include "tree/tree_index.hpp"
-#include "update/state_directory.hpp"
+#include "update/commit_plan.hpp"
 
 namespace rankcast {
 namespace {
@@ -63,10 +63,14 @@ void check_frame(ByteSpan bytes) {
   RANKCAST_ASSERT(!decode_frame(frame, ReleaseKey()));
 }
 
-void check_path_list(ByteSpan bytes) {
-  Bytes list(bytes.begin(), bytes.end());
-  ByteWriter(list).write_bytes(compute_sha256(bytes));
-  RANKCAST_ASSERT(std::ranges::all_of(parse_path_list(list), is_valid_entry_path));
+void check_state_files(ByteSpan bytes) {
+  std::ignore = parse_product_records(bytes);
+  const std::optional<StoredCommit> commit = parse_commit_plan(bytes);
+  if (!commit) return;
+  for (const Removal& removal : commit->plan.removals) {
+    RANKCAST_ASSERT(is_valid_entry_path(removal.path) &&
+                    removal.location_index <= commit->plan.staging_directories.size());
+  }
 }
 
 void check_patch(ByteSpan bytes) {
@@ -83,7 +87,7 @@ void check_patch(ByteSpan bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   constexpr std::array kChecks{
       rankcast::check_index,      rankcast::check_layout,       rankcast::check_footer,
-      rankcast::check_chunk_page, rankcast::check_frame,        rankcast::check_path_list,
+      rankcast::check_chunk_page, rankcast::check_frame,        rankcast::check_state_files,
       rankcast::check_patch,      rankcast::check_preload_plan, rankcast::check_ancestors};
   if (size > 0) kChecks[data[0] % kChecks.size()]({data + 1, size - 1});
   return 0;

@@ -153,9 +153,11 @@ void run_verify(const CatalogArguments& arguments) {
         std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications))),
         arguments.timeout};
   };
-  const auto [report, differences] = manifest.format == ContentFormat::kTree
-                                         ? verify_tree(make_fetcher(), manifest, arguments.file_path)
-                                         : verify_file(*file, manifest);
+  const auto [report, differences] =
+      manifest.format == ContentFormat::kTree
+          ? verify_tree(make_fetcher(), manifest,
+                        std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.file_path)))
+          : verify_file(*file, manifest);
   if (!differences.empty()) {
     throw CommandError({ErrorCode::kConflict,
                         fmt::format("{} differs from {}{}", arguments.file_path, manifest.name, differences)},

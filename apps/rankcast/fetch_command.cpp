@@ -34,7 +34,7 @@ client::Options make_options(const FetchArguments& arguments, const std::string&
 }
 
 nlohmann::json make_report(const std::string& name, const std::filesystem::path& output_path,
-                           const client::Progress& progress) {
+                           const FetchResult& progress) {
   nlohmann::json paths = nlohmann::json::array();
   for (const client::PathProgress& path : progress.paths) {
     paths.push_back({{"via", path.label},
@@ -54,6 +54,7 @@ nlohmann::json make_report(const std::string& name, const std::filesystem::path&
           {"slices_received", progress.slices_received},
           {"slices_non_innovative", progress.slices_non_innovative},
           {"slices_corrupt", progress.slices_corrupt},
+          {"displaced", progress.displaced_paths},
           {"paths", paths}};
 }
 
@@ -86,7 +87,7 @@ void print_summary(const std::string& subject, const client::Progress& progress)
 void run_fetch(const FetchArguments& arguments) {
   const std::string name = get_or_throw(parse_content_reference(arguments.name)).name;
   client::Options options = make_options(arguments, name);
-  client::Progress progress = fetch_with_progress(arguments, options);
+  FetchResult progress = fetch_with_progress(arguments, options);
   if (arguments.is_preload && arguments.waits_for_release) {
     options.mode = client::Mode::kInstall;
     progress = fetch_with_progress(arguments, options);

@@ -1,6 +1,7 @@
 #include "apps/rankcast/fetch_support.hpp"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include "cli/progress_bar.hpp"
@@ -68,12 +69,21 @@ class FetchDisplay {
   TimePoint resume_end_time_;
 };
 
+}  // namespace
+
 CommandError make_command_error(client::Status status, const std::string& message) {
   return CommandError(
       {status == client::Status::kCancelled ? ErrorCode::kOther : static_cast<ErrorCode>(status), message});
 }
 
-}  // namespace
+void warn_about_displaced_paths(std::span<const std::string> paths) {
+  if (paths.empty()) return;
+  spdlog::warn(
+      "the version needs the paths of files that no installed version has listed with these bytes; {} kept "
+      "as {}{}",
+      paths.size() == 1 ? "the file is" : fmt::format("{} files are", paths.size()), paths.front(),
+      paths.size() == 1 ? "" : " and so on");
+}
 
 void add_client_options(CLI::App& command, ClientArguments& arguments) {
   add_repeated_option(command, "--via", arguments.paths, "PATH",
@@ -114,7 +124,7 @@ client::Options make_client_options(const ClientArguments& arguments) try {
   throw make_command_error(error.get_status(), error.what());
 }
 
-client::Progress fetch_with_progress(const ClientArguments& arguments, client::Options& options) try {
+FetchResult fetch_with_progress(const ClientArguments& arguments, client::Options& options) try {
   const SignalReceiver signals({SIGINT, SIGTERM});
   const FileDescriptor outcome_event = adopt_descriptor(eventfd(0, EFD_CLOEXEC), "eventfd");
   client::Options fetch_options = options;
@@ -135,7 +145,8 @@ client::Progress fetch_with_progress(const ClientArguments& arguments, client::O
   if (options.deadline)
     options.deadline =
         std::max<std::chrono::duration<double>>(*options.deadline - fetch.get_progress().elapsed_time, 1ms);
-  return fetch.get_progress();
+  warn_about_displaced_paths(outcome.displaced_paths);
+  return {fetch.get_progress(), outcome.displaced_paths};
 } catch (const client::Exception& error) {
   throw make_command_error(error.get_status(), error.what());
 }

@@ -21,8 +21,15 @@ struct ClientArguments {
 void add_client_options(CLI::App& command, ClientArguments& arguments);
 client::Options make_client_options(const ClientArguments& arguments);
 
+CommandError make_command_error(client::Status status, const std::string& message);
+void warn_about_displaced_paths(std::span<const std::string> paths);
+
+struct FetchResult : client::Progress {
+  std::vector<std::string> displaced_paths;
+};
+
 /// Shows the progress from this thread, so that a blocked terminal does not stop the transfer.
 /// It subtracts the elapsed time from the deadline in `options`.
-client::Progress fetch_with_progress(const ClientArguments& arguments, client::Options& options);
+FetchResult fetch_with_progress(const ClientArguments& arguments, client::Options& options);
 
 }  // namespace rankcast

@@ -32,7 +32,7 @@ enum class Status {
   kNotFound = 4,     ///< The name does not exist, or has been withdrawn during the fetch.
   kUntrusted = 5,    ///< No trusted key has signed the name, or it is under embargo.
   kIoError = 6,      ///< A local file operation has failed, or another fetch has the same output.
-  kMismatch = 7,     ///< With Mode::kVerify: the output differs from the name.
+  kMismatch = 7,     ///< The output differs from the name (Mode::kVerify), or is not a whole version.
   kCancelled = 8,
 };
 
@@ -136,18 +136,36 @@ struct Outcome {
   /// With Status::kMismatch: the paths in the output directory that are missing or differ, or the name of a
   /// single file. It is empty if only an update is in progress.
   std::vector<std::string> damaged_paths;
+
+  /// With Status::kOk: the new paths of the files that were in the version's way, and that can be the user's.
+  std::vector<std::string> displaced_paths;
 };
 
 enum class Mode {
   kInstall,  ///< Creates, updates or repairs the output.
-  kVerify,   ///< Compares the output with the name, and writes nothing.
+  kVerify,   ///< Compares the output with the name, and changes nothing.
   kPreload,  ///< Downloads what kInstall will need, also under embargo, and leaves the output unchanged.
   kResolve,  ///< Only fills in Progress::release, also under embargo. Options::output_path can be empty.
 };
 
 /// Returns whether an interrupted fetch has left parts of two versions in the directory `output_path`. A
-/// launcher must then complete a fetch before it starts the program. It does not use the network.
+/// launcher must then call recover_output() before it starts the program. It does not use the network.
 bool is_update_in_progress(const std::filesystem::path& output_path);
+
+enum class RecoveryAction {
+  kNone,        ///< No update was in progress.
+  kCompleted,   ///< The output has the new version.
+  kRolledBack,  ///< The output has the previous version.
+};
+
+struct Recovery {
+  RecoveryAction action = RecoveryAction::kNone;
+  std::vector<std::string> displaced_paths;  ///< See Outcome.
+};
+
+/// Completes or rolls back an interrupted update, without the network. It blocks while it reads the changed
+/// files. Throws Exception: Status::kMismatch if only a fetch can make the output whole, or Status::kIoError.
+Recovery recover_output(const std::filesystem::path& output_path);
 
 struct Options {
   std::string name;  ///< NAME, NAME@CONTENT_ID or a channel.
@@ -201,7 +219,8 @@ class Client {
 class Fetch {
  public:
   /// Reads the keys, locks the staging file and starts the fetch. It never waits for the network.
-  /// A fetch with the output path of an interrupted one resumes it. Throws Exception.
+  /// A fetch with the output path of an interrupted one resumes it, and first does what recover_output()
+  /// does. Throws Exception.
   explicit Fetch(Options options);
 
   /// The same, on an idle connection of `client` if it has one for these paths.

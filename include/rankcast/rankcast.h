@@ -96,6 +96,12 @@ typedef struct rankcast_options {
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
 
+typedef enum rankcast_recovery_action {
+  RANKCAST_RECOVERY_NONE,
+  RANKCAST_RECOVERY_COMPLETED,
+  RANKCAST_RECOVERY_ROLLED_BACK
+} rankcast_recovery_action;
+
 typedef struct rankcast_client rankcast_client;
 typedef struct rankcast_fetch rankcast_fetch;
 
@@ -107,6 +113,10 @@ const char* rankcast_get_error_message(void);
 
 /* Returns false for NULL. */
 bool rankcast_is_update_in_progress(const char* output_path);
+
+/* Completes or rolls back an interrupted update, without the network. action may be NULL. Returns
+ * RANKCAST_MISMATCH if only a fetch can make the output whole. */
+rankcast_status rankcast_recover_output(const char* output_path, rankcast_recovery_action* action);
 
 /* Sets *fetch to a running fetch, or to NULL on an error. */
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);
@@ -142,6 +152,10 @@ rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_prog
 rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release);
 rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,
                                            rankcast_path_progress* progress);
+
+/* Returns an element of Outcome::displaced_paths, or NULL past the last one and while the fetch runs. It is
+ * valid until the calling thread's next call. */
+const char* rankcast_get_displaced_path(const rankcast_fetch* fetch, size_t index);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

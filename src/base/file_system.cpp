@@ -14,7 +14,7 @@ Result<> File::erase_range(uint64_t offset, size_t size_bytes) {
 
 Result<bool> FileSystem::rename_without_replacing(const std::filesystem::path& source,
                                                   const std::filesystem::path& destination) {
-  const auto status = get_link_status(destination);
+  const auto status = get_uncached_link_status(destination);
   RANKCAST_RETURN_IF_ERROR(status);
   if (*status) return false;
   return rename_file(source, destination).map([] { return true; });

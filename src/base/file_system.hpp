@@ -26,6 +26,17 @@ struct FileStatus {
   bool operator==(const FileStatus&) const = default;
 };
 
+struct DirectoryTraits {
+  /// Opaque. It is equal for two directories whose new entries get the same mount, group, ACL, security
+  /// label, encryption policy and project ID.
+  std::string inherited_attributes;
+
+  /// Whether a rename between two writable directories with equal attributes is known to work. A FUSE or
+  /// network file system can refuse it.
+  bool has_predictable_renames = true;
+  bool operator==(const DirectoryTraits&) const = default;
+};
+
 enum class AttributeCopyMode : uint8_t {
   kExact,
   kWritable,  ///< The file keeps its owner, who can read and write it, and gets no set-ID bits.
@@ -111,6 +122,12 @@ class FileSystem {
 
   /// Like get_status(), but does not follow a symbolic link at `path`.
   virtual Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) = 0;
+
+  /// Like get_link_status(), but ignores the kernel's cache of a FUSE or network file system. If that ignores
+  /// case, the cache keeps the other spellings of a removed entry.
+  virtual Result<std::optional<FileStatus>> get_uncached_link_status(const std::filesystem::path& path) {
+    return get_link_status(path);
+  }
   virtual Result<std::string> read_link(const std::filesystem::path& path) = 0;
   virtual Result<> create_link(const std::filesystem::path& path, const std::string& target) = 0;
 
@@ -120,9 +137,7 @@ class FileSystem {
   /// Returns whether this process can create and remove entries in the existing `directory`.
   virtual bool is_directory_writable(const std::filesystem::path& /*directory*/) { return true; }
 
-  /// Returns an opaque value that is equal for two directories whose new entries get the same group, ACL and
-  /// security label.
-  virtual std::string get_inherited_attributes(const std::filesystem::path& /*directory*/) { return {}; }
+  virtual DirectoryTraits get_directory_traits(const std::filesystem::path& /*directory*/) { return {}; }
 
   /// Returns the bytes that this process can still allocate in `directory`, or nullopt if that is unknown.
   virtual std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) = 0;

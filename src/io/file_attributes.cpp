@@ -1,6 +1,10 @@
 #include "io/file_attributes.hpp"
 
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/fscrypt.h>
 #include <linux/limits.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -52,13 +56,22 @@ mode_t intersect_group_and_other(mode_t mode) {
 
 }  // namespace
 
-std::string read_inherited_attributes(const std::filesystem::path& directory) {
-  struct stat status{};
-  if (::stat(directory.c_str(), &status) != 0) return {};
-  std::string attributes = fmt::format("{} {}", status.st_gid, status.st_mode & S_ISGID);
+// A file system without one of these features fails the call, which leaves its fields zero.
+std::string read_inherited_attributes(int descriptor) {
+  struct statx status{};
+  ::statx(descriptor, "", AT_EMPTY_PATH, STATX_GID | STATX_MODE | STATX_MNT_ID, &status);
+  fsxattr project{};
+  ::ioctl(descriptor, FS_IOC_FSGETXATTR, &project);
+  fscrypt_get_policy_ex_arg encryption{.policy_size = sizeof encryption.policy};
+  ::ioctl(descriptor, FS_IOC_GET_ENCRYPTION_POLICY_EX, &encryption);
+  std::string attributes = fmt::format(
+      "{} {} {} {} {} {} {} {}", status.stx_dev_major, status.stx_dev_minor, status.stx_mnt_id,
+      status.stx_gid, status.stx_mode & S_ISGID, project.fsx_projid,
+      project.fsx_xflags & (FS_XFLAG_PROJINHERIT | FS_XFLAG_APPEND),
+      std::string_view(reinterpret_cast<const char*>(&encryption.policy), sizeof encryption.policy));
   for (const char* name : {"system.posix_acl_default", "system.nfs4_acl", "security.selinux"}) {
-    std::string value(std::max<ssize_t>(0, ::getxattr(directory.c_str(), name, nullptr, 0)), '\0');
-    if (!value.empty()) ::getxattr(directory.c_str(), name, value.data(), value.size());
+    std::string value(std::max<ssize_t>(0, ::fgetxattr(descriptor, name, nullptr, 0)), '\0');
+    if (!value.empty()) ::fgetxattr(descriptor, name, value.data(), value.size());
     attributes += fmt::format(" {} {}", value.size(), value);
   }
   return attributes;

@@ -9,7 +9,7 @@ namespace rankcast {
 Result<> copy_file_attributes(const std::filesystem::path& source, int descriptor,
                               const std::filesystem::path& path, AttributeCopyMode copy_mode);
 
-/// FileSystem::get_inherited_attributes() for the operating system.
-std::string read_inherited_attributes(const std::filesystem::path& directory);
+/// Returns DirectoryTraits::inherited_attributes of an open directory.
+std::string read_inherited_attributes(int descriptor);
 
 }  // namespace rankcast

@@ -26,14 +26,16 @@ using Path = std::filesystem::path;
 /// pages of other programs.
 constexpr size_t kMaxIndividualSyncCount = 256;
 
-/// On other file systems, such as FUSE, syncfs() can return 0 without a request to the server or the device.
-constexpr std::array<uint32_t, 5> kVolumeSyncTypes{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                                   F2FS_SUPER_MAGIC, TMPFS_MAGIC};
+/// On other file systems, such as FUSE, syncfs() can return 0 without a request to the server or the device,
+/// and a rename can fail for reasons that no attribute shows.
+constexpr std::array<uint32_t, 6> kKnownFileSystemTypes{EXT4_SUPER_MAGIC,  XFS_SUPER_MAGIC,
+                                                        BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                                                        TMPFS_MAGIC,       OVERLAYFS_SUPER_MAGIC};
 
-bool supports_volume_sync(int descriptor) {
+bool is_known_file_system(int descriptor) {
   struct statfs volume{};
   return ::fstatfs(descriptor, &volume) == 0 &&
-         std::ranges::count(kVolumeSyncTypes, static_cast<uint32_t>(volume.f_type)) > 0;
+         std::ranges::count(kKnownFileSystemTypes, static_cast<uint32_t>(volume.f_type)) > 0;
 }
 
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
@@ -220,6 +222,17 @@ Result<std::optional<FileStatus>> PosixFileSystem::get_link_status(const Path& p
   return make_file_error("stat", path);
 }
 
+Result<std::optional<FileStatus>> PosixFileSystem::get_uncached_link_status(const Path& path) {
+  const auto is_missing = [&](int sync_flag) {
+    struct statx status{};
+    return ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | sync_flag, STATX_BASIC_STATS, &status) !=
+               0 &&
+           (errno == ENOENT || errno == ESTALE);
+  };
+  if (is_missing(AT_STATX_FORCE_SYNC) && !is_missing(AT_STATX_DONT_SYNC)) return std::nullopt;
+  return get_link_status(path);
+}
+
 Result<std::string> PosixFileSystem::read_link(const Path& path) {
   std::error_code error;
   std::string target = std::filesystem::read_symlink(path, error);
@@ -245,8 +258,9 @@ bool PosixFileSystem::is_directory_writable(const Path& directory) {
   return ::faccessat(AT_FDCWD, get_directory_path(directory).c_str(), W_OK, AT_EACCESS) == 0;
 }
 
-std::string PosixFileSystem::get_inherited_attributes(const Path& directory) {
-  return read_inherited_attributes(directory);
+DirectoryTraits PosixFileSystem::get_directory_traits(const Path& directory) {
+  const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return {read_inherited_attributes(descriptor.get()), is_known_file_system(descriptor.get())};
 }
 
 std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
@@ -281,8 +295,8 @@ Result<> PosixFileSystem::rename_file(const Path& source, const Path& destinatio
 Result<bool> PosixFileSystem::rename_without_replacing(const Path& source, const Path& destination) {
   if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0)
     return true;
-  if (errno == EEXIST) return false;
-  // NFS and many FUSE file systems refuse the flag. Any other error recurs.
+  // NFS and many FUSE file systems refuse the flag, and EEXIST can come from a stale cache. Any other error
+  // recurs.
   return FileSystem::rename_without_replacing(source, destination);
 }
 
@@ -316,7 +330,7 @@ Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_pa
     if (is_synced) continue;
     const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
     if (!descriptor.is_valid() && !S_ISDIR(status.st_mode)) return make_file_error("open", path);
-    is_synced = path_count > kMaxIndividualSyncCount && supports_volume_sync(descriptor.get());
+    is_synced = path_count > kMaxIndividualSyncCount && is_known_file_system(descriptor.get());
     RANKCAST_RETURN_IF_ERROR(
         descriptor.is_valid()
             ? check_sync_call((is_synced ? ::syncfs : ::fsync)(descriptor.get()), "sync", path, sync_support_)

@@ -18,11 +18,12 @@ class PosixFileSystem final : public FileSystem {
                                                       const std::filesystem::path& destination) override;
   Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
   Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) override;
+  Result<std::optional<FileStatus>> get_uncached_link_status(const std::filesystem::path& path) override;
   Result<std::string> read_link(const std::filesystem::path& path) override;
   Result<> create_link(const std::filesystem::path& path, const std::string& target) override;
   bool is_mount_point(const std::filesystem::path& path) override;
   bool is_directory_writable(const std::filesystem::path& directory) override;
-  std::string get_inherited_attributes(const std::filesystem::path& directory) override;
+  DirectoryTraits get_directory_traits(const std::filesystem::path& directory) override;
   std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
   Result<> create_directories(const std::filesystem::path& path) override;

@@ -91,6 +91,13 @@ bool rankcast_is_update_in_progress(const char* output_path) {
   return is_in_progress;
 }
 
+rankcast_status rankcast_recover_output(const char* output_path, rankcast_recovery_action* action) {
+  return catch_errors([&] {
+    const client::Recovery recovery = client::recover_output(check_pointer(output_path, "output_path"));
+    if (action != nullptr) *action = static_cast<rankcast_recovery_action>(recovery.action);
+  });
+}
+
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch) {
   return catch_errors([&] {
     *check_pointer(fetch, "fetch") = nullptr;
@@ -188,4 +195,14 @@ rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t p
                                             .bytes_sent = path.bytes_sent};
     path.problem.copy(progress->problem, sizeof progress->problem - 1);
   });
+}
+
+const char* rankcast_get_displaced_path(const rankcast_fetch* fetch, size_t index) {
+  thread_local std::string path;
+  path.clear();
+  catch_errors([&] {
+    const auto outcome = check_pointer(fetch, "fetch")->wait_for_outcome(std::chrono::milliseconds(0));
+    if (outcome && index < outcome->displaced_paths.size()) path = outcome->displaced_paths[index];
+  });
+  return path.empty() ? nullptr : path.c_str();
 }

@@ -3,7 +3,7 @@
 #include "client/channel_state.hpp"
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
-#include "update/local_tree.hpp"
+#include "library/local_output.hpp"
 #include "update/output.hpp"
 #include "update/preload_output.hpp"
 #include "update/state_directory.hpp"
@@ -40,18 +40,6 @@ FetchOptions convert_options(const Options& options) {
   return converted;
 }
 
-/// Follows symbolic links, so that the final rename replaces the target of a link, on that target's file
-/// system. The result is absolute, because the application can change its working directory.
-std::filesystem::path resolve_output_path(const std::filesystem::path& path) {
-  check_argument(!path.empty(), "the output path is empty");
-  try {
-    return std::filesystem::weakly_canonical(std::filesystem::absolute(path));
-  } catch (const std::filesystem::filesystem_error& error) {
-    throw Exception(Status::kIoError,
-                    fmt::format("cannot write {}: {}", path.string(), error.code().message()));
-  }
-}
-
 ResolveOptions make_resolve_options(FileSystem& file_system, const Options& options) {
   ResolveOptions resolve{options.waits_for_release ? EmbargoPolicy::kWait : EmbargoPolicy::kFail,
                          options.after_channel_version};
@@ -73,11 +61,6 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
 }
 
 }  // namespace
-
-bool is_update_in_progress(const std::filesystem::path& output_path) {
-  PosixFileSystem file_system;
-  return has_update_marker(file_system, output_path);
-}
 
 void validate_rate_limit(std::optional<double> rate_limit_bps) {
   if (!rate_limit_bps) return;
@@ -105,7 +88,10 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
       options.mode == Mode::kResolve ? "" : resolve_output_path(options.output_path);
   switch (options.mode) {
     case Mode::kInstall:
-      return open_output(file_system_, executor_, path, static_cast<uint64_t>(generate_node_id()));
+      return open_output(file_system_, executor_, path,
+                         {.fetch_id = static_cast<uint64_t>(generate_node_id()),
+                          .requested_name = unwrap_result(parse_content_reference(options.name)).name,
+                          .displaced_paths = &displaced_paths_});
     case Mode::kVerify:
       return make_verifying_output(file_system_, executor_, path, verification_);
     case Mode::kPreload:
@@ -129,7 +115,7 @@ Outcome FetchSession::run_fetch(std::function<void()> report_progress) {
     return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code),
             result.error().message};
   const std::string differences = verification_.describe_differences();
-  if (differences.empty()) return {};
+  if (differences.empty()) return {.displaced_paths = displaced_paths_};
   Outcome outcome{Status::kMismatch,
                   fmt::format("the output differs from {}{}", node.get_manifest()->name, differences)};
   for (const DamagedEntry& entry : verification_.damaged_entries) outcome.damaged_paths.push_back(entry.path);

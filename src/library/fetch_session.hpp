@@ -38,6 +38,7 @@ class FetchSession {
   PosixFileSystem file_system_{SyncSupport::kOptional};
   ThreadPoolExecutor executor_;
   VerificationReport verification_;
+  std::vector<std::string> displaced_paths_;
   std::unique_ptr<FileOutput> output_;  ///< Null with Mode::kResolve.
   EmptyOutput empty_output_;
   ConsumerCounters initial_counters_;  ///< Those of the connection's earlier fetches.

@@ -5,13 +5,20 @@
 #include "update/chunk_reuse.hpp"
 #include "update/download_costs.hpp"
 #include "update/installed_version.hpp"
+#include "update/product_records.hpp"
 
 namespace rankcast {
 
 void DownloadPlanner::plan_from_index(RangeHandler handler) {
   handler_ = std::move(handler);
-  local_.emplace(*file_system_, output_path_, remote_->get_index());
-  local_->scan_entries(*tasks_, [](PieceIndex /*index*/) {}, [this](TimePoint /*now*/) { plan_deltas(); });
+  const auto open_output = [this] {
+    local_.emplace(*file_system_, read_local_root(*file_system_, output_path_, remote_->get_index()),
+                   remote_->get_index());
+    return Result<>();
+  };
+  tasks_->run_task(DiskQueue::kScanAndCommit, open_output, [this](TimePoint /*now*/) {
+    local_->scan_entries(*tasks_, [](PieceIndex /*index*/) {}, [this](TimePoint /*now*/) { plan_deltas(); });
+  });
 }
 
 void DownloadPlanner::plan_deltas() {

@@ -8,9 +8,11 @@ class FileInstallation final : public Installation {
   FileInstallation(std::shared_ptr<StagingArea> staging, std::filesystem::path output_path)
       : staging_(std::move(staging)), output_path_(std::move(output_path)) {}
 
-  Result<std::filesystem::path> open_root() override { return output_path_; }
+  Result<LocalRoot> open_root(const std::string& /*name*/, const TreeIndex& /*index*/) override {
+    return LocalRoot{output_path_};
+  }
 
-  Result<std::vector<LocalRange>> prepare_update(const LocalTree& local) override {
+  Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
     if (local.get_entry(0).has_same_content) return {};
     const uint64_t size_bytes = local.get_index().files.get_stream_size();
     while (true) {
@@ -24,8 +26,22 @@ class FileInstallation final : public Installation {
     return std::shared_ptr<File>(std::shared_ptr<File>(), &staging_->get_data_file());
   }
 
+  Result<> seal_staged_files() override {
+    return staging_->get_data_file().get_status().map(
+        [this](const FileStatus& status) { sealed_status_ = status; });
+  }
+
+  /// StagingArea::commit_output() syncs the file.
+  Result<> sync_staged_files() override { return {}; }
+
   Result<> commit_update(const LocalTree& local) override {
     if (local.get_entry(0).has_same_content) return staging_->keep_existing_output();
+    const Result<FileStatus> status = staging_->get_data_file().get_status();
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (status->size_bytes != sealed_status_.size_bytes ||
+        status->modification_time_ns != sealed_status_.modification_time_ns)
+      return make_error(ErrorCode::kIo, "{} has changed during the fetch",
+                        staging_->get_data_path().string());
     return staging_->commit_output(local.get_index().files.get_stream_size());
   }
 
@@ -35,6 +51,7 @@ class FileInstallation final : public Installation {
  private:
   std::shared_ptr<StagingArea> staging_;
   std::filesystem::path output_path_;
+  FileStatus sealed_status_;
 };
 
 }  // namespace

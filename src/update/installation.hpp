@@ -10,18 +10,28 @@ class Installation {
  public:
   virtual ~Installation() = default;
 
-  /// Takes ownership of the output. Returns the root for the LocalTree.
-  virtual Result<std::filesystem::path> open_root() = 0;
+  /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.
+  virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;
 
-  /// Checks that the update can succeed, which includes its disk space. Returns the ranges of the changed
-  /// files that an earlier fetch may have staged.
-  virtual Result<std::vector<LocalRange>> prepare_update(const LocalTree& local) = 0;
+  /// Checks that the update can succeed, which includes its disk space. Each entry of `local` that then lacks
+  /// `has_same_content` must be staged. Returns the ranges of those that an earlier fetch may have staged.
+  virtual Result<std::vector<LocalRange>> prepare_update(LocalTree& local) = 0;
 
   /// Creates the file if it is missing. It is thread-safe.
   virtual Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& entry) = 0;
 
-  /// Durably replaces what differs in `local`. Each changed file must be staged.
+  /// Follows the last write. The caller then reads the staged bytes back, and the commit detects any later
+  /// write.
+  virtual Result<> seal_staged_files() = 0;
+
+  /// It may run while the staged bytes are read.
+  virtual Result<> sync_staged_files() = 0;
+
+  /// Durably replaces what differs in `local`.
   virtual Result<> commit_update(const LocalTree& local) = 0;
+
+  /// See StagingLocations::displace_entry().
+  [[nodiscard]] virtual std::vector<std::string> get_displaced_paths() const { return {}; }
 
   virtual void remove_staged_data() = 0;
   virtual void remove_empty_staging() = 0;
@@ -31,7 +41,9 @@ class Installation {
 std::unique_ptr<Installation> make_file_installation(std::shared_ptr<StagingArea> staging,
                                                      std::filesystem::path output_path);
 
+/// `requested_name` is the channel, if there is one.
 std::unique_ptr<Installation> make_directory_installation(FileSystem& file_system,
-                                                          std::filesystem::path output_path);
+                                                          std::filesystem::path output_path,
+                                                          std::string requested_name);
 
 }  // namespace rankcast

@@ -1,28 +1,27 @@
 #include "update/local_tree.hpp"
 
+#include "update/file_system_probes.hpp"
+
 namespace rankcast {
 namespace {
 
-/// Ignores the inode number, which FAT and FUSE can reassign while a file is closed, and the change time of a
-/// directory, which an unlisted file also updates.
-bool is_entry_unchanged(const LocalEntry& local, const FileStatus& status) {
-  if (get_entry_type(status) != local.type) return false;
-  if (status.is_regular_file && status.size_bytes != local.size_bytes) return false;
-  return status.is_directory || status.change_time_ns == local.change_time_ns;
+std::optional<uint64_t> get_device(FileSystem& file_system, const std::filesystem::path& path) {
+  const std::optional<FileStatus> status = file_system.get_status(path).value_or(std::nullopt);
+  return status ? std::optional(status->file_id.first) : std::nullopt;
+}
+
+/// Probes outside the output if it can. A volume that cannot be probed counts as one with modes.
+bool probe_volume_modes(FileSystem& file_system, const std::filesystem::path& root,
+                        const std::filesystem::path& directory) {
+  for (const auto& candidate : {StateDirectory::find_path(file_system, root), root, directory}) {
+    if (get_device(file_system, candidate) != get_device(file_system, directory)) continue;
+    if (const Result<bool> has_modes = probe_file_modes(file_system, get_output_location(candidate)))
+      return *has_modes;
+  }
+  return true;
 }
 
 }  // namespace
-
-Result<std::optional<FileStatus>> PathInspector::get_status(std::string_view path) {
-  if (const std::string_view parent = get_parent_path(path);
-      !parent.empty() && parent != checked_directory_) {
-    const auto status = get_status(parent);
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status || !(*status)->is_directory) return std::nullopt;
-    checked_directory_ = parent;
-  }
-  return file_system_->get_link_status(root_ / path);
-}
 
 void LocalTree::scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion) {
   std::vector<LocalRange> paths(entries_.size());
@@ -47,19 +46,18 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
   for (const LocalRange& path : paths) {
     const TreeEntry& entry = index_->get_path_entry(path.path_index);
     const auto status =
-        index_->file_hash ? file_system_->get_status(root_) : inspector.get_status(entry.get_path());
+        index_->file_hash ? file_system_->get_status(root_.path) : inspector.get_status(entry.get_path());
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status) continue;
     LocalEntry& local = entries_[path.path_index];
     local.type = get_entry_type(**status);
-    local.change_time_ns = (*status)->change_time_ns;
-    local.inode_number = (*status)->file_id.second;
+    local.times = get_file_times(**status);
     if (is_file_type(local.type)) {
       local.size_bytes = (*status)->size_bytes;
-      local.has_other_links = (*status)->link_count > 1;
+      local.can_change_mode = (*status)->is_owned && (*status)->link_count <= 1;
     } else if (local.type == entry.type) {
       local.has_same_content = entry.type == EntryType::kDirectory ||
-                               file_system_->read_link(root_ / entry.get_path()) == entry.link_target;
+                               file_system_->read_link(root_.path / entry.get_path()) == entry.link_target;
     }
   }
   return {};
@@ -108,32 +106,22 @@ void LocalTree::compare_files() {
   }
 }
 
-void LocalTree::invalidate_hard_linked_files() {
-  if (index_->file_hash) return;  // A single file keeps its mode.
+void LocalTree::detect_fixed_modes() {
+  std::map<std::optional<uint64_t>, bool> has_modes_by_device;
   for (const TreeEntry& entry : index_->files.get_entries()) {
     LocalEntry& local = entries_[index_->files.get_entry_index(entry)];
-    if (local.has_other_links && local.type != entry.type) local.has_same_content = false;
+    if (!local.has_same_content || local.type == entry.type) continue;
+    const std::filesystem::path directory = root_.path / entry.directory;
+    const auto [has_modes, is_new] = has_modes_by_device.try_emplace(get_device(*file_system_, directory));
+    if (is_new) has_modes->second = probe_volume_modes(*file_system_, root_.path, directory);
+    local.has_fixed_mode = !has_modes->second;
   }
-}
-
-Result<> LocalTree::check_kept_entries() const {
-  PathInspector inspector(*file_system_, root_);
-  for (const TreeEntry& entry : index_->files.get_entries()) {
-    const LocalEntry& local = entries_[index_->files.get_entry_index(entry)];
-    if (!local.has_same_content) continue;
-    const auto status = inspector.get_status(entry.get_path());
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status || !is_entry_unchanged(local, **status)) {
-      return make_error(ErrorCode::kIo, "{} has changed during the fetch",
-                        (root_ / entry.get_path()).string());
-    }
-  }
-  return {};
 }
 
 EntryReader LocalTree::make_reader() const {
   return EntryReader([this](const TreeEntry& entry) {
-    return file_system_->open_file(index_->file_hash ? root_ : root_ / entry.get_path(), OpenMode::kRead);
+    return file_system_->open_file(index_->file_hash ? root_.path : root_.path / entry.get_path(),
+                                   OpenMode::kRead);
   });
 }
 

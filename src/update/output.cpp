@@ -2,7 +2,7 @@
 
 #include "update/format_dispatcher.hpp"
 #include "update/preload_reader.hpp"
-#include "update/state_directory.hpp"
+#include "update/recovery.hpp"
 #include "update/tree_output.hpp"
 #include "update/tree_update.hpp"
 
@@ -15,12 +15,13 @@ using FileStaging = Result<std::shared_ptr<StagingArea>>;
 class TreeInstaller final : public TreeOutput {
  public:
   TreeInstaller(FileSystem& file_system, Executor& executor, const std::filesystem::path& output_path,
-                const FileStaging& staging)
+                const FileStaging& staging, const OutputOptions& options)
       : TreeOutput(executor),
         file_system_(&file_system),
         output_path_(output_path),
+        options_(options),
         file_(staging.map([&](const auto& area) { return make_file_installation(area, output_path); })),
-        directory_(make_directory_installation(file_system, output_path)) {}
+        directory_(make_directory_installation(file_system, output_path, options.requested_name)) {}
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
     if (!has_index() || !update_) return FetchProgress();
@@ -52,10 +53,16 @@ class TreeInstaller final : public TreeOutput {
     }
   }
 
-  Result<> commit_tree() override { return update_->commit_update(); }
+  Result<> commit_tree() override {
+    return update_->commit_update().map([this] {
+      if (options_.displaced_paths != nullptr)
+        std::ranges::copy(directory_->get_displaced_paths(), std::back_inserter(*options_.displaced_paths));
+    });
+  }
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;
+  OutputOptions options_;
   Result<std::unique_ptr<Installation>> file_;
   std::unique_ptr<Installation> directory_;
   std::optional<TreeUpdate> update_;
@@ -65,14 +72,19 @@ class TreeInstaller final : public TreeOutput {
 }  // namespace
 
 Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executor& executor,
-                                                const std::filesystem::path& output_path, uint64_t fetch_id) {
-  const FileStaging staging = StagingArea::open(file_system, output_path, fetch_id).map([](StagingArea area) {
-    return std::make_shared<StagingArea>(std::move(area));
-  });
+                                                const std::filesystem::path& output_path,
+                                                const OutputOptions& options) {
+  const std::filesystem::path path = remove_trailing_separator(output_path);
+  // The installation reports a failure, once the fetch knows that the content is a directory.
+  if (auto report = recover_output(file_system, path); report && options.displaced_paths != nullptr)
+    *options.displaced_paths = std::move(report->displaced_paths);
+  const FileStaging staging =
+      StagingArea::open(file_system, output_path, options.fetch_id).map([](StagingArea area) {
+        return std::make_shared<StagingArea>(std::move(area));
+      });
   const auto status = file_system.get_status(output_path).value_or(std::nullopt);
   if (status ? !status->is_directory : output_path.has_filename()) RANKCAST_RETURN_IF_ERROR(staging);
-  const std::filesystem::path path = remove_trailing_separator(output_path);
-  const auto installer = std::make_shared<TreeInstaller>(file_system, executor, path, staging);
+  const auto installer = std::make_shared<TreeInstaller>(file_system, executor, path, staging, options);
   auto output = make_format_dispatcher(
       executor, {staging.map([&](const auto& area) { return make_file_output(area, executor); }), installer,
                  std::bind_front(&TreeInstaller::remove_unused_staging, installer)});

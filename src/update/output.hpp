@@ -5,10 +5,19 @@
 
 namespace rankcast {
 
-/// Like open_file_output(), for contents of every format. An existing directory is locked only when its
-/// version is known.
+struct OutputOptions {
+  uint64_t fetch_id = 0;       ///< See open_file_output().
+  std::string requested_name;  ///< It differs from the name of the content if it is a channel.
+
+  /// If not null, it gets the new paths of the user's files that were in the way. It is valid once the fetch
+  /// has succeeded.
+  std::vector<std::string>* displaced_paths = nullptr;
+};
+
+/// Like open_file_output(), for contents of every format. It first recovers an interrupted commit. Otherwise,
+/// an existing directory is locked only when its version is known.
 Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executor& executor,
                                                 const std::filesystem::path& output_path,
-                                                uint64_t fetch_id = 0);
+                                                const OutputOptions& options = {});
 
 }  // namespace rankcast

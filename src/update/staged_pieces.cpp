@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "wire/packet_protection.hpp"
+
 namespace rankcast {
 
 StagedPieces::StagedPieces(const FileTable& files, EntryOpener open_staged_file)
@@ -33,12 +35,14 @@ void StagedPieces::count_bytes(PieceIndex index, uint64_t size_bytes, DataOrigin
 void StagedPieces::add_file(const TreeEntry& entry) {
   PieceIndex index = entry.first_piece_index;
   for (const ByteRange& range : split_range(entry.range, kPieceBytes)) {
+    states_[index].is_staged = true;
     states_[index++].missing_bytes = range.size_bytes;
   }
 }
 
 void StagedPieces::adopt_piece(PieceIndex index, ByteSpan bytes) {
   if (compute_short_hash(bytes) != files_->get_piece_hashes()[index]) return;
+  states_[index].checksum = compute_crc32c(bytes, 0);
   count_bytes(index, states_[index].missing_bytes.exchange(0), DataOrigin::kDisk);
 }
 
@@ -62,6 +66,7 @@ Result<> StagedPieces::store_piece(ByteSpan bytes, DataOrigin origin) {
   for (const PieceIndex index : find_pieces(compute_short_hash(bytes))) {
     uint32_t size_bytes = bytes.size();
     if (!states_[index].missing_bytes.compare_exchange_strong(size_bytes, 0)) continue;
+    states_[index].checksum = compute_crc32c(bytes, 0);
     const auto file = write_part(index, files_->get_piece_range(index).offset, bytes);
     RANKCAST_RETURN_IF_ERROR(file);
     start_writeback(**file, index);
@@ -97,7 +102,33 @@ Result<> StagedPieces::store_part(PieceIndex index, uint64_t stream_offset, Byte
     return make_error(ErrorCode::kIo, "the staged copy of {} does not match its hash at offset {}",
                       entry.get_path(), range.offset);
   }
+  states_[index].checksum = compute_crc32c(*piece, 0);
   start_writeback(**file, index);
+  return {};
+}
+
+std::vector<LocalRange> StagedPieces::list_staged_pieces() const {
+  std::vector<LocalRange> pieces;
+  for (PieceIndex index = 0; index < states_.size(); ++index) {
+    if (!states_[index].is_staged) continue;
+    const TreeEntry& entry = files_->get_piece_entry(index);
+    pieces.push_back({files_->get_entry_index(entry),
+                      get_file_piece_range(entry.range.size_bytes, index - entry.first_piece_index)});
+  }
+  return pieces;
+}
+
+Result<> StagedPieces::verify_pieces(std::span<const LocalRange> pieces) const {
+  EntryReader reader = make_reader();
+  for (const auto& [entry_index, range] : pieces) {
+    const TreeEntry& entry = files_->get_entries()[entry_index];
+    const Result<ByteSpan> bytes = reader.read_range(entry, range);
+    if (bytes &&
+        compute_crc32c(*bytes, 0) == states_[entry.first_piece_index + (range.offset / kPieceBytes)].checksum)
+      continue;
+    return make_error(ErrorCode::kIo, "the staged copy of {} is damaged at offset {}{}", entry.get_path(),
+                      range.offset, bytes ? "" : ": " + bytes.error().message);
+  }
   return {};
 }
 

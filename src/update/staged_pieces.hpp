@@ -5,6 +5,7 @@
 
 #include "client/fetch_output.hpp"
 #include "tree/entry_reader.hpp"
+#include "update/range_jobs.hpp"
 
 namespace rankcast {
 
@@ -31,6 +32,12 @@ class StagedPieces {
   /// Fails if a piece is then complete and does not match its hash.
   Result<> store_range(DataOrigin origin, uint64_t stream_offset, ByteSpan bytes);
 
+  /// Returns the pieces of the files that add_file() has added.
+  [[nodiscard]] std::vector<LocalRange> list_staged_pieces() const;
+
+  /// Reads complete pieces back, and fails unless they still have the bytes that matched their hashes.
+  [[nodiscard]] Result<> verify_pieces(std::span<const LocalRange> pieces) const;
+
   [[nodiscard]] bool is_missing(PieceIndex index) const { return states_[index].missing_bytes > 0; }
   [[nodiscard]] std::span<const PieceIndex> find_pieces(const ShortHash& hash) const;
 
@@ -42,6 +49,9 @@ class StagedPieces {
  private:
   struct PieceState {
     std::atomic<uint32_t> missing_bytes = 0;
+    uint32_t checksum =
+        0;  ///< The CRC-32C of the verified bytes, which is several times as fast as their hash.
+    bool is_staged = false;
     bool is_installed = false;
   };
 

@@ -1,43 +1,32 @@
-// The directory OUTPUT.rankcast, which holds the lock, the staged files and the list of the installed paths.
-// Every method that is not inline blocks.
+// The directory OUTPUT.rankcast: its location, its lock and its layout; see docs/installation.md.
+// Every function that is not inline blocks.
 #pragma once
 
 #include "tree/tree_index.hpp"
-#include "update/mount_points.hpp"
 
 namespace rankcast {
-
-/// The staging directory in each mount point under the output.
-inline constexpr std::string_view kVolumeStagingName = ".rankcast-staging";
-
-/// Omits the paths that `files` has. Returns an empty list if `bytes` are damaged.
-std::vector<std::string> parse_path_list(ByteSpan bytes, const FileTable& files = {});
 
 inline std::filesystem::path remove_trailing_separator(const std::filesystem::path& path) {
   return path.has_filename() ? path : path.parent_path();
 }
 
+/// Follows no link.
+Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path& path);
+
 class StateDirectory {
  public:
-  /// Creates and locks the directory. If the output is a mount point or its parent is not writable, the
-  /// directory is OUTPUT/.rankcast.
+  /// Creates and locks the directory.
   static Result<StateDirectory> open(FileSystem& file_system, const std::filesystem::path& output_path);
+
+  /// If the output is a mount point or its parent is not writable, the directory is OUTPUT/.rankcast.
+  static std::filesystem::path find_path(FileSystem& file_system, const std::filesystem::path& output_path);
+
+  [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
+  [[nodiscard]] const std::filesystem::path& get_output_path() const { return output_path_; }
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
   /// A first installation is built here, and then renamed to the output.
   [[nodiscard]] std::filesystem::path get_provisional_root() const { return path_ / "root"; }
-  [[nodiscard]] std::filesystem::path get_staging_directory(std::string_view volume) const;
-
-  /// The name depends on the entry's path, size and type.
-  [[nodiscard]] static std::string get_staged_name(const TreeEntry& entry);
-  [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry,
-                                                      const MountPoints& mount_points) const {
-    return get_staging_directory(mount_points.find_volume(entry.directory)) / get_staged_name(entry);
-  }
-
-  /// The list has each path that a release may have created in the output. The result omits those of `files`.
-  [[nodiscard]] Result<std::vector<std::string>> read_installed_paths(const FileTable& files) const;
-  [[nodiscard]] Result<> write_installed_paths(const FileTable& files,
-                                               std::span<const std::string> other_paths) const;
 
   /// The encoded index of the installed version is only a cache. Reading it needs no lock.
   static Bytes read_installed_index(FileSystem& file_system, const std::filesystem::path& output_path);
@@ -50,10 +39,8 @@ class StateDirectory {
   static std::filesystem::path get_channel_directory(FileSystem& file_system,
                                                      const std::filesystem::path& output_path);
 
-  void remove_staged_data(const MountPoints& mount_points) const;
-
-  /// Removes the directory unless it has staged data or installed paths.
-  void remove_if_empty(const MountPoints& mount_points) const;
+  /// Removes the directory if it holds only the lock.
+  void remove_if_empty() const;
 
  private:
   StateDirectory(FileSystem& file_system, std::filesystem::path output_path, std::filesystem::path path,
@@ -62,8 +49,6 @@ class StateDirectory {
         output_path_(std::move(output_path)),
         path_(std::move(path)),
         lock_file_(std::move(lock_file)) {}
-
-  void remove_recursively(const std::filesystem::path& path) const;
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;

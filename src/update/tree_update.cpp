@@ -14,8 +14,8 @@ TreeUpdate::TreeUpdate(FileSystem& file_system, DiskTasks& tasks, RemoteTree& re
   tasks.run_task(
       DiskQueue::kScanAndCommit,
       [this] {
-        return installation_->open_root().map(
-            [this](const auto& root) { local_.emplace(*file_system_, root, remote_->get_index()); });
+        return installation_->open_root(remote_->get_pack().content->name, remote_->get_index())
+            .map([this](const auto& root) { local_.emplace(*file_system_, root, remote_->get_index()); });
       },
       continue_with(&TreeUpdate::scan_output));
 }
@@ -31,13 +31,12 @@ void TreeUpdate::scan_output() {
 
 void TreeUpdate::prepare_staging() {
   const auto prepare_files = [this]() -> Result<> {
-    local_->invalidate_hard_linked_files();
+    const auto staged_ranges = installation_->prepare_update(*local_);
+    RANKCAST_RETURN_IF_ERROR(staged_ranges);
     const std::vector<TreeEntry>& entries = remote_->get_index().files.get_entries();
     for (size_t index = 0; index < entries.size(); ++index) {
       if (!local_->get_entry(index).has_same_content) staged_.add_file(entries[index]);
     }
-    const auto staged_ranges = installation_->prepare_update(*local_);
-    RANKCAST_RETURN_IF_ERROR(staged_ranges);
     for (const auto& [path_index, range] : *staged_ranges) {
       for (const ByteRange& piece : split_range(range, kPieceBytes))
         resumable_pieces_.push_back({path_index, piece});
@@ -63,10 +62,10 @@ void TreeUpdate::scan_staging() {
 }
 
 void TreeUpdate::reuse_local_pieces() {
-  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, [this](TimePoint now) {
+  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, [this](TimePoint /*now*/) {
     piece_reuse_.reset();
     if (staged_.list_missing_ranges().empty()) {
-      completion_(now);
+      verify_staging();
     } else {
       remote_->fetch_layout(continue_with(&TreeUpdate::fetch_missing_pieces));
     }
@@ -77,9 +76,22 @@ void TreeUpdate::fetch_missing_pieces() {
   const ChunkQuery query{&*local_, &staged_, staged_.list_missing_ranges(),
                          std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kDisk)};
   reuse_chunks(*tasks_, *remote_, query, [this](std::span<const ByteRange> remainder) {
-    remote_->fetch_stream(
-        remainder, std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kNetwork), completion_);
+    remote_->fetch_stream(remainder,
+                          std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kNetwork),
+                          continue_with(&TreeUpdate::verify_staging));
   });
+}
+
+void TreeUpdate::verify_staging() {
+  const auto read_and_sync = [this](TimePoint /*now*/) {
+    const DiskTasks::Completion finish_part = join_completions(2, completion_);
+    tasks_->run_task(
+        DiskQueue::kScanAndCommit, [this] { return installation_->sync_staged_files(); }, finish_part);
+    process_ranges(*tasks_, staged_.list_staged_pieces(),
+                   std::bind_front(&StagedPieces::verify_pieces, &staged_), finish_part);
+  };
+  tasks_->run_task(
+      DiskQueue::kScanAndCommit, [this] { return installation_->seal_staged_files(); }, read_and_sync);
 }
 
 Result<> TreeUpdate::commit_update() {

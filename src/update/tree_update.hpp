@@ -24,6 +24,7 @@ class TreeUpdate {
   void scan_staging();
   void reuse_local_pieces();
   void fetch_missing_pieces();
+  void verify_staging();
 
   FileSystem* file_system_;
   DiskTasks* tasks_;

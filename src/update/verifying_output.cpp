@@ -1,6 +1,7 @@
 #include "update/verifying_output.hpp"
 
 #include "client/output_comparison.hpp"
+#include "update/commit_log.hpp"
 #include "update/format_dispatcher.hpp"
 #include "update/local_tree.hpp"
 #include "update/tree_output.hpp"
@@ -38,20 +39,30 @@ class TreeVerifier final : public TreeOutput {
     const FileTable& files = tree.get_index().files;
     progress_ = {.size_bytes = files.get_stream_size(), .content_hash = tree.get_version_hash()};
     intact_bytes_ = 0;
-    local_.emplace(*target_.file_system, target_.path, tree.get_index());
-    local_->scan_entries(
-        tasks, [&](PieceIndex index) { intact_bytes_ += files.get_piece_range(index).size_bytes; },
-        std::move(completion));
+    const auto scan_entries = [this, &tasks, &files, completion = std::move(completion)](TimePoint /*now*/) {
+      local_->scan_entries(
+          tasks, [&](PieceIndex index) { intact_bytes_ += files.get_piece_range(index).size_bytes; },
+          completion);
+    };
+    tasks.run_task(
+        DiskQueue::kScanAndCommit, [this, &tree] { return open_local_tree(tree.get_index()); }, scan_entries);
+  }
+
+  Result<> open_local_tree(const TreeIndex& index) {
+    local_.emplace(*target_.file_system, read_local_root(*target_.file_system, target_.path, index), index);
+    return {};
   }
 
   Result<> commit_tree() override {
     const TreeIndex& index = local_->get_index();
+    if (!index.file_hash) local_->detect_fixed_modes();
     VerificationReport& report = *target_.report;
-    report = {.is_update_in_progress = has_update_marker(*target_.file_system, target_.path),
+    report = {.is_update_in_progress = has_unfinished_commit(*target_.file_system, target_.path),
               .summary = summarize_tree(index.files, index.file_hash)};
     for (const TreeEntry& entry : index.files.get_entries()) {
       const LocalEntry& local = local_->get_entry(index.files.get_entry_index(entry));
-      if (local.has_same_content && (local.type == entry.type || index.file_hash)) continue;
+      if (local.has_same_content && (local.type == entry.type || local.has_fixed_mode || index.file_hash))
+        continue;
       report.damaged_entries.push_back({index.file_hash ? target_.path.filename().string() : entry.get_path(),
                                         describe_damage(entry.type, local)});
     }
@@ -133,7 +144,7 @@ std::string VerificationReport::describe_differences() const {
 std::unique_ptr<FileOutput> make_verifying_output(FileSystem& file_system, Executor& executor,
                                                   const std::filesystem::path& path,
                                                   VerificationReport& report) {
-  const VerificationTarget target{&file_system, path, &report};
+  const VerificationTarget target{&file_system, remove_trailing_separator(path), &report};
   return make_format_dispatcher(executor, {std::make_shared<PlainFileVerifier>(executor, target),
                                            std::make_shared<TreeVerifier>(executor, target)});
 }

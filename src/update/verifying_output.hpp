@@ -1,4 +1,4 @@
-// An output that compares a directory or file with a version. It fetches at most the index, and writes
+// An output that compares a directory or file with a version. It fetches at most the index, and changes
 // nothing.
 #pragma once
 

@@ -143,7 +143,10 @@ Result<> SimulatedDisk::change_entries(DiskOperation operation, const std::files
 void SimulatedDisk::sync_directory(const std::filesystem::path& path) {
   Entries synced_changes;
   const auto is_synced = [&](const auto& entry) {
-    return entry.first.parent_path() == path || synced_changes.contains(entry.first);
+    // The removal of a directory follows those of its entries.
+    const auto parent = synced_changes.find(entry.first.parent_path());
+    return entry.first.parent_path() == path || synced_changes.contains(entry.first) ||
+           (parent != synced_changes.end() && !(parent->second && parent->second->is_directory));
   };
   for (size_t index = pending_operations.size(); index-- > 0;) {
     if (std::ranges::none_of(pending_operations[index], is_synced)) continue;
@@ -163,7 +166,7 @@ void SimulatedDisk::cut_power(Random* random) {
   entries.clear();
   // A directory sorts before its entries, so one pass drops the entries of lost directories.
   for (const auto& [path, inode] : durable_entries) {
-    if (path.has_relative_path() && !entries.contains(path.parent_path())) continue;
+    if (path.has_relative_path() && !check_directory(path.parent_path())) continue;
     if (random != nullptr) inode->persist_changes(random);
     inode->discard_changes();
     entries[path] = inode;

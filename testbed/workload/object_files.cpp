@@ -3,7 +3,7 @@
 #include "base/geometry.hpp"
 #include "base/random.hpp"
 #include "packer/tree_packer.hpp"
-#include "update/local_tree.hpp"
+#include "update/commit_log.hpp"
 
 namespace rankcast::testbed {
 namespace {

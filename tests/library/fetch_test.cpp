@@ -104,6 +104,18 @@ TEST_F(LibraryTest, VerifyModeReportsDamageAndWritesNothing) {
   EXPECT_TRUE(rankcast_is_update_in_progress(directory.c_str()));
 }
 
+TEST_F(LibraryTest, RecoveryNeedsACommitLog) {
+  const std::filesystem::path game_path = directory / "game";
+  std::filesystem::create_directory(game_path);
+  rankcast_recovery_action action = RANKCAST_RECOVERY_COMPLETED;
+  EXPECT_EQ(rankcast_recover_output(game_path.c_str(), &action), RANKCAST_OK);
+  EXPECT_EQ(action, RANKCAST_RECOVERY_NONE);
+  ASSERT_TRUE(create_text_file(game_path / ".rankcast-updating", "", std::filesystem::perms::owner_read));
+  EXPECT_EQ(rankcast_recover_output(game_path.c_str(), nullptr), RANKCAST_MISMATCH);
+  EXPECT_EQ(rankcast_recover_output(nullptr, nullptr), RANKCAST_INVALID_ARGUMENT);
+  EXPECT_FALSE(std::filesystem::exists(directory / "game.rankcast"));
+}
+
 TEST_F(LibraryTest, ReportsProgressAndOneOutcome) {
   std::vector<uint64_t> verified_bytes;
   std::vector<Status> outcomes;

@@ -1,6 +1,6 @@
 // Interrupts an installation at each operation that changes the disk.
 #include "tests/update/tree_fixture.hpp"
-#include "update/local_tree.hpp"
+#include "update/commit_log.hpp"
 
 namespace rankcast {
 namespace {
@@ -40,7 +40,9 @@ class TreeCrashTest : public TreeFixture, public testing::WithParamInterface<Int
       disk = {};
       write_snapshot(disk, initial);
       is_interrupted = interrupt_installation(version, operation_index);
-      const Snapshot visible = read_snapshot(disk);
+      Snapshot visible = read_snapshot(disk);
+      if (is_interrupted)
+        visible.erase(".rankcast-staging-renamed-probe");  // The final comparison includes it.
       EXPECT_TRUE(visible == target || (is_interrupted && visible == initial) ||
                   (is_interrupted && !initial.empty() && visible.contains(std::string(kUpdateMarkerName))))
           << testing::PrintToString(visible);

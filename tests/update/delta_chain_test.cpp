@@ -63,6 +63,7 @@ TEST_P(DeltaChainTest, DamagedSourceIsReplacedFromThePacks) {
   Snapshot damaged = snapshots[0];
   damaged.rbegin()->second.bytes[1000] ^= 1;
   write_snapshot(disk, damaged);
+  snapshots[2].insert(*damaged.rbegin());  // An obsolete file with other bytes can be the user's.
   install_index(2);
 }
 

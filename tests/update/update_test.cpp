@@ -3,6 +3,7 @@
 #include "io/posix_file_system.hpp"
 #include "tests/update/tree_fixture.hpp"
 #include "update/output.hpp"
+#include "update/product_records.hpp"
 
 namespace rankcast {
 namespace {
@@ -244,6 +245,54 @@ TEST_F(TreeUpdateTest, KeptEntryThatChangesAfterTheScanFailsTheCommit) {
     const Result<> result = fetch.run_fetch();
     ASSERT_FALSE(result);
     EXPECT_EQ(result.error().message, fmt::format("{} has changed during the fetch", path));
+  }
+}
+
+TEST_F(TreeUpdateTest, BitThatFlipsInStagingIsNotInstalled) {
+  const Snapshot packed_file{{"", {EntryType::kFile, make_random_text(3 * kMegabyte, 2)}}};
+  for (const Snapshot& snapshot : {make_game(3 * kMegabyte), packed_file}) {
+    const Version version = publish_tree(snapshot);
+    disk = {};
+    write_snapshot(disk, {});
+    bool is_flipped = false;
+    disk.set_fault_injector([&](testbed::DiskOperation operation, const std::filesystem::path& path) {
+      // The flip is in the last piece, and follows the check of its hash.
+      const bool is_complete =
+          disk.get_status(path).value().value_or(FileStatus()).size_bytes == 3 * kMegabyte;
+      const bool is_read_back =
+          operation == testbed::DiskOperation::kSyncData || operation == testbed::DiskOperation::kRead;
+      if (is_complete && is_read_back && !std::exchange(is_flipped, true))
+        disk.flip_bit(path, 3 * kMegabyte - 1, testbed::DiskLayer::kPageCache);
+      return testbed::DiskFault::kNone;
+    });
+    const Result<uint64_t> result = install_version(version);
+    disk.set_fault_injector({});
+    ASSERT_TRUE(is_flipped);
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, HasSubstr("the staged copy of"));
+    EXPECT_EQ(read_snapshot(disk), Snapshot());
+    EXPECT_LT(expect_installation(version, snapshot), 2 * kMegabyte);
+  }
+}
+
+TEST_F(TreeUpdateTest, RepairKeepsNoCopyOfALargeDamagedFile) {
+  const Snapshot snapshot = make_game(3 * kMegabyte);
+  const Version version = publish_tree(snapshot);
+  expect_installation(version, snapshot);
+  disk.flip_bit("/games/output/data/pak", 0, testbed::DiskLayer::kPageCache);
+  expect_installation(version, snapshot);
+  EXPECT_LT(disk.get_used_bytes(), 4 * kMegabyte);
+}
+
+TEST(ProductKeyTest, OnlyTheLastVersionNumberIsReplaced) {
+  for (const auto& [name, key] :
+       std::map<std::string, std::string>{{"/game/1.2", "/game/*"},
+                                          {"/game/v7/linux", "/game/*/linux"},
+                                          {"/2048/2027-01-08", "/2048/*"},
+                                          {"/game/4k-textures", "/game/4k-textures"},
+                                          {"/game/dlc-2", "/game/dlc-2"},
+                                          {"/game/v", "/game/v"}}) {
+    EXPECT_EQ(make_product_key(name), key);
   }
 }
 

@@ -1,0 +1,49 @@
+// rankcast recover: a user of the public client library that needs no network.
+#include <nlohmann/json.hpp>
+
+#include "apps/rankcast/fetch_support.hpp"
+#include "cli/output.hpp"
+
+namespace rankcast {
+namespace {
+
+struct OutputArguments {
+  std::string output_path;
+  bool is_json = false;
+};
+
+void run_recover(const OutputArguments& arguments) try {
+  constexpr std::array kActionNames{"none", "completed", "rolled_back"};
+  constexpr std::array kSummaries{"no update is in progress", "the update is completed",
+                                  "the update is rolled back"};
+  const auto [action, displaced_paths] = client::recover_output(arguments.output_path);
+  warn_about_displaced_paths(displaced_paths);
+  const auto index = static_cast<size_t>(action);
+  if (arguments.is_json) {
+    print_json({{"output", arguments.output_path},
+                {"action", kActionNames.at(index)},
+                {"displaced", displaced_paths}});
+  } else {
+    print_line(fmt::format("{}: {}", arguments.output_path, kSummaries.at(index)));
+  }
+} catch (const client::Exception& error) {
+  throw make_command_error(error.get_status(), error.what());
+}
+
+void add_output_command(CLI::App& app, const char* name, const char* description,
+                        void (*run)(const OutputArguments&)) {
+  const auto arguments = std::make_shared<OutputArguments>();
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("OUTPUT", arguments->output_path, "The output of an earlier fetch")->required();
+  command.add_flag("--json", arguments->is_json, "Print the result as one JSON object");
+  command.callback([arguments, run] { run(*arguments); });
+}
+
+}  // namespace
+
+void add_recover_command(CLI::App& app) {
+  add_output_command(app, "recover", "Complete or roll back an interrupted update, without the network",
+                     run_recover);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,244 @@
+#include "update/change_planner.hpp"
+
+namespace rankcast {
+namespace {
+
+class ChangePlanner {
+ public:
+  ChangePlanner(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
+                CommitPlan& plan)
+      : file_system_(&file_system),
+        local_(&local),
+        products_(&products),
+        plan_(&plan),
+        files_(&local.get_index().files),
+        inspector_(file_system, plan.root) {}
+
+  Result<> plan_changes() {
+    RANKCAST_RETURN_IF_ERROR(plan_obsolete_paths());
+    RANKCAST_RETURN_IF_ERROR(invalidate_respelled_entries());
+    for (size_t index = 0; index < files_->get_entries().size(); ++index)
+      RANKCAST_RETURN_IF_ERROR(plan_entry(index));
+    std::ranges::sort(plan_->removals, std::greater(), &Removal::path);
+    return {};
+  }
+
+ private:
+  /// Without a record, the retired paths of the index stand in for it, if the output has a file of the
+  /// product.
+  [[nodiscard]] const FileTable* find_installed_files() const {
+    if (products_->own_files) return &*products_->own_files;
+    for (size_t index = 0; index < files_->get_entries().size(); ++index) {
+      if (is_file_type(local_->get_entry(index).type)) return &local_->get_index().retired_files;
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] bool is_listed_by_other_product(std::string_view path) const {
+    return std::ranges::any_of(products_->other_products, [&](const ProductRecord& record) {
+      return record.files.find_entry(path).has_value();
+    });
+  }
+
+  /// Returns nullopt if `path` is missing. An unreadable file gets a hash that matches nothing.
+  Result<std::optional<Removal>> describe_entry(const std::string& path) {
+    const std::optional<size_t> path_index = local_->get_index().find_path(path);
+    if (path_index && is_file_type(local_->get_entry(*path_index).type)) {
+      const LocalEntry& local = local_->get_entry(*path_index);
+      return Removal{.path = path,
+                     .content = {EntryType::kFile, local.size_bytes,
+                                 combine_hashes(local_->get_piece_hashes(*path_index))},
+                     .verified_times = local.times};
+    }
+    const auto status = inspector_.get_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status) return std::nullopt;
+    return Removal{
+        .path = path,
+        .content =
+            read_entry_content(*file_system_, plan_->root.path / path, **status).value_or(EntryContent()),
+        .verified_times = get_file_times(**status)};
+  }
+
+  [[nodiscard]] bool is_mount_point(const Removal& removal) const {
+    return removal.content.type != EntryType::kLink &&
+           file_system_->is_mount_point(plan_->root.path / removal.path);
+  }
+
+  Result<> plan_obsolete_paths() {
+    const FileTable* installed_files = find_installed_files();
+    if (installed_files == nullptr) return {};
+    for (const TreeEntry& entry : installed_files->get_entries()) {
+      const std::string path = entry.get_path();
+      if (files_->find_entry(path) || is_listed_by_other_product(path) ||
+          plan_->root.relocated_directories.contains(path)) {
+        continue;
+      }
+      auto removal = describe_entry(path);
+      RANKCAST_RETURN_IF_ERROR(removal);
+      if (*removal && (*removal)->content == get_listed_content(*installed_files, entry) &&
+          !is_mount_point(**removal))
+        plan_->removals.push_back(std::move(**removal));
+    }
+    obsolete_count_ = plan_->removals.size();
+    for (const Removal& removal : plan_->removals) obsolete_contents_.insert(removal.content);
+    return {};
+  }
+
+  /// On a file system that ignores case, an obsolete path can name a kept entry. Both then have the same
+  /// size, and the directories list at most one of the two spellings. Their bytes can seem to differ, because
+  /// FUSE caches each spelling separately.
+  Result<> invalidate_respelled_entries() {
+    std::map<std::pair<EntryType, uint64_t>, bool> has_respelled_path;
+    for (const Removal& removal : plan_->removals) {
+      const Result<bool> is_exact = inspector_.has_exact_spelling(removal.path);
+      RANKCAST_RETURN_IF_ERROR(is_exact);
+      if (!*is_exact && removal.content.type == EntryType::kDirectory)
+        respelled_directory_times_.push_back(*removal.verified_times);
+      has_respelled_path[{removal.content.type, removal.content.size_bytes}] |= !*is_exact;
+    }
+    if (has_respelled_path.empty()) return {};
+    std::set<std::string_view> parents;  // Their entries keep them from being removed, or create them again.
+    for (const TreeEntry& entry : files_->get_entries()) parents.insert(entry.directory);
+    for (const TreeEntry& entry : files_->get_entries()) {
+      const size_t index = files_->get_entry_index(entry);
+      const auto obsolete = has_respelled_path.find({get_content_type(entry.type), entry.range.size_bytes});
+      if (obsolete == has_respelled_path.end() || !local_->get_entry(index).has_same_content) continue;
+      const std::string path = entry.get_path();
+      if (parents.contains(path) || plan_->root.relocated_directories.contains(path)) continue;
+      const Result<bool> is_exact = inspector_.has_exact_spelling(path);
+      RANKCAST_RETURN_IF_ERROR(is_exact);
+      if (obsolete->second || !*is_exact) local_->invalidate_entry(index);
+    }
+    return {};
+  }
+
+  Result<> plan_entry(size_t index) {
+    const TreeEntry& entry = files_->get_entries()[index];
+    const LocalEntry& local = local_->get_entry(index);
+    const bool has_wrong_mode = local.type != entry.type && !local.has_fixed_mode;
+    if (has_wrong_mode && !local.can_change_mode) local_->invalidate_entry(index);
+    if (local.has_same_content) {
+      plan_->entries.push_back({.action = has_wrong_mode ? EntryAction::kChangeMode : EntryAction::kKeep,
+                                .has_fixed_mode = local.has_fixed_mode,
+                                .verified_times = local.times});
+      return {};
+    }
+    plan_->entries.push_back({EntryAction::kInstall});
+    const std::string path = entry.get_path();
+    if (plan_->root.relocated_directories.contains(path)) {
+      return make_refusal(path, local.type ? "it is a link to a moved directory, which the version replaces"
+                                           : "it is a link to a moved directory, whose target is missing");
+    }
+    if (!local.type) return {};
+    auto removal = describe_entry(path);
+    RANKCAST_RETURN_IF_ERROR(removal);
+    if (!*removal) return {};
+    (*removal)->reason =
+        is_published(index, **removal) ? RemovalReason::kReplaced : RemovalReason::kDisplaced;
+    if (local.type == EntryType::kDirectory && entry.type != EntryType::kDirectory) {
+      const Result<bool> is_exact = inspector_.has_exact_spelling(path);
+      RANKCAST_RETURN_IF_ERROR(is_exact);
+      if (!*is_exact || std::ranges::count(respelled_directory_times_, local.times) > 0) {
+        mark_respelled_directory(local.times);
+        return {};
+      }
+    }
+    RANKCAST_RETURN_IF_ERROR(check_replacement(entry, **removal));
+    plan_->removals.push_back(std::move(**removal));
+    return {};
+  }
+
+  /// A file replaces an obsolete directory with another spelling, which therefore must not hold backups. Only
+  /// its times identify that directory.
+  void mark_respelled_directory(const FileTimes& times) {
+    for (Removal& removal : plan_->removals) {
+      if (removal.content.type == EntryType::kDirectory && removal.verified_times == times)
+        removal.reason = RemovalReason::kReplaced;
+    }
+  }
+
+  /// Returns whether the content of `removal` is a published one, or a damaged copy of one.
+  [[nodiscard]] bool is_published(size_t index, const Removal& removal) const {
+    const std::span<const ShortHash> local_hashes = local_->get_piece_hashes(index);
+    const auto is_listed = [&](const FileTable& table) {
+      const std::optional<size_t> entry_index = table.find_entry(removal.path);
+      if (!entry_index) return false;
+      const TreeEntry& entry = table.get_entries()[*entry_index];
+      const std::span<const ShortHash> hashes = table.get_piece_hashes(entry);
+      size_t intact_count = 0;
+      for (size_t number = 0; number < std::min(hashes.size(), local_hashes.size()); ++number)
+        intact_count += hashes[number] == local_hashes[number] ? 1 : 0;
+      return removal.content == get_listed_content(table, entry) || 2 * intact_count > local_hashes.size();
+    };
+    return is_listed(*files_) || (products_->own_files && is_listed(*products_->own_files)) ||
+           obsolete_contents_.contains(removal.content);
+  }
+
+  Result<> check_replacement(const TreeEntry& entry, const Removal& removal) {
+    const bool is_directory = removal.content.type == EntryType::kDirectory;
+    if (is_directory && entry.type == EntryType::kDirectory) return {};
+    if (is_mount_point(removal))
+      return make_refusal(removal.path, "it is a mount point, and the release replaces it");
+    if (is_directory) return check_directory_obsolete(removal.path);
+    if (entry.type == EntryType::kDirectory && removal.reason == RemovalReason::kDisplaced &&
+        file_system_->get_status(plan_->root.path / removal.path)
+            .value_or(std::nullopt)
+            .value_or(FileStatus())
+            .is_directory) {
+      return make_refusal(removal.path,
+                          "it is a link to a directory, and no installed version has listed it");
+    }
+    return {};
+  }
+
+  /// They are in ascending order.
+  [[nodiscard]] std::span<const Removal> list_obsolete_paths() const {
+    return std::span(plan_->removals).first(obsolete_count_);
+  }
+
+  Result<> check_directory_obsolete(const std::string& directory) {
+    const auto names = file_system_->list_directory(plan_->root.path / directory);
+    RANKCAST_RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      // An interrupted fetch can have staged files here.
+      if (name.starts_with(kReservedPathPrefix)) continue;
+      const std::string path = fmt::format("{}/{}", directory, name);
+      const auto matches = std::ranges::equal_range(list_obsolete_paths(), path, {}, &Removal::path);
+      if (matches.empty()) {
+        return make_error(
+            ErrorCode::kIo,
+            "the release replaces a directory with a file or link, but {} is in it and belongs to "
+            "no release; move it away",
+            (plan_->root.path / path).string());
+      }
+      if (matches.front().content.type == EntryType::kDirectory)
+        RANKCAST_RETURN_IF_ERROR(check_directory_obsolete(path));
+    }
+    return {};
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_refusal(const std::string& path, std::string_view reason) const {
+    return make_error(ErrorCode::kIo, "cannot update {}: {}", (plan_->root.path / path).string(), reason);
+  }
+
+  FileSystem* file_system_;
+  LocalTree* local_;
+  const InstalledProducts* products_;
+  CommitPlan* plan_;
+  const FileTable* files_;
+  PathInspector inspector_;
+  size_t obsolete_count_ = 0;
+  std::set<EntryContent> obsolete_contents_;
+  std::vector<FileTimes>
+      respelled_directory_times_;  ///< Of the obsolete ones that are listed in another spelling.
+};
+
+}  // namespace
+
+Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
+                      CommitPlan& plan) {
+  return ChangePlanner(file_system, local, products, plan).plan_changes();
+}
+
+}  // namespace rankcast

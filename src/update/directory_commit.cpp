@@ -1,0 +1,255 @@
+#include "update/directory_commit.hpp"
+
+namespace rankcast {
+namespace {
+
+tl::unexpected<Error> make_mixed_versions_error(const std::filesystem::path& output_path,
+                                                std::string_view cause) {
+  return make_error(ErrorCode::kConflict,
+                    "{} has parts of two versions, and {}; a fetch of any version repairs it",
+                    output_path.string(), cause);
+}
+
+}  // namespace
+
+DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& locations,
+                                 const TreeIndex& index, CommitPlan& plan)
+    : state_(&state),
+      file_system_(&state.get_file_system()),
+      locations_(&locations),
+      index_(&index),
+      plan_(&plan),
+      log_(*file_system_, state.get_path()),
+      editor_(*file_system_, locations, index.files, plan) {}
+
+Result<> DirectoryCommit::commit_plan() {
+  RANKCAST_RETURN_IF_ERROR(verify_entries(Verification::kBeforeCommit));
+  RANKCAST_RETURN_IF_ERROR(update_removals());
+  if (!plan_->has_changes()) return finish_commit();
+  RANKCAST_RETURN_IF_ERROR(log_.remove_plan());
+  Result<> result = roll_forward(Verification::kAfterCommit);
+  if (result) return finish_commit();
+  if (const Result<> rollback = roll_back(); !rollback) {
+    result.error().message += fmt::format("\n  the rollback has failed too: {}", rollback.error().message);
+  }
+  return result;
+}
+
+Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
+  phase_ = phase;
+  if (phase == CommitPhase::kCommitted) {
+    RANKCAST_RETURN_IF_ERROR(set_phase(phase));
+  } else if (!roll_forward(Verification::kAfterRecovery)) {
+    return roll_back().map([] { return RecoveryAction::kRolledBack; });
+  }
+  return finish_commit().map([] { return RecoveryAction::kCompleted; });
+}
+
+Result<> DirectoryCommit::verify_entries(Verification verification) {
+  // The removal of an obsolete path can have hit another spelling of a kept one.
+  const bool bypasses_cache =
+      verification != Verification::kBeforeCommit &&
+      std::ranges::count(plan_->removals, RemovalReason::kObsolete, &Removal::reason) > 0;
+  PathInspector inspector(
+      *file_system_, plan_->root,
+      bypasses_cache ? PathInspector::CachePolicy::kUncached : PathInspector::CachePolicy::kCached);
+  for (size_t index = 0; index < plan_->entries.size(); ++index) {
+    // A kept entry belongs to both versions, so a rollback would not repair it.
+    if (verification == Verification::kAfterRecovery && plan_->entries[index].action == EntryAction::kKeep)
+      continue;
+    RANKCAST_RETURN_IF_ERROR(verify_entry(inspector, index, verification));
+  }
+  return {};
+}
+
+Result<> DirectoryCommit::verify_entry(PathInspector& inspector, size_t index, Verification verification) {
+  const TreeEntry& entry = index_->files.get_entries()[index];
+  EntryPlan& entry_plan = plan_->entries[index];
+  const bool is_pending =
+      verification == Verification::kBeforeCommit && entry_plan.action != EntryAction::kKeep;
+  const bool is_staged = is_pending && entry_plan.action == EntryAction::kInstall;
+  if (is_staged && entry.type == EntryType::kDirectory) return {};
+  const std::filesystem::path path =
+      is_staged ? locations_->get_location(*plan_, entry_plan.location_index).get_path(get_staged_name(entry))
+                : plan_->root.path / entry.get_path();
+  const auto status =
+      is_staged ? file_system_->get_link_status(path) : inspector.get_status(entry.get_path());
+  RANKCAST_RETURN_IF_ERROR(status);
+  const TimeComparison comparison = is_pending || entry_plan.action == EntryAction::kKeep
+                                        ? TimeComparison::kBothTimes
+                                        : TimeComparison::kModificationTime;
+  const Result<bool> has_content =
+      *status ? check_entry_content(*file_system_, path, **status, get_listed_content(index_->files, entry),
+                                    entry_plan.verified_times, comparison)
+              : false;
+  RANKCAST_RETURN_IF_ERROR(has_content);
+  const auto make_entry_error = [&](std::string_view problem) {
+    return make_error(ErrorCode::kIo, "{}{} {}", is_staged ? "the staged copy of " : "",
+                      (state_->get_output_path() / entry.get_path()).string(), problem);
+  };
+  if (!*has_content) return make_entry_error("has changed during the fetch");
+  const bool has_final_mode = !entry_plan.has_fixed_mode && (is_staged || !is_pending);
+  if (has_final_mode && get_entry_type(**status) != entry.type)
+    return make_entry_error("has the wrong executable bit");
+  return {};
+}
+
+// An entry that has changed since the scan is no longer provably ours.
+Result<> DirectoryCommit::update_removals() {
+  PathInspector inspector(*file_system_, plan_->root);
+  std::vector<bool> is_cancelled;
+  for (Removal& removal : plan_->removals) {
+    const auto status = inspector.get_status(removal.path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    const std::filesystem::path path = plan_->root.path / removal.path;
+    const bool is_unchanged =
+        *status && check_entry_content(*file_system_, path, **status, removal.content, removal.verified_times,
+                                       TimeComparison::kBothTimes)
+                       .value_or(false);
+    is_cancelled.push_back(!*status || (!is_unchanged && removal.reason == RemovalReason::kObsolete));
+    if (is_unchanged || is_cancelled.back()) continue;
+    removal.reason = RemovalReason::kDisplaced;
+    removal.content = read_entry_content(*file_system_, path, **status).value_or(EntryContent());
+    removal.verified_times = get_file_times(**status);
+  }
+  std::vector<Removal> removals;
+  for (size_t index = 0; index < is_cancelled.size(); ++index) {
+    if (!is_cancelled[index]) removals.push_back(std::move(plan_->removals[index]));
+  }
+  plan_->removals = std::move(removals);
+  return {};
+}
+
+Result<> DirectoryCommit::verify_restored_entries() {
+  PathInspector inspector(*file_system_, plan_->root);
+  for (Removal& removal : plan_->removals) {
+    const auto status = inspector.get_status(removal.path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    const Result<bool> is_restored =
+        *status
+            ? check_entry_content(*file_system_, plan_->root.path / removal.path, **status, removal.content,
+                                  removal.verified_times, TimeComparison::kModificationTime)
+            : false;
+    RANKCAST_RETURN_IF_ERROR(is_restored);
+    if (!*is_restored) {
+      return make_mixed_versions_error(state_->get_output_path(),
+                                       fmt::format("the backup of {} is missing or damaged", removal.path));
+    }
+  }
+  return {};
+}
+
+Result<> DirectoryCommit::set_phase(CommitPhase phase) {
+  phase_ = std::max(phase_, phase);
+  RANKCAST_RETURN_IF_ERROR(log_.set_phase(phase, *plan_, *index_));
+  phase_ = phase;
+  return {};
+}
+
+Result<> DirectoryCommit::prepare_root() {
+  if (!plan_->is_first_installation) return create_update_marker(*file_system_, plan_->root.path);
+  RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_->root.path));
+  return file_system_->sync_directory(plan_->root.path.parent_path());
+}
+
+Result<> DirectoryCommit::remove_marker() {
+  // On a read-only file system, the removal of a missing file fails.
+  const std::filesystem::path path = state_->get_output_path() / kUpdateMarkerName;
+  if (file_system_->get_link_status(path).value_or(FileStatus()))
+    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(path));
+  return file_system_->sync_directory(state_->get_output_path());
+}
+
+// The commit that has left the marker can have made changes anywhere that are not durable.
+Result<> DirectoryCommit::sync_all_entries() {
+  std::vector<const TreeEntry*> entries;
+  for (const TreeEntry& entry : index_->files.get_entries()) {
+    if (entry.type != EntryType::kLink) entries.push_back(&entry);
+  }
+  return file_system_->sync_paths(
+      entries.size(), [&](size_t index) { return plan_->root.path / entries[index]->get_path(); });
+}
+
+Result<> DirectoryCommit::roll_forward(Verification verification) {
+  RANKCAST_RETURN_IF_ERROR(set_phase(phase_));
+  RANKCAST_RETURN_IF_ERROR(prepare_root());
+  if (phase_ == CommitPhase::kRemoving) {
+    RANKCAST_RETURN_IF_ERROR(editor_.move_entries_to_backups());
+    RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kInstalling));
+  }
+  RANKCAST_RETURN_IF_ERROR(editor_.install_entries());
+  if (plan_->has_mixed_versions) RANKCAST_RETURN_IF_ERROR(sync_all_entries());
+  RANKCAST_RETURN_IF_ERROR(verify_entries(verification));
+  return set_phase(CommitPhase::kCommitted);
+}
+
+Result<> DirectoryCommit::roll_back() {
+  if (phase_ >= CommitPhase::kInstalling) {
+    RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kInstalling));
+    RANKCAST_RETURN_IF_ERROR(editor_.uninstall_entries());
+    RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kRemoving));
+  }
+  RANKCAST_RETURN_IF_ERROR(editor_.restore_backups());
+  RANKCAST_RETURN_IF_ERROR(verify_restored_entries());
+  if (!plan_->is_first_installation && !plan_->has_mixed_versions) RANKCAST_RETURN_IF_ERROR(remove_marker());
+  return log_.remove_plan();
+}
+
+Result<> DirectoryCommit::finish_commit() {
+  const std::filesystem::path& output_path = state_->get_output_path();
+  if (plan_->root.path != output_path) {
+    if (Result<> result = file_system_->rename_file(plan_->root.path, output_path); !result) {
+      // Another program can have created the output. The next fetch then updates that.
+      if (file_system_->get_status(output_path).value_or(std::nullopt)) std::ignore = roll_back();
+      return result;
+    }
+    plan_->root.path = output_path;
+  }
+  if (plan_->is_first_installation)
+    RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(output_path.parent_path()));
+  // These two need no free space, so a full disk cannot keep the launcher from starting the new version.
+  RANKCAST_RETURN_IF_ERROR(editor_.delete_backups());
+  RANKCAST_RETURN_IF_ERROR(remove_marker());
+  RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->product_keys, index_->files));
+  state_->write_installed_index(*index_);
+  std::ignore = locations_->remove_all_entries();
+  return log_.remove_plan();
+}
+
+Result<std::optional<StoredCommit>> read_stored_commit(const StateDirectory& state, CommitPhase phase) {
+  auto commit = CommitLog(state.get_file_system(), state.get_path()).read_plan(phase);
+  if (!commit || !*commit) return commit;
+  CommitPlan& plan = (*commit)->plan;
+  plan.root.path = plan.is_first_installation ? state.get_provisional_root() : state.get_output_path();
+  auto status = state.get_file_system().get_status(plan.root.path);
+  if (status && !*status && plan.is_first_installation) {
+    if (phase != CommitPhase::kCommitted) return commit;
+    plan.root.path = state.get_output_path();
+    status = state.get_file_system().get_status(plan.root.path);
+  }
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!*status) return std::nullopt;  // The user has removed the output.
+  return commit;
+}
+
+Result<RecoveryAction> recover_directory(const StateDirectory& state, StagingLocations& locations) {
+  FileSystem& file_system = state.get_file_system();
+  const CommitLog log(file_system, state.get_path());
+  const auto phase = log.find_phase();
+  RANKCAST_RETURN_IF_ERROR(phase);
+  Result<RecoveryAction> action = RecoveryAction::kNone;
+  if (*phase > CommitPhase::kStaged) {
+    auto commit = read_stored_commit(state, **phase);
+    RANKCAST_RETURN_IF_ERROR(commit);
+    if (*commit) {
+      action = DirectoryCommit(state, locations, (*commit)->index, (*commit)->plan).recover_commit(**phase);
+    } else if (!has_unfinished_commit(file_system, state.get_output_path())) {
+      RANKCAST_RETURN_IF_ERROR(log.remove_plan());
+    }
+  }
+  if (action && has_unfinished_commit(file_system, state.get_output_path()))
+    return make_mixed_versions_error(state.get_output_path(), "no commit log leads to a whole one");
+  return action;
+}
+
+}  // namespace rankcast

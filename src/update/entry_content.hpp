@@ -1,0 +1,43 @@
+// Identifies a file, link or directory by its content, because some file systems reassign inode numbers.
+#pragma once
+
+#include "tree/file_table.hpp"
+
+namespace rankcast {
+
+constexpr EntryType get_content_type(EntryType type) { return is_file_type(type) ? EntryType::kFile : type; }
+
+struct EntryContent {
+  EntryType type = EntryType::kFile;  ///< kFile also stands for an executable.
+  uint64_t size_bytes = 0;
+  ShortHash hash{};  ///< Of the piece hashes of a file, or of the target of a link.
+  auto operator<=>(const EntryContent&) const = default;
+};
+
+/// The times of a file when its content was last verified. A write changes them.
+struct FileTimes {
+  int64_t modification_time_ns = 0;
+  int64_t change_time_ns = 0;
+  bool operator==(const FileTimes&) const = default;
+};
+
+inline FileTimes get_file_times(const FileStatus& status) {
+  return {status.modification_time_ns, status.change_time_ns};
+}
+
+EntryContent get_listed_content(const FileTable& table, const TreeEntry& entry);
+
+/// Reads the entry at `path`, which has `status`. It blocks.
+Result<EntryContent> read_entry_content(FileSystem& file_system, const std::filesystem::path& path,
+                                        const FileStatus& status);
+
+/// A rename or a mode change updates the change time.
+enum class TimeComparison : uint8_t { kBothTimes, kModificationTime };
+
+/// Returns whether the entry at `path`, which has `status`, has the `expected` content. It reads a file only
+/// if its times differ from `verified_times`, and then updates those. It blocks.
+Result<bool> check_entry_content(FileSystem& file_system, const std::filesystem::path& path,
+                                 const FileStatus& status, const EntryContent& expected,
+                                 std::optional<FileTimes>& verified_times, TimeComparison comparison);
+
+}  // namespace rankcast

@@ -1,0 +1,47 @@
+// Looks up paths under an output without following the links in it. Every method blocks.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "tree/file_table.hpp"
+
+namespace rankcast {
+
+using PathList = std::set<std::string, std::less<>>;
+
+struct LocalRoot {
+  std::filesystem::path path;
+
+  /// The installed directories that the user has replaced with links. Only these links are followed.
+  PathList relocated_directories;
+};
+
+/// It assumes that no directory is replaced while it exists. `root` must outlive it.
+class PathInspector {
+ public:
+  enum class CachePolicy : uint8_t { kCached, kUncached };
+
+  PathInspector(FileSystem& file_system, const LocalRoot& root,
+                CachePolicy cache_policy = CachePolicy::kCached)
+      : file_system_(&file_system), root_(&root), cache_policy_(cache_policy) {}
+
+  /// Returns nullopt if `path` is missing, or if one of its ancestors is not a directory.
+  Result<std::optional<FileStatus>> get_status(std::string_view path);
+
+  /// Returns whether `path` is a directory. An empty `path` is the root.
+  Result<bool> is_directory(std::string_view path);
+
+  /// Returns whether the directories list each component of the existing `path`. They can list another
+  /// spelling on a file system that ignores case.
+  Result<bool> has_exact_spelling(std::string_view path);
+
+ private:
+  FileSystem* file_system_;
+  const LocalRoot* root_;
+  CachePolicy cache_policy_;
+  std::string checked_directory_;
+  std::map<std::string, Result<std::vector<std::string>>, std::less<>> listings_;
+};
+
+}  // namespace rankcast

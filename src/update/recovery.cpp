@@ -1,0 +1,19 @@
+#include "update/recovery.hpp"
+
+namespace rankcast {
+
+Result<RecoveryReport> recover_output(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const auto phase = CommitLog(file_system, StateDirectory::find_path(file_system, output_path)).find_phase();
+  RANKCAST_RETURN_IF_ERROR(phase);
+  if (*phase <= CommitPhase::kStaged && !has_unfinished_commit(file_system, output_path))
+    return RecoveryReport();
+  const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state);
+  StagingLocations locations(*state);
+  const Result<RecoveryAction> action = recover_directory(*state, locations);
+  state->remove_if_empty();
+  RANKCAST_RETURN_IF_ERROR(action);
+  return RecoveryReport{*action, locations.get_displaced_paths()};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,126 @@
+#include "update/staging_locations.hpp"
+
+#include "client/staging_area.hpp"
+#include "update/state_file.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr std::string_view kDirectoryListName = "staging-directories";
+
+}  // namespace
+
+std::string get_staged_name(const TreeEntry& entry) {
+  return format_hex(compute_short_hash(as_byte_span(
+      fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.get_path()))));
+}
+
+std::string get_backup_name(std::string_view path) {
+  return std::string(kBackupPrefix) + format_hex(compute_short_hash(as_byte_span(path)));
+}
+
+StagingLocation StagingLocations::get_location(const CommitPlan& plan, LocationIndex index) const {
+  if (index == 0) return get_state_location();
+  return get_output_location(remove_trailing_separator(plan.root.path / plan.staging_directories[index - 1]));
+}
+
+Result<> StagingLocations::add_directories(std::span<const std::string> directories) const {
+  if (directories.empty()) return {};
+  Result<PathList> list = read_directory_list();
+  RANKCAST_RETURN_IF_ERROR(list);
+  list->insert(directories.begin(), directories.end());
+  return write_state_file(state_->get_file_system(), state_->get_path() / kDirectoryListName,
+                          [&](const BlockHandler& handle_block) {
+                            BlockWriter blocks(handle_block);
+                            write_string_list(blocks, *list);
+                            blocks.flush_block();
+                          });
+}
+
+Result<PathList> StagingLocations::read_directory_list() const {
+  return read_state_file(state_->get_file_system(), state_->get_path() / kDirectoryListName)
+      .map([](ByteSpan fields) {
+        ByteReader reader(fields);
+        auto directories = read_string_list<PathList>(reader);
+        std::erase_if(directories, std::not_fn(is_valid_entry_path));
+        directories.emplace();
+        return directories;
+      });
+}
+
+Result<> StagingLocations::remove_unused_entries(const NameFilter& is_used) {
+  const auto directories = read_directory_list();
+  RANKCAST_RETURN_IF_ERROR(directories);
+  for (const std::string& directory : *directories) {
+    RANKCAST_RETURN_IF_ERROR(sweep_location(
+        get_output_location(remove_trailing_separator(state_->get_output_path() / directory)), is_used));
+  }
+  RANKCAST_RETURN_IF_ERROR(sweep_location(get_state_probe_location(), {}));
+  // The sweep would otherwise empty the target of the link.
+  if (state_->get_file_system().read_link(get_state_location().directory)) return {};
+  return sweep_location(get_state_location(), is_used);
+}
+
+Result<> StagingLocations::sweep_location(const StagingLocation& location, const NameFilter& is_used) {
+  FileSystem& file_system = state_->get_file_system();
+  if (!file_system.get_status(location.directory).value_or(std::nullopt).value_or(FileStatus()).is_directory)
+    return {};
+  const auto names = file_system.list_directory(location.directory);
+  RANKCAST_RETURN_IF_ERROR(names);
+  for (const std::string_view entry_name : *names) {
+    if (!entry_name.starts_with(location.name_prefix)) continue;
+    const std::string_view name = entry_name.substr(location.name_prefix.size());
+    if (name.starts_with(kBackupPrefix)) {
+      RANKCAST_RETURN_IF_ERROR(displace_entry(location.get_path(name), name));
+      // The removal of the directory must not become durable first.
+      RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(location.directory));
+    } else if (!is_used || !is_used(location, name)) {
+      RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, location.get_path(name)));
+    }
+  }
+  return {};
+}
+
+Result<> StagingLocations::remove_all_entries() {
+  FileSystem& file_system = state_->get_file_system();
+  RANKCAST_RETURN_IF_ERROR(remove_unused_entries({}));
+  RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_provisional_root()));
+  RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(get_state_location().directory));
+  return file_system.remove_file(state_->get_path() / kDirectoryListName);
+}
+
+Result<> StagingLocations::create_durable_directories(const std::filesystem::path& path) {
+  FileSystem& file_system = state_->get_file_system();
+  if (path == state_->get_path()) return {};
+  RANKCAST_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
+  RANKCAST_RETURN_IF_ERROR(file_system.create_directories(path));
+  if (!durable_directories_.contains(path))
+    RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(path.parent_path()));
+  durable_directories_.insert(path);
+  return {};
+}
+
+Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& source,
+                                                 const std::filesystem::path& stem,
+                                                 std::string_view separator) {
+  for (size_t number = 1;; ++number) {
+    const std::filesystem::path path = make_staging_path(stem, fmt::format("{}{}", separator, number));
+    const Result<bool> is_renamed = state_->get_file_system().rename_without_replacing(source, path);
+    RANKCAST_RETURN_IF_ERROR(is_renamed);
+    if (!*is_renamed) continue;
+    displaced_paths_.push_back(path);
+    return {};
+  }
+}
+
+Result<> StagingLocations::displace_entry(const std::filesystem::path& source, std::string_view path) {
+  const std::filesystem::path stem = state_->get_path() / "displaced" / path;
+  Result<> result = create_durable_directories(stem.parent_path()).and_then([&] {
+    return rename_to_unused_path(source, stem, ".");
+  });
+  if (result || source.native().starts_with(state_->get_path().native() + "/")) return result;
+  // The entry is on another volume, or cannot leave its directory.
+  return rename_to_unused_path(source, source.parent_path() / stem.filename(), ".rankcast-displaced-");
+}
+
+}  // namespace rankcast

@@ -1,0 +1,76 @@
+// The temporary entries of an update: staged files, and the backups of what they replace. They are in the
+// state directory or, where a rename from there fails or loses inherited attributes, beside their
+// destinations. Every method that is not a getter blocks.
+#pragma once
+
+#include "update/commit_plan.hpp"
+
+namespace rankcast {
+
+/// The temporary entries of one directory. In the output, their names have a reserved prefix.
+struct StagingLocation {
+  std::filesystem::path directory;
+  std::string_view name_prefix;
+
+  [[nodiscard]] std::filesystem::path get_path(std::string_view name) const {
+    return directory / std::string(name_prefix).append(name);
+  }
+};
+
+inline StagingLocation get_output_location(const std::filesystem::path& directory) {
+  return {directory, ".rankcast-staging-"};
+}
+
+/// It depends on the entry's path, size and type, so that a later fetch finds the file.
+std::string get_staged_name(const TreeEntry& entry);
+
+/// An entry whose name starts with it has been in the output, and can be the user's.
+inline constexpr std::string_view kBackupPrefix = "old-";
+
+std::string get_backup_name(std::string_view path);
+
+class StagingLocations {
+ public:
+  using NameFilter = std::function<bool(const StagingLocation&, std::string_view name)>;
+
+  /// `state` must outlive the object.
+  explicit StagingLocations(const StateDirectory& state) : state_(&state) {}
+
+  [[nodiscard]] StagingLocation get_state_location() const { return {state_->get_path() / "staging"}; }
+
+  /// The probes for the state directory are beside its staged files, not among them.
+  [[nodiscard]] StagingLocation get_state_probe_location() const {
+    return get_output_location(state_->get_path());
+  }
+  [[nodiscard]] StagingLocation get_location(const CommitPlan& plan, LocationIndex index) const;
+
+  /// Durably lists subdirectories of the output before they get temporary entries.
+  [[nodiscard]] Result<> add_directories(std::span<const std::string> directories) const;
+
+  /// Removes the temporary entries, except those that `is_used` selects. Backups are displaced instead, so
+  /// there must be no unfinished commit.
+  Result<> remove_unused_entries(const NameFilter& is_used);
+
+  /// Also removes the provisional root, the staging directory and the list.
+  Result<> remove_all_entries();
+
+  /// Moves `source`, which belongs at `path` in the output, to a new name that no update deletes.
+  Result<> displace_entry(const std::filesystem::path& source, std::string_view path);
+
+  /// Returns the new paths of the displaced entries.
+  [[nodiscard]] const std::vector<std::string>& get_displaced_paths() const { return displaced_paths_; }
+
+ private:
+  /// The result also has the root.
+  [[nodiscard]] Result<PathList> read_directory_list() const;
+  Result<> sweep_location(const StagingLocation& location, const NameFilter& is_used);
+  Result<> create_durable_directories(const std::filesystem::path& path);
+  Result<> rename_to_unused_path(const std::filesystem::path& source, const std::filesystem::path& stem,
+                                 std::string_view separator);
+
+  const StateDirectory* state_;
+  std::vector<std::string> displaced_paths_;
+  std::set<std::filesystem::path> durable_directories_;
+};
+
+}  // namespace rankcast

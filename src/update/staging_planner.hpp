@@ -1,0 +1,33 @@
+// Chooses the staging location of each change, and proves that the commit can use it. Every function blocks.
+#pragma once
+
+#include "update/range_jobs.hpp"
+#include "update/staging_locations.hpp"
+
+namespace rankcast {
+
+/// Sets the locations of `plan`. Fails if a changed directory is not writable, or if its file system lacks a
+/// kind of rename or a name that the plan needs.
+Result<> choose_locations(FileSystem& file_system, StagingLocations& locations, const FileTable& files,
+                          CommitPlan& plan);
+
+/// Removes what earlier fetches have staged for other versions. Returns the ranges of the files that remain.
+Result<std::vector<LocalRange>> find_staged_ranges(FileSystem& file_system, StagingLocations& locations,
+                                                   const FileTable& files, const CommitPlan& plan);
+
+/// The space that the staged files and new directories still need on one volume.
+struct VolumeSpace {
+  std::filesystem::path directory;  ///< On the volume.
+  uint64_t required_bytes = 0;
+};
+
+Result<std::vector<VolumeSpace>> compute_required_space(FileSystem& file_system,
+                                                        const StagingLocations& locations,
+                                                        const FileTable& files, const CommitPlan& plan,
+                                                        std::span<const LocalRange> staged_ranges);
+
+/// Creates the empty files, and allocates the large files.
+Result<> allocate_staged_files(FileSystem& file_system, const StagingLocations& locations,
+                               const FileTable& files, const CommitPlan& plan);
+
+}  // namespace rankcast

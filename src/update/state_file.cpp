@@ -1,0 +1,65 @@
+#include "update/state_file.hpp"
+
+#include "base/digest.hpp"
+#include "base/whole_files.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr uint8_t kStateFileVersion = 2;
+
+}  // namespace
+
+Result<std::shared_ptr<File>> write_block_file(FileSystem& file_system, const std::filesystem::path& path,
+                                               const BlockSource& write_blocks) {
+  RANKCAST_RETURN_IF_ERROR(file_system.remove_file(path));
+  auto file = file_system.open_file(path, OpenMode::kReadWriteOrCreate);
+  RANKCAST_RETURN_IF_ERROR(file);
+  Result<> result;
+  uint64_t offset = 0;
+  write_blocks([&](ByteSpan block) {
+    if (result) result = (*file)->write_at(offset, block);
+    offset += block.size();
+  });
+  RANKCAST_RETURN_IF_ERROR(result);
+  return file;
+}
+
+Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
+                          const BlockSource& write_fields) {
+  const std::filesystem::path new_path = path.parent_path() / "new";
+  const auto write_container = [&](const BlockHandler& handle_block) {
+    Sha256 checksum;
+    const BlockHandler add_block = [&](ByteSpan block) {
+      checksum.add_bytes(block);
+      handle_block(block);
+    };
+    add_block({&kStateFileVersion, 1});
+    write_fields(add_block);
+    handle_block(checksum.finish_digest());
+  };
+  RANKCAST_RETURN_IF_ERROR(
+      write_block_file(file_system, new_path, write_container).and_then([](const auto& file) {
+        return file->sync_data();
+      }));
+  RANKCAST_RETURN_IF_ERROR(file_system.rename_file(new_path, path));
+  RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(path.parent_path()));
+  return file_system.sync_directory(path.parent_path().parent_path());
+}
+
+Result<Bytes> read_state_file(FileSystem& file_system, const std::filesystem::path& path) {
+  Result<Bytes> bytes = read_whole_file(file_system, path);
+  RANKCAST_RETURN_IF_ERROR(bytes);
+  if (bytes->size() <= kDigestBytes) return Bytes();
+  const ByteSpan contents = ByteSpan(*bytes).first(bytes->size() - kDigestBytes);
+  if (!std::ranges::equal(compute_sha256(contents), ByteSpan(*bytes).last(kDigestBytes))) return Bytes();
+  if (contents.front() != kStateFileVersion) {
+    return make_error(ErrorCode::kIo, "{} has format version {}, but this release reads only version {}",
+                      path.string(), contents.front(), kStateFileVersion);
+  }
+  bytes->resize(contents.size());
+  bytes->erase(bytes->begin());
+  return bytes;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,391 @@
+// Updates random trees on restricted file systems, with crashes, I/O errors and another program at random
+// calls. RANKCAST_UPDATE_SEEDS=FIRST,COUNT selects other seeds.
+#include <gmock/gmock.h>
+
+#include "tests/update/other_program.hpp"
+#include "update/output.hpp"
+#include "update/recovery.hpp"
+#include "update/verifying_output.hpp"
+
+namespace rankcast {
+namespace {
+
+using testbed::fold_ascii_case;
+
+enum class FaultKind : uint8_t { kNone, kIoError, kKill, kPowerLoss, kPartialPowerLoss };
+
+/// The call indexes count the calls of the file system by one fetch or recovery.
+struct FaultSchedule {
+  FaultKind kind = FaultKind::kNone;
+  size_t fault_call_index = 0;
+  std::set<size_t> change_call_indexes;
+};
+
+testbed::FileSystemRestrictions make_restrictions(Random& random) {
+  const auto sample_flag = [&](uint64_t period) { return random.sample_below(period) == 0; };
+  return {.ignores_case = sample_flag(3),
+          .refuses_links = sample_flag(4),
+          .refuses_non_ascii_names = sample_flag(4),
+          .fixed_executable_bit = sample_flag(3) ? std::optional(sample_flag(2)) : std::nullopt,
+          .refuses_renames_between_directories = sample_flag(8),
+          .isolated_directory = sample_flag(4) ? std::optional(kOutputPath) : std::nullopt};
+}
+
+/// Replaces the entries that are, or would hide, `path` on a file system that ignores case.
+void put_entry(Snapshot& tree, std::string path, const std::optional<EntryData>& entry) {
+  for (const auto& [other_path, other] : tree) {
+    if (!other_path.empty() && fold_ascii_case(path).starts_with(fold_ascii_case(other_path) + "/"))
+      path.replace(0, other_path.size(), other_path);
+  }
+  std::erase_if(tree, [&](const auto& other) {
+    return fold_ascii_case(other.first + "/").starts_with(fold_ascii_case(path + "/"));
+  });
+  if (entry) tree[path] = *entry;
+  tree = make_directory_snapshot(std::move(tree));
+}
+
+void change_random_entry(Snapshot& tree, Random& random, bool allows_unportable_entries) {
+  std::string path(1, "abcdAB"[random.sample_below(6)]);
+  while (path.size() < 5 && random.sample_below(2) == 0) (path += '/') += "abcdAB"[random.sample_below(6)];
+  if (allows_unportable_entries && random.sample_below(12) == 0) path += "é";
+  const auto [old_path, old_entry] = *std::next(tree.begin(), random.sample_below(tree.size()));
+  EntryData entry{random.sample_below(3) == 0 ? EntryType::kExecutable : EntryType::kFile,
+                  make_random_text(random.sample_below(8) == 0 ? 0 : 32, random())};
+  const uint64_t choice = random.sample_below(old_path.empty() ? 5 : 10);
+  if (choice == 0) entry = {EntryType::kDirectory};
+  if (choice == 1 && allows_unportable_entries) entry = {EntryType::kLink, path};
+  if (choice == 5 && is_file_type(old_entry.type)) entry.bytes = old_entry.bytes;
+  if (choice < 8) {
+    put_entry(tree, choice < 5 ? path : old_path, choice == 6 ? std::nullopt : std::optional(entry));
+    return;
+  }
+  // A rename by case, of a file or a whole directory.
+  Snapshot renamed;
+  for (const auto& [other_path, other] : tree) {
+    std::string new_path = other_path;
+    if ((other_path + "/").starts_with(old_path + "/")) new_path[old_path.rfind('/') + 1] ^= 'a' ^ 'A';
+    renamed[new_path] = other;
+  }
+  tree = std::move(renamed);
+}
+
+class RandomUpdateTest : public TreeFixture {
+ protected:
+  /// Publishes two versions. The same seed gives the same restrictions and initial state.
+  void create_scenario(uint64_t seed) {
+    Random random(seed);
+    contents.clear();
+    restrictions_ = make_restrictions(random);
+    old_tree_ = make_directory_snapshot({{"game", {EntryType::kExecutable, make_random_text(32, 1)}}});
+    for (int count = 0; count < 10; ++count)
+      change_random_entry(old_tree_, random,
+                          !restrictions_.refuses_links && !restrictions_.refuses_non_ascii_names);
+    new_tree_ = old_tree_;
+    const bool allows_unportable_entries = random.sample_below(3) == 0;
+    for (int count = 0; count < 6; ++count) change_random_entry(new_tree_, random, allows_unportable_entries);
+    put_entry(new_tree_, "game", EntryData{EntryType::kExecutable, make_random_text(32, 2)});
+    old_version_ = publish_tree(old_tree_);
+    new_version_ = publish_tree(
+        new_tree_, random.sample_below(2) == 0 ? std::vector{old_version_} : std::vector<Version>());
+    const auto expansion = std::make_shared<Manifest>(*publish_tree(make_directory_snapshot(
+        {{"expansion", {EntryType::kFile, fmt::format("{}product", kForeignPrefix)}}})));
+    expansion->name = "/expansion";
+
+    disk = {};
+    write_snapshot(disk, {});
+    has_expansion_ = false;
+    if (random.sample_below(8) == 0) {
+      old_tree_ = {};
+    } else {
+      expect_installation(old_version_, old_tree_);
+      has_expansion_ = random.sample_below(3) == 0;
+      ASSERT_TRUE(!has_expansion_ || install_version(expansion));
+    }
+    initial_disk_.copy_from(disk);
+    initial_change_count_ = random.sample_below(2) * random.sample_below(4);
+    seed_ = seed;
+  }
+
+  /// Returns the number of calls of the update.
+  size_t run_scenario(const FaultSchedule& update_faults, Random& random) {
+    disk.copy_from(initial_disk_);
+    file_system_.restrictions = restrictions_;
+    Snapshot entries = old_tree_;
+    entries.insert(new_tree_.begin(), new_tree_.end());
+    program_.emplace(disk, file_system_, entries, seed_ + update_faults.fault_call_index);
+    for (const Snapshot* tree : {&old_tree_, &new_tree_}) {
+      program_->trace += tree == &old_tree_ ? "\n  from" : "\n  to";
+      for (const auto& [path, entry] : *tree)
+        program_->trace += fmt::format(" {}:{}", path, static_cast<int>(entry.type));
+    }
+    for (size_t count = 0; count < initial_change_count_; ++count) program_->change_file({});
+    const auto initial_files = program_->user_files;
+    program_->change_count = 0;
+    late_paths_.clear();
+    unreadable_paths_.clear();
+
+    const Result<> result = run_with_faults(update_faults, [&] { return fetch_version(new_version_); });
+    const size_t call_count = call_count_;
+    if (result) {
+      disk.cut_power();
+      EXPECT_EQ(describe_differences(new_tree_, late_paths_), "") << program_->trace;
+      EXPECT_FALSE(has_unfinished_commit(file_system_, kOutputPath)) << program_->trace;
+    } else {
+      if (update_faults.kind == FaultKind::kNone && program_->change_count == 0)
+        expect_refusal(result.error());
+      recover_offline(random);
+    }
+    expect_user_files();
+    repair_online(random.sample_below(2) == 0 && !old_tree_.empty());
+    expect_user_files();
+    for (const auto& [bytes, path] : initial_files) {
+      if (!program_->user_files.contains(bytes) || path.filename() != "save" || is_under_listed_file(path))
+        continue;
+      EXPECT_TRUE(file_system_.get_status(path).value()) << path << " has moved" << program_->trace;
+    }
+    return call_count;
+  }
+
+  /// Counts the outcomes, to show what the seeds cover.
+  std::map<std::string, size_t> outcome_counts;
+  size_t commit_call_index = 0;  ///< Of the last update: its first call with a commit log.
+
+ private:
+  Result<> fetch_version(const Version& version) {
+    MemoryFetch fetch(contents);
+    const auto output = open_output(file_system_, fetch.executor, kOutputPath);
+    RANKCAST_RETURN_IF_ERROR(output);
+    fetch.begin_content(**output, version);
+    Result<> result = fetch.run_fetch();
+    (*output)->remove_unused_staging();
+    return result;
+  }
+
+  Result<> run_with_faults(const FaultSchedule& faults, const std::function<Result<>()>& operation) {
+    call_count_ = 0;
+    bool is_committing = false;
+    file_system_.hook = [&](const std::filesystem::path& source,
+                            const std::filesystem::path& destination) -> Result<> {
+      const size_t index = call_count_++;
+      if (faults.kind != FaultKind::kNone && index == faults.fault_call_index)
+        program_->trace += fmt::format("\n  fault {} at {}", static_cast<int>(faults.kind), source.native());
+      if (faults.kind == FaultKind::kIoError
+              ? index == faults.fault_call_index
+              : faults.kind != FaultKind::kNone && index >= faults.fault_call_index) {
+        if (faults.kind == FaultKind::kIoError) unreadable_paths_.insert(fold_ascii_case(source));
+        return make_error(ErrorCode::kIo, "injected fault");
+      }
+      if (destination.filename() == "commit.removing" && source != destination &&
+          !std::exchange(is_committing, true))
+        commit_call_index = index;
+      if (!faults.change_call_indexes.contains(index)) return {};
+      // Once the commit has started, a change of the output can follow its last check.
+      const std::set<std::string> earlier_paths = std::exchange(program_->changed_paths, {});
+      program_->change_file(index % 2 == 0 ? source : destination);
+      if (is_committing) late_paths_.insert(program_->changed_paths.begin(), program_->changed_paths.end());
+      program_->changed_paths.insert(earlier_paths.begin(), earlier_paths.end());
+      return {};
+    };
+    Result<> result = operation();
+    file_system_.hook = {};
+    if (faults.kind == FaultKind::kPowerLoss) disk.cut_power();
+    if (faults.kind == FaultKind::kPartialPowerLoss) disk.cut_power(seed_ + faults.fault_call_index);
+    program_->trace += "\n  result: " + (result ? "success" : result.error().message);
+    return result;
+  }
+
+  void recover_offline(Random& random) {
+    RecoveryAction action = RecoveryAction::kNone;
+    const auto recover = [&] {
+      return recover_output(file_system_, kOutputPath).map([&](const RecoveryReport& report) {
+        action = report.action;
+        ++outcome_counts[std::array{"whole after a failure", "completed offline", "rolled back offline"}.at(
+            static_cast<size_t>(report.action))];
+      });
+    };
+    for (uint64_t count = random.sample_below(3); count > 0; --count) {
+      if (!has_unfinished_commit(file_system_, kOutputPath)) expect_whole_version();
+      FaultSchedule faults{static_cast<FaultKind>(random.sample_below(5)), random.sample_below(300)};
+      if (random.sample_below(2) == 0) faults.change_call_indexes = {random.sample_below(100)};
+      std::ignore = run_with_faults(faults, recover);
+    }
+    if (!has_unfinished_commit(file_system_, kOutputPath)) expect_whole_version();
+    if (const Result<> result = recover(); !result) {
+      // One change can destroy a file of only one version.
+      EXPECT_TRUE(result.error().code == ErrorCode::kConflict && program_->change_count >= 2 &&
+                  has_unfinished_commit(file_system_, kOutputPath))
+          << result.error().message << program_->trace;
+      ++outcome_counts["both versions destroyed"];
+      return;
+    }
+    // A killed process can have removed its log without a sync.
+    if (action != RecoveryAction::kNone) disk.cut_power();
+    EXPECT_FALSE(has_unfinished_commit(file_system_, kOutputPath)) << program_->trace;
+    expect_whole_version();
+  }
+
+  void repair_online(bool selects_old_version) {
+    const Version& version = selects_old_version ? old_version_ : new_version_;
+    if (const Result<> result = fetch_version(version); !result) {
+      expect_refusal(result.error());
+      return;
+    }
+    ++outcome_counts["installed online"];
+    EXPECT_EQ(describe_differences(selects_old_version ? old_tree_ : new_tree_, {}), "") << program_->trace;
+    EXPECT_FALSE(disk.get_status("/games/output.rankcast/staging").value()) << program_->trace;
+    VerificationReport report;
+    MemoryFetch fetch(contents);
+    const auto verifier = make_verifying_output(file_system_, fetch.executor, kOutputPath, report);
+    fetch.begin_content(*verifier, version);
+    EXPECT_TRUE(fetch.run_fetch());
+    EXPECT_EQ(report.describe_differences(), "") << program_->trace;
+  }
+
+  /// The plan must have found the reason, and the file system or the user's files must explain it.
+  void expect_refusal(const Error& error) {
+    ++outcome_counts["refused by the plan"];
+    const auto has_text = [&](std::string_view text) {
+      return error.message.find(text) != std::string::npos;
+    };
+    EXPECT_TRUE((restrictions_.refuses_links && has_text("does not accept the symbolic link")) ||
+                (restrictions_.refuses_non_ascii_names && has_text("does not accept the name")) ||
+                (restrictions_.refuses_renames_between_directories && has_text("probe")) ||
+                (has_foreign_changes() && has_text("belongs to no release")))
+        << error.message << program_->trace;
+  }
+
+  void expect_whole_version() {
+    const std::string old_differences = describe_differences(old_tree_, program_->changed_paths);
+    const std::string new_differences = describe_differences(new_tree_, program_->changed_paths);
+    EXPECT_TRUE(old_differences.empty() || new_differences.empty())
+        << "old:" << old_differences << "; new:" << new_differences << program_->trace;
+  }
+
+  void expect_user_files() {
+    const Snapshot files = read_snapshot(disk, "/games");
+    for (const auto& [bytes, path] : program_->user_files) {
+      EXPECT_TRUE(std::ranges::any_of(files, [&](const auto& file) { return file.second.bytes == bytes; }))
+          << "the user's " << path << " is lost" << program_->trace;
+    }
+    EXPECT_TRUE(!has_expansion_ || program_->changed_paths.contains("expansion") ||
+                files.contains("output/expansion"))
+        << "the other product is lost" << program_->trace;
+  }
+
+  [[nodiscard]] bool is_under_listed_file(const std::filesystem::path& path) const {
+    const auto hides_path = [&](const auto& entry) {
+      return entry.second.type != EntryType::kDirectory &&
+             fold_ascii_case(path).starts_with(
+                 fold_ascii_case(fmt::format("{}/{}/", kOutputPath, entry.first)));
+    };
+    return std::ranges::any_of(old_tree_, hides_path) || std::ranges::any_of(new_tree_, hides_path);
+  }
+
+  [[nodiscard]] Snapshot normalize_tree(const Snapshot& tree) const {
+    Snapshot normalized;
+    for (auto [path, entry] : tree) {
+      if (restrictions_.fixed_executable_bit && is_file_type(entry.type)) entry.type = EntryType::kFile;
+      if (!is_client_path(path))
+        normalized[restrictions_.ignores_case ? fold_ascii_case(path) : path] = entry;
+    }
+    return normalized;
+  }
+
+  /// Lists the entries of `tree` that differ outside `ignored_paths`, and the published entries that it
+  /// lacks.
+  std::string describe_differences(const Snapshot& tree, const std::set<std::string>& ignored_paths) {
+    const Snapshot expected = normalize_tree(tree);
+    const Snapshot actual = normalize_tree(read_snapshot(disk));
+    std::string differences;
+    for (const auto& [path, entry] : expected) {
+      const bool is_ignored = std::ranges::any_of(ignored_paths, [&](const std::string& ignored_path) {
+        return fold_ascii_case(path + "/").starts_with(ignored_path + "/");
+      });
+      if (!is_ignored && (!actual.contains(path) || actual.at(path) != entry))
+        differences += " wrong " + path;
+    }
+    for (const auto& [path, entry] : actual) {
+      // A directory stays if it has had a foreign file.
+      const bool is_foreign = entry.type == EntryType::kDirectory ? !path.empty() && has_foreign_changes()
+                                                                  : entry.bytes.starts_with(kForeignPrefix);
+      // An obsolete file that cannot be read is not provably the product's.
+      const bool is_unproven =
+          std::ranges::any_of(unreadable_paths_, [&](const std::string& unreadable_path) {
+            return (unreadable_path + "/")
+                .starts_with(fold_ascii_case(fmt::format("{}/{}/", kOutputPath, path)));
+          });
+      if (!expected.contains(path) && !is_foreign && !is_unproven) differences += " stale " + path;
+    }
+    return differences;
+  }
+
+  [[nodiscard]] bool has_foreign_changes() const {
+    return program_->change_count > 0 || !program_->changed_paths.empty();
+  }
+
+  testbed::RestrictedFileSystem file_system_{disk};
+  testbed::FileSystemRestrictions restrictions_;
+  testbed::SimulatedFileSystem initial_disk_;
+  Snapshot old_tree_;
+  Snapshot new_tree_;
+  Version old_version_;
+  Version new_version_;
+  bool has_expansion_ = false;
+  size_t initial_change_count_ = 0;
+  uint64_t seed_ = 0;
+  std::optional<OtherProgram> program_;
+  std::set<std::string> late_paths_;        ///< The changed paths since the start of the commit.
+  std::set<std::string> unreadable_paths_;  ///< Absolute, and in lower case.
+  size_t call_count_ = 0;
+};
+
+std::pair<uint64_t, uint64_t> get_seed_range(uint64_t default_count) {
+  const char* text = std::getenv("RANKCAST_UPDATE_SEEDS");
+  if (text == nullptr) return {0, default_count};
+  const std::string range = text;
+  const uint64_t first_seed = std::stoull(range);
+  return {first_seed, first_seed + std::stoull(range.substr(range.find(',') + 1))};
+}
+
+TEST_F(RandomUpdateTest, FaultsAtRandomCallsLoseNoFile) {
+  const auto [first_seed, end_seed] = get_seed_range(30);
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1", seed));
+    create_scenario(seed);
+    Random random(~seed);
+    commit_call_index = 0;
+    const size_t call_count = run_scenario({}, random);
+    const size_t first_commit_index = commit_call_index;
+    const auto sample_call_index = [&] {
+      const size_t first_index = random.sample_below(3) == 0 ? 0 : first_commit_index;
+      return first_index + random.sample_below(call_count - first_index);
+    };
+    for (uint8_t kind = 0; kind < 5 && !HasFailure(); ++kind) {
+      FaultSchedule faults{static_cast<FaultKind>(kind), sample_call_index()};
+      for (uint64_t count = random.sample_below(4); count > 0; --count)
+        faults.change_call_indexes.insert(sample_call_index());
+      run_scenario(faults, random);
+    }
+  }
+  fmt::print("{}\n", outcome_counts);
+}
+
+TEST_F(RandomUpdateTest, OtherProgramAtEachCallLosesNoFile) {
+  const auto [first_seed, end_seed] = get_seed_range(1);
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    create_scenario(seed);
+    Random random(~seed);
+    const size_t call_count = run_scenario({}, random);
+    for (size_t index = 0; index < call_count && !HasFailure(); ++index) {
+      SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1, call {}", seed, index));
+      run_scenario({static_cast<FaultKind>(random.sample_below(5)),
+                    index + 1 + random.sample_below(call_count - index),
+                    {index}},
+                   random);
+    }
+  }
+  fmt::print("{}\n", outcome_counts);
+}
+
+}  // namespace
+}  // namespace rankcast
