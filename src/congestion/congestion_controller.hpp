@@ -28,8 +28,6 @@ struct DataArrival {
   bool is_application_limited =
       false;  ///< The sender had nothing to send at some time since the previous packet.
   bool is_congestion_marked = false;  ///< By ECN.
-  bool is_streamed =
-      false;  ///< A kernel has paced and batched the packets, so their spacing shows no link rate.
 };
 
 /// What the receiver tells the sender. All Data packets count as equal, about 1,220 IP bytes.

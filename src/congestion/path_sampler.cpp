@@ -71,7 +71,7 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
   const double arrival_spacing_s = to_seconds(now - newest_arrival_time_);
   const double send_spacing_s = to_seconds(arrival.send_time - previous.send_time);
   uint64_t gap = arrival.sequence_number - previous.sequence_number - 1;
-  if (gap == 0 && send_spacing_s == 0) link_rate_.add_pair(arrival.is_streamed ? 0 : arrival_spacing_s);
+  if (gap == 0 && send_spacing_s == 0) link_rate_.add_pair(arrival_spacing_s);
   gap = std::exchange(is_next_gap_ignored_, false) ? 0 : std::min(gap, kMaxGapPackets);
   sample_.counts.add_counts({.sent = static_cast<double>(gap + 1),
                              .received = 1,

@@ -24,7 +24,7 @@ constexpr double kNoiseAllowance = 0.35;
 
 // The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
 constexpr double kHintIncreaseGain = 0.67;
-constexpr double kHintDecreaseGain = 6.9;
+constexpr double kHintDecreaseGain = 3;
 constexpr double kDecreaseMargin = 0.6;
 constexpr double kPairDivisor = 2;
 constexpr double kHintWindows = 36;

@@ -23,10 +23,6 @@ constexpr double kCorrectionGain = 0.21;
 
 constexpr double kSignatureUnitSeconds = 0.0014;
 
-double encode_rate_s(const PathModel& model) {
-  return kPulseSlopeSeconds * std::log1p(kMaxEncodedRatePps / model.get_goodput_pps());
-}
-
 uint8_t quantize_delay(double delay_s) {
   constexpr double kZeroValue = 64;
   // The lowest and the highest values stay apart from kNoSignature and kLossSignatureRow.
@@ -36,6 +32,14 @@ uint8_t quantize_delay(double delay_s) {
 
 }  // namespace
 
+double encode_rate_s(double goodput_pps) {
+  return kPulseSlopeSeconds * std::log1p(kMaxEncodedRatePps / goodput_pps);
+}
+
+BottleneckSignature make_signature(double plateau_s, double reference_s) {
+  return {quantize_delay(plateau_s), quantize_delay(reference_s)};
+}
+
 void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {
   const PhaseDelay& baseline = probe.get_delay(ProbePhase::kBaseline);
   const PhaseDelay& plateau = probe.get_delay(ProbePhase::kPlateau);
@@ -44,15 +48,15 @@ void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
   signature_ = kNoSignature;
   mean_error_ *= kErrorMemory;
   if (burst_count == 0) return;
-  signature_ = {quantize_delay(plateau.mean_s - baseline.mean_s),
-                quantize_delay(reference.mean_s - baseline.mean_s)};
+  signature_ = make_signature(plateau.mean_s - baseline.mean_s, reference.mean_s - baseline.mean_s);
 
   // The steps up and down add to one and a half pulses, and a constant trend of the queue cancels.
   response_s_ = ((2 * plateau.mean_s) - baseline.mean_s - reference.mean_s) * 2 / 3;
   const double variance = std::pow(model.jitter_s / kPulseSlopeSeconds, 2) / burst_count;
   // A flow that sends no pulse learns only whether it is too fast.
-  const double error = std::clamp((encode_rate_s(model) - response_s_) / kPulseSlopeSeconds / (1 + variance),
-                                  -kMaxProbeError, probe.plan.has_return_pause ? kMaxProbeError : 0);
+  const double error =
+      std::clamp((encode_rate_s(model.get_goodput_pps()) - response_s_) / kPulseSlopeSeconds / (1 + variance),
+                 -kMaxProbeError, probe.plan.has_return_pause ? kMaxProbeError : 0);
   mean_error_ += (1 - kErrorMemory) * error;
   pulse_correction_s_ =
       (kCorrectionMemory * pulse_correction_s_) + (kCorrectionGain * kPulseSlopeSeconds * error);
@@ -67,7 +71,7 @@ double ShareEstimator::compute_drift(const PathModel& model) const {
 double ShareEstimator::compute_pulse_s(const PathModel& model) const {
   const bool is_policed = model.is_loss_limited && model.peak_queue_delay_s < model.get_target_delay_s() / 2;
   if (!model.is_link_shared() || is_policed) return 0;
-  const double pulse_s = encode_rate_s(model);
+  const double pulse_s = encode_rate_s(model.get_goodput_pps());
   return std::clamp(pulse_s + pulse_correction_s_, pulse_s / 4, 2 * pulse_s);
 }
 

@@ -6,6 +6,12 @@
 
 namespace rankcast {
 
+/// Returns the pulse that stands for `goodput_pps`.
+double encode_rate_s(double goodput_pps);
+
+/// The arguments are the delays of two phases, minus that of the baseline.
+BottleneckSignature make_signature(double plateau_s, double reference_s);
+
 /// The length of a flow's pulse encodes the logarithm of its rate. The delay that all pulses add at a full
 /// link is their mean, which every flow there observes, whatever its sender and its base delay are. That
 /// estimate is noisy, but the noise is the same for the whole bottleneck. The observed delays therefore also

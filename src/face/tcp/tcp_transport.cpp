@@ -78,10 +78,7 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
   const Duration rtt = std::max(get_timestamp_age(now, pong.timestamp), kTimestampUnit);
   if (!info_->is_outgoing || now - rtt < liveness_.get_resume_time()) return true;
   rtt_.add_sample(rtt);
-  if (controller_) {
-    controller_->handle_rtt_sample(now, rtt);
-    controller_->handle_rate_hint(pong.rate_hint_pps);
-  }
+  controller_.handle_rate_hint(pong.rate_hint_pps);
   info_->min_rtt = rtt_.get_minimum();
   info_->smoothed_rtt = limit_queue_delay(rtt_.get_smoothed(), info_->min_rtt);
   return true;
@@ -90,15 +87,8 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
 bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
   if (!info_->is_outgoing) return false;
   arrival_meter_.count_slice(now, info_->min_rtt);
-  if (controller_ && data.has_timestamp) {
-    const bool is_urgent = controller_->handle_data(
-        now,
-        {.sequence_number = slice_count_++,
-         .send_time = timestamps_.expand_timestamp(now, data.header.timestamp),
-         .is_application_limited = data.header.is_application_limited || feedback_writer_.is_rate_limited(),
-         .is_streamed = true});
-    is_feedback_urgent_ = is_feedback_urgent_ || is_urgent;
-  }
+  if (data.has_timestamp)
+    controller_.handle_data(now, timestamps_.expand_timestamp(now, data.header.timestamp));
   listener_->handle_slice(now, data.header.request_id, data.slice);
   is_receiving_ = is_receiving_ && listener_->has_open_requests();
   return true;
@@ -107,8 +97,6 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
 void TcpTransport::send_frame(TimePoint now, ByteSpan frame, FrameUrgency /*urgency*/) {
   if (!std::exchange(is_receiving_, listener_->has_open_requests()) && is_receiving_) {
     arrival_meter_.skip_idle_time(now + info_->min_rtt);
-    if (!controller_)
-      controller_ = context_->options.hooks.make_controller(info_->min_rtt, kClientInitialWindowPackets);
     send_ping(now);  // The rate must precede the first Interest.
   }
   sender_.queue_packet(TcpFrame{frame});
@@ -143,7 +131,6 @@ size_t TcpTransport::get_memory_bytes() const {
 TimePoint TcpTransport::get_ping_time() const {
   const bool has_pinged = last_ping_time_ != TimePoint{};
   const bool is_due = !has_pinged || (is_receiving_ && liveness_.get_receive_time() > last_ping_time_);
-  if (is_feedback_urgent_) return last_ping_time_;
   return is_due ? last_ping_time_ + kTcpPingInterval : kNoDeadline;
 }
 
@@ -185,14 +172,11 @@ void TcpTransport::poll_liveness(TimePoint now) {
 
 void TcpTransport::send_ping(TimePoint now) {
   last_ping_time_ = now;
-  is_feedback_urgent_ = false;
   TcpPing ping{make_timestamp(now)};
   if (const double limit_pps = feedback_writer_.get_rate_limit_pps(); std::isfinite(limit_pps))
     ping.rate_limit_pps = static_cast<uint32_t>(std::lround(std::clamp(limit_pps, 1.0, 1e9)));
-  if (controller_) {
-    controller_->set_coupled_rate(coupled_goodput_pps_);
-    ping.feedback = feedback_writer_.make_feedback(controller_->update_allowance(now));
-  }
+  ping.feedback = feedback_writer_.make_feedback(
+      controller_.compute_allowance(arrival_meter_.get_estimate().delivery_rate_pps, coupled_goodput_pps_));
   sender_.queue_packet(ping);
 }
 

@@ -1,8 +1,9 @@
 // A session between a client and a router over one TCP connection. The kernel retransmits, so every slice
-// that is written counts as delivered. The rate is that of the same controller as over UDP, unless the
-// kernel's is lower. See journal/tcp-transport.md.
+// that is written counts as delivered. On a shared link, StreamController limits it to one share. See
+// journal/tcp-transport.md.
 #pragma once
 
+#include "congestion/stream_controller.hpp"
 #include "face/feedback_writer.hpp"
 #include "face/liveness_monitor.hpp"
 #include "face/rtt_estimator.hpp"
@@ -62,12 +63,10 @@ class TcpTransport final : public Transport {
   ArrivalMeter arrival_meter_;
   TcpPacketQueue deferred_frames_;  ///< Received before TransportListener::get_frame_resume_time().
   Bytes partial_message_;
-  std::unique_ptr<CongestionController> controller_;  ///< From the first request.
+  StreamController controller_;
   FeedbackWriter feedback_writer_;
   TimestampExpander timestamps_;
-  uint64_t slice_count_ = 0;
   double coupled_goodput_pps_ = 0;
-  bool is_feedback_urgent_ = false;
   TimePoint last_ping_time_;
   bool is_receiving_ = false;  ///< A request was open at the last frame or slice.
   bool has_ended_ = false;
