@@ -12,8 +12,10 @@ namespace rankcast {
 /// Copies are the same clock, and different threads can use different copies.
 class ProbeClock {
  public:
+  ProbeClock() : ProbeClock(Duration{}) {}
+
   /// `offset` is the initial time minus the monotonic time.
-  explicit ProbeClock(Duration offset = {});
+  explicit ProbeClock(Duration offset);
 
   /// Returns the time to tell the neighbors.
   [[nodiscard]] Duration get_time(TimePoint now) const;
