@@ -51,7 +51,7 @@ void ClientConnection::update_window() {
 
 void ClientConnection::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
   faces_.handle_datagram(now, path, datagram);
-  paths_.count_received_datagram(path, datagram);
+  paths_.count_received_datagram(now, path, datagram);
 }
 
 TimePoint ClientConnection::poll_faces(TimePoint now, DatagramSink& sink) {

@@ -87,11 +87,11 @@ void FetchNode::set_rate_limit(std::optional<double> rate_limit_bps) {
 
 void FetchNode::set_remembered_routers(PathIndex index, uint16_t socket_index,
                                        const std::vector<SocketAddress>& routers) {
-  connection_->get_paths().get_routers(index).set_remembered_routers(socket_index, routers);
+  connection_->get_paths().get_endpoints(index).set_remembered_routers(socket_index, routers);
 }
 
 std::vector<SocketAddress> FetchNode::list_good_routers(PathIndex index) const {
-  return connection_->get_paths().get_routers(index).list_good_routers();
+  return connection_->get_paths().get_endpoints(index).list_good_routers();
 }
 
 void FetchNode::set_path_routers(PathIndex index, const std::vector<NetworkPath>& routers,

@@ -49,6 +49,11 @@ struct GoodputTotal {
   double goodput_pps = 0;
   double member_count = 0;
 
+  void add_member(double member_pps) {
+    goodput_pps += member_pps;
+    ++member_count;
+  }
+
   /// A member that cannot use its share loses some of it to the others with each update.
   [[nodiscard]] double get_rate_share(double member_pps) const {
     const double equal_share = 1 / member_count;
@@ -56,22 +61,10 @@ struct GoodputTotal {
   }
 };
 
-double get_demand_pps(const Candidate& router) { return router.trial_rate_pps.value_or(router.goodput_pps); }
-
-GoodputTotal sum_goodput(
-    const RouterSet& routers,
-    const std::function<double(const Candidate&)>& get_rate_pps = &Candidate::goodput_pps) {
-  GoodputTotal total;
-  for (const Candidate& candidate : routers.get_candidates()) {
-    if (candidate.is_open()) total = {total.goodput_pps + get_rate_pps(candidate), total.member_count + 1};
-  }
-  return total;
-}
-
 }  // namespace
 
 size_t PathSet::Path::get_data_packet_size() const {
-  const Candidate* router = routers.find_main_candidate();
+  const Endpoint* router = table.find_main_endpoint();
   return kDataHeaderBytes + get_slice_size(/*has_explicit_coefficients=*/false, PayloadMode::kIncluded) +
          kChecksumBytes + get_ip_header_bytes(router != nullptr ? router->network_path : NetworkPath{});
 }
@@ -98,8 +91,8 @@ void PathSet::begin_fetch(Duration fetch_timeout) {
 PathIndex PathSet::add_path(PathOptions options) {
   if (options.label.empty() && !options.routers.empty())
     options.label = options.routers[0].remote.to_string();
-  RouterSet routers(*faces_, *consumer_, options);
-  paths_.emplace_back(std::move(options), std::move(routers), random_());
+  EndpointTable table(*faces_, *consumer_, options);
+  paths_.emplace_back(std::move(options), std::move(table), random_());
   update_time_ = TimePoint::min();
   return paths_.size() - 1;
 }
@@ -113,7 +106,7 @@ void PathSet::set_routers(PathIndex index, const std::vector<NetworkPath>& route
                           std::string error_message) {
   Path& path = paths_.at(index);
   path.error_message = routers.empty() ? std::move(error_message) : "";
-  path.routers.set_listed_routers(routers);
+  path.table.set_listed_routers(routers);
   update_time_ = TimePoint::min();
 }
 
@@ -145,14 +138,10 @@ void PathSet::handle_redirect(TimePoint now, FaceId face_id, ByteSpan referral) 
   handle_message(now, face_id, MessageChannel::kDiscovery, referral);
 }
 
-void PathSet::handle_face_down(TimePoint now, FaceId face_id) {
-  if (Path* path = find_face_owner(face_id).first) path->selector.handle_session_loss(now);
-}
-
-std::pair<PathSet::Path*, Candidate*> PathSet::find_face_owner(FaceId face_id) {
+std::pair<PathSet::Path*, const Endpoint*> PathSet::find_face_owner(FaceId face_id) {
   for (Path& path : paths_) {
-    for (Candidate& candidate : path.routers.get_candidates()) {
-      if (candidate.is_open() && candidate.face_id == face_id) return {&path, &candidate};
+    for (const Endpoint& endpoint : path.table.get_endpoints()) {
+      if (endpoint.is_open() && endpoint.face_id == face_id) return {&path, &endpoint};
     }
   }
   return {};
@@ -162,15 +151,15 @@ std::pair<PathSet::Path*, Candidate*> PathSet::find_face_owner(FaceId face_id) {
 PathSet::Path* PathSet::find_path(const NetworkPath& network_path) {
   Path* listing_path = nullptr;
   for (Path& path : paths_) {
-    const Candidate* candidate = path.routers.find_candidate(network_path);
-    if (candidate == nullptr) continue;
-    if (candidate->is_open()) return &path;
+    const Endpoint* endpoint = path.table.find_endpoint(network_path);
+    if (endpoint == nullptr) continue;
+    if (endpoint->is_open()) return &path;
     listing_path = &path;
   }
   return listing_path;
 }
 
-void PathSet::count_received_datagram(const NetworkPath& network_path, ByteSpan datagram) {
+void PathSet::count_received_datagram(TimePoint now, const NetworkPath& network_path, ByteSpan datagram) {
   Path* path = find_path(network_path);
   if (path == nullptr) return;
   size_t size_bytes = datagram.size();
@@ -181,7 +170,7 @@ void PathSet::count_received_datagram(const NetworkPath& network_path, ByteSpan 
   path->bytes_received += size_bytes;
   path->ip_bytes += size_bytes + get_ip_header_bytes(network_path);
   if (network_path.is_tcp()) path->ip_bytes += size_bytes * kTcpBudgetMarginPercent / 100;
-  if (path->is_budget_exhausted()) path->routers.close_faces();
+  if (path->is_budget_exhausted()) path->table.close_endpoints(now, &Endpoint::is_open);
 }
 
 void PathSet::count_sent_datagrams(const NetworkPath& network_path, size_t size_bytes, size_t count) {
@@ -218,36 +207,36 @@ TimePoint PathSet::poll(TimePoint now) {
 }
 
 bool PathSet::needs_failover(TimePoint now, const Path& path) const {
-  if (now < probe_end_time_ || !path.routers.has_faces()) return true;
+  if (now < probe_end_time_ || !path.table.has_faces()) return true;
   // A new face needs round trips for its handshake and for the name before it can request Data.
   return path.stall &&
-         now >= path.selector.get_failover_time() + (4 * path.routers.get_max_rtt()) + kStallTimeout;
+         now >= path.selector.get_failover_time() + (4 * path.table.get_max_rtt()) + kStallTimeout;
 }
 
 void PathSet::update_path(TimePoint now, Path& path) {
-  const uint64_t lost_packet_count = path.routers.collect_deliveries(now);
+  const uint64_t lost_packet_count = path.table.measure_faces(now);
   path.ip_bytes += lost_packet_count * path.get_data_packet_size();
 
   const bool is_needed = !is_paused_ && (!path.options.is_backup || now < backup_end_time_);
   if (!is_needed || path.is_removed || path.is_budget_exhausted()) {
-    path.routers.close_faces();
+    path.table.close_endpoints(now, &Endpoint::is_open);
     path.stall.reset();
     return;
   }
-  if (!path.routers.has_faces()) path.selector.fail_over(now);
+  if (!path.table.has_faces()) path.selector.fail_over(now);
   update_stall(now, path, lost_packet_count);
   if (needs_failover(now, path)) {
     path.selector.fail_over(now);
   } else if (path.stall || now <= last_idle_time_ + kUpdateInterval) {
-    path.selector.restart_window(now);
+    path.selector.restart_round(now);
   } else {
-    path.selector.update_selection(now, path.rate_limit_pps);
+    path.selector.update_selection(now, path.demand);
   }
 }
 
 void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count) {
-  const Duration rtt = path.routers.get_max_rtt();
-  TimePoint wait_start_time = path.routers.get_progress_time();
+  const Duration rtt = path.table.get_max_rtt();
+  TimePoint wait_start_time = path.table.get_progress_time();
   // A new face or an idle fetch postpones a stall, but only progress ends one.
   if (!path.stall)
     wait_start_time =
@@ -261,72 +250,79 @@ void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count
                   .reconnect_delay = initial_reconnect_delay_};
   Stall& stall = *path.stall;
   stall.lost_packet_count += lost_packet_count;
-  if (const Candidate* router = path.routers.find_main_candidate();
-      router != nullptr && router->is_open() && path.routers.get_face(*router).state == FaceState::kSilent) {
+  if (const Endpoint* router = path.table.find_main_endpoint();
+      router != nullptr && router->is_open() && path.table.get_face(*router).state == FaceState::kSilent) {
     stall.lost_packet_count = 0;
     stall.data_packet_count = 0;
   }
   if (now < stall.reconnect_time) return;
   stall.reconnect_delay *= 2;
   stall.reconnect_time = now + stall.reconnect_delay;
-  path.routers.reopen_faces(now);
+  path.table.reopen_faces(now);
 }
 
 /// Divides the rate limit in proportion to recent deliveries.
 void PathSet::update_rate_limits() {
   GoodputTotal total;
   for (const Path& path : paths_) {
-    if (path.routers.has_faces())
-      total = {total.goodput_pps + sum_goodput(path.routers).goodput_pps, total.member_count + 1};
+    if (path.table.has_faces()) total.add_member(path.table.get_goodput_pps());
   }
   for (Path& path : paths_) {
-    if (!path.routers.has_faces()) continue;
+    if (!path.table.has_faces()) continue;
     double bytes_per_second =
-        rate_limit_bps_.value_or(INFINITY) / 8 * total.get_rate_share(sum_goodput(path.routers).goodput_pps);
+        rate_limit_bps_.value_or(INFINITY) / 8 * total.get_rate_share(path.table.get_goodput_pps());
     if (path.options.budget_bytes) {
       const auto remaining_bytes = static_cast<double>(*path.options.budget_bytes - path.ip_bytes);
       bytes_per_second = std::min(
-          bytes_per_second, remaining_bytes / to_seconds(kBudgetHorizon + (4 * path.routers.get_max_rtt())));
+          bytes_per_second, remaining_bytes / to_seconds(kBudgetHorizon + (4 * path.table.get_max_rtt())));
     }
-    path.rate_limit_pps = bytes_per_second / static_cast<double>(path.get_data_packet_size());
+    path.demand = {.rate_limit_pps = bytes_per_second / static_cast<double>(path.get_data_packet_size()),
+                   .remaining_time_s = static_cast<double>(remaining_bytes_) / kSliceBytes /
+                                       std::max(total.goodput_pps, 1.0)};
     apply_rate_limit(path);
-    path.routers.set_remaining_time_s(static_cast<double>(remaining_bytes_) / kSliceBytes /
-                                      std::max(total.goodput_pps, 1.0));
   }
 }
 
 /// The faces of a path share its limit, and their congestion controllers are coupled.
 void PathSet::apply_rate_limit(const Path& path) {
-  const GoodputTotal total = sum_goodput(path.routers);
-  const GoodputTotal demand = sum_goodput(path.routers, get_demand_pps);
-  for (const Candidate& router : path.routers.get_candidates()) {
-    if (!router.is_open()) continue;
-    const double rate_pps = std::min(path.rate_limit_pps * demand.get_rate_share(get_demand_pps(router)),
-                                     router.trial_rate_pps.value_or(INFINITY));
-    faces_->set_receive_rate_limit(router.face_id,
+  // An endpoint that the selector limits gets that rate first.
+  const auto get_demand_pps = [&](const Endpoint& endpoint) {
+    const double limit_pps = path.selector.get_rate_limit_pps(endpoint);
+    return std::isinf(limit_pps) ? endpoint.face.goodput_pps : limit_pps;
+  };
+  GoodputTotal demand;
+  for (const Endpoint& endpoint : path.table.get_endpoints()) {
+    if (endpoint.is_open()) demand.add_member(get_demand_pps(endpoint));
+  }
+  for (const Endpoint& endpoint : path.table.get_endpoints()) {
+    if (!endpoint.is_open()) continue;
+    const double rate_pps =
+        std::min(path.demand.rate_limit_pps * demand.get_rate_share(get_demand_pps(endpoint)),
+                 path.selector.get_rate_limit_pps(endpoint));
+    faces_->set_receive_rate_limit(endpoint.face_id,
                                    std::isinf(rate_pps) ? std::nullopt : std::optional(rate_pps));
-    faces_->set_coupled_rate(router.face_id, total.goodput_pps - router.goodput_pps);
+    faces_->set_coupled_rate(endpoint.face_id, path.selector.get_coupled_rate_pps(endpoint));
   }
 }
 
 std::vector<FaceId> PathSet::list_faces() const {
   std::vector<FaceId> face_ids;
   for (const Path& path : paths_) {
-    for (const Candidate& candidate : path.routers.get_candidates()) {
-      if (candidate.is_active()) face_ids.push_back(candidate.face_id);
+    for (const Endpoint& endpoint : path.table.get_endpoints()) {
+      if (endpoint.is_open()) face_ids.push_back(endpoint.face_id);
     }
   }
   return face_ids;
 }
 
 std::optional<FaceId> PathSet::find_face(PathIndex index) const {
-  const Candidate* router = paths_.at(index).routers.find_main_candidate();
+  const Endpoint* router = paths_.at(index).table.find_main_endpoint();
   return router != nullptr && router->is_open() ? std::optional(router->face_id) : std::nullopt;
 }
 
 std::string PathSet::describe_path_error(PathIndex index) const {
   const Path& path = paths_.at(index);
-  if (!path.stall || !path.routers.has_faces()) return path.error_message;
+  if (!path.stall || !path.table.has_faces()) return path.error_message;
   if (path.stall->data_packet_count >= kMinReportedPacketCount) {
     return "its Data packets arrive damaged, duplicated or without new content";
   }
@@ -339,7 +335,7 @@ std::string PathSet::describe_path_error(PathIndex index) const {
 
 PathStatistics PathSet::get_statistics(PathIndex index) const {
   const Path& path = paths_.at(index);
-  const Candidate* router = path.routers.find_main_candidate();
+  const Endpoint* router = path.table.find_main_endpoint();
   PathStatistics statistics{.label = path.options.label,
                             .state = router != nullptr ? PathState::kStandby : PathState::kConnecting,
                             .router = router != nullptr ? router->network_path.remote : SocketAddress{},

@@ -4,8 +4,8 @@
 
 #include <deque>
 
+#include "client/endpoint_selector.hpp"
 #include "client/path_options.hpp"
-#include "client/router_selector.hpp"
 
 namespace rankcast {
 
@@ -27,7 +27,7 @@ class PathSet final : private FaceListener {
   void resume_paths();
   [[nodiscard]] bool is_paused() const { return is_paused_; }
 
-  void count_received_datagram(const NetworkPath& network_path, ByteSpan datagram);
+  void count_received_datagram(TimePoint now, const NetworkPath& network_path, ByteSpan datagram);
   void count_sent_datagrams(const NetworkPath& network_path, size_t size_bytes, size_t count);
 
   /// Reports that the fetch expects no Data at `now`, so that its absence is not a failure of a path.
@@ -42,7 +42,7 @@ class PathSet final : private FaceListener {
   TimePoint poll(TimePoint now);
 
   [[nodiscard]] size_t get_path_count() const { return paths_.size(); }
-  [[nodiscard]] RouterSet& get_routers(PathIndex index) { return paths_.at(index).routers; }
+  [[nodiscard]] EndpointTable& get_endpoints(PathIndex index) { return paths_.at(index).table; }
   [[nodiscard]] PathStatistics get_statistics(PathIndex index) const;
 
   /// Returns the faces that get requests.
@@ -65,18 +65,18 @@ class PathSet final : private FaceListener {
   };
 
   struct Path {
-    Path(PathOptions path_options, RouterSet router_set, uint64_t seed)
-        : options(std::move(path_options)), routers(std::move(router_set)), selector(routers, seed) {}
+    Path(PathOptions path_options, EndpointTable endpoint_table, uint64_t seed)
+        : options(std::move(path_options)), table(std::move(endpoint_table)), selector(table, seed) {}
 
     PathOptions options;  ///< Its routers are the initial ones.
-    RouterSet routers;
-    RouterSelector selector;
+    EndpointTable table;
+    EndpointSelector selector;
     std::string error_message;  ///< Why the path has no routers.
     std::optional<Stall> stall;
     uint64_t bytes_received = 0;
     uint64_t bytes_sent = 0;
     uint64_t ip_bytes = 0;  ///< Both directions, lost Data included.
-    double rate_limit_pps = INFINITY;
+    PathDemand demand;
     bool is_removed = false;
 
     [[nodiscard]] size_t get_data_packet_size() const;  ///< IP bytes.
@@ -85,8 +85,7 @@ class PathSet final : private FaceListener {
 
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
   void handle_redirect(TimePoint now, FaceId face_id, ByteSpan referral) override;
-  void handle_face_down(TimePoint now, FaceId face_id) override;
-  std::pair<Path*, Candidate*> find_face_owner(FaceId face_id);
+  std::pair<Path*, const Endpoint*> find_face_owner(FaceId face_id);
   Path* find_path(const NetworkPath& network_path);
   [[nodiscard]] bool needs_failover(TimePoint now, const Path& path) const;
   void update_path(TimePoint now, Path& path);

@@ -134,9 +134,9 @@ TEST(SimulatedDiscoveryTest, DrainEmptiesARouterWithoutLoweringTheGoodput) {
   EXPECT_GT(measure_egress_mbps(network, {0, 1, 2}, 4s), 0.97 * initial_mbps);
   ASSERT_TRUE(network.run_until([&] { return drain.get_result().has_value(); }, 15s));
   EXPECT_TRUE(*drain.get_result());
-  EXPECT_LT(measure_egress_mbps(network, {1}, 5s), 0.3);  // A trial ends with the referral.
+  EXPECT_LT(measure_egress_mbps(network, {1}, 5s), 0.3);  // A probe ends with the referral.
 
-  // The random trials of the two runs differ, which alone changes a time by up to 0.3 s.
+  // The random probes of the two runs differ, which alone changes a time by up to 0.3 s.
   const RunRecord& record = simulation.run_to_end();
   const SimulatedRun control = simulate_discovery(text);
   for (size_t index = 0; index < record.clients.size(); ++index)

@@ -153,7 +153,7 @@ TEST_P(ImpairedUdpTest, FallsBackDuringAFetchAndReturns) {
   measure_rates(10s);
   const TransportRates rates = measure_rates(3s);
   EXPECT_GT(rates.udp_mbps, 18);
-  EXPECT_LT(rates.tcp_mbps, 0.5);  // One short trial.
+  EXPECT_LT(rates.tcp_mbps, 0.5);  // One short probe.
 }
 
 INSTANTIATE_TEST_SUITE_P(Impairments, ImpairedUdpTest, testing::Range(0, 4));

@@ -9,9 +9,9 @@ using testing::Gt;
 using testing::Lt;
 
 /// Two routers with 100 Mbit/s each, behind an access link of 20 Mbit/s.
-class RouterSelectorTest : public FetchFixture {
+class EndpointSelectorTest : public FetchFixture {
  public:
-  explicit RouterSelectorTest(Duration first_rtt = 20ms, Duration second_rtt = 20ms)
+  explicit EndpointSelectorTest(Duration first_rtt = 20ms, Duration second_rtt = 20ms)
       : FetchFixture(1'000'000'000),
         first(&add_server(100, first_rtt)),
         second(&add_server(100, second_rtt)) {
@@ -27,12 +27,12 @@ class RouterSelectorTest : public FetchFixture {
   const Server* second;
 };
 
-TEST_F(RouterSelectorTest, StaysWithTheFirstRouterOnAFullLink) {
+TEST_F(EndpointSelectorTest, StaysWithTheFirstRouterOnAFullLink) {
   start_fetch();
   EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(19.2), Lt(0.4)));
 }
 
-TEST_F(RouterSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
+TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
   start_fetch();
   network.run_for(3s);
   network.block_link(first->link);
@@ -45,7 +45,7 @@ TEST_F(RouterSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
   EXPECT_LT(max_progress_gap, 1s);
 }
 
-TEST_F(RouterSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
+TEST_F(EndpointSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
   start_fetch();
   network.run_for(12s);
   set_egress_rate(*first, 0.5);
@@ -53,14 +53,14 @@ TEST_F(RouterSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
   EXPECT_GT(measure_rates(1s)[1], 18);
 }
 
-TEST_F(RouterSelectorTest, FindsAFasterRouterIfTheFirstWasAlwaysSlow) {
+TEST_F(EndpointSelectorTest, FindsAFasterRouterIfTheFirstWasAlwaysSlow) {
   set_egress_rate(*first, 2);
   start_fetch();
   network.run_for(3s);
   EXPECT_GT(measure_rates(1s)[1], 17);
 }
 
-TEST_F(RouterSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
+TEST_F(EndpointSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
   set_egress_rate(*first, 5);
   set_egress_rate(*second, 8);
   start_fetch();
@@ -68,7 +68,7 @@ TEST_F(RouterSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
   EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(4.8), Gt(7.7)));
 }
 
-TEST_F(RouterSelectorTest, DividesTheRateLimitAmongSlowRouters) {
+TEST_F(EndpointSelectorTest, DividesTheRateLimitAmongSlowRouters) {
   set_egress_rate(*first, 6);
   set_egress_rate(*second, 6);
   options.rate_limit_bps = 10e6;
@@ -78,9 +78,9 @@ TEST_F(RouterSelectorTest, DividesTheRateLimitAmongSlowRouters) {
   EXPECT_NEAR(rates_mbps[0] + rates_mbps[1], 10, 0.5);
 }
 
-class DistantRouterTest : public RouterSelectorTest {
+class DistantRouterTest : public EndpointSelectorTest {
  public:
-  DistantRouterTest() : RouterSelectorTest(120ms, 10ms) {}
+  DistantRouterTest() : EndpointSelectorTest(120ms, 10ms) {}
 };
 
 TEST_F(DistantRouterTest, MovesToTheNearerRouter) {
@@ -89,9 +89,9 @@ TEST_F(DistantRouterTest, MovesToTheNearerRouter) {
   EXPECT_THAT(measure_rates(10s), ElementsAre(Lt(1), Gt(18.5)));
 }
 
-class SatelliteRouterTest : public RouterSelectorTest {
+class SatelliteRouterTest : public EndpointSelectorTest {
  public:
-  SatelliteRouterTest() : RouterSelectorTest(1s, 1s) {}
+  SatelliteRouterTest() : EndpointSelectorTest(1s, 1s) {}
 };
 
 TEST_F(SatelliteRouterTest, KeepsOneRouterIfTheRoundTripExceedsTheStallTimeout) {

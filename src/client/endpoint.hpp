@@ -1,0 +1,55 @@
+// The UDP or the TCP endpoint of a router, as one path knows it.
+#pragma once
+
+#include <tuple>
+
+#include "consumer/consumer.hpp"
+#include "discovery/referral.hpp"
+
+namespace rankcast {
+
+/// Every state but kClosed has a face that gets requests.
+enum class EndpointState : uint8_t {
+  kClosed,
+  kRacing,   ///< Opened by a failover. The racing endpoint that delivers most becomes active.
+  kProbing,  ///< Opened beside the active endpoints, at a limited rate.
+  kActive,
+  kLeaving,  ///< Limited to what the other endpoints do not deliver. It closes if they replace it.
+};
+
+/// What a face has delivered, as of the last EndpointTable::measure_faces().
+struct FaceMeasurement {
+  NextHopStatus status;
+  LinkEstimate link;
+  double goodput_pps = 0;           ///< Smoothed over a few measurements.
+  uint64_t round_slice_count = 0;   ///< Innovative slices in the current round.
+  bool is_losing_all_data = false;  ///< Packets were lost, and none has arrived since.
+  TimePoint connecting_time;        ///< The latest time at which the face had no session.
+};
+
+struct Endpoint {
+  /// An endpoint of a higher tier is a fallback for those of a lower one.
+  using Tier = std::tuple<bool, bool, bool>;
+
+  NetworkPath network_path;
+  bool is_listed = false;  ///< The caller has named it. Otherwise a router has.
+  bool is_remote = false;
+  bool has_redirected = false;
+  RouterLoad load = RouterLoad::kNormal;
+
+  EndpointState state = EndpointState::kClosed;
+  FaceId face_id{};                            ///< Valid unless `state` is kClosed.
+  FaceMeasurement face;                        ///< Empty if `state` is kClosed.
+  TimePoint open_time = TimePoint::min();      ///< Of its latest face.
+  TimePoint retry_time = TimePoint::min();     ///< The earliest time of its next probe.
+  TimePoint progress_time = TimePoint::min();  ///< Of the last innovative slice that counts as progress.
+  int unanswered_count = 0;                    ///< Consecutive faces that never had a session.
+
+  [[nodiscard]] bool is_open() const { return state != EndpointState::kClosed; }
+  [[nodiscard]] bool is_tcp() const { return network_path.is_tcp(); }
+  [[nodiscard]] bool is_draining() const { return load == RouterLoad::kDraining; }
+  [[nodiscard]] bool has_delivered() const { return progress_time >= open_time; }
+  [[nodiscard]] Tier get_tier() const { return {is_draining(), is_remote, is_tcp()}; }
+};
+
+}  // namespace rankcast

@@ -1,0 +1,126 @@
+#include "client/endpoint_race.hpp"
+
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+/// A UDP session that has delivered nothing for this long may be losing its large Control packets.
+constexpr Duration kUnproductiveSessionTimeout = 3s;
+
+/// Below this goodput, a face on a congested link can lose several packets in a row by chance.
+constexpr double kMinCertainLossPps = 100;
+
+/// A path that has had no progress for this long connects to all of its routers.
+constexpr Duration kMaxOutageDuration = 10s;
+
+/// The mean time for a connection during an outage. It is random, so that clients do not retry
+/// simultaneously.
+constexpr Duration kConnectTimeout = 2s;
+
+/// The handshakes of TCP and TLS, the Hello and the first request.
+constexpr int kConnectRoundTrips = 4;
+
+bool is_session_impaired(TimePoint now, const Endpoint& udp) {
+  const bool is_loss_certain =
+      udp.face.goodput_pps >= kMinCertainLossPps || now >= udp.progress_time + kUnproductiveSessionTimeout;
+  return (udp.face.is_losing_all_data && is_loss_certain) ||
+         (!udp.has_delivered() &&
+          now >= std::max(udp.open_time, udp.face.connecting_time) + kUnproductiveSessionTimeout);
+}
+
+}  // namespace
+
+void EndpointRace::open_next_endpoints(TimePoint now) {
+  const bool is_outage = is_outage_likely(now);
+  const std::vector<const Endpoint*> endpoints = table_->list_endpoints(
+      [&](const Endpoint& endpoint) { return may_race(now, endpoint) && !(is_outage && endpoint.is_tcp()); });
+  // If one more endpoint has not helped, its whole tier may be unreachable.
+  const bool opens_each_tier = is_running();
+  if (is_outage) connect_during_outage(now);
+  const Endpoint* previous = nullptr;
+  bool has_opened_tcp = false;
+  for (const Endpoint* endpoint : endpoints) {
+    const bool is_first_tcp = endpoint->is_tcp() && !std::exchange(has_opened_tcp, true);
+    if (previous == nullptr || is_first_tcp ||
+        (opens_each_tier && endpoint->get_tier() != previous->get_tier()))
+      table_->set_state(now, *endpoint, EndpointState::kRacing);
+    previous = endpoint;
+  }
+  // An outage is more likely than blocked UDP, so TCP does not postpone remote routers and backup paths.
+  if (!endpoints.empty() && !endpoints.front()->is_tcp()) open_time_ = now;
+}
+
+bool EndpointRace::may_race(TimePoint now, const Endpoint& endpoint) const {
+  if (!may_open_face(now, endpoint)) return false;
+  if (!endpoint.is_tcp()) return true;
+  const Endpoint& udp = table_->get_other_transport(endpoint);
+  if (!udp.is_open()) {
+    return std::ranges::any_of(table_->get_endpoints(),
+                               [](const Endpoint& other) { return other.is_open() && other.is_tcp(); });
+  }
+  // A router that responds and loses nothing waits for its upstream, over any transport.
+  return !udp.face.status.is_quarantined && (!is_udp_responding(udp) || is_session_impaired(now, udp));
+}
+
+bool EndpointRace::is_udp_responding(const Endpoint& endpoint) const {
+  return !endpoint.is_tcp() && endpoint.is_open() && !endpoint.face.status.is_quarantined &&
+         table_->get_face(endpoint).state == FaceState::kUp;
+}
+
+bool EndpointRace::is_outage_likely(TimePoint now) const {
+  const std::list<Endpoint>& endpoints = table_->get_endpoints();
+  return now < table_->get_progress_time() + kMaxOutageDuration && !endpoints.empty() &&
+         !std::ranges::max_element(endpoints, {}, &Endpoint::progress_time)->is_tcp() &&
+         std::ranges::none_of(
+             endpoints,
+             [&](const Endpoint& endpoint) {
+               return is_udp_responding(endpoint) && is_session_impaired(now, endpoint);
+             });
+}
+
+void EndpointRace::connect_during_outage(TimePoint now) {
+  const bool has_outage_ended =
+      std::ranges::any_of(table_->get_endpoints(), [this](const Endpoint& endpoint) {
+        return is_udp_responding(endpoint) && endpoint.face.connecting_time > table_->get_progress_time();
+      });
+  const auto is_connecting = [this](const Endpoint& endpoint) {
+    return endpoint.is_tcp() && endpoint.is_open() && !table_->get_face(endpoint).has_had_session();
+  };
+  const std::vector<const Endpoint*> endpoints = table_->list_endpoints(
+      [&](const Endpoint& endpoint) { return endpoint.is_tcp() && may_race(now, endpoint); });
+  if (has_outage_ended || now >= connect_deadline_) table_->close_endpoints(now, is_connecting);
+  if (has_outage_ended || endpoints.empty() || std::ranges::any_of(table_->get_endpoints(), is_connecting))
+    return;
+  const Endpoint& endpoint = *std::ranges::min(endpoints, {}, &Endpoint::unanswered_count);
+  connect_deadline_ =
+      now + (kConnectRoundTrips * table_->get_max_rtt()) + add_jitter(kConnectTimeout, *random_);
+  table_->set_state(now, endpoint, EndpointState::kRacing);
+  // Racing connections would all complete their handshakes when the router returns.
+  table_->delay_connection_race(endpoint, connect_deadline_);
+}
+
+void EndpointRace::replace_endpoint(TimePoint now, const Endpoint& endpoint, const Endpoint& replacement) {
+  table_->set_home(replacement);
+  table_->set_state(now, replacement, EndpointState::kRacing);
+  table_->set_state(now, endpoint, EndpointState::kClosed);
+  open_time_ = now;
+}
+
+void EndpointRace::try_to_finish(TimePoint now, Duration max_response_time) {
+  if (table_->get_progress_time() <= open_time_) return;
+  const std::vector<const Endpoint*> endpoints = table_->list_endpoints(&Endpoint::is_open);
+  const Endpoint* winner = std::ranges::max(endpoints, {}, [this](const Endpoint* endpoint) {
+    return std::pair(endpoint->progress_time > open_time_, endpoint->face.goodput_pps);
+  });
+  // If the winner has failed too, the outage says nothing about the routers, and there is none to return to.
+  if (now > winner->open_time + max_response_time) table_->set_home(*winner);
+  for (const Endpoint* endpoint : endpoints) {
+    // An endpoint of a lower tier that has just been opened gets one round to deliver.
+    const bool is_kept = endpoint == winner ||
+                         (endpoint->open_time == open_time_ && endpoint->get_tier() < winner->get_tier());
+    table_->set_state(now, *endpoint, is_kept ? EndpointState::kActive : EndpointState::kClosed);
+  }
+}
+
+}  // namespace rankcast

@@ -1,0 +1,366 @@
+#include "client/endpoint_selector.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxFaceCount = 4;
+
+/// A path that does not fill its link keeps this many faces. Their coupled controllers balance differences
+/// between routers that are too small for a handover to measure.
+constexpr size_t kBalancingFaceCount = 2;
+
+/// The lowest rate limit. An endpoint that delivers less beside another one is closed.
+constexpr double kMinFaceRatePps = 10;
+
+// The time between cycles. With the jitter, clients return to a recovered router within 10 s.
+constexpr Duration kMinCycleInterval = 1s;
+constexpr Duration kMaxCycleInterval = 4s;
+
+/// On a full link, only a slow router that serves nobody else can be improved on, and the first cycle finds
+/// that. Later ones are this much rarer, and rarer still with long rounds.
+constexpr int kFullLinkIntervalFactor = 12;
+
+// A probe may deliver this fraction of the goodput, plus this multiple of what it has added to the goodput.
+// A higher rate would only displace the other endpoints, or other consoles.
+constexpr double kProbeFraction = 0.1;
+constexpr double kProbeGain = 1.5;
+
+// A probe lasts for the maximum while it waits for data or the goodput rises.
+constexpr int kMinProbeRounds = 2;
+constexpr int kMaxProbeRounds = 6;
+
+/// The part of the goodput that a handover leaves unused, so that the rates of the other endpoints rise.
+constexpr double kHandoverHeadroom = 0.08;
+
+/// A handover is undone after this many rounds in which the other endpoints do not use the headroom.
+constexpr int kMaxIdleHandoverRounds = 4;
+
+/// A delay is clearly longer than another if it exceeds twice that one by this margin.
+constexpr Duration kDelayMargin = 20ms;
+
+/// A round trip that exceeds that of another router by more than this includes a queue.
+constexpr Duration kMaxDetourTime = 150ms;
+
+/// Above any supported random loss.
+constexpr double kMaxProbeLossRatio = 0.25;
+
+/// Keeps the probes of many clients from overloading a slow router.
+constexpr Duration kCongestedRetryDelay = 8s;
+
+// A higher tier is probed this long after the start or a collapse, and otherwise at the interval.
+constexpr Duration kFallbackProbeDelay = 2s;
+constexpr Duration kFallbackProbeInterval = 60s;
+
+/// A shorter fetch does not repay a fallback probe, unless its goodput has collapsed or is policed.
+constexpr int kMinRemainingRounds = 60;
+
+/// Each fallback to TCP doubles the time until the first probe of UDP, which limits flapping.
+constexpr int kMaxReturnDoublings = 7;
+
+bool is_clearly_longer(Duration delay, Duration other_delay) {
+  return delay > (2 * other_delay) + kDelayMargin;
+}
+
+}  // namespace
+
+void EndpointSelector::fail_over(TimePoint now) {
+  race_.open_next_endpoints(now);
+  if (race_.is_running()) cancel_cycle(now);
+}
+
+void EndpointSelector::handle_referral(TimePoint now, const Endpoint& sender, const Referral& referral) {
+  if (const Endpoint* target = table_->add_referral(now, sender, referral)) {
+    race_.replace_endpoint(now, sender, *target);
+    cancel_cycle(now);
+  } else if (sender.is_draining() && sender.state == EndpointState::kProbing) {
+    table_->set_state(now, sender, EndpointState::kClosed);
+  } else if (sender.is_draining() && sender.state == EndpointState::kActive) {
+    cycle_delay_ = cycle_interval_ = {};
+  }
+}
+
+void EndpointSelector::cancel_cycle(TimePoint now) {
+  for (const EndpointState state : {EndpointState::kProbing, EndpointState::kLeaving}) {
+    if (const Endpoint* endpoint = table_->find_endpoint(state))
+      table_->set_state(now, *endpoint, EndpointState::kRacing);
+  }
+  // After an outage, all clients restart their sessions at once.
+  if (table_->get_progress_time() != TimePoint::min()) schedule_cycle(2 * kMinCycleInterval);
+  meter_.clear_trend();
+}
+
+void EndpointSelector::update_selection(TimePoint now, const PathDemand& demand) {
+  if (race_.is_running()) {
+    race_.try_to_finish(now, kMinProbeRounds * meter_.get_round_duration());
+    meter_.start_round(now);
+  }
+  if (!meter_.finish_round(now, demand.rate_limit_pps)) return;
+  if (get_round().has_slowed) {
+    cycle_delay_ = cycle_interval_ = {};
+    step_.reference_pps = get_round().goodput_pps;
+  }
+  const Endpoints open = table_->list_endpoints(&Endpoint::is_open);
+  const Endpoint* probed = table_->find_endpoint(EndpointState::kProbing);
+  const Endpoint* leaving = table_->find_endpoint(EndpointState::kLeaving);
+  // The caller can remove the other endpoints at any time.
+  if (open.size() == 1 || (leaving != nullptr && get_round().has_slowed)) {
+    for (const Endpoint* endpoint : open) table_->set_state(now, *endpoint, EndpointState::kActive);
+    probed = leaving = nullptr;
+  }
+  if (probed != nullptr) {
+    update_probe(now, open, *probed);
+  } else if (leaving != nullptr) {
+    update_handover(now, open, *leaving);
+  } else {
+    update_idle_cycle(now, open, demand);
+  }
+  meter_.start_round(now);
+}
+
+void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, const PathDemand& demand) {
+  const Round& round = get_round();
+  const Endpoint& smallest =
+      *std::ranges::min(open, {}, [&](const Endpoint* endpoint) { return round.get_goodput_pps(*endpoint); });
+  if (open.size() > 1 &&
+      round.get_goodput_pps(smallest) < std::max(kGoodputTolerance * round.goodput_pps, kMinFaceRatePps)) {
+    close_endpoint(now, smallest, smallest.face.round_slice_count > 0 ? kCongestedRetryDelay : 0s);
+    return;
+  }
+  const Endpoint* candidate = select_probe(now, open);
+  const Endpoint::Tier tier = open.back()->get_tier();
+  const bool is_ideal =
+      round.is_link_full() && open.front()->get_tier() == tier &&
+      (candidate == nullptr || (candidate->get_tier() == tier && !table_->is_home(*candidate)));
+  cycle_delay_ -= is_ideal ? kMinRoundDuration / kFullLinkIntervalFactor : round.duration;
+  // A rise would count as the gain of a probe, and may make it unnecessary.
+  if (round.is_rising) return;
+
+  // After a slowdown, the other routers of the same tier come first.
+  if (const Endpoint* fallback = cycle_interval_ > 0s ? select_fallback_probe(now, open, demand) : nullptr) {
+    start_probe(now, *fallback);
+  } else if (cycle_delay_ > 0s) {
+    return;
+  } else if (candidate != nullptr && (!is_ideal || open.size() == 1)) {
+    start_probe(now, *candidate);
+  } else if (open.size() > 1) {
+    start_handover(now, open, nullptr);
+  } else {
+    schedule_cycle(kMinCycleInterval);
+  }
+}
+
+const Endpoint* EndpointSelector::select_probe(TimePoint now, const Endpoints& open) {
+  const Endpoint& worst = *open.back();
+  Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
+    return !endpoint.is_open() && now >= endpoint.retry_time && endpoint.get_tier() <= worst.get_tier() &&
+           (worst.is_tcp() || !endpoint.is_tcp());
+  });
+  if (candidates.empty() || open.size() >= kMaxFaceCount) return nullptr;
+  // A path over TCP tries UDP, and also other routers while they could add something.
+  const bool prefers_tcp = worst.is_tcp() && (cycle_interval_ == 0s ||
+                                              (!get_round().is_link_full() && random_.sample_below(2) == 0));
+  // A random choice keeps the clients of one router from all moving to the same other one.
+  std::ranges::shuffle(candidates, random_);
+  return std::ranges::min(candidates, {}, [&](const Endpoint* endpoint) {
+    return std::tuple(endpoint->is_tcp() != prefers_tcp, endpoint->get_tier(), !table_->is_home(*endpoint),
+                      endpoint->load);
+  });
+}
+
+const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const Endpoints& open,
+                                                        const PathDemand& demand) {
+  const Round& round = get_round();
+  const Endpoint& main = *table_->find_main_endpoint();
+  const bool is_impaired = round.has_collapsed() || main.face.link.is_policed;
+  if ((!is_impaired && demand.remaining_time_s < kMinRemainingRounds * to_seconds(round.duration)) ||
+      kFallbackGain * round.goodput_pps > demand.rate_limit_pps)
+    return nullptr;
+  const Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
+    if (endpoint.is_open() || now < endpoint.retry_time || endpoint.get_tier() <= open.back()->get_tier())
+      return false;
+    // A shaper for UDP looks like a full link, and a draining router may have been restarted.
+    if (endpoint.is_tcp() != main.is_tcp()) return &endpoint == &table_->get_other_transport(main);
+    return endpoint.is_draining() || kFallbackGain * round.goodput_pps < round.capacity_pps;
+  });
+  for (const Endpoint* endpoint : candidates) {
+    const Duration first_delay =
+        endpoint->is_draining() ? kFallbackProbeInterval : add_jitter(kFallbackProbeDelay, random_);
+    TimePoint& probe_time =
+        fallback_probe_times_.try_emplace(endpoint->get_tier(), now + first_delay).first->second;
+    const bool is_new_collapse = round.collapse_time <= now - kFallbackProbeDelay &&
+                                 round.collapse_time > probe_time - kFallbackProbeInterval;
+    if (now < probe_time && !is_new_collapse) continue;
+    probe_time = now + kFallbackProbeInterval;
+    return endpoint;
+  }
+  return nullptr;
+}
+
+void EndpointSelector::start_probe(TimePoint now, const Endpoint& endpoint) {
+  table_->set_state(now, endpoint, EndpointState::kProbing);
+  step_ = {.reference_pps = get_round().goodput_pps};
+}
+
+void EndpointSelector::update_probe(TimePoint now, const Endpoints& open, const Endpoint& probed) {
+  const Endpoint& active = *table_->find_endpoint(EndpointState::kActive);
+  const bool is_peer = probed.get_tier() == active.get_tier();
+  // A TCP session needs several round trips.
+  const bool is_silent = !probed.is_tcp() && !table_->get_face(probed).has_had_session();
+  const Duration timeout = (is_silent ? kMinProbeRounds : kMaxProbeRounds) * get_round().duration;
+  if (probed.face.status.is_quarantined || (!probed.has_delivered() && now >= probed.open_time + timeout)) {
+    close_endpoint(now, probed);
+    // A router that is down says nothing about the others.
+    if (!is_silent || !is_peer || get_round().is_link_full()) schedule_cycle(2 * cycle_interval_);
+  } else if (is_peer && is_more_congested(probed, active)) {
+    close_endpoint(now, probed, kCongestedRetryDelay);
+    schedule_cycle(cycle_interval_);
+  } else if (probed.has_delivered()) {
+    ++step_.round_count;
+    if (probed.get_tier() > active.get_tier()) {
+      update_fallback_probe(now, open, probed);
+    } else if (has_probe_settled() && active.is_tcp() && !probed.is_tcp() &&
+               probed.face.link.link_rate_pps > 0 &&
+               kFallbackGain * probed.face.link.link_rate_pps < step_.reference_pps) {
+      // The dispersion of the probe's bursts shows a shaper, so a handover would fail.
+      close_endpoint(now, probed);
+      schedule_cycle(2 * cycle_interval_);
+    } else if (has_probe_settled()) {
+      table_->set_state(now, probed, EndpointState::kActive);
+      start_handover(now, open, &probed);
+    }
+  }
+}
+
+bool EndpointSelector::has_probe_settled() const {
+  return step_.round_count >= (get_round().is_rising ? kMaxProbeRounds : kMinProbeRounds);
+}
+
+bool EndpointSelector::is_more_congested(const Endpoint& probed, const Endpoint& active) const {
+  if (get_round().has_collapsed()) return false;
+  const FaceInfo& face = table_->get_face(probed);
+  const FaceInfo& active_face = table_->get_face(active);
+  const Duration queue_delay =
+      face.smoothed_rtt - std::min(face.min_rtt, active_face.min_rtt + kMaxDetourTime);
+  const auto slice_count = static_cast<double>(probed.face.status.innovative_slice_count);
+  return is_clearly_longer(queue_delay, active_face.smoothed_rtt - active_face.min_rtt) ||
+         static_cast<double>(probed.face.link.lost_packet_count) >
+             kMaxProbeLossRatio * (slice_count + kMinFaceRatePps);
+}
+
+void EndpointSelector::update_fallback_probe(TimePoint now, const Endpoints& open, const Endpoint& probed) {
+  const Round& round = get_round();
+  const double other_pps = round.goodput_pps - round.get_goodput_pps(probed);
+  const bool changes_transport = probed.is_tcp() && !open.front()->is_tcp();
+  const bool is_useless = changes_transport && shares_bottleneck(probed);
+  if (!is_useless && round.goodput_pps >= kFallbackGain * std::max(step_.reference_pps, other_pps)) {
+    table_->set_state(now, probed, EndpointState::kActive);
+    schedule_cycle(kMaxCycleInterval);
+    if (!changes_transport) return;
+    table_->close_endpoints(now, std::not_fn(&Endpoint::is_tcp));
+    cycle_delay_ = apply_doublings(kMaxCycleInterval, tcp_fallback_count_++, kMaxReturnDoublings);
+  } else if (is_useless || has_probe_settled()) {
+    table_->set_state(now, probed, EndpointState::kClosed);
+  }
+}
+
+bool EndpointSelector::shares_bottleneck(const Endpoint& tcp) const {
+  const Round& round = get_round();
+  if (round.goodput_pps - round.get_goodput_pps(tcp) < kSlowdownFraction * step_.reference_pps) return true;
+  // UDP that queues far below the link's rate is on a shared link, or behind a shaper that passes whole
+  // bursts.
+  const Endpoint& udp = table_->get_other_transport(tcp);
+  if (udp.face.link.is_policed || udp.face.link.link_rate_pps <= kFallbackGain * step_.reference_pps)
+    return false;
+  const FaceInfo& udp_face = table_->get_face(udp);
+  return table_->get_face(tcp).smoothed_rtt > (udp_face.min_rtt + udp_face.smoothed_rtt) / 2;
+}
+
+void EndpointSelector::start_handover(TimePoint now, const Endpoints& open, const Endpoint* probed) {
+  const Round& round = get_round();
+  const bool is_fallback = open.back()->get_tier() > open.front()->get_tier();
+  if (!is_fallback && !round.is_link_full() && open.size() <= kBalancingFaceCount) {
+    schedule_cycle(2 * cycle_interval_);
+    return;
+  }
+  const auto get_rtt = [this](const Endpoint* endpoint) { return table_->get_face(*endpoint).min_rtt; };
+  const Duration min_rtt = get_rtt(std::ranges::min(open, {}, get_rtt));
+  const Endpoint* leaving = std::ranges::max(open, {}, [&](const Endpoint* endpoint) {
+    // On a full link, a probe cannot show what its endpoint could deliver.
+    const bool has_returned = endpoint == probed && table_->is_home(*endpoint) && round.is_link_full();
+    return std::tuple(endpoint->get_tier(), is_clearly_longer(get_rtt(endpoint), min_rtt), !has_returned,
+                      -round.get_goodput_pps(*endpoint));
+  });
+  table_->set_state(now, *leaving, EndpointState::kLeaving);
+  // TCP delivers in bursts, and a reference above the rate of the link would leave no headroom.
+  step_ = {.reference_pps = is_fallback ? round.sustained_pps : round.goodput_pps,
+           .follows_probe = probed != nullptr};
+}
+
+void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, const Endpoint& leaving) {
+  const double other_pps = get_round().goodput_pps - get_round().get_goodput_pps(leaving);
+  const bool has_progressed =
+      other_pps - std::exchange(step_.other_pps, other_pps) > kGoodputTolerance / 2 * step_.reference_pps;
+  const bool has_timed_out = !has_progressed && ++step_.round_count >= kMaxIdleHandoverRounds;
+  const bool is_fallback = leaving.get_tier() > open.front()->get_tier();
+  double required_pps = ((1 - kGoodputTolerance) * step_.reference_pps) - kMinFaceRatePps;
+  if (has_timed_out && is_fallback)
+    required_pps = leaving.is_draining() ? 0 : step_.reference_pps / kFallbackGain;
+  if (other_pps > std::max(required_pps, 0.0)) {
+    close_endpoint(now, leaving);
+    schedule_cycle(is_fallback ? kMinCycleInterval : 2 * cycle_interval_);
+  } else if (has_timed_out || other_pps == 0) {
+    table_->set_state(now, leaving, EndpointState::kActive);
+    // A face that has learned the rate of a policer would not notice its removal.
+    if (leaving.is_tcp()) table_->close_endpoints(now, std::not_fn(&Endpoint::is_tcp));
+    // If the probed router has added something, another one may add more.
+    schedule_cycle(step_.follows_probe && !is_fallback ? kMinCycleInterval : 2 * cycle_interval_);
+  }
+}
+
+void EndpointSelector::close_endpoint(TimePoint now, const Endpoint& endpoint, Duration retry_delay) {
+  // An endpoint that has failed stays the home, so that its clients return to it. A slow one does not.
+  const bool is_slow = endpoint.face.round_slice_count > 0 || retry_delay > 0s;
+  table_->set_state(now, endpoint, EndpointState::kClosed);
+  table_->delay_retry(endpoint, now + add_jitter(retry_delay, random_));
+  if (is_slow && table_->is_home(endpoint)) table_->set_home(*table_->find_main_endpoint());
+}
+
+void EndpointSelector::schedule_cycle(Duration interval) {
+  cycle_interval_ = std::clamp(interval, kMinCycleInterval, kMaxCycleInterval);
+  cycle_delay_ = add_jitter(cycle_interval_, random_);
+}
+
+double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
+  const double total_pps = table_->get_goodput_pps();
+  const double reference_pps = step_.reference_pps;
+  double goodput_pps = INFINITY;
+  if (endpoint.state == EndpointState::kLeaving) {
+    goodput_pps = ((1 - kHandoverHeadroom) * reference_pps) - (total_pps - endpoint.face.goodput_pps);
+  } else if (endpoint.state == EndpointState::kProbing) {
+    const double added_pps = std::clamp(total_pps - reference_pps, 0.0, endpoint.face.goodput_pps);
+    goodput_pps = (kProbeFraction * reference_pps) + (kProbeGain * added_pps);
+    const Endpoint* active = table_->find_endpoint(EndpointState::kActive);
+    if (active != nullptr && endpoint.get_tier() > active->get_tier()) {
+      // This suffices to show the gain of a fallback, and leaves the link room for the other endpoints.
+      const double max_pps = (kFallbackGain - kSlowdownFraction) * reference_pps;
+      goodput_pps = get_round().has_collapsed() || active->face.link.is_policed
+                        ? max_pps
+                        : std::min(goodput_pps, max_pps);
+    }
+  }
+  return std::max(goodput_pps * (1 + endpoint.face.link.loss_rate), kMinFaceRatePps);
+}
+
+double EndpointSelector::get_coupled_rate_pps(const Endpoint& endpoint) const {
+  // A leaving endpoint yields what the others gain, so they aim at the whole share of the path.
+  double goodput_pps = 0;
+  for (const Endpoint& other : table_->get_endpoints()) {
+    if (&other != &endpoint && other.state != EndpointState::kLeaving) goodput_pps += other.face.goodput_pps;
+  }
+  return goodput_pps;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,299 @@
+#include "client/endpoint_table.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "discovery/ip_prefix.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A router that repeats one combination still sends one innovative slice per stripe, which is not progress.
+constexpr uint64_t kMaxDependentSlicesPerInnovative = 2;
+
+/// Each one that has gone delays the start by one progress timeout.
+constexpr size_t kMaxRememberedRouters = 4;
+constexpr ptrdiff_t kMaxReferredEndpoints = 64;
+constexpr Duration kGoodputSmoothingTime = 70ms;
+
+/// Bounds the Hellos to a referred address at which no router listens.
+constexpr Duration kReferredConnectTimeout = 1500ms;
+
+/// Follows a face that has delivered nothing. It doubles for a referred address that does not answer.
+constexpr Duration kRetryDelay = 2s;
+constexpr int kMaxRetryDoublings = 8;
+constexpr Duration kQuarantineRetryDelay = 30s;
+
+/// A path without progress for this long has no transfer that the change of a router could slow.
+constexpr Duration kIdleTime = 1s;
+
+}  // namespace
+
+EndpointTable::EndpointTable(FaceTable& faces, Consumer& consumer, const PathOptions& options)
+    : faces_(&faces), consumer_(&consumer), is_pinned_(options.is_pinned) {
+  set_listed_routers(options.routers);
+}
+
+void EndpointTable::set_listed_routers(const std::vector<NetworkPath>& network_paths) {
+  remove_endpoints([&](const Endpoint& endpoint) {
+    return endpoint.is_listed && std::ranges::count(network_paths, endpoint.network_path.copy_with_protocol(
+                                                                       TransportProtocol::kUdp)) == 0;
+  });
+  for (const NetworkPath& network_path : network_paths) {
+    if (find_endpoint(network_path) == nullptr) add_router({.network_path = network_path});
+    const Endpoint& endpoint = *find_endpoint(network_path);
+    get_entry(endpoint).is_listed = get_entry(get_other_transport(endpoint)).is_listed = true;
+  }
+}
+
+Endpoint& EndpointTable::get_entry(const Endpoint& endpoint) {
+  return *std::ranges::find(endpoints_, &endpoint, [](const Endpoint& entry) { return &entry; });
+}
+
+void EndpointTable::add_router(Endpoint endpoint) {
+  for (const TransportProtocol protocol : {TransportProtocol::kUdp, TransportProtocol::kTcp}) {
+    endpoint.network_path.protocol = protocol;
+    endpoints_.push_back(endpoint);
+  }
+}
+
+void EndpointTable::remove_endpoints(const Filter& filter) {
+  close_endpoints(measurement_time_, filter);
+  endpoints_.remove_if(filter);
+}
+
+void EndpointTable::set_router_state(const Endpoint& endpoint, RouterLoad load, bool is_remote) {
+  for (Endpoint* entry : {&get_entry(endpoint), &get_entry(get_other_transport(endpoint))}) {
+    entry->load = load;
+    entry->is_remote = is_remote;
+  }
+}
+
+bool EndpointTable::accepts_redirect(TimePoint now, const Endpoint& sender) const {
+  if (is_pinned_ || sender.has_redirected) return false;
+  if (sender.is_draining()) return now >= progress_time_ + kIdleTime;
+  // A referred router does not redirect unless it is unsuitable, so redirects cannot form a cycle of equals.
+  return progress_time_ == TimePoint::min() && (sender.is_listed || sender.is_remote);
+}
+
+const Endpoint* EndpointTable::add_referral(TimePoint now, const Endpoint& sender, const Referral& referral) {
+  set_router_state(sender, referral.load, referral.is_remote && !is_pinned_);
+  if (is_pinned_) return nullptr;
+  if (referral.is_remote && sender.is_listed && progress_time_ == TimePoint::min()) {
+    // The listed routers are bootstrap addresses. A referral names those that are near.
+    for (Endpoint& endpoint : endpoints_)
+      endpoint.is_remote |= endpoint.is_listed && endpoint.open_time == TimePoint::min();
+  }
+  add_referred_routers(sender.network_path, referral.routers);
+  if (!referral.is_redirect || referral.routers.empty() || !accepts_redirect(now, sender)) return nullptr;
+  NetworkPath target_path = sender.network_path;
+  target_path.remote = referral.routers.front().address;
+  const Endpoint* target = find_endpoint(target_path);
+  if (target == nullptr || !may_open_face(now, *target)) return nullptr;
+  get_entry(sender).has_redirected = true;
+  return target;
+}
+
+void EndpointTable::add_referred_routers(const NetworkPath& network_path,
+                                         const std::vector<ReferredRouter>& routers) {
+  const auto is_router_open = [this](const Endpoint& endpoint) {
+    return endpoint.is_open() || get_other_transport(endpoint).is_open();
+  };
+  for (const auto& [address, is_remote] : routers) {
+    if (!is_referable_address(address, network_path.remote.ip)) continue;
+    const NetworkPath referred_path{address, network_path.local, network_path.socket_index};
+    if (const Endpoint* endpoint = find_endpoint(referred_path)) {
+      // An open router describes itself. Nobody refers to a draining one.
+      if (!is_router_open(*endpoint)) set_router_state(*endpoint, RouterLoad::kNormal, is_remote);
+      continue;
+    }
+    if (std::ranges::count(endpoints_, false, &Endpoint::is_listed) >= kMaxReferredEndpoints) {
+      const auto replaced = std::ranges::find_if(endpoints_, [&](const Endpoint& endpoint) {
+        return !endpoint.is_listed && !is_router_open(endpoint) &&
+               (endpoint.is_remote || endpoint.unanswered_count > 1);
+      });
+      if (replaced == endpoints_.end()) return;
+      remove_endpoints([remote = replaced->network_path.remote](const Endpoint& endpoint) {
+        return endpoint.network_path.remote == remote;
+      });
+    }
+    add_router({.network_path = referred_path, .is_remote = is_remote});
+  }
+}
+
+void EndpointTable::set_remembered_routers(uint16_t socket_index,
+                                           const std::vector<SocketAddress>& addresses) {
+  remove_endpoints(std::not_fn(&Endpoint::is_listed));
+  for (const SocketAddress& address : addresses)
+    add_referred_routers({.remote = address, .socket_index = socket_index}, {{address}});
+}
+
+std::vector<SocketAddress> EndpointTable::list_good_routers() const {
+  if (progress_time_ == TimePoint::min() || std::ranges::all_of(endpoints_, &Endpoint::is_listed)) return {};
+  std::vector<const Endpoint*> endpoints = list_endpoints([](const Endpoint& endpoint) {
+    return !endpoint.is_remote && !endpoint.is_draining() && endpoint.unanswered_count == 0 &&
+           (!endpoint.is_tcp() || endpoint.progress_time != TimePoint::min());
+  });
+  std::ranges::stable_sort(endpoints, std::greater{}, &Endpoint::progress_time);
+  std::vector<SocketAddress> addresses;
+  for (const Endpoint* endpoint : endpoints) {
+    const SocketAddress& address = endpoint->network_path.remote;
+    if (addresses.size() < kMaxRememberedRouters && std::ranges::count(addresses, address) == 0)
+      addresses.push_back(address);
+  }
+  return addresses;
+}
+
+void EndpointTable::set_home(const Endpoint& endpoint) {
+  endpoints_.splice(endpoints_.begin(), endpoints_,
+                    std::ranges::find(endpoints_, endpoint.network_path, &Endpoint::network_path));
+}
+
+void EndpointTable::set_state(TimePoint now, const Endpoint& endpoint, EndpointState state) {
+  Endpoint& entry = get_entry(endpoint);
+  if (entry.is_open() != (state != EndpointState::kClosed)) consumer_->invalidate_routes();
+  if (entry.is_open() && state == EndpointState::kClosed) close_face(now, entry);
+  if (!entry.is_open() && state != EndpointState::kClosed) {
+    entry.face_id = faces_->open_face(
+        entry.network_path, accepts_redirect(now, entry) ? RedirectPolicy::kAccept : RedirectPolicy::kRefuse);
+    entry.open_time = now;
+  }
+  entry.state = state;
+}
+
+void EndpointTable::close_endpoints(TimePoint now, const Filter& filter) {
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.is_open() && filter(endpoint)) set_state(now, endpoint, EndpointState::kClosed);
+  }
+}
+
+void EndpointTable::close_face(TimePoint now, Endpoint& endpoint) {
+  const FaceInfo& face = get_face(endpoint);
+  endpoint.unanswered_count = face.has_had_session() ? 0 : endpoint.unanswered_count + 1;
+  if (endpoint.face.status.is_quarantined) {
+    endpoint.retry_time = now + kQuarantineRetryDelay;
+  } else if (face.state != FaceState::kUp || !endpoint.has_delivered()) {
+    const int doubling_count = endpoint.is_listed ? 0 : endpoint.unanswered_count - 1;
+    endpoint.retry_time = now + apply_doublings(kRetryDelay, doubling_count, kMaxRetryDoublings);
+  }
+  faces_->close_face(endpoint.face_id);
+  endpoint.face = {};
+}
+
+void EndpointTable::delay_retry(const Endpoint& endpoint, TimePoint retry_time) {
+  get_entry(endpoint).retry_time = std::max(endpoint.retry_time, retry_time);
+}
+
+void EndpointTable::reopen_faces(TimePoint now) {
+  for (const Endpoint& endpoint : endpoints_) {
+    if (!endpoint.is_open() || endpoint.face.status.is_quarantined) continue;
+    // A face without a session already repeats its handshake.
+    if (get_face(endpoint).state == FaceState::kConnecting) continue;
+    // The session works, and a new one would start at the end of the router's queues.
+    if (endpoint.face.status.is_waiting) continue;
+    const EndpointState state = endpoint.state;
+    set_state(now, endpoint, EndpointState::kClosed);
+    set_state(now, endpoint, state);
+  }
+}
+
+void EndpointTable::delay_connection_race(const Endpoint& endpoint, TimePoint start_time) {
+  faces_->delay_connection_race(endpoint.face_id, start_time);
+}
+
+uint64_t EndpointTable::measure_faces(TimePoint now) {
+  const Duration interval = now - std::exchange(measurement_time_, now);
+  uint64_t lost_packet_count = 0;
+  for (Endpoint& endpoint : endpoints_) {
+    if (!endpoint.is_open()) continue;
+    lost_packet_count += measure_face(interval + 1ns, endpoint);
+    const FaceInfo& face = get_face(endpoint);
+    if (face.state == FaceState::kConnecting) endpoint.face.connecting_time = now;
+    if (!endpoint.is_listed && !face.has_had_session() && now >= endpoint.open_time + kReferredConnectTimeout)
+      set_state(now, endpoint, EndpointState::kClosed);
+  }
+  return lost_packet_count;
+}
+
+uint64_t EndpointTable::measure_face(Duration interval, Endpoint& endpoint) {
+  FaceMeasurement& face = endpoint.face;
+  const NextHopStatus previous = std::exchange(face.status, consumer_->get_next_hop_status(endpoint.face_id));
+  const uint64_t slice_count = face.status.innovative_slice_count - previous.innovative_slice_count;
+  const uint64_t dependent_count = face.status.dependent_slice_count - previous.dependent_slice_count;
+  face.goodput_pps = std::lerp(face.goodput_pps, static_cast<double>(slice_count) / to_seconds(interval),
+                               -std::expm1(-to_seconds(interval) / to_seconds(kGoodputSmoothingTime)));
+  if (dependent_count <= kMaxDependentSlicesPerInnovative * slice_count) {
+    face.round_slice_count += slice_count;
+    endpoint.progress_time = std::max(endpoint.progress_time, face.status.last_innovative_slice_time);
+    progress_time_ = std::max(progress_time_, endpoint.progress_time);
+  }
+  const uint64_t previous_lost_count =
+      std::exchange(face.link, faces_->get_link_estimate(endpoint.face_id)).lost_packet_count;
+  // The loss count restarts with each session.
+  const uint64_t lost_count =
+      face.link.lost_packet_count - std::min(face.link.lost_packet_count, previous_lost_count);
+  face.is_losing_all_data = slice_count == 0 && (face.is_losing_all_data || lost_count > 0);
+  return lost_count;
+}
+
+void EndpointTable::clear_round_counts() {
+  for (Endpoint& endpoint : endpoints_) endpoint.face.round_slice_count = 0;
+}
+
+std::vector<const Endpoint*> EndpointTable::list_endpoints(const Filter& filter) const {
+  std::vector<const Endpoint*> endpoints;
+  for (const Endpoint& endpoint : endpoints_) {
+    if (filter(endpoint)) endpoints.push_back(&endpoint);
+  }
+  std::ranges::stable_sort(endpoints, {}, &Endpoint::get_tier);
+  return endpoints;
+}
+
+const Endpoint* EndpointTable::find_endpoint(const NetworkPath& network_path) const {
+  const auto endpoint = std::ranges::find_if(endpoints_, [&](const Endpoint& entry) {
+    return entry.network_path.socket_index == network_path.socket_index &&
+           entry.network_path.protocol == network_path.protocol &&
+           entry.network_path.remote == network_path.remote;
+  });
+  return endpoint == endpoints_.end() ? nullptr : &*endpoint;
+}
+
+const Endpoint* EndpointTable::find_endpoint(EndpointState state) const {
+  const auto endpoint = std::ranges::find(endpoints_, state, &Endpoint::state);
+  return endpoint == endpoints_.end() ? nullptr : &*endpoint;
+}
+
+const Endpoint* EndpointTable::find_main_endpoint() const {
+  if (endpoints_.empty()) return nullptr;
+  return &*std::ranges::max_element(endpoints_, {}, [this](const Endpoint& endpoint) {
+    const bool is_up = endpoint.is_open() && get_face(endpoint).state == FaceState::kUp;
+    return std::tuple(endpoint.is_open(), is_up, endpoint.face.goodput_pps, endpoint.progress_time);
+  });
+}
+
+const Endpoint& EndpointTable::get_other_transport(const Endpoint& endpoint) const {
+  return *find_endpoint(endpoint.network_path.copy_with_protocol(
+      endpoint.is_tcp() ? TransportProtocol::kUdp : TransportProtocol::kTcp));
+}
+
+const FaceInfo& EndpointTable::get_face(const Endpoint& endpoint) const {
+  return *faces_->find_face(endpoint.face_id);
+}
+
+bool EndpointTable::has_faces() const { return std::ranges::any_of(endpoints_, &Endpoint::is_open); }
+
+Duration EndpointTable::get_max_rtt() const {
+  Duration rtt{};
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.is_open()) rtt = std::max(rtt, get_face(endpoint).smoothed_rtt);
+  }
+  return rtt;
+}
+
+double EndpointTable::get_goodput_pps() const {
+  double goodput_pps = 0;
+  for (const Endpoint& endpoint : endpoints_) goodput_pps += endpoint.face.goodput_pps;
+  return goodput_pps;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,58 @@
+#include "client/round_meter.hpp"
+
+#include <cmath>
+#include <numeric>
+
+namespace rankcast {
+namespace {
+
+// A round lasts for this many slices at the peak goodput, within the limits, and for a few round trips.
+constexpr double kRoundSlices = 100;
+constexpr Duration kMaxRoundDuration = 1s;
+constexpr int kRoundTripsPerRound = 3;
+
+constexpr Duration kPeakDecayTime = 30s;
+
+}  // namespace
+
+void RoundMeter::start_round(TimePoint now) {
+  start_time_ = now;
+  table_->clear_round_counts();
+}
+
+Duration RoundMeter::get_round_duration() const {
+  // The queue of a slow router must not delay the decision to leave it.
+  Duration rtt{};
+  for (const Endpoint& endpoint : table_->get_endpoints()) {
+    const Duration face_rtt = endpoint.is_open() ? table_->get_face(endpoint).min_rtt : 0s;
+    if (face_rtt > 0s && (rtt == 0s || face_rtt < rtt)) rtt = face_rtt;
+  }
+  const Duration duration = peak_pps_ > 0 ? from_seconds(kRoundSlices / std::max(peak_pps_, 1.0)) : 0s;
+  return std::max(std::clamp(duration, kMinRoundDuration, kMaxRoundDuration), kRoundTripsPerRound * rtt);
+}
+
+bool RoundMeter::finish_round(TimePoint now, double rate_limit_pps) {
+  if (now < start_time_ + get_round_duration()) return false;
+  Round round{.duration = now - start_time_};
+  double link_goodput_pps = 0;
+  for (const Endpoint& endpoint : table_->get_endpoints()) {
+    const LinkEstimate& link = endpoint.face.link;
+    round.goodput_pps += round.get_goodput_pps(endpoint);
+    link_goodput_pps = std::max(link_goodput_pps, link.link_rate_pps * (1 - link.loss_rate));
+  }
+  round.sustained_pps = std::min(round.goodput_pps, round_.goodput_pps);
+  peak_pps_ = std::max(round.sustained_pps,
+                       peak_pps_ * std::exp(-to_seconds(round.duration) / to_seconds(kPeakDecayTime)));
+  round.capacity_pps = std::min(std::max(peak_pps_, link_goodput_pps), rate_limit_pps);
+  // Each of the two rounds has its own noise.
+  round.is_rising =
+      (1 - kGoodputTolerance) * round.goodput_pps > (1 + kGoodputTolerance) * round_.goodput_pps;
+  round.has_slowed = round.goodput_pps < kSlowdownFraction * baseline_pps_;
+  if (kFallbackGain * round.goodput_pps < peak_pps_)
+    round.collapse_time = std::min(round_.collapse_time, now);
+  baseline_pps_ = round.has_slowed ? round.goodput_pps : std::midpoint(baseline_pps_, round.goodput_pps);
+  round_ = round;
+  return true;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,62 @@
+// Measures the goodput of one path in rounds, and compares it with what the path has shown to be possible.
+#pragma once
+
+#include "client/endpoint_table.hpp"
+
+namespace rankcast {
+
+/// A smaller relative difference of two goodputs is noise.
+inline constexpr double kGoodputTolerance = 0.05;
+
+/// A goodput below this fraction of an earlier one has slowed.
+inline constexpr double kSlowdownFraction = 0.7;
+
+/// An endpoint of a higher tier must multiply the goodput by this. Any second face doubles the share of a
+/// fair queue.
+inline constexpr double kFallbackGain = 2.2;
+
+inline constexpr Duration kMinRoundDuration = 250ms;
+
+struct Round {
+  Duration duration{};
+  double goodput_pps = 0;
+  double sustained_pps = 0;  ///< Also reached by the previous round, so it includes no burst of late slices.
+  double capacity_pps = 0;   ///< The most that the path is known to be able to receive.
+  bool is_rising = false;    ///< Since the previous round.
+  bool has_slowed = false;   ///< Against the last few rounds.
+  TimePoint collapse_time = kNoDeadline;  ///< Since when the goodput is kFallbackGain below its recent peak.
+
+  [[nodiscard]] bool is_link_full() const { return goodput_pps >= (1 - kGoodputTolerance) * capacity_pps; }
+  [[nodiscard]] bool has_collapsed() const { return collapse_time != kNoDeadline; }
+
+  /// Is valid until RoundMeter::start_round().
+  [[nodiscard]] double get_goodput_pps(const Endpoint& endpoint) const {
+    return static_cast<double>(endpoint.face.round_slice_count) / to_seconds(duration);
+  }
+};
+
+class RoundMeter {
+ public:
+  /// `table` outlives the meter.
+  explicit RoundMeter(EndpointTable& table) : table_(&table) {}
+
+  void start_round(TimePoint now);
+
+  /// Returns false while the round is too short. The path may not receive more than `rate_limit_pps`.
+  bool finish_round(TimePoint now, double rate_limit_pps);
+
+  /// Keeps the next round from being compared with the previous ones.
+  void clear_trend() { round_.goodput_pps = baseline_pps_ = 0; }
+
+  [[nodiscard]] const Round& get_last_round() const { return round_; }
+  [[nodiscard]] Duration get_round_duration() const;
+
+ private:
+  EndpointTable* table_;
+  TimePoint start_time_;
+  Round round_;
+  double baseline_pps_ = 0;  ///< The smoothed goodput.
+  double peak_pps_ = 0;      ///< Follows the goodput downwards only slowly.
+};
+
+}  // namespace rankcast
