@@ -22,6 +22,10 @@ elseif(NOT parent_version)
   endforeach()
 endif()
 
+if(NOT RANKCAST_PLATFORM_TARGET)
+  set(RANKCAST_PLATFORM_TARGET rankcast_io)
+endif()
+
 set(RANKCAST_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)

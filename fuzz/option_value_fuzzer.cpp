@@ -1,7 +1,7 @@
 // Parses arbitrary sizes, rates and addresses.
 #include "base/bytes.hpp"
 #include "config/units.hpp"
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view text = rankcast::as_string_view({data, size});

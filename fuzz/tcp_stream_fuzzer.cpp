@@ -2,7 +2,7 @@
 #include "base/result.hpp"
 #include "coding/generation.hpp"
 #include "face/face_table.hpp"
-#include "io/datagram_framing.hpp"
+#include "runtime/datagram_framing.hpp"
 #include "wire/tcp_packet.hpp"
 
 namespace rankcast {

@@ -3,7 +3,7 @@
 
 #include "apps/rankcast-testbed/commands.hpp"
 #include "cli/output.hpp"
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 #include "testbed/emulator/link_relay.hpp"
 #include "testbed/emulator/packet_queue.hpp"
 

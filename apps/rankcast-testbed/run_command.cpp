@@ -1,9 +1,9 @@
 // rankcast-testbed run
 #include "apps/rankcast-testbed/commands.hpp"
 #include "cli/output.hpp"
-#include "io/address_resolution.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
+#include "runtime/address_resolution.hpp"
 #include "testbed/harness/harness.hpp"
 #include "testbed/harness/run_context.hpp"
 #include "testbed/harness/shard_files.hpp"

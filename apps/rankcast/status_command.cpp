@@ -4,7 +4,7 @@
 #include "admin/status_format.hpp"
 #include "apps/rankcast/command.hpp"
 #include "cli/output.hpp"
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

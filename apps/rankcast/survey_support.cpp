@@ -3,9 +3,9 @@
 #include <sstream>
 
 #include "content/name.hpp"
-#include "io/address_resolution.hpp"
 #include "io/event_loop.hpp"
 #include "io/posix_file_system.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "bench/router/load_thread.hpp"
 #include "config/key_files.hpp"
-#include "io/address_resolution.hpp"
 #include "io/event_loop.hpp"
 #include "io/system.hpp"
 #include "routing/resolver.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

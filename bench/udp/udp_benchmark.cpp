@@ -3,11 +3,11 @@
 // and no wakeup is included.
 #include <algorithm>
 
-#include "io/address_resolution.hpp"
 #include "io/event_loop.hpp"
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
 #include "io/system.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

@@ -1,7 +1,7 @@
 #include "base/address.hpp"
 
-#include <arpa/inet.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/serialization.hpp"
 
@@ -24,9 +24,21 @@ bool IpAddress::is_ipv4() const {
 }
 
 std::string IpAddress::to_string() const {
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  return is_ipv4() ? inet_ntop(AF_INET, &bytes[kIpv4MappedPrefix.size()], text.data(), text.size())
-                   : inet_ntop(AF_INET6, bytes.data(), text.data(), text.size());
+  if (is_ipv4()) return fmt::format("{}.{}.{}.{}", bytes[12], bytes[13], bytes[14], bytes[15]);
+  // RFC 5952: "::" replaces the first of the longest runs of at least two zero groups.
+  std::array<uint64_t, 8> groups{};
+  size_t gap_length = 0;
+  size_t gap_end = 0;
+  for (size_t index = 0, run_length = 0; index < groups.size(); ++index) {
+    groups[index] = load_big_endian(&bytes[2 * index], 2);
+    run_length = groups[index] == 0 ? run_length + 1 : 0;
+    if (run_length <= gap_length) continue;
+    gap_length = run_length;
+    gap_end = index + 1;
+  }
+  if (gap_length < 2) return fmt::format("{:x}", fmt::join(groups, ":"));
+  return fmt::format("{:x}::{:x}", fmt::join(std::span(groups).first(gap_end - gap_length), ":"),
+                     fmt::join(std::span(groups).subspan(gap_end), ":"));
 }
 
 IpAddress get_quota_address(IpAddress address) {

@@ -12,6 +12,16 @@ Result<> File::erase_range(uint64_t offset, size_t size_bytes) {
   return write_at(offset, Bytes(*read_bytes));
 }
 
+Result<std::string> FileSystem::read_text_file(const std::filesystem::path& path) {
+  Bytes bytes(kMaxTextFileBytes + 1);
+  const Result<size_t> size_bytes =
+      open_file(path, OpenMode::kRead).and_then([&](const auto& file) { return file->read_at(0, bytes); });
+  RANKCAST_RETURN_IF_ERROR(size_bytes);
+  if (*size_bytes > kMaxTextFileBytes)
+    return make_error(ErrorCode::kIo, "{} exceeds the limit of {} bytes", path.string(), kMaxTextFileBytes);
+  return std::string(as_string_view(bytes).substr(0, *size_bytes));
+}
+
 Result<bool> FileSystem::rename_without_replacing(const std::filesystem::path& source,
                                                   const std::filesystem::path& destination) {
   const auto status = get_uncached_link_status(destination);

@@ -101,6 +101,8 @@ constexpr bool is_read_only(OpenMode mode) {
   return mode == OpenMode::kRead || mode == OpenMode::kReadUncached;
 }
 
+inline constexpr size_t kMaxTextFileBytes = size_t{1} << 20;
+
 class FileSystem {
  public:
   using PathGetter = std::function<std::filesystem::path(size_t index)>;
@@ -116,6 +118,9 @@ class FileSystem {
                                                               const std::filesystem::path& /*destination*/) {
     return open_file(path, mode);
   }
+
+  /// Reads a key or a configuration. Fails above kMaxTextFileBytes.
+  virtual Result<std::string> read_text_file(const std::filesystem::path& path);
 
   /// Returns nullopt if `path` does not exist.
   virtual Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) = 0;

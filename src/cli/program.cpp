@@ -8,10 +8,11 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/log.hpp"
 #include "cli/output.hpp"
 #include "config/command_error.hpp"
-#include "io/exception_text.hpp"
 #include "io/signal_receiver.hpp"
+#include "runtime/exception_text.hpp"
 
 namespace rankcast {
 namespace {
@@ -86,6 +87,10 @@ void configure_logging(const std::string& program_name) {
   spdlog::set_pattern("%^%l%$: %v");
   spdlog::set_level(spdlog::level::warn);
   spdlog::cfg::load_env_levels();
+  log_handler = [](LogLevel level, std::string_view message) {
+    constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
+    spdlog::log(kLevels.at(static_cast<size_t>(level)), message);
+  };
 }
 
 void run_command(const ProgramDefinition& program, std::span<char*> arguments) {

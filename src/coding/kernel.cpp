@@ -1,9 +1,8 @@
 #include "coding/kernel.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <cstdlib>
 
+#include "base/log.hpp"
 #include "coding/kernel_variants.hpp"
 
 namespace rankcast {
@@ -17,8 +16,9 @@ CodingKernel select_kernel() {
   }
   const auto kernel = std::ranges::find(kernels, std::string_view(name), &CodingKernel::name);
   if (kernel == kernels.end()) {
-    spdlog::warn("RANKCAST_CODING_KERNEL={} is not a kernel that this CPU supports; using {}", name,
-                 kernels.front().name);
+    log_message(LogLevel::kWarning,
+                "RANKCAST_CODING_KERNEL={} is not a kernel that this CPU supports; using {}", name,
+                kernels.front().name);
     return kernels.front();
   }
   return *kernel;

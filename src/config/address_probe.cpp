@@ -3,10 +3,10 @@
 #include <poll.h>
 
 #include "face/secure/handshake.hpp"
-#include "io/address_resolution.hpp"
 #include "io/native_address.hpp"
 #include "io/system.hpp"
 #include "io/udp_socket.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

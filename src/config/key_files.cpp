@@ -1,20 +1,18 @@
 #include "config/key_files.hpp"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.hpp"
 #include "content/name.hpp"
-#include "io/posix_file_system.hpp"
-#include "io/system.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast {
 namespace {
 
 template <class Parser>
 std::invoke_result_t<Parser, std::string_view> load_key(const std::filesystem::path& path, Parser parse_key) {
-  const Result<std::string> text = read_text_file(path);
+  const Result<std::string> text = get_platform().get_file_system().read_text_file(path);
   if (!text) return make_error(ErrorCode::kInvalidArgument, "{}", text.error().message);
   auto key = parse_key(*text);
-  if (!key) return make_error(ErrorCode::kInvalidArgument, "{}: {}", path.native(), key.error().message);
+  if (!key) return make_error(ErrorCode::kInvalidArgument, "{}: {}", path.string(), key.error().message);
   return key;
 }
 
@@ -24,7 +22,8 @@ Result<Key> load_secret_key(const std::filesystem::path& path, Result<Key> (*par
   Result<Key> key = load_key(path, parse_key);
   std::error_code error;
   if (key && (std::filesystem::status(path, error).permissions() & perms::others_read) != perms::none) {
-    spdlog::warn("every user can read the secret key {}; restrict it with chmod 600", path.native());
+    log_message(LogLevel::kWarning, "every user can read the secret key {}; restrict it with chmod 600",
+                path.string());
   }
   return key;
 }
@@ -47,7 +46,7 @@ Result<IdentityPointer> load_identity(const std::filesystem::path& path, Role ro
   return make_error(
       ErrorCode::kInvalidArgument,
       "{}: the identity {} has the role {}; this command needs one from `rankcast enroll --role {}`",
-      path.native(), certificate.name, to_string(certificate.role), to_string(role));
+      path.string(), certificate.name, to_string(certificate.role), to_string(role));
 }
 
 Result<IdentityPointer> load_self_enrolled_identity(const std::filesystem::path& path, Role role) {
@@ -83,8 +82,8 @@ FaceTableOptions make_face_options(Role role, const IdentityPointer& identity) {
           .node_id = generate_node_id(),
           .identity = identity,
           .random_seed = generate_random_seed(),
-          .probe_clock = ProbeClock(std::chrono::system_clock::now().time_since_epoch() -
-                                    std::chrono::steady_clock::now().time_since_epoch())};
+          .probe_clock = ProbeClock(1us * static_cast<int64_t>(get_unix_timestamp()) -
+                                    get_current_time().time_since_epoch())};
 }
 
 }  // namespace rankcast

@@ -9,8 +9,8 @@
 #include "config/units.hpp"
 #include "daemon/daemon_config.hpp"
 #include "daemon/memory_limits.hpp"
-#include "io/address_resolution.hpp"
 #include "io/posix_file_system.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

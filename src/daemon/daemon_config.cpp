@@ -8,7 +8,7 @@
 #include "content/name.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "forwarder/router.hpp"
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

@@ -5,9 +5,9 @@
 
 #include "daemon/settings.hpp"
 #include "forwarder/router_options.hpp"
-#include "io/tls_context.hpp"
 #include "io/udp_socket.hpp"
 #include "origin/origin_options.hpp"
+#include "runtime/tls_context.hpp"
 
 namespace rankcast {
 

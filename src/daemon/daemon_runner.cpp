@@ -19,7 +19,7 @@
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"
 #include "io/tcp_connections.hpp"
-#include "io/thread_pool_executor.hpp"
+#include "runtime/thread_pool_executor.hpp"
 
 namespace rankcast {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/time.hpp"
 #include "config/address_probe.hpp"
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 

@@ -1,6 +1,6 @@
 #include "discovery/announcer.hpp"
 
-#include <spdlog/spdlog.h>
+#include "base/log.hpp"
 
 namespace rankcast {
 namespace {
@@ -56,8 +56,9 @@ void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neigh
 
 void Announcer::send_claim(TimePoint now, FaceId face_id) {
   if (unconfirmed_claim_count_++ == kClaimCountBeforeWarning) {
-    spdlog::warn("no neighbor reaches this router at --public-address {}, so no client is referred to it",
-                 claim_.address.to_string());
+    log_message(LogLevel::kWarning,
+                "no neighbor reaches this router at --public-address {}, so no client is referred to it",
+                claim_.address.to_string());
   }
   ++claim_.sequence_number;
   sign_claim(claim_, *faces_->get_options().identity);

@@ -1,1 +1,1 @@
-rankcast_add_library(io rankcast_base rankcast_content OpenSSL::SSL)
+rankcast_add_library(io rankcast_runtime)

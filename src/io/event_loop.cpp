@@ -1,11 +1,10 @@
 #include "io/event_loop.hpp"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include <deque>
-#include <list>
-#include <mutex>
 #include <thread>
 
 #include "io/input_moderator.hpp"
@@ -28,76 +27,39 @@ constexpr Duration kMaxSendBlockTime = 100ms;
 /// A flooded socket delays timers and the other sockets by at most this many batches.
 constexpr size_t kMaxReceiveBatchesPerPoll = 4;
 
-/// Bounds the final polls of run_node(). Closing 100,000 faces takes thousands of polls.
-constexpr Duration kMaxDrainTime = 2s;
-
 /// A node sees a longer wait in the socket as a late arrival, so that it detects a pause of its process. This
 /// also bounds the effect of a step of the system clock.
 constexpr Duration kMaxArrivalAge = 10ms;
 
 constexpr size_t kMaxEventCount = 64;
-constexpr Duration kMaxWaitTime = 1h;
 
 enum class EventSource : uint8_t { kWakeup, kSocket, kConnections, kWatch };
 
-/// The tasks that other threads post. A post makes a system call only if the loop is sleeping.
-class TaskQueue {
- public:
-  [[nodiscard]] int get_wakeup_descriptor() const { return wakeup_descriptor_.get(); }
-
-  /// An empty `task` only wakes the loop.
-  void push_task(EventLoop::Task task) {
-    // The write is inside the critical section because the task can lead to the destruction of the queue.
-    const std::scoped_lock lock(mutex_);
-    if (task) tasks_.push_back(std::move(task));
-    is_notified_ = true;
-    if (std::exchange(is_sleeping_, false)) ::eventfd_write(wakeup_descriptor_.get(), 1);
-  }
-
-  /// Returns false if the loop has been woken since take_tasks(), and must not sleep.
-  bool try_begin_sleep() {
-    const std::scoped_lock lock(mutex_);
-    is_sleeping_ = !is_notified_;
-    return is_sleeping_;
-  }
-
-  std::vector<EventLoop::Task> take_tasks() {
-    const std::scoped_lock lock(mutex_);
-    is_sleeping_ = false;
-    is_notified_ = false;
-    return std::exchange(tasks_, {});
-  }
-
- private:
-  FileDescriptor wakeup_descriptor_ = adopt_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
-  std::mutex mutex_;
-  std::vector<EventLoop::Task> tasks_;
-  bool is_sleeping_ = false;
-  bool is_notified_ = false;
-};
+/// Has the results of epoll_wait(). Linux before 5.11 and qemu-user lack epoll_pwait2().
+int wait_for_epoll(int descriptor, std::span<epoll_event, kMaxEventCount> events, Duration wait_time) {
+  const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
+  const int count = ::epoll_pwait2(descriptor, events.data(), kMaxEventCount, &timeout, nullptr);
+  if (count >= 0 || (errno != ENOSYS && errno != EINTR)) return count;
+  pollfd readable_event{.fd = descriptor, .events = POLLIN};
+  if (errno == ENOSYS) ::ppoll(&readable_event, 1, &timeout, nullptr);
+  // After SIGSTOP and SIGCONT, the queued datagrams must be handled before the timers that have expired.
+  return ::epoll_wait(descriptor, events.data(), kMaxEventCount, 0);
+}
 
 }  // namespace
 
 class EventLoop::Implementation final : private DatagramSink {
  public:
   // The eventfd is edge-triggered, so it never has to be read.
-  Implementation() {
-    register_descriptor(task_queue_.get_wakeup_descriptor(), EPOLLET, EventSource::kWakeup, 0);
+  explicit Implementation(EventLoop& loop) : loop_(&loop) {
+    register_descriptor(wakeup_descriptor_.get(), EPOLLET, EventSource::kWakeup, 0);
     register_descriptor(connections_.get_descriptor(), 0, EventSource::kConnections, 0);
   }
 
   TcpConnections* get_connections() override { return &connections_; }
 
-  uint16_t add_socket(UdpSocket socket) {
-    if (sockets_.size() > UINT16_MAX)
-      throw std::length_error("an event loop can open at most 65,536 sockets");
-    const auto socket_index = static_cast<uint16_t>(sockets_.size());
-    sockets_.emplace_back();
-    replace_socket(socket_index, std::move(socket));
-    return socket_index;
-  }
-
   void replace_socket(uint16_t socket_index, UdpSocket socket) {
+    if (socket_index == sockets_.size()) sockets_.emplace_back();
     close_socket(socket_index);
     register_descriptor(socket.get_descriptor(), 0, EventSource::kSocket, socket_index);
     send_batch_.set_socket(socket_index, socket.get_descriptor());
@@ -106,36 +68,45 @@ class EventLoop::Implementation final : private DatagramSink {
     sockets_[socket_index] = OpenSocket{std::move(socket)};
   }
 
-  void remove_socket(uint16_t socket_index) { closing_socket_indexes_.push_back(socket_index); }
-
   void watch_descriptor(int descriptor, Task task) {
     register_descriptor(descriptor, 0, EventSource::kWatch, watch_tasks_.size());
     watch_tasks_.push_back(std::move(task));
   }
 
-  void add_recurring_task(Duration first_delay, RecurringTask task) {
-    periodic_tasks_.push_back({.deadline = get_current_time() + first_delay, .task = std::move(task)});
+  void close_socket(uint16_t socket_index) {
+    std::optional<OpenSocket>& socket = sockets_.at(socket_index);
+    if (!socket) return;
+    closed_socket_overflow_count_ += socket->update_drop_count();
+    // close() alone leaves the registration in place while a forked child has a copy of the descriptor.
+    ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->udp.get_descriptor(), nullptr);
+    send_batch_.set_socket(socket_index, -1);
+    connections_.set_local_link(socket_index, std::nullopt);
+    socket.reset();
   }
 
-  void post_task(Task task) { task_queue_.push_task(std::move(task)); }
-
-  void request_stop() {
-    post_task([this](TimePoint /*now*/) { is_stopping_ = true; });
+  TimePoint poll_node(Node& node, TimePoint now) {
+    node_time_ = now;
+    if (send_batch_.is_blocked()) send_batch_.flush();
+    const uint64_t sent_count = send_batch_.get_counters().datagrams;
+    if (std::exchange(sent_count_, sent_count) != sent_count || !send_batch_.is_blocked())
+      send_progress_time_ = now;
+    is_socket_stalled_ = now > send_progress_time_ + kMaxSendBlockTime;
+    TimePoint deadline = node.poll(now, *this);
+    const bool has_deferred_work = is_blocked();
+    send_batch_.flush();
+    if (has_deferred_work || is_blocked()) deadline = std::min(deadline, now + kSendRetryInterval);
+    return std::min(deadline, connections_.flush(now));
   }
 
-  void run_node(Node& node, const std::function<bool()>& is_finished) {
-    while (true) {
-      const TimePoint deadline = poll_node(node, get_current_time());
-      if (std::exchange(is_stopping_, false) || (is_finished && is_finished())) break;
-      defer_input(node, deadline);
-      for (const epoll_event& event : wait_for_events(deadline)) handle_event(node, event.data.u64);
-      for (const Task& task : task_queue_.take_tasks()) task(get_current_time());
-      run_periodic_tasks();
-    }
-    TimePoint now = get_current_time();
-    const TimePoint drain_deadline = now + kMaxDrainTime;
-    while (poll_node(node, now) <= now && now < drain_deadline) now = get_current_time();
+  void handle_input(Node& node, TimePoint deadline) {
+    defer_input(node, deadline);
+    const int count = wait_for_epoll(epoll_descriptor_.get(), events_, loop_->begin_wait(deadline));
+    throw_if_failed(count, "epoll_pwait2");
+    for (const epoll_event& event : std::span(events_).first(static_cast<size_t>(count)))
+      handle_event(node, event.data.u64);
   }
+
+  void interrupt_wait() { ::eventfd_write(wakeup_descriptor_.get(), 1); }
 
   void collect_metrics(MetricList& metrics) {
     const SendCounters& sent = send_batch_.get_counters();
@@ -163,11 +134,6 @@ class EventLoop::Implementation final : private DatagramSink {
     uint64_t update_drop_count() { return overflow_counter.update_drop_count(udp); }
   };
 
-  struct PeriodicTask {
-    TimePoint deadline;
-    RecurringTask task;
-  };
-
   static void add_traffic_metrics(MetricList& metrics, const std::string& direction, const auto& counters) {
     const std::map<std::string, std::string> labels{{"direction", direction}};
     metrics.add_counter("rankcast_udp_datagrams_total", "UDP datagrams.", counters.datagrams, labels);
@@ -189,51 +155,10 @@ class EventLoop::Implementation final : private DatagramSink {
 
   [[nodiscard]] bool is_blocked() const override { return send_batch_.is_blocked() && !is_socket_stalled_; }
 
-  TimePoint poll_node(Node& node, TimePoint now) {
-    node_time_ = now;
-    if (send_batch_.is_blocked()) send_batch_.flush();
-    const uint64_t sent_count = send_batch_.get_counters().datagrams;
-    if (std::exchange(sent_count_, sent_count) != sent_count || !send_batch_.is_blocked())
-      send_progress_time_ = now;
-    is_socket_stalled_ = now > send_progress_time_ + kMaxSendBlockTime;
-    TimePoint deadline = node.poll(now, *this);
-    const bool has_deferred_work = is_blocked();
-    send_batch_.flush();
-    if (has_deferred_work || is_blocked()) deadline = std::min(deadline, now + kSendRetryInterval);
-    for (const uint16_t socket_index : closing_socket_indexes_) close_socket(socket_index);
-    closing_socket_indexes_.clear();
-    return std::min(deadline, connections_.flush(now));
-  }
-
-  void close_socket(uint16_t socket_index) {
-    std::optional<OpenSocket>& socket = sockets_.at(socket_index);
-    if (!socket) return;
-    closed_socket_overflow_count_ += socket->update_drop_count();
-    // close() alone leaves the registration in place while a forked child has a copy of the descriptor.
-    ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->udp.get_descriptor(), nullptr);
-    send_batch_.set_socket(socket_index, -1);
-    connections_.set_local_link(socket_index, std::nullopt);
-    socket.reset();
-  }
-
   void defer_input(const Node& node, TimePoint deadline) {
     if (std::exchange(has_unread_datagrams_, false)) return;
     const TimePoint now = get_current_time();
     std::this_thread::sleep_for(input_moderator_.get_delay(now, deadline, node.get_max_input_delay()));
-  }
-
-  std::span<const epoll_event> wait_for_events(TimePoint deadline) {
-    for (const PeriodicTask& periodic : periodic_tasks_) deadline = std::min(deadline, periodic.deadline);
-    const TimePoint now = get_current_time();
-    const bool can_sleep = deadline > now && task_queue_.try_begin_sleep();
-    const Duration wait_time = can_sleep ? std::min(deadline - now, kMaxWaitTime) : Duration::zero();
-    const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
-    int count = ::epoll_pwait2(epoll_descriptor_.get(), events_.data(), kMaxEventCount, &timeout, nullptr);
-    // After SIGSTOP and SIGCONT, the queued datagrams must be handled before the timers that have expired.
-    if (count < 0 && errno == EINTR)
-      count = ::epoll_wait(epoll_descriptor_.get(), events_.data(), kMaxEventCount, 0);
-    throw_if_failed(count, "epoll_pwait2");
-    return std::span(events_).first(static_cast<size_t>(count));
   }
 
   void handle_event(Node& node, uint64_t event_data) {
@@ -276,22 +201,13 @@ class EventLoop::Implementation final : private DatagramSink {
     input_moderator_.count_input(now, messages.size(), size_bytes);
   }
 
-  void run_periodic_tasks() {
-    for (PeriodicTask& periodic : periodic_tasks_) {
-      const TimePoint now = get_current_time();
-      if (now < periodic.deadline) continue;
-      periodic.deadline = now + periodic.task(now);
-    }
-  }
-
+  EventLoop* loop_;
   FileDescriptor epoll_descriptor_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
-  TaskQueue task_queue_;
+  FileDescriptor wakeup_descriptor_ = adopt_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
   std::array<epoll_event, kMaxEventCount> events_{};
   std::vector<std::optional<OpenSocket>> sockets_;
-  std::vector<uint16_t> closing_socket_indexes_;
   uint64_t closed_socket_overflow_count_ = 0;
   std::deque<Task> watch_tasks_;  // A running task can add another, so elements must not move.
-  std::list<PeriodicTask> periodic_tasks_;
   SendBatch send_batch_;
   uint64_t sent_count_ = 0;
   TimePoint send_progress_time_;
@@ -300,19 +216,19 @@ class EventLoop::Implementation final : private DatagramSink {
   InputModerator input_moderator_;
   TimePoint node_time_;  // The latest time that the node has seen.
   TcpConnections connections_;
-  bool is_stopping_ = false;
   bool has_unread_datagrams_ = false;
 };
 
-EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
+EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>(*this)) {}
 EventLoop::~EventLoop() = default;
 
-uint16_t EventLoop::add_socket(UdpSocket socket) { return implementation_->add_socket(std::move(socket)); }
 TcpConnections& EventLoop::get_tcp_connections() { return *implementation_->get_connections(); }
-void EventLoop::remove_socket(uint16_t socket_index) { implementation_->remove_socket(socket_index); }
-void EventLoop::post_task(Task task) { implementation_->post_task(std::move(task)); }
-void EventLoop::wake_node() { implementation_->post_task({}); }
-void EventLoop::request_stop() { implementation_->request_stop(); }
+TimePoint EventLoop::poll_node(Node& node, TimePoint now) { return implementation_->poll_node(node, now); }
+void EventLoop::handle_input(Node& node, TimePoint deadline) {
+  implementation_->handle_input(node, deadline);
+}
+void EventLoop::interrupt_wait() { implementation_->interrupt_wait(); }
+void EventLoop::close_socket(uint16_t socket_index) { implementation_->close_socket(socket_index); }
 void EventLoop::collect_metrics(MetricList& metrics) const { implementation_->collect_metrics(metrics); }
 
 void EventLoop::replace_socket(uint16_t socket_index, UdpSocket socket) {
@@ -323,19 +239,23 @@ void EventLoop::watch_descriptor(int descriptor, Task task) {
   implementation_->watch_descriptor(descriptor, std::move(task));
 }
 
-void EventLoop::add_periodic_task(Duration interval, Task task) {
-  add_recurring_task(interval, [interval, task = std::move(task)](TimePoint now) {
-    task(now);
-    return interval;
-  });
+uint16_t EventLoop::add_socket(UdpSocket socket) {
+  const uint16_t socket_index = allocate_socket_index();
+  replace_socket(socket_index, std::move(socket));
+  return socket_index;
 }
 
-void EventLoop::add_recurring_task(Duration first_delay, RecurringTask task) {
-  implementation_->add_recurring_task(first_delay, std::move(task));
+Result<uint16_t> EventLoop::open_socket(const LocalLink& link, std::optional<uint16_t> replaced_index) {
+  auto socket =
+      UdpSocket::open({.local_address = {link.source_address}, .interface_name = link.interface_name});
+  RANKCAST_RETURN_IF_ERROR(socket);
+  if (!replaced_index) return add_socket(std::move(*socket));
+  replace_socket(*replaced_index, std::move(*socket));
+  return *replaced_index;
 }
 
-void EventLoop::run_node(Node& node, const std::function<bool()>& is_finished) {
-  implementation_->run_node(node, is_finished);
+void EventLoop::set_server_name(const SocketAddress& remote, std::string_view host_and_port) {
+  get_tcp_connections().set_server_name(remote, host_and_port);
 }
 
 }  // namespace rankcast

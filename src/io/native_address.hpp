@@ -1,7 +1,13 @@
-// Conversions between SocketAddress and the kernel's address structures.
+// Conversions between SocketAddress and the address structures of BSD sockets. The Windows platform also uses
+// them.
 #pragma once
 
-#include <netinet/in.h>
+#ifdef _WIN32
+#include <ws2tcpip.h>
+#else
+#include <arpa/inet.h>
+#include <netdb.h>
+#endif
 
 #include <bit>
 #include <cstring>

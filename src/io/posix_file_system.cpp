@@ -208,6 +208,10 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_replacement_file(const Path&
   return open_posix_file(path, mode, sync_support_, O_NOFOLLOW, permissions);
 }
 
+Result<std::string> PosixFileSystem::read_text_file(const Path& path) {
+  return rankcast::read_text_file(path);
+}
+
 Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) {
   struct stat status{};
   if (::stat(get_directory_path(path).c_str(), &status) == 0) return to_file_status(status);

@@ -16,6 +16,7 @@ class PosixFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) override;
   Result<std::shared_ptr<File>> open_replacement_file(const std::filesystem::path& path, OpenMode mode,
                                                       const std::filesystem::path& destination) override;
+  Result<std::string> read_text_file(const std::filesystem::path& path) override;
   Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
   Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) override;
   Result<std::optional<FileStatus>> get_uncached_link_status(const std::filesystem::path& path) override;
@@ -42,7 +43,7 @@ class PosixFileSystem final : public FileSystem {
 
 /// Reads a whole file or pipe, such as a key or a configuration file. Fails above `max_size_bytes`.
 Result<std::string> read_text_file(const std::filesystem::path& path,
-                                   size_t max_size_bytes = size_t{1} << 20);
+                                   size_t max_size_bytes = kMaxTextFileBytes);
 
 /// Writes `text` durably to a new file with the given permissions. Fails if `path` exists.
 Result<> create_text_file(const std::filesystem::path& path, std::string_view text,

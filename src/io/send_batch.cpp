@@ -1,11 +1,11 @@
 #include "io/send_batch.hpp"
 
 #include <netinet/udp.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
+#include "base/log.hpp"
 #include "base/result.hpp"
 
 namespace rankcast {
@@ -184,7 +184,8 @@ void SendBatch::handle_send_error(const Message& message, int error_number) {
   send_unsegmented(message);
   // An invalid destination also gives EINVAL, but fails without segmentation too.
   if (counters_.datagrams > initial_count && ++counters_.segmentation_fallbacks == 1) {
-    spdlog::warn(
+    log_message(
+        LogLevel::kWarning,
         "UDP segmentation offload failed for {} ({}); such destinations get single datagrams, which uses "
         "more CPU",
         message.path.remote.to_string(), std::generic_category().message(error_number));

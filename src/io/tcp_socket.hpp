@@ -1,17 +1,10 @@
 // Creates non-blocking TCP sockets. See journal/tcp-transport.md for their options.
 #pragma once
 
-#include "base/node.hpp"
-#include "base/result.hpp"
 #include "io/file_descriptor.hpp"
+#include "runtime/socket_driver.hpp"
 
 namespace rankcast {
-
-/// The local end of outgoing connections.
-struct LocalLink {
-  IpAddress source_address;    ///< A wildcard lets the kernel choose.
-  std::string interface_name;  ///< Empty lets the kernel choose.
-};
 
 /// Opens `count` listening sockets on one port. The kernel spreads connections over them. Fails if another
 /// socket, in any process, has the port.

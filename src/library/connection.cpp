@@ -11,16 +11,16 @@ constexpr Duration kWaitingProgressInterval = 1s;
 }  // namespace
 
 Connection::Connection(std::vector<Path> paths) : paths_(std::move(paths)) {
-  loop_.add_recurring_task(kProgressInterval, [this](TimePoint /*now*/) {
+  loop_->add_recurring_task(kProgressInterval, [this](TimePoint /*now*/) {
     if (report_progress_) report_progress_();
     return node_->get_resolution().is_waiting ? kWaitingProgressInterval : kProgressInterval;
   });
 }
 
 Connection::~Connection() {
-  if (!idle_thread_.joinable()) return;
-  loop_.post_task([this](TimePoint /*now*/) { node_->close_connection(); });
-  idle_thread_.join();
+  if (!idle_thread_) return;
+  loop_->post_task([this](TimePoint /*now*/) { node_->close_connection(); });
+  idle_thread_.reset();
 }
 
 void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
@@ -29,7 +29,7 @@ void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
     return;
   }
   node_ = std::make_unique<FetchNode>(options, output);
-  connector_ = std::make_unique<PathConnector>(loop_, *node_);
+  connector_ = std::make_unique<PathConnector>(*loop_, *node_);
   // One missing interface is a link that can appear later. If all are missing, the configuration is wrong.
   Result<> result;
   bool has_socket = false;
@@ -42,7 +42,7 @@ void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
 
 void Connection::run_fetch(std::function<void()> report_progress) {
   report_progress_ = std::move(report_progress);
-  loop_.run_node(*node_, [this] { return node_->get_result().has_value(); });
+  loop_->run_node(*node_, [this] { return node_->get_result().has_value(); });
   report_progress_ = nullptr;
   connector_->remember_routers();
 }
@@ -58,9 +58,10 @@ void Connection::remove_path(PathIndex index) {
 }
 
 void Connection::start_idle_thread() {
-  idle_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+  is_idle_ = true;
+  idle_thread_ = get_platform().start_thread("rankcast-idle", [this] {
     try {
-      loop_.run_node(*node_, [&] { return stop_token.stop_requested() || node_->is_connection_closed(); });
+      loop_->run_node(*node_, [this] { return !is_idle_ || node_->is_connection_closed(); });
     } catch (const std::exception&) {
       is_reusable_ = false;  // The next fetch opens a new connection, and reports the error if it persists.
     }
@@ -68,9 +69,9 @@ void Connection::start_idle_thread() {
 }
 
 void Connection::stop_idle_thread() {
-  idle_thread_.request_stop();
-  loop_.wake_node();
-  idle_thread_.join();
+  is_idle_ = false;
+  loop_->wake_node();
+  idle_thread_.reset();
 }
 
 }  // namespace rankcast::client

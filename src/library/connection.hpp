@@ -3,9 +3,9 @@
 #pragma once
 
 #include <atomic>
-#include <thread>
 
 #include "library/path_connector.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast::client {
 
@@ -35,19 +35,20 @@ class Connection {
   /// Returns false if the paths are no longer those of get_paths(), or if the loop has failed.
   [[nodiscard]] bool is_reusable() const { return is_reusable_; }
   [[nodiscard]] const std::vector<Path>& get_paths() const { return paths_; }
-  [[nodiscard]] EventLoop& get_loop() { return loop_; }
+  [[nodiscard]] NodeLoop& get_loop() { return *loop_; }
 
   /// Requires start_fetch().
   [[nodiscard]] FetchNode& get_node() const { return *node_; }
 
  private:
   std::vector<Path> paths_;
-  EventLoop loop_;
+  std::unique_ptr<NodeLoop> loop_ = get_platform().make_node_loop();
   std::unique_ptr<FetchNode> node_;
   std::unique_ptr<PathConnector> connector_;
   std::function<void()> report_progress_;
   std::atomic<bool> is_reusable_ = true;
-  std::jthread idle_thread_;
+  std::atomic<bool> is_idle_ = false;
+  std::unique_ptr<Thread> idle_thread_;
 };
 
 }  // namespace rankcast::client

@@ -1,16 +1,14 @@
 // Runs a FetchSession on its own thread. Calls from other threads become tasks of its event loop.
 #include "rankcast/fetch.hpp"
 
-#include <csignal>
 #include <future>
-#include <thread>
 
-#include "io/exception_text.hpp"
 #include "library/connection_pool.hpp"
 #include "library/exception.hpp"
 #include "library/fetch_session.hpp"
 #include "library/interface_paths.hpp"
 #include "library/path_syntax.hpp"
+#include "runtime/exception_text.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -24,15 +22,6 @@ void validate_path_count(size_t path_count) {
   check_argument(path_count <= kMaxPathCount, "a fetch can have at most {} paths", kMaxPathCount);
 }
 
-/// A write above the file size limit then fails, instead of ending the application. Disk threads inherit the
-/// mask.
-void block_file_size_signal() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGXFSZ);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
-
 }  // namespace
 
 class Fetch::Implementation {
@@ -40,7 +29,7 @@ class Fetch::Implementation {
   /// `pool` may be null.
   Implementation(const std::shared_ptr<ConnectionPool>& pool, Options options)
       : options_(std::move(options)),
-        interface_paths_(options_.paths, [] { return list_network_interfaces(); }),
+        interface_paths_(options_.paths, [] { return get_platform().list_network_interfaces(); }),
         pool_(pool),
         path_count_(options_.paths.size()) {
     validate_path_count(path_count_);
@@ -49,7 +38,7 @@ class Fetch::Implementation {
     session_ =
         std::make_shared<FetchSession>(*connection_, options_, pool ? ConnectionPool::kKeepAliveTime : 0s);
     progress_ = session_->get_progress();
-    thread_ = std::thread([this] { run_thread(); });
+    thread_ = get_platform().start_thread("rankcast-fetch", [this] { run_thread(); });
   }
 
   /// Runs `command` on the fetch's thread, unless the fetch has ended.
@@ -81,7 +70,6 @@ class Fetch::Implementation {
   friend class Fetch;
 
   void run_thread() {
-    block_file_size_signal();
     Outcome outcome;
     try {
       outcome = session_->run_fetch([this] {
@@ -137,7 +125,7 @@ class Fetch::Implementation {
   Progress progress_;
   size_t path_count_;
 
-  std::thread thread_;
+  std::unique_ptr<Thread> thread_;
 };
 
 Client::Client() : pool_(std::make_shared<ConnectionPool>()) {}
@@ -154,7 +142,7 @@ Fetch::Fetch(const std::shared_ptr<ConnectionPool>& pool, Options options) try
 
 Fetch::~Fetch() {
   cancel_transfer();
-  implementation_->thread_.join();  // The callbacks may use this object until they return.
+  implementation_->thread_.reset();  // The callbacks may use this object until they return.
 }
 
 size_t Fetch::add_path(const Path& path) { return implementation_->add_path(path); }

@@ -2,10 +2,8 @@
 #pragma once
 
 #include "client/file_output.hpp"
-#include "io/posix_file_system.hpp"
-#include "io/system.hpp"
-#include "io/thread_pool_executor.hpp"
 #include "library/connection.hpp"
+#include "runtime/thread_pool_executor.hpp"
 #include "update/verifying_output.hpp"
 
 namespace rankcast::client {
@@ -35,7 +33,7 @@ class FetchSession {
 
   TimePoint start_time_ = get_current_time();
   Connection* connection_;
-  PosixFileSystem file_system_{SyncSupport::kOptional};
+  FileSystem& file_system_ = get_platform().get_file_system();
   ThreadPoolExecutor executor_;
   VerificationReport verification_;
   std::vector<std::string> displaced_paths_;

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "io/network_interfaces.hpp"
 #include "rankcast/fetch.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast::client {
 

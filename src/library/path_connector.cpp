@@ -1,16 +1,12 @@
 #include "library/path_connector.hpp"
 
-#include <net/if.h>
-
 #include <ranges>
-#include <thread>
+#include <utility>
 
-#include "io/address_resolution.hpp"
-#include "io/routing_tables.hpp"
-#include "io/system.hpp"
-#include "io/tcp_connections.hpp"
 #include "library/path_syntax.hpp"
 #include "library/router_cache.hpp"
+#include "runtime/address_resolution.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -36,12 +32,12 @@ IpAddress select_source_address(const Path& path, const std::vector<std::vector<
       addresses.begin() == addresses.end() ||
       std::ranges::any_of(addresses, [](const SocketAddress& address) { return address.ip.is_ipv4(); });
   if (path.interface_name.empty() || !may_use_ipv4) return {};
-  return find_policy_source_address(path.interface_name).value_or(IpAddress{});
+  return get_platform().find_source_address(path.interface_name).value_or(IpAddress{});
 }
 
 }  // namespace
 
-PathConnector::PathConnector(EventLoop& loop, FetchNode& node) : loop_(&loop), node_(&node) {
+PathConnector::PathConnector(NodeLoop& loop, FetchNode& node) : loop_(&loop), node_(&node) {
   owner_->connector = this;
   loop.add_periodic_task(kRetryInterval, [this](TimePoint now) {
     for (PathIndex index = 0; index < connections_.size(); ++index) {
@@ -75,7 +71,8 @@ void PathConnector::remove_path(PathIndex index) {
 Result<> PathConnector::update_connection(TimePoint now, PathIndex index) {
   Connection& connection = connections_[index];
   const std::string& interface_name = connection.path.interface_name;
-  const unsigned interface_index = interface_name.empty() ? 0 : if_nametoindex(interface_name.c_str());
+  const unsigned interface_index =
+      interface_name.empty() ? 0 : get_platform().get_interface_index(interface_name);
   if (std::exchange(connection.interface_index, interface_index) != interface_index) close_socket(index);
   if (!connection.socket_index) {
     if (auto result = open_socket(index); !result) {
@@ -107,13 +104,10 @@ void PathConnector::update_source_port(TimePoint now, PathIndex index) {
 Result<> PathConnector::open_socket(PathIndex index) {
   Connection& connection = connections_[index];
   const IpAddress source = select_source_address(connection.path, connection.addresses);
-  auto socket =
-      UdpSocket::open({.local_address = {source}, .interface_name = connection.path.interface_name});
-  RANKCAST_RETURN_IF_ERROR(socket);
-  if (connection.socket_index) {
-    loop_->replace_socket(*connection.socket_index, std::move(*socket));
-  } else {
-    connection.socket_index = loop_->add_socket(std::move(*socket));
+  const Result<uint16_t> socket_index =
+      loop_->open_socket({source, connection.path.interface_name}, connection.socket_index);
+  RANKCAST_RETURN_IF_ERROR(socket_index);
+  if (!std::exchange(connection.socket_index, *socket_index)) {
     connection.needs_lookup = true;
     connection.lookup_time = TimePoint::min();
     if (!connection.path.is_pinned) connection.remembered_routers = load_remembered_routers(connection.path);
@@ -161,7 +155,7 @@ void PathConnector::start_lookup(PathIndex index) {
     }
   };
   try {
-    std::thread(std::move(run_lookup)).detach();
+    get_platform().start_thread("rankcast-dns", std::move(run_lookup))->detach();
   } catch (const std::system_error& error) {
     apply_lookup(
         index, {make_error(ErrorCode::kOther, "cannot start a thread for the DNS lookup: {}", error.what())});
@@ -178,7 +172,7 @@ void PathConnector::apply_lookup(PathIndex index, const LookupResult& result) {
     if (result[router_index]) {
       connection.addresses[router_index] = *result[router_index];
       for (const SocketAddress& address : *result[router_index])
-        loop_->get_tcp_connections().set_server_name(address, connection.path.routers[router_index]);
+        loop_->set_server_name(address, connection.path.routers[router_index]);
     } else {
       connection.needs_lookup = true;
       error_message = result[router_index].error().message;

@@ -5,14 +5,14 @@
 #include <mutex>
 
 #include "client/fetch_node.hpp"
-#include "io/event_loop.hpp"
 #include "rankcast/fetch.hpp"
+#include "runtime/node_loop.hpp"
 
 namespace rankcast::client {
 
 class PathConnector {
  public:
-  PathConnector(EventLoop& loop, FetchNode& node);
+  PathConnector(NodeLoop& loop, FetchNode& node);
   PathConnector(const PathConnector&) = delete;
   PathConnector& operator=(const PathConnector&) = delete;
   ~PathConnector();
@@ -58,7 +58,7 @@ class PathConnector {
   void start_lookup(PathIndex index);
   void apply_lookup(PathIndex index, const LookupResult& result);
 
-  EventLoop* loop_;
+  NodeLoop* loop_;
   FetchNode* node_;
   std::vector<Connection> connections_;
   std::shared_ptr<SharedOwner> owner_ = std::make_shared<SharedOwner>();

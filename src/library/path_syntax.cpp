@@ -6,8 +6,8 @@
 
 #include "config/units.hpp"
 #include "content/name.hpp"
-#include "io/address_resolution.hpp"
 #include "library/exception.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast::client {
 namespace {

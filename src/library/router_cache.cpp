@@ -2,12 +2,10 @@
 
 #include <fmt/ranges.h>
 
-#include <fstream>
 #include <sstream>
 
-#include "io/address_resolution.hpp"
-#include "io/posix_file_system.hpp"
-#include "io/system.hpp"
+#include "runtime/address_resolution.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -28,10 +26,11 @@ std::string get_cache_key(const Path& path) {
 /// Returns nullopt if the file has other contents. A power loss can leave it empty.
 std::optional<std::vector<CacheEntry>> read_cache_entries(const std::filesystem::path& file_path) {
   std::vector<CacheEntry> entries;
-  std::error_code error;
-  if (!std::filesystem::exists(file_path, error)) return entries;
-  if (!std::filesystem::is_regular_file(file_path, error)) return std::nullopt;
-  const Result<std::string> text = read_text_file(file_path);
+  FileSystem& file_system = get_platform().get_file_system();
+  const std::optional<FileStatus> status = file_system.get_status(file_path).value_or(std::nullopt);
+  if (!status) return entries;
+  if (!status->is_regular_file) return std::nullopt;
+  const Result<std::string> text = file_system.read_text_file(file_path);
   if (text == "") return entries;
   if (!text || !text->starts_with(kCacheHeader)) return std::nullopt;
   std::istringstream stream(text->substr(kCacheHeader.size()));
@@ -56,20 +55,22 @@ std::vector<SocketAddress> load_remembered_routers(const Path& path) {
 void store_remembered_routers(const Path& path, const std::vector<SocketAddress>& routers) {
   const std::optional<std::vector<CacheEntry>> entries = read_cache_entries(path.router_cache_path);
   if (!entries) return;
-  std::error_code error;
-  std::filesystem::create_directories(path.router_cache_path.parent_path(), error);
-  const std::string temporary_path =
-      fmt::format("{}.{:016x}", path.router_cache_path.native(), static_cast<uint64_t>(generate_node_id()));
-  std::ofstream file(temporary_path);
-  file << kCacheHeader;
+  std::string text(kCacheHeader);
   for (const SocketAddress& router : routers)
-    file << get_cache_key(path) << ' ' << router.to_string() << '\n';
+    text += fmt::format("{} {}\n", get_cache_key(path), router.to_string());
   for (const auto& [key, router] : *entries) {
-    if (key != get_cache_key(path)) file << key << ' ' << router << '\n';
+    if (key != get_cache_key(path)) text += fmt::format("{} {}\n", key, router);
   }
-  file.close();
-  if (file) std::filesystem::rename(temporary_path, path.router_cache_path, error);
-  std::filesystem::remove(temporary_path, error);
+  // Other processes can write the same cache, and a sync would block the network thread.
+  const std::string temporary_path =
+      fmt::format("{}.{:016x}", path.router_cache_path.string(), static_cast<uint64_t>(generate_node_id()));
+  FileSystem& file_system = get_platform().get_file_system();
+  const Result<> result =
+      file_system.create_directories(path.router_cache_path.parent_path())
+          .and_then([&] { return file_system.open_file(temporary_path, OpenMode::kReadWriteOrCreate); })
+          .and_then([&](const auto& file) { return file->write_at(0, as_byte_span(text)); })
+          .and_then([&] { return file_system.rename_file(temporary_path, path.router_cache_path); });
+  if (!result) std::ignore = file_system.remove_file(temporary_path);
 }
 
 }  // namespace rankcast::client

@@ -6,8 +6,8 @@
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
-#include "io/thread_pool_executor.hpp"
 #include "publisher/publisher_node.hpp"
+#include "runtime/thread_pool_executor.hpp"
 
 namespace rankcast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "client/file_output.hpp"
 #include "config/key_files.hpp"
-#include "io/thread_pool_executor.hpp"
 #include "publishing/publisher_context.hpp"
+#include "runtime/thread_pool_executor.hpp"
 
 namespace rankcast {
 

@@ -7,9 +7,9 @@
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 #include "io/temporary_directory.hpp"
-#include "io/thread_pool_executor.hpp"
 #include "publisher/origin_sessions.hpp"
 #include "publishing/content_aliases.hpp"
+#include "runtime/thread_pool_executor.hpp"
 
 namespace rankcast {
 namespace {

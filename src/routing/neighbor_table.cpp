@@ -1,8 +1,8 @@
 #include "routing/neighbor_table.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
+
+#include "base/log.hpp"
 
 namespace rankcast {
 namespace {
@@ -13,16 +13,16 @@ constexpr Duration kHandshakeCheckInterval = 1s;
 using NodeKey = std::pair<NodeId, std::string_view>;
 NodeKey get_node_key(const Neighbor& neighbor) { return {neighbor.node_id, neighbor.name}; }
 
-void log_neighbor_event(const FaceTable& faces, spdlog::level::level_enum level, const Neighbor& neighbor,
+void log_neighbor_event(const FaceTable& faces, LogLevel level, const Neighbor& neighbor,
                         std::string_view state) {
   // A publisher can run inside another program, whose default logger writes to stdout.
-  if (faces.get_options().role == Role::kPublisher) level = spdlog::level::debug;
-  spdlog::log(level, "{} {} is {}", to_string(neighbor.role), neighbor.address.to_string(), state);
+  if (faces.get_options().role == Role::kPublisher) level = LogLevel::kDebug;
+  log_message(level, "{} {} is {}", to_string(neighbor.role), neighbor.address.to_string(), state);
 }
 
 void set_neighbor_state(const FaceTable& faces, Neighbor& neighbor, NeighborState state) {
   if (std::exchange(neighbor.state, state) == state) return;
-  log_neighbor_event(faces, state == NeighborState::kQuarantined ? spdlog::level::warn : spdlog::level::info,
+  log_neighbor_event(faces, state == NeighborState::kQuarantined ? LogLevel::kWarning : LogLevel::kInfo,
                      neighbor, to_string(state));
 }
 
@@ -46,13 +46,13 @@ bool NeighborTable::add_face(FaceId face_id) {
                          .role = face->remote_role,
                          .address = face->path.remote,
                          .name = face->remote_certificate->name};
-  log_neighbor_event(*faces_, spdlog::level::info, neighbors_[face_id], "connected");
+  log_neighbor_event(*faces_, LogLevel::kInfo, neighbors_[face_id], "connected");
   return true;
 }
 
 void NeighborTable::remove_face(FaceId face_id) {
   if (const auto node = neighbors_.extract(face_id))
-    log_neighbor_event(*faces_, spdlog::level::info, node.mapped(), "disconnected");
+    log_neighbor_event(*faces_, LogLevel::kInfo, node.mapped(), "disconnected");
 }
 
 void NeighborTable::quarantine_face(TimePoint now, FaceId face_id, TimePoint end_time) {
@@ -103,8 +103,8 @@ TimePoint NeighborTable::log_handshake_errors(TimePoint now) {
     if (face->handshake_error == HandshakeError::kNone) continue;
     failing_peers_.insert(address);
     if (logged_peers.contains(address)) continue;
-    spdlog::warn("cannot connect to --peer {}: {}", address.to_string(),
-                 describe_handshake_error(face->handshake_error));
+    log_message(LogLevel::kWarning, "cannot connect to --peer {}: {}", address.to_string(),
+                describe_handshake_error(face->handshake_error));
   }
   return deadline;
 }

@@ -1,6 +1,6 @@
 #include "routing/trust_exchange.hpp"
 
-#include <spdlog/spdlog.h>
+#include "base/log.hpp"
 
 namespace rankcast {
 
@@ -38,7 +38,8 @@ void TrustExchange::handle_revocation(const NodeRevocation& revocation) {
 }
 
 void TrustExchange::add_revocation(const NodeRevocation& revocation) {
-  if (faces_->get_options().role != Role::kPublisher) spdlog::info("the node {} is revoked", revocation.name);
+  if (faces_->get_options().role != Role::kPublisher)
+    log_message(LogLevel::kInfo, "the node {} is revoked", revocation.name);
   faces_->add_revocation(revocation);
   RouteUpdate retractions;
   for (const NodeId origin_id : origins_->remove_origins(revocation.name))

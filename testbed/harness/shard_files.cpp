@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "cli/output.hpp"
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 #include "testbed/record/record_json.hpp"
 
 namespace rankcast::testbed {

@@ -6,7 +6,7 @@
 #include "admin/admin_server.hpp"
 #include "admin/prometheus_format.hpp"
 #include "admin/status_format.hpp"
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 
 namespace rankcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "io/address_resolution.hpp"
+#include "runtime/address_resolution.hpp"
 
 #include <gtest/gtest.h>
 

@@ -7,9 +7,9 @@
 #include <numeric>
 #include <thread>
 
-#include "io/address_resolution.hpp"
 #include "io/system.hpp"
-#include "io/thread_pool_executor.hpp"
+#include "runtime/address_resolution.hpp"
+#include "runtime/thread_pool_executor.hpp"
 
 namespace rankcast {
 namespace {

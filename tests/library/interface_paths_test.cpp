@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 
+#include "io/network_interfaces.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/temporary_directory.hpp"
 #include "library/router_cache.hpp"

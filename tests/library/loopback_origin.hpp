@@ -5,9 +5,10 @@
 #include <thread>
 
 #include "config/key_files.hpp"
+#include "io/event_loop.hpp"
 #include "io/posix_file_system.hpp"
-#include "io/thread_pool_executor.hpp"
 #include "origin/origin_node.hpp"
+#include "runtime/thread_pool_executor.hpp"
 
 namespace rankcast {
 

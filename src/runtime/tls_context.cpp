@@ -1,4 +1,4 @@
-#include "io/tls_context.hpp"
+#include "runtime/tls_context.hpp"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>

@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "base/bytes.hpp"
-#include "io/file_descriptor.hpp"
-#include "io/tls_context.hpp"
+#include "runtime/socket_driver.hpp"
+#include "runtime/tls_context.hpp"
 
 namespace rankcast {
 
@@ -13,16 +13,11 @@ class TlsStream {
  public:
   static constexpr size_t kMaxRecordBytes = 16'384;
 
-  enum class Failure : uint8_t {
-    kDisconnected,
-    kProtocolError,
-    kOtherProtocol,  ///< The first byte does not start a TLS handshake. Nothing has been read from the
-                     ///< socket.
-  };
+  enum class Failure : uint8_t { kDisconnected, kProtocolError };
 
   /// The kind of `context` decides which side starts the handshake. A client sends `server_name` unless it is
   /// empty.
-  TlsStream(FileDescriptor descriptor, const TlsContext& context, const std::string& server_name);
+  TlsStream(std::unique_ptr<StreamSocket> socket, const TlsContext& context, const std::string& server_name);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 
@@ -35,14 +30,15 @@ class TlsStream {
   /// Sends as much as the socket accepts, with one system call. Returns false if the connection has failed.
   bool flush();
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] StreamSocket& get_socket() const { return *socket_; }
+  [[nodiscard]] bool has_started_handshake() const;
   [[nodiscard]] size_t get_backlog_bytes() const { return plaintext_.size() + ciphertext_.size(); }
 
   /// Returns whether flush() must be called again when the socket is writable.
   [[nodiscard]] bool is_blocked() const { return !ciphertext_.empty(); }
 
  private:
-  FileDescriptor descriptor_;
+  std::unique_ptr<StreamSocket> socket_;
   // Both are freed when they are empty, so that an idle connection has no buffer.
   Bytes plaintext_;
   Bytes ciphertext_;

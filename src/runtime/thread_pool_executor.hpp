@@ -1,11 +1,11 @@
-// The Executor of a Node that an EventLoop drives.
+// The Executor of a Node that a NodeLoop drives.
 #pragma once
 
 #include <memory>
 #include <vector>
 
 #include "base/executor.hpp"
-#include "io/event_loop.hpp"
+#include "runtime/node_loop.hpp"
 
 namespace rankcast {
 
@@ -13,20 +13,20 @@ class ThreadPoolExecutor final : public Executor {
  public:
   /// Queue i runs on thread (i mod thread_count), which starts with its first task. `loop` must outlive the
   /// executor.
-  ThreadPoolExecutor(EventLoop& loop, size_t thread_count);
+  ThreadPoolExecutor(NodeLoop& loop, size_t thread_count);
   ~ThreadPoolExecutor() override;
 
   void submit_task(size_t queue_index, std::function<void()> work,
                    std::function<void(TimePoint)> completion) override;
 
   /// Waits for the running tasks, and discards all other tasks and completions. Call it from the loop's
-  /// thread, or after EventLoop::run_node() has returned, and before the node is destroyed.
+  /// thread, or after NodeLoop::run_node() has returned, and before the node is destroyed.
   void stop_threads();
 
  private:
   class Worker;
 
-  EventLoop* loop_;
+  NodeLoop* loop_;
   std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>(false);  ///< Posted completions share it.
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -1,16 +1,11 @@
-#include "io/address_resolution.hpp"
-
-#include <arpa/inet.h>
-#include <netdb.h>
+#include "runtime/address_resolution.hpp"
 
 #include <algorithm>
 #include <charconv>
 #include <map>
-#include <memory>
 
 #include "content/name.hpp"
-#include "io/file_descriptor.hpp"
-#include "io/native_address.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast {
 namespace {
@@ -32,27 +27,14 @@ bool is_valid_host(std::string_view host) {
 }
 
 Result<std::vector<SocketAddress>> look_up_host(const HostAndPort& target) {
-  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
-  addrinfo* first_entry = nullptr;
-  if (const int status = ::getaddrinfo(target.host.c_str(), nullptr, &hints, &first_entry); status != 0) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", target.host, ::gai_strerror(status));
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> entries(first_entry, ::freeaddrinfo);
+  const Result<std::vector<IpAddress>> host_addresses = get_platform().look_up_host(target.host);
+  RANKCAST_RETURN_IF_ERROR(host_addresses);
   std::vector<SocketAddress> addresses;
-  for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
-    NativeAddress native;
-    std::memcpy(&native.storage, entry->ai_addr, std::min(entry->ai_addrlen, native.size_bytes));
-    const SocketAddress address{.ip = to_socket_address(native).ip, .port = target.port};
+  for (const IpAddress& ip : *host_addresses) {
+    const SocketAddress address{.ip = ip, .port = target.port};
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   }
   return addresses;
-}
-
-/// Connecting a UDP socket looks up the route and sends nothing.
-bool has_route(const SocketAddress& address) {
-  NativeAddress native = to_native_address(address);
-  const FileDescriptor descriptor(::socket(native.get()->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return descriptor.is_valid() && ::connect(descriptor.get(), native.get(), native.size_bytes) == 0;
 }
 
 /// With alternating IP versions, a broken one delays the other by one attempt, as in RFC 8305.
@@ -62,7 +44,8 @@ std::vector<SocketAddress> sort_addresses(const std::vector<SocketAddress>& addr
   size_t ipv6_count = 0;
   for (const SocketAddress& address : addresses) {
     const bool is_ipv6 = !address.ip.is_ipv4();
-    ordered_addresses[{!has_route(address), (is_ipv6 ? ipv6_count : ipv4_count)++, is_ipv6}] = address;
+    ordered_addresses[{!get_platform().has_route(address), (is_ipv6 ? ipv6_count : ipv4_count)++, is_ipv6}] =
+        address;
   }
   std::vector<SocketAddress> result;
   result.reserve(addresses.size());
@@ -86,16 +69,16 @@ Result<HostAndPort> parse_host_and_port(std::string_view text) {
   }
   HostAndPort result{.host = std::string(remove_brackets(host))};
   const std::string_view port = text.substr(colon_index + 1);
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), result.port);
-  if (error != std::errc{} || end != port.end()) return make_syntax_error("PORT must be from 0 to 65535");
+  const auto [end, error] = std::from_chars(port.data(), port.data() + port.size(), result.port);
+  if (error != std::errc{} || end != port.data() + port.size())
+    return make_syntax_error("PORT must be from 0 to 65535");
   return result;
 }
 
 Result<IpAddress> parse_ip_address(std::string_view text) {
   const std::string host(remove_brackets(trim_text(text)));
   if (host.find('\0') == std::string::npos) {
-    if (in_addr ipv4{}; ::inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return to_ip_address(ipv4);
-    if (in6_addr ipv6{}; ::inet_pton(AF_INET6, host.c_str(), &ipv6) == 1) return to_ip_address(ipv6);
+    if (const std::optional<IpAddress> address = get_platform().parse_ip_address(host)) return *address;
   }
   return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an IPv4 or IPv6 address", text);
 }

@@ -1,41 +1,70 @@
-#include "io/tls_stream.hpp"
+#include "runtime/tls_stream.hpp"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <sys/socket.h>
+
+#include <utility>
 
 #include "base/openssl_check.hpp"
 
 namespace rankcast {
 namespace {
 
+BIO_METHOD* make_bio_method(const char* name) {
+  BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, name);
+  check_openssl_call(method != nullptr);
+  BIO_meth_set_ctrl(method,
+                    [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+  return method;
+}
+
+BIO* make_bio(const BIO_METHOD* method, void* data) {
+  BIO* bio = BIO_new(method);
+  check_openssl_call(bio != nullptr);
+  BIO_set_data(bio, data);
+  return bio;
+}
+
 /// Returns a BIO that appends to `output`. A socket BIO would raise SIGPIPE, and make a system call per
 /// record.
 BIO* make_appending_bio(Bytes& output) {
   static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "append");
-    check_openssl_call(method != nullptr);
+    BIO_METHOD* method = make_bio_method("append");
     BIO_meth_set_write(method, [](BIO* bio, const char* data, int size_bytes) {
       Bytes& bytes = *static_cast<Bytes*>(BIO_get_data(bio));
       const ByteSpan input = as_byte_span({data, static_cast<size_t>(size_bytes)});
       bytes.insert(bytes.end(), input.begin(), input.end());
       return size_bytes;
     });
-    BIO_meth_set_ctrl(method,
-                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
     return method;
   }();
-  BIO* bio = BIO_new(kMethod);
-  check_openssl_call(bio != nullptr);
-  BIO_set_data(bio, &output);
-  return bio;
+  return make_bio(kMethod, &output);
+}
+
+BIO* make_receiving_bio(StreamSocket& socket) {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = make_bio_method("receive");
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int size_bytes) {
+      const std::optional<size_t> count =
+          static_cast<StreamSocket*>(BIO_get_data(bio))
+              ->receive_bytes({reinterpret_cast<uint8_t*>(data), static_cast<size_t>(size_bytes)});
+      BIO_clear_retry_flags(bio);
+      if (count != size_t{0}) return static_cast<int>(count.value_or(0));
+      BIO_set_retry_read(bio);
+      return -1;
+    });
+    return method;
+  }();
+  return make_bio(kMethod, &socket);
 }
 
 }  // namespace
 
-TlsStream::TlsStream(FileDescriptor descriptor, const TlsContext& context, const std::string& server_name)
-    : descriptor_(std::move(descriptor)), ssl_(SSL_new(context.get()), SSL_free) {
-  check_openssl_call(ssl_ && SSL_set_rfd(ssl_.get(), descriptor_.get()) == 1);
+TlsStream::TlsStream(std::unique_ptr<StreamSocket> socket, const TlsContext& context,
+                     const std::string& server_name)
+    : socket_(std::move(socket)), ssl_(SSL_new(context.get()), SSL_free) {
+  check_openssl_call(ssl_ != nullptr);
+  SSL_set0_rbio(ssl_.get(), make_receiving_bio(*socket_));
   SSL_set0_wbio(ssl_.get(), make_appending_bio(ciphertext_));
   if (SSL_is_server(ssl_.get()) == 1) {
     SSL_set_accept_state(ssl_.get());
@@ -47,12 +76,6 @@ TlsStream::TlsStream(FileDescriptor descriptor, const TlsContext& context, const
 }
 
 tl::expected<size_t, TlsStream::Failure> TlsStream::read_record(std::span<uint8_t, kMaxRecordBytes> buffer) {
-  if (SSL_in_before(ssl_.get()) == 1) {
-    uint8_t first_byte = 0;
-    const ssize_t count = ::recv(descriptor_.get(), &first_byte, 1, MSG_PEEK);
-    if (count < 0 && errno == EAGAIN) return 0;
-    if (count == 1 && first_byte != SSL3_RT_HANDSHAKE) return tl::unexpected(Failure::kOtherProtocol);
-  }
   ERR_clear_error();
   const int result = SSL_read(ssl_.get(), buffer.data(), buffer.size());
   if (result > 0) return static_cast<size_t>(result);
@@ -61,6 +84,8 @@ tl::expected<size_t, TlsStream::Failure> TlsStream::read_record(std::span<uint8_
   ERR_clear_error();
   return tl::unexpected(error == SSL_ERROR_SSL ? Failure::kProtocolError : Failure::kDisconnected);
 }
+
+bool TlsStream::has_started_handshake() const { return SSL_in_before(ssl_.get()) == 0; }
 
 bool TlsStream::flush() {
   if (!plaintext_.empty() && SSL_is_init_finished(ssl_.get()) == 1) {
@@ -74,9 +99,9 @@ bool TlsStream::flush() {
     }
   }
   if (ciphertext_.empty()) return true;
-  const ssize_t sent_bytes = ::send(descriptor_.get(), ciphertext_.data(), ciphertext_.size(), MSG_NOSIGNAL);
-  if (sent_bytes < 0) return errno == EAGAIN;
-  ciphertext_ = Bytes(ciphertext_.begin() + sent_bytes, ciphertext_.end());
+  const std::optional<size_t> sent_bytes = socket_->send_bytes(ciphertext_);
+  if (!sent_bytes) return false;
+  if (*sent_bytes > 0) ciphertext_ = Bytes(ciphertext_.begin() + *sent_bytes, ciphertext_.end());
   return true;
 }
 

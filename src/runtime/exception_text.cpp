@@ -1,4 +1,4 @@
-#include "io/exception_text.hpp"
+#include "runtime/exception_text.hpp"
 
 #include <system_error>
 

@@ -1,17 +1,23 @@
-#include "io/thread_pool_executor.hpp"
-
-#include <pthread.h>
+#include "runtime/thread_pool_executor.hpp"
 
 #include <condition_variable>
 #include <mutex>
 #include <queue>
-#include <thread>
+#include <utility>
+
+#include "runtime/platform.hpp"
 
 namespace rankcast {
 
 /// One thread that runs its tasks in order. The destructor waits only for the running task.
 class ThreadPoolExecutor::Worker {
  public:
+  ~Worker() {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    condition_.notify_one();
+  }
+
   void push_task(std::function<void()> task) {
     {
       const std::scoped_lock lock(mutex_);
@@ -22,25 +28,25 @@ class ThreadPoolExecutor::Worker {
 
  private:
   /// Returns an empty function once a stop is requested.
-  std::function<void()> wait_for_task(const std::stop_token& stop_token) {
+  std::function<void()> wait_for_task() {
     std::unique_lock lock(mutex_);
-    condition_.wait(lock, stop_token, [this] { return !tasks_.empty(); });
-    if (stop_token.stop_requested()) return {};
+    condition_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    if (is_stopping_) return {};
     std::function<void()> task = std::move(tasks_.front());
     tasks_.pop();
     return task;
   }
 
   std::mutex mutex_;
-  std::condition_variable_any condition_;
+  std::condition_variable condition_;
   std::queue<std::function<void()>> tasks_;
-  std::jthread thread_{[this](const std::stop_token& stop_token) {
-    ::pthread_setname_np(::pthread_self(), "rankcast-disk");
-    while (const std::function<void()> task = wait_for_task(stop_token)) task();
-  }};
+  bool is_stopping_ = false;
+  std::unique_ptr<Thread> thread_ = get_platform().start_thread("rankcast-disk", [this] {
+    while (const std::function<void()> task = wait_for_task()) task();
+  });
 };
 
-ThreadPoolExecutor::ThreadPoolExecutor(EventLoop& loop, size_t thread_count)
+ThreadPoolExecutor::ThreadPoolExecutor(NodeLoop& loop, size_t thread_count)
     : loop_(&loop), workers_(thread_count) {
   RANKCAST_ASSERT(thread_count > 0);
 }
@@ -52,8 +58,8 @@ void ThreadPoolExecutor::submit_task(size_t queue_index, std::function<void()> w
   if (*is_stopped_) return;
   std::unique_ptr<Worker>& worker = workers_[queue_index % workers_.size()];
   if (!worker) worker = std::make_unique<Worker>();
-  EventLoop::Task guarded_completion = [is_stopped = is_stopped_,
-                                        completion = std::move(completion)](TimePoint now) {
+  NodeLoop::Task guarded_completion = [is_stopped = is_stopped_,
+                                       completion = std::move(completion)](TimePoint now) {
     if (!*is_stopped && completion) completion(now);
   };
   worker->push_task(

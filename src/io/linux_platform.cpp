@@ -1,0 +1,90 @@
+// The Platform of Linux.
+#include <net/if.h>
+#include <netdb.h>
+#include <pthread.h>
+
+#include <csignal>
+
+#include "io/event_loop.hpp"
+#include "io/native_lookup.hpp"
+#include "io/network_interfaces.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/routing_tables.hpp"
+#include "runtime/standard_platform.hpp"
+
+namespace rankcast {
+namespace {
+
+/// A write above the file size limit then fails, instead of ending the application.
+void block_file_size_signal() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGXFSZ);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+class LinuxPlatform final : public StandardPlatform {
+ public:
+  Digest generate_random_seed() override {
+    Digest seed{};
+    throw_if_failed(::getentropy(seed.data(), seed.size()), "getentropy");
+    return seed;
+  }
+
+  std::unique_ptr<Thread> start_thread(const char* name, std::function<void()> function) override {
+    return StandardPlatform::start_thread(name, [name, function = std::move(function)] {
+      ::pthread_setname_np(::pthread_self(), name);
+      block_file_size_signal();
+      function();
+    });
+  }
+
+  FileSystem& get_file_system() override { return file_system_; }
+
+  Result<std::filesystem::path> resolve_path(const std::filesystem::path& path) override try {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+  } catch (const std::filesystem::filesystem_error& error) {
+    return make_error(ErrorCode::kIo, "cannot write {}: {}", path.string(), error.code().message());
+  }
+
+  std::unique_ptr<NodeLoop> make_node_loop() override { return std::make_unique<EventLoop>(); }
+
+  std::optional<IpAddress> parse_ip_address(const std::string& text) override {
+    return parse_native_address(text);
+  }
+
+  Result<std::vector<IpAddress>> look_up_host(const std::string& host) override {
+    return look_up_native_addresses(host, ::gai_strerror);
+  }
+
+  /// Connecting a UDP socket looks up the route and sends nothing.
+  bool has_route(const SocketAddress& address) override {
+    NativeAddress native = to_native_address(address);
+    const FileDescriptor descriptor(::socket(native.get()->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    return descriptor.is_valid() && ::connect(descriptor.get(), native.get(), native.size_bytes) == 0;
+  }
+
+  std::vector<NetworkInterface> list_network_interfaces() override {
+    return rankcast::list_network_interfaces();
+  }
+
+  unsigned get_interface_index(const std::string& interface_name) override {
+    return ::if_nametoindex(interface_name.c_str());
+  }
+
+  std::optional<IpAddress> find_source_address(const std::string& interface_name) override {
+    return find_policy_source_address(interface_name);
+  }
+
+ private:
+  PosixFileSystem file_system_{SyncSupport::kOptional};
+};
+
+}  // namespace
+
+Platform& get_platform() {
+  static auto* const platform = new LinuxPlatform;
+  return *platform;
+}
+
+}  // namespace rankcast

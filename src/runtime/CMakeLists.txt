@@ -1,0 +1,2 @@
+# The platform defines get_platform(), and builds on the classes of this directory.
+rankcast_add_library(runtime rankcast_content OpenSSL::SSL ${RANKCAST_PLATFORM_TARGET})
