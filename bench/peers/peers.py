@@ -50,7 +50,7 @@ class Content:
     def start_origin(self, namespace: Namespace, address: str, store_directory: Path) -> None:
         read_line(namespace.start_process(
             [self.binary_path, "origin", "--listen", address, "--store", store_directory, self.trust_option,
-             self.network_key_option]))
+             self.network_key_option, f"--origin-count={len(ORIGIN_ADDRESSES)}"]))
 
 
 @dataclasses.dataclass

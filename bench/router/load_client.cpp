@@ -40,15 +40,23 @@ TimePoint LoadClient::poll(TimePoint now, DatagramSink& sink) {
     remaining_generation_count_ = end_index_ - next_index_;
     consumer_.request_range(options_->manifest, std::exchange(next_index_, 0), end_index_);
   }
+  if (options_->verifies_generations) update_received_bytes();
   const TimePoint consumer_deadline = consumer_.poll(now);
   const bool needs_range =
       options_->verifies_generations && remaining_generation_count_ == 0 && !is_finished_;
   return std::min(needs_range ? now : consumer_deadline, faces_.poll(now, sink));
 }
 
+// A generation takes seconds on a slow link, so the slices of unfinished ones count too.
+void LoadClient::update_received_bytes() {
+  const ConsumerCounters& counters = get_counters();
+  received_bytes_ =
+      (counters.slices_received - counters.slices_non_innovative) * kGenerationBytes / kSlicesPerGeneration;
+}
+
 void LoadClient::handle_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
-                                   std::shared_ptr<const Generation> generation) {
-  received_bytes_ += generation->get_size();
+                                   std::shared_ptr<const Generation> /*generation*/) {
+  update_received_bytes();
   const RequestPattern pattern = options_->pattern;
   is_finished_ = --remaining_generation_count_ == 0 &&
                  (pattern == RequestPattern::kPartitioned || pattern == RequestPattern::kSingleRequest);

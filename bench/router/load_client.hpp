@@ -33,6 +33,7 @@ class LoadClient final : public Node, ConsumerDelegate, FaceListener, SliceHandl
   Route get_route(const ContentId& /*content_id*/) override { return {{face_id_}}; }
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override;
+  void update_received_bytes();
 
   // Without verification, the client replaces the consumer.
   void fill_request_window();

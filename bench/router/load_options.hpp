@@ -3,6 +3,7 @@
 
 #include "base/address.hpp"
 #include "base/time.hpp"
+#include "bench/router/access_link.hpp"
 #include "content/manifest.hpp"
 
 namespace rankcast {
@@ -20,17 +21,15 @@ struct LoadOptions {
   RequestPattern pattern = RequestPattern::kScattered;
   size_t client_count = 16;
   size_t thread_count = 8;
-
-  /// If `max_rate_mbps` is positive, each client has an emulated link with a log-uniform rate, a round trip
-  /// of 20 to 60 ms, and 1 to 8% loss in both directions.
-  double min_rate_mbps = 0;
-  double max_rate_mbps = 0;
+  AccessLinkClass access_links;
+  double shared_rate_mbps = 0;  ///< If positive, the clients of each thread also share a link of this rate.
   bool requests_source_segments = true;
 
   /// If false, clients only check each packet's checksum, so that fewer cores can saturate a large router.
   bool verifies_generations = true;
   TimePoint connect_time;  ///< The handshakes are spread from here to `request_time`.
   TimePoint request_time;
+  TimePoint measurement_time;  ///< The end of the warm-up.
 };
 
 }  // namespace rankcast

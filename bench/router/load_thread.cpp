@@ -7,36 +7,30 @@ namespace {
 
 constexpr uint32_t kLoopbackNetwork = 0x7F000000;
 constexpr Duration kIdleSleep = 100us;
-
-testbed::DirectionParameters sample_link(const LoadOptions& options, size_t client_index) {
-  if (options.max_rate_mbps == 0) return {};
-  Random random(client_index);
-  const double rate_mbps = random.sample_log_uniform(options.min_rate_mbps, options.max_rate_mbps);
-  const Duration rtt = from_seconds(random.sample_log_uniform(0.02, 0.06));
-  return testbed::make_symmetric_link(rate_mbps, rtt, random.sample_log_uniform(0.01, 0.08)).downlink;
-}
+constexpr Duration kSharedLinkBuffer = 50ms;
 
 }  // namespace
 
 LinkedClient::LinkedClient(const LoadOptions& options, size_t client_index, const NetworkPath& path)
     : path_(path),
       client_(options, client_index, path),
-      is_emulated_(options.max_rate_mbps > 0),
-      downlink_(sample_link(options, client_index), (2 * client_index) + options.client_count),
+      is_emulated_(options.access_links.is_emulated()),
+      downlink_(options.access_links.sample_link(client_index), (2 * client_index) + options.client_count),
       uplink_(downlink_.get_parameters(), (2 * client_index) + options.client_count + 1),
       deadline_(options.connect_time +
                 ((options.request_time - options.connect_time) * client_index / options.client_count / 2)) {}
 
-void LinkedClient::receive_datagram(TimePoint now, ByteSpan datagram) {
+std::optional<Duration> LinkedClient::receive_datagram(TimePoint now, ByteSpan datagram) {
   if (!is_emulated_) {
     client_.handle_datagram(now, path_, datagram);
     deadline_ = now;
-    return;
+    return std::nullopt;
   }
   const auto transmission = downlink_.transmit_packet(now, datagram.size() + testbed::kIpOverheadBytes);
-  if (transmission.drop == testbed::LinkDrop::kNone && datagram.size() <= kMaxDatagramBytes) {
-    downlink_queue_.emplace_back(transmission.arrival_time, datagram);
-  }
+  if (transmission.drop != testbed::LinkDrop::kNone || datagram.size() > kMaxDatagramBytes)
+    return std::nullopt;
+  downlink_queue_.emplace_back(std::max(transmission.arrival_time, client_time_), datagram);
+  return transmission.queue_delay;
 }
 
 MutableByteSpan LinkedClient::allocate_datagrams(const NetworkPath& /*path*/, size_t size_bytes,
@@ -53,6 +47,7 @@ void LinkedClient::advance_time(TimePoint now, DatagramSink& socket_sink) {
                             ByteSpan(datagram.bytes).first(datagram.size_bytes));
     deadline_ = now;
   }
+  client_time_ = now;
   if (deadline_ <= now) deadline_ = client_.poll(now, is_emulated_ ? *this : socket_sink);
   for (const Bytes& datagram : sent_datagrams_) {
     const auto transmission = uplink_.transmit_packet(now, datagram.size() + testbed::kIpOverheadBytes);
@@ -68,11 +63,16 @@ void LinkedClient::advance_time(TimePoint now, DatagramSink& socket_sink) {
 }
 
 LoadThread::LoadThread(const LoadOptions& options, size_t thread_index)
-    : socket_(UdpSocket::open({.local_address = {IpAddress::from_ipv4(0)},
+    : options_(&options),
+      socket_(UdpSocket::open({.local_address = {IpAddress::from_ipv4(0)},
                                .interface_name = "lo",
                                .buffer_bytes = size_t{64} << 20})
-                  .value()),
-      drains_socket_before_timers_(options.pattern == RequestPattern::kSingleRequest) {
+                  .value()) {
+  if (options.shared_rate_mbps > 0) {
+    shared_link_.emplace(
+        testbed::DirectionParameters{.rate_bps = options.shared_rate_mbps * 1e6, .buffer = kSharedLinkBuffer},
+        thread_index);
+  }
   send_batch_.set_socket(0, socket_.get_descriptor());
   for (size_t index = thread_index; index < options.client_count; index += options.thread_count) {
     // The last two bytes of the address are the position in `clients_`.
@@ -83,18 +83,40 @@ LoadThread::LoadThread(const LoadOptions& options, size_t thread_index)
   thread_ = std::jthread(std::bind_front(&LoadThread::run_loop, this));
 }
 
+void LoadThread::deliver_message(TimePoint send_time, const ReceivedMessage& message) {
+  LinkedClient& client = clients_.at(load_big_endian(&message.path.local.bytes[14], 2));
+  message.visit_datagrams([&](ByteSpan datagram) {
+    const auto shared =
+        shared_link_ ? shared_link_->transmit_packet(send_time, datagram.size() + testbed::kIpOverheadBytes)
+                     : testbed::Transmission{.arrival_time = send_time};
+    if (shared.drop != testbed::LinkDrop::kNone) return;
+    const auto queue_delay = client.receive_datagram(shared.arrival_time, datagram);
+    if (queue_delay && send_time >= options_->measurement_time)
+      queue_delays_.add_sample(shared.queue_delay + *queue_delay);
+  });
+  ++counters_.downlink_message_count;
+  counters_.downlink_ip_bytes +=
+      message.bytes.size() + (message.get_datagram_count() * testbed::kIpOverheadBytes);
+}
+
 void LoadThread::run_loop(const std::stop_token& stop_token) {
+  TimePoint send_time;
   while (!stop_token.stop_requested()) {
     const std::span<const ReceivedMessage> messages =
         receive_batch_.receive_messages(socket_.get_descriptor(), 0);
+    const auto system_time = std::chrono::system_clock::now();
     const TimePoint now = get_current_time();
     for (const ReceivedMessage& message : messages) {
-      LinkedClient& client = clients_.at(load_big_endian(&message.path.local.bytes[14], 2));
-      message.visit_datagrams([&](ByteSpan datagram) { client.receive_datagram(now, datagram); });
+      // An emulated link starts at the router, so this thread's polling adds no jitter.
+      const Duration age = options_->access_links.is_emulated() ? system_time - message.kernel_time : 0ns;
+      send_time = std::max(send_time, now - age);
+      deliver_message(send_time, message);
     }
-    if (drains_socket_before_timers_ && !receive_batch_.is_socket_drained()) continue;
+    // Otherwise, thousands of simultaneous clients time out while their datagrams wait in the shared socket.
+    if (options_->pattern == RequestPattern::kSingleRequest && !receive_batch_.is_socket_drained()) continue;
     for (LinkedClient& client : clients_) client.advance_time(now, send_batch_);
     send_batch_.flush();
+    counters_.uplink_packet_count = send_batch_.get_counters().datagrams;
     if (receive_batch_.is_socket_drained()) std::this_thread::sleep_until(now + kIdleSleep);
   }
 }

@@ -18,7 +18,8 @@ class LinkedClient final : private DatagramSink {
  public:
   LinkedClient(const LoadOptions& options, size_t client_index, const NetworkPath& path);
 
-  void receive_datagram(TimePoint now, ByteSpan datagram);
+  /// Returns the queueing delay if an emulated link delivers the datagram.
+  std::optional<Duration> receive_datagram(TimePoint now, ByteSpan datagram);
 
   /// Delivers the datagrams that have crossed the link, and polls the client if it has work.
   void advance_time(TimePoint now, DatagramSink& socket_sink);
@@ -50,6 +51,13 @@ class LinkedClient final : private DatagramSink {
   std::deque<DelayedDatagram> uplink_queue_;
   std::vector<Bytes> sent_datagrams_;
   TimePoint deadline_;
+  TimePoint client_time_;  // The latest time that the client has seen.
+};
+
+struct TrafficCounters {
+  std::atomic<uint64_t> downlink_ip_bytes = 0;       ///< Dropped packets included.
+  std::atomic<uint64_t> downlink_message_count = 0;  ///< A message is one segmentation-offload send.
+  std::atomic<uint64_t> uplink_packet_count = 0;
 };
 
 class LoadThread {
@@ -59,17 +67,23 @@ class LoadThread {
 
   void stop_thread() { thread_ = {}; }
   [[nodiscard]] const std::deque<LinkedClient>& get_clients() const { return clients_; }
+  [[nodiscard]] const TrafficCounters& get_counters() const { return counters_; }
+
+  /// Covers both links of each downlink packet since the warm-up. Requires stop_thread().
+  [[nodiscard]] const testbed::DelayHistogram& get_queue_delays() const { return queue_delays_; }
 
  private:
   void run_loop(const std::stop_token& stop_token);
+  void deliver_message(TimePoint send_time, const ReceivedMessage& message);
 
+  const LoadOptions* options_;
   UdpSocket socket_;
-
-  // Otherwise, thousands of simultaneous clients time out while their datagrams wait in the shared socket.
-  bool drains_socket_before_timers_;
   SendBatch send_batch_;
   ReceiveBatch receive_batch_;
+  std::optional<testbed::LinkModel> shared_link_;
   std::deque<LinkedClient> clients_;
+  TrafficCounters counters_;
+  testbed::DelayHistogram queue_delays_;
   std::jthread thread_;
 };
 

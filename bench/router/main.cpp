@@ -51,19 +51,28 @@ double read_cpu_seconds(pid_t process_id) {
 using ClientList = std::vector<const LinkedClient*>;
 
 struct Sample {
-  Sample(pid_t router_process_id, const ClientList& clients)
+  Sample(pid_t router_process_id, const ClientList& clients, const std::deque<LoadThread>& threads)
       : router_cpu_s(read_cpu_seconds(router_process_id)) {
     for (const LinkedClient* client : clients)
       received_bytes.push_back(client->get_client().get_received_bytes());
+    for (const LoadThread& thread : threads) {
+      downlink_ip_bytes += thread.get_counters().downlink_ip_bytes;
+      downlink_message_count += thread.get_counters().downlink_message_count;
+      uplink_packet_count += thread.get_counters().uplink_packet_count;
+    }
   }
 
   TimePoint time = get_current_time();
   double router_cpu_s;
   double client_cpu_s = read_cpu_seconds(0);
   std::vector<uint64_t> received_bytes;
+  uint64_t downlink_ip_bytes = 0;
+  uint64_t downlink_message_count = 0;
+  uint64_t uplink_packet_count = 0;
 };
 
-nlohmann::json summarize_interval(const ClientList& clients, const Sample& first, const Sample& last) {
+nlohmann::json summarize_interval(const ClientList& clients, const Sample& first, const Sample& last,
+                                  double shared_capacity_bps) {
   const double elapsed_s = to_seconds(last.time - first.time);
   double total_bps = 0;
   double squared_bps = 0;
@@ -83,37 +92,56 @@ nlohmann::json summarize_interval(const ClientList& clients, const Sample& first
     totals.verification_failures += counters.verification_failures;
   }
   const double total_gbit = total_bps * elapsed_s / 1e9;
-  return {{"elapsed_s", elapsed_s},
-          {"gbps", total_bps / 1e9},
-          {"gbps_per_core", total_gbit / (last.router_cpu_s - first.router_cpu_s)},
-          {"gbps_per_client_core", total_gbit / (last.client_cpu_s - first.client_cpu_s)},
-          {"link_utilization", total_bps / capacity_bps},
-          {"jain_fairness", total_bps * total_bps / squared_bps / static_cast<double>(clients.size())},
-          {"unserved_clients", std::ranges::count(last.received_bytes, 0)},
-          {"silent_faces", silence_count},
-          {"rank_waste", static_cast<double>(totals.slices_non_innovative) /
-                             std::max(1.0, static_cast<double>(totals.slices_received))},
-          {"verification_failures", totals.verification_failures}};
+  const double total_bytes = total_bps * elapsed_s / 8;
+  if (shared_capacity_bps > 0) capacity_bps = std::min(capacity_bps, shared_capacity_bps);
+  return {
+      {"elapsed_s", elapsed_s},
+      {"gbps", total_bps / 1e9},
+      {"gbps_per_core", total_gbit / (last.router_cpu_s - first.router_cpu_s)},
+      {"gbps_per_client_core", total_gbit / (last.client_cpu_s - first.client_cpu_s)},
+      {"link_utilization", total_bps / capacity_bps},
+      {"wire_bytes_per_byte",
+       static_cast<double>(last.downlink_ip_bytes - first.downlink_ip_bytes) / total_bytes},
+      {"slices_per_message",
+       total_bytes / kSliceBytes /
+           static_cast<double>(last.downlink_message_count - first.downlink_message_count)},
+      {"slices_per_uplink_packet",
+       total_bytes / kSliceBytes / static_cast<double>(last.uplink_packet_count - first.uplink_packet_count)},
+      {"jain_fairness", total_bps * total_bps / squared_bps / static_cast<double>(clients.size())},
+      {"unserved_clients", std::ranges::count(last.received_bytes, 0)},
+      {"silent_faces", silence_count},
+      {"rank_waste", static_cast<double>(totals.slices_non_innovative) /
+                         std::max(1.0, static_cast<double>(totals.slices_received))},
+      {"verification_failures", totals.verification_failures}};
 }
 
 nlohmann::json run_load(LoadOptions options, pid_t router_process_id, Duration warmup, Duration duration) {
   options.connect_time = get_current_time() + 100ms;
   options.request_time = options.connect_time + 100ms + (options.client_count * 300us);
+  options.measurement_time = options.request_time + warmup;
   std::deque<LoadThread> threads;
   ClientList clients;
   for (size_t index = 0; index < options.thread_count; ++index) {
     for (const LinkedClient& client : threads.emplace_back(options, index).get_clients())
       clients.push_back(&client);
   }
-  std::this_thread::sleep_until(options.request_time + warmup);
-  const Sample first(router_process_id, clients);
+  std::this_thread::sleep_until(options.measurement_time);
+  const Sample first(router_process_id, clients, threads);
   const auto is_finished = [](const LinkedClient* client) { return client->get_client().is_finished(); };
   while (get_current_time() < first.time + duration && !std::ranges::all_of(clients, is_finished)) {
     std::this_thread::sleep_for(10ms);
   }
-  const Sample last(router_process_id, clients);
-  for (LoadThread& thread : threads) thread.stop_thread();
-  return summarize_interval(clients, first, last);
+  const Sample last(router_process_id, clients, threads);
+  testbed::DelayHistogram queue_delays;
+  for (LoadThread& thread : threads) {
+    thread.stop_thread();
+    queue_delays.add_histogram(thread.get_queue_delays());
+  }
+  nlohmann::json summary = summarize_interval(
+      clients, first, last, options.shared_rate_mbps * 1e6 * static_cast<double>(options.thread_count));
+  summary["p50_queue_ms"] = 1000 * to_seconds(queue_delays.get_quantile(0.5));
+  summary["p95_queue_ms"] = 1000 * to_seconds(queue_delays.get_quantile(0.95));
+  return summary;
 }
 
 }  // namespace
@@ -141,8 +169,12 @@ int main(int argument_count, char** arguments) {
   app.add_option("--pattern", pattern)->check(CLI::IsMember(patterns));
   app.add_option("--clients", options.client_count)->check(CLI::Range(1, 65'536));
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 254));
-  app.add_option("--min-mbps", options.min_rate_mbps);
-  app.add_option("--max-mbps", options.max_rate_mbps, "Emulates lossy links")->needs("--min-mbps");
+  app.add_option("--min-mbps", options.access_links.min_rate_mbps);
+  app.add_option("--max-mbps", options.access_links.max_rate_mbps, "Emulates lossy links")
+      ->needs("--min-mbps");
+  app.add_option("--buffer-ms", options.access_links.buffer_ms, "The default is one round trip");
+  app.add_option("--shared-mbps", options.shared_rate_mbps, "Adds one shared link per thread")
+      ->needs("--max-mbps");
   app.add_flag("!--dense", options.requests_source_segments, "Requests only random combinations");
   app.add_flag("!--no-verify", options.verifies_generations, "Counts slices without decoding them");
   app.add_option("--warmup", warmup_s);

@@ -15,7 +15,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from peers import CONTENT_NAME, ORIGIN_ADDRESSES, RANKCAST, Content
+from peers import CONTENT_NAME, ORIGIN_ADDRESSES, Content
 from topology import BUILD_DIRECTORY, Command, Namespace, read_line
 
 ROUTER_ADDRESS = "127.0.0.1:6363"
@@ -45,6 +45,10 @@ ROUTER_CASES = {
     "paced-250": RouterCase(PACED_250_OPTIONS),
     "paced-250-no-offload": RouterCase(PACED_250_OPTIONS, worker_count=2, has_segmentation_offload=False),
     "paced-slow": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13", worker_count=4),
+    "shared-700": RouterCase("--clients 700 --threads 7 --warmup 8 --min-mbps 5 --max-mbps 50 "
+                             "--shared-mbps 120"),
+    "slow-2000": RouterCase("--clients 2000 --threads 8 --warmup 8 --min-mbps 1 --max-mbps 1 --buffer-ms 200",
+                            worker_count=3),
     "paced-dense": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13 --dense", worker_count=8),
     "workers-1": RouterCase("--no-verify"),
     "workers-4": RouterCase("--no-verify --clients 60 --threads 10", worker_count=4),
@@ -65,6 +69,7 @@ ROUTER_CASES = {
 ROOFLINE_SENDER_COUNTS = {"roofline-1": 1, "roofline-8": 8}
 CASE_NAMES = ["roofline", *ROOFLINE_SENDER_COUNTS, *NGINX_URLS, *ROUTER_CASES]
 COLUMNS = ["gbps", "gbps_per_core", "gbps_per_client_core", "link_utilization", "jain_fairness", "rank_waste",
+           "wire_bytes_per_byte", "p95_queue_ms", "slices_per_message", "slices_per_uplink_packet",
            "peak_rss_mib", "upstream_generations", "disk_read_gb"]
 
 
@@ -109,8 +114,9 @@ def evict_from_page_cache(path: Path) -> Iterator[None]:
             thread.join()
 
 
-def measure_router(namespace: Namespace, content: Content, program: Path, case: RouterCase,
+def measure_router(namespace: Namespace, content: Content, build_directory: Path, case: RouterCase,
                    cache_directory: Path) -> Figures:
+    program = content.binary_path
     for index, address in enumerate(ORIGIN_ADDRESSES):
         content.start_origin(namespace, address, content.directory / f"store{index}")
     disk_options = [f"--disk-cache={cache_directory}", "--disk-cache-size=64GiB"]
@@ -121,20 +127,20 @@ def measure_router(namespace: Namespace, content: Content, program: Path, case: 
          *(disk_options if case.has_disk_cache else [])])
     read_line(router)
     if case.is_warm:
-        run_command(namespace, [RANKCAST, "prefetch", CONTENT_NAME, "--router", ROUTER_ADDRESS,
+        run_command(namespace, [program, "prefetch", CONTENT_NAME, "--router", ROUTER_ADDRESS,
                                 content.network_key_option])
     with contextlib.ExitStack() as cleanup:
         if case.has_disk_cache:
             cleanup.enter_context(evict_from_page_cache(cache_directory / "rankcast-cache.data"))
         figures: Figures = json.loads(run_command(namespace, [
-            BUILD_DIRECTORY / "bench/bin/router_load_benchmark", CONTENT_NAME, content.trust_option,
+            build_directory / "bench/bin/router_load_benchmark", CONTENT_NAME, content.trust_option,
             f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", *case.load_options.split()]))
     if case.has_disk_cache:
         io_counters = Path(f"/proc/{router.pid}/io").read_text()
         figures["disk_read_gb"] = find_number(r"read_bytes: (\d+)", io_counters) / 1e9
     if figures["verification_failures"] or figures["unserved_clients"]:
         raise RuntimeError(f"a client has received wrong data or none: {figures}")
-    status = json.loads(run_command(namespace, [RANKCAST, "status", ROUTER_ADDRESS, "--json"]))
+    status = json.loads(run_command(namespace, [program, "status", ROUTER_ADDRESS, "--json"]))
     peak_rss_kib = find_number(r"VmHWM:\s*(\d+)", Path(f"/proc/{router.pid}/status").read_text())
     return figures | {"peak_rss_mib": peak_rss_kib / 1024,
                       "upstream_generations": status["upstream"]["generations_verified"]}
@@ -172,13 +178,14 @@ def measure_nginx(namespace: Namespace, content: Content, url: str) -> Figures:
             "gbps_per_core": total_gbit / read_cpu_seconds(server.pid)}
 
 
-def measure_case(namespace: Namespace, content: Content, program: Path, name: str) -> Figures:
+def measure_case(namespace: Namespace, content: Content, build_directory: Path, name: str) -> Figures:
     namespace.run_ip_commands("link set lo mtu 1500")
     if name in ROUTER_CASES:
         if not ROUTER_CASES[name].has_segmentation_offload:
             namespace.run_ip_commands("link set lo gso_max_segs 1")
         with tempfile.TemporaryDirectory(prefix="rankcast-cache-") as cache_directory:
-            return measure_router(namespace, content, program, ROUTER_CASES[name], Path(cache_directory))
+            return measure_router(namespace, content, build_directory, ROUTER_CASES[name],
+                                  Path(cache_directory))
     if name in NGINX_URLS:
         return measure_nginx(namespace, content, NGINX_URLS[name])
     roofline_program = BUILD_DIRECTORY / "bench/bin/roofline_benchmark"
@@ -200,8 +207,8 @@ def format_cell(runs: list[Figures], column: str) -> str:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=CASE_NAMES, default=CASE_NAMES)
-    parser.add_argument("--routers", nargs="+", type=Path, default=[RANKCAST], metavar="PROGRAM",
-                        help="builds of rankcast whose routers are measured alternately")
+    parser.add_argument("--builds", nargs="+", type=Path, default=[BUILD_DIRECTORY], metavar="DIRECTORY",
+                        help="build directories whose routers and load generators are measured alternately")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--size-bytes", type=int, default=6_000_000_000)
     parser.add_argument("--content-directory", type=Path, help="keeps the published content for later runs")
@@ -212,17 +219,20 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     rows = [(name, index) for name in arguments.cases
-            for index in range(len(arguments.routers) if name in ROUTER_CASES else 1)]
+            for index in range(len(arguments.builds) if name in ROUTER_CASES else 1)]
     results: dict[tuple[str, int], list[Figures]] = {row: [] for row in rows}
     with tempfile.TemporaryDirectory(prefix="rankcast-bench-") as directory:
-        content_directory = arguments.content_directory or Path(directory) / "content"
-        content = Content(content_directory.resolve(), arguments.size_bytes, arguments.log)
+        content_directory = (arguments.content_directory or Path(directory)).resolve()
+        content_directory.mkdir(exist_ok=True)
+        contents = [Content(content_directory / str(index), arguments.size_bytes, arguments.log,
+                            build / "bin/rankcast") for index, build in enumerate(arguments.builds)]
         for name, index in rows * arguments.repeats:
             with contextlib.ExitStack() as cleanup:
                 namespace = Namespace(cleanup, arguments.log)
-                results[name, index].append(measure_case(namespace, content, arguments.routers[index], name))
+                results[name, index].append(
+                    measure_case(namespace, contents[index], arguments.builds[index], name))
             print(name, index, json.dumps(results[name, index][-1]), file=sys.stderr)
-    print("|case|router|" + "|".join(COLUMNS) + "|\n" + "|-" * (len(COLUMNS) + 2) + "|")
+    print("|case|build|" + "|".join(COLUMNS) + "|\n" + "|-" * (len(COLUMNS) + 2) + "|")
     for (name, index), runs in results.items():
         print(f"|{name}|{index}|" + "|".join(format_cell(runs, column) for column in COLUMNS) + "|")
 
