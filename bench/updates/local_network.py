@@ -3,6 +3,7 @@ import contextlib
 import dataclasses
 import json
 import re
+import shutil
 import subprocess
 import tempfile
 import urllib.request
@@ -69,13 +70,31 @@ class LocalNetwork(contextlib.ExitStack):
         elapsed_s, user_s, system_s, memory_kib = map(float, result.stderr.split()[-4:])
         return Run(json.loads(result.stdout), elapsed_s, user_s + system_s, memory_kib / 1024)
 
+    def list_publisher_arguments(self) -> list[str]:
+        return [*(f"--origin={origin}" for origin in self.origins), "--key=publisher.key",
+                "--network-key=network.key"]
+
     def publish_version(self, source: Path, name: str, *arguments: str) -> Run:
-        return self.run_command("publish", source, name, *(f"--origin={origin}" for origin in self.origins),
-                                "--key", "publisher.key", "--network-key", "network.key", *arguments)
+        return self.run_command("publish", source, name, *self.list_publisher_arguments(), *arguments)
+
+    def change_name(self, *arguments: str) -> None:
+        subprocess.run([self.program, *arguments, *self.list_publisher_arguments()], cwd=self.directory,
+                       check=True, stdout=subprocess.DEVNULL)
+
+    def run_fetch(self, name: str, output_name: str, *arguments: str) -> Run:
+        return self.run_command("fetch", name, "--via", self.router, "--trust", "publisher.pub",
+                                "--output", output_name, *arguments)
+
+    def copy_output(self, source_name: str, output_name: str) -> None:
+        """The copy has hard links to the files, which an update replaces and never modifies."""
+        self.remove_output(output_name)
+        subprocess.run(["cp", "-al", source_name, output_name], cwd=self.directory, check=True)
+        if (self.directory / f"{source_name}.rankcast").exists():
+            shutil.copytree(self.directory / f"{source_name}.rankcast",
+                            self.directory / f"{output_name}.rankcast")
 
     def fetch_version(self, name: str, output_name: str, expected_path: Path) -> Run:
-        run = self.run_command("fetch", name, "--via", self.router, "--trust", "publisher.pub",
-                               "--output", output_name)
+        run = self.run_fetch(name, output_name)
         subprocess.run(["diff", "-qr", "--no-dereference", expected_path, self.directory / output_name],
                        check=True)
         return run

@@ -7,6 +7,7 @@ import argparse
 import concurrent.futures
 import random
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 from local_network import DEFAULT_PROGRAM, SLICE_BYTES, LocalNetwork
@@ -80,6 +81,17 @@ def measure_history(network: LocalNetwork, dataset: Path) -> None:
     print(f"{stored_bytes / 50e6:.1f} MB stored per version; last publish: {run}")
 
 
+def measure_upstream_bytes(network: LocalNetwork, update_console: Callable[[int], int], console_count: int,
+                           concurrency: int) -> float:
+    """Returns the bytes that a new router fetches."""
+    network.router, network.router_admin = network.start_daemon("router")
+    with concurrent.futures.ThreadPoolExecutor(concurrency) as pool:
+        console_bytes = sum(pool.map(update_console, range(console_count)))
+    upstream_bytes = network.get_router_metric("rankcast_slices_received_total") * SLICE_BYTES
+    print(f"{console_count} consoles: {console_bytes / 1e6:.1f} MB; router: {upstream_bytes / 1e6:.1f} MB")
+    return upstream_bytes
+
+
 def measure_crowd(network: LocalNetwork, dataset: Path) -> None:
     """100 consoles, 20 at a time, update from three versions through a cold router."""
     publish_history(network, dataset)
@@ -94,21 +106,55 @@ def measure_crowd(network: LocalNetwork, dataset: Path) -> None:
         network.remove_output(output_name)
         return run.get_payload_bytes()
 
-    def measure_upstream_bytes(console_count: int, concurrency: int) -> float:
-        network.router, network.router_admin = network.start_daemon("router")
-        with concurrent.futures.ThreadPoolExecutor(concurrency) as pool:
-            console_bytes = sum(pool.map(update_console, range(console_count)))
-        upstream_bytes = network.get_router_metric("rankcast_slices_received_total") * SLICE_BYTES
-        print(f"{console_count} consoles: {console_bytes / 1e6:.1f} MB;",
-              f"router: {upstream_bytes / 1e6:.1f} MB")
-        return upstream_bytes
+    distinct_bytes = measure_upstream_bytes(network, update_console, 3, 1)
+    copy_count = measure_upstream_bytes(network, update_console, 100, 20) / distinct_bytes
+    print(f"{copy_count:.3f} copies of the distinct generations")
 
-    distinct_bytes = measure_upstream_bytes(3, 1)
-    print(f"{measure_upstream_bytes(100, 20) / distinct_bytes:.3f} copies of the distinct generations")
+
+def measure_release_night(network: LocalNetwork, dataset: Path) -> None:
+    """A preload from two versions back, a fixed build, a skipped version and a rollback."""
+    publish_history(network, dataset, "--embargo")
+    network.fetch_version("/0", "old", dataset / "0")
+    network.copy_output("old", "output")
+    print("preload of 2 over 0:", network.run_fetch("/2", "output", "--preload"))
+    fixed = shutil.copytree(dataset / "2", network.directory / "fixed", symlinks=True)
+    edit_files(fixed, 1, 1000, random.Random(2), inserts=True)
+    print("publish a fix:", network.publish_version(fixed, "/3", "--base=/2", "--embargo"))
+    print("preload of the fix:", network.run_fetch("/3", "output", "--preload"))
+    for name in ("/2", "/3"):
+        network.change_name("release", name)
+    print("its installation:", network.fetch_version("/3", "output", fixed))
+    print("rollback of the fix:", network.fetch_version("/2", "output", dataset / "2"))
+    print("the fix again:", network.fetch_version("/3", "output", fixed))
+    network.copy_output("old", "output")
+    print("chain from 0 to 2:", network.fetch_version("/2", "output", dataset / "2"))
+    network.copy_output("output", "new")
+    print("rollback to 1:", network.fetch_version("/1", "output", dataset / "1"))
+    print("update from 1 to 2:", network.fetch_version("/2", "output", dataset / "2"))
+    network.publish_version(dataset / "1", "/direct", "--base=/2")
+    print("direct delta from 2 to 1:", network.fetch_version("/direct", "output", dataset / "1"))
+    print("update from 0 to 1:", network.fetch_version("/1", "old", dataset / "1"))
+
+
+def measure_rollback_crowd(network: LocalNetwork, dataset: Path) -> None:
+    """100 consoles, 10 at a time, roll back through a cold router after the unpublish of their version."""
+    publish_history(network, dataset)
+    network.fetch_version("/2", "new", dataset / "2")
+    network.change_name("unpublish", "/2")
+
+    def roll_back_console(index: int) -> int:
+        network.copy_output("new", f"console-{index}")
+        run = network.fetch_version("/1", f"console-{index}", dataset / "1")
+        network.remove_output(f"console-{index}")
+        return run.get_payload_bytes()
+
+    distinct_bytes = measure_upstream_bytes(network, roll_back_console, 1, 1)
+    print(f"{measure_upstream_bytes(network, roll_back_console, 100, 10) / distinct_bytes:.3f} copies")
 
 
 CASES = {"sizes": measure_sizes, "two-bases": measure_two_bases, "history": measure_history,
-         "crowd": measure_crowd}
+         "crowd": measure_crowd, "release-night": measure_release_night,
+         "rollback-crowd": measure_rollback_crowd}
 
 
 def main() -> None:
