@@ -10,6 +10,15 @@ namespace {
 uint64_t encode_zigzag(uint64_t difference) { return (difference << 1) ^ (0 - (difference >> 63)); }
 uint64_t decode_zigzag(uint64_t value) { return (value >> 1) ^ (0 - (value & 1)); }
 
+/// Like ByteReader::read_varint(). It is inline for the gaps below 128, which are most of a program's delta.
+uint64_t read_gap(ByteReader& gaps) {
+  ByteReader remainder = gaps;
+  const auto byte = remainder.read_integer<uint8_t>();
+  if (byte > INT8_MAX) return gaps.read_varint();
+  gaps = remainder;
+  return byte;
+}
+
 }  // namespace
 
 void DeltaEncoder::add_literals(ByteSpan target) {
@@ -110,7 +119,7 @@ void DeltaTable::locate_differences(ByteReader& gaps) {
   auto next_run = runs_.begin();
   ByteRange remainder;  // Of the current copy.
   for (uint32_t& offset : difference_offsets_) {
-    uint64_t gap_bytes = gaps.read_varint();
+    uint64_t gap_bytes = read_gap(gaps);
     while (gap_bytes >= remainder.size_bytes) {
       gap_bytes -= remainder.size_bytes;
       next_run = std::ranges::find(next_run, runs_.end(), false, &Run::is_literal);

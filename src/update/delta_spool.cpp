@@ -3,7 +3,8 @@
 namespace rankcast {
 namespace {
 
-constexpr int kSpoolCompressionLevel = 1;
+/// A negative level omits the entropy coding of literals, so a block decodes faster.
+constexpr int kSpoolCompressionLevel = -1;
 
 }  // namespace
 
@@ -19,27 +20,35 @@ Result<> DeltaSpool::create_file() {
   return {};
 }
 
-Result<> DeltaSpool::write_piece(const ShortHash& hash, const ScheduledSegment& segment, ByteSpan delta) {
-  const Bytes frame = encode_frame(delta, kSpoolCompressionLevel, std::nullopt);
+Result<> DeltaSpool::write_piece(const PieceId& piece, const ScheduledSegment& segment,
+                                 const DeltaTable& delta, uint64_t target_offset) {
+  Bytes frames;
+  std::vector<ByteRange> ranges;
+  for (const ByteRange& block : split_range({target_offset, piece.size_bytes}, kSpoolBlockBytes)) {
+    const Bytes frame = encode_frame(delta.encode_part(block), kSpoolCompressionLevel, std::nullopt);
+    ranges.push_back({frames.size(), frame.size()});
+    ByteWriter(frames).write_bytes(frame);
+  }
   const std::scoped_lock lock(mutex_);
   if (!file_) RANKCAST_RETURN_IF_ERROR(create_file());
-  RANKCAST_RETURN_IF_ERROR(file_->write_at(size_bytes_, frame));
-  frames_[hash] = {&segment, {size_bytes_, frame.size()}};
-  size_bytes_ += frame.size();
+  RANKCAST_RETURN_IF_ERROR(file_->write_at(size_bytes_, frames));
+  for (ByteRange& range : ranges) range.offset += size_bytes_;
+  pieces_.try_emplace(piece.hash, &segment, std::move(ranges));
+  size_bytes_ += frames.size();
   return {};
 }
 
-Result<DeltaSpool::SpooledPiece> DeltaSpool::read_piece(const ShortHash& hash) {
-  std::unique_lock lock(mutex_);
-  const auto found = frames_.find(hash);
-  if (found == frames_.end()) return make_error(ErrorCode::kOther, "the delta of a source piece is missing");
-  const auto [segment, range] = found->second;
-  lock.unlock();
-  Bytes frame(range.size_bytes);
-  RANKCAST_RETURN_IF_ERROR(file_->read_at(range.offset, frame));
-  Result<Bytes> delta = decode_frame(std::move(frame), std::nullopt);
-  RANKCAST_RETURN_IF_ERROR(delta);
-  return SpooledPiece{segment, std::move(*delta)};
+std::optional<DeltaSpool::SpooledPiece> DeltaSpool::find_piece(const ShortHash& hash) {
+  const std::scoped_lock lock(mutex_);
+  const auto piece = pieces_.find(hash);
+  if (piece == pieces_.end()) return std::nullopt;
+  return SpooledPiece{piece->second.first, piece->second.second};
+}
+
+Result<Bytes> DeltaSpool::read_block(ByteRange frame_range) const {
+  Bytes frame(frame_range.size_bytes);
+  RANKCAST_RETURN_IF_ERROR(file_->read_at(frame_range.offset, frame));
+  return decode_frame(std::move(frame), std::nullopt);
 }
 
 }  // namespace rankcast

@@ -5,25 +5,30 @@
 #include <map>
 #include <mutex>
 
+#include "tree/delta_codec.hpp"
 #include "update/delta_schedule.hpp"
 
 namespace rankcast {
 
+/// Each block of a piece has its own delta, so that a short copy parses little.
+inline constexpr size_t kSpoolBlockBytes = 32768;
+
 class DeltaSpool {
  public:
   struct SpooledPiece {
-    const ScheduledSegment* segment = nullptr;  ///< It has the sources of `delta`.
-    Bytes delta;
+    const ScheduledSegment* segment = nullptr;  ///< It has the sources of the deltas.
+    std::span<const ByteRange> block_frames;
   };
 
   /// The first piece creates a file in `directory`, which loses its name at once.
   DeltaSpool(FileSystem& file_system, std::filesystem::path directory)
       : file_system_(&file_system), directory_(std::move(directory)) {}
 
-  Result<> write_piece(const ShortHash& hash, const ScheduledSegment& segment, ByteSpan delta);
-
-  /// Fails if the piece was not written.
-  Result<SpooledPiece> read_piece(const ShortHash& hash);
+  /// `piece` is at `target_offset` of `delta`, which belongs to `segment`.
+  Result<> write_piece(const PieceId& piece, const ScheduledSegment& segment, const DeltaTable& delta,
+                       uint64_t target_offset);
+  std::optional<SpooledPiece> find_piece(const ShortHash& hash);
+  [[nodiscard]] Result<Bytes> read_block(ByteRange frame_range) const;
 
  private:
   Result<> create_file();
@@ -33,7 +38,7 @@ class DeltaSpool {
   std::mutex mutex_;
   std::shared_ptr<File> file_;
   uint64_t size_bytes_ = 0;
-  std::map<ShortHash, std::pair<const ScheduledSegment*, ByteRange>> frames_;
+  std::map<ShortHash, std::pair<const ScheduledSegment*, std::vector<ByteRange>>> pieces_;
 };
 
 }  // namespace rankcast

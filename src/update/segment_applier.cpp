@@ -8,7 +8,7 @@ namespace rankcast {
 namespace {
 
 /// The pieces of a batch share the reads of their sources.
-constexpr size_t kTargetBatchBytes = size_t{4} << 20;
+constexpr size_t kTargetBatchBytes = 2 * kPieceBytes;
 
 /// A read call takes about as long as copying this much.
 constexpr uint64_t kMaxReadGapBytes = 8192;
@@ -28,21 +28,18 @@ struct PendingCopy {
   [[nodiscard]] uint64_t get_end() const { return offset + destination.size(); }
 };
 
-/// A parsed delta with its sources.
-class SourcedDelta {
+/// The concatenation of the sources of a segment.
+class SourceList {
  public:
-  static Result<SourcedDelta> parse(ByteSpan delta, std::span<const PieceId> sources, uint64_t target_bytes) {
-    std::vector<uint64_t> offsets{0};
-    for (const PieceId& source : sources) offsets.push_back(offsets.back() + source.size_bytes);
-    return DeltaTable::parse(delta, offsets.back(), target_bytes).map([&](DeltaTable table) {
-      return SourcedDelta(std::move(table), sources, std::move(offsets));
-    });
+  explicit SourceList(std::span<const PieceId> sources) : sources_(sources) {
+    for (const PieceId& source : sources) offsets_.push_back(offsets_.back() + source.size_bytes);
   }
 
-  /// Adds the literals and the differences to `destination`, and appends the copies.
-  void add_target(uint64_t target_offset, MutableByteSpan destination,
-                  std::vector<PendingCopy>& copies) const {
-    table_.add_target(target_offset, destination, [&](uint64_t offset, MutableByteSpan remainder) {
+  [[nodiscard]] uint64_t get_size() const { return offsets_.back(); }
+
+  /// The result divides each copy among the sources, and appends the parts to `copies`.
+  [[nodiscard]] DeltaTable::CopyHandler make_copy_handler(std::vector<PendingCopy>& copies) const {
+    return [this, &copies](uint64_t offset, MutableByteSpan remainder) {
       for (size_t index = std::ranges::upper_bound(offsets_, offset) - offsets_.begin() - 1;
            !remainder.empty(); ++index) {
         const size_t size_bytes = std::min<uint64_t>(remainder.size(), offsets_[index + 1] - offset);
@@ -51,18 +48,12 @@ class SourcedDelta {
         offset += size_bytes;
         remainder = remainder.subspan(size_bytes);
       }
-    });
+    };
   }
 
-  [[nodiscard]] const DeltaTable& get_table() const { return table_; }
-
  private:
-  SourcedDelta(DeltaTable table, std::span<const PieceId> sources, std::vector<uint64_t> offsets)
-      : table_(std::move(table)), sources_(sources), offsets_(std::move(offsets)) {}
-
-  DeltaTable table_;
   std::span<const PieceId> sources_;
-  std::vector<uint64_t> offsets_;  ///< Of the sources in their concatenation.
+  std::vector<uint64_t> offsets_{0};
 };
 
 /// Collects the targets of a segment, and stages them once all their copies are added.
@@ -73,11 +64,12 @@ class TargetBatch {
     bytes_.reserve(kTargetBatchBytes);
   }
 
-  Result<> add_piece(const SourcedDelta& delta, ByteRange target_range) {
+  Result<> add_piece(const DeltaTable& delta, const SourceList& sources, ByteRange target_range) {
     if (bytes_.size() + target_range.size_bytes > kTargetBatchBytes) RANKCAST_RETURN_IF_ERROR(stage_pieces());
     bytes_.resize(bytes_.size() + target_range.size_bytes);
-    delta.add_target(target_range.offset,
-                     pieces_.emplace_back(MutableByteSpan(bytes_).last(target_range.size_bytes)), copies_);
+    const MutableByteSpan piece = MutableByteSpan(bytes_).last(target_range.size_bytes);
+    pieces_.emplace_back(piece);
+    delta.add_target(target_range.offset, piece, sources.make_copy_handler(copies_));
     return {};
   }
 
@@ -138,19 +130,38 @@ class TargetBatch {
 
   Result<> add_spooled_ranges(std::span<const PendingCopy> copies) {
     const PieceId& source = *copies.front().source;
-    const Result<DeltaSpool::SpooledPiece> piece = context_.spool->read_piece(source.hash);
-    RANKCAST_RETURN_IF_ERROR(piece);
-    return SourcedDelta::parse(piece->delta, piece->segment->sources, source.size_bytes)
-        .map([&](const SourcedDelta& delta) {
-          for (const PendingCopy& copy : copies) delta.add_target(copy.offset, copy.destination, copies_);
-        });
+    const std::optional<DeltaSpool::SpooledPiece> piece = context_.spool->find_piece(source.hash);
+    if (!piece) return {};
+    const SourceList sources(piece->segment->sources);
+    const std::vector<ByteRange> blocks = split_range({0, source.size_bytes}, kSpoolBlockBytes);
+    std::vector<std::vector<const PendingCopy*>> block_copies(blocks.size());
+    for (const PendingCopy& copy : copies) {
+      for (size_t index = copy.offset / kSpoolBlockBytes; index * kSpoolBlockBytes < copy.get_end(); ++index)
+        block_copies[index].push_back(&copy);
+    }
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      if (block_copies[index].empty()) continue;
+      const Result<Bytes> delta = context_.spool->read_block(piece->block_frames[index]);
+      RANKCAST_RETURN_IF_ERROR(delta);
+      const Result<DeltaTable> table =
+          DeltaTable::parse(*delta, sources.get_size(), blocks[index].size_bytes);
+      RANKCAST_RETURN_IF_ERROR(table);
+      for (const PendingCopy* copy : block_copies[index]) {
+        const auto [offset, size_bytes] =
+            intersect_ranges({copy->offset, copy->destination.size()}, blocks[index]);
+        table->add_target(offset - blocks[index].offset,
+                          copy->destination.subspan(offset - copy->offset, size_bytes),
+                          sources.make_copy_handler(copies_));
+      }
+    }
+    return {};
   }
 
   SegmentContext context_;
   LocalPieces::Reader local_reader_;
   EntryReader staged_reader_;
   Bytes bytes_;  ///< It never reallocates.
-  std::vector<MutableByteSpan> pieces_;
+  std::vector<ByteSpan> pieces_;
   std::vector<PendingCopy> copies_;
   Bytes source_bytes_;
 };
@@ -158,18 +169,19 @@ class TargetBatch {
 }  // namespace
 
 Result<> apply_segment(const SegmentContext& context, const ScheduledSegment& segment, ByteSpan delta) {
-  const Result<SourcedDelta> parsed =
-      SourcedDelta::parse(delta, segment.sources, sum_piece_sizes(segment.targets));
+  const SourceList sources(segment.sources);
+  const Result<DeltaTable> parsed =
+      DeltaTable::parse(delta, sources.get_size(), sum_piece_sizes(segment.targets));
   if (!parsed) return {};  // The packs supply its pieces.
   TargetBatch batch(context);
   ByteRange range;
   for (size_t index = 0; index < segment.targets.size(); ++index) {
     range = {range.get_end(), segment.targets[index].size_bytes};
     if (segment.target_uses[index] == PieceUse::kStage)
-      RANKCAST_RETURN_IF_ERROR(batch.add_piece(*parsed, range));
+      RANKCAST_RETURN_IF_ERROR(batch.add_piece(*parsed, sources, range));
     if (segment.target_uses[index] == PieceUse::kSpool) {
-      RANKCAST_RETURN_IF_ERROR(context.spool->write_piece(segment.targets[index].hash, segment,
-                                                          parsed->get_table().encode_part(range)));
+      RANKCAST_RETURN_IF_ERROR(
+          context.spool->write_piece(segment.targets[index], segment, *parsed, range.offset));
     }
   }
   return batch.stage_pieces();
