@@ -86,9 +86,8 @@ class LocalNetwork(contextlib.ExitStack):
                                 "--output", output_name, *arguments)
 
     def copy_output(self, source_name: str, output_name: str) -> None:
-        """The copy has hard links to the files, which an update replaces and never modifies."""
         self.remove_output(output_name)
-        subprocess.run(["cp", "-al", source_name, output_name], cwd=self.directory, check=True)
+        subprocess.run(["cp", "-a", source_name, output_name], cwd=self.directory, check=True)
         if (self.directory / f"{source_name}.rankcast").exists():
             shutil.copytree(self.directory / f"{source_name}.rankcast",
                             self.directory / f"{output_name}.rankcast")

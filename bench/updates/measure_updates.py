@@ -137,7 +137,7 @@ def measure_release_night(network: LocalNetwork, dataset: Path) -> None:
 
 
 def measure_rollback_crowd(network: LocalNetwork, dataset: Path) -> None:
-    """100 consoles, 10 at a time, roll back through a cold router after the unpublish of their version."""
+    """100 consoles, 5 at a time, roll back through a cold router after the unpublish of their version."""
     publish_history(network, dataset)
     network.fetch_version("/2", "new", dataset / "2")
     network.change_name("unpublish", "/2")
@@ -149,7 +149,7 @@ def measure_rollback_crowd(network: LocalNetwork, dataset: Path) -> None:
         return run.get_payload_bytes()
 
     distinct_bytes = measure_upstream_bytes(network, roll_back_console, 1, 1)
-    print(f"{measure_upstream_bytes(network, roll_back_console, 100, 10) / distinct_bytes:.3f} copies")
+    print(f"{measure_upstream_bytes(network, roll_back_console, 100, 5) / distinct_bytes:.3f} copies")
 
 
 CASES = {"sizes": measure_sizes, "two-bases": measure_two_bases, "history": measure_history,

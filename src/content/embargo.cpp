@@ -30,8 +30,17 @@ void apply_keystream(const ReleaseKey& key, ByteSpan tag, ByteSpan input, Mutabl
 
 }  // namespace
 
-Digest make_embargo_salt(const PrivateKey& private_key, const Digest& source_digest) {
-  return compute_hmac(derive_subkey(private_key.bytes, "rankcast embargo salt"), source_digest);
+Digest make_embargo_salt(const PrivateKey& private_key, const Digest& source_digest,
+                         uint64_t withdrawal_time) {
+  Bytes message(source_digest.begin(), source_digest.end());
+  ByteWriter(message).write_integer(withdrawal_time);
+  Digest salt = compute_hmac(derive_subkey(private_key.bytes, "rankcast embargo salt"), message);
+  store_big_endian(salt.data(), withdrawal_time, sizeof withdrawal_time);
+  return salt;
+}
+
+uint64_t get_salt_withdrawal_time(const Digest& salt) {
+  return load_big_endian(salt.data(), sizeof(uint64_t));
 }
 
 ReleaseKey derive_release_key(const PrivateKey& private_key, std::string_view name, const Digest& salt) {

@@ -14,9 +14,11 @@ struct ReleaseKey {
   bool operator==(const ReleaseKey&) const = default;
 };
 
-/// Returns a public value that reveals nothing about `source_digest`. The same source gets the same key, so
-/// an interrupted publish can resume, and a name that is published again with other content gets a new key.
-Digest make_embargo_salt(const PrivateKey& private_key, const Digest& source_digest);
+/// Returns a public value that reveals nothing about `source_digest`. `withdrawal_time` is the timestamp of
+/// the name's last unpublish, or 0. Equal arguments give the same key, so an interrupted publish can resume.
+Digest make_embargo_salt(const PrivateKey& private_key, const Digest& source_digest,
+                         uint64_t withdrawal_time);
+uint64_t get_salt_withdrawal_time(const Digest& salt);
 ReleaseKey derive_release_key(const PrivateKey& private_key, std::string_view name, const Digest& salt);
 
 /// Returns the public value by which a manifest identifies `key`.

@@ -42,7 +42,7 @@ Result<std::string> pack_rollback(const SourceTree& source, const TreeIndex& ind
     RANKCAST_RETURN_IF_ERROR(
         write_index_patch(index, base_index, base.footer.index_frame.size_bytes, writer, footer));
   RANKCAST_RETURN_IF_ERROR(writer.write_footer(footer));
-  return get_rollback_name(base.get_manifest(), identity);
+  return get_rollback_name(get_reference(base.get_manifest()), identity);
 }
 
 }  // namespace rankcast

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "publishing/content_aliases.hpp"
+#include "tree/rollback_delta.hpp"
 
 namespace rankcast {
 namespace {
@@ -34,6 +35,31 @@ std::vector<Manifest> list_dependencies(const PublisherContext& context, std::sp
     }
   }
   return dependencies;
+}
+
+// A content does not name its bases, but each of them has a rollback delta from it.
+std::vector<ContentReference> list_inherited_bases(const PublisherContext& context,
+                                                   std::span<const BaseVersion> bases) {
+  std::vector<VersionIdentity> identities;
+  std::set<ContentId> base_ids;
+  for (const BaseVersion& base : bases) {
+    base_ids.insert(base.get_manifest().content_id);
+    if (base.get_manifest().is_embargoed()) identities.push_back(identify_version(base.index));
+  }
+  if (identities.empty()) return {};
+  const std::vector<Manifest> manifests = list_manifests(context, "/");
+  std::set<std::string> names;
+  for (const Manifest& manifest : manifests) names.insert(manifest.name);
+  std::vector<ContentReference> references;
+  for (const Manifest& manifest : manifests) {
+    const auto has_rollback = [&](const VersionIdentity& identity) {
+      return names.contains(get_rollback_name(get_reference(manifest), identity));
+    };
+    if (!manifest.is_embargoed() && std::ranges::any_of(identities, has_rollback) &&
+        base_ids.insert(manifest.content_id).second)
+      references.push_back(get_reference(manifest));
+  }
+  return references;
 }
 
 void check_dependencies_released(const PublisherContext& context, const Manifest& version) {

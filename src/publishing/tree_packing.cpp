@@ -53,8 +53,19 @@ std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<co
   return contents;
 }
 
-/// Hashes everything that the content and its aliases depend on. Two publications of a name thus share their
-/// release key only if they are equal.
+/// Returns the timestamp of the unpublish that precedes the current or next publication of `name`, or 0.
+uint64_t find_withdrawal_time(const PublisherContext& context, const std::string& name) {
+  const RecordSet records = look_up_name(context, name);
+  for (const RecordPointer& record : records.get_records()) {
+    const Manifest* manifest = record->get_manifest();
+    if (manifest != nullptr && manifest->embargo) return get_salt_withdrawal_time(manifest->embargo->salt);
+    const auto* tombstone = std::get_if<Tombstone>(&record->change);
+    if (tombstone != nullptr && tombstone->reference.content_id != kNoContentId) return tombstone->timestamp;
+  }
+  return 0;
+}
+
+/// Hashes everything that the content and its aliases depend on.
 Digest hash_pack_inputs(const SourceTree& source, std::span<const BaseVersion> bases,
                         std::span<const Manifest> dependencies, int compression_level) {
   Bytes inputs = encode_tree_index({.files = source.files, .file_hash = source.file_hash});
@@ -89,34 +100,50 @@ std::vector<PackedRollback> pack_rollbacks(const SourceTree& source, const TreeI
   return rollbacks;
 }
 
-PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                        const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
+/// Returns the bases that `arguments` names, followed by the inherited ones that the key can read.
+std::vector<BaseVersion> fetch_bases(
+    const TreeArguments& arguments, const PublisherContext& context, const OutputFetcher& fetcher,
+    const std::function<BaseVersion(BaseOptions, size_t index)>& fetch_base) {
   if (arguments.base_names.size() > kMaxBaseCount) {
     throw CommandError(
         {ErrorCode::kInvalidArgument, fmt::format("--base can be given at most {} times", kMaxBaseCount)});
   }
-  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
-  PosixFileSystem file_system(SyncSupport::kOptional);
-  PackOptions pack_options{.thread_count = get_pack_thread_count()};
-  pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
   std::vector<BaseVersion> bases;
   for (const std::string& name : arguments.base_names) {
-    BaseOptions base = get_or_throw(resolve_base(fetcher, name, options.private_key));
+    const BaseOptions base = get_or_throw(resolve_base(fetcher, name, context.private_key));
     if (base.pack.content->is_embargoed() && !arguments.is_embargoed) {
       throw CommandError(
           {ErrorCode::kInvalidArgument,
            fmt::format("--base {} is under embargo, and a public version would reveal its key; add --embargo",
                        name)});
     }
-    base.temporary_path = temporary_directory / fmt::format("base-{}", bases.size());
-    bases.push_back(get_or_throw(BaseVersion::fetch(file_system, base, pack_options.thread_count, progress)));
+    bases.push_back(fetch_base(base, bases.size()));
   }
+  for (const ContentReference& reference : list_inherited_bases(context, bases)) {
+    const Result<BaseOptions> base = resolve_base(fetcher, to_string(reference), context.private_key);
+    if (base && bases.size() < kMaxBaseCount) bases.push_back(fetch_base(*base, bases.size()));
+  }
+  return bases;
+}
+
+PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                        const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
+  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  PackOptions pack_options{.thread_count = get_pack_thread_count()};
+  pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
+  const auto fetch_base = [&](BaseOptions base, size_t index) {
+    base.temporary_path = temporary_directory / fmt::format("base-{}", index);
+    return get_or_throw(BaseVersion::fetch(file_system, base, pack_options.thread_count, progress));
+  };
+  const std::vector<BaseVersion> bases = fetch_bases(arguments, context, fetcher, fetch_base);
   SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
   const std::vector<Manifest> dependencies = list_dependencies(context, bases);
   if (arguments.is_embargoed) {
     options.embargo_salt = make_embargo_salt(
-        options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options.compression_level));
+        options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options.compression_level),
+        find_withdrawal_time(context, options.name));
     pack_options.key = derive_release_key(options.private_key, options.name, *options.embargo_salt);
   }
   options.format = ContentFormat::kTree;

@@ -2,9 +2,9 @@
 
 namespace rankcast {
 
-std::string get_rollback_name(const Manifest& base, const VersionIdentity& version) {
+std::string get_rollback_name(const ContentReference& base, const VersionIdentity& version) {
   const Digest digest = compute_hmac(version.digest, as_byte_span("rankcast rollback name"));
-  return fmt::format("{}/{}", get_alias_prefix(base.name, base.content_id),
+  return fmt::format("{}/{}", get_alias_prefix(base.name, *base.content_id),
                      format_hex(ByteSpan(digest).first(kShortHashBytes)));
 }
 

@@ -6,8 +6,8 @@
 
 namespace rankcast {
 
-/// `base` is the signed manifest.
-std::string get_rollback_name(const Manifest& base, const VersionIdentity& version);
+/// `base` must have its content ID.
+std::string get_rollback_name(const ContentReference& base, const VersionIdentity& version);
 ReleaseKey derive_rollback_key(const Pack& base, const VersionIdentity& version);
 
 }  // namespace rankcast

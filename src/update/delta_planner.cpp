@@ -137,6 +137,7 @@ void DeltaPlanner::try_chain(const std::vector<ChainStep>& chain,
   };
   const auto evaluate = [this, chain] {
     std::vector<DeltaInput> inputs;
+    inputs.reserve(chain.size());
     for (const auto& [ancestor, range] : chain) {
       inputs.push_back(
           {.pack = ancestor != nullptr ? &ancestor->pack : &remote_->get_pack(),

@@ -8,7 +8,7 @@
 namespace rankcast {
 
 void RemoteRollback::fetch_footer(const VersionIdentity& installed, const DiskTasks::Completion& completion) {
-  const std::string name = get_rollback_name(*target_->content, installed);
+  const std::string name = get_rollback_name(get_reference(*target_->content), installed);
   if (std::exchange(name_, name) == name || !validate_name(name)) {
     fetcher_->fetch_frames({}, {}, completion);
     return;

@@ -179,10 +179,8 @@ Result<> apply_segment(const SegmentContext& context, const ScheduledSegment& se
     range = {range.get_end(), segment.targets[index].size_bytes};
     if (segment.target_uses[index] == PieceUse::kStage)
       RANKCAST_RETURN_IF_ERROR(batch.add_piece(*parsed, sources, range));
-    if (segment.target_uses[index] == PieceUse::kSpool) {
-      RANKCAST_RETURN_IF_ERROR(
-          context.spool->write_piece(segment.targets[index], segment, *parsed, range.offset));
-    }
+    if (segment.target_uses[index] == PieceUse::kSpool)
+      std::ignore = context.spool->write_piece(segment.targets[index], segment, *parsed, range.offset);
   }
   return batch.stage_pieces();
 }

@@ -13,7 +13,7 @@ struct SegmentContext {
   DeltaSpool* spool = nullptr;
 };
 
-/// It blocks. A piece whose sources cannot be read, or have changed since the scan, stays missing.
+/// It blocks. A piece whose sources cannot be read or spooled, or have changed since the scan, stays missing.
 Result<> apply_segment(const SegmentContext& context, const ScheduledSegment& segment, ByteSpan delta);
 
 }  // namespace rankcast

@@ -194,15 +194,18 @@ def test_each_publication_of_a_name_has_its_own_release_key(studio):
     network = studio.network
     first, second = studio.publish_two_trees("--embargo")
     release_keys = set()
-    for arguments in (["--base", first.name], [], ["--compression-level", 3]):
+    for arguments in (["--base", first.name], [], []):
         network.run_unpublish(second)
         network.start_publish(second, "--embargo", *arguments).wait_for_exit()
+        repetition = network.start_publish(second, "--embargo", *arguments)
+        repetition.wait_for_exit()
+        assert "already has these files" not in repetition.read_stderr()
         [key_path] = network.origins[0].store_directory.glob("records/*.key")
         release_keys.add(key_path.read_bytes()[-64:-32])  # The key precedes the record's checksum.
     assert len(release_keys) == 3
 
 
-def publish_edited_versions(network, count):
+def publish_edited_versions(network, count, *successor_arguments):
     """Each version changes every 20,000th byte of 6 MB, so only a delta is small."""
     data = bytearray(os.urandom(6_000_000))
     versions = []
@@ -211,7 +214,7 @@ def publish_edited_versions(network, count):
         version = Content(f"/game/{number}", network.make_path("tree"))
         version.path.mkdir()
         (version.path / "data").write_bytes(data)
-        arguments = ["--base", versions[-1].name] if versions else []
+        arguments = ["--base", versions[-1].name, *successor_arguments] if versions else []
         network.start_publish(version, *arguments).wait_for_exit()
         versions.append(version)
     return versions
@@ -250,12 +253,21 @@ def test_waiting_preload_follows_its_channel_to_a_fixed_build(studio):
     studio.change_name("channel", "set", "/game/next", fixed.name)
     preload_path = studio.output_path.with_suffix(".rankcast") / "preload"
     fixed_path = preload_path / f"{json.loads(publish.read_stdout())['content_id']}.version"
-    wait_until(lambda: fixed_path.exists() and fixed_path.stat().st_size > 0, "the preload of the fixed build")
+    wait_until(lambda: fixed_path.exists() and fixed_path.stat().st_size > 0, "the second preload")
     studio.network.run_unpublish(second)
     studio.change_name("release", fixed.name)
     fetch.wait_for_exit()
     studio.assert_installed(fixed)
     assert json.loads(fetch.read_stdout())["slices_received"] == 0 and not preload_path.exists()
+
+
+def test_version_inherits_the_public_base_of_its_unreleased_base(studio):
+    first, second, third = publish_edited_versions(studio.network, 3, "--embargo")
+    studio.network.run_unpublish(second)
+    studio.change_name("release", third.name)
+    install_version(studio, first)
+    assert install_version(studio, third) < 1_000_000
+    assert install_version(studio, first) < 1_000_000
 
 
 def test_fetch_of_a_withdrawn_name_erases_its_preload(studio):
