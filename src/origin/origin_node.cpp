@@ -13,6 +13,10 @@
 namespace rankcast {
 namespace {
 
+/// After a publisher's request, input is not delayed for this long. A small publish is a chain of about 20
+/// messages and disk completions, each of which would wait.
+constexpr Duration kUnmoderatedPeriod = 50ms;
+
 Digest derive_seed(const OriginOptions& options, std::string_view purpose) {
   return compute_hmac(options.faces.random_seed, as_byte_span(purpose));
 }
@@ -78,6 +82,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
     if (const auto* key_request = std::get_if<KeyRequest>(&request)) {
       send_result(escrow_.answer_request(name, *key_request));
     } else {
+      has_new_vote_request_ = true;
       acceptor_.handle_request(name, request, send_result);
     }
   }
@@ -158,6 +163,9 @@ class OriginNode::Implementation final : public RoutingDelegate,
   UploadService uploads_;
   PublishService publish_service_;
   GenerationServer server_;
+  bool has_new_vote_request_ = false;
+  TimePoint poll_time_;
+  TimePoint last_vote_time_ = TimePoint::min();
 };
 
 Result<std::unique_ptr<OriginNode>> OriginNode::open(OriginOptions options, FileSystem& file_system,
@@ -185,6 +193,8 @@ void OriginNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpa
 
 TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   Implementation& node = *implementation_;
+  node.poll_time_ = now;
+  if (std::exchange(node.has_new_vote_request_, false)) node.last_vote_time_ = now;
   node.transfers_.collect_results();
   const TimePoint deadline =
       std::min({node.routing_.poll(now), node.writer_.poll(now),
@@ -194,6 +204,12 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
                    node.transfers_.poll(now), node.server_.poll(now), node.discovery_.poll(now, sink),
                    node.surveys_.poll(now), node.faces_.poll(now, sink)});
+}
+
+Duration OriginNode::get_max_input_delay() const {
+  const Implementation& node = *implementation_;
+  const TimePoint request_time = std::max(node.last_vote_time_, node.uploads_.get_last_offer_time());
+  return node.poll_time_ < request_time + kUnmoderatedPeriod ? Duration{} : node.faces_.get_max_input_delay();
 }
 
 void OriginNode::set_peers(const std::vector<SocketAddress>& peers) {

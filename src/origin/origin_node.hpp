@@ -23,7 +23,7 @@ class OriginNode final : public Node {
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
-  [[nodiscard]] Duration get_max_input_delay() const override { return get_faces().get_max_input_delay(); }
+  [[nodiscard]] Duration get_max_input_delay() const override;
 
   void set_peers(const std::vector<SocketAddress>& peers);
 

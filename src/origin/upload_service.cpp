@@ -34,6 +34,7 @@ void send_store_result(FaceTable& faces, FaceId face_id, const StoreId& store_id
 
 Result<> UploadService::handle_offer(TimePoint now, FaceId face_id, const PublishOffer& offer) {
   const Manifest& manifest = offer.manifest;
+  last_offer_time_ = now;
   sessions_.erase(face_id);
   RANKCAST_RETURN_IF_ERROR(options_->trust_store.verify_manifest(manifest));
   if (!accepts_name(*options_, manifest.name)) {

@@ -36,6 +36,8 @@ class UploadService {
   /// Returns whether a publisher that still responds has offered the content, and not committed it yet.
   [[nodiscard]] bool is_content_in_use(const Manifest& manifest) const;
 
+  [[nodiscard]] TimePoint get_last_offer_time() const { return last_offer_time_; }
+
  private:
   struct Session {
     std::shared_ptr<const Manifest> manifest;
@@ -71,6 +73,7 @@ class UploadService {
   Replicator* replicator_;
   KeyEscrow* escrow_;
   std::map<FaceId, Session> sessions_;
+  TimePoint last_offer_time_ = TimePoint::min();
 };
 
 /// Sends a StoreConfirmation, or a PublishRejection with the error.
