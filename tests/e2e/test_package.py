@@ -1,6 +1,7 @@
 """The tarball and the Debian package, unpacked outside the checkout, and the demo."""
 import configparser
 import os
+import re
 import shlex
 import time
 
@@ -108,6 +109,14 @@ def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix
 
 def test_debian_package_has_no_lintian_error(package_paths):
     run_command("lintian", "--allow-root", "--fail-on", "error", package_paths["deb"])
+
+
+@pytest.mark.parametrize("prefix", ["deb"], indirect=True)
+def test_installed_files_are_hardened(prefix):
+    for path in ["bin/rankcast", "lib/librankcast.so", "lib/librankcast-publish.so"]:
+        text = run_command("readelf", "--wide", "--headers", "--dynamic", "--dyn-syms", prefix / path).stdout
+        for pattern in [r"Type: +DYN", "GNU_RELRO", "BIND_NOW", "GNU_STACK.* RW ", "stack_chk_fail", "_chk@"]:
+            assert re.search(pattern, text), f"{path} lacks {pattern}"
 
 
 def test_demo_fetches_an_identical_file():
