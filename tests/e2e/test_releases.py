@@ -7,51 +7,11 @@ import time
 
 import pytest
 
-from harness import RANKCAST, Content, run_command, run_rankcast, wait_until
+from harness import RANKCAST, Content, run_rankcast, wait_until
 from harness.network import Keys, repeat_option
+from harness.studio import Studio
 
 CHANNEL = "/game/stable"
-
-
-class Studio:
-    def __init__(self, network, *origin_arguments):
-        self.network = network
-        network.start_origins(2, *origin_arguments)
-        self.cache_directory = network.make_path("cache")
-        self.router = network.start_router("--disk-cache", self.cache_directory, "--disk-cache-size", "64MiB")
-        self.output_path = network.make_path("console") / "game"
-
-    def change_name(self, *arguments, **options):
-        keys = self.network.keys
-        return run_rankcast(*arguments, *repeat_option("--origin", self.network.origins), "--key",
-                            keys.private_key, "--network-key", keys.network_key, **options)
-
-    def start_fetch(self, name, *arguments, router=None):
-        return self.network.start_fetch(Content(name, None), [router or self.router], *arguments,
-                                        output_path=self.output_path)
-
-    def run_fetch(self, name, *arguments, expected_code=0, **options):
-        fetch = self.start_fetch(name, *arguments, **options)
-        fetch.wait_for_exit(expected_code)
-        return json.loads(fetch.read_stdout())
-
-    def list_names(self):
-        listing = json.loads(run_rankcast("list", "--via", self.router.address, "--json").stdout)
-        return ([row["name"] for row in listing["publications"]]
-                + [(row["channel"], row["name"]) for row in listing["channels"]])
-
-    def publish_two_trees(self, *arguments):
-        first, second = (Content(f"/game/{number}", self.network.make_path("tree")) for number in (1, 2))
-        first.path.mkdir()
-        (first.path / "data").write_bytes(os.urandom(6_000_000))
-        shutil.copytree(first.path, second.path)
-        (second.path / "secret-level").write_bytes(os.urandom(1_000_000))
-        self.network.start_publish(first).wait_for_exit()
-        self.network.start_publish(second, "--base", first.name, *arguments).wait_for_exit()
-        return first, second
-
-    def assert_installed(self, content):
-        run_command("diff", "-r", content.path, self.output_path)
 
 
 @pytest.fixture
@@ -205,39 +165,17 @@ def test_each_publication_of_a_name_has_its_own_release_key(studio):
     assert len(release_keys) == 3
 
 
-def publish_edited_versions(network, count, *successor_arguments):
-    """Each version changes every 20,000th byte of 6 MB, so only a delta is small."""
-    data = bytearray(os.urandom(6_000_000))
-    versions = []
-    for number in range(count):
-        data[number::20_000] = os.urandom(300)
-        version = Content(f"/game/{number}", network.make_path("tree"))
-        version.path.mkdir()
-        (version.path / "data").write_bytes(data)
-        arguments = ["--base", versions[-1].name, *successor_arguments] if versions else []
-        network.start_publish(version, *arguments).wait_for_exit()
-        versions.append(version)
-    return versions
-
-
-def install_version(studio, version):
-    """Returns the received bytes."""
-    report = studio.run_fetch(version.name, "--wait")
-    studio.assert_installed(version)
-    return sum(path["bytes_received"] for path in report["paths"])
-
-
 def test_chain_and_rollback_need_only_deltas_until_those_are_unpublished(studio):
-    first, second, third = publish_edited_versions(studio.network, 3)
-    install_version(studio, first)
-    assert install_version(studio, third) < 1_000_000
+    first, second, third = studio.publish_edited_versions(3)
+    studio.install_version(first)
+    assert studio.install_version(third) < 1_000_000
     listing = run_rankcast("list", f"{second.name}/.rankcast", "--via", studio.router.address, "--json")
     assert all(row["name"].endswith("/0") for row in json.loads(listing.stdout)["publications"])
-    assert install_version(studio, second) < 1_000_000
+    assert studio.install_version(second) < 1_000_000
     studio.network.run_unpublish(second)
     studio.router = studio.network.start_router()  # The previous one can serve its cache for another 2 s.
-    assert install_version(studio, first) < 1_000_000
-    assert install_version(studio, third) > 4_000_000
+    assert studio.install_version(first) < 1_000_000
+    assert studio.install_version(third) > 4_000_000
 
 
 def test_waiting_preload_follows_its_channel_to_a_fixed_build(studio):
@@ -262,12 +200,12 @@ def test_waiting_preload_follows_its_channel_to_a_fixed_build(studio):
 
 
 def test_version_inherits_the_public_base_of_its_unreleased_base(studio):
-    first, second, third = publish_edited_versions(studio.network, 3, "--embargo")
+    first, second, third = studio.publish_edited_versions(3, "--embargo")
     studio.network.run_unpublish(second)
     studio.change_name("release", third.name)
-    install_version(studio, first)
-    assert install_version(studio, third) < 1_000_000
-    assert install_version(studio, first) < 1_000_000
+    studio.install_version(first)
+    assert studio.install_version(third) < 1_000_000
+    assert studio.install_version(first) < 1_000_000
 
 
 def test_fetch_of_a_withdrawn_name_erases_its_preload(studio):

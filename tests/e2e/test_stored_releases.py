@@ -5,8 +5,7 @@ import shutil
 
 import pytest
 
-from harness import SOURCE_DIRECTORY, Content, run_command, run_rankcast
-from harness.network import repeat_option
+from harness import SOURCE_DIRECTORY, Content, run_command
 
 FIXTURE_DIRECTORY = SOURCE_DIRECTORY / "tests/fixtures"
 
@@ -36,11 +35,6 @@ class StoredNetwork:
             network.start_origin("--origin-count", 2, store_directory=self.directory / store_name)
         self.router = network.start_router()
 
-    def release_name(self, name, **options):
-        keys = self.network.keys
-        return run_rankcast("release", name, *repeat_option("--origin", self.network.origins), "--key",
-                            keys.private_key, "--network-key", keys.network_key, **options)
-
     def install_version(self, kind, number, output_name):
         """Compares the output with the published version, and returns the received slices."""
         output_path = self.directory / output_name
@@ -58,9 +52,10 @@ def stored(network):
 
 @pytest.mark.parametrize("kind", ["tree", "file"])
 def test_stored_versions_are_released_in_order_and_install(stored, kind):
-    assert f"release /{kind}/3 first" in stored.release_name(f"/{kind}/4", expected_code=2).stderr
+    result = stored.network.change_name("release", f"/{kind}/4", expected_code=2)
+    assert f"release /{kind}/3 first" in result.stderr
     for number in (3, 4):
-        stored.release_name(f"/{kind}/{number}")
+        stored.network.change_name("release", f"/{kind}/{number}")
     for number in (1, 2, 3, 4, 2):
         stored.install_version(kind, number, "updated")
         stored.install_version(kind, number, f"fresh-{number}")
@@ -68,7 +63,7 @@ def test_stored_versions_are_released_in_order_and_install(stored, kind):
 
 @pytest.mark.parametrize("kind", ["tree", "file"])
 def test_stored_preloads_install_without_a_download(stored, kind):
-    stored.release_name(f"/{kind}/3")
+    stored.network.change_name("release", f"/{kind}/3")
     for output_name in (f"{kind}-update", f"{kind}-fresh"):
         assert stored.install_version(kind, 3, output_name) == 0
         assert not (stored.directory / f"{output_name}.rankcast/preload").exists()

@@ -11,7 +11,7 @@ from pathlib import Path
 from .capture import Capture
 from .namespace import Namespace
 from .ports import find_free_address
-from .processes import RANKCAST, Daemon, Process, run_rankcast, wait_until
+from .processes import RANKCAST, Daemon, Process, run_command, run_rankcast, wait_until
 from .relay import Relay
 from .tcp_relay import TcpRelay
 
@@ -62,6 +62,7 @@ class Network(contextlib.ExitStack):
         self.directory = directory
         self.keys = Keys(directory / "keys")
         self.origins = []
+        self.programs = dict.fromkeys(["origin", "router", "publisher", "console"], RANKCAST)
         self._numbers = itertools.count(1)
 
     def make_path(self, stem):
@@ -82,7 +83,8 @@ class Network(contextlib.ExitStack):
 
     def start_daemon(self, role, *arguments, namespace=None):
         """Starts a daemon with no arguments but the given ones."""
-        daemon = self.start_process(RANKCAST, role, *arguments, namespace=namespace, process_class=Daemon)
+        daemon = self.start_process(self.programs[role], role, *arguments, namespace=namespace,
+                                    process_class=Daemon)
         daemon.wait_until_ready()
         return daemon
 
@@ -137,8 +139,8 @@ class Network(contextlib.ExitStack):
         keys = keys or self.keys
         origin_arguments = repeat_option("--origin", origins or self.origins)
         return self.start_process(
-            RANKCAST, "publish", content.path, content.name, *origin_arguments, "--key", keys.private_key,
-            "--network-key", keys.network_key, "--json", *arguments, namespace=namespace)
+            self.programs["publisher"], "publish", content.path, content.name, *origin_arguments, "--key",
+            keys.private_key, "--network-key", keys.network_key, "--json", *arguments, namespace=namespace)
 
     def publish_content(self, size_bytes, name=None, **options):
         """Publishes a new random file, by default to all origins, and returns its Content."""
@@ -146,10 +148,13 @@ class Network(contextlib.ExitStack):
         self.start_publish(content, **options).wait_for_exit()
         return content
 
+    def change_name(self, *arguments, **options):
+        """Runs a command of the publisher with all origins."""
+        return run_command(self.programs["publisher"], *arguments, *repeat_option("--origin", self.origins),
+                           "--key", self.keys.private_key, "--network-key", self.keys.network_key, **options)
+
     def run_unpublish(self, content, *arguments, **options):
-        return run_rankcast(
-            "unpublish", content.name, *repeat_option("--origin", self.origins), *arguments,
-            "--key", self.keys.private_key, "--network-key", self.keys.network_key, **options)
+        return self.change_name("unpublish", content.name, *arguments, **options)
 
     def start_fetch(self, content, paths, *arguments, output_path=None, keys=None, namespace=None,
                     command_prefix=()):
@@ -157,8 +162,8 @@ class Network(contextlib.ExitStack):
         output_path = output_path or self.make_path("fetch") / "output"
         output_path.parent.mkdir(exist_ok=True)
         return self.start_process(
-            *command_prefix, RANKCAST, "fetch", content.name, *repeat_option("--via", paths), "--trust",
-            (keys or self.keys).public_key, "--output", output_path, "--json", *arguments,
+            *command_prefix, self.programs["console"], "fetch", content.name, *repeat_option("--via", paths),
+            "--trust", (keys or self.keys).public_key, "--output", output_path, "--json", *arguments,
             namespace=namespace, process_class=Fetch, content=content, output_path=output_path)
 
     def fetch_content(self, content, paths, *arguments, **options):
