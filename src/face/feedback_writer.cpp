@@ -17,7 +17,8 @@ Feedback FeedbackWriter::make_feedback(const SendAllowance& allowance) {
   CongestionReport report = allowance.report;
   if (is_rate_limited_) {
     burst_packets = std::min(burst_packets, static_cast<size_t>(rate_pps * kRateLimitedBurstSeconds));
-    report.link_use = LinkUse::kPrivate;
+    // A new face still gets the hint.
+    if (report.link_use == LinkUse::kShared) report.link_use = LinkUse::kPrivate;
   }
   const double exact_rate_pps = std::clamp(rate_pps + rounding_error_pps_, 1.0, kMaxPacingRatePps);
   rounding_error_pps_ = exact_rate_pps - std::round(exact_rate_pps);

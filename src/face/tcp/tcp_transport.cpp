@@ -177,6 +177,8 @@ void TcpTransport::send_ping(TimePoint now) {
     ping.rate_limit_pps = static_cast<uint32_t>(std::lround(std::clamp(limit_pps, 1.0, 1e9)));
   ping.feedback = feedback_writer_.make_feedback(
       controller_.compute_allowance(arrival_meter_.get_estimate().delivery_rate_pps, coupled_goodput_pps_));
+  // A probe of TCP must not follow the hint of UDP faces that a shaper limits.
+  if (feedback_writer_.is_rate_limited()) ping.feedback->congestion_report->link_use = LinkUse::kPrivate;
   sender_.queue_packet(ping);
 }
 
