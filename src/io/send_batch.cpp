@@ -16,7 +16,7 @@ constexpr size_t kFlushBytes = 128 * size_t{1024};
 constexpr size_t kFlushMessageCount = 64;
 
 /// Room for a batch that the socket has not accepted, and for what the node sends before it notices.
-constexpr size_t kBufferBytes = 2 * kFlushBytes;
+constexpr size_t kBufferBytes = (2 * kFlushBytes) + (kMaxBurstDatagrams * kMaxDatagramBytes);
 constexpr size_t kMaxMessageCount = 2 * (kFlushMessageCount + kMaxBurstDatagrams);
 
 /// The limits of one GSO message: 65,535 bytes with IPv6 and UDP headers, and the kernel's UDP_MAX_SEGMENTS.
@@ -74,7 +74,9 @@ MutableByteSpan SendBatch::allocate_datagrams(const NetworkPath& path, size_t si
   const auto exceeds_limits = [&](size_t max_bytes, size_t max_message_count) {
     return used_bytes_ + (size_bytes * count) > max_bytes || messages_.size() >= max_message_count;
   };
-  if (exceeds_limits(kFlushBytes, kFlushMessageCount)) flush();
+  // A flush between two allocations of one burst would cost a second message.
+  const bool extends_message = !is_blocked_ && get_appendable_count(path, size_bytes) >= count;
+  if (!extends_message && exceeds_limits(kFlushBytes, kFlushMessageCount)) flush();
   if (exceeds_limits(kBufferBytes, kMaxMessageCount - kMaxBurstDatagrams)) drop_backlog();
   const MutableByteSpan storage = MutableByteSpan(buffer_).subspan(used_bytes_, size_bytes * count);
   while (count > 0) {

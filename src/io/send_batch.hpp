@@ -33,7 +33,7 @@ class SendBatch final : public DatagramSink {
   /// -1.
   void set_socket(uint16_t socket_index, int descriptor);
 
-  /// Flushes first if the batch is full.
+  /// Flushes first if the batch is full, unless the datagrams fit its last message.
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
 
   /// Sends all allocated datagrams. Those that do not fit the socket buffer stay for the next flush, as long

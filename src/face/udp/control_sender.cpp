@@ -62,7 +62,7 @@ TimePoint ControlSender::get_send_time() const {
   return std::min(time, state_->streams.get_send_time(kMessageStream));
 }
 
-void ControlSender::poll(TimePoint now, DatagramSink& sink) {
+void ControlSender::poll(TimePoint now, DatagramSink& sink, EcnCodepoint ecn) {
   const bool is_retransmission = get_retransmission_time() <= now;
   if (!is_retransmission && get_send_time() > now) return;
   ReliableStreams& streams = state_->streams;
@@ -72,7 +72,7 @@ void ControlSender::poll(TimePoint now, DatagramSink& sink) {
   }
   int packet_count = 0;
   for (; packet_count < ReliableStreams::kMaxBurstPackets && get_deadline() <= now; ++packet_count)
-    send_packet(now, sink);
+    send_packet(now, sink, ecn);
   if (packet_count == ReliableStreams::kMaxBurstPackets) streams.pause_after_burst(now);
   if (is_retransmission) streams.pause_after_retransmission(now);
 }
@@ -97,7 +97,7 @@ std::optional<uint32_t> ControlSender::get_timestamp_echo(TimePoint now) const {
   return (*remote_timestamp_ + (echo_delay / kTimestampUnit)) & kTruncatedMask;
 }
 
-void ControlSender::send_packet(TimePoint now, DatagramSink& sink) {
+void ControlSender::send_packet(TimePoint now, DatagramSink& sink, EcnCodepoint ecn) {
   ControlPacket packet{.is_ping = is_ping_due_,
                        .timestamp_echo = get_timestamp_echo(now),
                        .path_response = std::exchange(path_response_, std::nullopt)};
@@ -114,7 +114,7 @@ void ControlSender::send_packet(TimePoint now, DatagramSink& sink) {
       kMaxDatagramBytes - kMaxControlHeaderBytes - state_->output.channel.get_control_overhead_bytes();
   packet.streams = state_->streams.take_sections(now, state_->rtt.get_timeout() + get_ack_delay(),
                                                  budget_bytes, repeats.get_extra_copy_bytes(now));
-  transmit_packet(now, sink, state_->output.info->path, std::move(packet));
+  transmit_packet(now, sink, state_->output.info->path.copy_with_ecn(ecn), std::move(packet));
 
   if (state_->liveness.is_silent()) repeats.stop_series();
   scheduled_time_ =
@@ -130,7 +130,8 @@ void ControlSender::send_path_challenge(TimePoint now, DatagramSink& sink, const
 void ControlSender::send_close(TimePoint now, DatagramSink& sink) {
   // No retransmission follows, so the last messages are sent as often as the Close.
   const bool has_messages = !state_->has_ended && state_->streams.get_backlog_bytes(kMessageStream) > 0;
-  for (int index = 0; has_messages && index < kClosePacketCount; ++index) send_packet(now, sink);
+  for (int index = 0; has_messages && index < kClosePacketCount; ++index)
+    send_packet(now, sink, EcnCodepoint::kNotEct);
   const int packet_count = state_->has_ended ? 1 : kClosePacketCount;
   for (int index = 0; index < packet_count; ++index)
     transmit_packet(now, sink, state_->output.info->path, {.is_close = true});

@@ -24,8 +24,8 @@ class ControlSender {
   /// Schedules the replies to a packet of the neighbor: its timestamp echo, ping and path challenge.
   void handle_packet(TimePoint now, const ControlPacket& packet);
 
-  /// Sends the packets that are due.
-  void poll(TimePoint now, DatagramSink& sink);
+  /// Sends the packets that are due, with the codepoint `ecn`.
+  void poll(TimePoint now, DatagramSink& sink, EcnCodepoint ecn);
   void send_path_challenge(TimePoint now, DatagramSink& sink, const NetworkPath& path, uint64_t challenge);
   void send_close(TimePoint now, DatagramSink& sink);
 
@@ -38,7 +38,7 @@ class ControlSender {
 
  private:
   void queue_loss_reports(TimePoint now);
-  void send_packet(TimePoint now, DatagramSink& sink);
+  void send_packet(TimePoint now, DatagramSink& sink, EcnCodepoint ecn);
   void transmit_packet(TimePoint now, DatagramSink& sink, const NetworkPath& path, ControlPacket packet);
   [[nodiscard]] std::optional<uint32_t> get_timestamp_echo(TimePoint now) const;
   [[nodiscard]] TimePoint get_send_time() const;

@@ -42,6 +42,7 @@ class DataSender {
   [[nodiscard]] size_t get_memory_bytes() const { return runs_in_flight_.size() * sizeof(SliceRun); }
 
   [[nodiscard]] uint32_t get_rate_hint_pps() const { return pacer_.get_rate_hint_pps(); }
+  [[nodiscard]] bool is_ecn_validated() const { return ecn_validator_.is_validated(); }
   [[nodiscard]] bool has_queued_slices() const { return listener_->get_queued_slice_count() > 0; }
   [[nodiscard]] bool has_packets_in_flight() const { return !runs_in_flight_.empty(); }
 

@@ -9,6 +9,7 @@ namespace rankcast {
 
 class EcnValidator {
  public:
+  [[nodiscard]] bool is_validated() const { return is_validated_; }
   [[nodiscard]] EcnCodepoint get_codepoint(uint64_t sequence_number) const;
 
   /// Returns how many packets, from `sequence_number` on, have the same codepoint.

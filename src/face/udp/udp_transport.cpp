@@ -6,7 +6,7 @@ namespace {
 // A larger sample comes from a paused process or a wrapped timestamp.
 constexpr Duration kMaxRttSample = 5s;
 
-// An acknowledgement that is due within this time leaves with a burst of Data, in the same system call.
+// An acknowledgement that is due within this time, or before the next burst of Data, leaves with a burst.
 constexpr Duration kMaxAckAdvance = 25ms;
 
 }  // namespace
@@ -189,8 +189,15 @@ void UdpTransport::poll(TimePoint now, DatagramSink& sink) {
   if (state_.has_ended) return;
   if (const auto candidate = path_validator_.take_challenge())
     control_.send_path_challenge(now, sink, candidate->path, candidate->challenge);
-  poll_data(now, sink);
-  control_.poll(now, sink);
+  if (state_.sender.get_send_time() <= now) {
+    send_burst(now, sink);
+    return;
+  }
+  if (state_.get_tail_probe_time() <= now) {
+    state_.repeats.record_timeout(now, state_.sender.count_tail_probe(now));
+    control_.schedule_ping(now, PacketUrgency::kRedundant);
+  }
+  control_.poll(now, sink, EcnCodepoint::kNotEct);
 }
 
 void UdpTransport::poll_liveness(TimePoint now) {
@@ -215,20 +222,22 @@ void UdpTransport::poll_liveness(TimePoint now) {
   }
 }
 
-void UdpTransport::poll_data(TimePoint now, DatagramSink& sink) {
+void UdpTransport::send_burst(TimePoint now, DatagramSink& sink) {
   DataSender& sender = state_.sender;
-  if (sender.get_send_time() <= now) {
-    sender.send_burst(now, sink);
-    // A Control packet after the last slice reveals tail loss.
-    if (sender.is_stalled() && state_.repeats.has_budget()) {
-      control_.schedule_packet(now, PacketUrgency::kRedundant);
-    } else if (!sender.has_queued_slices() || control_.get_scheduled_time() <= now + kMaxAckAdvance) {
-      control_.schedule_packet(now, PacketUrgency::kImmediate);
-    }
-  } else if (state_.get_tail_probe_time() <= now) {
-    state_.repeats.record_timeout(now, sender.count_tail_probe(now));
-    control_.schedule_ping(now, PacketUrgency::kRedundant);
+  sender.send_burst(now, sink);
+  // A Control packet after the last slice reveals tail loss.
+  const bool is_stalled = sender.is_stalled();
+  const TimePoint ack_time = control_.get_scheduled_time();
+  if (is_stalled && state_.repeats.has_budget()) {
+    control_.schedule_packet(now, PacketUrgency::kRedundant);
+  } else if (!sender.has_queued_slices() || ack_time <= now + kMaxAckAdvance ||
+             (!is_stalled && ack_time < sender.get_send_time())) {
+    control_.schedule_packet(now, PacketUrgency::kImmediate);
   }
+  // With the codepoint of the burst, the packet joins its segmentation-offload message. After the last slice,
+  // it must also cross a path that has started to drop ECN-capable packets.
+  control_.poll(now, sink,
+                sender.is_ecn_validated() && !is_stalled ? EcnCodepoint::kEct0 : EcnCodepoint::kNotEct);
 }
 
 }  // namespace rankcast

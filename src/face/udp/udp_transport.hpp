@@ -49,7 +49,7 @@ class UdpTransport final : public Transport {
   bool handle_stream_section(TimePoint now, size_t stream, const StreamSection& section);
   bool handle_frame(TimePoint now, ByteSpan frame);
   void poll_liveness(TimePoint now);
-  void poll_data(TimePoint now, DatagramSink& sink);
+  void send_burst(TimePoint now, DatagramSink& sink);
   [[nodiscard]] TimePoint get_liveness_time() const;
 
   FaceContext* context_;
