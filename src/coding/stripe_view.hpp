@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
+#include "base/prefetch.hpp"
 #include "coding/kernel.hpp"
 
 namespace rankcast {
@@ -27,13 +28,7 @@ class StripeView {
   [[nodiscard]] size_t get_width() const { return width_bytes_; }
 
   /// Starts loading a slot into the CPU cache. A slot ends before the hardware prefetcher has detected it.
-  void prefetch_slot(size_t index) const {
-    constexpr size_t kCacheLineBytes = 64;
-    const uint8_t* slot = get_slot(index);
-    for (size_t offset = 0; offset < width_bytes_; offset += kCacheLineBytes)
-      __builtin_prefetch(slot + offset, 0, 2);
-    __builtin_prefetch(slot + width_bytes_ - 1, 0, 2);
-  }
+  void prefetch_slot(size_t index) const { prefetch_memory(get_slot(index), width_bytes_); }
 
   /// Writes one linear combination of the slots, get_width() bytes, per row of `matrix`.
   void combine_slots(std::span<const Coefficients> matrix, std::span<uint8_t* const> outputs) const {

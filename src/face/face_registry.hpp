@@ -81,6 +81,7 @@ class FaceRegistry {
   [[nodiscard]] TimePoint get_next_deadline() const {
     return timers_.empty() ? kNoDeadline : timers_.begin()->first;
   }
+  [[nodiscard]] const auto& get_timers() const { return timers_; }
   [[nodiscard]] Face& get_next_due_face() const { return *timers_.begin()->second; }
 
   /// Returns the latest of the next `max_face_count` deadlines that is within the slack of all earlier ones,

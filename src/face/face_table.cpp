@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/result.hpp"
+#include "face/face_prefetcher.hpp"
 #include "face/secure/handshake_endpoint.hpp"
 #include "face/tcp/tcp_endpoint.hpp"
 
@@ -13,6 +14,9 @@ namespace {
 // receiving, and the socket drops feedback and upstream Data.
 constexpr size_t kMaxFacesPerPoll = 32;
 constexpr size_t kMaxSlicesPerPoll = 4 * kMaxBurstDatagrams;
+
+// The state of fewer faces stays in the CPU cache.
+constexpr size_t kMinPrefetchFaceCount = 16;
 
 }  // namespace
 
@@ -36,6 +40,24 @@ class FaceTable::Implementation {
     registry.advance_deadline(now, *face, now);
     return face->is_revoked ? nullptr : face->session.get();
   }
+
+  void prefetch_due_faces() {
+    size_t count = 0;
+    for (const auto& [deadline, face] : registry.get_timers()) {
+      if (deadline > now || count++ == kMaxFacesPerPoll) break;
+      prefetcher.add_face(*face);
+    }
+    prefetcher.prefetch_sessions();
+  }
+
+  // They load while `face` is polled.
+  void prefetch_following_slices(const Face& face) const {
+    const auto timer = std::next(face.timer);
+    if (timer != registry.get_timers().end() && timer->first <= now && timer->second->session)
+      timer->second->session->get_answers().prefetch_slices();
+  }
+
+  [[nodiscard]] bool needs_prefetch() const { return registry.get_timers().size() >= kMinPrefetchFaceCount; }
 
   void poll_client_face(Face& face, DatagramSink& sink) {
     if (const TimePoint send_time = context.probe_limiter.get_send_time(now, face.new_input);
@@ -83,6 +105,7 @@ class FaceTable::Implementation {
   FaceRegistry registry;
   HandshakeEndpoint endpoint;
   TcpEndpoint tcp_endpoint;
+  FacePrefetcher prefetcher;
   TimePoint now;  // Of the latest call from the driver.
 };
 
@@ -143,9 +166,11 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   // The faces wait for a blocked sink in the order of their deadlines. A client sends no Data, and a full
   // queue on one of its links must not delay the others.
   const auto is_blocked = [&] { return get_options().role != Role::kClient && sink.is_blocked(); };
+  if (table.needs_prefetch()) table.prefetch_due_faces();
   for (size_t count = 0; count < kMaxFacesPerPoll; ++count) {
     if (is_blocked() || table.registry.get_next_deadline() > now) break;
     Face& face = table.registry.get_next_due_face();
+    table.prefetch_following_slices(face);
     if (get_options().role == Role::kClient && !face.is_closing && !face.info.path.is_tcp()) {
       table.poll_client_face(face, sink);
     } else {

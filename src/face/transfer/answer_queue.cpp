@@ -129,6 +129,18 @@ SliceBatch AnswerQueue::take_slices(size_t max_count) {
   return batch;
 }
 
+void AnswerQueue::prefetch_slices() const {
+  const OpenInterest* open_interest = find_next_interest();
+  if (open_interest == nullptr) return;
+  const StripeCounts& sent_counts = open_interest->sent_counts;
+  const auto stripe = static_cast<StripeIndex>(
+      std::ranges::mismatch(sent_counts, open_interest->answered_counts).in1 - sent_counts.begin());
+  const CoefficientSeed seed =
+      open_interest->interest.first_segment.value_or(kGenerationSize) + sent_counts[stripe];
+  open_interest->source->prefetch_slice(stripe, seed);
+  open_interest->source->prefetch_slice(stripe, seed + 1);
+}
+
 OpenInterest* AnswerQueue::find_interest(const SliceRun& run) {
   OpenInterest* open_interest = find_interest(run.request_id);
   return open_interest != nullptr && open_interest->serial_number == run.serial_number ? open_interest

@@ -45,6 +45,15 @@ class AnswerQueue {
   /// Queues a new combination for each slice that no spare slice covers.
   void handle_slices_lost(const SliceRun& run);
 
+  /// Returns the Interest that take_slices() serves after the repairs, or nullptr.
+  [[nodiscard]] const OpenInterest* find_next_interest() const {
+    return get_next_queue().empty() ? nullptr : get_next_queue().front();
+  }
+
+  /// Cache hints for find_next_interest(), and for the payload of its next slices.
+  void prefetch_queue() const { __builtin_prefetch(static_cast<const void*>(get_next_queue().data())); }
+  void prefetch_slices() const;
+
   [[nodiscard]] const std::map<RequestId, OpenInterest>& get_interests() const { return interests_; }
   [[nodiscard]] size_t get_queued_count() const { return queued_count_; }
   [[nodiscard]] uint64_t get_sent_count() const { return sent_count_; }
@@ -58,6 +67,9 @@ class AnswerQueue {
 
   /// Returns nullptr if the Interest of `run` has ended.
   OpenInterest* find_interest(const SliceRun& run);
+  [[nodiscard]] const Queue& get_next_queue() const {
+    return urgent_queue_.empty() ? normal_queue_ : urgent_queue_;
+  }
   Queue& get_initial_queue(const OpenInterest& open_interest);
   [[nodiscard]] uint8_t get_spare_count(const OpenInterest& open_interest, uint8_t round) const;
 

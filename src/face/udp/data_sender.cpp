@@ -1,5 +1,6 @@
 #include "face/udp/data_sender.hpp"
 
+#include "base/prefetch.hpp"
 #include "face/udp/backoff.hpp"
 #include "wire/data_packet.hpp"
 
@@ -38,6 +39,12 @@ bool DataSender::handle_loss_report(TimePoint now, const LossReportFrame& report
   limits_.handle_loss_report(now, report);
   ecn_validator_.handle_loss_report(report, next_sequence_number_);
   return true;
+}
+
+void DataSender::prefetch_runs() const {
+  if (runs_in_flight_.empty()) return;
+  prefetch_object(runs_in_flight_.front());
+  prefetch_object(runs_in_flight_.back());
 }
 
 size_t DataSender::get_sendable_count() const {

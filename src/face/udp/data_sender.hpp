@@ -38,6 +38,9 @@ class DataSender {
   /// Returns the number of earlier tail probes since the last burst.
   int count_tail_probe(TimePoint now);
 
+  /// A cache hint for handle_loss_report() and send_burst().
+  void prefetch_runs() const;
+
   [[nodiscard]] uint64_t get_next_sequence_number() const { return next_sequence_number_; }
   [[nodiscard]] size_t get_memory_bytes() const { return runs_in_flight_.size() * sizeof(SliceRun); }
 

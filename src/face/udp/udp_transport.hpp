@@ -21,6 +21,7 @@ class UdpTransport final : public Transport {
   void handle_challenge(TimePoint now, Duration rtt);
   void set_uplink_estimator(const UplinkEstimator& estimator) { state_.uplink = estimator; }
   SecureChannel& get_channel() { return state_.output.channel; }
+  void prefetch_runs() const { state_.sender.prefetch_runs(); }
 
   void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) override;
   void send_message(TimePoint now, MessageChannel channel, ByteSpan message) override;
