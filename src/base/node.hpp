@@ -83,6 +83,9 @@ class Node {
 
   virtual void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) = 0;
 
+  /// A hint that handle_datagram() follows for each of `datagrams`, of which only the headers count.
+  virtual void prefetch_input(std::span<const ByteSpan> /*datagrams*/) {}
+
   /// Runs the timers that are due, sends, and returns the next deadline, which is at most `now` if work
   /// remains. The driver calls it at that deadline, and after each batch of datagrams, executor completions
   /// or other calls into the node.

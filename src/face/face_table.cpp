@@ -156,6 +156,18 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
   }
 }
 
+void FaceTable::prefetch_input(std::span<const ByteSpan> datagrams) {
+  Implementation& table = *implementation_;
+  if (!table.needs_prefetch()) return;
+  for (const ByteSpan datagram : datagrams) {
+    const auto header = parse_packet_header(datagram);
+    if (!header || header->type != PacketType::kControl) continue;
+    if (const Face* face = table.registry.find_by_local_token(header->token))
+      table.prefetcher.add_face(*face);
+  }
+  table.prefetcher.prefetch_sessions();
+}
+
 TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   Implementation& table = *implementation_;
   table.now = now;

@@ -28,6 +28,7 @@ class FaceTable final : public Node {
   void set_redirector(Redirector redirector);
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+  void prefetch_input(std::span<const ByteSpan> datagrams) override;
 
   /// Returns `now` if it has invoked a callback, so that the other modules of the node are polled again.
   TimePoint poll(TimePoint now, DatagramSink& sink) override;

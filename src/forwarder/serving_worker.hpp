@@ -28,6 +28,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   [[nodiscard]] const DiscoveryAgent& get_discovery_agent() const { return *discovery_agent_; }
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+  void prefetch_input(std::span<const ByteSpan> datagrams) override { faces_.prefetch_input(datagrams); }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] Duration get_max_input_delay() const override { return faces_.get_max_input_delay(); }
   void collect_metrics(MetricList& metrics) const override;

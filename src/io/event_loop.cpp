@@ -190,6 +190,9 @@ class EventLoop::Implementation final : private DatagramSink {
   void deliver_messages(Node& node, std::span<const ReceivedMessage> messages) {
     const auto system_time = std::chrono::system_clock::now();
     const TimePoint now = get_current_time();
+    std::array<ByteSpan, ReceiveBatch::kMaxMessageCount> datagrams;
+    std::ranges::transform(messages, datagrams.begin(), &ReceivedMessage::bytes);
+    node.prefetch_input(std::span(datagrams).first(messages.size()));
     size_t size_bytes = 0;
     for (const ReceivedMessage& message : messages) {
       const Duration age = std::clamp<Duration>(system_time - message.kernel_time, {}, kMaxArrivalAge);

@@ -38,6 +38,8 @@ struct ReceivedMessage {
 
 class ReceiveBatch {
  public:
+  static constexpr size_t kMaxMessageCount = 32;
+
   ReceiveBatch();
   ReceiveBatch(const ReceiveBatch&) = delete;
   ReceiveBatch& operator=(const ReceiveBatch&) = delete;
@@ -51,8 +53,6 @@ class ReceiveBatch {
   [[nodiscard]] const ReceiveCounters& get_counters() const { return counters_; }
 
  private:
-  static constexpr size_t kMaxMessageCount = 32;
-
   /// The largest coalesced message, plus an offset that maps the starts of the buffers to different cache
   /// sets.
   static constexpr size_t kBufferBytes = 65'536 + 320;
