@@ -1,18 +1,14 @@
 // Joins two network namespaces by the testbed's link model, for any IP traffic.
 // SIGUSR1 makes the link drop everything, SIGUSR2 resets the counters, and SIGTERM prints them and exits.
-#include <fcntl.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
 #include <netinet/in.h>
 #include <poll.h>
-#include <sched.h>
-#include <sys/ioctl.h>
 
 #include <CLI/CLI.hpp>
 #include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/address.hpp"
+#include "bench/tun_device.hpp"
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"
 #include "testbed/link/queued_link.hpp"
@@ -41,18 +37,6 @@ struct LinkArguments {
   std::string udp = "allowed";
   uint64_t seed = 1;
 };
-
-FileDescriptor open_tun_device(const std::string& namespace_name, const std::string& device_name) {
-  const std::string path = "/run/netns/" + namespace_name;
-  throw_if_failed(setns(adopt_descriptor(open(path.c_str(), O_RDONLY), path.c_str()).get(), CLONE_NEWNET),
-                  "setns");
-  FileDescriptor device = adopt_descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK), "/dev/net/tun");
-  ifreq request{};
-  request.ifr_flags = IFF_TUN | IFF_NO_PI;
-  device_name.copy(request.ifr_name, IFNAMSIZ - 1);
-  throw_if_failed(ioctl(device.get(), TUNSETIFF, &request), "TUNSETIFF");
-  return device;
-}
 
 /// One direction of the link.
 class PacketForwarder {

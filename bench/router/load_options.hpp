@@ -23,6 +23,7 @@ struct LoadOptions {
   size_t thread_count = 8;
   AccessLinkClass access_links;
   double shared_rate_mbps = 0;  ///< If positive, the clients of each thread also share a link of this rate.
+  bool has_external_links = false;  ///< The clients have the addresses of access_links_benchmark.
   bool requests_source_segments = true;
 
   /// If false, clients only check each packet's checksum, so that fewer cores can saturate a large router.

@@ -6,6 +6,7 @@ namespace rankcast {
 namespace {
 
 constexpr uint32_t kLoopbackNetwork = 0x7F000000;
+constexpr uint32_t kExternalNetwork = 0x0A000000;
 constexpr Duration kIdleSleep = 100us;
 constexpr Duration kSharedLinkBuffer = 50ms;
 
@@ -65,7 +66,7 @@ void LinkedClient::advance_time(TimePoint now, DatagramSink& socket_sink) {
 LoadThread::LoadThread(const LoadOptions& options, size_t thread_index)
     : options_(&options),
       socket_(UdpSocket::open({.local_address = {IpAddress::from_ipv4(0)},
-                               .interface_name = "lo",
+                               .interface_name = options.has_external_links ? "" : "lo",
                                .buffer_bytes = size_t{64} << 20})
                   .value()) {
   if (options.shared_rate_mbps > 0) {
@@ -74,17 +75,17 @@ LoadThread::LoadThread(const LoadOptions& options, size_t thread_index)
         thread_index);
   }
   send_batch_.set_socket(0, socket_.get_descriptor());
+  const uint32_t network = options.has_external_links ? kExternalNetwork : kLoopbackNetwork;
   for (size_t index = thread_index; index < options.client_count; index += options.thread_count) {
-    // The last two bytes of the address are the position in `clients_`.
-    const auto address =
-        static_cast<uint32_t>(kLoopbackNetwork | ((thread_index + 1) << 16) | clients_.size());
+    // The last two bytes of the address are the position in `clients_`, from 1.
+    const auto address = static_cast<uint32_t>(network | ((thread_index + 1) << 16) | (clients_.size() + 1));
     clients_.emplace_back(options, index, NetworkPath{options.router_address, IpAddress::from_ipv4(address)});
   }
   thread_ = std::jthread(std::bind_front(&LoadThread::run_loop, this));
 }
 
 void LoadThread::deliver_message(TimePoint send_time, const ReceivedMessage& message) {
-  LinkedClient& client = clients_.at(load_big_endian(&message.path.local.bytes[14], 2));
+  LinkedClient& client = clients_.at(load_big_endian(&message.path.local.bytes[14], 2) - 1);
   message.visit_datagrams([&](ByteSpan datagram) {
     const auto shared =
         shared_link_ ? shared_link_->transmit_packet(send_time, datagram.size() + testbed::kIpOverheadBytes)
@@ -100,6 +101,7 @@ void LoadThread::deliver_message(TimePoint send_time, const ReceivedMessage& mes
 }
 
 void LoadThread::run_loop(const std::stop_token& stop_token) {
+  const bool is_emulated = options_->access_links.is_emulated() || options_->has_external_links;
   TimePoint send_time;
   while (!stop_token.stop_requested()) {
     const std::span<const ReceivedMessage> messages =
@@ -107,8 +109,8 @@ void LoadThread::run_loop(const std::stop_token& stop_token) {
     const auto system_time = std::chrono::system_clock::now();
     const TimePoint now = get_current_time();
     for (const ReceivedMessage& message : messages) {
-      // An emulated link starts at the router, so this thread's polling adds no jitter.
-      const Duration age = options_->access_links.is_emulated() ? system_time - message.kernel_time : 0ns;
+      // With the kernel's timestamp, this thread's polling adds no jitter.
+      const Duration age = is_emulated ? system_time - message.kernel_time : 0ns;
       send_time = std::max(send_time, now - age);
       deliver_message(send_time, message);
     }

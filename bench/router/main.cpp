@@ -34,7 +34,7 @@ std::shared_ptr<const Manifest> resolve_manifest(const SocketAddress& router_add
   std::shared_ptr<const Manifest> manifest;
   node.resolver.resolve_name({name}, [&](TimePoint, const auto& result) { manifest = result.value(); });
   EventLoop loop;
-  loop.add_socket(UdpSocket::open({.local_address = {router_address.ip}}).value());
+  loop.add_socket(UdpSocket::open({.local_address = {IpAddress::from_ipv4(0)}}).value());
   loop.run_node(node, [&] { return manifest != nullptr; });
   return manifest;
 }
@@ -175,6 +175,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--buffer-ms", options.access_links.buffer_ms, "The default is one round trip");
   app.add_option("--shared-mbps", options.shared_rate_mbps, "Adds one shared link per thread")
       ->needs("--max-mbps");
+  app.add_flag("--external-links", options.has_external_links, "Runs behind access_links_benchmark");
   app.add_flag("!--dense", options.requests_source_segments, "Requests only random combinations");
   app.add_flag("!--no-verify", options.verifies_generations, "Counts slices without decoding them");
   app.add_option("--warmup", warmup_s);

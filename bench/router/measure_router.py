@@ -48,7 +48,7 @@ ROUTER_CASES = {
     "shared-700": RouterCase("--clients 700 --threads 7 --warmup 8 --min-mbps 5 --max-mbps 50 "
                              "--shared-mbps 120"),
     "slow-2000": RouterCase("--clients 2000 --threads 8 --warmup 8 --min-mbps 1 --max-mbps 1 --buffer-ms 200",
-                            worker_count=3),
+                            worker_count=2),
     "paced-dense": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13 --dense", worker_count=8),
     "workers-1": RouterCase("--no-verify"),
     "workers-4": RouterCase("--no-verify --clients 60 --threads 10", worker_count=4),
