@@ -10,9 +10,10 @@ enum class EcnTreatment : uint8_t { kPass, kDrop, kBleach };
 struct EcnMiddlebox final : Node {
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     if (path.ecn != EcnCodepoint::kNotEct) {
-      EXPECT_TRUE(is_data_packet(datagram));
-      ++capable_count;
+      ++(is_data_packet(datagram) ? capable_count : capable_control_count);
       if (treatment == EcnTreatment::kDrop) return;
+    } else if (!is_data_packet(datagram)) {
+      ++plain_control_count;
     }
     faces->handle_datagram(
         now, treatment == EcnTreatment::kBleach ? path.copy_with_ecn(EcnCodepoint::kNotEct) : path, datagram);
@@ -22,6 +23,8 @@ struct EcnMiddlebox final : Node {
   FaceTable* faces = nullptr;
   EcnTreatment treatment = EcnTreatment::kPass;
   size_t capable_count = 0;
+  size_t capable_control_count = 0;
+  size_t plain_control_count = 0;
 };
 
 class EcnValidationTest : public FaceTest {
@@ -47,6 +50,18 @@ TEST_F(EcnValidationTest, NearlyAllDataIsEcnCapableDespiteBurstLoss) {
   EXPECT_GT(middlebox_.capable_count, initiator_->slice_count * 9 / 10);
 }
 
+TEST_F(EcnValidationTest, AcknowledgementsHaveTheCodepointOfTheirBurstExceptAfterTheLastSlice) {
+  start_transfer(EcnTreatment::kPass);
+  ASSERT_TRUE(wait_for_generations(10, 2s));
+  middlebox_.capable_control_count = middlebox_.plain_control_count = 0;
+  ASSERT_TRUE(wait_for_generations(30, 3s));
+  EXPECT_GT(middlebox_.capable_control_count, 50);
+  EXPECT_LT(middlebox_.plain_control_count, 5);
+  middlebox_.plain_control_count = 0;
+  network_.run_for(3s);
+  EXPECT_GT(middlebox_.plain_control_count, 0);
+}
+
 TEST_F(EcnValidationTest, APathThatBleachesRunsAtFullRate) {
   start_transfer(EcnTreatment::kBleach);
   EXPECT_TRUE(wait_for_generations(kGenerationCount, 4800ms));
@@ -57,6 +72,7 @@ TEST_F(EcnValidationTest, APathThatDropsEcnCapablePacketsLosesOnlyProbes) {
   EXPECT_TRUE(wait_for_generations(kGenerationCount, 4800ms));
   EXPECT_GT(middlebox_.capable_count, 0);
   EXPECT_LE(middlebox_.capable_count, 10);
+  EXPECT_EQ(middlebox_.capable_control_count, 0);
 }
 
 TEST_F(EcnValidationTest, ATransferContinuesWhenItsPathStartsToDropEcnCapablePackets) {

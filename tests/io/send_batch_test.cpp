@@ -95,6 +95,18 @@ TEST_F(SendBatchTest, MergesEqualSizesAndOneShorterDatagram) {
   EXPECT_EQ(sent, queued);
 }
 
+TEST_F(SendBatchTest, AFullBatchSplitsNoBurst) {
+  constexpr uint16_t kBurstCount = 100;
+  for (uint16_t port = 1; port <= kBurstCount; ++port) {
+    queue_datagrams(make_path(port), 1200, 1);
+    queue_datagrams(make_path(port), 1200, 30);
+    queue_datagrams(make_path(port), 40, 1);
+  }
+  batch.flush();
+  EXPECT_EQ(segment_counts, std::vector<size_t>(kBurstCount, 32));
+  EXPECT_EQ(sent, queued);
+}
+
 TEST_F(SendBatchTest, PreservesBoundariesAndOrderOfRandomAllocations) {
   constexpr std::array<size_t, 4> kSizes{1, 40, 1192, kMaxDatagramBytes};
   for (int step = 0; step < 2000; ++step) {
