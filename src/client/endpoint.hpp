@@ -8,6 +8,18 @@
 
 namespace rankcast {
 
+/// The handshakes, the name and the first request of a new face.
+inline constexpr int kConnectRoundTrips = 4;
+
+/// Bounds the packets to an address at which no router listens.
+inline constexpr Duration kEndpointConnectTimeout = 1500ms;
+
+/// Bounds each exponential backoff.
+inline constexpr int kMaxEndpointRetryDoublings = 8;
+
+/// A path without progress for this long has no transfer that a new session could slow.
+inline constexpr Duration kPathIdleTime = 1s;
+
 /// Every state but kClosed has a face that gets requests.
 enum class EndpointState : uint8_t {
   kClosed,
@@ -23,6 +35,7 @@ struct FaceMeasurement {
   LinkEstimate link;
   double goodput_pps = 0;           ///< Smoothed over a few measurements.
   uint64_t round_slice_count = 0;   ///< Innovative slices in the current round.
+  uint64_t round_lost_count = 0;    ///< Data packets that were lost in the current round.
   bool is_losing_all_data = false;  ///< Packets were lost, and none has arrived since.
   TimePoint connecting_time;        ///< The latest time at which the face had no session.
 };

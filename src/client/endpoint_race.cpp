@@ -14,13 +14,6 @@ constexpr double kMinCertainLossPps = 100;
 /// A path that has had no progress for this long connects to all of its routers.
 constexpr Duration kMaxOutageDuration = 10s;
 
-/// The mean time for a connection during an outage. It is random, so that clients do not retry
-/// simultaneously.
-constexpr Duration kConnectTimeout = 2s;
-
-/// The handshakes of TCP and TLS, the Hello and the first request.
-constexpr int kConnectRoundTrips = 4;
-
 bool is_session_impaired(TimePoint now, const Endpoint& udp) {
   const bool is_loss_certain =
       udp.face.goodput_pps >= kMinCertainLossPps || now >= udp.progress_time + kUnproductiveSessionTimeout;
@@ -94,7 +87,7 @@ void EndpointRace::connect_during_outage(TimePoint now) {
     return;
   const Endpoint& endpoint = *std::ranges::min(endpoints, {}, &Endpoint::unanswered_count);
   connect_deadline_ =
-      now + (kConnectRoundTrips * table_->get_max_rtt()) + add_jitter(kConnectTimeout, *random_);
+      now + (kConnectRoundTrips * table_->get_max_rtt()) + add_jitter(kEndpointConnectTimeout, *random_);
   table_->set_state(now, endpoint, EndpointState::kRacing);
   // Racing connections would all complete their handshakes when the router returns.
   table_->delay_connection_race(endpoint, connect_deadline_);

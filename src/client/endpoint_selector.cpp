@@ -23,20 +23,18 @@ constexpr Duration kMaxCycleInterval = 4s;
 /// that. Later ones are this much rarer, and rarer still with long rounds.
 constexpr int kFullLinkIntervalFactor = 12;
 
-// A probe may deliver this fraction of the goodput, plus this multiple of what it has added to the goodput.
-// A higher rate would only displace the other endpoints, or other consoles.
-constexpr double kProbeFraction = 0.1;
+/// The part of the goodput that a probe may add at first, and that a handover leaves for the other endpoints
+/// to fill.
+constexpr double kStepFraction = 0.1;
+
+/// A probe may also deliver this multiple of what it has added to the goodput. A higher rate would only
+/// displace the other endpoints, or other consoles.
 constexpr double kProbeGain = 1.5;
 
-// A probe lasts for the maximum while it waits for data or the goodput rises.
+// A probe lasts for the maximum while it waits for data or the goodput rises. A handover is undone after as
+// many rounds without progress.
 constexpr int kMinProbeRounds = 2;
-constexpr int kMaxProbeRounds = 6;
-
-/// The part of the goodput that a handover leaves unused, so that the rates of the other endpoints rise.
-constexpr double kHandoverHeadroom = 0.08;
-
-/// A handover is undone after this many rounds in which the other endpoints do not use the headroom.
-constexpr int kMaxIdleHandoverRounds = 4;
+constexpr int kMaxStepRounds = 5;
 
 /// A delay is clearly longer than another if it exceeds twice that one by this margin.
 constexpr Duration kDelayMargin = 20ms;
@@ -45,7 +43,7 @@ constexpr Duration kDelayMargin = 20ms;
 constexpr Duration kMaxDetourTime = 150ms;
 
 /// Above any supported random loss.
-constexpr double kMaxProbeLossRatio = 0.25;
+constexpr double kMaxLossRatio = 0.25;
 
 /// Keeps the probes of many clients from overloading a slow router.
 constexpr Duration kCongestedRetryDelay = 8s;
@@ -57,8 +55,11 @@ constexpr Duration kFallbackProbeInterval = 60s;
 /// A shorter fetch does not repay a fallback probe, unless its goodput has collapsed or is policed.
 constexpr int kMinRemainingRounds = 60;
 
-/// Each fallback to TCP doubles the time until the first probe of UDP, which limits flapping.
-constexpr int kMaxReturnDoublings = 7;
+/// The loss of a few packets is not significant.
+bool is_loss_heavy(uint64_t lost_count, uint64_t slice_count) {
+  return static_cast<double>(lost_count) >
+         kMaxLossRatio * (static_cast<double>(slice_count) + kMinFaceRatePps);
+}
 
 bool is_clearly_longer(Duration delay, Duration other_delay) {
   return delay > (2 * other_delay) + kDelayMargin;
@@ -102,6 +103,7 @@ void EndpointSelector::update_selection(TimePoint now, const PathDemand& demand)
     cycle_delay_ = cycle_interval_ = {};
     step_.reference_pps = get_round().goodput_pps;
   }
+  close_congested_endpoints(now);
   const Endpoints open = table_->list_endpoints(&Endpoint::is_open);
   const Endpoint* probed = table_->find_endpoint(EndpointState::kProbing);
   const Endpoint* leaving = table_->find_endpoint(EndpointState::kLeaving);
@@ -120,15 +122,25 @@ void EndpointSelector::update_selection(TimePoint now, const PathDemand& demand)
   meter_.start_round(now);
 }
 
+void EndpointSelector::close_congested_endpoints(TimePoint now) {
+  const Round& round = get_round();
+  Endpoints active = table_->list_endpoints(
+      [](const Endpoint& endpoint) { return endpoint.state == EndpointState::kActive; });
+  if (active.empty()) return;
+  active.erase(std::ranges::max_element(
+      active, {}, [](const Endpoint* endpoint) { return endpoint->face.round_slice_count; }));
+  const double min_pps = std::max(kGoodputTolerance * round.goodput_pps, kMinFaceRatePps);
+  for (const Endpoint* endpoint : active) {
+    const FaceMeasurement& face = endpoint->face;
+    if (round.get_goodput_pps(*endpoint) < min_pps ||
+        is_loss_heavy(face.round_lost_count, face.round_slice_count))
+      close_endpoint(now, *endpoint,
+                     face.round_slice_count + face.round_lost_count > 0 ? kCongestedRetryDelay : 0s);
+  }
+}
+
 void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, const PathDemand& demand) {
   const Round& round = get_round();
-  const Endpoint& smallest =
-      *std::ranges::min(open, {}, [&](const Endpoint* endpoint) { return round.get_goodput_pps(*endpoint); });
-  if (open.size() > 1 &&
-      round.get_goodput_pps(smallest) < std::max(kGoodputTolerance * round.goodput_pps, kMinFaceRatePps)) {
-    close_endpoint(now, smallest, smallest.face.round_slice_count > 0 ? kCongestedRetryDelay : 0s);
-    return;
-  }
   const Endpoint* candidate = select_probe(now, open);
   const Endpoint::Tier tier = open.back()->get_tier();
   const bool is_ideal =
@@ -209,7 +221,7 @@ void EndpointSelector::update_probe(TimePoint now, const Endpoints& open, const 
   const bool is_peer = probed.get_tier() == active.get_tier();
   // A TCP session needs several round trips.
   const bool is_silent = !probed.is_tcp() && !table_->get_face(probed).has_had_session();
-  const Duration timeout = (is_silent ? kMinProbeRounds : kMaxProbeRounds) * get_round().duration;
+  const Duration timeout = (is_silent ? kMinProbeRounds : kMaxStepRounds) * get_round().duration;
   if (probed.face.status.is_quarantined || (!probed.has_delivered() && now >= probed.open_time + timeout)) {
     close_endpoint(now, probed);
     // A router that is down says nothing about the others.
@@ -235,7 +247,7 @@ void EndpointSelector::update_probe(TimePoint now, const Endpoints& open, const 
 }
 
 bool EndpointSelector::has_probe_settled() const {
-  return step_.round_count >= (get_round().is_rising ? kMaxProbeRounds : kMinProbeRounds);
+  return step_.round_count >= (get_round().is_rising ? kMaxStepRounds : kMinProbeRounds);
 }
 
 bool EndpointSelector::is_more_congested(const Endpoint& probed, const Endpoint& active) const {
@@ -244,10 +256,8 @@ bool EndpointSelector::is_more_congested(const Endpoint& probed, const Endpoint&
   const FaceInfo& active_face = table_->get_face(active);
   const Duration queue_delay =
       face.smoothed_rtt - std::min(face.min_rtt, active_face.min_rtt + kMaxDetourTime);
-  const auto slice_count = static_cast<double>(probed.face.status.innovative_slice_count);
   return is_clearly_longer(queue_delay, active_face.smoothed_rtt - active_face.min_rtt) ||
-         static_cast<double>(probed.face.link.lost_packet_count) >
-             kMaxProbeLossRatio * (slice_count + kMinFaceRatePps);
+         is_loss_heavy(probed.face.link.lost_packet_count, probed.face.status.innovative_slice_count);
 }
 
 void EndpointSelector::update_fallback_probe(TimePoint now, const Endpoints& open, const Endpoint& probed) {
@@ -260,7 +270,8 @@ void EndpointSelector::update_fallback_probe(TimePoint now, const Endpoints& ope
     schedule_cycle(kMaxCycleInterval);
     if (!changes_transport) return;
     table_->close_endpoints(now, std::not_fn(&Endpoint::is_tcp));
-    cycle_delay_ = apply_doublings(kMaxCycleInterval, tcp_fallback_count_++, kMaxReturnDoublings);
+    // The first probe of UDP is later after each fallback, which limits flapping.
+    cycle_delay_ = apply_doublings(kMaxCycleInterval, tcp_fallback_count_++, kMaxEndpointRetryDoublings);
   } else if (is_useless || has_probe_settled()) {
     table_->set_state(now, probed, EndpointState::kClosed);
   }
@@ -303,7 +314,7 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
   const double other_pps = get_round().goodput_pps - get_round().get_goodput_pps(leaving);
   const bool has_progressed =
       other_pps - std::exchange(step_.other_pps, other_pps) > kGoodputTolerance / 2 * step_.reference_pps;
-  const bool has_timed_out = !has_progressed && ++step_.round_count >= kMaxIdleHandoverRounds;
+  const bool has_timed_out = !has_progressed && ++step_.round_count >= kMaxStepRounds;
   const bool is_fallback = leaving.get_tier() > open.front()->get_tier();
   double required_pps = ((1 - kGoodputTolerance) * step_.reference_pps) - kMinFaceRatePps;
   if (has_timed_out && is_fallback)
@@ -338,10 +349,10 @@ double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
   const double reference_pps = step_.reference_pps;
   double goodput_pps = INFINITY;
   if (endpoint.state == EndpointState::kLeaving) {
-    goodput_pps = ((1 - kHandoverHeadroom) * reference_pps) - (total_pps - endpoint.face.goodput_pps);
+    goodput_pps = ((1 - kStepFraction) * reference_pps) - (total_pps - endpoint.face.goodput_pps);
   } else if (endpoint.state == EndpointState::kProbing) {
     const double added_pps = std::clamp(total_pps - reference_pps, 0.0, endpoint.face.goodput_pps);
-    goodput_pps = (kProbeFraction * reference_pps) + (kProbeGain * added_pps);
+    goodput_pps = (kStepFraction * reference_pps) + (kProbeGain * added_pps);
     const Endpoint* active = table_->find_endpoint(EndpointState::kActive);
     if (active != nullptr && endpoint.get_tier() > active->get_tier()) {
       // This suffices to show the gain of a fallback, and leaves the link room for the other endpoints.

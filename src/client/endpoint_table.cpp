@@ -16,16 +16,10 @@ constexpr size_t kMaxRememberedRouters = 4;
 constexpr ptrdiff_t kMaxReferredEndpoints = 64;
 constexpr Duration kGoodputSmoothingTime = 70ms;
 
-/// Bounds the Hellos to a referred address at which no router listens.
-constexpr Duration kReferredConnectTimeout = 1500ms;
-
 /// Follows a face that has delivered nothing. It doubles for a referred address that does not answer.
 constexpr Duration kRetryDelay = 2s;
-constexpr int kMaxRetryDoublings = 8;
-constexpr Duration kQuarantineRetryDelay = 30s;
 
-/// A path without progress for this long has no transfer that the change of a router could slow.
-constexpr Duration kIdleTime = 1s;
+constexpr Duration kQuarantineRetryDelay = 30s;
 
 }  // namespace
 
@@ -71,7 +65,7 @@ void EndpointTable::set_router_state(const Endpoint& endpoint, RouterLoad load, 
 
 bool EndpointTable::accepts_redirect(TimePoint now, const Endpoint& sender) const {
   if (is_pinned_ || sender.has_redirected) return false;
-  if (sender.is_draining()) return now >= progress_time_ + kIdleTime;
+  if (sender.is_draining()) return now >= progress_time_ + kPathIdleTime;
   // A referred router does not redirect unless it is unsuitable, so redirects cannot form a cycle of equals.
   return progress_time_ == TimePoint::min() && (sender.is_listed || sender.is_remote);
 }
@@ -174,7 +168,7 @@ void EndpointTable::close_face(TimePoint now, Endpoint& endpoint) {
     endpoint.retry_time = now + kQuarantineRetryDelay;
   } else if (face.state != FaceState::kUp || !endpoint.has_delivered()) {
     const int doubling_count = endpoint.is_listed ? 0 : endpoint.unanswered_count - 1;
-    endpoint.retry_time = now + apply_doublings(kRetryDelay, doubling_count, kMaxRetryDoublings);
+    endpoint.retry_time = now + apply_doublings(kRetryDelay, doubling_count, kMaxEndpointRetryDoublings);
   }
   faces_->close_face(endpoint.face_id);
   endpoint.face = {};
@@ -209,7 +203,7 @@ uint64_t EndpointTable::measure_faces(TimePoint now) {
     lost_packet_count += measure_face(interval + 1ns, endpoint);
     const FaceInfo& face = get_face(endpoint);
     if (face.state == FaceState::kConnecting) endpoint.face.connecting_time = now;
-    if (!endpoint.is_listed && !face.has_had_session() && now >= endpoint.open_time + kReferredConnectTimeout)
+    if (!endpoint.is_listed && !face.has_had_session() && now >= endpoint.open_time + kEndpointConnectTimeout)
       set_state(now, endpoint, EndpointState::kClosed);
   }
   return lost_packet_count;
@@ -233,11 +227,12 @@ uint64_t EndpointTable::measure_face(Duration interval, Endpoint& endpoint) {
   const uint64_t lost_count =
       face.link.lost_packet_count - std::min(face.link.lost_packet_count, previous_lost_count);
   face.is_losing_all_data = slice_count == 0 && (face.is_losing_all_data || lost_count > 0);
+  face.round_lost_count += lost_count;
   return lost_count;
 }
 
 void EndpointTable::clear_round_counts() {
-  for (Endpoint& endpoint : endpoints_) endpoint.face.round_slice_count = 0;
+  for (Endpoint& endpoint : endpoints_) endpoint.face.round_slice_count = endpoint.face.round_lost_count = 0;
 }
 
 std::vector<const Endpoint*> EndpointTable::list_endpoints(const Filter& filter) const {

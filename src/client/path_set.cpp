@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kUpdateInterval = 50ms;
 
 /// With the handshake of the next router, this keeps a gap in progress below 1 s on usual links.
-constexpr Duration kStallTimeout = 400ms;
+constexpr Duration kPathProgressTimeout = 400ms;
 
 /// Prevents a flapping path from restarting the backup path's congestion controller repeatedly.
 constexpr Duration kBackupHoldTime = 500ms;
@@ -25,7 +25,6 @@ constexpr Duration kProbeDuration = 3s;
 
 /// The stall after which a path replaces its sessions, which cures any defective state in them. The delay
 /// doubles each time, because a new session also loses its position in the queue of a busy router.
-constexpr Duration kMinInitialReconnectDelay = 1s;
 constexpr Duration kMaxInitialReconnectDelay = 6s;
 
 /// Fewer lost or rejected Data packets do not explain a stall.
@@ -82,8 +81,7 @@ PathSet::PathSet(FaceTable& faces, Consumer& consumer)
 }
 
 void PathSet::begin_fetch(Duration fetch_timeout) {
-  initial_reconnect_delay_ =
-      std::clamp(fetch_timeout / 2, kMinInitialReconnectDelay, kMaxInitialReconnectDelay);
+  initial_reconnect_delay_ = std::clamp(fetch_timeout / 2, kPathIdleTime, kMaxInitialReconnectDelay);
   for (Path& path : paths_) path.bytes_received = path.bytes_sent = path.ip_bytes = 0;
   resume_paths();
 }
@@ -209,8 +207,8 @@ TimePoint PathSet::poll(TimePoint now) {
 bool PathSet::needs_failover(TimePoint now, const Path& path) const {
   if (now < probe_end_time_ || !path.table.has_faces()) return true;
   // A new face needs round trips for its handshake and for the name before it can request Data.
-  return path.stall &&
-         now >= path.selector.get_failover_time() + (4 * path.table.get_max_rtt()) + kStallTimeout;
+  return path.stall && now >= path.selector.get_failover_time() +
+                                  (kConnectRoundTrips * path.table.get_max_rtt()) + kPathProgressTimeout;
 }
 
 void PathSet::update_path(TimePoint now, Path& path) {
@@ -239,9 +237,9 @@ void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count
   TimePoint wait_start_time = path.table.get_progress_time();
   // A new face or an idle fetch postpones a stall, but only progress ends one.
   if (!path.stall)
-    wait_start_time =
-        std::max({wait_start_time, last_idle_time_, path.selector.get_failover_time() + (3 * rtt)});
-  if (now < wait_start_time + rtt + kStallTimeout) {
+    wait_start_time = std::max({wait_start_time, last_idle_time_,
+                                path.selector.get_failover_time() + ((kConnectRoundTrips - 1) * rtt)});
+  if (now < wait_start_time + rtt + kPathProgressTimeout) {
     path.stall.reset();
     return;
   }
