@@ -9,16 +9,14 @@ function(rankcast_add_library name)
   set_property(GLOBAL APPEND PROPERTY RANKCAST_LIBRARIES rankcast_${name})
 endfunction()
 
-# Like rankcast_add_library(). It also defines <output_name>_shared, which exports the symbols of exports.map as
-# lib<output_name>.so, and which other projects link as rankcast::<export_name>.
-function(rankcast_add_public_library name output_name export_name)
-  rankcast_add_library(${name} ${ARGN})
-  target_include_directories(rankcast_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include)
+# Defines <output_name>_shared, which exports the symbols of a version script, and which other projects link as
+# rankcast::<export_name>. The remaining arguments are its objects.
+function(rankcast_add_shared_library output_name export_name version_script)
   set(target ${output_name}_shared)
-  add_library(${target} SHARED $<TARGET_OBJECTS:rankcast_${name}>)
+  add_library(${target} SHARED ${ARGN})
   add_library(rankcast::${export_name} ALIAS ${target})
-  target_link_libraries(${target} PRIVATE ${ARGN})
-  target_link_options(${target} PRIVATE LINKER:-z,nodelete,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  target_link_options(${target} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/${version_script}
+                      $<$<PLATFORM_ID:Linux>:LINKER:-z,nodelete>)
   target_include_directories(${target} INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   set_target_properties(${target} PROPERTIES
     OUTPUT_NAME ${output_name}

@@ -2,9 +2,11 @@
 # See journal/build-time.md.
 
 # Each source file of the programs would otherwise compile all of CLI11.
-if(PROJECT_IS_TOP_LEVEL)
-  set_target_properties(rankcast_program rankcast-testbed PROPERTIES UNITY_BUILD ON)
-endif()
+foreach(target rankcast_program rankcast-testbed)
+  if(TARGET ${target})
+    set_target_properties(${target} PROPERTIES UNITY_BUILD ON)
+  endif()
+endforeach()
 
 # These targets define the same file-local name in several sources.
 foreach(target rankcast_coding rankcast_content content_test io_test)

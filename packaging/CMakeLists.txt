@@ -2,12 +2,24 @@
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-install(TARGETS rankcast_program rankcast-testbed)
-install(TARGETS rankcast_shared rankcast-publish_shared EXPORT rankcast INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS rankcast_program)
+install(TARGETS rankcast_shared rankcast_static EXPORT rankcast INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ../include/rankcast TYPE INCLUDE)
 install(DIRECTORY ../docs ../examples TYPE DOC)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
 install(FILES copyright TYPE DOC)
+
+set(cmake_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rankcast)
+install(EXPORT rankcast NAMESPACE rankcast:: FILE rankcast-config.cmake DESTINATION ${cmake_directory})
+write_basic_package_version_file(rankcast-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rankcast-config-version.cmake DESTINATION ${cmake_directory})
+
+if(WIN32)
+  return()
+endif()
+
+install(TARGETS rankcast-testbed)
+install(TARGETS rankcast-publish_shared EXPORT rankcast INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ../deploy/ DESTINATION ${CMAKE_INSTALL_DATADIR}/rankcast)
 
@@ -18,11 +30,6 @@ configure_file(changelog.in changelog @ONLY)
 execute_process(COMMAND gzip --best --no-name --force changelog WORKING_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
                 COMMAND_ERROR_IS_FATAL ANY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz TYPE DOC)
-
-set(cmake_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rankcast)
-install(EXPORT rankcast NAMESPACE rankcast:: FILE rankcast-config.cmake DESTINATION ${cmake_directory})
-write_basic_package_version_file(rankcast-config-version.cmake COMPATIBILITY SameMinorVersion)
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rankcast-config-version.cmake DESTINATION ${cmake_directory})
 
 file(RELATIVE_PATH pkgconfig_to_prefix /${CMAKE_INSTALL_LIBDIR}/pkgconfig /)
 function(install_pkgconfig_file library description)

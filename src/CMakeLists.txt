@@ -1,5 +1,22 @@
-if(PROJECT_IS_TOP_LEVEL)
-  rankcast_add_subdirectories()
-else()
-  rankcast_add_subdirectories(admin cli daemon)
+# The client library consists of these directories, src/library and a platform.
+set(RANKCAST_CLIENT_DIRECTORIES
+    base client coding config congestion consumer content discovery face identity rollout routing runtime tree update wire)
+
+if(RANKCAST_BUILDS_SERVERS)
+  rankcast_add_subdirectories(windows)
+  return()
 endif()
+
+set(directories ${RANKCAST_CLIENT_DIRECTORIES} library bundle)
+if(RANKCAST_PLATFORM_TARGET MATCHES "^rankcast_(io|windows)$")
+  list(APPEND directories ${CMAKE_MATCH_1})
+endif()
+if(TARGET PkgConfig::RANKCAST_UTF8PROC)
+  list(APPEND directories packer publish_library publisher publishing upload)
+endif()
+if(PROJECT_IS_TOP_LEVEL)
+  list(APPEND directories cli)
+endif()
+foreach(directory IN LISTS directories)
+  add_subdirectory(${directory})
+endforeach()

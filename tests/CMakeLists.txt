@@ -1,4 +1,11 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
-rankcast_add_subdirectories()
+# A cross build has the tests of the code that differs between CPUs and operating systems.
+if(CMAKE_CROSSCOMPILING OR WIN32)
+  foreach(directory coding platform wire)
+    add_subdirectory(${directory})
+  endforeach()
+else()
+  rankcast_add_subdirectories()
+endif()

@@ -18,13 +18,13 @@ void run_channel_wait(const ChannelWaitArguments& arguments) {
   options.mode = client::Mode::kResolve;
   const auto resolve_channel = [&](uint64_t after_version) {
     options.after_channel_version = after_version;
-    client::Progress progress = fetch_with_progress(arguments, options);
+    FetchResult progress = fetch_with_progress(arguments, options);
     if (progress.release.channel_version == 0)
       throw CommandError(
           {ErrorCode::kInvalidArgument, fmt::format("{} is a published name, not a channel", channel_name)});
     return progress;
   };
-  const client::Progress progress = resolve_channel(
+  const FetchResult progress = resolve_channel(
       arguments.after_version ? *arguments.after_version : resolve_channel(0).release.channel_version);
   const client::Release& release = progress.release;
   if (arguments.is_json) {

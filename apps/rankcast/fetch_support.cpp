@@ -1,18 +1,16 @@
 #include "apps/rankcast/fetch_support.hpp"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 
+#include "cli/process.hpp"
 #include "cli/progress_bar.hpp"
-#include "io/signal_receiver.hpp"
-#include "io/system.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr int kRedrawIntervalMs = 100;
-constexpr int kWaitingRedrawIntervalMs = 1000;
+constexpr std::chrono::milliseconds kRedrawInterval = 100ms;
+constexpr std::chrono::milliseconds kWaitingRedrawInterval = 1s;
 
 /// After this time without a verified byte, the error_messages of the paths replace the rates.
 constexpr Duration kStallDisplayDelay = 1s;
@@ -25,14 +23,10 @@ std::string shorten_path_label(const std::string& label) {
   return label.substr(start_index, label.find(',', start_index) - start_index);
 }
 
-/// Follows the XDG Base Directory Specification. The result is empty without a home directory.
+/// The result is empty without a home directory.
 std::filesystem::path get_default_router_cache_path() {
-  for (const auto& [variable, suffix] : {std::pair("XDG_CACHE_HOME", ""), std::pair("HOME", ".cache")}) {
-    const char* directory = ::secure_getenv(variable);
-    if (directory != nullptr && *directory == '/')
-      return std::filesystem::path(directory) / suffix / "rankcast/routers";
-  }
-  return {};
+  const std::filesystem::path directory = get_cache_directory();
+  return directory.empty() ? directory : directory / "rankcast/routers";
 }
 
 class FetchDisplay {
@@ -125,18 +119,14 @@ client::Options make_client_options(const ClientArguments& arguments) try {
 }
 
 FetchResult fetch_with_progress(const ClientArguments& arguments, client::Options& options) try {
-  const SignalReceiver signals({SIGINT, SIGTERM});
-  const FileDescriptor outcome_event = adopt_descriptor(eventfd(0, EFD_CLOEXEC), "eventfd");
+  const InterruptibleEvent outcome_event;
   client::Options fetch_options = options;
-  fetch_options.on_outcome = [&](const client::Outcome& /*outcome*/) {
-    eventfd_write(outcome_event.get(), 1);
-  };
+  fetch_options.on_outcome = [&](const client::Outcome& /*outcome*/) { outcome_event.set_event(); };
   FetchDisplay display(arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style());
   client::Fetch fetch(std::move(fetch_options));
 
-  std::array<pollfd, 2> events{{{outcome_event.get(), POLLIN}, {signals.get_descriptor(), POLLIN}}};
-  while (poll(events.data(), events.size(),
-              fetch.get_progress().release.is_waiting ? kWaitingRedrawIntervalMs : kRedrawIntervalMs) <= 0) {
+  while (!outcome_event.wait_for_event(fetch.get_progress().release.is_waiting ? kWaitingRedrawInterval
+                                                                               : kRedrawInterval)) {
     display.show_progress(get_current_time(), fetch.get_progress());
   }
   fetch.cancel_transfer();  // Has an effect only if the event is a signal.

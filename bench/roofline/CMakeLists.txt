@@ -1,1 +1,1 @@
-rankcast_add_benchmark(roofline rankcast_coding)
+rankcast_add_benchmark(roofline rankcast_coding rankcast_wire)

@@ -2,7 +2,6 @@
 // needs, without any protocol logic. Slices come from a store that is much larger than the CPU caches.
 #include <arpa/inet.h>
 #include <fmt/core.h>
-#include <isa-l/crc.h>
 #include <netinet/udp.h>
 
 #include <atomic>
@@ -14,6 +13,7 @@
 #include "bench/cpu_rate.hpp"
 #include "coding/generation.hpp"
 #include "io/file_descriptor.hpp"
+#include "wire/crc32c.hpp"
 
 namespace rankcast {
 namespace {
@@ -45,7 +45,8 @@ class BatchBuilder {
     const auto stripe = static_cast<StripeIndex>(random_.sample_below(kStripeCount));
     store_[random_.sample_below(store_.size())]->encode_slices(stripe, outputs);
     for (const SliceOutput& output : outputs) {
-      const uint32_t checksum = crc32_iscsi(output.payload - kHeaderBytes, kHeaderBytes + kSliceBytes, 0);
+      const uint32_t checksum =
+          compute_crc32c({output.payload - kHeaderBytes, kHeaderBytes + kSliceBytes}, 0);
       std::memcpy(output.payload + kSliceBytes, &checksum, sizeof checksum);
     }
     return batch_;

@@ -12,3 +12,6 @@ target_link_libraries(launcher PRIVATE rankcast::rankcast)
 
 add_executable(launcher_c launcher.c)
 target_link_libraries(launcher_c PRIVATE rankcast::rankcast)
+
+add_executable(launcher_static launcher.c)
+target_link_libraries(launcher_static PRIVATE rankcast::static)

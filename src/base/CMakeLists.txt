@@ -1,1 +1,1 @@
-rankcast_add_library(base fmt::fmt spdlog::spdlog tl::expected OpenSSL::Crypto Threads::Threads)
+rankcast_add_library(base fmt::fmt tl::expected OpenSSL::Crypto Threads::Threads ${RANKCAST_SYSTEM_LIBRARIES})

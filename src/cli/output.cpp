@@ -7,13 +7,12 @@
 #include <nlohmann/json.hpp>
 
 #include "config/command_error.hpp"
-#include "io/file_descriptor.hpp"
 
 namespace rankcast {
 
 Result<> write_stdout(std::string_view text) {
   if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) return {};
-  return make_error(ErrorCode::kIo, "cannot write to stdout: {}", describe_errno());
+  return make_error(ErrorCode::kIo, "cannot write to stdout: {}", std::generic_category().message(errno));
 }
 
 void print_line(std::string_view text) { get_or_throw(write_stdout(fmt::format("{}\n", text))); }

@@ -1,6 +1,5 @@
 #include "cli/program.hpp"
 
-#include <fcntl.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -10,8 +9,8 @@
 
 #include "base/log.hpp"
 #include "cli/output.hpp"
+#include "cli/process.hpp"
 #include "config/command_error.hpp"
-#include "io/signal_receiver.hpp"
 #include "runtime/exception_text.hpp"
 
 namespace rankcast {
@@ -74,14 +73,6 @@ int report_current_exception() {
   std::_Exit(report_current_exception());
 }
 
-/// A closed standard descriptor would be given to the next file or socket, which would then receive the
-/// output. The placeholder is read-only, so writes still fail.
-void reserve_standard_descriptors() {
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (::fcntl(descriptor, F_GETFD) < 0) throw_if_failed(::open("/dev/null", O_RDONLY), "open /dev/null");
-  }
-}
-
 void configure_logging(const std::string& program_name) {
   spdlog::set_default_logger(spdlog::stderr_color_mt(program_name));
   spdlog::set_pattern("%^%l%$: %v");
@@ -96,6 +87,7 @@ void configure_logging(const std::string& program_name) {
 void run_command(const ProgramDefinition& program, std::span<char*> arguments) {
   CLI::App app(program.description, program.name);
   app.set_version_flag("--version", fmt::format("{} {}", program.name, RANKCAST_VERSION));
+  app.allow_windows_style_options(false);  // A name starts with a slash.
   app.require_subcommand(0, 1);
   program.add_commands(app);
   try {
@@ -118,9 +110,8 @@ int run_program(const ProgramDefinition& program, std::span<char*> arguments) {
   const auto options_end = std::ranges::find(arguments, std::string_view("--"));
   prints_json_errors = std::find(arguments.begin(), options_end, std::string_view("--json")) != options_end;
   std::set_terminate(handle_termination);
-  ignore_write_signals();
   try {
-    reserve_standard_descriptors();
+    prepare_standard_streams();
     configure_logging(program.name);
     run_command(program, arguments);
     return 0;

@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <sys/ioctl.h>
-#include <unistd.h>
 
 #include <algorithm>
 
+#include "cli/process.hpp"
 #include "config/units.hpp"
 
 namespace rankcast {
@@ -19,12 +18,6 @@ constexpr size_t kBarColumnCount = 12;
 constexpr size_t kDefaultColumnCount = 80;
 constexpr const char* kEraseLine = "\r\x1b[K";
 
-size_t get_column_count(std::FILE* stream) {
-  winsize size{};
-  return ::ioctl(::fileno(stream), TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col
-                                                                              : kDefaultColumnCount;
-}
-
 double compute_rate_bps(uint64_t first_bytes, uint64_t last_bytes, Duration interval) {
   return last_bytes > first_bytes ? 8 * static_cast<double>(last_bytes - first_bytes) / to_seconds(interval)
                                   : 0;
@@ -33,10 +26,7 @@ double compute_rate_bps(uint64_t first_bytes, uint64_t last_bytes, Duration inte
 }  // namespace
 
 ProgressStyle detect_progress_style() {
-  const char* terminal_type = std::getenv("TERM");  // NOLINT(concurrency-mt-unsafe): nothing calls setenv()
-  const bool supports_erasing = terminal_type != nullptr && std::string_view(terminal_type) != "dumb";
-  return ::isatty(STDERR_FILENO) != 0 && supports_erasing ? ProgressStyle::kTerminal
-                                                          : ProgressStyle::kPlainLines;
+  return has_capable_terminal() ? ProgressStyle::kTerminal : ProgressStyle::kPlainLines;
 }
 
 void ProgressBar::add_sample(TimePoint now, const ProgressSample& sample) {
@@ -63,7 +53,8 @@ void ProgressBar::draw_lines(std::vector<std::string> lines) {
   std::string text = kEraseLine;
   for (size_t index = 1; index < drawn_line_count_; ++index) text += fmt::format("\x1b[A{}", kEraseLine);
   // A line that wrapped would not be erased completely.
-  for (std::string& line : lines) line = fmt::format("{:.{}}", line, get_column_count(stream_) - 1);
+  for (std::string& line : lines)
+    line = fmt::format("{:.{}}", line, find_column_count(stream_).value_or(kDefaultColumnCount) - 1);
   write_text(fmt::format("{}{}", text, fmt::join(lines, "\n")));
   drawn_line_count_ = lines.size();
 }

@@ -116,7 +116,7 @@ Result<> StagingArea::open_data_file() {
 std::vector<std::filesystem::path> StagingArea::list_other_data_files() const {
   if (!is_private_) return {};
   std::vector paths{make_staging_path(output_path_, kSharedSuffix)};
-  const std::string own_name = data_path_.filename();
+  const std::string own_name = data_path_.filename().string();
   const std::string prefix = own_name.substr(0, own_name.size() - kFetchIdDigits);
   for (const std::string& name :
        file_system_->list_directory(directory_).value_or(std::vector<std::string>())) {

@@ -1,1 +1,1 @@
-rankcast_add_library(coding rankcast_base PkgConfig::RANKCAST_ISAL)
+rankcast_add_library(coding rankcast_base)

@@ -1,16 +1,13 @@
 #include "coding/coding_buffer.hpp"
 
-#include <malloc.h>
-#include <sys/mman.h>
-
 #include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
-#include <new>
 #include <utility>
 
 #include "coding/kernel.hpp"
+#include "coding/memory_pages.hpp"
 
 namespace rankcast {
 namespace {
@@ -66,7 +63,7 @@ class BlockPool {
     }
     count_returned_blocks(block, 1);
     lock.unlock();
-    madvise(block, kBlockBytes, MADV_DONTNEED);
+    advise_pages({block, kBlockBytes}, PageHint::kDiscard);
     lock.lock();
     returned_blocks_.push_back(block);
   }
@@ -85,22 +82,16 @@ class BlockPool {
   /// A slab has no new huge pages while it has returned blocks, which the kernel would make resident again.
   void count_returned_blocks(uint8_t* block, int increment) {
     Slab& slab = std::prev(slabs_.upper_bound(block))->second;
-    if (slab.returned_block_count == 0)
-      madvise(slab.huge_pages.data(), slab.huge_pages.size(), MADV_NOHUGEPAGE);
+    if (slab.returned_block_count == 0) advise_pages(slab.huge_pages, PageHint::kAvoidHugePages);
     slab.returned_block_count += increment;
-    if (slab.returned_block_count == 0)
-      madvise(slab.huge_pages.data(), slab.huge_pages.size(), MADV_HUGEPAGE);
+    if (slab.returned_block_count == 0) advise_pages(slab.huge_pages, PageHint::kUseHugePages);
   }
 
   void map_slab() {
-    void* mapping = mmap(nullptr, kSlabBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (mapping == MAP_FAILED) {
-      throw std::bad_alloc();
-    }
-    auto* slab = static_cast<uint8_t*>(mapping);
+    uint8_t* slab = allocate_pages(kSlabBytes);
     const MutableByteSpan huge_pages =
         MutableByteSpan(slab, kSlabBytes).subspan(slabs_.empty() ? kSmallPageRegionBytes : 0);
-    madvise(huge_pages.data(), huge_pages.size(), MADV_HUGEPAGE);
+    advise_pages(huge_pages, PageHint::kUseHugePages);
     slabs_[slab].huge_pages = huge_pages;
     for (size_t index = kBlocksPerSlab; index-- > 0;) {
       unused_blocks_.push_back(slab + (index * kBlockBytes));
@@ -135,7 +126,7 @@ void trim_heap_after_release(size_t size_bytes) {
   released_bytes += size_bytes;
   if (released_bytes < std::max(kMinTrimBytes, get_live_buffer_bytes() / kLiveBytesPerTrimByte)) return;
   released_bytes = 0;
-  malloc_trim(0);
+  trim_heap();
 }
 
 uint8_t* allocate_bytes(size_t size_bytes) {
@@ -171,7 +162,7 @@ void reserve_coding_buffers(size_t size_bytes) {
 void prefault_coding_buffers(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const MutableByteSpan region = get_block_pool().wait_for_prefault_region(stop_token);
-    madvise(region.data(), region.size(), MADV_POPULATE_WRITE);
+    advise_pages(region, PageHint::kPopulate);
   }
 }
 

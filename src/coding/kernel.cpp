@@ -36,6 +36,12 @@ std::vector<CodingKernel> list_supported_kernels() {
   if (__builtin_cpu_supports("avx2")) {
     kernels.push_back(make_avx2_kernel());
   }
+  if (__builtin_cpu_supports("ssse3")) {
+    kernels.push_back(make_ssse3_kernel());
+  }
+#endif
+#ifdef __aarch64__
+  kernels.push_back(make_neon_kernel());
 #endif
   kernels.push_back(make_portable_kernel());
   return kernels;

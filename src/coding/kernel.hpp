@@ -31,7 +31,7 @@ struct CodingKernel {
   void (*eliminate_column)(std::span<Coefficients> rows, size_t column, const Coefficients& addend);
 };
 
-/// Returns the kernels that this CPU supports, fastest first: "gfni", "avx2", "portable".
+/// Returns the kernels that this CPU supports, fastest first: "gfni", "avx2", "ssse3", "neon", "portable".
 std::vector<CodingKernel> list_supported_kernels();
 
 /// Returns the kernel that the environment variable RANKCAST_CODING_KERNEL names, or else the fastest one.

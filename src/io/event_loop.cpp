@@ -195,7 +195,8 @@ class EventLoop::Implementation final : private DatagramSink {
     node.prefetch_input(std::span(datagrams).first(messages.size()));
     size_t size_bytes = 0;
     for (const ReceivedMessage& message : messages) {
-      const Duration age = std::clamp<Duration>(system_time - message.kernel_time, {}, kMaxArrivalAge);
+      const Duration age =
+          std::clamp<Duration>(system_time - message.kernel_time.value_or(system_time), {}, kMaxArrivalAge);
       node_time_ = std::max(node_time_, now - age);
       message.visit_datagrams(
           [&](ByteSpan datagram) { node.handle_datagram(node_time_, message.path, datagram); });

@@ -68,6 +68,8 @@ class LinuxPlatform final : public StandardPlatform {
     return rankcast::list_network_interfaces();
   }
 
+  size_t get_max_interface_name_bytes() override { return IFNAMSIZ - 1; }
+
   unsigned get_interface_index(const std::string& interface_name) override {
     return ::if_nametoindex(interface_name.c_str());
   }

@@ -75,7 +75,7 @@ ReceivedMessage ReceiveBatch::parse_message(size_t index, uint16_t socket_index)
       message.path.ecn = static_cast<EcnCodepoint>(IPTOS_ECN(read_control_value<int>(control)));
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = read_control_value<timespec>(control);
-      message.kernel_time += std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+      message.kernel_time.emplace(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
     }
   }
   return message;

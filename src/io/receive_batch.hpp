@@ -22,7 +22,7 @@ struct ReceivedMessage {
   NetworkPath path;
   ByteSpan bytes;
   size_t datagram_bytes = 0;
-  std::chrono::system_clock::time_point kernel_time;  ///< When the kernel received it.
+  std::optional<std::chrono::system_clock::time_point> kernel_time;  ///< Of its arrival. qemu-user has none.
 
   [[nodiscard]] size_t get_datagram_count() const {
     return (bytes.size() + datagram_bytes - 1) / datagram_bytes;

@@ -25,6 +25,7 @@ void tune_socket(int descriptor, size_t buffer_bytes) {
     set_option(descriptor, SOL_SOCKET, SO_RCVBUF, size);
   if (!set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, size))
     set_option(descriptor, SOL_SOCKET, SO_SNDBUF, size);
+  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   // A dual-stack socket needs both options to report the ECN field.
   set_option(descriptor, IPPROTO_IP, IP_RECVTOS, 1);
@@ -72,7 +73,6 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options, PortSharing s
     descriptor = FileDescriptor(::socket(AF_INET, kType, 0));
   }
   if (!descriptor.is_valid() || !configure_addressing(descriptor.get(), address.ip) ||
-      !set_option(descriptor.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
       !set_option(descriptor.get(), SOL_SOCKET, SO_REUSEPORT, sharing == PortSharing::kShared ? 1 : 0)) {
     return make_socket_error("open", address);
   }

@@ -1,13 +1,12 @@
 #include "library/path_syntax.hpp"
 
-#include <net/if.h>
-
 #include <ranges>
 
 #include "config/units.hpp"
 #include "content/name.hpp"
 #include "library/exception.hpp"
 #include "runtime/address_resolution.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -56,8 +55,9 @@ void validate_path(const Path& path) {
   check_argument(!path.routers.empty() && path.routers.size() <= kMaxRoutersPerPath,
                  "a path needs 1 to {} router addresses, but has {}", kMaxRoutersPerPath,
                  path.routers.size());
-  check_argument(path.interface_name.size() < IFNAMSIZ, "the interface name '{}' exceeds {} bytes",
-                 path.interface_name, IFNAMSIZ - 1);
+  const size_t max_name_bytes = get_platform().get_max_interface_name_bytes();
+  check_argument(path.interface_name.size() <= max_name_bytes, "the interface name '{}' exceeds {} bytes",
+                 path.interface_name, max_name_bytes);
   std::optional<IpAddress> source;
   if (!path.source_address.empty()) source = unwrap_result(parse_ip_address(path.source_address));
   for (const std::string& router : path.routers) {

@@ -1,1 +1,4 @@
-rankcast_add_public_library(publish_library rankcast-publish publish rankcast_publishing)
+rankcast_add_library(publish_library rankcast_publishing)
+target_include_directories(rankcast_publish_library PUBLIC ${PROJECT_SOURCE_DIR}/include)
+rankcast_add_shared_library(rankcast-publish publish exports.map $<TARGET_OBJECTS:rankcast_publish_library>)
+target_link_libraries(rankcast-publish_shared PRIVATE rankcast_publishing)

@@ -64,6 +64,8 @@ class Platform {
   /// Returns the interfaces that have a route to the Internet, for interface=auto and interface=all.
   virtual std::vector<NetworkInterface> list_network_interfaces() { return {}; }
 
+  virtual size_t get_max_interface_name_bytes() { return 255; }
+
   /// Returns a value that changes if the interface is created again, or 0 if it does not exist.
   virtual unsigned get_interface_index(const std::string& /*interface_name*/) { return 0; }
 

@@ -50,7 +50,7 @@ class SocketDriver {
   virtual ~SocketDriver() = default;
 
   /// Binds an ephemeral UDP port. With the source address ::, it serves IPv4 and, if available, IPv6. An
-  /// unknown interface or source address is ErrorCode::kInvalidArgument.
+  /// unknown interface is ErrorCode::kInvalidArgument.
   virtual Result<std::unique_ptr<DatagramSocket>> open_datagram_socket(const LocalLink& link) = 0;
 
   /// Starts a TCP connection without Nagle's algorithm. Returns nullptr if that fails at once.

@@ -69,11 +69,11 @@ Result<TlsContext> load_server_tls_context(const std::filesystem::path& path) {
   TlsContext context = make_tls_context(TLS_server_method());
   // The default callback asks for a pass phrase on the terminal.
   SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
-  if (SSL_CTX_use_certificate_chain_file(context.get(), path.c_str()) != 1) {
+  if (SSL_CTX_use_certificate_chain_file(context.get(), path.string().c_str()) != 1) {
     return make_error(ErrorCode::kInvalidArgument, "cannot read a PEM certificate from {}: {}", path.string(),
                       take_openssl_error());
   }
-  if (SSL_CTX_use_PrivateKey_file(context.get(), path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+  if (SSL_CTX_use_PrivateKey_file(context.get(), path.string().c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} must also contain the unencrypted private key of its certificate: {}",

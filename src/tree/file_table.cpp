@@ -3,11 +3,13 @@
 namespace rankcast {
 namespace {
 
-bool is_valid_path_component(std::string_view component) {
+bool is_valid_path_component(std::string_view component) try {
   // The last condition refuses the separators and drive letters of the platform.
   return !component.empty() && component != "." && component != ".." &&
          component.find('\0') == std::string_view::npos &&
          !std::filesystem::path(component).has_parent_path();
+} catch (const std::system_error&) {
+  return false;  // A platform with UTF-16 paths cannot convert invalid UTF-8.
 }
 
 EntryDescription read_tree_entry(ByteReader& reader, std::string_view previous_path) {

@@ -155,7 +155,7 @@ Result<> PreloadStore::save_generation(const GenerationKey& key, ByteSpan bytes)
 
 Result<> PreloadStore::sync_files() const {
   const std::filesystem::path parent = directory_.parent_path();
-  std::vector<std::string> paths{directory_, parent, parent.parent_path()};
+  std::vector<std::filesystem::path> paths{directory_, parent, parent.parent_path()};
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [content_id, file] : files_) paths.push_back(get_path(content_id));

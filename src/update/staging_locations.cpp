@@ -108,7 +108,7 @@ Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& so
     const Result<bool> is_renamed = state_->get_file_system().rename_without_replacing(source, path);
     RANKCAST_RETURN_IF_ERROR(is_renamed);
     if (!*is_renamed) continue;
-    displaced_paths_.push_back(path);
+    displaced_paths_.push_back(path.string());
     return {};
   }
 }
@@ -118,7 +118,7 @@ Result<> StagingLocations::displace_entry(const std::filesystem::path& source, s
   Result<> result = create_durable_directories(stem.parent_path()).and_then([&] {
     return rename_to_unused_path(source, stem, ".");
   });
-  if (result || source.native().starts_with(state_->get_path().native() + "/")) return result;
+  if (result || source.generic_string().starts_with(state_->get_path().generic_string() + "/")) return result;
   // The entry is on another volume, or cannot leave its directory.
   return rename_to_unused_path(source, source.parent_path() / stem.filename(), ".rankcast-displaced-");
 }

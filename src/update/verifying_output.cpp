@@ -120,7 +120,7 @@ class PlainFileVerifier final : public FetchOutput {
     *target_.report = {};
     if (!is_equal)
       target_.report->damaged_entries = {
-          {target_.path.filename(), describe_damage(EntryType::kFile, local_)}};
+          {target_.path.filename().string(), describe_damage(EntryType::kFile, local_)}};
     listener_->handle_output_progress(now, is_equal ? manifest_->size_bytes : 0);
     listener_->handle_output_verified(now);
   }

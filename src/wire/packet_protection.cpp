@@ -1,13 +1,6 @@
 #include "wire/packet_protection.hpp"
 
-#include <isa-l/crc.h>
-
 namespace rankcast {
-
-uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value) {
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): ISA-L only reads the buffer.
-  return crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), initial_value);
-}
 
 PacketProtection::PacketProtection(ProtectionMode mode, const Digest& key)
     : checksum_key_(static_cast<uint32_t>(load_big_endian(key.data(), kChecksumBytes))),

@@ -1,6 +1,7 @@
 // The tag that ends every Data and Control packet.
 #pragma once
 
+#include "wire/crc32c.hpp"
 #include "wire/gmac.hpp"
 #include "wire/packet_header.hpp"
 
@@ -12,9 +13,6 @@ enum class ProtectionMode : uint8_t {
 };
 
 inline constexpr size_t kChecksumBytes = 4;
-
-/// Returns the CRC32C register after `bytes`, without a final inversion.
-uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value);
 
 /// Protects one direction of one session. `number` is the full sequence number of a Data packet or the packet
 /// number of a Control packet. A sender must not seal two different packets of one type with the same number.

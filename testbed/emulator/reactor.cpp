@@ -133,7 +133,7 @@ void Reactor::drain_socket(uint16_t socket_index, Duration clock_offset) {
     for (const ReceivedMessage& message :
          receive_batch_.receive_messages(socket.socket.get_descriptor(), socket_index)) {
       ++message_count_;
-      const TimePoint receive_time(message.kernel_time.time_since_epoch() + clock_offset);
+      const TimePoint receive_time(message.kernel_time.value().time_since_epoch() + clock_offset);
       message.visit_datagrams([&](ByteSpan datagram) {
         socket.receiver(receive_time, message.path.remote, datagram, message.path.ecn);
       });

@@ -1,1 +1,1 @@
-rankcast_add_library(network rankcast_identity rankcast_link rankcast_tcp_model)
+rankcast_add_library(network rankcast_identity rankcast_link rankcast_tcp_model spdlog::spdlog)

@@ -1,2 +1,2 @@
-rankcast_add_library(scenario rankcast_link rankcast_io)
+rankcast_add_library(scenario rankcast_link rankcast_io spdlog::spdlog)
 target_link_libraries(rankcast_scenario PRIVATE rankcast_forwarder tomlplusplus::tomlplusplus)

@@ -1,7 +1,9 @@
 #include "coding/coding_buffer.hpp"
 
 #include <gtest/gtest.h>
+#ifdef __linux__
 #include <sys/mman.h>
+#endif
 
 #include <thread>
 
@@ -22,6 +24,7 @@ TEST(CodingBufferTest, CountsLiveBytes) {
   EXPECT_EQ(get_live_buffer_bytes(), initial_bytes);
 }
 
+#ifdef __linux__
 bool is_resident(uint8_t* address) {
   uint8_t flags = 0;
   return mincore(address - (std::bit_cast<uintptr_t>(address) % getpagesize()), 1, &flags) == 0 &&
@@ -44,6 +47,7 @@ TEST(CodingBufferTest, FreedShortBuffersLeaveTheResidentSet) {
   for (CodingBuffer& buffer : std::span(buffers).first(999)) buffer = {};
   EXPECT_LE(std::ranges::count_if(addresses, is_resident), 129);
 }
+#endif
 
 void check_exclusive_ownership(uint8_t fill_value) {
   for (int round = 0; round < 3; ++round) {

@@ -85,7 +85,8 @@ def test_worker_without_memory_ends_the_router_with_an_error(network):
     network.start_origins()
     router = network.start_router()
     router.terminate()
-    router.arguments[:0] = ["prlimit", "--as=120000000"]
+    # Neither a slab of buffers nor a malloc arena fits. An arena could leave no room for a later thread.
+    router.arguments[:0] = ["prlimit", "--as=60000000", "--stack=1000000"]
     router.restart()
     network.start_fetch(network.publish_content(1_000_000), [router])
     router.wait_for_exit(1)

@@ -70,6 +70,8 @@ def test_installed_product_publishes_and_fetches(network, prefix):
     commands = [[prefix / "bin/rankcast", "fetch", content.name, "--via", router, "--trust", keys.public_key,
                  "--output", output_path]]
     launchers = build_example(prefix, "launcher", "launcher", "rankcast", network.make_path("launcher"))
+    launchers.append(launchers[0].with_name("launcher_static"))
+    assert "rankcast" not in run_command("readelf", "--dynamic", launchers[-1]).stdout
     commands += [[launcher, content.name, output_path, keys.public_key, router] for launcher in launchers]
     for command in commands:
         run_command(*command, cwd=network.directory)
@@ -105,6 +107,15 @@ def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix
         symbols = run_command("nm", "-DCj", "--defined-only", prefix / path).stdout.splitlines()
         assert [name for name in symbols if namespace not in name and not name.startswith("rankcast_")
                 and "for rankcast::client::Exception" not in name] == ["RANKCAST_0"]
+
+
+def test_client_library_is_self_contained(prefix):
+    shared_path, = prefix.glob("lib/**/librankcast.so")
+    needed_names = re.findall(r"NEEDED.*\[([^.-]+)", run_command("readelf", "--dynamic", shared_path).stdout)
+    assert set(needed_names) <= {"ld", "libc", "libm", "libgcc_s", "libstdc++"}
+    shared_symbols = run_command("nm", "-Dj", "--defined-only", "--without-symbol-versions", shared_path)
+    static_symbols = run_command("nm", "-gj", "--defined-only", shared_path.with_suffix(".a"))
+    assert set(static_symbols.stdout.split()) == set(shared_symbols.stdout.split()) - {"RANKCAST_0"}
 
 
 def test_debian_package_has_no_lintian_error(package_paths):

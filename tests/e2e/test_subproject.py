@@ -21,6 +21,8 @@ endif()
 add_executable(launcher ${rankcast_SOURCE_DIR}/examples/launcher/launcher.cpp)
 target_link_libraries(launcher PRIVATE rankcast::rankcast)
 set_target_properties(launcher PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
+add_executable(static_launcher ${rankcast_SOURCE_DIR}/examples/launcher/launcher.cpp)
+target_link_libraries(static_launcher PRIVATE rankcast::static)
 install(TARGETS launcher rankcast_shared)
 """
 
@@ -41,7 +43,8 @@ def test_parent_builds_and_installs_only_its_launcher_and_the_library(network):
     (project / "CMakeLists.txt").write_text(PARENT_PROJECT)
     run_command("cmake", "-GNinja", "-S", project, "-B", build, f"-DREPOSITORY={repository}",
                 "-DCMAKE_UNITY_BUILD=ON", "-DCMAKE_INSTALL_LIBDIR=lib",
-                *(f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in ["GTest", "CLI11", "tomlplusplus"]))
+                *(f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON"
+                  for name in ["GTest", "CLI11", "tomlplusplus", "spdlog"]))
     # On few cores, this takes longer than the timeout of run_command().
     subprocess.run(["cmake", "--build", build, "--parallel", os.environ.get("JOBS", "4")], check=True)
     run_command("cmake", "--install", build, "--prefix", prefix)
@@ -51,5 +54,7 @@ def test_parent_builds_and_installs_only_its_launcher_and_the_library(network):
 
     origin, _ = network.start_origins()
     content, output_path = network.publish_content(100_000), network.make_path("output")
-    run_command(prefix / "bin/launcher", content.name, output_path, network.keys.public_key, origin.address)
-    assert output_path.read_bytes() == content.path.read_bytes()
+    for launcher in (prefix / "bin/launcher", build / "static_launcher"):
+        run_command(launcher, content.name, output_path, network.keys.public_key, origin.address)
+        assert output_path.read_bytes() == content.path.read_bytes()
+        output_path.unlink()

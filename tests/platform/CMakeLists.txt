@@ -1,0 +1,1 @@
+rankcast_add_test(platform rankcast_runtime)
