@@ -25,7 +25,7 @@ constexpr int kFullLinkIntervalFactor = 12;
 
 /// The part of the goodput that a probe may add at first, and that a handover leaves for the other endpoints
 /// to fill.
-constexpr double kStepFraction = 0.1;
+constexpr double kStepFraction = 0.08;
 
 /// A probe may also deliver this multiple of what it has added to the goodput. A higher rate would only
 /// displace the other endpoints, or other consoles.
@@ -108,7 +108,7 @@ void EndpointSelector::update_selection(TimePoint now, const PathDemand& demand)
   const Endpoint* probed = table_->find_endpoint(EndpointState::kProbing);
   const Endpoint* leaving = table_->find_endpoint(EndpointState::kLeaving);
   // The caller can remove the other endpoints at any time.
-  if (open.size() == 1 || (leaving != nullptr && get_round().has_slowed)) {
+  if (open.size() == 1 || (leaving != nullptr && !leaving->is_tcp() && get_round().has_slowed)) {
     for (const Endpoint* endpoint : open) table_->set_state(now, *endpoint, EndpointState::kActive);
     probed = leaving = nullptr;
   }
@@ -225,7 +225,9 @@ void EndpointSelector::update_probe(TimePoint now, const Endpoints& open, const 
   if (probed.face.status.is_quarantined || (!probed.has_delivered() && now >= probed.open_time + timeout)) {
     close_endpoint(now, probed);
     // A router that is down says nothing about the others.
-    if (!is_silent || !is_peer || get_round().is_link_full()) schedule_cycle(2 * cycle_interval_);
+    if (is_silent && is_peer && !get_round().is_link_full()) return;
+    // Such a probe costs no Data, so it needs little backoff unless UDP is blocked.
+    schedule_cycle(2 * (is_silent && !active.is_tcp() ? kMinCycleInterval : cycle_interval_));
   } else if (is_peer && is_more_congested(probed, active)) {
     close_endpoint(now, probed, kCongestedRetryDelay);
     schedule_cycle(cycle_interval_);
@@ -265,6 +267,9 @@ void EndpointSelector::update_fallback_probe(TimePoint now, const Endpoints& ope
   const double other_pps = round.goodput_pps - round.get_goodput_pps(probed);
   const bool changes_transport = probed.is_tcp() && !open.front()->is_tcp();
   const bool is_useless = changes_transport && shares_bottleneck(probed);
+  // The next probe is much later, so a promising one gets all rounds and one repetition.
+  const bool is_promising =
+      round.has_collapsed() || kSlowdownFraction * round.goodput_pps > step_.reference_pps;
   if (!is_useless && round.goodput_pps >= kFallbackGain * std::max(step_.reference_pps, other_pps)) {
     table_->set_state(now, probed, EndpointState::kActive);
     schedule_cycle(kMaxCycleInterval);
@@ -272,8 +277,10 @@ void EndpointSelector::update_fallback_probe(TimePoint now, const Endpoints& ope
     table_->close_endpoints(now, std::not_fn(&Endpoint::is_tcp));
     // The first probe of UDP is later after each fallback, which limits flapping.
     cycle_delay_ = apply_doublings(kMaxCycleInterval, tcp_fallback_count_++, kMaxEndpointRetryDoublings);
-  } else if (is_useless || has_probe_settled()) {
+  } else if (is_useless || (is_promising ? step_.round_count >= kMaxStepRounds : has_probe_settled())) {
     table_->set_state(now, probed, EndpointState::kClosed);
+    is_fallback_probe_repeated_ = is_promising && !is_fallback_probe_repeated_;
+    if (is_fallback_probe_repeated_) fallback_probe_times_[probed.get_tier()] = now + kFallbackProbeDelay;
   }
 }
 
@@ -314,7 +321,11 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
   const double other_pps = get_round().goodput_pps - get_round().get_goodput_pps(leaving);
   const bool has_progressed =
       other_pps - std::exchange(step_.other_pps, other_pps) > kGoodputTolerance / 2 * step_.reference_pps;
-  const bool has_timed_out = !has_progressed && ++step_.round_count >= kMaxStepRounds;
+  const FaceMeasurement& preferred = open.front()->face;
+  const bool has_failed =
+      get_round().has_slowed ||
+      (leaving.is_tcp() && is_loss_heavy(preferred.round_lost_count, preferred.round_slice_count));
+  const bool has_timed_out = has_failed || (!has_progressed && ++step_.round_count >= kMaxStepRounds);
   const bool is_fallback = leaving.get_tier() > open.front()->get_tier();
   double required_pps = ((1 - kGoodputTolerance) * step_.reference_pps) - kMinFaceRatePps;
   if (has_timed_out && is_fallback)
@@ -356,7 +367,8 @@ double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
     const Endpoint* active = table_->find_endpoint(EndpointState::kActive);
     if (active != nullptr && endpoint.get_tier() > active->get_tier()) {
       // This suffices to show the gain of a fallback, and leaves the link room for the other endpoints.
-      const double max_pps = (kFallbackGain - kSlowdownFraction) * reference_pps;
+      const double max_pps = (kFallbackGain - 1) / kSlowdownFraction *
+                             std::max(reference_pps, total_pps - endpoint.face.goodput_pps);
       goodput_pps = get_round().has_collapsed() || active->face.link.is_policed
                         ? max_pps
                         : std::min(goodput_pps, max_pps);

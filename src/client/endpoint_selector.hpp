@@ -86,6 +86,7 @@ class EndpointSelector {
   Duration cycle_delay_{};     ///< Until the next cycle.
   std::map<Endpoint::Tier, TimePoint> fallback_probe_times_;  ///< Of the next probe of each higher tier.
   int tcp_fallback_count_ = 0;
+  bool is_fallback_probe_repeated_ = false;
 };
 
 }  // namespace rankcast

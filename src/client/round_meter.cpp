@@ -50,7 +50,7 @@ bool RoundMeter::finish_round(TimePoint now, double rate_limit_pps) {
   round.has_slowed = round.goodput_pps < kSlowdownFraction * baseline_pps_;
   if (kFallbackGain * round.goodput_pps < peak_pps_)
     round.collapse_time = std::min(round_.collapse_time, now);
-  baseline_pps_ = round.has_slowed ? round.goodput_pps : std::midpoint(baseline_pps_, round.goodput_pps);
+  baseline_pps_ = round.has_slowed ? round.goodput_pps : std::midpoint(baseline_pps_, round.sustained_pps);
   round_ = round;
   return true;
 }
