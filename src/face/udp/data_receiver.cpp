@@ -67,7 +67,12 @@ std::optional<Feedback> DataReceiver::take_feedback(TimePoint now) {
   periodic_feedback_time_ = now + allowance.feedback_interval;
   if (is_sender_active_) feedback_time_ = std::max(feedback_time_, periodic_feedback_time_);
 
-  const uint32_t window_packets = std::min(allowance.window_packets, kMaxWindowPackets);
+  // Under a rate limit, the whole window would let the sender continue for much longer without feedback.
+  const double limited_packets =
+      std::max(kClientInitialWindowPackets,
+               allowance.window_packets * feedback_writer_.get_rate_limit_pps() / allowance.pacing_rate_pps);
+  const auto window_packets = static_cast<uint32_t>(
+      std::min<double>(std::min(allowance.window_packets, kMaxWindowPackets), limited_packets));
   const uint64_t sequence_limit = loss_detector_.get_next_number() + window_packets;
   max_sequence_limit_ = std::max(max_sequence_limit_, sequence_limit);
   credit_refresh_number_ = loss_detector_.get_next_number() + (window_packets / 2);
