@@ -128,6 +128,18 @@ struct Progress {
   Release release;
 };
 
+/// Describes the files of a version. Progress has its content ID and its Release.
+struct NameInfo {
+  std::uint64_t publish_time_us = 0;  ///< Since the Unix epoch.
+  std::string publisher_key;          ///< Hexadecimal.
+
+  // These are unknown under embargo.
+  std::optional<std::uint64_t> size_bytes;  ///< As installed.
+  std::uint64_t entry_count = 0;            ///< Files, directories and links.
+  bool is_directory = false;
+  std::string sha256;  ///< Hexadecimal. Empty for a directory.
+};
+
 /// With Status::kOk, the output is complete, verified and durable.
 struct Outcome {
   Status status = Status::kOk;
@@ -139,6 +151,9 @@ struct Outcome {
 
   /// With Status::kOk: the new paths of the files that were in the version's way, and that can be the user's.
   std::vector<std::string> displaced_paths;
+
+  std::optional<NameInfo> info;                           ///< With Mode::kInspect and Status::kOk.
+  std::shared_ptr<const std::vector<std::uint8_t>> data;  ///< With Mode::kMemory and Status::kOk.
 };
 
 enum class Mode {
@@ -146,11 +161,20 @@ enum class Mode {
   kVerify,   ///< Compares the output with the name, and changes nothing.
   kPreload,  ///< Downloads what kInstall will need, also under embargo, and leaves the output unchanged.
   kResolve,  ///< Only fills in Progress::release, also under embargo. Options::output_path can be empty.
+
+  // Options::output_path can be empty.
+  kInspect,  ///< Fills in Outcome::info, also under embargo.
+  kMemory,   ///< Fetches a single file into Outcome::data.
 };
 
 /// Returns whether an interrupted fetch has left parts of two versions in the directory `output_path`. A
 /// launcher must then call recover_output() before it starts the program. It does not use the network.
 bool is_update_in_progress(const std::filesystem::path& output_path);
+
+/// Deletes what unfinished fetches and preloads have stored for `output_path`, after it has done what
+/// recover_output() does. It blocks, and needs no network. Throws like recover_output(), also while a fetch
+/// runs.
+void discard_partial_fetch(const std::filesystem::path& output_path);
 
 enum class RecoveryAction {
   kNone,        ///< No update was in progress.
@@ -199,6 +223,9 @@ struct Options {
   /// Limits the memory for data in flight, which otherwise follows the paths' bandwidth-delay product. The
   /// default is 256 MiB, and the minimum is 1 MiB.
   std::optional<std::uint64_t> window_limit_bytes;
+
+  /// With Mode::kMemory, a larger file gives Status::kInvalidArgument before its download.
+  std::uint64_t max_memory_bytes = std::uint64_t{64} << 20;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;

@@ -10,7 +10,9 @@
 #ifdef __cplusplus
 extern "C" {
 #endif
+#ifdef __GNUC__
 #pragma GCC visibility push(default)
+#endif
 
 typedef enum rankcast_status {
   RANKCAST_OK = 0,
@@ -60,11 +62,36 @@ typedef struct rankcast_path_progress {
   char problem[256]; /* Empty if the path works. */
 } rankcast_path_progress;
 
+typedef struct rankcast_path_details {
+  bool uses_tcp;
+  char router[64];
+  char label[256]; /* Truncated if necessary. */
+} rankcast_path_details;
+
+typedef struct rankcast_statistics {
+  uint64_t slices_received;
+  uint64_t slices_non_innovative;
+  uint64_t slices_corrupt;
+  double wait_s; /* Release::wait_time. */
+} rankcast_statistics;
+
+typedef struct rankcast_name_info {
+  uint64_t publish_time_us;
+  char publisher_key[65];
+  bool has_size; /* The fields below are valid. */
+  uint64_t size_bytes;
+  uint64_t entry_count;
+  bool is_directory;
+  char sha256[65];
+} rankcast_name_info;
+
 typedef enum rankcast_mode {
   RANKCAST_MODE_INSTALL,
   RANKCAST_MODE_VERIFY,
   RANKCAST_MODE_PRELOAD,
-  RANKCAST_MODE_RESOLVE
+  RANKCAST_MODE_RESOLVE,
+  RANKCAST_MODE_INSPECT,
+  RANKCAST_MODE_MEMORY
 } rankcast_mode;
 
 /* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */
@@ -92,6 +119,11 @@ typedef struct rankcast_options {
   uint64_t after_channel_version;
   const char* state_directory;
   uint64_t window_limit_bytes; /* The memory for data in flight. Default: 256 MiB. */
+  uint64_t max_memory_bytes;   /* Default: 64 MiB. */
+
+  /* Each list ends with NULL, and applies to the first elements of trusted_key_pems or of paths. */
+  const char* const* trusted_key_prefixes;
+  const char* const* path_labels;
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
@@ -157,7 +189,27 @@ rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t p
  * valid until the calling thread's next call. */
 const char* rankcast_get_displaced_path(const rankcast_fetch* fetch, size_t index);
 
+/* The same for Outcome::damaged_paths. */
+const char* rankcast_get_damaged_path(const rankcast_fetch* fetch, size_t index);
+
+/* The same for the files that the calling thread's last recovery has displaced. */
+const char* rankcast_get_last_displaced_path(size_t index);
+
+rankcast_status rankcast_get_statistics(const rankcast_fetch* fetch, rankcast_statistics* statistics);
+rankcast_status rankcast_get_path_details(const rankcast_fetch* fetch, size_t path_index,
+                                          rankcast_path_details* details);
+
+/* Needs a successful fetch with RANKCAST_MODE_INSPECT. */
+rankcast_status rankcast_get_name_info(const rankcast_fetch* fetch, rankcast_name_info* info);
+
+/* Needs a successful fetch with RANKCAST_MODE_MEMORY. *data is valid until rankcast_destroy_fetch(). */
+rankcast_status rankcast_get_data(const rankcast_fetch* fetch, const uint8_t** data, size_t* size_bytes);
+
+rankcast_status rankcast_discard_partial_fetch(const char* output_path);
+
+#ifdef __GNUC__
 #pragma GCC visibility pop
+#endif
 #ifdef __cplusplus
 }
 #endif

@@ -3,6 +3,7 @@
 
 #include "content/name.hpp"
 #include "library/c_boundary.hpp"
+#include "library/local_output.hpp"
 
 struct rankcast_client : rankcast::client::Client {};
 
@@ -31,30 +32,69 @@ rankcast_progress convert_progress(const Progress& progress) {
 
 /// A program that was compiled with an earlier header lacks the last fields.
 rankcast_options extend_options(const rankcast_options* options) {
-  check_argument(
-      options->struct_size == sizeof *options || options->struct_size == offsetof(rankcast_options, mode),
-      "struct_size is {}, but this library expects {}; use RANKCAST_OPTIONS_INITIALIZER",
-      options->struct_size, sizeof *options);
+  check_argument(options->struct_size == sizeof *options ||
+                     options->struct_size == offsetof(rankcast_options, mode) ||
+                     options->struct_size == offsetof(rankcast_options, max_memory_bytes),
+                 "struct_size is {}, but this library expects {}; use RANKCAST_OPTIONS_INITIALIZER",
+                 options->struct_size, sizeof *options);
   rankcast_options extended{};
   std::memcpy(&extended, options, options->struct_size);
   return extended;
 }
 
+template <class Element>
+void assign_list(const char* const* list, const char* list_name, std::vector<Element>& elements,
+                 std::string Element::* member) {
+  const std::vector<std::string> values = convert_list(list);
+  check_argument(values.size() <= elements.size(), "{} has {} elements, but may have at most {}", list_name,
+                 values.size(), elements.size());
+  for (size_t index = 0; index < values.size(); ++index) elements[index].*member = values[index];
+}
+
+PathProgress get_path_progress(const rankcast_fetch* fetch, size_t path_index) {
+  const std::vector<PathProgress> paths = check_pointer(fetch, "fetch")->get_progress().paths;
+  check_argument(path_index < paths.size(), "the fetch has no path with index {}", path_index);
+  return paths[path_index];
+}
+
+thread_local std::vector<std::string> last_displaced_paths;
+
+/// Has empty fields while the fetch runs.
+Outcome get_current_outcome(const rankcast_fetch* fetch) {
+  return check_pointer(fetch, "fetch")->wait_for_outcome(0ms).value_or(Outcome());
+}
+
+const char* get_outcome_path(const rankcast_fetch* fetch, std::vector<std::string> Outcome::* list,
+                             size_t index) {
+  thread_local std::string path;
+  path.clear();
+  catch_errors([&] {
+    if (const Outcome outcome = get_current_outcome(fetch); index < (outcome.*list).size())
+      path = (outcome.*list)[index];
+  });
+  return path.empty() ? nullptr : path.c_str();
+}
+
 Options convert_options(const rankcast_options* given_options) {
   const rankcast_options options = extend_options(check_pointer(given_options, "options"));
-  Options converted{.name = check_pointer(options.name, "name"),
-                    .output_path = options.output_path == nullptr && options.mode == RANKCAST_MODE_RESOLVE
-                                       ? ""
-                                       : check_pointer(options.output_path, "output_path"),
-                    .trusted_key_files = convert_list(options.trusted_key_files),
-                    .rate_limit_bps = convert_rate_limit(options.rate_limit_bps),
-                    .mode = static_cast<Mode>(options.mode),
-                    .waits_for_release = options.waits_for_release,
-                    .after_channel_version = options.after_channel_version,
-                    .state_directory = convert_optional_text(options.state_directory)};
+  Options converted{
+      .name = check_pointer(options.name, "name"),
+      .output_path = options.output_path == nullptr && !needs_output_path(static_cast<Mode>(options.mode))
+                         ? ""
+                         : check_pointer(options.output_path, "output_path"),
+      .trusted_key_files = convert_list(options.trusted_key_files),
+      .rate_limit_bps = convert_rate_limit(options.rate_limit_bps),
+      .mode = static_cast<Mode>(options.mode),
+      .waits_for_release = options.waits_for_release,
+      .after_channel_version = options.after_channel_version,
+      .state_directory = convert_optional_text(options.state_directory)};
   for (const std::string& path : convert_list(options.paths)) converted.paths.push_back(parse_path(path));
   for (const std::string& pem : convert_list(options.trusted_key_pems))
     converted.trusted_keys.push_back({pem});
+  assign_list(options.trusted_key_prefixes, "trusted_key_prefixes", converted.trusted_keys,
+              &TrustedKey::name_prefix);
+  assign_list(options.path_labels, "path_labels", converted.paths, &Path::label);
+  if (options.max_memory_bytes != 0) converted.max_memory_bytes = options.max_memory_bytes;
   if (options.timeout_s != 0) converted.timeout = std::chrono::duration<double>(options.timeout_s);
   if (options.window_limit_bytes != 0) converted.window_limit_bytes = options.window_limit_bytes;
   if (options.deadline_s != 0) converted.deadline.emplace(options.deadline_s);
@@ -93,7 +133,9 @@ bool rankcast_is_update_in_progress(const char* output_path) {
 
 rankcast_status rankcast_recover_output(const char* output_path, rankcast_recovery_action* action) {
   return catch_errors([&] {
+    client::last_displaced_paths.clear();
     const client::Recovery recovery = client::recover_output(check_pointer(output_path, "output_path"));
+    client::last_displaced_paths = recovery.displaced_paths;
     if (action != nullptr) *action = static_cast<rankcast_recovery_action>(recovery.action);
   });
 }
@@ -187,9 +229,7 @@ rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_relea
 rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,
                                            rankcast_path_progress* progress) {
   return catch_errors([&] {
-    const std::vector<client::PathProgress> paths = check_pointer(fetch, "fetch")->get_progress().paths;
-    client::check_argument(path_index < paths.size(), "the fetch has no path with index {}", path_index);
-    const client::PathProgress& path = paths[path_index];
+    const client::PathProgress path = client::get_path_progress(fetch, path_index);
     *check_pointer(progress, "progress") = {.state = static_cast<rankcast_path_state>(path.state),
                                             .bytes_received = path.bytes_received,
                                             .bytes_sent = path.bytes_sent};
@@ -198,11 +238,60 @@ rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t p
 }
 
 const char* rankcast_get_displaced_path(const rankcast_fetch* fetch, size_t index) {
-  thread_local std::string path;
-  path.clear();
-  catch_errors([&] {
-    const auto outcome = check_pointer(fetch, "fetch")->wait_for_outcome(std::chrono::milliseconds(0));
-    if (outcome && index < outcome->displaced_paths.size()) path = outcome->displaced_paths[index];
+  return client::get_outcome_path(fetch, &client::Outcome::displaced_paths, index);
+}
+
+const char* rankcast_get_damaged_path(const rankcast_fetch* fetch, size_t index) {
+  return client::get_outcome_path(fetch, &client::Outcome::damaged_paths, index);
+}
+
+const char* rankcast_get_last_displaced_path(size_t index) {
+  return index < client::last_displaced_paths.size() ? client::last_displaced_paths[index].c_str() : nullptr;
+}
+
+rankcast_status rankcast_get_statistics(const rankcast_fetch* fetch, rankcast_statistics* statistics) {
+  return catch_errors([&] {
+    const client::Progress progress = check_pointer(fetch, "fetch")->get_progress();
+    *check_pointer(statistics, "statistics") = {.slices_received = progress.slices_received,
+                                                .slices_non_innovative = progress.slices_non_innovative,
+                                                .slices_corrupt = progress.slices_corrupt,
+                                                .wait_s = progress.release.wait_time.count()};
   });
-  return path.empty() ? nullptr : path.c_str();
+}
+
+rankcast_status rankcast_get_path_details(const rankcast_fetch* fetch, size_t path_index,
+                                          rankcast_path_details* details) {
+  return catch_errors([&] {
+    const client::PathProgress path = client::get_path_progress(fetch, path_index);
+    *check_pointer(details, "details") = {.uses_tcp = path.uses_tcp};
+    path.router.copy(details->router, sizeof details->router - 1);
+    path.label.copy(details->label, sizeof details->label - 1);
+  });
+}
+
+rankcast_status rankcast_get_name_info(const rankcast_fetch* fetch, rankcast_name_info* info) {
+  return catch_errors([&] {
+    const std::optional<client::NameInfo> source = client::get_current_outcome(fetch).info;
+    client::check_argument(source.has_value(), "the fetch has not succeeded with RANKCAST_MODE_INSPECT");
+    *check_pointer(info, "info") = {.publish_time_us = source->publish_time_us,
+                                    .has_size = source->size_bytes.has_value(),
+                                    .size_bytes = source->size_bytes.value_or(0),
+                                    .entry_count = source->entry_count,
+                                    .is_directory = source->is_directory};
+    source->publisher_key.copy(info->publisher_key, sizeof info->publisher_key - 1);
+    source->sha256.copy(info->sha256, sizeof info->sha256 - 1);
+  });
+}
+
+rankcast_status rankcast_get_data(const rankcast_fetch* fetch, const uint8_t** data, size_t* size_bytes) {
+  return catch_errors([&] {
+    const auto bytes = client::get_current_outcome(fetch).data;
+    client::check_argument(bytes != nullptr, "the fetch has not succeeded with RANKCAST_MODE_MEMORY");
+    *check_pointer(data, "data") = bytes->data();
+    *check_pointer(size_bytes, "size_bytes") = bytes->size();
+  });
+}
+
+rankcast_status rankcast_discard_partial_fetch(const char* output_path) {
+  return catch_errors([&] { client::discard_partial_fetch(check_pointer(output_path, "output_path")); });
 }

@@ -45,7 +45,8 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
                          options.after_channel_version};
   if (options.mode == Mode::kPreload && options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAcceptAndWait;
-  if ((options.mode == Mode::kPreload || options.mode == Mode::kResolve) && !options.waits_for_release)
+  if ((options.mode == Mode::kPreload || options.mode == Mode::kResolve || options.mode == Mode::kInspect) &&
+      !options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAccept;
   if (options.state_directory.empty() && options.output_path.empty()) return resolve;
   const std::filesystem::path directory =
@@ -58,6 +59,17 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
   if (options.mode != Mode::kVerify)
     resolve.save_channel_record = std::bind_front(save_channel_record, std::ref(file_system), directory);
   return resolve;
+}
+
+NameInfo make_name_info(const Manifest& manifest, const std::optional<TreeSummary>& summary) {
+  NameInfo info{.publish_time_us = manifest.timestamp,
+                .publisher_key = format_hex(manifest.publisher_key.bytes)};
+  if (!summary) return info;
+  info.size_bytes = summary->size_bytes;
+  info.entry_count = summary->entry_count;
+  info.is_directory = !summary->file_hash;
+  if (summary->file_hash) info.sha256 = format_hex(*summary->file_hash);
+  return info;
 }
 
 }  // namespace
@@ -85,7 +97,8 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
 
 Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& options) {
   const std::filesystem::path path =
-      options.mode == Mode::kResolve ? "" : resolve_output_path(options.output_path);
+      needs_output_path(options.mode) ? resolve_output_path(options.output_path) : "";
+  mode_ = options.mode;
   switch (options.mode) {
     case Mode::kInstall:
       return open_output(file_system_, executor_, path,
@@ -96,6 +109,11 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
       return make_verifying_output(file_system_, executor_, path, verification_);
     case Mode::kPreload:
       return make_preload_output(file_system_, executor_, path);
+    case Mode::kInspect:
+      return make_summary_output(executor_, summary_);
+    case Mode::kMemory:
+      data_ = std::make_shared<Bytes>();
+      return make_memory_output(executor_, *data_, options.max_memory_bytes);
     case Mode::kResolve:
       return nullptr;
   }
@@ -114,8 +132,9 @@ Outcome FetchSession::run_fetch(std::function<void()> report_progress) {
   if (!result)
     return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code),
             result.error().message};
+  if (mode_ == Mode::kInspect) return {.info = make_name_info(*node.get_manifest(), summary_)};
   const std::string differences = verification_.describe_differences();
-  if (differences.empty()) return {.displaced_paths = displaced_paths_};
+  if (differences.empty()) return {.displaced_paths = displaced_paths_, .data = data_};
   Outcome outcome{Status::kMismatch,
                   fmt::format("the output differs from {}{}", node.get_manifest()->name, differences)};
   for (const DamagedEntry& entry : verification_.damaged_entries) outcome.damaged_paths.push_back(entry.path);

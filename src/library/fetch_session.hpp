@@ -4,6 +4,7 @@
 #include "client/file_output.hpp"
 #include "library/connection.hpp"
 #include "runtime/thread_pool_executor.hpp"
+#include "update/memory_output.hpp"
 #include "update/verifying_output.hpp"
 
 namespace rankcast::client {
@@ -37,6 +38,9 @@ class FetchSession {
   ThreadPoolExecutor executor_;
   VerificationReport verification_;
   std::vector<std::string> displaced_paths_;
+  Mode mode_ = Mode::kInstall;
+  std::optional<TreeSummary> summary_;
+  std::shared_ptr<Bytes> data_;
   std::unique_ptr<FileOutput> output_;  ///< Null with Mode::kResolve.
   EmptyOutput empty_output_;
   ConsumerCounters initial_counters_;  ///< Those of the connection's earlier fetches.

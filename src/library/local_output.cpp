@@ -3,6 +3,7 @@
 #include "library/exception.hpp"
 #include "runtime/platform.hpp"
 #include "update/recovery.hpp"
+#include "update/staging_removal.hpp"
 
 namespace rankcast::client {
 
@@ -21,6 +22,12 @@ Recovery recover_output(const std::filesystem::path& output_path) {
   RecoveryReport report = unwrap_result(
       rankcast::recover_output(file_system, remove_trailing_separator(resolve_output_path(output_path))));
   return {static_cast<RecoveryAction>(report.action), std::move(report.displaced_paths)};
+}
+
+void discard_partial_fetch(const std::filesystem::path& output_path) {
+  unwrap_result(remove_partial_fetch(get_platform().get_file_system(),
+                                     remove_trailing_separator(resolve_output_path(output_path)),
+                                     static_cast<uint64_t>(generate_node_id())));
 }
 
 }  // namespace rankcast::client

@@ -317,5 +317,67 @@ TEST_F(LibraryTest, CApiResolvesAndPreloadsWithoutCreatingTheOutput) {
   EXPECT_TRUE(is_output_correct());
 }
 
+TEST_F(LibraryTest, DiscardRemovesTheStagedDataOnlyAfterTheFetch) {
+  const std::filesystem::path staging_path = directory / "output.rankcast-part";
+  auto fetch = start_incomplete_fetch();
+  wait_until([&] { return file_size(staging_path) > 0; });
+  EXPECT_EQ(rankcast_discard_partial_fetch(options.output_path.c_str()), RANKCAST_IO_ERROR);
+  fetch.reset();
+  ASSERT_TRUE(exists(staging_path));
+  for (const auto& path : {options.output_path, options.output_path, directory / "missing/output"})
+    EXPECT_EQ(rankcast_discard_partial_fetch(path.c_str()), RANKCAST_OK);
+  EXPECT_FALSE(exists(staging_path) || exists(options.output_path) || exists(directory / "missing"));
+}
+
+TEST_F(LibraryTest, CApiHasTheResultsOfEachMode) {
+  const std::array<const char*, 2> paths{address.c_str()};
+  const std::array<const char*, 2> pems{options.trusted_keys[0].pem.c_str()};
+  const std::array<const char*, 2> labels{"fibre"};
+  std::array<const char*, 2> prefixes{"/test"};
+  rankcast_options c_options{.struct_size = sizeof c_options,
+                             .name = kName,
+                             .paths = paths.data(),
+                             .trusted_key_pems = pems.data(),
+                             .trusted_key_prefixes = prefixes.data(),
+                             .path_labels = labels.data()};
+  rankcast_fetch* fetch = nullptr;
+  const auto run_fetch = [&](rankcast_mode mode) {
+    rankcast_destroy_fetch(fetch);
+    c_options.mode = mode;
+    EXPECT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK);
+    return rankcast_wait_for_fetch(fetch, -1);
+  };
+  ASSERT_EQ(run_fetch(RANKCAST_MODE_MEMORY), RANKCAST_OK);
+  const uint8_t* data = nullptr;
+  size_t size_bytes = 0;
+  ASSERT_EQ(rankcast_get_data(fetch, &data, &size_bytes), RANKCAST_OK);
+  EXPECT_TRUE(as_string_view({data, size_bytes}) == content);
+  rankcast_statistics statistics{};
+  rankcast_get_statistics(fetch, &statistics);
+  EXPECT_GE(statistics.slices_received, content.size() / kSliceBytes);
+  rankcast_path_details details{};
+  rankcast_get_path_details(fetch, 0, &details);
+  EXPECT_EQ(details.router, address);
+  EXPECT_STREQ(details.label, "fibre");
+  rankcast_name_info info{};
+  EXPECT_EQ(rankcast_get_name_info(fetch, &info), RANKCAST_INVALID_ARGUMENT);
+
+  ASSERT_EQ(run_fetch(RANKCAST_MODE_INSPECT), RANKCAST_OK);
+  rankcast_get_name_info(fetch, &info);
+  EXPECT_EQ(info.size_bytes, content.size());
+  EXPECT_EQ(info.publisher_key, format_hex(derive_public_key(kPrivateKey).bytes));
+
+  prefixes[0] = "/other";
+  EXPECT_EQ(run_fetch(RANKCAST_MODE_INSPECT), RANKCAST_UNTRUSTED);
+
+  c_options.struct_size = offsetof(rankcast_options, max_memory_bytes);  // An earlier header has no prefixes.
+  c_options.output_path = options.output_path.c_str();
+  ASSERT_TRUE(create_text_file(options.output_path, "other", std::filesystem::perms::owner_all));
+  EXPECT_EQ(run_fetch(RANKCAST_MODE_VERIFY), RANKCAST_MISMATCH);
+  EXPECT_STREQ(rankcast_get_damaged_path(fetch, 0), "output");
+  EXPECT_EQ(rankcast_get_damaged_path(fetch, 1), nullptr);
+  rankcast_destroy_fetch(fetch);
+}
+
 }  // namespace
 }  // namespace rankcast::client

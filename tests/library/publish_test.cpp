@@ -56,6 +56,61 @@ class PublishLibraryTest : public testing::Test {
   Publisher publisher{options};
 };
 
+TEST_F(PublishLibraryTest, ClientInspectsEachKindOfVersionAndFetchesFilesToMemory) {
+  const auto run_fetch = [&](const char* name, client::Mode mode, uint64_t max_memory_bytes = 700'000) {
+    return client::Fetch({.name = name,
+                          .paths = {client::parse_path(options.origins[0])},
+                          .trusted_keys = {{format_public_key_pem(derive_public_key(kPrivateKey))}},
+                          .mode = mode,
+                          .max_memory_bytes = max_memory_bytes})
+        .wait_for_outcome();
+  };
+  std::string text;
+  for (int number = 0; text.size() < 600'000; ++number) text += std::to_string(number);
+  std::vector<std::string> bases;
+  for (const auto& [name, expected] :
+       {std::pair("/plain", text), {"/packed", "new" + text}, {"/empty", ""}}) {
+    publisher.publish_version({write_file(&name[1], expected), name, bases});
+    bases = {name};
+    const client::Outcome outcome = run_fetch(name, client::Mode::kMemory);
+    ASSERT_TRUE(outcome.data) << outcome.message;
+    EXPECT_TRUE(as_string_view(*outcome.data) == expected) << name;
+    EXPECT_EQ(run_fetch(name, client::Mode::kMemory, 1).status,
+              expected.empty() ? Status::kOk : Status::kInvalidArgument);
+    const client::NameInfo info = run_fetch(name, client::Mode::kInspect).info.value();
+    EXPECT_EQ(info.size_bytes, expected.size());
+    EXPECT_EQ(info.sha256, format_hex(compute_sha256(as_byte_span(expected))));
+    EXPECT_FALSE(info.is_directory);
+  }
+  publisher.publish_version({write_version("one"), "/game/1", {}, true});
+  EXPECT_FALSE(run_fetch("/game/1", client::Mode::kInspect).info.value().size_bytes);
+  EXPECT_EQ(run_fetch("/game/1", client::Mode::kMemory).status, Status::kUntrusted);
+  publisher.release_name("/game/1");
+  const client::NameInfo info = run_fetch("/game/1", client::Mode::kInspect).info.value();
+  EXPECT_TRUE(info.is_directory && info.entry_count == 2 && info.size_bytes == 100'003U);
+  EXPECT_THAT(run_fetch("/game/1", client::Mode::kMemory).message, testing::HasSubstr("is a directory"));
+}
+
+TEST_F(PublishLibraryTest, DiscardRemovesAPreloadAndKeepsTheInstalledVersion) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version({write_version("two"), "/game/2"});
+  ASSERT_EQ(fetch_version("/game/1"), "one");
+  client::Fetch({.name = "/game/2",
+                 .output_path = directory / "output",
+                 .paths = {client::parse_path(options.origins[0])},
+                 .trusted_keys = {{format_public_key_pem(derive_public_key(kPrivateKey))}},
+                 .mode = client::Mode::kPreload})
+      .wait_for_outcome();
+  ASSERT_TRUE(exists(directory / "output.rankcast/preload"));
+  const std::filesystem::path staged_path = write_file("output.rankcast/staging/00", "staged");
+  const std::filesystem::path displaced_path = write_file("output.rankcast/displaced/save.1", "save");
+  client::discard_partial_fetch(directory / "output");
+  EXPECT_FALSE(exists(directory / "output.rankcast/preload") || exists(staged_path));
+  EXPECT_TRUE(exists(displaced_path));
+  EXPECT_EQ(read_text_file(directory / "output/version"), "one");
+  EXPECT_EQ(fetch_version("/game/2"), "two");
+}
+
 TEST_F(PublishLibraryTest, ShipsAnUpdateUnderEmbargoAndRollsItBack) {
   EXPECT_EQ(publisher.publish_version({write_version("one"), "/game/1"}).size_bytes, 100'003);
   const uint64_t first_version = publisher.set_channel("/game/stable", "/game/1");

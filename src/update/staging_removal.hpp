@@ -1,0 +1,13 @@
+// Frees the disk space of an unfinished fetch.
+#pragma once
+
+#include "base/file_system.hpp"
+
+namespace rankcast {
+
+/// Removes the staged and preloaded data of the output. It blocks, and first does what recover_output() does,
+/// because an interrupted commit needs that data. See StagingArea::open() for `fetch_id`.
+Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::path& output_path,
+                              uint64_t fetch_id);
+
+}  // namespace rankcast
