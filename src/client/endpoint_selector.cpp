@@ -343,11 +343,11 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
 }
 
 void EndpointSelector::close_endpoint(TimePoint now, const Endpoint& endpoint, Duration retry_delay) {
-  // An endpoint that has failed stays the home, so that its clients return to it. A slow one does not.
-  const bool is_slow = endpoint.face.round_slice_count > 0 || retry_delay > 0s;
+  // An endpoint that has failed or is congested stays the home, so that its clients return to it.
+  const bool is_replaced = endpoint.face.round_slice_count > 0 && retry_delay == 0s;
   table_->set_state(now, endpoint, EndpointState::kClosed);
   table_->delay_retry(endpoint, now + add_jitter(retry_delay, random_));
-  if (is_slow && table_->is_home(endpoint)) table_->set_home(*table_->find_main_endpoint());
+  if (is_replaced && table_->is_home(endpoint)) table_->set_home(*table_->find_main_endpoint());
 }
 
 void EndpointSelector::schedule_cycle(Duration interval) {

@@ -1,6 +1,6 @@
 // Decides which endpoints of one path are open. Without progress, they race. With progress, one cycle
 // repeats: a probe adds an endpoint, then a handover moves the demand of the least preferred one to the
-// others, and closes it if they replace it. See journal/router-selection.md.
+// others, and closes it if they replace it. See journal/endpoint-selector.md.
 #pragma once
 
 #include <map>

@@ -53,6 +53,17 @@ TEST_F(EndpointSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
   EXPECT_GT(measure_rates(1s)[1], 18);
 }
 
+TEST_F(EndpointSelectorTest, LeavesACongestedRouterAndReturnsAfterItsRecovery) {
+  start_fetch();
+  network.run_for(5s);
+  set_egress_rate(*first, 0.3);
+  network.run_for(4s);
+  EXPECT_THAT(measure_rates(10s), ElementsAre(Lt(0.15), Gt(18)));
+  set_egress_rate(*first, 100);
+  network.run_for(20s);
+  EXPECT_THAT(measure_rates(5s), ElementsAre(Gt(18), Lt(2)));
+}
+
 TEST_F(EndpointSelectorTest, FindsAFasterRouterIfTheFirstWasAlwaysSlow) {
   set_egress_rate(*first, 2);
   start_fetch();
