@@ -1,5 +1,7 @@
 # Choosing among the routers of a path
 
+[endpoint-selector.md](endpoint-selector.md) describes the design that has replaced these trials.
+
 ## The problem
 
 A path kept the first router that delivered anything. With 16 consoles on two routers of 180 Mbit/s, one primary made the slowest
