@@ -74,6 +74,19 @@ Spread and Release predate the last change. The trials spread these short fetche
 - **A slowdown during a handover means that the link has changed.** TCP delivers in bursts, so each noisy round restarted the handover with a lower
   reference, down to 60% of the link. Such a handover now fails.
 
+## Returning from TCP on a shared link
+
+On real processes, 30 consoles shared 30 Mbit/s with three short BBR downloads. Some fell back to TCP, where one took up to 12 shares. UDP could never deliver 45% of that,
+so they stayed.
+
+| Variant | TCP's part of the link from 15 s after the last download, by run |
+|---|---|
+| UDP must deliver 45% of the goodput | 22% |
+| That, and no fallback while UDP rises | 40%, 43%, 0% |
+| **UDP without a policer or a queue of its own always replaces TCP** | 5%, 2%, 0%, 0%, 0% |
+
+The wrong fallback itself still occurs. The simulated figures in this entry predate this change.
+
 ## A short queue with only TCP consoles
 
 10 to 100 consoles without UDP, behind 2 to 10 ms of buffer, with the simulator's model of TCP: all fetches of five runs completed. In the worst run, the six slowest

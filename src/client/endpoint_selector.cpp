@@ -322,14 +322,18 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
   const bool has_progressed =
       other_pps - std::exchange(step_.other_pps, other_pps) > kGoodputTolerance / 2 * step_.reference_pps;
   const FaceMeasurement& preferred = open.front()->face;
-  const bool has_failed =
-      get_round().has_slowed ||
-      (leaving.is_tcp() && is_loss_heavy(preferred.round_lost_count, preferred.round_slice_count));
-  const bool has_timed_out = has_failed || (!has_progressed && ++step_.round_count >= kMaxStepRounds);
+  const bool is_lossy =
+      leaving.is_tcp() && is_loss_heavy(preferred.round_lost_count, preferred.round_slice_count);
+  const bool has_timed_out =
+      get_round().has_slowed || is_lossy || (!has_progressed && ++step_.round_count >= kMaxStepRounds);
   const bool is_fallback = leaving.get_tier() > open.front()->get_tier();
   double required_pps = ((1 - kGoodputTolerance) * step_.reference_pps) - kMinFaceRatePps;
+  // UDP that meets no policer and no queue of its own gets its share of the link, and TCP takes more.
+  const bool is_tcp_unfair =
+      leaving.is_tcp() && !open.front()->is_tcp() && !is_lossy && !preferred.link.is_policed &&
+      table_->get_face(*open.front()).smoothed_rtt < table_->get_face(leaving).smoothed_rtt + kDelayMargin;
   if (has_timed_out && is_fallback)
-    required_pps = leaving.is_draining() ? 0 : step_.reference_pps / kFallbackGain;
+    required_pps = leaving.is_draining() || is_tcp_unfair ? 0 : step_.reference_pps / kFallbackGain;
   if (other_pps > std::max(required_pps, 0.0)) {
     close_endpoint(now, leaving);
     schedule_cycle(is_fallback ? kMinCycleInterval : 2 * cycle_interval_);
