@@ -110,7 +110,7 @@ void LoadThread::run_loop(const std::stop_token& stop_token) {
     const TimePoint now = get_current_time();
     for (const ReceivedMessage& message : messages) {
       // With the kernel's timestamp, this thread's polling adds no jitter.
-      const Duration age = is_emulated ? system_time - message.kernel_time : 0ns;
+      const Duration age = is_emulated ? system_time - message.kernel_time.value_or(system_time) : 0ns;
       send_time = std::max(send_time, now - age);
       deliver_message(send_time, message);
     }
