@@ -17,15 +17,13 @@ constexpr double kMinPairRatePps = 70;
 
 constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported queue.
 
-// A slow flow's cost is per burst (journal/contended-router-cost.md). With this interval, each phase of the
-// probes that measures a delay still has a burst.
-constexpr double kSlowBurstIntervalSeconds = 0.05;
-constexpr double kPrivateSlowBurstPackets = 3;  ///< Each packet adds its transmission time to the queue.
-constexpr double kGroupSlowBurstPackets = 5.9;
-constexpr double kGroupBurstSeconds = 0.003;
-constexpr double kGroupBurstPerFreeBuffer = 4;  ///< The shared link is usually not the slowest one.
-constexpr double kGroupBurstJitterSeconds = 0.0012;
-constexpr double kMaxGroupBurstHintError = 0.3;
+// A slow flow's cost is per burst, but each packet of a burst adds its transmission time to the queue
+// (journal/contended-router-cost.md). With this interval, each measured phase of the probes has a burst.
+constexpr double kSlowBurstPackets = 3;
+constexpr double kMaxSlowBurstIntervalSeconds = 0.04;
+
+constexpr double kFullBufferLoss = 0.02;
+constexpr double kMinPeakLinkShare = 0.9;  ///< Of a flow that has its slowest link for itself.
 
 // Pacing controls the queue. The window only stops a sender that has lost this many feedback packets in a
 // row.
@@ -40,14 +38,6 @@ constexpr double kDepthPerLoss = 1.7;
 
 /// This much of the loss of a loss-limited flow may be overload that the baselines have not shown.
 constexpr double kSuspectedLossFraction = 0.44;
-
-constexpr double kFullBufferLoss = 0.02;
-constexpr double kMinPeakLinkShare = 0.9;  ///< Of a flow that has its slowest link for itself.
-
-/// Returns 1 up to a jitter of `limit_s`, and 0 from twice as much.
-double compute_jitter_headroom(const PathModel& model, double limit_s) {
-  return std::clamp(2 - (model.jitter_s / limit_s), 0.0, 1.0);
-}
 
 double compute_burst_packets(const PathModel& model) {
   const double max_packets = std::min(kMaxBurstSeconds * model.rate_pps, kMaxBurstPackets);
@@ -65,30 +55,17 @@ double compute_burst_packets(const PathModel& model) {
         std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);
     // In a crowd, the slowest link is often not the shared one. The jitter shows how much bursts delay
     // others.
-    const double headroom = compute_jitter_headroom(model, kBurstJitterSeconds);
+    const double headroom = std::clamp(2 - (model.jitter_s / kBurstJitterSeconds), 0.0, 1.0);
     return std::lerp(short_packets, max_packets, may_fill_buffer && !model.is_loss_limited ? headroom : 0);
   }
   return may_fill_buffer ? max_packets : std::min(buffer_packets, max_packets);
 }
 
-/// Returns a lower bound on the burst, for flows so slow that compute_burst_packets() gives pairs.
-double compute_slow_burst_packets(const PathModel& model) {
-  if (model.is_in_startup) return 1;
-  if (model.peak_rate_pps >= kMinPeakLinkShare * model.link_rate_pps) {
-    if (model.congestion_loss > kFullBufferLoss) return 1;
-    return std::min(kPrivateSlowBurstPackets, kSlowBurstIntervalSeconds * model.rate_pps);
-  }
-  // A flow that is far from its group's rate needs more samples. The others get equal bursts from the hint.
-  if (model.hint_pps == 0 ||
-      std::abs(model.compute_hint_error(model.pooled_goodput_pps)) > kMaxGroupBurstHintError)
+double compute_min_burst_packets(const PathModel& model) {
+  if (model.is_in_startup || model.congestion_loss > kFullBufferLoss ||
+      model.peak_rate_pps < kMinPeakLinkShare * model.link_rate_pps)
     return 1;
-  // The pulses show free buffer space. A policer or a full buffer has none.
-  const double free_buffer_s =
-      model.peak_queue_delay_s - std::max(model.mean_queue_delay_s, model.get_target_delay_s());
-  return std::min(
-      {std::lerp(2.0, kGroupSlowBurstPackets, compute_jitter_headroom(model, kGroupBurstJitterSeconds)),
-       kSlowBurstIntervalSeconds * (model.hint_pps - model.coupled_goodput_pps),
-       1 + (std::min(kGroupBurstSeconds, kGroupBurstPerFreeBuffer * free_buffer_s) * model.link_rate_pps)});
+  return std::min(kSlowBurstPackets, kMaxSlowBurstIntervalSeconds * model.rate_pps);
 }
 
 double compute_window_packets(const PathModel& model, double pacing_rate_pps) {
@@ -110,8 +87,8 @@ double compute_window_packets(const PathModel& model, double pacing_rate_pps) {
 SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_pps) {
   return {.pacing_rate_pps = pacing_rate_pps,
           .window_packets = static_cast<uint32_t>(compute_window_packets(model, pacing_rate_pps)),
-          .burst_packets = static_cast<uint32_t>(
-              std::max(compute_burst_packets(model), compute_slow_burst_packets(model))),
+          .burst_packets =
+              static_cast<uint32_t>(std::max(compute_burst_packets(model), compute_min_burst_packets(model))),
           .feedback_interval = from_seconds(model.get_feedback_interval_s())};
 }
 
