@@ -20,7 +20,14 @@ enum class NodeId : uint64_t {};
 
 struct ContentId {
   Digest bytes{};
-  auto operator<=>(const ContentId&) const = default;
+
+  // Most keys of a table have the same content, and compilers inline memcmp() only as a test for equality.
+  bool operator==(const ContentId& other) const {
+    return std::memcmp(bytes.data(), other.bytes.data(), bytes.size()) == 0;
+  }
+  std::strong_ordering operator<=>(const ContentId& other) const {
+    return *this == other ? std::strong_ordering::equal : bytes <=> other.bytes;
+  }
 };
 
 /// Numbers the data generations of a content from 0, followed by its hash pages.

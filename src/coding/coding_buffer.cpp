@@ -1,7 +1,9 @@
 #include "coding/coding_buffer.hpp"
 
 #include <atomic>
+#include <bit>
 #include <condition_variable>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -25,34 +27,38 @@ constexpr size_t kSmallPageRegionBytes = size_t{8} << 20;
 /// Free blocks beyond this count return their pages to the kernel.
 constexpr size_t kMaxResidentFreeBlocks = 128;
 
-/// About one huge page. Prefaulting skips the next step, because two threads that fault on the same page each
-/// clear one.
-constexpr size_t kPrefaultStepBlocks = 8;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+
+/// A growing pool is resident this far beyond its used blocks. The maximum covers 13 ms at 20 Gbit/s.
+constexpr size_t kMinPrefaultBlocks = 16;
+constexpr size_t kMaxPrefaultBlocks = 128;
+constexpr size_t kPrefaultBlocksPerSlab = 8;
 
 class BlockPool {
  public:
   uint8_t* allocate_block() {
     const std::scoped_lock lock(mutex_);
-    auto& reusable_blocks = resident_blocks_.empty() ? returned_blocks_ : resident_blocks_;
-    auto& blocks = reusable_blocks.empty() ? unused_blocks_ : reusable_blocks;
-    if (blocks.empty()) map_slab();
+    auto& blocks = resident_blocks_.empty() ? returned_blocks_ : resident_blocks_;
+    if (blocks.empty()) return take_unused_block();
     if (&blocks == &returned_blocks_) count_returned_blocks(blocks.back(), -1);
     uint8_t* block = blocks.back();
     blocks.pop_back();
-    if (&blocks == &unused_blocks_ && blocks.size() % kPrefaultStepBlocks == 0 &&
-        blocks.size() > kPrefaultStepBlocks) {
-      prefault_region_ = {block + ((1 + kPrefaultStepBlocks) * kBlockBytes),
-                          kPrefaultStepBlocks * kBlockBytes};
-      prefault_condition_.notify_one();
-    }
     return block;
   }
 
   /// Returns an empty region once a stop is requested.
   MutableByteSpan wait_for_prefault_region(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
-    prefault_condition_.wait(lock, stop_token, [this] { return !prefault_region_.empty(); });
-    return std::exchange(prefault_region_, {});
+    has_prefault_thread_ = true;
+    if (!prefault_condition_.wait(lock, stop_token, [this] { return needs_prefault(); })) return {};
+    // A region ends with its huge page, because two threads that fault on the same page each clear one.
+    uint8_t* const start = unused_blocks_[prefaulted_block_count_];
+    uint8_t* const slab_end = std::prev(slabs_.upper_bound(start))->first + (kBlocksPerSlab * kBlockBytes);
+    const size_t size_bytes = std::min<size_t>(
+        kHugePageBytes - (std::bit_cast<uintptr_t>(start) % kHugePageBytes), slab_end - start);
+    prefaulted_block_count_ += (size_bytes + kBlockBytes - 1) / kBlockBytes;
+    if (needs_prefault()) prefault_condition_.notify_one();
+    return {start, size_bytes};
   }
 
   void release_block(uint8_t* block) {
@@ -79,6 +85,25 @@ class BlockPool {
     int returned_block_count = 0;
   };
 
+  [[nodiscard]] size_t get_prefault_block_count() const {
+    return has_prefault_thread_
+               ? std::clamp(slabs_.size() * kPrefaultBlocksPerSlab, kMinPrefaultBlocks, kMaxPrefaultBlocks)
+               : 0;
+  }
+
+  [[nodiscard]] bool needs_prefault() const {
+    return prefaulted_block_count_ < std::min(get_prefault_block_count(), unused_blocks_.size());
+  }
+
+  uint8_t* take_unused_block() {
+    if (unused_blocks_.size() <= get_prefault_block_count()) map_slab();
+    uint8_t* block = unused_blocks_.front();
+    unused_blocks_.pop_front();
+    if (prefaulted_block_count_ > 0) --prefaulted_block_count_;
+    if (needs_prefault()) prefault_condition_.notify_one();
+    return block;
+  }
+
   /// A slab has no new huge pages while it has returned blocks, which the kernel would make resident again.
   void count_returned_blocks(uint8_t* block, int increment) {
     Slab& slab = std::prev(slabs_.upper_bound(block))->second;
@@ -93,7 +118,7 @@ class BlockPool {
         MutableByteSpan(slab, kSlabBytes).subspan(slabs_.empty() ? kSmallPageRegionBytes : 0);
     advise_pages(huge_pages, PageHint::kUseHugePages);
     slabs_[slab].huge_pages = huge_pages;
-    for (size_t index = kBlocksPerSlab; index-- > 0;) {
+    for (size_t index = 0; index < kBlocksPerSlab; ++index) {
       unused_blocks_.push_back(slab + (index * kBlockBytes));
     }
   }
@@ -101,9 +126,10 @@ class BlockPool {
   std::mutex mutex_;
   std::vector<uint8_t*> resident_blocks_;
   std::vector<uint8_t*> returned_blocks_;  ///< Their pages were returned to the kernel.
-  std::vector<uint8_t*> unused_blocks_;
+  std::deque<uint8_t*> unused_blocks_;
   std::map<uint8_t*, Slab> slabs_;
-  MutableByteSpan prefault_region_;
+  size_t prefaulted_block_count_ = 0;  ///< Of the first unused blocks. A thread may still be working on them.
+  bool has_prefault_thread_ = false;
   std::condition_variable_any prefault_condition_;
   size_t max_resident_free_blocks_ = kMaxResidentFreeBlocks;
 };

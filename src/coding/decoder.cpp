@@ -121,6 +121,9 @@ void Decoder::store_payload(const SliceRecord& record, size_t slot, size_t displ
   if (displacement_slot != slot) {
     std::copy_n(view.get_slot(slot), view.get_width(), view.get_slot(displacement_slot));
   }
+  // Segments arrive in order. A store that misses the CPU cache delays the following packet's loads.
+  const size_t next_slot = slot + 2;
+  if (next_slot * kSegmentBytes < size_bytes_) view.prefetch_slot(next_slot);
   std::copy_n(payload.data(), view.get_width(), view.get_slot(slot));
 }
 

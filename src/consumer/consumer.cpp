@@ -16,6 +16,9 @@ namespace {
 // The period at which moves are considered and blocked demand is retried. It is the consumer's only timer.
 constexpr Duration kCheckInterval = 10ms;
 
+// The search for moves visits every request. This keeps it near 2% of a core when there are thousands.
+constexpr Duration kMoveIntervalPerRequest = 30us;
+
 std::unique_ptr<ForwardingStrategy> make_strategy(NextHopTable& hops, const ForwardingContext* context) {
   if (context == nullptr) return std::make_unique<ClientStrategy>(hops);
   return std::make_unique<RouterStrategy>(hops, *context);
@@ -58,6 +61,7 @@ class Consumer::Implementation {
   RangeRotator rotator_{tables_};
   bool has_stale_routes_ = false;
   TimePoint last_poll_time_;
+  TimePoint next_move_time_;
 };
 
 void Consumer::Implementation::release_fetch(GenerationFetch& fetch) {
@@ -113,8 +117,11 @@ void Consumer::Implementation::run_periodic_check(TimePoint now) {
   const auto list_hops = [this, now](const GenerationFetch& fetch) {
     return strategy_->select_hops(now, fetch);
   };
-  for (const Move& move : select_requests_to_move(now, tables_.requests.get_requests(), list_hops))
-    sender_.move_request(now, move);
+  if (now >= next_move_time_) {
+    next_move_time_ = now + (kMoveIntervalPerRequest * std::ssize(tables_.requests.get_requests()));
+    for (const Move& move : select_requests_to_move(now, tables_.requests.get_requests(), list_hops))
+      sender_.move_request(now, move);
+  }
   while (const auto duplicate = select_duplicate(now, tables_.requests.get_requests(), list_hops)) {
     if (!sender_.send_duplicate(now, *duplicate)) break;
   }

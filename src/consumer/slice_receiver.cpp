@@ -46,6 +46,13 @@ bool add_slice(DecodeAttempt& attempt, const DecodeAttempt::Source& source, cons
   return is_innovative;
 }
 
+// Reading all stripes' counts just after writing one would wait for the stores of the payload
+// (journal/cold-ingest.md).
+bool is_last_slice(const GenerationFetch& fetch, StripeIndex stripe) {
+  return (fetch.outstanding_counts[stripe] == 0 && !fetch.has_outstanding_demand()) ||
+         (fetch.attempt->locator ? fetch.get_ranks() == fetch.full_ranks : fetch.attempt->decoder.is_complete());
+}
+
 }  // namespace
 
 SliceReceiver::SliceReceiver(ConsumerTables& tables) : tables_(&tables) {
@@ -131,7 +138,7 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   }
   // A chance dependency is replaced at once. A series of them is replaced by one Interest when the requests
   // end.
-  if (!fetch.has_outstanding_demand() || fetch.get_ranks() == fetch.full_ranks ||
+  if (is_last_slice(fetch, slice.stripe) ||
       (!is_innovative && fetch.non_innovative_count <= kMaxChanceDependencies))
     tables_->fetches.queue_update(fetch);
   if (hop.outstanding_slices + 1 == hop.window_slices) tables_->needs_scheduling = true;

@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "coding/coding_buffer.hpp"
 #include "config/units.hpp"
 #include "daemon/daemon_runner.hpp"
 #include "daemon/memory_limits.hpp"
@@ -17,12 +19,18 @@ namespace {
 constexpr Duration kMemoryLimitCheckInterval = 1s;
 
 // Worker 0 cannot receive more than this many threads hash. Their queues follow those of the disk cache.
-constexpr size_t kMaxHashThreadCount = 3;
+constexpr size_t kMaxHashThreadCount = 4;
 constexpr size_t kFirstHashQueueIndex = 32;
+
+// In a virtual machine, the first use of a page can take longer than receiving its bytes.
+constexpr size_t kMaxExtraPrefaultThreadCount = 3;
 
 class RouterService final : public DaemonService {
  public:
-  explicit RouterService(std::unique_ptr<Router> router) : router_(std::move(router)) {}
+  explicit RouterService(std::unique_ptr<Router> router) : router_(std::move(router)) {
+    while (prefault_threads_.size() < std::min(router_->get_worker_count() / 2, kMaxExtraPrefaultThreadCount))
+      prefault_threads_.emplace_back(prefault_coding_buffers);
+  }
 
   Node& get_node(size_t worker_index) override { return router_->get_worker(worker_index); }
   void shut_down(size_t worker_index) override { router_->get_worker(worker_index).shut_down(); }
@@ -42,6 +50,7 @@ class RouterService final : public DaemonService {
 
  private:
   std::unique_ptr<Router> router_;
+  std::vector<std::jthread> prefault_threads_;
 };
 
 /// Returns the cache size that the current memory limits allow, and logs a change from `previous_bytes`.
