@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/geometry.hpp"
-#include "forwarder/cache_index.hpp"
+#include "tables/cache_index.hpp"
 
 namespace rankcast {
 namespace {

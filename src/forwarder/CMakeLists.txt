@@ -1,1 +1,2 @@
-rankcast_add_library(forwarder rankcast_consumer rankcast_discovery rankcast_rollout rankcast_routing spdlog::spdlog)
+rankcast_add_library(forwarder rankcast_consumer rankcast_discovery rankcast_rollout rankcast_routing rankcast_tables
+                     spdlog::spdlog)

@@ -6,7 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/metric.hpp"
-#include "forwarder/content_store.hpp"
+#include "tables/content_store.hpp"
 #include "forwarder/router_options.hpp"
 
 namespace rankcast {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "content/manifest.hpp"
-#include "forwarder/content_store.hpp"
+#include "tables/content_store.hpp"
 #include "forwarder/worker_channels.hpp"
 
 namespace rankcast {

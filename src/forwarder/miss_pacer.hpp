@@ -9,7 +9,7 @@
 #include <set>
 
 #include "face/face_table.hpp"
-#include "forwarder/demand.hpp"
+#include "tables/demand.hpp"
 
 namespace rankcast {
 

@@ -174,8 +174,7 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
   if (demand.interest.is_relayed &&
       should_decode_for_relays(get_route(key.content_id), entry.get_required_ranks()))
     entry.require_full_rank();
-  admission_.add_demand(
-      key, {demand.id.face, demand.client_address ? pit_.get_face_count(*demand.client_address) : 1});
+  admission_.add_demand(key, pit_.get_flow(demand));
   request_upstream(key, entry);
   if (demand.interest.is_stalled && !demand.client_address) prioritize_entry(key);
 }

@@ -1,7 +1,7 @@
 // Takes each PIT entry through its stages: merges demands, fetches from disk or upstream, and answers.
 #pragma once
 
-#include "forwarder/admission_queue.hpp"
+#include "tables/admission_queue.hpp"
 #include "forwarder/demand_filter.hpp"
 #include "forwarder/local_fetcher.hpp"
 #include "forwarder/read_positions.hpp"

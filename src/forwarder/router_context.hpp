@@ -3,7 +3,7 @@
 
 #include "consumer/forwarding_context.hpp"
 #include "forwarder/disk_cache.hpp"
-#include "forwarder/pit.hpp"
+#include "tables/pit.hpp"
 #include "routing/routing_agent.hpp"
 
 namespace rankcast {

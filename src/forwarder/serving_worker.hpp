@@ -4,7 +4,7 @@
 
 #include "discovery/discovery_agent.hpp"
 #include "discovery/referral_service.hpp"
-#include "forwarder/content_store.hpp"
+#include "tables/content_store.hpp"
 #include "forwarder/miss_pacer.hpp"
 #include "forwarder/pin_limiter.hpp"
 #include "forwarder/rollout/worker_sampler.hpp"

@@ -2,7 +2,7 @@
 // each router on its path, so they alone do not bound its wait (journal/detours.md).
 #pragma once
 
-#include "forwarder/pit.hpp"
+#include "tables/pit.hpp"
 
 namespace rankcast {
 

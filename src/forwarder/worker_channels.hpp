@@ -5,8 +5,8 @@
 #include <variant>
 
 #include "coding/slice_source.hpp"
-#include "forwarder/content_set.hpp"
-#include "forwarder/demand.hpp"
+#include "tables/content_set.hpp"
+#include "tables/demand.hpp"
 #include "forwarder/mailbox.hpp"
 #include "forwarder/rollout/worker_samples.hpp"
 

@@ -59,7 +59,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
                  replicator_, escrow_),
         publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_, history_,
                          switches_),
-        server_(faces_, executor, *this, options_.cache_size_bytes) {
+        server_(faces_, executor, *this, cache_) {
     routing_.start_origin(
         {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
     acceptor_.load_votes(records);
@@ -144,6 +144,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
 
   OriginOptions options_;
   Store store_;
+  ContentStore cache_{options_.cache_size_bytes, 1, 0};
   FaceTable faces_;
   RoutingAgent routing_;
   DiscoveryAgent discovery_{faces_, nullptr};

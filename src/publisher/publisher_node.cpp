@@ -28,7 +28,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
                    .choose_change = [this](const RecordSet& records) { return choose_change(records); },
                    .required_holder_count = kRequiredStoreCount,
                    .named_origin_count = options_.origins.size()}),
-        server_(faces_, executor, *this, kCacheBytesPerOrigin * options_.origins.size()) {
+        server_(faces_, executor, *this, cache_) {
     if (!options_.precomputed_manifest) {
       hasher_ = std::make_unique<SourceHasher>(options_.source_path, file_system, executor);
     }
@@ -201,6 +201,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   }
 
   PublisherOptions options_;
+  ContentStore cache_{kCacheBytesPerOrigin * options_.origins.size(), 1, 0};
   FaceTable faces_;
   OriginSessions origins_;
   Proposer proposer_;

@@ -1,5 +1,6 @@
 #include "publishing/content_aliases.hpp"
 
+#include <deque>
 #include <future>
 
 #include "base/timestamp.hpp"

@@ -1,1 +1,1 @@
-rankcast_add_library(upload rankcast_content rankcast_face)
+rankcast_add_library(upload rankcast_content rankcast_face rankcast_tables)

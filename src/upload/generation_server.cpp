@@ -1,5 +1,7 @@
 #include "upload/generation_server.hpp"
 
+#include <ranges>
+
 #include "content/layout.hpp"
 #include "content/manifest.hpp"
 #include "wire/key_message.hpp"
@@ -7,7 +9,7 @@
 namespace rankcast {
 namespace {
 
-constexpr size_t kMinGenerationCount = 8;
+constexpr uint64_t kMinServerCacheBytes = 8 * kGenerationBytes;
 
 /// Keeps every read thread busy while its completions travel to the node's thread.
 constexpr size_t kMaxConcurrentReads = 4 * kReadQueueCount;
@@ -15,50 +17,68 @@ constexpr size_t kMaxConcurrentReads = 4 * kReadQueueCount;
 /// One anonymous client can keep at most 1 / kClientCacheDivisor of the cache in use.
 constexpr size_t kClientCacheDivisor = 4;
 
-/// Faces release generations without a callback, so a full cache is polled.
-constexpr Duration kFullCachePollInterval = 2ms;
-constexpr Duration kShedInterval = 20ms;
-
-/// Authenticated neighbors lose answers only if no read could start for this long.
-constexpr Duration kNeighborShedDelay = 500ms;
-
 /// Bounds the disk reads that anonymous mismatch reports can cause.
 constexpr Duration kMismatchReportInterval = 100ms;
+
+ContentStore& apply_min_capacity(ContentStore& cache) {
+  cache.set_capacity(std::max(cache.get_budget().get_capacity_bytes(), kMinServerCacheBytes));
+  return cache;
+}
 
 }  // namespace
 
 GenerationServer::GenerationServer(FaceTable& faces, Executor& executor, GenerationServerDelegate& delegate,
-                                   uint64_t cache_size_bytes)
+                                   ContentStore& cache)
     : faces_(&faces),
       delegate_(&delegate),
       tasks_(executor),
-      max_generation_count_(std::max<size_t>(cache_size_bytes / kGenerationBytes, kMinGenerationCount)) {
+      cache_(&apply_min_capacity(cache)),
+      admission_(pit_, cache, *this, kMaxConcurrentReads) {
   faces.set_interest_handler(*this);
   faces.add_listener(*this);
 }
 
-void GenerationServer::handle_interest(TimePoint /*now*/, FaceId face_id, RequestId request_id,
+void GenerationServer::handle_interest(TimePoint now, FaceId face_id, RequestId request_id,
                                        const Interest& interest) {
-  if (faces_->find_face(face_id)->remote_role == Role::kClient &&
-      faces_->get_open_interest_count(face_id) > max_generation_count_ / kClientCacheDivisor) {
+  const FaceInfo& face = *faces_->find_face(face_id);
+  if (face.remote_role == Role::kClient &&
+      faces_->get_open_interest_count(face_id) >
+          cache_->get_budget().get_capacity_bytes() / kGenerationBytes / kClientCacheDivisor) {
     ++counters_.client_limit_drops;
     faces_->reject_interest(face_id, request_id, {NackReason::kOverloaded});
     return;
   }
-  const Request request{face_id, request_id, interest.key};
-  if (serve_without_read(request)) return;
-  std::deque<Request>& queue = queued_requests_[face_id];
-  queue.insert(interest.is_urgent ? queue.begin() : queue.end(), request);
+  const auto manifest = delegate_->find_served_manifest(interest.key);
+  if (!manifest || interest.key.index >= ContentLayout(manifest->size_bytes).get_generation_count()) {
+    ++counters_.unknown_generation_drops;
+    faces_->reject_interest(face_id, request_id, {manifest ? NackReason::kInvalid : NackReason::kNoRoute});
+    return;
+  }
+  cache_->get_readers().record_request(now, interest.key);
+  if (GenerationPointer generation = cache_->find_generation(0, interest.key)) {
+    ++counters_.cache_hits;
+    faces_->answer_interest(face_id, request_id, std::move(generation));
+    return;
+  }
+  add_demand(face, {.id = {{0, face_id}, 0, request_id}, .interest = interest}, manifest);
+}
+
+void GenerationServer::add_demand(const FaceInfo& face, Demand demand,
+                                  const std::shared_ptr<const Manifest>& manifest) {
+  const GenerationKey& key = demand.interest.key;
+  demand.interest.verified_only = true;
+  if (face.remote_role == Role::kClient) demand.client_address = get_quota_address(face.path.remote.ip);
+  if (pit_.find_or_add_entry(key, manifest).get_stage() != MissStage::kNew) ++counters_.merged_requests;
+  pit_.add_demand(demand);
+  admission_.add_demand(key, pit_.get_flow(demand));
+  if (demand.interest.is_urgent && !demand.client_address) admission_.prioritize_entry(key);
 }
 
 void GenerationServer::handle_cancel(TimePoint /*now*/, FaceId face_id, RequestId request_id,
                                      const GenerationKey& key) {
-  const Request request{face_id, request_id, key};
-  if (const auto read = reads_.find(key); read != reads_.end()) std::erase(read->second, request);
-  if (const auto queue = queued_requests_.find(face_id); queue != queued_requests_.end()) {
-    std::erase(queue->second, request);
-    if (queue->second.empty()) queued_requests_.erase(queue);
-  }
+  if (!pit_.remove_demand({{0, face_id}, 0, request_id}, DemandOutcome::kWithdrawn)) return;
+  const PitEntry& entry = *pit_.find_entry(key);
+  if (entry.get_demands().empty() && !entry.is_admitted()) remove_entry(key);
 }
 
 void GenerationServer::handle_message(TimePoint now, FaceId /*face_id*/, MessageChannel channel,
@@ -70,57 +90,38 @@ void GenerationServer::handle_message(TimePoint now, FaceId /*face_id*/, Message
     return;
   }
   next_mismatch_report_time_ = now + kMismatchReportInterval;
-  cache_.invalidate_generation(*key);
+  cache_->remove_generation(*key);
 }
 
-bool GenerationServer::serve_without_read(const Request& request) {
-  const auto manifest = delegate_->find_served_manifest(request.key);
-  if (!manifest || request.key.index >= ContentLayout(manifest->size_bytes).get_generation_count()) {
+TimePoint GenerationServer::poll(TimePoint now) { return admission_.poll(now); }
+
+std::vector<DemandId> GenerationServer::remove_entry(const GenerationKey& key) {
+  const auto id_view = std::views::keys(pit_.find_entry(key)->get_demands());
+  std::vector<DemandId> ids(id_view.begin(), id_view.end());
+  for (const DemandId& id : ids) pit_.remove_demand(id, DemandOutcome::kAnswered);
+  admission_.remove_entry(key);
+  pit_.remove_entry(key);
+  return ids;
+}
+
+void GenerationServer::handle_admission(TimePoint /*now*/, const GenerationKey& key) {
+  // The content can have been withdrawn while the entry was queued.
+  if (const auto manifest = delegate_->find_served_manifest(key)) {
+    if (admission_.claim_memory(key)) start_read(key, manifest);
+    return;
+  }
+  for (const DemandId& id : remove_entry(key)) {
     ++counters_.unknown_generation_drops;
-    faces_->reject_interest(request.face_id, request.request_id,
-                            {manifest ? NackReason::kInvalid : NackReason::kNoRoute});
-    return true;
+    faces_->reject_interest(id.face.face_id, id.request_id, {NackReason::kNoRoute});
   }
-  if (auto generation = cache_.find_generation(request.key)) {
-    ++counters_.cache_hits;
-    faces_->answer_interest(request.face_id, request.request_id, std::move(generation));
-    return true;
-  }
-  const auto read = reads_.find(request.key);
-  if (read == reads_.end()) return false;
-  ++counters_.merged_requests;
-  read->second.push_back(request);
-  return true;
 }
 
-TimePoint GenerationServer::poll(TimePoint now) {
-  while (!queued_requests_.empty()) {
-    auto queue = queued_requests_.upper_bound(last_served_face_id_);
-    if (queue == queued_requests_.end()) queue = queued_requests_.begin();
-    const Request request = queue->second.front();
-    if (!serve_without_read(request)) {
-      if (reads_.size() >= kMaxConcurrentReads) break;
-      if (count_generations() >= max_generation_count_ && !cache_.evict_generation()) {
-        return handle_full_cache(now);
-      }
-      last_read_start_time_ = now;
-      start_read(request);
-    }
-    last_served_face_id_ = request.face_id;
-    queue->second.pop_front();
-    if (queue->second.empty()) queued_requests_.erase(queue);
-  }
-  return kNoDeadline;
-}
-
-void GenerationServer::start_read(const Request& request) {
-  const GenerationKey key = request.key;
-  const auto manifest = delegate_->find_served_manifest(key);
+void GenerationServer::start_read(const GenerationKey& key, const std::shared_ptr<const Manifest>& manifest) {
   const auto queue_offset =
       static_cast<size_t>(std::ranges::min_element(reads_per_queue_) - reads_per_queue_.begin());
   ++reads_per_queue_[queue_offset];
   ++counters_.disk_reads;
-  reads_[key].push_back(request);
+  pit_.find_entry(key)->set_stage(MissStage::kReadingDisk);
   // This thread frees generations, so it also allocates them: the allocator then reuses their memory.
   auto generation = Generation::allocate(ContentLayout(manifest->size_bytes).get_generation_size(key.index),
                                          faces_->get_options().hooks.payload_mode);
@@ -128,56 +129,44 @@ void GenerationServer::start_read(const Request& request) {
       kFirstReadQueue + queue_offset,
       [generation = std::move(generation),
        read = delegate_->make_read_function(
-           manifest, key.index)]() mutable -> Result<std::shared_ptr<const Generation>> {
+           manifest, key.index)]() mutable -> Result<GenerationPointer> {
         if (!generation->get_bytes().empty()) RANKCAST_RETURN_IF_ERROR(read(generation->get_mutable_bytes()));
         return std::move(generation);
       },
-      [this, key, queue_offset](TimePoint /*now*/, const Result<std::shared_ptr<const Generation>>& result) {
+      [this, key, queue_offset](TimePoint /*now*/, const Result<GenerationPointer>& result) {
         --reads_per_queue_[queue_offset];
         finish_read(key, result);
       });
 }
 
-void GenerationServer::finish_read(const GenerationKey& key,
-                                   const Result<std::shared_ptr<const Generation>>& generation) {
-  const auto read = reads_.extract(key);
-  for (const Request& request : read.mapped()) {
-    if (generation) {
-      faces_->answer_interest(request.face_id, request.request_id, *generation);
-    } else {
-      faces_->reject_interest(request.face_id, request.request_id, {NackReason::kUnavailable});
-    }
-  }
+void GenerationServer::finish_read(const GenerationKey& key, const Result<GenerationPointer>& generation) {
+  const std::vector<DemandId> ids = remove_entry(key);
   if (generation) {
-    cache_.insert_generation(key, *generation);
-  } else {
-    ++counters_.read_failures;
-    delegate_->handle_read_failure(key, generation.error());
+    const GenerationPointer cached_generation = cache_->insert_generation(key, *generation);
+    for (const DemandId& id : ids) faces_->answer_interest(id.face.face_id, id.request_id, cached_generation);
+    return;
   }
+  for (const DemandId& id : ids) faces_->reject_interest(id.face.face_id, id.request_id, {NackReason::kUnavailable});
+  ++counters_.read_failures;
+  delegate_->handle_read_failure(key, generation.error());
 }
 
-TimePoint GenerationServer::handle_full_cache(TimePoint now) {
-  if (now >= next_shed_time_) {
-    next_shed_time_ = now + kShedInterval;
-    const bool has_shed_client = shed_heaviest_face([](Role role) { return role == Role::kClient; });
-    if (!has_shed_client && now >= last_read_start_time_ + kNeighborShedDelay) {
-      shed_heaviest_face([](Role role) { return role != Role::kClient; });
-    }
-  }
-  return now + kFullCachePollInterval;
+// Authenticated neighbors lose answers only during a stall.
+void GenerationServer::handle_memory_pressure(bool is_stalled) {
+  if (!shed_heaviest_face([](Role role) { return role == Role::kClient; }) && is_stalled)
+    shed_heaviest_face([](Role role) { return role != Role::kClient; });
 }
 
 bool GenerationServer::shed_heaviest_face(const std::function<bool(Role)>& is_eligible) {
   std::pair<size_t, FaceId> heaviest{};
   for (const FaceId face_id : faces_->list_faces()) {
     if (!is_eligible(faces_->find_face(face_id)->remote_role)) continue;
-    const auto queue = queued_requests_.find(face_id);
-    const size_t queued_count = queue == queued_requests_.end() ? 0 : queue->second.size();
+    const size_t queued_count = pit_.get_demand_count(WorkerFaceId{0, face_id});
     heaviest = std::max(heaviest, {faces_->get_open_interest_count(face_id) - queued_count, face_id});
   }
   const auto [answer_count, face_id] = heaviest;
   // Shedding a face for its own requests would only repeat its reads.
-  if (answer_count == 0 || (queued_requests_.size() == 1 && queued_requests_.contains(face_id))) return false;
+  if (answer_count == 0 || pit_.find_only_waiting_face() == WorkerFaceId{0, face_id}) return false;
   const size_t open_count = faces_->get_open_interest_count(face_id);
   faces_->shed_answers(face_id, answer_count / 2, {NackReason::kOverloaded});
   counters_.shed_answers += open_count - faces_->get_open_interest_count(face_id);

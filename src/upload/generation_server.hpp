@@ -1,22 +1,17 @@
-// Answers Interests from disk, for origins and publishers. Requests for one generation share one read, faces
-// take turns to start reads, and the generations in memory are bounded.
+// Answers Interests from disk, for origins and publishers. It has the tables of a router: requests for one
+// generation share one read, faces take turns to start reads, and the generations in memory are bounded.
 #pragma once
-
-#include <deque>
-#include <map>
 
 #include "base/result.hpp"
 #include "base/task_scope.hpp"
 #include "face/face_table.hpp"
-#include "upload/read_cache.hpp"
+#include "tables/admission_queue.hpp"
 
 namespace rankcast {
 
 // The Executor queues on which a server reads.
 inline constexpr size_t kFirstReadQueue = 0;
 inline constexpr size_t kReadQueueCount = 8;
-
-struct Manifest;
 
 class GenerationServerDelegate {
  public:
@@ -43,16 +38,16 @@ struct GenerationServerCounters {
   uint64_t mismatch_report_drops = 0;
 };
 
-class GenerationServer final : public InterestHandler, public FaceListener {
+class GenerationServer final : public InterestHandler, public FaceListener, private AdmissionDelegate {
  public:
-  /// Registers itself with `faces`.
+  /// Registers itself with `faces`, which `cache` must outlive. It raises a capacity below 2 MiB.
   GenerationServer(FaceTable& faces, Executor& executor, GenerationServerDelegate& delegate,
-                   uint64_t cache_size_bytes);
+                   ContentStore& cache);
 
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
-  [[nodiscard]] uint64_t get_memory_bytes() const { return count_generations() * kGenerationBytes; }
+  [[nodiscard]] uint64_t get_memory_bytes() const { return cache_->get_budget().get_used_bytes(); }
   [[nodiscard]] const GenerationServerCounters& get_counters() const { return counters_; }
   void collect_metrics(MetricList& metrics) const;
 
@@ -62,34 +57,26 @@ class GenerationServer final : public InterestHandler, public FaceListener {
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
  private:
-  struct Request {
-    FaceId face_id{};
-    RequestId request_id{};
-    GenerationKey key;
-    bool operator==(const Request&) const = default;
-  };
+  void handle_admission(TimePoint now, const GenerationKey& key) override;
+  void handle_preemption(const GenerationKey& /*key*/) override {}  // Its read has not started.
+  void handle_expiry(const GenerationKey& key) override { remove_entry(key); }
+  void handle_memory_pressure(bool is_stalled) override;
 
-  [[nodiscard]] size_t count_generations() const { return cache_.get_generation_count() + reads_.size(); }
+  void add_demand(const FaceInfo& face, Demand demand, const std::shared_ptr<const Manifest>& manifest);
 
-  /// Rejects the request, answers it from the cache or adds it to a running read. Returns false if it needs
-  /// a new read.
-  bool serve_without_read(const Request& request);
-  void start_read(const Request& request);
-  void finish_read(const GenerationKey& key, const Result<std::shared_ptr<const Generation>>& generation);
-  TimePoint handle_full_cache(TimePoint now);
+  /// Returns the demands that the entry had.
+  std::vector<DemandId> remove_entry(const GenerationKey& key);
+  void start_read(const GenerationKey& key, const std::shared_ptr<const Manifest>& manifest);
+  void finish_read(const GenerationKey& key, const Result<GenerationPointer>& generation);
   bool shed_heaviest_face(const std::function<bool(Role)>& is_eligible);
 
   FaceTable* faces_;
   GenerationServerDelegate* delegate_;
   TaskScope tasks_;
-  size_t max_generation_count_;
-  ReadCache cache_;
-  std::map<FaceId, std::deque<Request>> queued_requests_;  ///< No queue is empty.
-  FaceId last_served_face_id_{};
-  std::unordered_map<GenerationKey, std::vector<Request>> reads_;
+  ContentStore* cache_;
+  Pit pit_;
+  AdmissionQueue admission_;
   std::array<size_t, kReadQueueCount> reads_per_queue_{};
-  TimePoint last_read_start_time_;
-  TimePoint next_shed_time_;
   TimePoint next_mismatch_report_time_;
   GenerationServerCounters counters_;
 };

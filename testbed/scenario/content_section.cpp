@@ -1,6 +1,6 @@
 // [[content]].
 #include "content/layout.hpp"
-#include "forwarder/content_store.hpp"
+#include "tables/content_store.hpp"
 #include "testbed/scenario/sections.hpp"
 
 namespace rankcast::testbed {

@@ -1,4 +1,4 @@
-#include "forwarder/pit.hpp"
+#include "tables/pit.hpp"
 
 #include <gtest/gtest.h>
 

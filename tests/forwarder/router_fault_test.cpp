@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coding/generation.hpp"
-#include "forwarder/admission_queue.hpp"
+#include "tables/admission_queue.hpp"
 #include "forwarder/reverifier.hpp"
 #include "tests/forwarder/router_network.hpp"
 

@@ -1,5 +1,5 @@
 // Every console makes progress behind a saturated backbone.
-#include "forwarder/demand_weights.hpp"
+#include "tables/demand_weights.hpp"
 #include "tests/forwarder/router_network.hpp"
 
 namespace rankcast {

@@ -1,7 +1,7 @@
 // What the workers tell the RolloutMonitor.
 #pragma once
 
-#include "forwarder/demand.hpp"
+#include "tables/demand.hpp"
 #include "rollout/rollout_messages.hpp"
 
 namespace rankcast {

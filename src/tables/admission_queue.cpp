@@ -1,12 +1,9 @@
-#include "forwarder/admission_queue.hpp"
+#include "tables/admission_queue.hpp"
 
 #include <utility>
 
 namespace rankcast {
 namespace {
-
-/// 512 MiB of decoders cover 40 Gbit/s at an upstream round trip of 100 ms.
-constexpr uint64_t kMaxAdmittedGenerations = 2048;
 
 /// These entries have their memory from their admission, so they complete whatever the faces pin meanwhile.
 constexpr size_t kMinReservedGenerations = 8;
@@ -27,12 +24,12 @@ constexpr Duration kStallTimeout = 500ms;
 
 }  // namespace
 
-AdmissionQueue::AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate)
+AdmissionQueue::AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate, uint64_t max_admitted_count)
     : pit_(&pit),
       store_(&store),
       delegate_(&delegate),
       data_{.max_admitted_count = std::min(store.get_budget().get_capacity_bytes() / 2 / kGenerationBytes,
-                                           kMaxAdmittedGenerations)} {}
+                                           max_admitted_count)} {}
 
 void AdmissionQueue::add_demand(const GenerationKey& key, const AdmissionFlow& flow) {
   PitEntry& entry = *pit_->find_entry(key);

@@ -12,8 +12,8 @@
 
 #include "base/identifiers.hpp"
 #include "base/random.hpp"
-#include "forwarder/content_set.hpp"
-#include "forwarder/reader_tracker.hpp"
+#include "tables/content_set.hpp"
+#include "tables/reader_tracker.hpp"
 
 namespace rankcast {
 

@@ -6,9 +6,9 @@
 #include <mutex>
 
 #include "coding/generation.hpp"
-#include "forwarder/cache_index.hpp"
-#include "forwarder/memory_budget.hpp"
-#include "forwarder/rank_ledger.hpp"
+#include "tables/cache_index.hpp"
+#include "tables/memory_budget.hpp"
+#include "tables/rank_ledger.hpp"
 
 namespace rankcast {
 

@@ -6,8 +6,8 @@
 #include <map>
 #include <set>
 
-#include "forwarder/content_store.hpp"
-#include "forwarder/pit.hpp"
+#include "tables/content_store.hpp"
+#include "tables/pit.hpp"
 
 namespace rankcast {
 
@@ -38,7 +38,11 @@ class AdmissionQueue {
   /// How long an entry without demand keeps its decoder, for a requester that lags or retries.
   static constexpr Duration kIdleLifetime = 5s;
 
-  AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate);
+  /// 512 MiB of decoders cover 40 Gbit/s at an upstream round trip of 100 ms.
+  static constexpr uint64_t kMaxAdmittedGenerations = 2048;
+
+  /// At most `max_admitted_count` data entries are admitted, and at most half of the store's capacity.
+  AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate, uint64_t max_admitted_count = kMaxAdmittedGenerations);
 
   /// Queues the entry, or ends its idle state.
   void add_demand(const GenerationKey& key, const AdmissionFlow& flow);

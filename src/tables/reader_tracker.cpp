@@ -1,4 +1,4 @@
-#include "forwarder/reader_tracker.hpp"
+#include "tables/reader_tracker.hpp"
 
 #include <bit>
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "coding/slice_source.hpp"
-#include "forwarder/demand.hpp"
+#include "tables/demand.hpp"
 
 namespace rankcast {
 

@@ -1,4 +1,4 @@
-#include "forwarder/rank_ledger.hpp"
+#include "tables/rank_ledger.hpp"
 
 namespace rankcast {
 

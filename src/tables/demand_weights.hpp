@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "forwarder/demand.hpp"
+#include "tables/demand.hpp"
 
 namespace rankcast {
 

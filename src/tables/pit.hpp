@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "content/manifest.hpp"
-#include "forwarder/demand_weights.hpp"
-#include "forwarder/memory_budget.hpp"
-#include "forwarder/rank_ledger.hpp"
+#include "tables/demand_weights.hpp"
+#include "tables/memory_budget.hpp"
+#include "tables/rank_ledger.hpp"
 
 namespace rankcast {
 
@@ -135,6 +135,10 @@ class Pit {
 
   /// Returns how many faces of the address have demands.
   [[nodiscard]] size_t get_face_count(const IpAddress& client_address) const;
+
+  [[nodiscard]] AdmissionFlow get_flow(const Demand& demand) const {
+    return {demand.id.face, demand.client_address ? get_face_count(*demand.client_address) : 1};
+  }
 
   /// Returns the face that all demands belong to, if there is one.
   [[nodiscard]] std::optional<WorkerFaceId> find_only_waiting_face() const {

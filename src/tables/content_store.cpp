@@ -1,4 +1,4 @@
-#include "forwarder/content_store.hpp"
+#include "tables/content_store.hpp"
 
 namespace rankcast {
 

@@ -1,0 +1,1 @@
+rankcast_add_library(tables rankcast_consumer)
