@@ -34,7 +34,8 @@ class CodingBuffer {
 void reserve_coding_buffers(size_t size_bytes);
 
 /// Keeps the next few MiB of a growing pool resident until a stop is requested, so that the page faults do
-/// not stall the threads that allocate. Needs Linux 5.14, and has no effect before. Several threads may run it.
+/// not stall the threads that allocate. Needs Linux 5.14, and has no effect before. Several threads may run
+/// it.
 void prefault_coding_buffers(const std::stop_token& stop_token);
 
 /// Returns the memory of freed short buffers to the kernel from now on. They are on the heap, which the pool

@@ -50,7 +50,8 @@ bool add_slice(DecodeAttempt& attempt, const DecodeAttempt::Source& source, cons
 // (journal/cold-ingest.md).
 bool is_last_slice(const GenerationFetch& fetch, StripeIndex stripe) {
   return (fetch.outstanding_counts[stripe] == 0 && !fetch.has_outstanding_demand()) ||
-         (fetch.attempt->locator ? fetch.get_ranks() == fetch.full_ranks : fetch.attempt->decoder.is_complete());
+         (fetch.attempt->locator ? fetch.get_ranks() == fetch.full_ranks
+                                 : fetch.attempt->decoder.is_complete());
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <climits>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -84,9 +86,19 @@ Result<std::unique_ptr<Router>> create_router_within_limits(const RouterOptions&
   return result;
 }
 
+/// A restarted router thereby owns the same generations, which its disk tier may still hold.
+NodeId derive_member_id(const SocketAddress& listen_address) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  ::gethostname(host_name.data(), HOST_NAME_MAX);
+  const std::string text = fmt::format("{} {}", host_name.data(), listen_address.to_string());
+  const Digest digest = compute_sha256(Bytes(text.begin(), text.end()));
+  return NodeId{ByteReader(digest).read_integer<uint64_t>()};
+}
+
 RouterOptions make_router_options(const DaemonContext& context) {
   RouterOptions options = context.config.router;
   options.faces = context.faces;
+  options.faces.member_id = derive_member_id(context.listen_address);
   options.discovery.get_thread_cpu_time = get_thread_cpu_time;
   options.wake_worker = context.wake_worker;
   options.hash_executor.executor = &context.executor;

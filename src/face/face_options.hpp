@@ -15,8 +15,9 @@ class EgressLimiter;
 struct FaceTableOptions {
   Role role = Role::kClient;  ///< Only routers and origins accept incoming faces.
   NodeId node_id{};
-  IdentityPointer identity;  ///< Required for every role but kClient, and certifies that role.
-  Digest random_seed{};      ///< Secret, and different for each table and each run.
+  std::optional<NodeId> member_id;  ///< Replaces `node_id` in a peer group, and is equal in every run.
+  IdentityPointer identity;         ///< Required for every role but kClient, and certifies that role.
+  Digest random_seed{};             ///< Secret, and different for each table and each run.
   size_t worker_index = 0;
   size_t worker_count = 1;
   size_t max_client_faces = 100'000;

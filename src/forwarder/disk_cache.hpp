@@ -6,8 +6,8 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/metric.hpp"
-#include "tables/content_store.hpp"
 #include "forwarder/router_options.hpp"
+#include "tables/content_store.hpp"
 
 namespace rankcast {
 

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "content/manifest.hpp"
-#include "tables/content_store.hpp"
 #include "forwarder/worker_channels.hpp"
+#include "tables/content_store.hpp"
 
 namespace rankcast {
 

@@ -1,11 +1,11 @@
 // Takes each PIT entry through its stages: merges demands, fetches from disk or upstream, and answers.
 #pragma once
 
-#include "tables/admission_queue.hpp"
 #include "forwarder/demand_filter.hpp"
 #include "forwarder/local_fetcher.hpp"
 #include "forwarder/read_positions.hpp"
 #include "forwarder/stall_detector.hpp"
+#include "tables/admission_queue.hpp"
 
 namespace rankcast {
 

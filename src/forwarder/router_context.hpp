@@ -3,8 +3,8 @@
 
 #include "consumer/forwarding_context.hpp"
 #include "forwarder/disk_cache.hpp"
-#include "tables/pit.hpp"
 #include "routing/routing_agent.hpp"
+#include "tables/pit.hpp"
 
 namespace rankcast {
 

@@ -4,7 +4,6 @@
 
 #include "discovery/discovery_agent.hpp"
 #include "discovery/referral_service.hpp"
-#include "tables/content_store.hpp"
 #include "forwarder/miss_pacer.hpp"
 #include "forwarder/pin_limiter.hpp"
 #include "forwarder/rollout/worker_sampler.hpp"
@@ -12,6 +11,7 @@
 #include "forwarder/silence_detector.hpp"
 #include "forwarder/worker_channels.hpp"
 #include "routing/directory_service.hpp"
+#include "tables/content_store.hpp"
 
 namespace rankcast {
 

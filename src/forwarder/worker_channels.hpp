@@ -5,10 +5,10 @@
 #include <variant>
 
 #include "coding/slice_source.hpp"
-#include "tables/content_set.hpp"
-#include "tables/demand.hpp"
 #include "forwarder/mailbox.hpp"
 #include "forwarder/rollout/worker_samples.hpp"
+#include "tables/content_set.hpp"
+#include "tables/demand.hpp"
 
 namespace rankcast {
 

@@ -13,6 +13,9 @@ constexpr Duration kMaxPeerRtt = 50ms;
 }  // namespace
 
 void PeerGroup::apply_announcement(FaceId face_id, PeerAnnouncement announcement) {
+  // Two routers with one member ID would own the same share, and each would fetch it.
+  if (std::ranges::count(announcement.members, PeerGroupMember{member_id_, 0}) > 0)
+    member_id_ = faces_->get_options().node_id;
   exchanges_[face_id].received = std::move(announcement);
   invalidate_members();
 }
@@ -27,7 +30,7 @@ void PeerGroup::update_members() {
       candidates.insert({static_cast<uint8_t>(hop_count + 1), node_id, face_id});
   }
   members_.clear();
-  std::set<NodeId> node_ids{faces_->get_options().node_id};
+  std::set<NodeId> node_ids{member_id_};
   for (const MemberRoute& candidate : candidates) {
     if (node_ids.size() < kMaxPeerGroupSize && node_ids.insert(candidate.node_id).second)
       members_.push_back(candidate);
@@ -43,10 +46,8 @@ const PeerGroup::MemberRoute* PeerGroup::find_owner(const GenerationKey& key) co
     return compute_rendezvous_score(key, member.node_id);
   };
   const auto owner = std::ranges::max_element(members_, {}, get_score);
-  return owner != members_.end() &&
-                 get_score(*owner) > compute_rendezvous_score(key, faces_->get_options().node_id)
-             ? &*owner
-             : nullptr;
+  return owner != members_.end() && get_score(*owner) > compute_rendezvous_score(key, member_id_) ? &*owner
+                                                                                                  : nullptr;
 }
 
 void PeerGroup::sort_router_faces() {
@@ -81,7 +82,7 @@ bool PeerGroup::is_peer(FaceId face_id) const {
 
 PeerAnnouncement PeerGroup::make_announcement(FaceId face_id) const {
   if (!is_peer(face_id)) return {};
-  PeerAnnouncement announcement{{{.node_id = faces_->get_options().node_id}}};
+  PeerAnnouncement announcement{{{.node_id = member_id_}}};
   for (const MemberRoute& member : members_) {
     if (member.face_id != face_id && member.hop_count < kMaxPeerHops)
       announcement.members.push_back({member.node_id, member.hop_count});

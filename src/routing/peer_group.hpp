@@ -55,6 +55,7 @@ class PeerGroup {
   const NeighborMap* neighbors_;
   const DistanceVector* routes_;
   RoutingMessageSender send_message_;
+  NodeId member_id_ = faces_->get_options().member_id.value_or(faces_->get_options().node_id);
   std::map<FaceId, Exchange> exchanges_;
   std::vector<FaceId> router_faces_;
   std::vector<MemberRoute> members_;

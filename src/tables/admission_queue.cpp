@@ -24,7 +24,8 @@ constexpr Duration kStallTimeout = 500ms;
 
 }  // namespace
 
-AdmissionQueue::AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate, uint64_t max_admitted_count)
+AdmissionQueue::AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate,
+                               uint64_t max_admitted_count)
     : pit_(&pit),
       store_(&store),
       delegate_(&delegate),

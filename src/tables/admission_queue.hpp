@@ -42,7 +42,8 @@ class AdmissionQueue {
   static constexpr uint64_t kMaxAdmittedGenerations = 2048;
 
   /// At most `max_admitted_count` data entries are admitted, and at most half of the store's capacity.
-  AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate, uint64_t max_admitted_count = kMaxAdmittedGenerations);
+  AdmissionQueue(Pit& pit, ContentStore& store, AdmissionDelegate& delegate,
+                 uint64_t max_admitted_count = kMaxAdmittedGenerations);
 
   /// Queues the entry, or ends its idle state.
   void add_demand(const GenerationKey& key, const AdmissionFlow& flow);

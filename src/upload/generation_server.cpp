@@ -128,8 +128,7 @@ void GenerationServer::start_read(const GenerationKey& key, const std::shared_pt
   tasks_.submit_task(
       kFirstReadQueue + queue_offset,
       [generation = std::move(generation),
-       read = delegate_->make_read_function(
-           manifest, key.index)]() mutable -> Result<GenerationPointer> {
+       read = delegate_->make_read_function(manifest, key.index)]() mutable -> Result<GenerationPointer> {
         if (!generation->get_bytes().empty()) RANKCAST_RETURN_IF_ERROR(read(generation->get_mutable_bytes()));
         return std::move(generation);
       },
@@ -146,7 +145,8 @@ void GenerationServer::finish_read(const GenerationKey& key, const Result<Genera
     for (const DemandId& id : ids) faces_->answer_interest(id.face.face_id, id.request_id, cached_generation);
     return;
   }
-  for (const DemandId& id : ids) faces_->reject_interest(id.face.face_id, id.request_id, {NackReason::kUnavailable});
+  for (const DemandId& id : ids)
+    faces_->reject_interest(id.face.face_id, id.request_id, {NackReason::kUnavailable});
   ++counters_.read_failures;
   delegate_->handle_read_failure(key, generation.error());
 }

@@ -91,6 +91,7 @@ Result<Node*> SimulatedDaemon::create_router() {
   const SimulationContext& context = get_context();
   RouterOptions options;
   options.faces = make_simulated_face_options(context, Role::kRouter, get_host_id(), get_start_count());
+  options.faces.member_id = make_simulated_face_options(context, Role::kRouter, get_host_id(), 0).node_id;
   options.faces.probe_clock = ProbeClock(get_clock_offset());
   options.cache_size_bytes = get_host().cache_bytes;
   if (const std::optional<size_t> area_index = get_host().service_area_index) {

@@ -69,6 +69,26 @@ TEST_F(DetourTest, SmallCachesOfPeersAddUpAndAFailureCostsOneShare) {
   EXPECT_LE(count_group_copies(ring), 1.5);
 }
 
+TEST_F(DetourTest, RestartedMemberOwnsTheSameShare) {
+  const auto ring = add_ring(4, {add_router({{add_origin(100)}}).host}, {.cache_size_bytes = 12 << 20});
+  ring[2]->options.faces.member_id = NodeId{7};
+  std::vector<double> copy_counts;
+  for (int run_index = 0; run_index < 3; ++run_index) {
+    restart_router(*ring[2]);
+    network.run_for(2s);
+    add_client({{ring[0]->host, kAccessLink}});
+    complete_fetches();
+    copy_counts.push_back(count_copies({ring[0]->links[0], ring[1]->links[0], ring[3]->links[0]}));
+  }
+  EXPECT_NEAR(copy_counts.back(), copy_counts.front(), 0.05);
+}
+
+TEST_F(DetourTest, RoutersWithOneMemberIdStillFormAGroup) {
+  const auto ring = add_ring(4, {add_router({{add_origin(10)}}).host}, {.faces = {.member_id = NodeId{7}}});
+  network.run_for(2s);
+  for (const TestRouter* router : ring) EXPECT_EQ(router->get_metric("rankcast_routing_group_peers"), 3);
+}
+
 TEST_F(DetourTest, MemberKeepsItsShareWhileItsUplinkIsDown) {
   const auto ring = add_ring(4, {add_router({{add_origin(100)}}).host}, {.cache_size_bytes = 12 << 20});
   add_client({{ring[0]->host, kAccessLink}});

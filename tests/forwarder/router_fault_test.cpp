@@ -2,8 +2,8 @@
 #include <nlohmann/json.hpp>
 
 #include "coding/generation.hpp"
-#include "tables/admission_queue.hpp"
 #include "forwarder/reverifier.hpp"
+#include "tables/admission_queue.hpp"
 #include "tests/forwarder/router_network.hpp"
 
 namespace rankcast {

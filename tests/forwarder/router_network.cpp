@@ -104,9 +104,10 @@ void RouterNetworkTest::restart_router(TestRouter& router) { restart_router(rout
 void RouterNetworkTest::restart_router(TestRouter& router, const TrustStore& trust_store) {
   if (router.router) network.stop_node(router.host);
   router.router.reset();
-  const ExperimentHooks hooks = router.options.faces.hooks;
+  const FaceTableOptions previous = router.options.faces;
   router.options.faces = make_face_options(Role::kRouter);
-  router.options.faces.hooks = hooks;
+  router.options.faces.hooks = previous.hooks;
+  router.options.faces.member_id = previous.member_id;
   router.router = Router::create(router.options, trust_store).value();
   std::vector<SocketAddress> peers(router.links.size());
   std::ranges::transform(router.links, peers.begin(),

@@ -1,7 +1,7 @@
 // Repairs without a peer, and damage that the page cache hides.
-#include "tables/content_store.hpp"
 #include "content/layout.hpp"
 #include "store/store_paths.hpp"
+#include "tables/content_store.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {
@@ -64,7 +64,8 @@ TEST_F(RepairTest, OnlyHolderWithADamagedPageAndGenerationServesTheOtherGenerati
   cluster.restart_origin(0);
   EXPECT_THAT(cluster.fetch_content({0}), has_error(ErrorCode::kUnavailable, ""));
   // Only verified reads enter the cache: the page and 5 of 6 data generations.
-  EXPECT_EQ(cluster.get_metric(0, "rankcast_origin_cache_bytes"), (5 * get_generation_footprint(kGenerationBytes)) + get_generation_footprint(6 * kDigestBytes));
+  EXPECT_EQ(cluster.get_metric(0, "rankcast_origin_cache_bytes"),
+            (5 * get_generation_footprint(kGenerationBytes)) + get_generation_footprint(6 * kDigestBytes));
   EXPECT_FALSE(is_reported_repaired(0));
 }
 

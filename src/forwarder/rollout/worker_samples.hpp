@@ -1,8 +1,8 @@
 // What the workers tell the RolloutMonitor.
 #pragma once
 
-#include "tables/demand.hpp"
 #include "rollout/rollout_messages.hpp"
+#include "tables/demand.hpp"
 
 namespace rankcast {
 
