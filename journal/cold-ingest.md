@@ -27,4 +27,21 @@ The primitives predicted 1.3 times. On an idle machine, all changes together giv
   the clearing; it now skips one page. Page faults are not the whole gap: `cold-evicting` has a quarter of them, and gains only 1.09 times.
 - **Pairs form only under load.** A generation never waits for a second one, so a lightly loaded router hashes as before.
 - **Address space.** The new threads and the library made a router fail under `ulimit -v` of 256 MiB. Slabs went from 130 to 64 MiB.
-- **Next.** `memcmp` took a tenth of the profile without the page faults. Reception, decoding and service to routers are still on worker 0.
+
+## Towards 20 Gbit/s on 8 workers
+
+The goal is not met. In `cold-8` with 4 GB, worker 0 had 7,095 samples of 0.5 ms, and the goal allows 3,200. Each figure is one profile
+on a busy machine.
+
+| Cost on worker 0 | Samples | Change | Samples after it |
+|---|---|---|---|
+| Clearing new pages | 1,256 | Up to 4 threads prefault up to 32 MiB, one huge page each | 118 |
+| `memcmp` | 1,166 | A slice tests one stripe's count, the decoder prefetches its slots, and equal content IDs compare inline | 290 |
+| The search for requests to move | About 500 | It runs at most once per 30 µs and request | Not profiled |
+
+Our first guesses for `memcmp` were the PIT's keys and a comparison of addresses. The disassembly showed a call for each slice, on 7 counts of
+which one had just been written. Such a load cannot use the store buffer, so it probably waits for the payload's stores, which miss the CPU cache.
+
+The second profile showed no gain in rate: 4.8 Gbit/s, against 3.2 to 9.3 in four runs before. The prefault threads then used 10 s of CPU time, probably
+because the host had reclaimed the guest's free memory. Reception, GMAC and decoding are still on worker 0, and one of the two origins was nearly
+as busy, so both need more threads for the goal.

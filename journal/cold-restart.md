@@ -53,3 +53,18 @@ Measured p99 `recovery_time_s` on separate machines, one run each. The full-size
 
 Of the 10,000 seeds of `router_faults_test`, one instead of four now has a gap above 1 s. In seed 6817, the face between two
 routers reconnects about 1 s after their link returns. The link has burst loss; its packets were not traced.
+
+## Readers scattered over 6 GB
+
+A region of real processes had needed 40 to 50 s to return to its full rate. `bench/links/sweep_edge_restarts.py` compares the edge's
+egress with what its uplinks and its peer can supply. Simulated, seeds 1 to 16:
+
+| The edge has | Seconds to 90% | Mean share from 2 to 8 s |
+|---|---|---|
+| A warm peer, 8 seeds | 0.5 to 1 | At least 100% |
+| One uplink of 1 or 2.5 Gbit/s, 80 or 40 ms | 2.5, 1.5 | 111%, 100% |
+| 200 Mbit/s, 10 or 20 ms | 1, 1.5 | 114%, 99% |
+| 200 or 300 Mbit/s, 80 or 40 ms | 1.5, 2, 3.5, 3.5 | 80 to 85% |
+
+The cause of the last row was not traced, and nothing was changed for it. A content of 500 MB hides it: the windows of 80 readers then
+overlap, and merging gives them three times the uplinks' rate.

@@ -72,13 +72,13 @@ TEST_F(DetourTest, SmallCachesOfPeersAddUpAndAFailureCostsOneShare) {
 TEST_F(DetourTest, RestartedMemberOwnsTheSameShare) {
   const auto ring = add_ring(4, {add_router({{add_origin(100)}}).host}, {.cache_size_bytes = 12 << 20});
   ring[2]->options.faces.member_id = NodeId{7};
-  std::vector<double> copy_counts;
-  for (int run_index = 0; run_index < 3; ++run_index) {
+  std::array<double, 3> copy_counts{};
+  for (double& copy_count : copy_counts) {
     restart_router(*ring[2]);
     network.run_for(2s);
     add_client({{ring[0]->host, kAccessLink}});
     complete_fetches();
-    copy_counts.push_back(count_copies({ring[0]->links[0], ring[1]->links[0], ring[3]->links[0]}));
+    copy_count = count_copies({ring[0]->links[0], ring[1]->links[0], ring[3]->links[0]});
   }
   EXPECT_NEAR(copy_counts.back(), copy_counts.front(), 0.05);
 }

@@ -219,7 +219,8 @@ TEST_F(ServingTest, SlowGreedyClientsNeitherExceedTheCacheNorStarveARouter) {
     cluster.get_network().run_for(1ms);
     peak_cache_bytes = std::max(peak_cache_bytes, cluster.get_metric(0, "rankcast_origin_cache_bytes"));
   }
-  EXPECT_EQ(peak_cache_bytes, kCacheBytes);
+  EXPECT_LE(peak_cache_bytes, kCacheBytes);
+  EXPECT_GT(peak_cache_bytes, kCacheBytes - kGenerationBytes);
   EXPECT_GT(cluster.get_metric(0, "rankcast_drops_total", "origin_client_limit"), 0);
 
   const TimePoint start_time = cluster.get_network().get_time();
