@@ -14,49 +14,72 @@ constexpr double kStreamHintGain = 1.05;
 /// One period without a shared queue undoes this many with one, and two in a row undo all.
 constexpr int kUnsharedPeriodWeight = 2;
 
+/// A hint that changes by this factor may respond to this face: it falls when the limit ends, and rises when
+/// the limit starts.
+constexpr double kHintResponseRatio = 1.4;
+
+/// Each new proof costs a face on a private link about one period.
+constexpr int kProofLifetimePeriods = 60;
+
 }  // namespace
+
+StreamController::StreamController() {
+  min_delays_s_.fill(INFINITY);
+  base_delays_s_.fill(INFINITY);
+}
 
 void StreamController::handle_data(TimePoint now, Duration send_time) {
   const ProbePhase phase = get_probe_phase(send_time);
-  if (std::exchange(phase_, phase) != phase && phase == ProbePhase::kNormal) finish_probes();
-  const double delay_s = to_seconds(now.time_since_epoch() - send_time);
+  if (std::exchange(phase_, phase).value_or(phase) != phase && phase == ProbePhase::kNormal) finish_period();
   double& min_delay_s = min_delays_s_[static_cast<size_t>(phase)];
-  min_delay_s = std::min(min_delay_s, delay_s);
-  base_delay_s_ = std::min(base_delay_s_, delay_s);
+  min_delay_s = std::min(min_delay_s, to_seconds(now.time_since_epoch() - send_time));
 }
 
-void StreamController::finish_probes() {
-  const auto delays_s = std::exchange(min_delays_s_, make_empty_delays());
-  const auto get_queue_delay_s = [&](ProbePhase phase) {
-    return delays_s[static_cast<size_t>(phase)] - base_delay_s_;
-  };
-  const double baseline_s = get_queue_delay_s(ProbePhase::kBaseline);
-  const double plateau_s = get_queue_delay_s(ProbePhase::kPlateau);
-  const double reference_s = get_queue_delay_s(ProbePhase::kReference);
-  if (sharing_score_ < 0 || !std::isfinite(baseline_s + plateau_s + reference_s)) return;
-  // The baseline bounds the base delay from above, which follows the drift between the clocks.
-  base_delay_s_ += std::min(baseline_s, kIdleNoiseSeconds);
+void StreamController::finish_period() {
+  using enum ProbePhase;
+  std::shift_right(base_delays_s_.begin(), base_delays_s_.end(), 1);
+  base_delays_s_.front() =
+      std::min({get_min_delay_s(kNormal), get_min_delay_s(kBaseline), get_min_delay_s(kReference)});
+  const double base_delay_s = std::ranges::min(base_delays_s_);
+  const double plateau_queue_s = get_min_delay_s(kPlateau) - base_delay_s;
+  const double reference_queue_s = get_min_delay_s(kReference) - base_delay_s;
+  min_delays_s_.fill(INFINITY);
 
-  const bool is_shared = hint_pps_ > 0 && plateau_s > encode_rate_s(hint_pps_) / 4;
+  // A face that has matched no group asks for the mean of all groups.
+  const bool has_hint = std::exchange(has_recent_hint_, false);
+  if (std::exchange(signature_, kNoSignature) == kNoSignature && !has_hint) {
+    hint_pps_ = 0;
+    sharing_score_ = -1;
+  }
+  if (hint_pps_ == 0 || !std::isfinite(plateau_queue_s + reference_queue_s)) return;
+  if (is_limited()) {
+    update_sharing_score(plateau_queue_s);
+    if (is_limited() && has_hint) signature_ = make_signature(plateau_queue_s, reference_queue_s);
+  } else if (++unlimited_period_count_ > kProofLifetimePeriods ||
+             kHintResponseRatio * hint_pps_ < previous_hint_pps_) {
+    sharing_score_ = unlimited_period_count_ = 0;
+    previous_hint_pps_ = hint_pps_;
+  }
+}
+
+void StreamController::update_sharing_score(double plateau_queue_s) {
+  const bool is_shared = hint_pps_ > kHintResponseRatio * std::exchange(previous_hint_pps_, hint_pps_) ||
+                         std::abs(plateau_queue_s) > encode_rate_s(hint_pps_) / 4;
   sharing_score_ = is_shared ? std::min(sharing_score_ + 1, (2 * kUnsharedPeriodWeight) - 1)
                              : sharing_score_ - kUnsharedPeriodWeight;
-  // A face that has matched no group asks for the mean of all groups.
-  const bool has_matched = std::exchange(has_recent_hint_, false);
-  signature_ = has_matched ? make_signature(plateau_s - baseline_s, reference_s - baseline_s) : kNoSignature;
 }
 
 void StreamController::handle_rate_hint(double goodput_pps) {
   if (goodput_pps == 0) return;
   hint_pps_ = goodput_pps;
   has_recent_hint_ = true;
+  if (!phase_) sharing_score_ = 0;
 }
 
 SendAllowance StreamController::compute_allowance(double own_goodput_pps, double coupled_goodput_pps) const {
-  if (sharing_score_ < 0 || hint_pps_ == 0) {
-    return {.pacing_rate_pps = INFINITY,
-            .burst_packets = UINT8_MAX,
-            .report = {.link_use = sharing_score_ < 0 ? LinkUse::kPrivate : LinkUse::kUnknown}};
-  }
+  // A goodput of 0 would let the sender limit the rate.
+  if (!is_limited())
+    return {.pacing_rate_pps = INFINITY, .burst_packets = UINT8_MAX, .report = {.goodput_pps = phase_ ? 1U : 0U}};
   const double rate_pps = std::max((kStreamHintGain * hint_pps_) - coupled_goodput_pps, hint_pps_ / 4);
   PathModel model{.is_in_startup = false,
                   .rate_pps = rate_pps,
