@@ -144,7 +144,7 @@ void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, c
   const Endpoint* candidate = select_probe(now, open);
   const Endpoint::Tier tier = open.back()->get_tier();
   const bool is_ideal =
-      round.is_link_full() && open.front()->get_tier() == tier &&
+      (round.is_link_full() || table_->find_main_endpoint()->face.link.is_policed) && open.front()->get_tier() == tier &&
       (candidate == nullptr || (candidate->get_tier() == tier && !table_->is_home(*candidate)));
   cycle_delay_ -= is_ideal ? kMinRoundDuration / kFullLinkIntervalFactor : round.duration;
   // A rise would count as the gain of a probe, and may make it unnecessary.
@@ -194,7 +194,8 @@ const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const End
     if (endpoint.is_open() || now < endpoint.retry_time || endpoint.get_tier() <= open.back()->get_tier())
       return false;
     // A shaper for UDP looks like a full link, and a draining router may have been restarted.
-    if (endpoint.is_tcp() != main.is_tcp()) return &endpoint == &table_->get_other_transport(main);
+    if (endpoint.is_tcp() != main.is_tcp())
+      return &endpoint == &table_->get_other_transport(main) && !main.face.link.shares_losses;
     return endpoint.is_draining() || kFallbackGain * round.goodput_pps < round.capacity_pps;
   });
   for (const Endpoint* endpoint : candidates) {
@@ -290,6 +291,7 @@ bool EndpointSelector::shares_bottleneck(const Endpoint& tcp) const {
   // UDP that queues far below the link's rate is on a shared link, or behind a shaper that passes whole
   // bursts.
   const Endpoint& udp = table_->get_other_transport(tcp);
+  if (udp.face.link.shares_losses) return true;
   if (udp.face.link.is_policed || udp.face.link.link_rate_pps <= kFallbackGain * step_.reference_pps)
     return false;
   const FaceInfo& udp_face = table_->get_face(udp);
@@ -299,7 +301,7 @@ bool EndpointSelector::shares_bottleneck(const Endpoint& tcp) const {
 void EndpointSelector::start_handover(TimePoint now, const Endpoints& open, const Endpoint* probed) {
   const Round& round = get_round();
   const bool is_fallback = open.back()->get_tier() > open.front()->get_tier();
-  if (!is_fallback && !round.is_link_full() && open.size() <= kBalancingFaceCount) {
+  if (!is_fallback && !round.is_link_full() && open.size() <= kBalancingFaceCount && !table_->find_main_endpoint()->face.link.is_policed) {
     schedule_cycle(2 * cycle_interval_);
     return;
   }
