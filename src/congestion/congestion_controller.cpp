@@ -10,9 +10,9 @@
 #include "congestion/competition_estimator.hpp"
 #include "congestion/joining_limit.hpp"
 #include "congestion/loss_estimator.hpp"
+#include "congestion/policer_classifier.hpp"
 #include "congestion/queue_estimator.hpp"
-#include "congestion/delay_law.hpp"
-#include "congestion/loss_law.hpp"
+#include "congestion/rate_laws.hpp"
 #include "congestion/send_allowance.hpp"
 #include "congestion/share_estimator.hpp"
 
@@ -85,9 +85,9 @@ class ProbingController final : public CongestionController {
     packets_since_feedback_ = 0;
     const CongestionReport report{
         .probe_plan = is_probe_running(now) ? allowance_.report.probe_plan
-                                            : compute_probe_plan(model_, share_.compute_pulse_s(model_), loss_law_.compute_depth(model_)),
+                                            : compute_probe_plan(model_, share_.compute_pulse_s(model_)),
         .link_use = get_link_use(),
-        .signature = get_signature(),
+        .signature = share_.compute_signature(model_),
         .goodput_pps = model_.sample_duration_s > 0
                            ? static_cast<uint32_t>(std::ceil(model_.get_reported_goodput_pps()))
                            : 0};
@@ -100,10 +100,8 @@ class ProbingController final : public CongestionController {
     return model_.rate_pps * (1 - get_loss_rate());
   }
   [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
-  [[nodiscard]] bool is_policed() const override { return model_.is_policed(); }
-  [[nodiscard]] bool shares_losses() const override { 
- const auto sharing = loss_law_.get_follower().get_sharing();
- return sharing == HintFollower::Sharing::kShared || (model_.is_loss_limited && sharing == HintFollower::Sharing::kUnknown); }
+  [[nodiscard]] bool is_policed() const override { return model_.is_loss_limited && model_.peak_queue_delay_s < model_.get_target_delay_s(); }
+  [[nodiscard]] bool shares_losses() const override { return model_.is_loss_limited && !policer_.is_private(); }
   [[nodiscard]] bool is_in_startup() const override { return model_.is_in_startup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
 
@@ -112,11 +110,6 @@ class ProbingController final : public CongestionController {
     if (joining_.is_joining()) return LinkUse::kUnknown;
     return (model_.is_link_shared() || model_.is_buffer_short()) && !model_.is_in_startup ? LinkUse::kShared
                                                                                           : LinkUse::kPrivate;
-  }
-
-  [[nodiscard]] BottleneckSignature get_signature() const {
-    if (!model_.is_buffer_short()) return share_.get_signature();
-    return {kLossSignatureRow, static_cast<uint8_t>(loss_law_.get_follower().get_sharing())};
   }
 
   void handle_sample(const PathSample& sample) {
@@ -129,8 +122,6 @@ class ProbingController final : public CongestionController {
         pacing_rate_pps_ = std::lerp(pacing_rate_pps_, model_.rate_pps,
                                      std::min(1.0, sample.duration_s / model_.get_loop_delay_s()));
       }
-      if (model_.is_loss_limited && model_.is_queue_empty())
-        pacing_rate_pps_ = std::max(kMinRatePps, std::min(loss_law_.get_limit_pps(), get_link_limit_pps(sample)));
       return;
     }
     update_model(sample);
@@ -148,12 +139,11 @@ class ProbingController final : public CongestionController {
     queue_.add_sample(sample, model_);
     model_.peak_queue_delay_s =
         std::max(queue_.get_queue_delay_s(sample.min_delay_s),
-                 model_.peak_queue_delay_s * std::exp(-sample.duration_s / to_seconds(kProbePeriod)));
+                 model_.peak_queue_delay_s * std::exp(-sample.duration_s / kMemorySeconds));
     if (const auto probe = probe_meter_.add_sample(sample, allowance_.report.probe_plan))
       handle_probe(*probe, sample);
-    loss_.add_sample(sample, allowance_.report.probe_plan, model_);
-    loss_law_.add_sample(sample, allowance_.report.probe_plan, model_);
-    model_.is_loss_limited = std::isfinite(loss_law_.get_limit_pps());
+    loss_.add_sample(sample, model_);
+    policer_.add_sample(sample, model_);
     competition_.add_sample(sample, model_);
     joining_.add_sample(sample, model_);
     // The overshoot of start-up is a step of the delay too.
@@ -174,7 +164,7 @@ class ProbingController final : public CongestionController {
     if (model_.is_in_startup && share_.get_response_s() > model_.get_target_delay_s()) finish_startup(sample);
     joining_.finish_joining();
     if (!model_.is_in_startup)
-      competition_.add_probe(probe, queue_.get_queue_delay_s(probe.get_delay(ProbePhase::kBaseline).min_s),
+      competition_.add_probe(probe, queue_.get_queue_delay_s(probe.get_delay(ProbePhase::kBaseline).mean_s),
                              model_);
   }
 
@@ -234,7 +224,7 @@ class ProbingController final : public CongestionController {
 
   [[nodiscard]] bool is_startup_complete() const {
     // A face that joins faster ones on its link would take the shares of others.
-    if (model_.is_loss_limited || model_.congestion_loss > model_.get_target_loss() || model_.coupled_goodput_pps > 3 * model_.rate_pps)
+    if (model_.congestion_loss > model_.get_target_loss() || model_.coupled_goodput_pps > 3 * model_.rate_pps)
       return true;
     if (!sampler_.is_jitter_known()) return false;
     // Jitter that preserves the order turns into a constant delay as the rate rises.
@@ -249,19 +239,18 @@ class ProbingController final : public CongestionController {
         model_.congestion_loss == 0)
       model_.rate_pps = std::max(model_.rate_pps, std::min(sample.get_active_rate_pps(), pacing_rate_pps_));
     delay_law_.record_congestion(model_);
+    // The mean rate of the loss law still includes the first, slow round trips.
+    if (model_.congestion_loss < kSupportedLoss) loss_law_ = {};
   }
 
   double compute_rate_pps(const PathSample& sample) {
+    const double loss_rate_limit_pps = loss_law_.update_rate(sample, model_);
+    model_.is_loss_limited = std::isfinite(loss_rate_limit_pps);
     if (model_.is_in_startup &&
         (sampler_.is_jitter_known() || model_.queue_delay_s <= model_.get_target_delay_s()))
       return (is_path_busy() ? kBusyStartupGain : kMaxStartupGain) * model_.rate_pps;
     const double delay_rate_limit_pps = delay_law_.update_rate(sample, model_, share_.compute_drift(model_));
-    return std::max(std::min(delay_rate_limit_pps, compute_loss_limit_pps()), competition_.get_min_rate_pps());
-  }
-
-  [[nodiscard]] double compute_loss_limit_pps() const {
-    if (model_.congestion_loss == 0) return loss_law_.get_limit_pps();
-    return std::min(loss_law_.get_limit_pps(), model_.recent_rate_pps * (1 + model_.get_target_loss() - model_.congestion_loss));
+    return std::max(std::min(delay_rate_limit_pps, loss_rate_limit_pps), competition_.get_min_rate_pps());
   }
 
   [[nodiscard]] bool is_path_busy() const {
@@ -280,6 +269,7 @@ class ProbingController final : public CongestionController {
   ProbeMeter probe_meter_;
   QueueEstimator queue_;
   LossEstimator loss_;
+  PolicerClassifier policer_;
   ShareEstimator share_;
   CompetitionEstimator competition_;
   JoiningLimit joining_;

@@ -69,7 +69,7 @@ class CongestionController {
   /// Returns whether loss limits the rate although no queue forms.
   [[nodiscard]] virtual bool is_policed() const { return false; }
 
-  /// Returns whether loss limits the rate at a bottleneck that other flows use too.
+  /// Returns whether loss limits the rate at a bottleneck that other flows may use too.
   [[nodiscard]] virtual bool shares_losses() const { return false; }
 
   /// Returns whether the capacity has not been reached yet, so that the delivery rate is only a lower bound.

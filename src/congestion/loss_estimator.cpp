@@ -7,24 +7,45 @@
 namespace rankcast {
 namespace {
 
-/// In standard errors.
-constexpr double kLossMargin = 1.5;
+// In standard errors. A buffer that has held more than it does now cannot be full, so its loss needs stronger
+// evidence.
+constexpr double kLossMargin = 0.9;
+constexpr double kRoomyBufferLossMargin = 1.8;
+constexpr double kRoomyBufferRatio = 1.3;
+
+/// So does the first detection.
+constexpr double kFirstMarginFactor = 1.3;
 
 /// The weight of the earlier baselines at each new one.
 constexpr double kBaselineMemory = 0.71;
-
-constexpr double kBaselineMargin = 0.45;
 
 /// Per packet, if kSupportedLoss comes in bursts.
 constexpr double kBurstLossVariance = 1.8;
 
 constexpr double kLossRateHistoryPackets = 3000;
+constexpr double kMaxSharedRandomLoss = 0.12;
 
 /// Some broken paths mark every packet. An AQM that marks this many has a long queue, which suffices.
 constexpr double kMaxMarkRate = 0.9;
 
+double get_gap_rate(const PacketCounts& counts) {
+  return std::max(counts.gaps, 0.0) / std::max(counts.received, 1.0);
+}
+
 double get_lost_fraction(const PacketCounts& counts) {
   return std::max(0.0, counts.sent - counts.received) / std::max(counts.sent, 1.0);
+}
+
+/// On a shared link, more loss in a baseline is probably an overload that the pauses have not ended.
+double get_max_random_loss(const PathModel& model) {
+  return model.is_link_shared() && model.hint_pps > 0 ? kMaxSharedRandomLoss : kMaxRandomLoss;
+}
+
+double get_margin(const PathModel& model) {
+  const bool is_buffer_roomy = model.peak_queue_delay_s >
+                               kRoomyBufferRatio * std::max(model.queue_delay_s, model.get_target_delay_s());
+  return (is_buffer_roomy ? kRoomyBufferLossMargin : kLossMargin) *
+         (model.is_loss_limited ? 1 : kFirstMarginFactor);
 }
 
 /// Returns 0 up to `margin`, and approaches `value` above it.
@@ -32,9 +53,17 @@ double remove_noise(double value, double margin) {
   return value > margin ? value - (margin * margin / value) : 0;
 }
 
+/// Returns the standard error of the difference between the gap rates. The prior is one gap at
+/// kSupportedLoss.
+double compute_gap_noise(const PacketCounts& first, const PacketCounts& second) {
+  const double gap_count = std::max(0.0, first.gaps + second.gaps) + 1;
+  const double variance = gap_count / (first.received + second.received + gap_count + (1 / kSupportedLoss));
+  return std::sqrt((variance / (first.received + 1)) + (variance / (second.received + 1)));
+}
+
 }  // namespace
 
-void LossEstimator::add_sample(const PathSample& sample, const ProbePlan& plan, const PathModel& model) {
+void LossEstimator::add_sample(const PathSample& sample, const PathModel& model) {
   // The first packets cannot congest an idle path, and one loss burst among so few would end start-up.
   const bool is_early_burst = total_.sent < kClientInitialWindowPackets &&
                               model.jitter_s < kIdleNoiseSeconds &&
@@ -42,12 +71,10 @@ void LossEstimator::add_sample(const PathSample& sample, const ProbePlan& plan, 
   total_.scale_counts(std::exp(-sample.counts.sent / kLossRateHistoryPackets));
   total_.add_counts(sample.counts);
   if (is_early_burst) return;
-  if (sample.phase <= plan.get_last_reduced_phase() && !model.is_in_startup) {
-    if (plan.depth > 0 || (model.congestion_loss == 0 && !model.is_loss_limited)) current_baseline_.add_counts(sample.counts);
+  if (sample.phase <= ProbePhase::kBaseline && !model.is_in_startup) {
+    current_baseline_.add_counts(sample.counts);
   } else if (sample.phase > ProbePhase::kPlateau || model.is_in_startup) {
-    const double weight = std::exp(-sample.active_duration_s / model.get_loss_window_s());
-    recent_duration_s_ = (weight * recent_duration_s_) + sample.active_duration_s;
-    recent_.scale_counts(weight);
+    recent_.scale_counts(std::exp(-sample.active_duration_s / model.get_loss_window_s()));
     recent_.add_counts(sample.counts);
   }
   if (sample.phase == ProbePhase::kNormal && current_baseline_.sent > 0) {
@@ -59,19 +86,26 @@ void LossEstimator::add_sample(const PathSample& sample, const ProbePlan& plan, 
 void LossEstimator::update_model(PathModel& model) const {
   model.random_loss = std::min(get_loss_rate(), kSupportedLoss);
   model.recent_loss = get_lost_fraction(recent_);
-  model.recent_rate_pps = recent_duration_s_ > 0 ? recent_.sent / recent_duration_s_ : model.rate_pps;
-  // The baselines must differ significantly from kSupportedLoss to replace it.
-  const double baseline_loss = get_lost_fraction(baseline_);
-  const double margin = kBaselineMargin / std::sqrt(baseline_.sent + 1);
-  model.tolerated_loss = std::min(baseline_loss + margin, baseline_loss - margin > kSupportedLoss ? kMaxRandomLoss : kSupportedLoss);
+  const double baseline_loss =
+      baseline_.received > 0 ? std::min(get_gap_rate(baseline_), get_max_random_loss(model)) : kSupportedLoss;
+  model.excess_loss = std::min(get_gap_rate(recent_), 1.0) - baseline_loss;
+  model.loss_noise = compute_gap_noise(recent_, baseline_);
+
+  // The gap rate alone misses a full queue that drops the whole tail of each burst.
   model.congestion_loss = compute_certain_loss(model);
+  // A false detection in start-up would cost many round trips, and a flow that holds its queue at the target
+  // delay needs no detection.
+  if (!model.is_in_startup &&
+      model.mean_queue_delay_s < (1 - kEmptyQueueFraction) * model.get_target_delay_s())
+    model.congestion_loss = std::max(model.congestion_loss,
+                                     remove_noise(model.excess_loss, get_margin(model) * model.loss_noise));
 }
 
 double LossEstimator::compute_certain_loss(const PathModel& model) const {
-  const double random_loss = std::max(model.tolerated_loss, kSupportedLoss);
+  const double random_loss = std::clamp(get_lost_fraction(baseline_), kSupportedLoss, get_max_random_loss(model));
   const double noise = std::sqrt(kBurstLossVariance / (recent_.sent + 1));
   const double loss =
-      remove_noise(model.recent_loss - random_loss, kLossMargin * noise) / (1 - random_loss);
+      remove_noise(model.recent_loss - random_loss, get_margin(model) * noise) / (1 - random_loss);
   // What exceeds the link rate is dropped at a short, full queue. Without any queue, the link rate is wrong.
   const bool can_measure_overload = model.is_dispersion_regular() &&
                                     model.mean_queue_delay_s > kIdleNoiseSeconds / 2 &&

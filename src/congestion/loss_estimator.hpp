@@ -10,7 +10,7 @@ namespace rankcast {
 /// packets with them. The test counts runs of missing packets, so that one loss burst is one event.
 class LossEstimator {
  public:
-  void add_sample(const PathSample& sample, const ProbePlan& plan, const PathModel& model);
+  void add_sample(const PathSample& sample, const PathModel& model);
 
   /// Sets the loss rates of `model`.
   void update_model(PathModel& model) const;
@@ -23,7 +23,6 @@ class LossEstimator {
   [[nodiscard]] double compute_certain_loss(const PathModel& model) const;
 
   PacketCounts recent_;
-  double recent_duration_s_ = 0;
   PacketCounts current_baseline_;
   PacketCounts baseline_;
   PacketCounts total_;

@@ -51,10 +51,10 @@ struct PathModel {
 
   double random_loss = 0;  ///< At most kSupportedLoss.
   double recent_loss = 0;
-  double recent_rate_pps = 0;  ///< Over the same time, so that a reduction by the loss is not repeated.
-  double tolerated_loss = kSupportedLoss;  ///< Higher if the baselines show more random loss.
-  double congestion_loss = 0;    ///< The recent loss that is certainly not random, or the ECN marks.
-  bool is_loss_limited = false;  ///< The loss law has a limit.
+  double excess_loss = 0;        ///< The recent loss minus that of the baselines. It is unbiased, but noisy.
+  double loss_noise = 0;         ///< The standard error of `excess_loss`.
+  double congestion_loss = 0;    ///< The excess loss that is significant, plus ECN marks.
+  bool is_loss_limited = false;  ///< Congestion loss has occurred recently.
   double time_since_overflow_s = INFINITY;    ///< Since the congestion loss last exceeded its target.
   double time_since_deep_queue_s = INFINITY;  ///< Since the queueing delay was far above its target.
 
@@ -103,8 +103,6 @@ struct PathModel {
   [[nodiscard]] double get_link_share() const;
   [[nodiscard]] bool is_link_shared() const;
   [[nodiscard]] bool is_queue_empty() const;
-
-  [[nodiscard]] bool is_policed() const { return is_loss_limited && peak_queue_delay_s < get_target_delay_s(); }
 
   /// Returns whether loss limits the rate before the queue reaches its target.
   [[nodiscard]] bool is_buffer_short() const {

@@ -31,13 +31,6 @@ void PacketCounts::add_counts(const PacketCounts& counts, double weight) {
   marked += weight * counts.marked;
 }
 
-double compute_gap_noise(const PacketCounts& first, const PacketCounts& second) {
-  // The prior is one gap at kSupportedLoss.
-  const double gap_count = std::max(0.0, first.gaps + second.gaps) + 1;
-  const double variance = gap_count / (first.received + second.received + gap_count + (1 / kSupportedLoss));
-  return std::sqrt((variance / (first.received + 1)) + (variance / (second.received + 1)));
-}
-
 double PathSample::get_sustained_rate_pps() const {
   return std::min(counts.sent, counts.received / (1 - kMaxRandomLoss)) /
          std::max({duration_s, send_duration_s, to_seconds(kTimestampUnit)});

@@ -20,11 +20,7 @@ struct PacketCounts {
 
   void add_counts(const PacketCounts& counts, double weight = 1);
   void scale_counts(double factor) { add_counts(*this, factor - 1); }
-  [[nodiscard]] double get_gap_rate() const { return std::max(gaps, 0.0) / std::max(received, 1.0); }
 };
-
-/// Returns the standard error of the difference between two gap rates.
-double compute_gap_noise(const PacketCounts& first, const PacketCounts& second);
 
 /// The measurements of one interval, whose bursts were all sent in one phase. Delays are one-way and include
 /// the offset between the clocks. They are those of the first packet of each burst, because the other packets

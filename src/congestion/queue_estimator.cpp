@@ -10,7 +10,6 @@ namespace {
 constexpr double kSampleJitterMargin = 1.9;
 constexpr double kBurstJitterMargin = 3.6;
 
-constexpr double kHiddenQueueGain = 3;
 constexpr double kMaxHiddenQueueSeconds = 0.012;
 
 /// Returns whether a change of this flow's rate has a visible effect on the queue. A full queue stays full.
@@ -43,7 +42,7 @@ double QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& mode
     baseline_delays_s_.fill(baseline_s + jitter_s_);
 
   // While each pause lowers the base delay, the next one is longer.
-  return std::clamp(kHiddenQueueGain * (previous_base_s - baseline_delays_s_.front()), 0.0, kMaxHiddenQueueSeconds);
+  return std::clamp(2 * (previous_base_s - baseline_delays_s_.front()), 0.0, kMaxHiddenQueueSeconds);
 }
 
 std::optional<double> QueueEstimator::detect_route_change(const PathSample& sample, const PathModel& model) {

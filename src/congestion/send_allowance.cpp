@@ -36,7 +36,8 @@ constexpr double kPauseMargin = 0.25;
 /// With congestion loss, the pause and the depth each withhold this many times the overload.
 constexpr double kDepthPerLoss = 1.7;
 
-constexpr double kLongDepthPerLoss = 0.7;
+/// This much of the loss of a loss-limited flow may be overload that the baselines have not shown.
+constexpr double kSuspectedLossFraction = 0.44;
 
 double compute_burst_packets(const PathModel& model) {
   const double max_packets = std::min(kMaxBurstSeconds * model.rate_pps, kMaxBurstPackets);
@@ -91,17 +92,14 @@ SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_
           .feedback_interval = from_seconds(model.get_feedback_interval_s())};
 }
 
-ProbePlan compute_probe_plan(const PathModel& model, double pulse_s, double loss_depth) {
+ProbePlan compute_probe_plan(const PathModel& model, double pulse_s) {
   // Overload that persists through the baseline would be learned as random loss.
   const bool may_be_overloaded =
       model.is_link_shared() || model.mean_queue_delay_s < model.get_target_delay_s() / 2;
-  const double loss = std::max(model.congestion_loss, may_be_overloaded ? model.get_unexpected_loss() : 0);
-  const double depth = std::min(std::max(kDepthPerLoss * loss, loss_depth), kMaxProbeDepth);
-  if (model.is_buffer_short()) {
-    return {.pause = from_seconds(std::min(model.mean_queue_delay_s, to_seconds(kMaxProbePause))),
-            .depth = std::min(loss_depth + kLongDepthPerLoss * loss, kMaxProbeDepth), .has_long_baseline = true};
-  }
-  const double margin_s = (kPauseMargin * model.get_target_delay_s()) + (model.is_link_shared() ? model.hidden_queue_s : 0) +
+  const double loss = std::max({model.congestion_loss, may_be_overloaded ? model.get_unexpected_loss() : 0,
+                                model.is_loss_limited ? kSuspectedLossFraction * model.recent_loss : 0});
+  const double depth = std::min(kDepthPerLoss * loss, kMaxProbeDepth);
+  const double margin_s = (kPauseMargin * model.get_target_delay_s()) +
                           (depth * to_seconds(get_phase_duration(ProbePhase::kBaseline)));
   const auto limit_time = [](double time_s) {
     return from_seconds(std::min(time_s, to_seconds(kMaxProbePause)));

@@ -8,7 +8,7 @@ namespace rankcast {
 /// Leaves the report empty.
 SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_pps);
 
-/// `pulse_s` is the result of ShareEstimator::compute_pulse_s(), and `loss_depth` that of LossLaw::compute_depth().
-ProbePlan compute_probe_plan(const PathModel& model, double pulse_s, double loss_depth);
+/// `pulse_s` is the result of ShareEstimator::compute_pulse_s().
+ProbePlan compute_probe_plan(const PathModel& model, double pulse_s);
 
 }  // namespace rankcast

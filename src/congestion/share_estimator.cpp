@@ -69,9 +69,16 @@ double ShareEstimator::compute_drift(const PathModel& model) const {
 }
 
 double ShareEstimator::compute_pulse_s(const PathModel& model) const {
-  if (!model.is_link_shared() || model.is_policed()) return 0;
+  const bool is_policed = model.is_loss_limited && model.peak_queue_delay_s < model.get_target_delay_s() / 2;
+  if (!model.is_link_shared() || is_policed) return 0;
   const double pulse_s = encode_rate_s(model.get_goodput_pps());
   return std::clamp(pulse_s + pulse_correction_s_, pulse_s / 4, 2 * pulse_s);
+}
+
+BottleneckSignature ShareEstimator::compute_signature(const PathModel& model) const {
+  if (!model.is_buffer_short()) return signature_;
+  // Loss is too noisy for a signature, so the flows with a similar rate stand for the bottleneck.
+  return {kLossSignatureRow, static_cast<uint8_t>(std::log2(1 + model.get_goodput_pps()) / 2)};
 }
 
 }  // namespace rankcast

@@ -26,7 +26,7 @@ class ShareEstimator {
 
   /// Returns 0 if the flow has no share to find.
   [[nodiscard]] double compute_pulse_s(const PathModel& model) const;
-  [[nodiscard]] BottleneckSignature get_signature() const { return signature_; }
+  [[nodiscard]] BottleneckSignature compute_signature(const PathModel& model) const;
 
   /// Returns the delay that the pulses of the last period added.
   [[nodiscard]] double get_response_s() const { return response_s_; }

@@ -87,7 +87,7 @@ SendAllowance StreamController::compute_allowance(double own_goodput_pps, double
                   .coupled_goodput_pps = coupled_goodput_pps};
   model.mean_queue_delay_s = model.get_target_delay_s();
   SendAllowance allowance = compute_send_allowance(model, rate_pps);
-  allowance.report = {.probe_plan = compute_probe_plan(model, encode_rate_s(hint_pps_), 0),
+  allowance.report = {.probe_plan = compute_probe_plan(model, encode_rate_s(hint_pps_)),
                       .link_use = signature_ == kNoSignature ? LinkUse::kUnknown : LinkUse::kShared,
                       .signature = signature_,
                       .goodput_pps = static_cast<uint32_t>(std::min(own_goodput_pps + coupled_goodput_pps,

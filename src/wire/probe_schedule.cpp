@@ -16,8 +16,7 @@ Segment find_segment(const ProbePlan& plan, Duration time) {
     return Segment{rate_factor, get_phase_end(last_phase) - offset};
   };
   if (offset < plan.pause) return {0, plan.pause - offset};
-  const ProbePhase last_reduced_phase = plan.get_last_reduced_phase();
-  if (offset < get_phase_end(last_reduced_phase)) return make_segment(1 - plan.depth, last_reduced_phase);
+  if (offset < get_phase_end(kBaseline)) return make_segment(1 - plan.depth, kBaseline);
   if (offset < get_phase_end(kPulse))
     return make_segment(1 + (to_seconds(plan.pulse) / to_seconds(get_phase_duration(kPulse))), kPulse);
   if (offset < get_phase_end(kPlateau)) return make_segment(1, kPlateau);

@@ -57,13 +57,8 @@ struct ProbePlan {
   double depth = 0;               ///< The relative rate reduction from then until the end of kBaseline.
   Duration pulse{};               ///< Sent in addition during kPulse.
   bool has_return_pause = false;  ///< Nothing is sent for half of `pulse` from the start of kReturn.
-  bool has_long_baseline = false;  ///< `depth` lasts until kNormal, and there is no pulse.
 
   bool operator==(const ProbePlan&) const = default;
-
-  [[nodiscard]] ProbePhase get_last_reduced_phase() const {
-    return has_long_baseline ? ProbePhase::kReference : ProbePhase::kBaseline;
-  }
 
   /// Returns the time in which a constant rate sends what this plan sends from `start_time` to `end_time`.
   [[nodiscard]] double compute_sending_time_s(Duration start_time, Duration end_time) const;

@@ -1,0 +1,104 @@
+#include "congestion/rate_laws.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rankcast {
+namespace {
+
+/// The fraction of the delay error that one loop delay removes.
+constexpr double kDelayGain = 1.2;
+
+// A step is the relative change of the rate in one loop delay, or in one loss window.
+constexpr double kMaxStep = 0.51;
+constexpr double kMaxLossStep = 0.31;
+
+/// The limit on one increase towards an earlier share of the link.
+constexpr double kMaxLinkRateGain = 3;
+
+/// The time per doubling of the loss law's boost.
+constexpr double kLossBoostWindows = 2.6;
+
+/// In standard errors. Noise alone must not lower the rate for long.
+constexpr double kNoiseAllowance = 0.35;
+
+// The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
+constexpr double kHintIncreaseGain = 0.67;
+constexpr double kHintDecreaseGain = 3;
+constexpr double kDecreaseMargin = 0.6;
+constexpr double kPairDivisor = 2;
+constexpr double kHintWindows = 36;
+
+}  // namespace
+
+double DelayLaw::update_rate(const PathSample& sample, const PathModel& model, double drift) {
+  const double loop_delay_s = model.get_loop_delay_s();
+  const double target_delay_s = model.get_target_delay_s();
+  const double error_s = target_delay_s - model.queue_delay_s;
+  if (error_s < 0 || model.congestion_loss > 0) record_congestion(model);
+
+  // Until its first baseline, a face takes the queue of the faces that it joins for base delay.
+  const bool is_probing = (model.has_baseline || model.coupled_goodput_pps == 0) && model.is_queue_empty() &&
+                          model.mean_queue_delay_s < kEmptyQueueFraction * target_delay_s;
+  const double loop_count = sample.was_sender_idle() ? 0 : sample.duration_s / loop_delay_s;
+  boost_ = is_probing ? std::min(boost_ * std::exp2(loop_count), 1e6) : 1;
+  // Other flows never lower a rate at which the queue is empty.
+  if (drift < 0) drift *= std::min(1.0, model.queue_delay_s / target_delay_s);
+  const double step = std::clamp(
+      (boost_ * kDelayGain * error_s / loop_delay_s) + ((1 + kRateSmoothingLoops) * loop_delay_s * drift),
+      -kMaxStep / (1 + kMaxStep), kMaxStep);
+  const double rate_pps = std::min(model.rate_pps, model.max_link_rate_pps) * (1 + step);
+  if (!model.is_queue_empty()) return rate_pps;
+
+  const double previous_share_pps = congested_rate_pps_ * model.link_rate_pps / congested_link_rate_pps_;
+  if (!std::isfinite(previous_share_pps)) return rate_pps;
+  return std::max(rate_pps, std::min(previous_share_pps, kMaxLinkRateGain * model.rate_pps));
+}
+
+void DelayLaw::record_congestion(const PathModel& model) {
+  congested_rate_pps_ = model.rate_pps;
+  congested_link_rate_pps_ = model.link_rate_pps;
+}
+
+double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
+  const double window_count = sample.active_duration_s / model.get_loss_window_s();
+  const double rate_pps = sample.was_sender_idle() ? model.rate_pps : sample.get_active_rate_pps();
+  const double weight = std::exp(-window_count);
+  packet_count_ = (weight * packet_count_) + (rate_pps * sample.active_duration_s);
+  duration_s_ = (weight * duration_s_) + sample.active_duration_s;
+  const double share_step = update_share_step(window_count, model);
+
+  if (model.congestion_loss > model.get_target_loss()) boost_ = 1;
+  if (model.congestion_loss == 0 && model.is_buffer_deep()) boost_ = INFINITY;
+  // The law is linear, so the noise of many flows cancels at their bottleneck.
+  const double loss =
+      std::max(model.excess_loss, model.congestion_loss > 0 ? model.congestion_loss : -model.loss_noise);
+  const double noise_allowance = kNoiseAllowance * model.loss_noise;
+  const double headroom = std::clamp(1 - (loss / (model.get_target_loss() + noise_allowance)), -1.0, 1.0);
+  boost_ = std::max(1.0, boost_ * std::exp2(headroom * window_count / kLossBoostWindows));
+  const double growth = boost_ * model.get_target_loss();
+  if (growth >= kMaxLossStep) return boost_ = INFINITY;
+  return packet_count_ / duration_s_ *
+         std::max(1 + growth + noise_allowance - loss + share_step, 1 - (2 * kMaxStep));
+}
+
+double LossLaw::update_share_step(double window_count, const PathModel& model) {
+  // Without a hint, a flow whose link queues other traffic assumes one other flow.
+  const bool has_other_traffic = model.is_dispersion_regular() && model.jitter_s > kIdleNoiseSeconds / 2;
+  const double pair_error = model.is_link_shared() && has_other_traffic
+                                ? std::min(1.0, -std::log(2 * model.get_link_share())) / kPairDivisor
+                                : 0;
+  const double error =
+      model.hint_pps > 0 ? model.compute_hint_error(model.get_reported_goodput_pps()) : pair_error;
+  mean_excess_loss_ = std::lerp(mean_excess_loss_, model.excess_loss, std::min(1.0, window_count));
+  lasting_hint_error_ = std::lerp(lasting_hint_error_, model.is_loss_limited ? std::max(error, 0.0) : 0,
+                                  std::min(1.0, window_count / kHintWindows));
+
+  // The other flows can have policers of their own. So an increase fades unless it succeeds, and only the
+  // flow's own loss supports a decrease.
+  if (error > 0) return kHintIncreaseGain * std::max(0.0, error - lasting_hint_error_);
+  return error * std::clamp(kHintDecreaseGain * (mean_excess_loss_ - (kDecreaseMargin * model.loss_noise)),
+                            0.0, kHintIncreaseGain);
+}
+
+}  // namespace rankcast
