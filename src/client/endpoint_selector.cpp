@@ -144,7 +144,8 @@ void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, c
   const Endpoint* candidate = select_probe(now, open);
   const Endpoint::Tier tier = open.back()->get_tier();
   const bool is_ideal =
-      (round.is_link_full() || table_->find_main_endpoint()->face.link.is_policed) && open.front()->get_tier() == tier &&
+      (round.is_link_full() || table_->find_main_endpoint()->face.link.is_policed) &&
+      open.front()->get_tier() == tier &&
       (candidate == nullptr || (candidate->get_tier() == tier && !table_->is_home(*candidate)));
   cycle_delay_ -= is_ideal ? kMinRoundDuration / kFullLinkIntervalFactor : round.duration;
   // A rise would count as the gain of a probe, and may make it unnecessary.
@@ -301,7 +302,8 @@ bool EndpointSelector::shares_bottleneck(const Endpoint& tcp) const {
 void EndpointSelector::start_handover(TimePoint now, const Endpoints& open, const Endpoint* probed) {
   const Round& round = get_round();
   const bool is_fallback = open.back()->get_tier() > open.front()->get_tier();
-  if (!is_fallback && !round.is_link_full() && open.size() <= kBalancingFaceCount && !table_->find_main_endpoint()->face.link.is_policed) {
+  if (!is_fallback && !round.is_link_full() && open.size() <= kBalancingFaceCount &&
+      !table_->find_main_endpoint()->face.link.is_policed) {
     schedule_cycle(2 * cycle_interval_);
     return;
   }

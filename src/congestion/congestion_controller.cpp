@@ -25,7 +25,7 @@ constexpr double kMinInitialRatePps = 200;
 constexpr double kMaxInitialRatePps = 3000;
 
 // The growth of the rate per round trip in start-up, on an idle path and on a busy one.
-constexpr double kMaxStartupGain = 6;
+constexpr double kMaxStartupGain = 6.2;
 constexpr double kBusyStartupGain = 1.6;
 
 // How far the pacing rate may exceed the link rate, with a queue and without one.
@@ -100,8 +100,14 @@ class ProbingController final : public CongestionController {
     return model_.rate_pps * (1 - get_loss_rate());
   }
   [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
-  [[nodiscard]] bool is_policed() const override { return model_.is_loss_limited && model_.peak_queue_delay_s < model_.get_target_delay_s(); }
-  [[nodiscard]] bool shares_losses() const override { return model_.is_loss_limited && !policer_.is_private(); }
+  [[nodiscard]] bool is_policed() const override {
+    return model_.is_loss_limited && model_.peak_queue_delay_s < model_.get_target_delay_s();
+  }
+  [[nodiscard]] bool shares_losses() const override {
+    // A constant share of a common policer looks like a private one.
+    const bool is_near_hint = model_.hint_pps > 0 && 2 * model_.get_goodput_pps() > model_.hint_pps;
+    return model_.is_loss_limited && (is_near_hint || !policer_.is_private());
+  }
   [[nodiscard]] bool is_in_startup() const override { return model_.is_in_startup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
 
@@ -158,7 +164,7 @@ class ProbingController final : public CongestionController {
   void handle_probe(const ProbeResult& probe, const PathSample& sample) {
     share_.add_probe(probe, model_);
     if (!probe.has_baseline()) return;
-    model_.hidden_queue_s = queue_.add_probe(probe, model_);
+    queue_.add_probe(probe, model_);
     model_.has_baseline = true;
     // The pulses of other flows show a full link.
     if (model_.is_in_startup && share_.get_response_s() > model_.get_target_delay_s()) finish_startup(sample);

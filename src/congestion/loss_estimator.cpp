@@ -23,7 +23,7 @@ constexpr double kBaselineMemory = 0.71;
 constexpr double kBurstLossVariance = 1.8;
 
 constexpr double kLossRateHistoryPackets = 3000;
-constexpr double kMaxSharedRandomLoss = 0.12;
+constexpr double kMaxSharedRandomLoss = 0.1;
 
 /// Some broken paths mark every packet. An AQM that marks this many has a long queue, which suffices.
 constexpr double kMaxMarkRate = 0.9;
@@ -102,7 +102,8 @@ void LossEstimator::update_model(PathModel& model) const {
 }
 
 double LossEstimator::compute_certain_loss(const PathModel& model) const {
-  const double random_loss = std::clamp(get_lost_fraction(baseline_), kSupportedLoss, get_max_random_loss(model));
+  const double random_loss =
+      std::clamp(get_lost_fraction(baseline_), kSupportedLoss, get_max_random_loss(model));
   const double noise = std::sqrt(kBurstLossVariance / (recent_.sent + 1));
   const double loss =
       remove_noise(model.recent_loss - random_loss, get_margin(model) * noise) / (1 - random_loss);

@@ -10,7 +10,7 @@ namespace {
 // so that CoDel does not drop the packets of other flows.
 constexpr double kReferenceRatePps = 1000;
 constexpr double kReferenceDelaySeconds = 0.00084;
-constexpr double kReferenceLoss = 0.014;
+constexpr double kReferenceLoss = 0.012;
 
 /// Covers the scheduling delays of the hosts.
 constexpr double kMinTargetDelaySeconds = 0.0015;

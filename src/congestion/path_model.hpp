@@ -46,7 +46,6 @@ struct PathModel {
   double queue_delay_s = 0;
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
   double peak_queue_delay_s = 0;  ///< Includes the pulses, and follows them downwards only slowly.
-  double hidden_queue_s = 0;  ///< How much of the base delay may be a queue that no pause has emptied.
   double jitter_s = 0;
 
   double random_loss = 0;  ///< At most kSupportedLoss.

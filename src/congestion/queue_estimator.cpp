@@ -10,8 +10,6 @@ namespace {
 constexpr double kSampleJitterMargin = 1.9;
 constexpr double kBurstJitterMargin = 3.6;
 
-constexpr double kMaxHiddenQueueSeconds = 0.012;
-
 /// Returns whether a change of this flow's rate has a visible effect on the queue. A full queue stays full.
 bool can_control_queue(const PathModel& model) {
   return model.get_link_share() > 0.25 && !model.is_loss_limited;
@@ -27,9 +25,8 @@ void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model
     min_sample_delay_s_ = std::min(min_sample_delay_s_, sample.mean_delay_s);
 }
 
-double QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {
+void QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {
   const double baseline_s = probe.get_delay(ProbePhase::kBaseline).burst_mean_s;
-  const double previous_base_s = std::ranges::min(baseline_delays_s_);
   std::shift_right(baseline_delays_s_.begin(), baseline_delays_s_.end(), 1);
   baseline_delays_s_.front() = std::min(baseline_s, get_sample_bound_s()) + jitter_s_;
   min_sample_delay_s_ = INFINITY;
@@ -40,9 +37,6 @@ double QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& mode
   const bool is_delay_constant = std::abs(probe.delay_before_s - baseline_s) < min_decrease_s;
   if (is_delay_constant && can_control_queue(model) && model.get_unexpected_loss() == 0)
     baseline_delays_s_.fill(baseline_s + jitter_s_);
-
-  // While each pause lowers the base delay, the next one is longer.
-  return std::clamp(2 * (previous_base_s - baseline_delays_s_.front()), 0.0, kMaxHiddenQueueSeconds);
 }
 
 std::optional<double> QueueEstimator::detect_route_change(const PathSample& sample, const PathModel& model) {

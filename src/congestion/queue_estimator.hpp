@@ -16,8 +16,8 @@ class QueueEstimator {
 
   void add_sample(const PathSample& sample, const PathModel& model);
 
-  /// Requires a baseline. Returns PathModel::hidden_queue_s.
-  double add_probe(const ProbeResult& probe, const PathModel& model);
+  /// Requires a baseline.
+  void add_probe(const ProbeResult& probe, const PathModel& model);
 
   /// A longer route shows as a step of the delay that a lower rate does not undo. In that case, adopts the
   /// new base delay and returns the rate from before the step.

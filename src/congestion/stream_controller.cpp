@@ -79,7 +79,8 @@ void StreamController::handle_rate_hint(double goodput_pps) {
 SendAllowance StreamController::compute_allowance(double own_goodput_pps, double coupled_goodput_pps) const {
   // A goodput of 0 would let the sender limit the rate.
   if (!is_limited())
-    return {.pacing_rate_pps = INFINITY, .burst_packets = UINT8_MAX, .report = {.goodput_pps = phase_ ? 1U : 0U}};
+    return {
+        .pacing_rate_pps = INFINITY, .burst_packets = UINT8_MAX, .report = {.goodput_pps = phase_ ? 1U : 0U}};
   const double rate_pps = std::max((kStreamHintGain * hint_pps_) - coupled_goodput_pps, hint_pps_ / 4);
   PathModel model{.is_in_startup = false,
                   .rate_pps = rate_pps,

@@ -51,8 +51,9 @@ class ContentionTest : public testing::Test {
         .slowest_ratio = std::ranges::min(face_shares) * static_cast<double>(face_count_) / utilization,
         .cubic_share = shares.back(),
         .queue_delay_p95 = last_link.get_queue_delays().get_quantile(0.95),
-        .has_policed_face =
-            std::ranges::any_of(flows_, [](const FaceFlow& flow) { return flow.get_estimate().is_policed && !flow.get_estimate().shares_losses; })};
+        .has_policed_face = std::ranges::any_of(flows_, [](const FaceFlow& flow) {
+          return flow.get_estimate().is_policed && !flow.get_estimate().shares_losses;
+        })};
   }
 
   CrowdResult expect_sharing(double max_drop_ratio, double min_slowest_ratio) {
@@ -75,6 +76,7 @@ class ContentionTest : public testing::Test {
   Duration arrival_span_ = 4s;
   double max_loss_rate_ = 0.1;
   std::vector<Duration> sender_clock_offsets_{0ms};
+  bool are_senders_neighbors_ = false;
   bool has_cubic_flow_ = false;
 
  private:
@@ -84,6 +86,9 @@ class ContentionTest : public testing::Test {
 
   void start_flows() {
     for (const Duration offset : sender_clock_offsets_) senders_.emplace_back(network_, offset);
+    if (are_senders_neighbors_) {
+      for (FaceSender& sender : senders_) sender.follow_clock(senders_.back());
+    }
     const double access_mbps =
         10e-6 * bottleneck_.downlink.get_capacity_bps({}) / static_cast<double>(face_count_);
     HopPlan plan{.hops = {{bottleneck_}}};
@@ -149,11 +154,11 @@ TEST_F(ContentionTest, SendersWithSynchronizedClocksShareALink) {
   EXPECT_LT(expect_sharing(0.01, 0.75).queue_delay_p95, 30ms);
 }
 
-TEST_F(ContentionTest, SendersWithUnsynchronizedClocksDoNotCollapse) {
+TEST_F(ContentionTest, NeighborsWithUnsynchronizedClocksShareALink) {
   bottleneck_.downlink.buffer = 50ms;
   sender_clock_offsets_ = {0ms, 250ms, 520ms, 790ms};
-  // No drain shows the congestion, so the drops reach the loss that a crowd accepts as random.
-  expect_sharing(0.2, 0.4);
+  are_senders_neighbors_ = true;
+  expect_sharing(0.01, 0.75);
 }
 
 TEST_F(ContentionTest, SimultaneousCrowdWithSmallSharesDoesNotCollapse) {

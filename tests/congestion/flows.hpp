@@ -17,16 +17,22 @@ class FaceSender final : InterestHandler {
  public:
   explicit FaceSender(Network& network, Duration wall_clock_offset = {})
       : host_(network.add_host()),
+        clock_(wall_clock_offset),
         faces_({.role = Role::kRouter,
                 .identity = enroll_self({}, Role::kRouter),
                 .random_seed = {1},
-                .probe_clock = ProbeClock(wall_clock_offset),
+                .probe_clock = clock_,
                 .hooks = {.payload_mode = PayloadMode::kOmitted}}) {
     faces_.set_interest_handler(*this);
     network.start_node(host_, faces_);
   }
 
   [[nodiscard]] HostId get_host() const { return host_; }
+
+  /// Does what the Control packets between neighbors do.
+  void follow_clock(const FaceSender& neighbor) {
+    clock_.handle_neighbor_time(TimePoint{}, neighbor.clock_.get_time(TimePoint{}), 0ms);
+  }
 
  private:
   void handle_interest(TimePoint /*now*/, FaceId face_id, RequestId request_id,
@@ -37,6 +43,7 @@ class FaceSender final : InterestHandler {
                      const GenerationKey& /*key*/) override {}
 
   HostId host_;
+  ProbeClock clock_;
   FaceTable faces_;
   std::shared_ptr<const Generation> generation_ =
       Generation::allocate(kGenerationBytes, PayloadMode::kOmitted);

@@ -87,7 +87,8 @@ LinkEstimate DataReceiver::get_link_estimate() const {
           controller_->is_in_startup() && !feedback_writer_.is_rate_limited(),
           lost_packet_count_,
           controller_->get_link_rate_pps(),
-          controller_->is_policed(), controller_->shares_losses()};
+          controller_->is_policed(),
+          controller_->shares_losses()};
 }
 
 }  // namespace rankcast
