@@ -62,20 +62,15 @@ define_field(ProtoField.uint64, "next_sequence_number", "Next sequence number")
 define_field(ProtoField.uint64, "sequence_limit", "Sequence limit")
 define_field(ProtoField.uint64, "pacing_rate", "Pacing rate (packets/s)")
 define_field(ProtoField.uint8, "burst", "Burst (packets)")
-define_field(ProtoField.uint8, "drain_pause", "Drain pause (256 us)")
-define_field(ProtoField.uint8, "drain_depth", "Drain depth (1/512)")
-define_field(ProtoField.uint8, "drain_refill", "Drain refill (256 us)")
-define_field(ProtoField.uint8, "excess_loss", "Excess loss (1/256, plus 128)")
-define_field(ProtoField.uint8, "link_use", "Link use")
-define_field(ProtoField.uint8, "agreement", "Agreement (1/255)")
-define_field(ProtoField.uint8, "face_weight", "Weight (1/32)")
+define_field(ProtoField.uint8, "probe_pause", "Probe pause (256 us)")
+define_field(ProtoField.uint8, "probe_depth", "Probe depth (1/512)")
+define_field(ProtoField.uint8, "probe_pulse", "Probe pulse (256 us)")
+define_field(ProtoField.uint8, "signature_row", "Bottleneck signature row")
+define_field(ProtoField.uint8, "report_flags", "Report flags")
+define_field(ProtoField.uint8, "signature_column", "Bottleneck signature column")
 define_field(ProtoField.uint64, "goodput", "Goodput (packets/s)")
-define_field(ProtoField.uint8, "mean_excess_loss", "Mean excess loss (1/512)")
-define_field(ProtoField.uint64, "fair_rate", "Fair rate (packets/s)")
-define_field(ProtoField.uint8, "mean_weight", "Mean weight (1/32)")
-define_field(ProtoField.uint8, "mean_agreement", "Mean agreement (1/255)")
-define_field(ProtoField.uint8, "shared_fraction", "Shared fraction (1/255)")
-define_field(ProtoField.uint8, "mean_refill", "Mean refill (256 us)")
+define_field(ProtoField.uint64, "rate_hint", "Rate hint (packets/s)")
+define_field(ProtoField.bytes, "congestion_reserved", "Reserved")
 define_field(ProtoField.bytes, "path_challenge", "Path challenge")
 define_field(ProtoField.bytes, "path_response", "Path response")
 define_field(ProtoField.uint64, "ack_number", "First missing chunk")
@@ -327,19 +322,18 @@ local function add_control(reader, context)
     reader:add_varint("pacing_rate")
     reader:add_field("burst", 1)
     if has_flag(flags, 0x1000) then
-      for _, name in ipairs({ "drain_pause", "drain_depth", "drain_refill", "excess_loss" }) do
+      for _, name in ipairs({ "probe_pause", "probe_depth", "probe_pulse" }) do reader:add_field(name, 1) end
+      for _, name in ipairs({ "signature_row", "report_flags", "signature_column" }) do
         reader:add_field(name, 1)
       end
-      for _, name in ipairs({ "link_use", "agreement", "face_weight" }) do reader:add_field(name, 1) end
+      reader:add_field("congestion_reserved", 1)
       reader:add_varint("goodput")
     end
   end
   if has_flag(flags, 0x2000) then
-    reader:add_field("mean_excess_loss", 1)
-    reader:add_varint("fair_rate")
-    for _, name in ipairs({ "mean_weight", "mean_agreement", "shared_fraction", "mean_refill" }) do
-      reader:add_field(name, 1)
-    end
+    reader:add_field("congestion_reserved", 1)
+    reader:add_varint("rate_hint")
+    reader:add_field("congestion_reserved", 4)
   end
   if has_flag(flags, 0x200) then reader:add_field("path_challenge", 8) end
   if has_flag(flags, 0x400) then reader:add_field("path_response", 8) end
