@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "apps/rankcast/fetch_support.hpp"
 #include "apps/rankcast/publisher_support.hpp"
 #include "apps/rankcast/tree_verification.hpp"
 #include "cli/output.hpp"
@@ -10,6 +11,7 @@
 #include "config/units.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
+#include "library/router_cache.hpp"
 #include "publisher/listing_node.hpp"
 
 namespace rankcast {
@@ -24,11 +26,23 @@ struct CatalogArguments {
   bool prints_json = false;
 };
 
+/// Adds the routers that fetches through the same addresses have remembered.
+std::vector<OriginEndpoint> resolve_query_endpoints(const CatalogArguments& arguments) {
+  std::vector<std::string> addresses = arguments.addresses;
+  for (const std::string& address : arguments.addresses) {
+    const client::Path path{.routers = {address}, .router_cache_path = get_default_router_cache_path()};
+    for (const SocketAddress& router : client::load_remembered_routers(path)) {
+      if (std::ranges::count(addresses, router.to_string()) == 0) addresses.push_back(router.to_string());
+    }
+  }
+  return resolve_endpoints(addresses, 1);
+}
+
 std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const ListingQuery& query) {
   ListingOptions options{
       .faces = make_face_options(Role::kClient), .query = query, .timeout = arguments.timeout};
   options.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
-  options.endpoints = resolve_endpoints(arguments.addresses, 1);
+  options.endpoints = resolve_query_endpoints(arguments);
   ListingNode node(options);
   run_node_with_progress(
       node, [&] { return node.get_result().has_value(); },
@@ -149,7 +163,7 @@ void run_verify(const CatalogArguments& arguments) {
         {ErrorCode::kUntrusted, fmt::format("{} is {}", manifest.name, describe_embargo(*manifest.embargo))});
   const auto make_fetcher = [&] {
     return OutputFetcher{
-        resolve_endpoints(arguments.addresses, 1),
+        resolve_query_endpoints(arguments),
         std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications))),
         arguments.timeout};
   };

@@ -16,13 +16,21 @@ struct FetchArguments : ClientArguments {
   std::optional<std::string> rate_limit;
   std::optional<std::string> window_limit;
   bool is_preload = false;
+  bool is_stage = false;
+  bool is_estimate = false;
   bool waits_for_release = false;
 };
+
+/// Returns the mode that follows a preload.
+client::Mode get_final_mode(const FetchArguments& arguments) {
+  if (arguments.is_estimate) return client::Mode::kEstimate;
+  return arguments.is_stage ? client::Mode::kStage : client::Mode::kInstall;
+}
 
 client::Options make_options(const FetchArguments& arguments, const std::string& name) {
   client::Options options = make_client_options(arguments);
   options.output_path = arguments.output_path.value_or(name.substr(name.rfind('/') + 1));
-  options.mode = arguments.is_preload ? client::Mode::kPreload : client::Mode::kInstall;
+  options.mode = arguments.is_preload ? client::Mode::kPreload : get_final_mode(arguments);
   options.waits_for_release = arguments.waits_for_release;
   if (arguments.output_path == "-") {
     throw CommandError({ErrorCode::kInvalidArgument,
@@ -54,6 +62,7 @@ nlohmann::json make_report(const std::string& name, const std::filesystem::path&
           {"slices_received", progress.slices_received},
           {"slices_non_innovative", progress.slices_non_innovative},
           {"slices_corrupt", progress.slices_corrupt},
+          {"confirmed_by_origins", progress.is_confirmed_by_origins},
           {"displaced", progress.displaced_paths},
           {"paths", paths}};
 }
@@ -87,22 +96,36 @@ void print_summary(const std::string& subject, const client::Progress& progress)
 void run_fetch(const FetchArguments& arguments) {
   const std::string name = get_or_throw(parse_content_reference(arguments.name)).name;
   client::Options options = make_options(arguments, name);
-  FetchResult progress = fetch_with_progress(arguments, options);
+  if (arguments.is_preload && arguments.is_stage && !arguments.waits_for_release)
+    throw CommandError({ErrorCode::kInvalidArgument, "--preload with --stage needs --wait"});
   if (arguments.is_preload && arguments.waits_for_release) {
-    options.mode = client::Mode::kInstall;
-    progress = fetch_with_progress(arguments, options);
+    try {
+      fetch_with_progress(arguments, options);
+    } catch (const CommandError& error) {
+      // The installation alone can still fit.
+      if (error.get_code() != ErrorCode::kIo) throw;
+      spdlog::warn("the download starts at the release, because the preload has failed: {}", error.what());
+    }
+    options.mode = get_final_mode(arguments);
   }
+  const FetchResult progress = fetch_with_progress(arguments, options);
   const client::Release& release = progress.release;
   if (arguments.is_json) {
     nlohmann::json report = make_report(release.name, options.output_path, progress);
     if (release.channel_version > 0)
       report.update({{"channel", name}, {"channel_version", release.channel_version}});
+    if (arguments.is_estimate)
+      report.update({{"download_bytes", progress.download_bytes.value_or(0)},
+                     {"disk_bytes", progress.disk_bytes.value_or(0)}});
     print_json(report);
+  } else if (arguments.is_estimate) {
+    print_line(fmt::format("{} to {}: {} to download, {} of free disk space needed", release.name,
+                           options.output_path.string(), format_size(progress.download_bytes.value_or(0)),
+                           format_size(progress.disk_bytes.value_or(0))));
   } else if (!arguments.is_quiet) {
-    print_summary(fmt::format(options.mode == client::Mode::kPreload ? fmt::runtime("preloaded {} for {}")
-                                                                     : fmt::runtime("fetched {} to {}"),
-                              release.name, options.output_path.string()),
-                  progress);
+    const char* format = options.mode == client::Mode::kStage ? "staged {} for {}" : "fetched {} to {}";
+    if (options.mode == client::Mode::kPreload) format = "preloaded {} for {}";
+    print_summary(fmt::format(fmt::runtime(format), release.name, options.output_path.string()), progress);
   }
 }
 
@@ -124,6 +147,12 @@ void add_fetch_command(CLI::App& app) {
                   "The most memory for data in flight; default: 256MiB")
       ->type_name("SIZE");
   command.add_flag("--preload", arguments->is_preload, "Download, also under embargo, but do not install");
+  command.add_flag("--stage", arguments->is_stage,
+                   "Download and verify, but install only at `rankcast commit`");
+  command
+      .add_flag("--estimate", arguments->is_estimate,
+                "Only show the bytes to download and the disk space needed")
+      ->excludes("--preload", "--stage");
   command.add_flag("--wait", arguments->waits_for_release, "Wait for the end of an embargo, then install");
   command.footer(command.get_footer() + "An interrupted fetch resumes when the same command is run again.");
   command.callback([arguments] { run_fetch(*arguments); });

@@ -23,12 +23,6 @@ std::string shorten_path_label(const std::string& label) {
   return label.substr(start_index, label.find(',', start_index) - start_index);
 }
 
-/// The result is empty without a home directory.
-std::filesystem::path get_default_router_cache_path() {
-  const std::filesystem::path directory = get_cache_directory();
-  return directory.empty() ? directory : directory / "rankcast/routers";
-}
-
 class FetchDisplay {
  public:
   explicit FetchDisplay(ProgressStyle style) : bar_(style) {}
@@ -39,6 +33,9 @@ class FetchDisplay {
       resume_end_time_ = now + kStallDisplayDelay;
     }
     sample_.label = now < resume_end_time_ ? "resuming" : "fetching";
+    if (progress.phase == client::Phase::kScanning) sample_.label = "scanning";
+    if (progress.phase == client::Phase::kVerifying) sample_.label = "verifying";
+    if (progress.phase == client::Phase::kCommitting) sample_.label = "committing";
     if (progress.release.is_waiting) sample_.label = "waiting";
     sample_.completed_bytes = progress.verified_bytes;
     sample_.total_bytes = progress.size_bytes.value_or(0);
@@ -64,6 +61,11 @@ class FetchDisplay {
 };
 
 }  // namespace
+
+std::filesystem::path get_default_router_cache_path() {
+  const std::filesystem::path directory = get_cache_directory();
+  return directory.empty() ? directory : directory / "rankcast/routers";
+}
 
 CommandError make_command_error(client::Status status, const std::string& message) {
   return CommandError(

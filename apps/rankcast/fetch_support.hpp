@@ -21,6 +21,9 @@ struct ClientArguments {
 void add_client_options(CLI::App& command, ClientArguments& arguments);
 client::Options make_client_options(const ClientArguments& arguments);
 
+/// The result is empty without a home directory.
+std::filesystem::path get_default_router_cache_path();
+
 CommandError make_command_error(client::Status status, const std::string& message);
 void warn_about_displaced_paths(std::span<const std::string> paths);
 

@@ -1,4 +1,4 @@
-// rankcast recover: a user of the public client library that needs no network.
+// rankcast commit and rankcast recover: users of the public client library that need no network.
 #include <nlohmann/json.hpp>
 
 #include "apps/rankcast/fetch_support.hpp"
@@ -30,6 +30,17 @@ void run_recover(const OutputArguments& arguments) try {
   throw make_command_error(error.get_status(), error.what());
 }
 
+void run_commit(const OutputArguments& arguments) {
+  const client::Outcome outcome = client::commit_output(arguments.output_path);
+  if (outcome.status != client::Status::kOk) throw make_command_error(outcome.status, outcome.message);
+  warn_about_displaced_paths(outcome.displaced_paths);
+  if (arguments.is_json) {
+    print_json({{"output", arguments.output_path}, {"displaced", outcome.displaced_paths}});
+  } else {
+    print_line(fmt::format("{}: the staged version is installed", arguments.output_path));
+  }
+}
+
 void add_output_command(CLI::App& app, const char* name, const char* description,
                         void (*run)(const OutputArguments&)) {
   const auto arguments = std::make_shared<OutputArguments>();
@@ -40,6 +51,11 @@ void add_output_command(CLI::App& app, const char* name, const char* description
 }
 
 }  // namespace
+
+void add_commit_command(CLI::App& app) {
+  add_output_command(app, "commit", "Install what `fetch --stage` has staged, without the network",
+                     run_commit);
+}
 
 void add_recover_command(CLI::App& app) {
   add_output_command(app, "recover", "Complete or roll back an interrupted update, without the network",

@@ -111,6 +111,14 @@ struct Release {
   std::chrono::duration<double> wait_time{};  ///< The part of Progress::elapsed_time until that wait ended.
 };
 
+enum class Phase {
+  kResolving,  ///< The name, or a wait for its release.
+  kScanning,   ///< Reads the output, and plans the update.
+  kDownloading,
+  kVerifying,   ///< Syncs and reads back the staged files, and confirms that the record is current.
+  kCommitting,  ///< Also the phase of a finished fetch.
+};
+
 struct Progress {
   // Empty until the name is resolved. They change, and the byte counts restart, if the name gets other
   // content.
@@ -126,6 +134,14 @@ struct Progress {
   std::chrono::duration<double> elapsed_time{};
   std::vector<PathProgress> paths;  ///< In the order of their addition. A removed path keeps its index.
   Release release;
+  Phase phase = Phase::kResolving;
+
+  // Mode::kEstimate ends with both. Other modes have those that they know.
+  std::optional<std::uint64_t> download_bytes;  ///< Without packet headers and repairs.
+  std::optional<std::uint64_t> disk_bytes;      ///< The free space that the installation needs.
+
+  /// After a success: false if too few origins were reachable, so that the name can have a newer record.
+  bool is_confirmed_by_origins = false;
 };
 
 /// Describes the files of a version. Progress has its content ID and its Release.
@@ -165,6 +181,11 @@ enum class Mode {
   // Options::output_path can be empty.
   kInspect,  ///< Fills in Outcome::info, also under embargo.
   kMemory,   ///< Fetches a single file into Outcome::data.
+
+  kStage,     ///< Like kInstall, but leaves the output unchanged until commit_output(). The program can run
+              ///< meanwhile.
+  kEstimate,  ///< Fills in Progress::download_bytes and Progress::disk_bytes for kInstall, and changes
+              ///< nothing.
 };
 
 /// Returns whether an interrupted fetch has left parts of two versions in the directory `output_path`. A
@@ -190,6 +211,11 @@ struct Recovery {
 /// Completes or rolls back an interrupted update, without the network. It blocks while it reads the changed
 /// files. Throws Exception: Status::kMismatch if only a fetch can make the output whole, or Status::kIoError.
 Recovery recover_output(const std::filesystem::path& output_path);
+
+/// Installs what a fetch with Mode::kStage has staged, without the network. It blocks while it reads the
+/// staged files. The status is kNotFound if nothing is staged, and kIoError if a listed file has changed
+/// since.
+Outcome commit_output(const std::filesystem::path& output_path);
 
 struct Options {
   std::string name;  ///< NAME, NAME@CONTENT_ID or a channel.

@@ -91,8 +91,27 @@ typedef enum rankcast_mode {
   RANKCAST_MODE_PRELOAD,
   RANKCAST_MODE_RESOLVE,
   RANKCAST_MODE_INSPECT,
-  RANKCAST_MODE_MEMORY
+  RANKCAST_MODE_MEMORY,
+  RANKCAST_MODE_STAGE,
+  RANKCAST_MODE_ESTIMATE
 } rankcast_mode;
+
+typedef enum rankcast_phase {
+  RANKCAST_PHASE_RESOLVING,
+  RANKCAST_PHASE_SCANNING,
+  RANKCAST_PHASE_DOWNLOADING,
+  RANKCAST_PHASE_VERIFYING,
+  RANKCAST_PHASE_COMMITTING
+} rankcast_phase;
+
+typedef struct rankcast_fetch_state {
+  rankcast_phase phase;
+  bool has_download_bytes;
+  bool has_disk_bytes;
+  bool is_confirmed_by_origins;
+  uint64_t download_bytes;
+  uint64_t disk_bytes;
+} rankcast_fetch_state;
 
 /* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */
 typedef struct rankcast_options {
@@ -150,6 +169,10 @@ bool rankcast_is_update_in_progress(const char* output_path);
  * RANKCAST_MISMATCH if only a fetch can make the output whole. */
 rankcast_status rankcast_recover_output(const char* output_path, rankcast_recovery_action* action);
 
+/* Installs what RANKCAST_MODE_STAGE has staged, without the network. Returns RANKCAST_NOT_FOUND if nothing
+ * is. */
+rankcast_status rankcast_commit_output(const char* output_path);
+
 /* Sets *fetch to a running fetch, or to NULL on an error. */
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);
 
@@ -181,6 +204,7 @@ rankcast_status rankcast_remove_path(rankcast_fetch* fetch, size_t path_index);
 rankcast_status rankcast_set_rate_limit(rankcast_fetch* fetch, double rate_limit_bps);
 
 rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress);
+rankcast_status rankcast_get_fetch_state(const rankcast_fetch* fetch, rankcast_fetch_state* state);
 rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release);
 rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,
                                            rankcast_path_progress* progress);

@@ -217,7 +217,18 @@ void FetchJob::cancel_requests() {
   lookup_->cancel_lookup();
 }
 
-FetchProgress FetchJob::get_progress() const { return output_->get_progress().value_or(progress_); }
+FetchProgress FetchJob::get_progress() const {
+  FetchProgress progress = progress_;
+  if (progress.size_bytes)
+    progress.download_bytes = progress.disk_bytes =
+        *progress.size_bytes - std::min(*progress.size_bytes, progress.resumed_bytes);
+  progress = output_->get_progress().value_or(progress);
+  if (!manifest_) progress.phase = OutputPhase::kResolving;
+  if (phase_ == Phase::kConfirming) progress.phase = OutputPhase::kVerifying;
+  if (phase_ == Phase::kCommitting) progress.phase = OutputPhase::kCommitting;
+  progress.is_confirmed_by_origins = progress_.is_confirmed_by_origins;
+  return progress;
+}
 
 TimePoint FetchJob::poll_transfer(TimePoint now) {
   const bool expects_only_record =
@@ -260,6 +271,7 @@ void FetchJob::finish_content(TimePoint now) {
     result_ = tl::unexpected(*output_error_);
   } else {
     phase_ = Phase::kCommitting;
+    progress_.is_confirmed_by_origins = resolver_->is_confirmed_by_origins();
     output_->commit_content(now);
   }
 }

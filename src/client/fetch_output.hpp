@@ -15,11 +15,17 @@ struct ContentReference;
 struct Manifest;
 struct NameRecord;
 
+enum class OutputPhase : uint8_t { kResolving, kScanning, kDownloading, kVerifying, kCommitting };
+
 struct FetchProgress {
   std::optional<uint64_t> size_bytes;  ///< Unknown until the name is resolved.
   uint64_t verified_bytes = 0;
   uint64_t resumed_bytes = 0;  ///< The part of `verified_bytes` that was found on disk.
   Digest content_hash{};       ///< Valid if `size_bytes` has a value.
+  OutputPhase phase = OutputPhase::kDownloading;
+  std::optional<uint64_t> download_bytes;  ///< The content bytes that the output needs from the network.
+  std::optional<uint64_t> disk_bytes;      ///< The free space that the installation needs.
+  bool is_confirmed_by_origins = false;    ///< Valid from OutputPhase::kCommitting.
 };
 
 /// The fetch, as its output sees it. The output calls it on the node's thread.

@@ -140,6 +140,13 @@ rankcast_status rankcast_recover_output(const char* output_path, rankcast_recove
   });
 }
 
+rankcast_status rankcast_commit_output(const char* output_path) {
+  return catch_errors([&] {
+    const client::Outcome outcome = client::commit_output(check_pointer(output_path, "output_path"));
+    if (outcome.status != client::Status::kOk) throw client::Exception(outcome.status, outcome.message);
+  });
+}
+
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch) {
   return catch_errors([&] {
     *check_pointer(fetch, "fetch") = nullptr;
@@ -211,6 +218,18 @@ rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_prog
   return catch_errors([&] {
     *check_pointer(progress, "progress") =
         client::convert_progress(check_pointer(fetch, "fetch")->get_progress());
+  });
+}
+
+rankcast_status rankcast_get_fetch_state(const rankcast_fetch* fetch, rankcast_fetch_state* state) {
+  return catch_errors([&] {
+    const client::Progress progress = check_pointer(fetch, "fetch")->get_progress();
+    *check_pointer(state, "state") = {.phase = static_cast<rankcast_phase>(progress.phase),
+                                      .has_download_bytes = progress.download_bytes.has_value(),
+                                      .has_disk_bytes = progress.disk_bytes.has_value(),
+                                      .is_confirmed_by_origins = progress.is_confirmed_by_origins,
+                                      .download_bytes = progress.download_bytes.value_or(0),
+                                      .disk_bytes = progress.disk_bytes.value_or(0)};
   });
 }
 

@@ -4,6 +4,7 @@
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
 #include "library/local_output.hpp"
+#include "update/estimating_output.hpp"
 #include "update/output.hpp"
 #include "update/preload_output.hpp"
 #include "update/state_directory.hpp"
@@ -56,7 +57,7 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
           : remove_trailing_separator(resolve_output_path(options.state_directory));
   resolve.load_channel_records = std::bind_front(load_channel_records, std::ref(file_system), directory,
                                                  unwrap_result(parse_content_reference(options.name)).name);
-  if (options.mode != Mode::kVerify)
+  if (options.mode != Mode::kVerify && options.mode != Mode::kEstimate)
     resolve.save_channel_record = std::bind_front(save_channel_record, std::ref(file_system), directory);
   return resolve;
 }
@@ -101,10 +102,14 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
   mode_ = options.mode;
   switch (options.mode) {
     case Mode::kInstall:
+    case Mode::kStage:
       return open_output(file_system_, executor_, path,
                          {.fetch_id = static_cast<uint64_t>(generate_node_id()),
                           .requested_name = unwrap_result(parse_content_reference(options.name)).name,
-                          .displaced_paths = &displaced_paths_});
+                          .displaced_paths = &displaced_paths_,
+                          .defers_commit = options.mode == Mode::kStage});
+    case Mode::kEstimate:
+      return make_estimating_output(file_system_, executor_, path);
     case Mode::kVerify:
       return make_verifying_output(file_system_, executor_, path, verification_);
     case Mode::kPreload:
@@ -152,7 +157,11 @@ Progress FetchSession::get_progress() const {
       .slices_received = counters.slices_received - initial_counters_.slices_received,
       .slices_non_innovative = counters.slices_non_innovative - initial_counters_.slices_non_innovative,
       .slices_corrupt = counters.slices_corrupt - initial_counters_.slices_corrupt,
-      .elapsed_time = get_current_time() - start_time_};
+      .elapsed_time = get_current_time() - start_time_,
+      .phase = static_cast<Phase>(transfer.phase),
+      .download_bytes = transfer.download_bytes,
+      .disk_bytes = transfer.disk_bytes,
+      .is_confirmed_by_origins = transfer.is_confirmed_by_origins};
   if (transfer.size_bytes) {
     progress.content_id = to_string(node.get_manifest()->content_id);
     progress.sha256 = format_hex(transfer.content_hash);

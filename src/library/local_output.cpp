@@ -3,6 +3,7 @@
 #include "library/exception.hpp"
 #include "runtime/platform.hpp"
 #include "update/recovery.hpp"
+#include "update/staged_commit.hpp"
 #include "update/staging_removal.hpp"
 
 namespace rankcast::client {
@@ -15,6 +16,15 @@ std::filesystem::path resolve_output_path(const std::filesystem::path& path) {
 bool is_update_in_progress(const std::filesystem::path& output_path) {
   const Result<std::filesystem::path> path = get_platform().resolve_path(output_path);
   return !output_path.empty() && path && has_unfinished_commit(get_platform().get_file_system(), *path);
+}
+
+Outcome commit_output(const std::filesystem::path& output_path) try {
+  FileSystem& file_system = get_platform().get_file_system();
+  return {.displaced_paths = unwrap_result(
+              commit_staged_output(file_system, remove_trailing_separator(resolve_output_path(output_path)),
+                                   static_cast<uint64_t>(generate_node_id())))};
+} catch (const Exception& error) {
+  return {error.get_status(), error.what()};
 }
 
 Recovery recover_output(const std::filesystem::path& output_path) {

@@ -84,7 +84,9 @@ class DirectoryInstallation final : public Installation {
   Result<> sync_staged_files() override {
     const std::vector<const TreeEntry*> files = list_staged_files();
     const size_t location_count = plan_.staging_directories.size() + 1;
-    Result<> result = file_system_->sync_paths(files.size() + location_count, [&](size_t index) {
+    Result<> result = file_system_->sync_paths(files.size() + location_count + 1, [&](size_t index) {
+      // The entry of the staging directory must be durable before that of the log.
+      if (index == files.size() + location_count) return state_->get_path();
       return index < files.size() ? get_staged_path(*files[index])
                                   : locations_->get_location(plan_, index - files.size()).directory;
     });
@@ -94,6 +96,10 @@ class DirectoryInstallation final : public Installation {
 
   Result<> commit_update(const LocalTree& /*local*/) override {
     return DirectoryCommit(*state_, *locations_, *index_, plan_).commit_plan();
+  }
+
+  Result<> defer_update(const TreeIndex& index) override {
+    return CommitLog(*file_system_, state_->get_path()).write_plan(CommitPhase::kStaged, plan_, index);
   }
 
   [[nodiscard]] std::vector<std::string> get_displaced_paths() const override {

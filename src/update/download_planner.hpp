@@ -22,6 +22,9 @@ class DownloadPlanner {
   /// installed version, or else what a first installation reads.
   void plan_from_footer(RangeHandler handler);
 
+  /// It is valid once plan_from_index() has called its handler.
+  [[nodiscard]] uint64_t count_changed_bytes() const { return local_->count_changed_bytes(); }
+
  private:
   void plan_deltas();
   void plan_frames();

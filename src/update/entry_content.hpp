@@ -7,6 +7,12 @@ namespace rankcast {
 
 constexpr EntryType get_content_type(EntryType type) { return is_file_type(type) ? EntryType::kFile : type; }
 
+inline constexpr uint64_t kAllocationUnitBytes = 4096;
+
+constexpr uint64_t round_to_allocation_units(uint64_t size_bytes) {
+  return (size_bytes + kAllocationUnitBytes - 1) / kAllocationUnitBytes * kAllocationUnitBytes;
+}
+
 struct EntryContent {
   EntryType type = EntryType::kFile;  ///< kFile also stands for an executable.
   uint64_t size_bytes = 0;

@@ -1,12 +1,14 @@
 #include "update/installation.hpp"
+#include "update/staged_commit.hpp"
 
 namespace rankcast {
 namespace {
 
 class FileInstallation final : public Installation {
  public:
-  FileInstallation(std::shared_ptr<StagingArea> staging, std::filesystem::path output_path)
-      : staging_(std::move(staging)), output_path_(std::move(output_path)) {}
+  FileInstallation(FileSystem& file_system, std::shared_ptr<StagingArea> staging,
+                   std::filesystem::path output_path)
+      : file_system_(&file_system), staging_(std::move(staging)), output_path_(std::move(output_path)) {}
 
   Result<LocalRoot> open_root(const std::string& /*name*/, const TreeIndex& /*index*/) override {
     return LocalRoot{output_path_};
@@ -45,10 +47,16 @@ class FileInstallation final : public Installation {
     return staging_->commit_output(local.get_index().files.get_stream_size());
   }
 
+  Result<> defer_update(const TreeIndex& index) override {
+    return record_staged_file(*file_system_, output_path_, *staging_, index.files.get_stream_size(),
+                              *index.file_hash);
+  }
+
   void remove_staged_data() override { std::ignore = staging_->remove_staged_data(); }
   void remove_empty_staging() override { std::ignore = staging_->remove_if_empty(); }
 
  private:
+  FileSystem* file_system_;
   std::shared_ptr<StagingArea> staging_;
   std::filesystem::path output_path_;
   FileStatus sealed_status_;
@@ -56,9 +64,10 @@ class FileInstallation final : public Installation {
 
 }  // namespace
 
-std::unique_ptr<Installation> make_file_installation(std::shared_ptr<StagingArea> staging,
+std::unique_ptr<Installation> make_file_installation(FileSystem& file_system,
+                                                     std::shared_ptr<StagingArea> staging,
                                                      std::filesystem::path output_path) {
-  return std::make_unique<FileInstallation>(std::move(staging), std::move(output_path));
+  return std::make_unique<FileInstallation>(file_system, std::move(staging), std::move(output_path));
 }
 
 }  // namespace rankcast

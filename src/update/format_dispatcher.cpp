@@ -16,6 +16,8 @@ class FormatDispatcher final : public FileOutput {
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override {
+    manifest_ = manifest;
+    listener_ = &listener;
     const auto begin_output = [this, manifest = std::move(manifest), &listener](TimePoint time) {
       const bool is_tree = manifest->format == ContentFormat::kTree;
       if (!is_tree && !outputs_.plain) {
@@ -43,7 +45,18 @@ class FormatDispatcher final : public FileOutput {
     if (output_ != nullptr) output_->handle_generation(now, key, std::move(generation));
   }
 
-  void commit_content(TimePoint now) override { output_->commit_content(now); }
+  void commit_content(TimePoint now) override {
+    if (output_ == outputs_.tree.get() || !outputs_.defer_plain_commit) {
+      output_->commit_content(now);
+      return;
+    }
+    barrier_.submit_task(
+        static_cast<size_t>(DiskQueue::kScanAndCommit),
+        [defer_commit = outputs_.defer_plain_commit, manifest = manifest_] {
+          return defer_commit(*manifest);
+        },
+        std::bind_front(&FetchOutputListener::handle_output_result, listener_));
+  }
 
   void discard_content(TimePoint now) override {
     is_discarded_ = true;
@@ -71,6 +84,8 @@ class FormatDispatcher final : public FileOutput {
   TaskScope barrier_;
   FormatOutputs outputs_;
   FetchOutput* output_ = nullptr;
+  std::shared_ptr<const Manifest> manifest_;
+  FetchOutputListener* listener_ = nullptr;
   bool has_begun_ = false;
   bool is_discarded_ = false;
 };

@@ -30,6 +30,9 @@ class Installation {
   /// Durably replaces what differs in `local`.
   virtual Result<> commit_update(const LocalTree& local) = 0;
 
+  /// Instead of commit_update(): makes the update ready for commit_staged_output().
+  virtual Result<> defer_update(const TreeIndex& index) = 0;
+
   /// See StagingLocations::displace_entry().
   [[nodiscard]] virtual std::vector<std::string> get_displaced_paths() const { return {}; }
 
@@ -38,7 +41,8 @@ class Installation {
 };
 
 /// For a version that is a single file.
-std::unique_ptr<Installation> make_file_installation(std::shared_ptr<StagingArea> staging,
+std::unique_ptr<Installation> make_file_installation(FileSystem& file_system,
+                                                     std::shared_ptr<StagingArea> staging,
                                                      std::filesystem::path output_path);
 
 /// `requested_name` is the channel, if there is one.

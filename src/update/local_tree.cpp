@@ -118,6 +118,15 @@ void LocalTree::detect_fixed_modes() {
   }
 }
 
+uint64_t LocalTree::count_changed_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const TreeEntry& entry : index_->files.get_entries()) {
+    if (!entries_[index_->files.get_entry_index(entry)].has_same_content)
+      size_bytes += round_to_allocation_units(is_file_type(entry.type) ? entry.range.size_bytes : 1);
+  }
+  return size_bytes;
+}
+
 EntryReader LocalTree::make_reader() const {
   return EntryReader([this](const TreeEntry& entry) {
     return file_system_->open_file(index_->file_hash ? root_.path : root_.path / entry.get_path(),

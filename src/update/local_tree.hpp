@@ -39,6 +39,9 @@ class LocalTree {
   /// blocks, and creates a temporary file on each volume with such a difference.
   void detect_fixed_modes();
 
+  /// Returns the disk space for a new copy of each entry that differs.
+  [[nodiscard]] uint64_t count_changed_bytes() const;
+
   /// Makes an update write the entry again.
   void invalidate_entry(size_t path_index) { entries_[path_index].has_same_content = false; }
 

@@ -2,7 +2,7 @@
 
 #include "update/format_dispatcher.hpp"
 #include "update/preload_reader.hpp"
-#include "update/recovery.hpp"
+#include "update/staged_commit.hpp"
 #include "update/tree_output.hpp"
 #include "update/tree_update.hpp"
 
@@ -20,7 +20,8 @@ class TreeInstaller final : public TreeOutput {
         file_system_(&file_system),
         output_path_(output_path),
         options_(options),
-        file_(staging.map([&](const auto& area) { return make_file_installation(area, output_path); })),
+        file_(staging.map(
+            [&](const auto& area) { return make_file_installation(file_system, area, output_path); })),
         directory_(make_directory_installation(file_system, output_path, options.requested_name)) {}
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
@@ -54,6 +55,7 @@ class TreeInstaller final : public TreeOutput {
   }
 
   Result<> commit_tree() override {
+    if (options_.defers_commit) return update_->defer_update();
     return update_->commit_update().map([this] {
       if (options_.displaced_paths != nullptr)
         std::ranges::copy(directory_->get_displaced_paths(), std::back_inserter(*options_.displaced_paths));
@@ -85,9 +87,14 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   const auto status = file_system.get_status(output_path).value_or(std::nullopt);
   if (status ? !status->is_directory : output_path.has_filename()) RANKCAST_RETURN_IF_ERROR(staging);
   const auto installer = std::make_shared<TreeInstaller>(file_system, executor, path, staging, options);
-  auto output = make_format_dispatcher(
-      executor, {staging.map([&](const auto& area) { return make_file_output(area, executor); }), installer,
-                 std::bind_front(&TreeInstaller::remove_unused_staging, installer)});
+  FormatOutputs outputs{staging.map([&](const auto& area) { return make_file_output(area, executor); }),
+                        installer, std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
+  if (options.defers_commit) {
+    outputs.defer_plain_commit = [&file_system, path, staging](const Manifest& manifest) {
+      return record_staged_file(file_system, path, **staging, manifest.size_bytes, manifest.content_hash);
+    };
+  }
+  auto output = make_format_dispatcher(executor, std::move(outputs));
   const auto store =
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
   if (!store->open_existing_contents()) return output;

@@ -12,6 +12,8 @@ struct OutputOptions {
   /// If not null, it gets the new paths of the user's files that were in the way. It is valid once the fetch
   /// has succeeded.
   std::vector<std::string>* displaced_paths = nullptr;
+
+  bool defers_commit = false;  ///< The fetch ends with verified staged data, for commit_staged_output().
 };
 
 /// Like open_file_output(), for contents of every format. It first recovers an interrupted commit. Otherwise,

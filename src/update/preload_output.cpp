@@ -138,11 +138,17 @@ class PreloadOutput final : public FileOutput {
 
   void prepare_store() {
     std::erase_if(generations_, [](const FrameRequest& request) { return request.pack == nullptr; });
-    const auto free_space = [this, missing_bytes = *progress_.size_bytes - found_bytes_] {
+    // An embargo hides the sizes of the files, whose sum is at least about that of their compressed data.
+    const bool has_index = pack_.content->format == ContentFormat::kTree && !pack_.content->is_embargoed();
+    const uint64_t installation_bytes = has_index ? planner_->count_changed_bytes() : *progress_.size_bytes;
+    const uint64_t missing_bytes = *progress_.size_bytes - found_bytes_;
+    progress_.download_bytes = missing_bytes;
+    progress_.disk_bytes = installation_bytes;
+    const auto free_space = [=, this] {
       std::set<ContentId> content_ids;
       for (const auto& [content_id, pack] : raw_packs_) content_ids.insert(content_id);
       return store_->remove_unused_contents(content_ids).and_then([&] {
-        return store_->check_free_space(missing_bytes);
+        return store_->check_free_space(missing_bytes, installation_bytes);
       });
     };
     tasks_.run_task(DiskQueue::kScanAndCommit, free_space,

@@ -23,7 +23,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     cancel_reads();
     listener_ = &listener;
     manifest_ = std::move(manifest);
-    has_read_version_ = false;
+    has_read_version_ = has_requested_range_ = false;
     output_->begin_content(now, manifest_, *this);
   }
 
@@ -71,6 +71,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override {
+    has_requested_range_ = true;
     if (begin < end && store_->has_earlier_content(content->content_id)) {
       pending_ranges_.push_back({content, begin, end});
       start_reads();
@@ -118,9 +119,23 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void handle_output_result(TimePoint now, Result<> result) override {
     cancel_reads();
+    if (!result && is_store_blocking_installation()) {
+      store_->remove_files();
+      begin_content(now, manifest_, *listener_);
+      return;
+    }
     is_store_obsolete_ |= role_ == PreloadRole::kInstall && result &&
                           (has_read_version_ || store_->get_version().content_id == manifest_->content_id);
     listener_->handle_output_result(now, std::move(result));
+  }
+
+  /// Returns whether the output has failed before its download, and fits only without the preload.
+  [[nodiscard]] bool is_store_blocking_installation() const {
+    if (role_ != PreloadRole::kInstall) return false;
+    const std::optional<FetchProgress> progress = output_->get_progress();
+    if (!progress) return !has_requested_range_ && store_->is_blocking_space(manifest_->size_bytes);
+    return progress->phase == OutputPhase::kScanning &&
+           store_->is_blocking_space(progress->disk_bytes.value_or(0));
   }
 
   /// The reads share a queue with the writes of the output, so they cannot run ahead of those.
@@ -169,6 +184,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   std::deque<PendingRange> pending_ranges_;
   size_t read_count_ = 0;
   bool has_read_version_ = false;  ///< The current content is the preloaded version, or derived from it.
+  bool has_requested_range_ = false;
   bool is_store_obsolete_ = false;
 };
 

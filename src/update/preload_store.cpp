@@ -114,11 +114,22 @@ ContentReference PreloadStore::get_version() const {
   return version_;
 }
 
-Result<> PreloadStore::check_free_space(uint64_t size_bytes) const {
-  const uint64_t free_bytes = file_system_->get_free_space(directory_).value_or(size_bytes);
-  if (size_bytes <= free_bytes) return {};
-  return make_error(ErrorCode::kIo, "the preload needs {} bytes in {}, but only {} are free", size_bytes,
-                    directory_.string(), free_bytes);
+Result<> PreloadStore::check_free_space(uint64_t missing_bytes, uint64_t installation_bytes) const {
+  const std::optional<uint64_t> free_bytes = file_system_->get_free_space(directory_);
+  if (!free_bytes || missing_bytes + installation_bytes <= *free_bytes) return {};
+  return make_error(
+      ErrorCode::kIo,
+      "the preload needs {} bytes in {} and its installation at least {} more, but only {} are free",
+      missing_bytes, directory_.string(), installation_bytes, *free_bytes);
+}
+
+bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {
+  const uint64_t free_bytes = file_system_->get_free_space(directory_).value_or(required_bytes);
+  uint64_t stored_bytes = 0;  // An upper bound, because the files are sparse.
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [content_id, file] : files_)
+    stored_bytes += file->get_status().value_or(FileStatus()).size_bytes;
+  return required_bytes > free_bytes && required_bytes <= free_bytes + stored_bytes;
 }
 
 bool PreloadStore::has_generation(const GenerationKey& key) const {
@@ -166,6 +177,7 @@ Result<> PreloadStore::sync_files() const {
 void PreloadStore::remove_files() {
   const std::scoped_lock lock(mutex_);
   files_.clear();
+  earlier_ids_.clear();
   for (const std::filesystem::path& path : list_files()) std::ignore = file_system_->remove_file(path);
   if (file_system_->remove_file(directory_))
     std::ignore = file_system_->remove_file(directory_.parent_path());

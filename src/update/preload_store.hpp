@@ -34,7 +34,12 @@ class PreloadStore {
 
   /// The name is empty if an earlier release has written the preload.
   [[nodiscard]] ContentReference get_version() const;
-  [[nodiscard]] Result<> check_free_space(uint64_t size_bytes) const;
+
+  /// Fails unless the disk can hold `missing_bytes` more of the preload, and then the installation.
+  [[nodiscard]] Result<> check_free_space(uint64_t missing_bytes, uint64_t installation_bytes) const;
+
+  /// Returns whether `required_bytes` are not free, but can be without the store.
+  [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
 
   /// It does not check the bytes of the generation.
   [[nodiscard]] bool has_generation(const GenerationKey& key) const;

@@ -69,11 +69,14 @@ void RemoteTree::fetch_index_patch(const Pack& pack, const TreeFooter& footer, c
     const Result<Bytes> bytes = apply_patch(patch, std::exchange(installed_index_, std::nullopt)->bytes);
     return assign_result(index_, bytes.and_then(parse_tree_index));
   };
-  fetch_frame(pack, footer.find_index_patch(installed_index_->identity.hash), apply_index_patch, completion);
+  const std::optional<ByteRange> frame = footer.find_index_patch(installed_index_->identity.hash);
+  if (frame) index_request_ = {&pack, *frame};
+  fetch_frame(pack, frame, apply_index_patch, completion);
 }
 
 void RemoteTree::fetch_whole_index(const Completion& completion) {
   installed_index_.reset();
+  if (!has_index_) index_request_ = {&pack_, footer_.index_frame};
   fetch_frame(
       pack_, has_index_ ? std::nullopt : std::optional(footer_.index_frame),
       [this](ByteSpan bytes) { return assign_result(index_, parse_tree_index(bytes)); }, completion);

@@ -52,6 +52,7 @@ class RemoteTree {
   [[nodiscard]] RemoteRollback& get_rollback() { return rollback_; }
   [[nodiscard]] const std::vector<Ancestor>& get_ancestors() const { return ancestors_; }
   [[nodiscard]] const TreeFooter& get_footer() const { return footer_; }
+  [[nodiscard]] const FrameRequest& get_index_request() const { return index_request_; }
   [[nodiscard]] const TreeIndex& get_index() const { return index_; }
   [[nodiscard]] const PreloadPlan& get_plan() const { return plan_; }
   [[nodiscard]] const PackLayout& get_layout() const { return layout_; }
@@ -81,6 +82,7 @@ class RemoteTree {
   Pack unencrypted_pack_{pack_.content};
   FrameFetcher* fetcher_;
   TreeFooter footer_;
+  FrameRequest index_request_{};  ///< The index or the index patch that was fetched.
   RemoteRollback rollback_{pack_, *fetcher_};
   std::optional<InstalledIndex> installed_index_;
   bool has_index_ = false;

@@ -5,15 +5,9 @@
 namespace rankcast {
 namespace {
 
-constexpr uint64_t kAllocationUnitBytes = 4096;
-
 /// Larger files are allocated at the start, which keeps them contiguous although they are written out of
 /// order.
 constexpr uint64_t kMinReservedFileBytes = uint64_t{16} << 20;
-
-uint64_t round_to_allocation_units(uint64_t size_bytes) {
-  return (size_bytes + kAllocationUnitBytes - 1) / kAllocationUnitBytes * kAllocationUnitBytes;
-}
 
 /// The entry index for each name of a staged file.
 using StagedNames = std::map<std::string, size_t, std::less<>>;

@@ -30,6 +30,7 @@ void TreeUpdate::scan_output() {
 }
 
 void TreeUpdate::prepare_staging() {
+  disk_bytes_ = local_->count_changed_bytes();
   const auto prepare_files = [this]() -> Result<> {
     const auto staged_ranges = installation_->prepare_update(*local_);
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
@@ -62,6 +63,7 @@ void TreeUpdate::scan_staging() {
 }
 
 void TreeUpdate::reuse_local_pieces() {
+  phase_ = OutputPhase::kDownloading;
   piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, [this](TimePoint /*now*/) {
     piece_reuse_.reset();
     if (staged_.list_missing_ranges().empty()) {
@@ -83,6 +85,7 @@ void TreeUpdate::fetch_missing_pieces() {
 }
 
 void TreeUpdate::verify_staging() {
+  phase_ = OutputPhase::kVerifying;
   const auto read_and_sync = [this](TimePoint /*now*/) {
     const DiskTasks::Completion finish_part = join_completions(2, completion_);
     tasks_->run_task(
@@ -92,6 +95,13 @@ void TreeUpdate::verify_staging() {
   };
   tasks_->run_task(
       DiskQueue::kScanAndCommit, [this] { return installation_->seal_staged_files(); }, read_and_sync);
+}
+
+FetchProgress TreeUpdate::get_progress() const {
+  FetchProgress progress = staged_.get_progress();
+  progress.phase = phase_;
+  progress.disk_bytes = disk_bytes_;
+  return progress;
 }
 
 Result<> TreeUpdate::commit_update() {

@@ -15,7 +15,8 @@ class TreeUpdate {
 
   /// It blocks.
   Result<> commit_update();
-  [[nodiscard]] FetchProgress get_progress() const { return staged_.get_progress(); }
+  Result<> defer_update() { return installation_->defer_update(remote_->get_index()); }
+  [[nodiscard]] FetchProgress get_progress() const;
 
  private:
   DiskTasks::Completion continue_with(void (TreeUpdate::*step)());
@@ -34,6 +35,8 @@ class TreeUpdate {
   StagedPieces staged_{remote_->get_index().files,
                        std::bind_front(&Installation::open_staged_file, installation_)};
   std::optional<LocalTree> local_;
+  OutputPhase phase_ = OutputPhase::kScanning;
+  std::optional<uint64_t> disk_bytes_;
   std::vector<LocalRange> resumable_pieces_;
   std::optional<PieceReuse> piece_reuse_;
 };

@@ -37,7 +37,9 @@ class TreeVerifier final : public TreeOutput {
  private:
   void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) override {
     const FileTable& files = tree.get_index().files;
-    progress_ = {.size_bytes = files.get_stream_size(), .content_hash = tree.get_version_hash()};
+    progress_ = {.size_bytes = files.get_stream_size(),
+                 .content_hash = tree.get_version_hash(),
+                 .phase = OutputPhase::kScanning};
     intact_bytes_ = 0;
     const auto scan_entries = [this, &tasks, &files, completion = std::move(completion)](TimePoint /*now*/) {
       local_->scan_entries(
@@ -117,8 +119,8 @@ class PlainFileVerifier final : public FetchOutput {
   }
 
   void finish_comparison(TimePoint now, bool is_equal) {
-    *target_.report = {};
-    if (!is_equal)
+    if (target_.report != nullptr) *target_.report = {};
+    if (!is_equal && target_.report != nullptr)
       target_.report->damaged_entries = {
           {target_.path.filename().string(), describe_damage(EntryType::kFile, local_)}};
     listener_->handle_output_progress(now, is_equal ? manifest_->size_bytes : 0);
@@ -139,6 +141,11 @@ std::string VerificationReport::describe_differences() const {
   std::string text = is_update_in_progress ? "\n  update in progress" : "";
   for (const auto& [path, reason] : damaged_entries) text += fmt::format("\n  {}: {}", reason, path);
   return text;
+}
+
+std::shared_ptr<FetchOutput> make_plain_file_comparer(FileSystem& file_system, Executor& executor,
+                                                      const std::filesystem::path& path) {
+  return std::make_shared<PlainFileVerifier>(executor, VerificationTarget{&file_system, path, nullptr});
 }
 
 std::unique_ptr<FileOutput> make_verifying_output(FileSystem& file_system, Executor& executor,

@@ -279,6 +279,33 @@ TEST_F(LibraryTest, ControlsFetchThroughTheCApi) {
   EXPECT_TRUE(is_output_correct());
 }
 
+TEST_F(LibraryTest, CApiEstimatesStagesAndCommits) {
+  const std::array<const char*, 2> paths{address.c_str()};
+  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str()};
+  const std::string output_path = options.output_path.string();
+  for (const rankcast_mode mode : {RANKCAST_MODE_ESTIMATE, RANKCAST_MODE_STAGE}) {
+    EXPECT_EQ(rankcast_commit_output(output_path.c_str()), RANKCAST_NOT_FOUND);
+    const rankcast_options c_options{.struct_size = sizeof c_options,
+                                     .name = kName,
+                                     .output_path = output_path.c_str(),
+                                     .paths = paths.data(),
+                                     .trusted_key_pems = keys.data(),
+                                     .mode = mode};
+    rankcast_fetch* fetch = nullptr;
+    ASSERT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK) << rankcast_get_error_message();
+    EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), RANKCAST_OK);
+    rankcast_fetch_state state{};
+    EXPECT_EQ(rankcast_get_fetch_state(fetch, &state), RANKCAST_OK);
+    rankcast_destroy_fetch(fetch);
+    EXPECT_EQ(state.phase, RANKCAST_PHASE_COMMITTING);
+    EXPECT_EQ(state.download_bytes, content.size());
+    EXPECT_EQ(state.disk_bytes, content.size());
+    EXPECT_FALSE(std::filesystem::exists(options.output_path));
+  }
+  EXPECT_EQ(rankcast_commit_output(output_path.c_str()), RANKCAST_OK) << rankcast_get_error_message();
+  EXPECT_TRUE(is_output_correct());
+}
+
 TEST(CApiTest, RefusesInvalidArguments) {
   rankcast_options options{};
   rankcast_fetch* fetch = nullptr;

@@ -1,0 +1,86 @@
+#include "update/estimating_output.hpp"
+
+#include "content/layout.hpp"
+#include "update/download_planner.hpp"
+#include "update/format_dispatcher.hpp"
+#include "update/preload_store.hpp"
+#include "update/state_directory.hpp"
+#include "update/tree_output.hpp"
+#include "update/verifying_output.hpp"
+
+namespace rankcast {
+namespace {
+
+class TreeEstimator final : public TreeOutput {
+ public:
+  TreeEstimator(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
+                std::shared_ptr<PreloadStore> store)
+      : TreeOutput(executor),
+        file_system_(&file_system),
+        output_path_(std::move(output_path)),
+        store_(std::move(store)) {}
+
+  [[nodiscard]] std::optional<FetchProgress> get_progress() const override { return progress_; }
+
+ private:
+  Bytes read_installed_index() override {
+    return StateDirectory::read_installed_index(*file_system_, output_path_);
+  }
+
+  void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) override {
+    progress_ = {.size_bytes = tree.get_index().files.get_stream_size(),
+                 .content_hash = tree.get_version_hash(),
+                 .phase = OutputPhase::kScanning};
+    planner_.emplace(tasks, tree, *file_system_, output_path_);
+    planner_->plan_from_index([=, this, &tree, &tasks](std::vector<FrameRequest> requests) {
+      requests.push_back({&tree.get_pack(), get_footer_range(tree.get_pack().content->size_bytes)});
+      requests.push_back(tree.get_index_request());
+      tasks.run_task(
+          DiskQueue::kScanAndCommit,
+          [this, requests = std::move(requests)] { return count_generations(requests); },
+          [=, this](TimePoint now) {
+            progress_.download_bytes = download_bytes_;
+            progress_.disk_bytes = planner_->count_changed_bytes();
+            completion(now);
+          });
+    });
+  }
+
+  Result<> count_generations(std::span<const FrameRequest> requests) {
+    std::set<GenerationKey> keys;
+    download_bytes_ = 0;
+    for (const auto& [pack, range] : requests) {
+      const Manifest& content = *pack->content;
+      const ByteRange content_range = intersect_ranges(range, {0, content.size_bytes});
+      const auto [begin, end] = get_generation_range(content_range);
+      for (GenerationIndex index = begin; index < end && content_range.size_bytes > 0; ++index) {
+        const GenerationKey key{content.content_id, index};
+        if (keys.insert(key).second && !store_->has_generation(key))
+          download_bytes_ += ContentLayout(content.size_bytes).get_generation_size(index);
+      }
+    }
+    return {};
+  }
+
+  FileSystem* file_system_;
+  std::filesystem::path output_path_;
+  std::shared_ptr<PreloadStore> store_;
+  std::optional<DownloadPlanner> planner_;
+  uint64_t download_bytes_ = 0;
+  FetchProgress progress_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileOutput> make_estimating_output(FileSystem& file_system, Executor& executor,
+                                                   const std::filesystem::path& output_path) {
+  const std::filesystem::path path = remove_trailing_separator(output_path);
+  const auto store =
+      std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
+  store->open_existing_contents();
+  return make_format_dispatcher(executor,
+                                {make_plain_file_comparer(file_system, executor, path),
+                                 std::make_shared<TreeEstimator>(file_system, executor, path, store)});
+}
+
+}  // namespace rankcast

@@ -1,0 +1,96 @@
+#include "update/staged_commit.hpp"
+
+#include "base/geometry.hpp"
+#include "update/state_file.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr std::string_view kStagedFileRecordName = "staged-file";
+
+Result<bool> has_file_hash(File& file, uint64_t size_bytes, const Digest& expected_hash) {
+  Sha256 hash;
+  Bytes block;
+  for (const ByteRange& range : split_range({0, size_bytes}, kPieceBytes)) {
+    block.resize(range.size_bytes);
+    const Result<size_t> read_bytes = file.read_at(range.offset, block);
+    RANKCAST_RETURN_IF_ERROR(read_bytes);
+    hash.add_bytes(ByteSpan(block).first(*read_bytes));
+  }
+  return hash.finish_digest() == expected_hash;
+}
+
+Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64_t fetch_id) {
+  ByteReader reader(record);
+  const uint64_t size_bytes = reader.read_varint(kMaxContentBytes);
+  const Digest file_hash = reader.read_array<kDigestBytes>();
+  auto staging = StagingArea::open(state.get_file_system(), state.get_output_path(), fetch_id);
+  RANKCAST_RETURN_IF_ERROR(staging);
+  // A fetch stages nothing if the output already has the content.
+  if (File* output = staging->get_existing_output(); output != nullptr && staging->get_initial_size() == 0 &&
+                                                     staging->get_existing_size() == size_bytes &&
+                                                     has_file_hash(*output, size_bytes, file_hash) == true) {
+    return staging->keep_existing_output();
+  }
+  Result<std::optional<uint64_t>> staged_bytes = std::nullopt;
+  while (staged_bytes && !*staged_bytes) staged_bytes = staging->prepare_data_file(0);
+  RANKCAST_RETURN_IF_ERROR(staged_bytes);
+  const Result<bool> is_intact = has_file_hash(staging->get_data_file(), size_bytes, file_hash);
+  RANKCAST_RETURN_IF_ERROR(is_intact);
+  if (*is_intact) return staging->commit_output(size_bytes);
+  std::ignore = staging->remove_if_empty();
+  return make_error(ErrorCode::kIo, "the staged copy of {} is missing or damaged",
+                    state.get_output_path().string());
+}
+
+Result<> commit_staged_version(const StateDirectory& state, StagingLocations& locations, uint64_t fetch_id) {
+  FileSystem& file_system = state.get_file_system();
+  auto commit = read_stored_commit(state, CommitPhase::kStaged);
+  RANKCAST_RETURN_IF_ERROR(commit);
+  if (*commit) return DirectoryCommit(state, locations, (*commit)->index, (*commit)->plan).commit_plan();
+  const Result<RecoveryAction> action = recover_directory(state, locations);
+  RANKCAST_RETURN_IF_ERROR(action);
+  if (*action == RecoveryAction::kCompleted) return {};
+  const std::filesystem::path record_path = state.get_path() / kStagedFileRecordName;
+  const Result<Bytes> record = read_state_file(file_system, record_path);
+  RANKCAST_RETURN_IF_ERROR(record);
+  if (record->empty())
+    return make_error(ErrorCode::kNotFound, "no version is staged for {}", state.get_output_path().string());
+  RANKCAST_RETURN_IF_ERROR(commit_staged_file(state, *record, fetch_id));
+  return file_system.remove_file(record_path);
+}
+
+}  // namespace
+
+Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
+                            StagingArea& staging, uint64_t size_bytes, const Digest& file_hash) {
+  RANKCAST_RETURN_IF_ERROR(staging.sync_data());
+  const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state);
+  RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state->get_path()).remove_plan());
+  return write_state_file(file_system, state->get_path() / kStagedFileRecordName,
+                          [&](const BlockHandler& handle_block) {
+                            Bytes fields;
+                            ByteWriter(fields).write_varint(size_bytes);
+                            handle_block(fields);
+                            handle_block(file_hash);
+                          });
+}
+
+Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
+                                                      const std::filesystem::path& output_path,
+                                                      uint64_t fetch_id) {
+  const auto status = file_system.get_status(StateDirectory::find_path(file_system, output_path));
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!*status) return make_error(ErrorCode::kNotFound, "no version is staged for {}", output_path.string());
+  const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state);
+  StagingLocations locations(*state);
+  Result<> result = commit_staged_version(*state, locations, fetch_id);
+  state->remove_if_empty();
+  if (!result && result.error().code == ErrorCode::kIo)
+    result.error().message += "\n  a fetch repairs this, and reuses the staged data";
+  return result.map([&] { return locations.get_displaced_paths(); });
+}
+
+}  // namespace rankcast

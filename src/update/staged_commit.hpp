@@ -1,0 +1,20 @@
+// Commits, without the network, what a fetch with OutputOptions::defers_commit has staged. Both functions
+// block.
+#pragma once
+
+#include "client/staging_area.hpp"
+#include "update/recovery.hpp"
+
+namespace rankcast {
+
+/// Makes the complete data of `staging` durable, and records its size and SHA-256.
+Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
+                            StagingArea& staging, uint64_t size_bytes, const Digest& file_hash);
+
+/// Hashes the staged files again, and commits them. Returns the displaced paths. The error is
+/// ErrorCode::kNotFound if nothing is staged. For `fetch_id`, see StagingArea::open().
+Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
+                                                      const std::filesystem::path& output_path,
+                                                      uint64_t fetch_id);
+
+}  // namespace rankcast
