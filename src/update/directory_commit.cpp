@@ -27,6 +27,11 @@ Result<> DirectoryCommit::commit_plan() {
   RANKCAST_RETURN_IF_ERROR(update_removals());
   if (!plan_->has_changes()) return finish_commit();
   RANKCAST_RETURN_IF_ERROR(log_.remove_plan());
+  if (Result<> result = set_phase(CommitPhase::kRemoving); !result) {
+    // Nothing has moved, and a rollback must not edit the output without a log.
+    std::ignore = log_.remove_plan();
+    return result;
+  }
   Result<> result = roll_forward(Verification::kAfterCommit);
   if (result) return finish_commit();
   if (const Result<> rollback = roll_back(); !rollback) {
@@ -39,7 +44,7 @@ Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
   phase_ = phase;
   if (phase == CommitPhase::kCommitted) {
     RANKCAST_RETURN_IF_ERROR(set_phase(phase));
-  } else if (!roll_forward(Verification::kAfterRecovery)) {
+  } else if (!set_phase(phase) || !roll_forward(Verification::kAfterRecovery)) {
     return roll_back().map([] { return RecoveryAction::kRolledBack; });
   }
   return finish_commit().map([] { return RecoveryAction::kCompleted; });
@@ -54,9 +59,12 @@ Result<> DirectoryCommit::verify_entries(Verification verification) {
       *file_system_, plan_->root,
       bypasses_cache ? PathInspector::CachePolicy::kUncached : PathInspector::CachePolicy::kCached);
   for (size_t index = 0; index < plan_->entries.size(); ++index) {
-    // A kept entry belongs to both versions, so a rollback would not repair it.
-    if (verification == Verification::kAfterRecovery && plan_->entries[index].action == EntryAction::kKeep)
+    // A kept entry belongs to both versions, so a rollback repairs it only after such a removal.
+    if (verification == Verification::kAfterRecovery && plan_->entries[index].action == EntryAction::kKeep &&
+        (!bypasses_cache ||
+         inspector.get_status(index_->files.get_entries()[index].get_path()).value_or(FileStatus()))) {
       continue;
+    }
     RANKCAST_RETURN_IF_ERROR(verify_entry(inspector, index, verification));
   }
   return {};
@@ -171,7 +179,6 @@ Result<> DirectoryCommit::sync_all_entries() {
 }
 
 Result<> DirectoryCommit::roll_forward(Verification verification) {
-  RANKCAST_RETURN_IF_ERROR(set_phase(phase_));
   RANKCAST_RETURN_IF_ERROR(prepare_root());
   if (phase_ == CommitPhase::kRemoving) {
     RANKCAST_RETURN_IF_ERROR(editor_.move_entries_to_backups());

@@ -1,5 +1,7 @@
 #include "update/output_editor.hpp"
 
+#include "update/commit_log.hpp"
+
 namespace rankcast {
 
 Result<> OutputEditor::move_entries_to_backups() {
@@ -30,6 +32,10 @@ Result<> OutputEditor::delete_backups() {
   RANKCAST_RETURN_IF_ERROR(
       run_removal_steps(EntryKind::kOther, Order::kParentsLast, &OutputEditor::delete_backup));
   if (plan_->staging_directories.empty()) return {};
+  // Without the marker, the next steps have been completed, and the output must stay whole.
+  const auto marker = file_system_->get_link_status(plan_->root.path / kUpdateMarkerName);
+  RANKCAST_RETURN_IF_ERROR(marker);
+  if (!*marker) return {};
   // Backups have kept obsolete directories from being empty. One of those can be another spelling of a new
   // one.
   RANKCAST_RETURN_IF_ERROR(

@@ -131,6 +131,10 @@ def test_killed_commit_is_recovered_without_the_network(network, router, tmp_pat
     router.kill()
     if removes_staged_file:
         next((state_path / "staging").glob("[0-9a-f]*")).unlink()
+    else:  # As on a full disk, the record cannot be written.
+        (state_path / "new/entry").mkdir(parents=True)
+        assert json.loads(run_rankcast("recover", output_path, "--json").stdout)["action"] == "completed"
+        (state_path / "new/entry").rmdir()
     for expected_action in ("rolled_back" if removes_staged_file else "completed", "none"):
         assert json.loads(run_rankcast("recover", output_path, "--json").stdout)["action"] == expected_action
         assert describe_tree(output_path) == describe_tree((first if removes_staged_file else second).path)
