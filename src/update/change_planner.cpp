@@ -134,8 +134,7 @@ class ChangePlanner {
     auto removal = describe_entry(path);
     RANKCAST_RETURN_IF_ERROR(removal);
     if (!*removal) return {};
-    (*removal)->reason =
-        is_published(index, **removal) ? RemovalReason::kReplaced : RemovalReason::kDisplaced;
+    (*removal)->reason = is_published(**removal) ? RemovalReason::kReplaced : RemovalReason::kDisplaced;
     if (local.type == EntryType::kDirectory && entry.type != EntryType::kDirectory) {
       const Result<bool> is_exact = inspector_.has_exact_spelling(path);
       RANKCAST_RETURN_IF_ERROR(is_exact);
@@ -158,18 +157,11 @@ class ChangePlanner {
     }
   }
 
-  /// Returns whether the content of `removal` is a published one, or a damaged copy of one.
-  [[nodiscard]] bool is_published(size_t index, const Removal& removal) const {
-    const std::span<const ShortHash> local_hashes = local_->get_piece_hashes(index);
+  /// A damaged copy does not count, because it is indistinguishable from one that the user has edited.
+  [[nodiscard]] bool is_published(const Removal& removal) const {
     const auto is_listed = [&](const FileTable& table) {
-      const std::optional<size_t> entry_index = table.find_entry(removal.path);
-      if (!entry_index) return false;
-      const TreeEntry& entry = table.get_entries()[*entry_index];
-      const std::span<const ShortHash> hashes = table.get_piece_hashes(entry);
-      size_t intact_count = 0;
-      for (size_t number = 0; number < std::min(hashes.size(), local_hashes.size()); ++number)
-        intact_count += hashes[number] == local_hashes[number] ? 1 : 0;
-      return removal.content == get_listed_content(table, entry) || 2 * intact_count > local_hashes.size();
+      const std::optional<size_t> index = table.find_entry(removal.path);
+      return index && removal.content == get_listed_content(table, table.get_entries()[*index]);
     };
     return is_listed(*files_) || (products_->own_files && is_listed(*products_->own_files)) ||
            obsolete_contents_.contains(removal.content);

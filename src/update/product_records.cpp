@@ -1,7 +1,10 @@
 #include "update/product_records.hpp"
 
+#include <utility>
+
 #include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
+#include "update/entry_content.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
@@ -19,6 +22,10 @@ bool is_version_number(std::string_view component) {
   if (component.starts_with('v') || component.starts_with('V')) component.remove_prefix(1);
   return component.find_first_of("0123456789") == 0 &&
          component.find_first_not_of("0123456789.-_") == std::string_view::npos;
+}
+
+bool ends_with_version_number(std::string_view name) {
+  return is_version_number(name.substr(name.rfind('/') + 1));
 }
 
 bool has_common_key(const ProductKeys& left, const ProductKeys& right) {
@@ -42,6 +49,29 @@ bool has_related_paths(const ProductRecord& record, const TreeIndex& index) {
       std::max<size_t>(installed_count, std::ranges::count_if(index.files.get_entries(), is_leaf));
   // Without a name, the paths are the only evidence for a rollback.
   return record.keys.contains(kFormat1Key) ? 3 * common_count >= max_count : 2 * common_count > max_count;
+}
+
+/// A number in a name can also identify an expansion. That adds files, and shares only equal ones that are
+/// not programs, such as a license.
+bool can_be_separate_product(const ProductRecord& record, const TreeIndex& index) {
+  for (const TreeEntry& entry : record.files.get_entries()) {
+    if (entry.type == EntryType::kDirectory) continue;
+    if (index.retired_files.find_entry(entry.get_path())) return false;
+    const std::optional<size_t> match = index.files.find_entry(entry.get_path());
+    if (!match) continue;
+    const EntryContent content = get_listed_content(index.files, index.files.get_entries()[*match]);
+    if (entry.type == EntryType::kExecutable || content != get_listed_content(record.files, entry))
+      return false;
+  }
+  return std::ranges::any_of(index.files.get_entries(), [&](const TreeEntry& entry) {
+    return !record.files.find_entry(entry.get_path());
+  });
+}
+
+bool has_common_pattern(const ProductKeys& left, const ProductKeys& right) {
+  return std::ranges::any_of(left, [&](const std::string& key) {
+    return std::ranges::count(right, make_name_pattern(key), make_name_pattern) > 0;
+  });
 }
 
 Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
@@ -77,7 +107,7 @@ Result<std::vector<ProductRecord>> read_product_records(FileSystem& file_system,
 
 }  // namespace
 
-std::string make_product_key(std::string_view name) {
+std::string make_name_pattern(std::string_view name) {
   for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
     const size_t offset = prefix.rfind('/') + 1;
     if (is_version_number(prefix.substr(offset)))
@@ -103,10 +133,19 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
   RANKCAST_RETURN_IF_ERROR(records);
   InstalledProducts products;
   for (const std::string& name : names) {
-    if (!name.empty()) products.keys.insert(make_product_key(name));
+    if (!name.empty()) products.keys.insert(name);
   }
   auto own_record = std::ranges::find_if(
       *records, [&](const ProductRecord& record) { return has_common_key(products.keys, record.keys); });
+  if (own_record == records->end()) {
+    own_record = std::ranges::find_if(*records, [&](const ProductRecord& record) {
+      // The first product of an output is the program, whose next version can rename every file.
+      const bool trusts_name =
+          &record == &records->front() && std::ranges::any_of(products.keys, ends_with_version_number);
+      return has_common_pattern(products.keys, record.keys) &&
+             (trusts_name || !can_be_separate_product(record, index));
+    });
+  }
   if (own_record == records->end()) {
     own_record = std::ranges::find_if(
         *records, [&](const ProductRecord& record) { return has_related_paths(record, index); });
@@ -164,13 +203,19 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
   named_keys.erase(kFormat1Key);
   const auto write_fields = [&](const BlockHandler& handle_block) {
     BlockWriter blocks(handle_block);
-    write_string_list(blocks, named_keys);
-    write_file_table(blocks, files);
+    const auto write_record = [&](const ProductKeys& record_keys, const FileTable& record_files) {
+      write_string_list(blocks, record_keys);
+      write_file_table(blocks, record_files);
+    };
+    bool is_written = false;  // The records stay in the order of their first installation.
     for (const ProductRecord& record : *records) {
-      if (has_common_key(keys, record.keys)) continue;
-      write_string_list(blocks, record.keys);
-      write_file_table(blocks, record.files);
+      if (!has_common_key(keys, record.keys)) {
+        write_record(record.keys, record.files);
+      } else if (!std::exchange(is_written, true)) {
+        write_record(named_keys, files);
+      }
     }
+    if (!is_written) write_record(named_keys, files);
     blocks.flush_block();
   };
   RANKCAST_RETURN_IF_ERROR(write_state_file(file_system, state.get_path() / kProductsName, write_fields));

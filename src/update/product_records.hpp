@@ -7,7 +7,7 @@
 
 namespace rankcast {
 
-/// The names and channels by which a product was fetched, each with "*" for its version number.
+/// The names and channels by which a product was fetched.
 using ProductKeys = std::set<std::string>;
 
 struct ProductRecord {
@@ -23,7 +23,7 @@ struct InstalledProducts {
 };
 
 /// Replaces the last component that is a version number, such as "1.2" or "v7", with "*".
-std::string make_product_key(std::string_view name);
+std::string make_name_pattern(std::string_view name);
 
 /// Returns no record if `fields` are malformed.
 std::vector<ProductRecord> parse_product_records(ByteSpan fields);

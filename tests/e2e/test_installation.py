@@ -193,3 +193,24 @@ def test_update_on_a_windows_file_system(network, router, windows_volume):
     else:
         assert "does not accept the symbolic link start" in report["error"]
         check_output(1)
+
+
+def test_small_edit_of_a_large_file_is_displaced(network, router, tmp_path):
+    world = os.urandom(4 << 20)
+    first = publish_files(network, "/game/1", {"bin/game": b"1", "world.sav": world})
+    second = publish_files(network, "/game/2", {"bin/game": b"2", "world.sav": world, "copy.sav": world})
+    fetch_tree(network, first, router, tmp_path / "game")
+    edited_world = SAVE + world[len(SAVE):]
+    for name in ("world.sav", "copy.sav"):
+        (tmp_path / "game" / name).write_bytes(edited_world)
+    displaced_paths = run_fetch(network, second, router, tmp_path / "game")["displaced"]
+    assert [Path(path).read_bytes() == edited_world for path in displaced_paths] == [True, True]
+
+
+@pytest.mark.parametrize("name_format", ["/game/dlc/{}/stable", "/game/dlc/{}"])
+def test_numbered_expansions_are_separate_products(network, router, tmp_path, name_format):
+    run_fetch(network, publish_files(network, "/game/1", {"game": b"g"}), router, tmp_path / "game")
+    for number in (1001, 1002):
+        content = publish_files(network, name_format.format(number), {f"{number}.pak": b"p", "license": b"l"})
+        run_fetch(network, content, router, tmp_path / "game")
+    assert set(read_files(tmp_path / "game")) == {"game", "1001.pak", "1002.pak", "license"}

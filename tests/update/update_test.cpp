@@ -275,13 +275,14 @@ TEST_F(TreeUpdateTest, BitThatFlipsInStagingIsNotInstalled) {
   }
 }
 
-TEST_F(TreeUpdateTest, RepairKeepsNoCopyOfALargeDamagedFile) {
+TEST_F(TreeUpdateTest, RepairDisplacesALargeDamagedFile) {
   const Snapshot snapshot = make_game(3 * kMegabyte);
   const Version version = publish_tree(snapshot);
   expect_installation(version, snapshot);
   disk.flip_bit("/games/output/data/pak", 0, testbed::DiskLayer::kPageCache);
   expect_installation(version, snapshot);
-  EXPECT_LT(disk.get_used_bytes(), 4 * kMegabyte);
+  EXPECT_EQ(disk.list_directory("/games/output.rankcast/displaced").value().size(), 1);
+  EXPECT_LT(disk.get_used_bytes(), 7 * kMegabyte);
 }
 
 TEST(ProductKeyTest, OnlyTheLastVersionNumberIsReplaced) {
@@ -292,7 +293,7 @@ TEST(ProductKeyTest, OnlyTheLastVersionNumberIsReplaced) {
                                           {"/game/4k-textures", "/game/4k-textures"},
                                           {"/game/dlc-2", "/game/dlc-2"},
                                           {"/game/v", "/game/v"}}) {
-    EXPECT_EQ(make_product_key(name), key);
+    EXPECT_EQ(make_name_pattern(name), key);
   }
 }
 
