@@ -6,7 +6,7 @@ namespace rankcast {
 namespace {
 
 constexpr std::string_view kClaimLabel = "rankcast address claim 1";
-constexpr std::string_view kWitnessLabel = "rankcast address witness 1";
+constexpr std::string_view kValidatorLabel = "rankcast address witness 1";
 
 void write_claim_fields(ByteWriter& writer, const AddressClaim& claim) {
   write_node_id(writer, claim.node_id);
@@ -40,9 +40,9 @@ void sign_claim(AddressClaim& claim, const Identity& identity) {
   claim.signer.signature = identity.sign_message(get_signed_claim_bytes(kClaimLabel, claim));
 }
 
-CertifiedSignature witness_claim(const AddressClaim& claim, const Identity& identity) {
+CertifiedSignature countersign_claim(const AddressClaim& claim, const Identity& identity) {
   return {identity.get_certificate_der(),
-          identity.sign_message(get_signed_claim_bytes(kWitnessLabel, claim))};
+          identity.sign_message(get_signed_claim_bytes(kValidatorLabel, claim))};
 }
 
 bool verify_announcement(const Announcement& announcement, const Identity& identity) {
@@ -50,11 +50,11 @@ bool verify_announcement(const Announcement& announcement, const Identity& ident
   const auto router =
       verify_certified_signature(claim.signer, get_signed_claim_bytes(kClaimLabel, claim), identity);
   if (!router || router->role != Role::kRouter) return false;
-  const auto witness = verify_certified_signature(announcement.witness,
-                                                  get_signed_claim_bytes(kWitnessLabel, claim), identity);
+  const auto validator = verify_certified_signature(announcement.validator,
+                                                    get_signed_claim_bytes(kValidatorLabel, claim), identity);
   // Self-enrolled nodes share one name, and each of them has the root key.
-  return witness && witness->role != Role::kPublisher &&
-         (witness->name != router->name || router->name == kSelfEnrolledName);
+  return validator && validator->role != Role::kPublisher &&
+         (validator->name != router->name || router->name == kSelfEnrolledName);
 }
 
 void write_socket_address(ByteWriter& writer, const SocketAddress& address) {

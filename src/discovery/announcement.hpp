@@ -26,15 +26,15 @@ struct AddressClaim {
 
 struct Announcement {
   AddressClaim claim;
-  CertifiedSignature witness;  ///< Another node, which has reached the router at the address.
-  Duration lifetime{};         ///< Not signed. Each node passes on what remains.
+  CertifiedSignature validator;  ///< Another node, which has reached the router at the address.
+  Duration lifetime{};           ///< Not signed. Each node passes on what remains.
 
   bool operator==(const Announcement&) const = default;
 };
 
 /// Sets `claim.signer`.
 void sign_claim(AddressClaim& claim, const Identity& identity);
-CertifiedSignature witness_claim(const AddressClaim& claim, const Identity& identity);
+CertifiedSignature countersign_claim(const AddressClaim& claim, const Identity& identity);
 
 /// Returns whether a router and another router or origin of the network of `identity` have signed it.
 bool verify_announcement(const Announcement& announcement, const Identity& identity);

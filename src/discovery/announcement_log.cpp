@@ -23,7 +23,7 @@ void AnnouncementLog::add_announcement(TimePoint now, const AnnouncementPointer&
   if (previous != nullptr) {
     const Announcement& known = previous->announcement->get_announcement();
     const Announcement& received = announcement->get_announcement();
-    if (received.claim == known.claim && received.witness == known.witness) return;
+    if (received.claim == known.claim && received.validator == known.validator) return;
     if (received.claim.sequence_number <= known.claim.sequence_number && previous->announcement->is_valid())
       return;
   }

@@ -10,7 +10,7 @@ constexpr Duration kMinClaimInterval = 1s;
 constexpr Duration kMaxClaimInterval = 30s;
 constexpr int kClaimCountBeforeWarning = 3;
 
-/// Forged challenges cannot fill the backlog of the face to the witness.
+/// Forged challenges cannot fill the backlog of the face to the validator.
 constexpr int kMaxProofsPerClaim = 16;
 
 }  // namespace
@@ -41,11 +41,12 @@ void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neigh
                            encode_discovery_message(BusyReport{announcer_id_}));
   }
 
-  // Only the witness withdraws the announcement after a crash of this router, so a lost witness is replaced.
+  // Only the validator withdraws the announcement after a crash of this router, so a lost validator is
+  // replaced.
   if (is_announced() && log_->find_entry(announcer_id_)->announcement->get_claim() == claim_) {
     unconfirmed_claim_count_ = 0;
     if (now < claim_time_ + (kAnnouncementLifetime / 2) &&
-        std::ranges::count(neighbors, *witness_face_id_) > 0)
+        std::ranges::count(neighbors, *validator_face_id_) > 0)
       return;
   }
   if (now < claim_time_ + std::clamp(unconfirmed_claim_count_ * kMinClaimInterval, kMinClaimInterval,
@@ -63,17 +64,17 @@ void Announcer::send_claim(TimePoint now, FaceId face_id) {
   ++claim_.sequence_number;
   sign_claim(claim_, *faces_->get_options().identity);
   announcer_id_ = claim_.get_announcer_id();
-  witness_face_id_ = face_id;
+  validator_face_id_ = face_id;
   remaining_proof_count_ = kMaxProofsPerClaim;
   claim_time_ = now;
   faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(claim_));
 }
 
 void Announcer::handle_challenge(const AddressChallenge& challenge) {
-  const FaceInfo* face = witness_face_id_ ? faces_->find_face(*witness_face_id_) : nullptr;
+  const FaceInfo* face = validator_face_id_ ? faces_->find_face(*validator_face_id_) : nullptr;
   if (face == nullptr || face->remote_node_id != challenge.sender_id || remaining_proof_count_ == 0) return;
   --remaining_proof_count_;
-  faces_->send_message(*witness_face_id_, MessageChannel::kDiscovery,
+  faces_->send_message(*validator_face_id_, MessageChannel::kDiscovery,
                        encode_discovery_message(AddressProof{challenge.nonce}));
 }
 

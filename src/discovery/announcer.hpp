@@ -29,7 +29,7 @@ class Announcer {
   const LoadMeter* load_meter_;
   AddressClaim claim_;
   AnnouncerId announcer_id_{};
-  std::optional<FaceId> witness_face_id_;
+  std::optional<FaceId> validator_face_id_;
   int unconfirmed_claim_count_ = 0;
   int remaining_proof_count_ = 0;
   TimePoint claim_time_ = TimePoint::min();

@@ -16,7 +16,7 @@ DiscoveryAgent::DiscoveryAgent(FaceTable& faces, RouterDiscovery* router)
     : faces_(&faces),
       router_(router),
       log_(router != nullptr ? &router->referral_table : nullptr),
-      witness_(faces, log_) {
+      validator_(faces, log_) {
   if (router != nullptr && router->options.public_address) announcer_.emplace(faces, log_, *router);
   faces.add_listener(*this);
 }
@@ -39,7 +39,7 @@ TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
     }
   }
   return std::min(
-      {announcement_time_, flood_time_, witness_.poll(now, sink), log_.remove_expired_entries(now)});
+      {announcement_time_, flood_time_, validator_.poll(now, sink), log_.remove_expired_entries(now)});
 }
 
 bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, uint64_t& sent_version) {
@@ -47,11 +47,11 @@ bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, uint64_t& sent_
     if (faces_->get_message_backlog(face_id) > kMaxFloodBacklogBytes) return false;
     sent_version = entry->version;
     if (entry->source_face_id == face_id || now >= entry->expiry_time) continue;
-    const auto& [claim, witness, lifetime] = entry->announcement->get_announcement();
+    const auto& [claim, validator, lifetime] = entry->announcement->get_announcement();
     if (entry->is_withdrawn()) {
       send_message(face_id, Withdrawal{claim.get_announcer_id(), claim.sequence_number});
     } else {
-      send_message(face_id, Announcement{claim, witness, entry->expiry_time - now});
+      send_message(face_id, Announcement{claim, validator, entry->expiry_time - now});
     }
   }
   return true;
@@ -65,12 +65,12 @@ void DiscoveryAgent::handle_face_up(TimePoint now, FaceId face_id) {
 }
 
 void DiscoveryAgent::handle_face_down(TimePoint now, FaceId face_id) {
-  if (sent_versions_.erase(face_id) > 0) witness_.handle_face_loss(now, face_id);
+  if (sent_versions_.erase(face_id) > 0) validator_.handle_face_loss(now, face_id);
 }
 
 void DiscoveryAgent::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
   if (!sent_versions_.contains(face_id)) return;
-  if (state == FaceState::kSilent) witness_.handle_face_loss(now, face_id);
+  if (state == FaceState::kSilent) validator_.handle_face_loss(now, face_id);
   flood_time_ = now;
   if (announcer_) announcement_time_ = now;
 }
@@ -93,9 +93,9 @@ void DiscoveryAgent::handle_message(TimePoint now, FaceId face_id, MessageChanne
   } else if (const auto* withdrawal = std::get_if<Withdrawal>(&*message)) {
     log_.add_withdrawal(now, *withdrawal, face_id);
   } else if (auto* claim = std::get_if<AddressClaim>(&*message)) {
-    witness_.handle_claim(now, face_id, std::move(*claim));
+    validator_.handle_claim(now, face_id, std::move(*claim));
   } else if (const auto* proof = std::get_if<AddressProof>(&*message)) {
-    witness_.handle_proof(now, face_id, *proof);
+    validator_.handle_proof(now, face_id, *proof);
   } else if (const auto* report = std::get_if<BusyReport>(&*message)) {
     handle_busy_report(now, face_id, *report);
   }

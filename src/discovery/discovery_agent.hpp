@@ -3,14 +3,14 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "discovery/address_witness.hpp"
+#include "discovery/address_validator.hpp"
 #include "discovery/announcer.hpp"
 
 namespace rankcast {
 
 class DiscoveryAgent final : private FaceListener {
  public:
-  /// Registers itself with `faces`. `router` is nullptr on an origin, which only witnesses and relays.
+  /// Registers itself with `faces`. `router` is nullptr on an origin, which only validates and relays.
   DiscoveryAgent(FaceTable& faces, RouterDiscovery* router);
 
   /// Returns false, and does nothing, unless `datagram` is an AddressChallenge.
@@ -38,7 +38,7 @@ class DiscoveryAgent final : private FaceListener {
   FaceTable* faces_;
   RouterDiscovery* router_;
   AnnouncementLog log_;
-  AddressWitness witness_;
+  AddressValidator validator_;
   std::optional<Announcer> announcer_;
   std::map<FaceId, uint64_t> sent_versions_;  ///< Of the log, for each face to a router or an origin.
   uint64_t flooded_version_ = 0;

@@ -22,7 +22,7 @@ void write_fields(ByteWriter& writer, const AddressProof& proof) { writer.write_
 
 void write_fields(ByteWriter& writer, const Announcement& announcement) {
   write_claim(writer, announcement.claim);
-  write_certified_signature(writer, announcement.witness);
+  write_certified_signature(writer, announcement.validator);
   writer.write_varint(announcement.lifetime / 1s);
 }
 

@@ -27,18 +27,18 @@ class ReferralTest : public testing::Test {
                        make_address(number),
                        {IpPrefix::from_ipv4(kClientIp, prefix_length)}};
     sign_claim(claim, *make_identity(number));
-    return {claim, witness_claim(claim, *witness), kAnnouncementLifetime};
+    return {claim, countersign_claim(claim, *validator), kAnnouncementLifetime};
   }
 
   AnnouncerId add_announcement(const Announcement& announcement) {
-    log.add_announcement(now, std::make_shared<CheckedAnnouncement>(announcement, witness), std::nullopt);
+    log.add_announcement(now, std::make_shared<CheckedAnnouncement>(announcement, validator), std::nullopt);
     return announcement.claim.get_announcer_id();
   }
 
   Referral refer_client() { return make_referral(now, router, IpAddress::from_ipv4(kClientIp), random); }
 
   TimePoint now{1000s};
-  IdentityPointer witness = make_identity(99);
+  IdentityPointer validator = make_identity(99);
   RouterDiscovery router{{.public_address = make_address(99)}, {2, 1e9}};
   AnnouncementLog log{&router.referral_table};
   Random random{1};
@@ -81,7 +81,7 @@ TEST_F(ReferralTest, NeedsTheSignaturesOfTwoDaemonsOfTheNetwork) {
   for (const IdentityPointer& other :
        {make_identity(2), make_identity(8, Role::kPublisher), make_identity(8, Role::kRouter, {{1}})}) {
     Announcement announcement = make_announcement(number++, 24);
-    announcement.witness = witness_claim(announcement.claim, *other);
+    announcement.validator = countersign_claim(announcement.claim, *other);
     add_announcement(announcement);
   }
   EXPECT_THAT(refer_client().routers, IsEmpty());

@@ -7,10 +7,10 @@
 
 namespace rankcast {
 
-class AddressWitness {
+class AddressValidator {
  public:
   /// Adds each confirmed claim to `log`.
-  AddressWitness(const FaceTable& faces, AnnouncementLog& log);
+  AddressValidator(const FaceTable& faces, AnnouncementLog& log);
 
   void handle_claim(TimePoint now, FaceId face_id, AddressClaim claim);
   void handle_proof(TimePoint now, FaceId face_id, const AddressProof& proof);

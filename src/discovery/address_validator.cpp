@@ -1,4 +1,4 @@
-#include "discovery/address_witness.hpp"
+#include "discovery/address_validator.hpp"
 
 namespace rankcast {
 namespace {
@@ -9,12 +9,12 @@ constexpr Duration kChallengeInterval = 250ms;
 
 }  // namespace
 
-AddressWitness::AddressWitness(const FaceTable& faces, AnnouncementLog& log)
+AddressValidator::AddressValidator(const FaceTable& faces, AnnouncementLog& log)
     : faces_(&faces),
       log_(&log),
       random_(compute_hmac(faces.get_options().random_seed, as_byte_span("address challenges"))) {}
 
-void AddressWitness::handle_claim(TimePoint now, FaceId face_id, AddressClaim claim) {
+void AddressValidator::handle_claim(TimePoint now, FaceId face_id, AddressClaim claim) {
   const FaceInfo& face = *faces_->find_face(face_id);
   if (face.remote_role != Role::kRouter || claim.node_id != face.remote_node_id) return;
   if (claim.address == face.path.remote) {
@@ -25,29 +25,29 @@ void AddressWitness::handle_claim(TimePoint now, FaceId face_id, AddressClaim cl
   }
 }
 
-void AddressWitness::handle_proof(TimePoint now, FaceId face_id, const AddressProof& proof) {
+void AddressValidator::handle_proof(TimePoint now, FaceId face_id, const AddressProof& proof) {
   const auto pending = pending_claims_.find(face_id);
   if (pending == pending_claims_.end() || pending->second.nonce != proof.nonce) return;
   confirm_claim(now, face_id, pending->second.claim);
   pending_claims_.erase(pending);
 }
 
-void AddressWitness::confirm_claim(TimePoint now, FaceId face_id, const AddressClaim& claim) {
+void AddressValidator::confirm_claim(TimePoint now, FaceId face_id, const AddressClaim& claim) {
   const IdentityPointer& identity = faces_->get_options().identity;
   const auto announcement = std::make_shared<const CheckedAnnouncement>(
-      Announcement{claim, witness_claim(claim, *identity), kAnnouncementLifetime}, identity);
+      Announcement{claim, countersign_claim(claim, *identity), kAnnouncementLifetime}, identity);
   if (!announcement->is_valid()) return;
   log_->add_announcement(now, announcement, std::nullopt);
   withdrawals_[face_id] = {claim.get_announcer_id(), claim.sequence_number};
 }
 
-void AddressWitness::handle_face_loss(TimePoint now, FaceId face_id) {
+void AddressValidator::handle_face_loss(TimePoint now, FaceId face_id) {
   pending_claims_.erase(face_id);
   if (const auto withdrawal = withdrawals_.extract(face_id))
     log_->add_withdrawal(now, withdrawal.mapped(), std::nullopt);
 }
 
-TimePoint AddressWitness::poll(TimePoint now, DatagramSink& sink) {
+TimePoint AddressValidator::poll(TimePoint now, DatagramSink& sink) {
   std::erase_if(pending_claims_, [&](const auto& item) {
     return item.second.remaining_challenge_count == 0 && now >= item.second.challenge_time;
   });
