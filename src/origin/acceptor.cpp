@@ -50,7 +50,7 @@ void Acceptor::handle_request(const std::string& name, const VoteRequest& reques
   if (std::holds_alternative<PrepareRequest>(request)) {
     grant.stored_content_ids = delegate_->list_stored_contents(name);
     grant.stored_content_ids.resize(std::min(grant.stored_content_ids.size(), kMaxStoredContentIds));
-    grant.channel_names = routing_->get_catalog().list_channels(name);
+    grant.channel_names = delegate_->list_channels(name);
     grant.channel_names.resize(std::min(grant.channel_names.size(), kMaxReportedChannels));
   }
   // The wait also makes the answer to a prepare show every vote that was accepted before it.

@@ -17,6 +17,9 @@ class AcceptorDelegate {
 
   /// See VoteResult::stored_content_ids.
   [[nodiscard]] virtual std::vector<ContentId> list_stored_contents(const std::string& name) const = 0;
+
+  /// See VoteResult::channel_names.
+  [[nodiscard]] virtual std::vector<std::string> list_channels(const std::string& target_name) const = 0;
 };
 
 class Acceptor {

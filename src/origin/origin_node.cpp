@@ -87,6 +87,12 @@ class OriginNode::Implementation final : public RoutingDelegate,
     }
   }
 
+  [[nodiscard]] std::vector<std::string> list_channels(const std::string& target_name) const override {
+    std::vector<std::string> names = routing_.get_catalog().list_channels(target_name);
+    std::ranges::move(switches_.list_channels(target_name), std::back_inserter(names));
+    return names;
+  }
+
   void handle_vote_answer(const CatalogAnswer& answer) override { escrow_.handle_answer(answer); }
 
   void store_record(const RecordPointer& record) override {

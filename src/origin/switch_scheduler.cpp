@@ -65,4 +65,12 @@ RecordPointer SwitchScheduler::find_switch(const std::string& channel_name) cons
   return found == switches_.end() ? nullptr : found->second;
 }
 
+std::vector<std::string> SwitchScheduler::list_channels(const std::string& target_name) const {
+  std::vector<std::string> names;
+  for (const auto& [name, record] : switches_) {
+    if (record->get_channel_pointer()->target.name == target_name) names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace rankcast

@@ -23,6 +23,9 @@ class SwitchScheduler {
   /// Returns nullptr if the channel has no switch.
   [[nodiscard]] RecordPointer find_switch(const std::string& channel_name) const;
 
+  /// Returns the channels that have a switch to `target_name`.
+  [[nodiscard]] std::vector<std::string> list_channels(const std::string& target_name) const;
+
  private:
   [[nodiscard]] bool is_due(const RecordPointer& record) const;
 

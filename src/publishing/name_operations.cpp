@@ -4,6 +4,7 @@
 
 #include "base/timestamp.hpp"
 #include "io/system.hpp"
+#include "publishing/channel_operations.hpp"
 #include "publishing/content_aliases.hpp"
 #include "publishing/embargo_dependencies.hpp"
 
@@ -53,16 +54,33 @@ bool does_channel_resolve_to(const PublisherContext& context, const std::string&
   }
 }
 
+void warn_of_cancelled_switch(const PublisherContext& context, const std::string& channel_name,
+                              const std::string& target_name) {
+  try {
+    const ChannelChange change = list_channel_history(context.copy_without_handlers(), channel_name).back();
+    if (!change.is_scheduled || change.target->name != target_name) return;
+  } catch (const CommandError& /*error*/) {
+    return;  // A missing warning must not prevent the withdrawal.
+  }
+  context.handle_warning(
+      fmt::format("this cancels the switch of {}; run `rankcast channel set --at-release` for the next build",
+                  channel_name));
+}
+
 /// A channel is live if its target is public. Breaking any other one only needs a warning.
 void check_broken_channels(const PublisherContext& context, const ContentReference& reference,
                            const RecordSet& records, std::set<std::string> channel_names,
                            LiveChannelPolicy policy) {
+  const auto manifest = records.find_manifest(reference);
+  if (manifest && manifest->is_embargoed()) {
+    for (const std::string& channel_name : channel_names)
+      warn_of_cancelled_switch(context, channel_name, reference.name);
+  }
   std::erase_if(channel_names, [&](const std::string& channel_name) {
     return !does_channel_resolve_to(context, channel_name, reference, records);
   });
   if (channel_names.empty()) return;
   const std::string names = fmt::to_string(fmt::join(channel_names, ", "));
-  const auto manifest = records.find_manifest(reference);
   if (policy == LiveChannelPolicy::kRefuse && manifest && !manifest->is_embargoed()) {
     throw CommandError(
         {ErrorCode::kConflict,

@@ -83,7 +83,7 @@ struct VoteResult {
   std::vector<ContentId> stored_content_ids;
   std::optional<SealedKey> sealed_key;  ///< In the grant of a KeyRequest.
 
-  /// In the grant of a prepare: the channels that point to the name, as far as the origin knows.
+  /// In the grant of a prepare: the known channels that point to the name, or will switch to it.
   std::vector<std::string> channel_names;
   bool operator==(const VoteResult&) const = default;
 };

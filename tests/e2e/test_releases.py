@@ -285,3 +285,13 @@ def test_live_channel_switches_at_the_release_time(studio):
     studio.change_name("unpublish", CHANNEL)
     assert list_channel_history(studio) == [*history, (3, second.name, False), (4, None, False)]
     assert json.loads(studio.change_name("embargoes", "--json").stdout) == {"publications": []}
+
+
+def test_unpublish_names_the_switch_that_it_cancels(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    studio.change_name("channel", "set", CHANNEL, first.name)
+    studio.change_name("channel", "set", CHANNEL, second.name, "--at-release")
+    studio.change_name("channel", "set", "/game/next", second.name)
+    warnings = studio.network.run_unpublish(second).stderr
+    assert f"cancels the switch of {CHANNEL}" in warnings and "switch of /game/next" not in warnings
+    assert list_channel_history(studio)[-1] == (2, first.name, False)

@@ -145,6 +145,8 @@ def test_runbook(network, routers):
     assert "into 3 routers" in runbook.run_step("Warm")
     assert fetch_channel("/cilverne/starfall/next", "--preload") == old_bytes
     runbook.run_step("Go live")
+    run_rankcast("channel", "wait", LIVE_CHANNEL, "--after", 2, "--via", routers["edge-1"].address, "--trust",
+                 network.keys.public_key)
     assert fetch_channel(LIVE_CHANNEL) == fetch_channel(LIVE_CHANNEL) == new_bytes
     assert re.search(r"3 of 3 routers are warm.*\ncompleted +1 ", runbook.run_step("Watch"), re.DOTALL)
     assert re.search(r"parent.*\nok\n$", runbook.run_step("Diagnose a slow region"), re.DOTALL)
