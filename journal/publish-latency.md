@@ -1,0 +1,21 @@
+# The latency of a small publish
+
+**Problem.** The vote and the node identities had slowed a publish of 1 kB from 25 to over 100 ms. The goal was 50.
+Figures are medians of `bench/publish/latency_benchmark.py`, in ms, for the whole command with local origins.
+
+| 3 alternating runs on an idle virtual machine | 2 origins | 4 origins |
+|---|---|---|
+| Release `3e2d03f` | 86 to 96 | 109 to 125 |
+| **An origin does not [moderate its input](wake-ups.md) for 50 ms after a publisher's request** | 62 to 71 | 77 to 90 |
+
+A publish is a chain of about 20 messages and disk completions, and each could wait 3 ms. On a second machine the same change
+gives 38 to 43 ms with 2 origins, so the goal holds only there.
+
+| Further option, on the second machine | Result | Verdict |
+|---|---|---|
+| Skip the second accept round if the holders are a majority | One of four rounds, with at most 3 origins; not measured alone | Rejected. With 3 origins it changes which of them hold an abandoned vote, and the tests of that recovery no longer reach their state |
+| Remember verified signatures; an origin verifies 26 per publish, and half are repeats | 35 to 37 | Rejected: a cache in the check of signatures, for 4 ms |
+| Stores on tmpfs, as the limit of any change to the store | 27 to 29 | Each record needs two synced copies and a marker |
+
+The rest is flat. Of 60 ms under the profiler, loading the program takes 8, OpenSSL's start and the identity 9, the handshakes 10,
+three records and the content 15, and the votes' signatures most of the remainder.

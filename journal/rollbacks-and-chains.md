@@ -1,0 +1,55 @@
+# Rollbacks, skipped versions and fixed builds
+
+**Problem.** Only the update from a `--base` had a delta. A rollback of 0 A.D. downloaded 1,396 MB although its update was 133, and a console
+that had skipped a version of Wesnoth downloaded 55 MB where xdelta3 needs 17. [performance.md](../docs/performance.md#release-night) has the present sizes.
+
+## Rollbacks
+
+| Option, compared on paper | Verdict |
+|---|---|
+| The console keeps the files that it replaces | Doubles its disk space, and does not help a fresh installation |
+| The studio publishes the old files again, with the new version as `--base` | The smallest delta, but a publish in the middle of the incident |
+| The delta back is a section of the new version | It is lost with the unpublish of that version, which is the reason for the rollback |
+| **The delta back is a content of its own, named under the base by a hash of the new version** | Survives that unpublish. It costs a lookup, and the publisher's time for a second delta |
+
+Its name and key follow from the new version's index, so the delta of a build under embargo can be public. The price is that a copied
+installation, which has no index, cannot find it.
+
+## Chains
+
+| Option | Verdict |
+|---|---|
+| A direct delta from every earlier version | Every publish pays for every major update again: a fix of 1 kB stores 150 MB for warzone, and takes 72 CPU s |
+| Install each version in turn | Writes every changed file once per version |
+| **Resolve each copy of the last delta through the earlier deltas** | Writes only the final files. The download is the sum of the deltas that are still used |
+
+The first option is used for one case: a fixed build inherits the public bases of a base under embargo, because no console can have installed that base.
+
+The first spool kept the delta of a piece whole, so each short copy parsed all of it. That took half of the CPU time of a chain; it is now spooled in blocks.
+
+## Still without a delta
+
+Each of these downloaded 5.1 to 6.1 MB of a 6 MB file in which every 20,000th byte changes. [updates.md](../docs/updates.md#skipped-versions-and-rollbacks) says how to avoid them.
+
+- A rollback by two public versions. The console would need the name of the version between, which no content has.
+- A chain through an unpublished version, whose delta must not be served any more.
+- A rollback to a plain file, which has no index to plan with, and one of a copied installation.
+
+## The roofline of applying a delta
+
+The goal was 300 MB of the version per CPU second. The whole process counts, so the delta's own decoding is a small part.
+
+| Cost, measured alone | pak: 521 MB in one file | widelands: 501 MB in 22,002 files |
+|---|---|---|
+| SHA-256 of the old and of the new bytes, at 1.34 GB/s | 0.78 s | 0.75 s |
+| `cp -r` from the page cache | 0.29 s | 1.15 s |
+| Roofline if every file changes | 490 MB/s | 260 MB/s |
+
+| MB per CPU second, 3 alternating runs (pak: 8) on a busy machine | firefox | kart | warzone | widelands | pak |
+|---|---|---|---|---|---|
+| Release `3e2d03f` | 312 to 356 | 325 to 408 | 292 to 298 | 230 to 252 | 281 to 349 |
+| With chains, the read-back and the logged commit | 306 to 344 | 281 to 413 | 279 to 303 | 172 to 185 | 155 to 349 |
+
+So nothing was gained, and many small files became slower. In the profile of widelands, the kernel takes 55%, and 20% of the total is in calls for a file's status;
+SHA-256 takes 18%, and zstd 2%. Warzone also receives 150 MB from the network. Two changes remain untried: paths relative to a directory's
+descriptor, and hashing two pieces at once, as routers do.
