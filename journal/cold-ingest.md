@@ -45,3 +45,6 @@ which one had just been written. Such a load cannot use the store buffer, so it 
 The second profile showed no gain in rate: 4.8 Gbit/s, against 3.2 to 9.3 in four runs before. The prefault threads then used 10 s of CPU time, probably
 because the host had reclaimed the guest's free memory. Reception, GMAC and decoding are still on worker 0, and one of the two origins was nearly
 as busy, so both need more threads for the goal.
+
+Alternating runs on the same machine gave 9.1 (8.6-9.2) Gbit/s against 7.1 (7.0-7.1) for `a41a3bf`, three each. The new build also has the later
+changes of the transmit path. Three more runs of it alone, just before, gave 4.7 to 8.6.
