@@ -1,6 +1,6 @@
 # The fair rate of a crowd
 
-Figures are simulated unless they say "measured". [congestion-control.md](../docs/congestion-control.md#crowds) describes the result.
+Figures are simulated unless they say "measured". [bottleneck-probes.md](bottleneck-probes.md) describes what replaced it.
 
 ## Problem
 
