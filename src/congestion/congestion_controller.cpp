@@ -25,8 +25,8 @@ constexpr double kMinInitialRatePps = 200;
 constexpr double kMaxInitialRatePps = 3000;
 
 // The growth of the rate per round trip in start-up, on an idle path and on a busy one.
-constexpr double kMaxStartupGain = 6.2;
-constexpr double kBusyStartupGain = 1.6;
+constexpr double kMaxStartupGain = 5.8;
+constexpr double kBusyStartupGain = 1.8;
 
 // How far the pacing rate may exceed the link rate, with a queue and without one.
 constexpr double kLinkRateMargin = 0.01;
@@ -100,13 +100,11 @@ class ProbingController final : public CongestionController {
     return model_.rate_pps * (1 - get_loss_rate());
   }
   [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
-  [[nodiscard]] bool is_policed() const override {
-    return model_.is_loss_limited && model_.peak_queue_delay_s < model_.get_target_delay_s();
-  }
+  [[nodiscard]] bool is_policed() const override { return model_.is_loss_limited && model_.is_queue_empty(); }
   [[nodiscard]] bool shares_losses() const override {
     // A constant share of a common policer looks like a private one.
-    const bool is_near_hint = model_.hint_pps > 0 && 2 * model_.get_goodput_pps() > model_.hint_pps;
-    return model_.is_loss_limited && (is_near_hint || !policer_.is_private());
+    const bool is_near_hint = 2 * model_.get_goodput_pps() > model_.hint_pps;
+    return model_.is_loss_limited && model_.hint_pps > 0 && (is_near_hint || !policer_.is_private());
   }
   [[nodiscard]] bool is_in_startup() const override { return model_.is_in_startup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }

@@ -20,10 +20,10 @@ constexpr double kMaxLinkRateGain = 3;
 constexpr double kLossBoostWindows = 3.5;
 
 /// In standard errors. Noise alone must not lower the rate for long.
-constexpr double kNoiseAllowance = 0.3;
+constexpr double kNoiseAllowance = 0.25;
 
 // The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
-constexpr double kHintIncreaseGain = 0.5;
+constexpr double kHintIncreaseGain = 0.6;
 constexpr double kHintDecreaseGain = 3;
 constexpr double kDecreaseMargin = 0.6;
 constexpr double kPairDivisor = 2;
