@@ -165,9 +165,11 @@ def test_tree_update_over_lossy_links_keeps_the_files_of_the_user(target, networ
             == {SAVE + name.encode() for name in names_in_the_way})
     assert count_received_bytes(report) < len(assets) / 2
 
-    (output_path / "assets.pak").write_bytes(b"inserted" + assets[:-6] + b"damage")
-    displaced_path, = target.run_fetch(network, first, lossy_links, output_path)["displaced"]
-    assert target.convert_to_host_path(displaced_path).read_bytes() == user_files.pop("dropped.sav")
+    modified_assets = b"inserted" + assets[:-6] + b"damage"
+    (output_path / "assets.pak").write_bytes(modified_assets)
+    report = target.run_fetch(network, first, lossy_links, output_path)
+    assert (sorted(target.convert_to_host_path(path).read_bytes() for path in report["displaced"])
+            == sorted([user_files.pop("dropped.sav"), modified_assets]))
     assert read_files(output_path) == first_files | user_files
 
 
