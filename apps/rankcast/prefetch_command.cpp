@@ -85,9 +85,12 @@ void run_prefetch(const PrefetchArguments& arguments) {
       .name = to_string(get_or_throw(parse_content_reference(arguments.name))),
       .timeout = arguments.timeout};
   const ProgressStyle progress_style = arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style();
-  nlohmann::json report = arguments.warms_all_routers
-                              ? prefetch_into_all_routers(options, arguments.inventory_path, progress_style)
-                              : nlohmann::json{{"size_bytes", drive_prefetch(options, progress_style)}};
+  nlohmann::json report;
+  if (arguments.warms_all_routers) {
+    report = prefetch_into_all_routers(options, arguments.inventory_path, progress_style);
+  } else {
+    report["size_bytes"] = drive_prefetch(options, progress_style);
+  }
   const Duration elapsed_time = get_current_time() - start_time;
   const std::string router = options.router_address.to_string();
   if (arguments.prints_json) {

@@ -33,15 +33,15 @@ class RestrictedFileSystem final : public FileSystem {
                 !restrictions.isolated_directory && !restrictions.refuses_renames_between_directories};
   }
   std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
-  Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
-  Result<> create_directories(const std::filesystem::path& path) override;
+  Result<std::vector<std::string>> list_directory(const std::filesystem::path& directory) override;
+  Result<> create_directories(const std::filesystem::path& directory) override;
   Result<> rename_file(const std::filesystem::path& source,
                        const std::filesystem::path& destination) override;
   Result<bool> rename_without_replacing(const std::filesystem::path& source,
                                         const std::filesystem::path& destination) override;
-  Result<> remove_empty_directory(const std::filesystem::path& path) override;
+  Result<> remove_empty_directory(const std::filesystem::path& directory) override;
   Result<> remove_file(const std::filesystem::path& path) override;
-  Result<> sync_directory(const std::filesystem::path& path) override;
+  Result<> sync_directory(const std::filesystem::path& directory) override;
 
   /// Returns the spelling of `path` in the base.
   [[nodiscard]] std::filesystem::path resolve_path(const std::filesystem::path& path) const;

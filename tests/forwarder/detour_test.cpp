@@ -113,6 +113,7 @@ TEST_F(DetourTest, MemberWithoutAnUplinkFetchesItsShareThroughItsPeers) {
 TEST_F(DetourTest, MemberWaitsForAnOwnerWhoseUplinkIsSaturated) {
   const auto ring = add_ring(3, {add_router({{add_origin(60)}}).host, make_symmetric_link(8, 20ms)});
   std::vector<ProbeNode*> probes;
+  probes.reserve(ring.size());
   for (const TestRouter* router : ring) probes.push_back(&add_probe(*router));
   std::vector<const ProbeNode::Request*> requests;
   for (GenerationIndex index = 0; index < 60; ++index) {

@@ -2,6 +2,7 @@
 #include "rankcast/publish.hpp"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include "io/temporary_directory.hpp"
 #include "publishing/content_aliases.hpp"
