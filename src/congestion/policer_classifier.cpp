@@ -27,10 +27,9 @@ void PolicerClassifier::add_sample(const PathSample& sample, const PathModel& mo
   max_rate_pps_ = std::max(max_rate_pps_, rate_pps - noise_pps);
 }
 
-bool PolicerClassifier::is_shared() const {
-  return max_rate_pps_ > (1 + kMaxPrivateVariation) * min_rate_pps_;
+bool PolicerClassifier::is_private() const {
+  return interval_count_ >= kMinPrivateIntervals &&
+         max_rate_pps_ <= (1 + kMaxPrivateVariation) * min_rate_pps_;
 }
-
-bool PolicerClassifier::is_private() const { return interval_count_ >= kMinPrivateIntervals && !is_shared(); }
 
 }  // namespace rankcast

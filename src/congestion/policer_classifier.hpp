@@ -11,7 +11,6 @@ class PolicerClassifier {
  public:
   void add_sample(const PathSample& sample, const PathModel& model);
 
-  [[nodiscard]] bool is_shared() const;
   [[nodiscard]] bool is_private() const;
 
  private:
