@@ -23,6 +23,9 @@ Status get_call_status(const std::function<void()>& call) {
 
 class PublishLibraryTest : public testing::Test {
  public:
+  /// As in the programs, the logger exists before the first thread that uses it.
+  static void SetUpTestSuite() { spdlog::default_logger(); }
+
   [[nodiscard]] std::filesystem::path write_file(const std::string& name, std::string_view file_text) const {
     std::filesystem::create_directories((directory / name).parent_path());
     EXPECT_TRUE(create_text_file(directory / name, file_text, std::filesystem::perms::owner_read));
