@@ -88,7 +88,8 @@ def measure_case(case: Case, arguments: argparse.Namespace) -> Outcome:
         scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
         scenario_path.write_text(case.scenario)
         options = ["--payload", "omitted", "--threads", "1"] if arguments.back_end == "simulate" else []
-        subprocess.run([arguments.testbed, arguments.back_end, scenario_path, "--report", report_path, *options],
+        subprocess.run([arguments.testbed, arguments.back_end, scenario_path, "--report", report_path,
+                        *options],
                        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, check=False)
         report = json.loads(report_path.read_text())
     ingress_bytes = sum(node["bytes_received_from_other_groups"] for node in report["nodes"]
