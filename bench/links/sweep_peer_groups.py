@@ -54,14 +54,16 @@ def generate_case(seed: int) -> Case:
     uplink_mbps = CONSOLE_MBPS * generator.uniform(1.5, 3) / edge_count
     fault_names = generator.choices(list(FAULT_ACTIONS), k=generator.choice([0, 1, 1, 1, 2]))
     faults = [f'{{{FAULT_ACTIONS[name]}, group = "edge", indices = [{generator.randrange(edge_count)}], '
-              f'at_s = {30 * index + generator.uniform(10, 30):.1f}, duration_s = {generator.uniform(2, 10):.1f}}}'
+              f'at_s = {30 * index + generator.uniform(10, 30):.1f}, '
+              f'duration_s = {generator.uniform(2, 10):.1f}}}'
               for index, name in enumerate(fault_names)]
     scenario = f"""schema_version = 1
 seed = {seed}
 run.timeout_s = 600
 node_groups = [
   {{name = "origin", role = "origin", count = 2}}, {{name = "core", role = "router", count = 1}},
-  {{name = "edge", role = "router", count = {edge_count}, cache_mib = {int(CONTENT_BYTES * cache_fraction) >> 20}}}]
+  {{name = "edge", role = "router", count = {edge_count}, \
+cache_mib = {int(CONTENT_BYTES * cache_fraction) >> 20}}}]
 links = [
   {{downstream = "core", upstream = "origin", link_class = "transit", degree = 2}},
   {{downstream = "edge", upstream = "core", link_class = "uplink"}},
@@ -70,7 +72,8 @@ content = [{{name = "patch", size_bytes = {CONTENT_BYTES}}}]
 faults = [{", ".join(faults)}]
 [link_classes]
 transit = {{downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 30}}
-uplink = {{downlink_mbps = {uplink_mbps:.1f}, uplink_mbps = {uplink_mbps:.1f}, rtt_ms = 20, loss_rate = 0.002}}
+uplink = {{downlink_mbps = {uplink_mbps:.1f}, uplink_mbps = {uplink_mbps:.1f}, \
+rtt_ms = 20, loss_rate = 0.002}}
 peering = {{downlink_mbps = 2000, uplink_mbps = 2000, rtt_ms = 4}}
 fibre = {{downlink_mbps = {CONSOLE_MBPS}, uplink_mbps = 20, rtt_ms = 15, loss_rate = 0.02}}
 [[client_groups]]
