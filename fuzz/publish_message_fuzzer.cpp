@@ -1,4 +1,4 @@
-#include "upload/publish_messages.hpp"
+#include "origin_protocol/publish_messages.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto message = rankcast::parse_publish_message({data, size})) {

@@ -7,5 +7,5 @@ target_link_libraries(
           rankcast_cli
           rankcast_library
           rankcast_daemon
-          rankcast_publishing
+          rankcast_studio_operations
 )

@@ -12,7 +12,7 @@
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 #include "library/router_cache.hpp"
-#include "publisher/listing_node.hpp"
+#include "origin_client/listing_node.hpp"
 
 namespace rankcast {
 namespace {

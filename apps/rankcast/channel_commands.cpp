@@ -1,7 +1,7 @@
 // rankcast channel set and rankcast channel history
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
-#include "publishing/channel_operations.hpp"
+#include "studio_operations/channel_operations.hpp"
 
 namespace rankcast {
 namespace {

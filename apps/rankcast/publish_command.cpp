@@ -5,7 +5,7 @@
 #include "cli/output.hpp"
 #include "config/units.hpp"
 #include "io/signal_receiver.hpp"
-#include "publishing/version_publish.hpp"
+#include "studio_operations/version_publish.hpp"
 
 namespace rankcast {
 namespace {

@@ -6,8 +6,8 @@
 #include "apps/rankcast/command.hpp"
 #include "base/timestamp.hpp"
 #include "io/system.hpp"
-#include "publisher/store_request_node.hpp"
-#include "publishing/publisher_context.hpp"
+#include "origin_client/store_request_node.hpp"
+#include "studio_operations/publisher_context.hpp"
 #include "tree/tree_index.hpp"
 
 namespace rankcast {

@@ -2,7 +2,7 @@
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/output.hpp"
 #include "config/units.hpp"
-#include "publishing/name_operations.hpp"
+#include "studio_operations/name_operations.hpp"
 
 namespace rankcast {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "publishing/output_fetcher.hpp"
+#include "studio_operations/output_fetcher.hpp"
 
 namespace rankcast {
 

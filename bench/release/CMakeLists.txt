@@ -1,1 +1,1 @@
-rankcast_add_benchmark(release rankcast_origin rankcast_publisher rankcast_forwarder rankcast_client rankcast_network rankcast_testbed_disk CLI11::CLI11)
+rankcast_add_benchmark(release rankcast_origin rankcast_origin_client rankcast_forwarder rankcast_client rankcast_network rankcast_testbed_disk CLI11::CLI11)

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "upload/publish_messages.hpp"
+#include "origin_protocol/publish_messages.hpp"
 
 namespace rankcast {
 

@@ -1,7 +1,7 @@
 // The Executor queues of an origin. Each kind of work has its own, so that an fsync never delays a read.
 #pragma once
 
-#include "upload/generation_server.hpp"
+#include "origin_protocol/generation_server.hpp"
 
 namespace rankcast {
 

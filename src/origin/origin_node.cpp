@@ -7,8 +7,8 @@
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
 #include "origin/scrubber.hpp"
+#include "origin_protocol/generation_server.hpp"
 #include "rollout/survey_relay.hpp"
-#include "upload/generation_server.hpp"
 
 namespace rankcast {
 namespace {

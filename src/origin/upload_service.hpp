@@ -6,7 +6,7 @@
 #include "origin/origin_options.hpp"
 #include "origin/replicator.hpp"
 #include "origin/transfer_manager.hpp"
-#include "upload/publish_messages.hpp"
+#include "origin_protocol/publish_messages.hpp"
 
 namespace rankcast {
 

@@ -1,5 +1,5 @@
 rankcast_add_library(
   simulator
   rankcast_network rankcast_testbed_disk rankcast_testbed_import rankcast_testbed_report rankcast_testbed_workload
-  rankcast_baselines rankcast_client rankcast_forwarder rankcast_origin rankcast_publisher
+  rankcast_baselines rankcast_client rankcast_forwarder rankcast_origin rankcast_origin_client
 )

@@ -1,7 +1,7 @@
 // The process that publishes one object after time 0, on a host of its own.
 #pragma once
 
-#include "publisher/publisher_node.hpp"
+#include "origin_client/publisher_node.hpp"
 #include "testbed/simulator/simulated_process.hpp"
 
 namespace rankcast::testbed {

@@ -1,1 +1,1 @@
-rankcast_add_test(library rankcast_library rankcast_publish_library rankcast_origin rankcast_testbed_import)
+rankcast_add_test(library rankcast_library rankcast_studio_api rankcast_origin rankcast_testbed_import)

@@ -5,8 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "io/temporary_directory.hpp"
-#include "publishing/content_aliases.hpp"
 #include "rankcast/publish.h"
+#include "studio_operations/content_aliases.hpp"
 #include "tests/library/loopback_origin.hpp"
 
 namespace rankcast::studio {
@@ -19,6 +19,10 @@ Status get_call_status(const std::function<void()>& call) {
   } catch (const Exception& error) {
     return error.get_status();
   }
+}
+
+Status get_publish_status(const Publisher& publisher, const Request& request) {
+  return get_call_status([&] { publisher.publish_version(request); });
 }
 
 class PublishLibraryTest : public testing::Test {
@@ -155,11 +159,9 @@ TEST_F(PublishLibraryTest, ListsAnEmbargoAndSwitchesTheChannelAtItsRelease) {
 
 TEST_F(PublishLibraryTest, ErrorsHaveTheExitCodesOfTheCommands) {
   publisher.publish_version({write_file("plain", "text"), "/file"});
-  EXPECT_EQ(get_call_status([&] { publisher.publish_version({write_file("other", "other"), "/file"}); }),
-            Status::kMismatch);
-  EXPECT_EQ(get_call_status([&] { publisher.publish_version({directory / "missing", "/new"}); }),
-            Status::kIoError);
-  EXPECT_EQ(get_call_status([&] { publisher.publish_version({directory / "plain", "/new", {}, false, 20}); }),
+  EXPECT_EQ(get_publish_status(publisher, {write_file("other", "other"), "/file"}), Status::kMismatch);
+  EXPECT_EQ(get_publish_status(publisher, {directory / "missing", "/new"}), Status::kIoError);
+  EXPECT_EQ(get_publish_status(publisher, {directory / "plain", "/new", {}, false, 20}),
             Status::kInvalidArgument);
   EXPECT_EQ(get_call_status([&] { publisher.set_channel("/channel", "/missing"); }), Status::kNotFound);
   EXPECT_EQ(get_call_status([&] { publisher.unpublish_name("no slash"); }), Status::kInvalidArgument);
@@ -172,8 +174,7 @@ TEST_F(PublishLibraryTest, ProgressCallbackCancelsACall) {
       UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
   options.origins[1] = silent_socket.get_local_address().to_string();
   options.on_progress = [](const Progress& /*progress*/) { return false; };
-  EXPECT_EQ(get_call_status([&] { Publisher(options).publish_version({write_version("one"), "/game/1"}); }),
-            Status::kCancelled);
+  EXPECT_EQ(get_publish_status(Publisher(options), {write_version("one"), "/game/1"}), Status::kCancelled);
   options.origins.erase(options.origins.begin());
   EXPECT_EQ(get_call_status([&] { Publisher(options).unpublish_name("/game/1"); }), Status::kCancelled);
 }

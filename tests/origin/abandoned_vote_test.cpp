@@ -1,7 +1,7 @@
 // A publisher stops during its vote, and the origins then lose copies of its content.
 #include <numeric>
 
-#include "publisher/listing_node.hpp"
+#include "origin_client/listing_node.hpp"
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 

@@ -1,7 +1,7 @@
 // A router that tells its own client that a published name is not found, or omits it from a listing. All
 // signatures are real.
 #include "client/fetch_node.hpp"
-#include "publisher/listing_node.hpp"
+#include "origin_client/listing_node.hpp"
 #include "routing/answer_signatures.hpp"
 #include "routing/denial_proof.hpp"
 #include "routing/directory_messages.hpp"

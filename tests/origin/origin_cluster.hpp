@@ -8,9 +8,9 @@
 #include "base/random.hpp"
 #include "forwarder/router.hpp"
 #include "origin/origin_node.hpp"
-#include "publisher/name_change_node.hpp"
-#include "publisher/publisher_node.hpp"
-#include "publisher/store_request_node.hpp"
+#include "origin_client/name_change_node.hpp"
+#include "origin_client/publisher_node.hpp"
+#include "origin_client/store_request_node.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
 

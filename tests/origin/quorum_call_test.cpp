@@ -1,4 +1,4 @@
-#include "publisher/quorum_call.hpp"
+#include "origin_client/quorum_call.hpp"
 
 #include "tests/origin/origin_cluster.hpp"
 

@@ -1,0 +1,69 @@
+#include "origin_client/listing_node.hpp"
+
+#include <fmt/ranges.h>
+
+#include "routing/name_lister.hpp"
+#include "routing/resolver.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr Duration kTcpFallbackDelay = 300ms;
+
+}  // namespace
+
+ListingNode::ListingNode(ListingOptions options) : options_(std::move(options)), faces_(options_.faces) {
+  open_faces(TransportProtocol::kUdp);
+  const auto store_result = [this](TimePoint /*now*/, Result<std::vector<PublicationInfo>> result) {
+    result_ = std::move(result);
+  };
+  if (const auto* reference = std::get_if<ContentReference>(&options_.query)) {
+    auto resolver = std::make_unique<Resolver>(faces_, options_.trust_store);
+    resolver->describe_name(*reference, store_result);
+    client_ = std::move(resolver);
+  } else {
+    auto lister = std::make_unique<NameLister>(faces_, options_.trust_store);
+    lister->list_names(std::get<std::string>(options_.query), store_result);
+    client_ = std::move(lister);
+  }
+}
+
+TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
+  if (result_) return faces_.poll(now, sink);
+  start_time_ = std::min(start_time_, now);
+  TimePoint deadline = start_time_ + options_.timeout;
+  if (now < start_time_ + kTcpFallbackDelay) {
+    deadline = std::min(deadline, start_time_ + kTcpFallbackDelay);
+  } else if (options_.faces.role == Role::kClient && face_ids_.size() == options_.endpoints.size()) {
+    // A TCP session is anonymous, so it would give a publisher an incomplete listing.
+    open_faces(TransportProtocol::kTcp);
+  }
+  const TimePoint client_deadline = client_->poll(now);
+  if (!result_ && now >= start_time_ + options_.timeout) {
+    result_ = make_error(client_->get_timeout_error_code(), "no answer within {:g} s (--timeout)\n  {}",
+                         to_seconds(options_.timeout), fmt::join(describe_paths(), "\n  "));
+  }
+  if (result_) faces_.close_all_faces();
+  return std::min({deadline, client_deadline, faces_.poll(now, sink)});
+}
+
+void ListingNode::open_faces(TransportProtocol protocol) {
+  for (const OriginEndpoint& endpoint : options_.endpoints)
+    face_ids_.push_back(faces_.open_face({.remote = endpoint.address, .protocol = protocol}));
+}
+
+std::vector<std::string> ListingNode::describe_paths() const {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(options_.endpoints.size());
+  for (size_t index = 0; index < options_.endpoints.size(); ++index) {
+    const FaceId latest_id = face_ids_[face_ids_.size() - options_.endpoints.size() + index];
+    const FaceInfo* latest_face = faces_.find_face(latest_id);
+    const FaceId face_id =
+        latest_face != nullptr && latest_face->state == FaceState::kUp ? latest_id : face_ids_[index];
+    descriptions.push_back(
+        fmt::format("via {}: {}", options_.endpoints[index].label, client_->get_path_status(face_id)));
+  }
+  return descriptions;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,184 @@
+#include "origin_client/name_changes.hpp"
+
+namespace rankcast {
+namespace {
+
+bool was_never_published(const RecordSet& records) {
+  return std::ranges::all_of(records.get_records(), [](const RecordPointer& record) {
+    return record->get_reference().content_id == kNoContentId;
+  });
+}
+
+Result<NameChange> choose_withdrawal(const ContentReference& reference, uint64_t timestamp,
+                                     const PrivateKey& private_key, const RecordSet& records) {
+  if (was_never_published(records))
+    return make_tombstone({reference.name, kNoContentId}, timestamp, private_key);
+  auto remaining = records.list_manifests();
+  const size_t withdrawn_count =
+      std::erase_if(remaining, [&](const auto& manifest) { return matches_reference(*manifest, reference); });
+  const bool is_repeated = std::ranges::any_of(records.get_records(), [&](const RecordPointer& record) {
+    return !reference.content_id || record->get_reference() == reference;
+  });
+  if (withdrawn_count == 0 && (!is_repeated || !remaining.empty()))
+    return make_error(ErrorCode::kNotFound, "{} is not published", to_string(reference));
+  if (remaining.empty()) return make_tombstone(reference, timestamp, private_key);
+  // Only store format 1 can have several contents under one name, and a record names at most one.
+  if (remaining.size() == 1) return *remaining.front();
+  return make_error(ErrorCode::kConflict,
+                    "{} has {} other contents; publish the one to keep, or unpublish the name",
+                    reference.name, remaining.size());
+}
+
+Result<Manifest> find_published_manifest(const ContentReference& reference, const RecordSet& records) {
+  if (const auto manifest = records.find_manifest(reference); manifest && !manifest->is_alias())
+    return *manifest;
+  if (const ChannelPointer* pointer = records.find_channel_pointer()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is a channel; name a published content, such as its target {}", reference.name,
+                      pointer->target.name);
+  }
+  return make_error(ErrorCode::kNotFound, "{} is not published", to_string(reference));
+}
+
+ChannelPointer make_channel_pointer(const std::string& channel_name, const ContentReference& target,
+                                    const RecordSet& target_records, uint64_t timestamp,
+                                    const PrivateKey& private_key) {
+  return sign_channel_pointer({.name = channel_name,
+                               .target = get_reference(*target_records.find_manifest(target)),
+                               .target_sequence_number = target_records.get_sequence_number(),
+                               .timestamp = timestamp},
+                              private_key);
+}
+
+tl::unexpected<Error> make_not_a_channel_error(const std::string& name) {
+  return make_error(ErrorCode::kConflict,
+                    "{} is a published name, not a channel; choose another name, or unpublish this one first",
+                    name);
+}
+
+Result<> check_schedulable(const Manifest& manifest, uint64_t release_time) {
+  if (manifest.is_embargoed() || release_time == kImmediateRelease) return {};
+  return make_error(ErrorCode::kConflict, "cannot schedule the release of {}: it is already public",
+                    manifest.name);
+}
+
+}  // namespace
+
+NameChangeRequest make_unpublish_request(const ContentReference& reference, uint64_t timestamp,
+                                         const PrivateKey& private_key) {
+  const auto is_unknown_name = std::make_shared<bool>();
+  const auto choose_change = [=](const RecordSet& records) {
+    *is_unknown_name = was_never_published(records);
+    return choose_withdrawal(reference, timestamp, private_key, records);
+  };
+  const auto check_result = [=](const RecordSet& /*records*/) -> Result<> {
+    if (*is_unknown_name)
+      return make_error(ErrorCode::kNotFound, "{} is not published", to_string(reference));
+    return {};
+  };
+  return {"unpublish " + to_string(reference),
+          {.name = reference.name,
+           .private_key = private_key,
+           .choose_change = choose_change,
+           .is_withdrawal = !reference.content_id},
+          check_result};
+}
+
+NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t timestamp,
+                                             const PrivateKey& private_key) {
+  const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
+    if (const auto current = records.find_manifest({alias.name}); current && *current != alias)
+      return *current;
+    return make_tombstone({alias.name}, timestamp, private_key);
+  };
+  return {"unpublish " + alias.name,
+          {.name = alias.name, .private_key = private_key, .choose_change = choose_change}};
+}
+
+NameChangeRequest make_fence_request(const std::string& name, const PrivateKey& private_key) {
+  return {"cancel the unfinished publish of " + name,
+          {.name = name,
+           .private_key = private_key,
+           .choose_change = std::bind_front(make_neutral_change, name, private_key),
+           .is_withdrawal = true}};
+}
+
+NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key) {
+  return {"look up " + name, {.name = name, .private_key = private_key}};
+}
+
+NameChangeRequest make_target_lookup_request(const ContentReference& target, const PrivateKey& private_key) {
+  NameChangeRequest request = make_lookup_request(target.name, private_key);
+  request.check_result = [target](const RecordSet& records) -> Result<> {
+    RANKCAST_RETURN_IF_ERROR(find_published_manifest(target, records));
+    return {};
+  };
+  return request;
+}
+
+NameChangeRequest make_channel_request(const std::string& channel_name, const ContentReference& target,
+                                       const RecordSet& target_records, uint64_t timestamp,
+                                       const PrivateKey& private_key) {
+  const ChannelPointer pointer =
+      make_channel_pointer(channel_name, target, target_records, timestamp, private_key);
+  const auto choose_change = [pointer](const RecordSet& records) -> Result<NameChange> {
+    if (records.list_manifests().empty() && pointer.name != pointer.target.name) return pointer;
+    return make_not_a_channel_error(pointer.name);
+  };
+  return {"set the channel " + channel_name,
+          {.name = channel_name, .private_key = private_key, .choose_change = choose_change}};
+}
+
+NameChangeRequest make_switch_cancellation_request(const std::string& channel_name, uint64_t timestamp,
+                                                   const PrivateKey& private_key) {
+  const auto is_published = [](const RecordSet& records) { return !records.list_manifests().empty(); };
+  const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
+    if (is_published(records)) return make_not_a_channel_error(channel_name);
+    // A timestamp of its own lets the record supersede a switch that has the same sequence number.
+    const ChannelPointer* current = records.find_channel_pointer();
+    if (current == nullptr) return make_tombstone({channel_name, kNoContentId}, timestamp, private_key);
+    ChannelPointer pointer = *current;
+    pointer.timestamp = timestamp;
+    return sign_channel_pointer(std::move(pointer), private_key);
+  };
+  const auto check_result = [=](const RecordSet& records) -> Result<> {
+    if (is_published(records)) return make_not_a_channel_error(channel_name);
+    return {};
+  };
+  return {"set the channel " + channel_name,
+          {.name = channel_name, .private_key = private_key, .choose_change = choose_change},
+          check_result};
+}
+
+NameRecord make_scheduled_switch(const RecordSet& records, const ContentReference& target,
+                                 const RecordSet& target_records, const PrivateKey& private_key) {
+  return sign_name_record(records.get_sequence_number() + 1,
+                          make_channel_pointer(records.get_records().front()->get_name(), target,
+                                               target_records, kScheduledSwitchTimestamp, private_key),
+                          RecordStage::kCommitted, private_key);
+}
+
+NameChangeRequest make_release_request(const ContentReference& reference, uint64_t release_time,
+                                       const PrivateKey& private_key) {
+  const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
+    Result<Manifest> manifest = find_published_manifest(reference, records);
+    RANKCAST_RETURN_IF_ERROR(manifest);
+    RANKCAST_RETURN_IF_ERROR(check_schedulable(*manifest, release_time));
+    if (!manifest->is_embargoed()) return *manifest;
+    manifest->embargo->release_time = release_time;
+    return sign_manifest(*manifest, private_key);
+  };
+  const auto check_result = [=](const RecordSet& records) -> Result<> {
+    const auto manifest = records.find_manifest(reference);
+    if (!manifest || !manifest->is_embargoed() || release_time != kImmediateRelease) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "the release of {} is committed, but no responding origin has its key\n  it takes "
+                      "effect when an origin that has stored the content returns",
+                      reference.name);
+  };
+  return {"release " + to_string(reference),
+          {.name = reference.name, .private_key = private_key, .choose_change = choose_change},
+          check_result};
+}
+
+}  // namespace rankcast

@@ -1,0 +1,297 @@
+#include "origin_client/proposer.hpp"
+
+namespace rankcast {
+namespace {
+
+// Publishers that preempt each other wait for a random time below a limit that doubles between these.
+constexpr Duration kMinBallotBackoff = 50ms;
+constexpr Duration kMaxBallotBackoff = 2s;
+
+/// After a majority has the record, the other reachable origins have this long to apply it too.
+constexpr Duration kRemainingCommitTimeout = 1s;
+
+/// Two such sets share two origins, so one wiped disk cannot start a second network with the origins that
+/// have never joined the first.
+size_t get_founder_quorum(size_t origin_count) { return (origin_count + 3) / 2; }
+
+std::optional<uint64_t> get_release_time(const Manifest& manifest) {
+  return manifest.embargo ? manifest.embargo->release_time : std::nullopt;
+}
+
+/// Identifies a change, also after an origin has added its release key.
+Signature get_signature(const NameChange& change) {
+  return std::visit([](const auto& signed_change) { return signed_change.signature; }, change);
+}
+
+bool is_in_effect(const NameChange& change, const RecordSet& records) {
+  const ChannelPointer* current_pointer = records.find_channel_pointer();
+  if (const auto* pointer = std::get_if<ChannelPointer>(&change))
+    return current_pointer != nullptr && current_pointer->target == pointer->target;
+  const auto* manifest = std::get_if<Manifest>(&change);
+  if (manifest == nullptr) return current_pointer == nullptr && records.list_manifests().empty();
+  const auto published = records.find_manifest(get_reference(*manifest));
+  return published && get_release_time(*published) == get_release_time(*manifest);
+}
+
+}  // namespace
+
+NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
+                               const RecordSet& records) {
+  if (records.get_records().empty()) return make_tombstone({name, kNoContentId}, 0, private_key);
+  return records.get_records().front()->change;
+}
+
+Proposer::Proposer(FaceTable& faces, ProposerOptions options)
+    : options_(std::move(options)),
+      routing_(faces, *this, {}),
+      random_(static_cast<uint64_t>(faces.get_options().node_id)),
+      ballot_{.round = 1, .proposer_id = faces.get_options().node_id} {}
+
+void Proposer::handle_vote_answer(const CatalogAnswer& answer) {
+  if (call_) call_->handle_answer(answer);
+}
+
+TimePoint Proposer::poll(TimePoint now) {
+  const TimePoint routing_deadline = routing_.poll(now);
+  // An origin that has restarted refuses every earlier ballot, although no other publisher is involved.
+  if (std::vector<NodeId> origin_ids = routing_.list_remote_origins(); origin_ids != reachable_origin_ids_) {
+    reachable_origin_ids_ = std::move(origin_ids);
+    max_backoff_ = {};
+  }
+  if (!result_ && phase_ != Phase::kIdle)
+    call_->has_quorum(get_quorum_size()) ? finish_call(now) : handle_refusals(now);
+  if (result_ || (phase_ == Phase::kIdle && !is_enabled_)) return routing_deadline;
+  if (phase_ == Phase::kIdle) {
+    if (now < next_ballot_time_) return std::min(routing_deadline, next_ballot_time_);
+    start_ballot();
+  }
+  const std::vector<NodeId>& origin_ids =
+      phase_ == Phase::kAcceptingOnHolders ? holder_ids_ : reachable_origin_ids_;
+  return std::min({routing_deadline, call_->send_requests(now, origin_ids, get_quorum_size()),
+                   commit_end_time_ > now ? commit_end_time_ : kNoDeadline});
+}
+
+void Proposer::start_call(Phase phase, VoteRequest request) {
+  phase_ = phase;
+  call_.emplace(routing_, options_.name, std::move(request), options_.private_key, ++call_count_);
+}
+
+void Proposer::start_ballot() {
+  ++ballot_.round;
+  prepared_origin_count_ = 0;
+  have_holders_accepted_ = false;
+  start_call(Phase::kPreparing,
+             PrepareRequest{ballot_, derive_public_key(options_.private_key), founder_ids_});
+}
+
+void Proposer::abandon_ballot(TimePoint now) {
+  phase_ = Phase::kIdle;
+  next_ballot_time_ = now + from_seconds(random_.sample_uniform() * to_seconds(max_backoff_));
+  max_backoff_ = std::clamp(2 * max_backoff_, kMinBallotBackoff, kMaxBallotBackoff);
+}
+
+void Proposer::handle_refusals(TimePoint now) {
+  bool is_outdated =
+      phase_ == Phase::kAcceptingOnHolders && holder_ids_.size() < options_.required_holder_count;
+  size_t untrusting_count = 0;
+  for (const auto& [report, result] : call_->list_answers()) {
+    if (result.outcome == VoteOutcome::kUntrusted) ++untrusting_count;
+    is_outdated |= result.outcome == VoteOutcome::kOutdated;
+    ballot_.round = std::max(ballot_.round, result.promised_round);
+  }
+  const size_t origin_count = std::max(call_->get_origin_count(), options_.named_origin_count);
+  if (untrusting_count >= get_read_quorum(origin_count)) {
+    result_ = make_error(ErrorCode::kUntrusted, "not authorized: {}", describe_wait());
+  } else if (is_outdated) {
+    abandon_ballot(now);
+  } else if (phase_ == Phase::kPreparing) {
+    found_network_if_new();
+  }
+}
+
+void Proposer::found_network_if_new() {
+  std::vector<NodeId> origin_ids;
+  std::set<StoreId> store_ids;
+  for (const auto& [report, result] : call_->list_answers()) {
+    if (report.status.state != VoterState::kEmpty || report.status.is_discovering ||
+        report.status.origin_count == 0)
+      return;
+    if (store_ids.insert(report.description.store_id).second) origin_ids.push_back(report.origin_id);
+  }
+  // Only a publish starts a network: an unpublish would report a name that the missing origins have as not
+  // found.
+  if (options_.required_holder_count == 0 || !call_->have_all_answered() ||
+      origin_ids.size() < get_founder_quorum(call_->get_origin_count()) || origin_ids == founder_ids_) {
+    return;
+  }
+  founder_ids_ = std::move(origin_ids);
+  start_ballot();
+}
+
+void Proposer::finish_call(TimePoint now) {
+  if (phase_ == Phase::kPreparing) {
+    prepared_origin_count_ = call_->get_origin_count();
+    choose_proposal(now);
+  } else if (phase_ == Phase::kAcceptingOnHolders) {
+    have_holders_accepted_ = true;
+    start_accept(proposal_);
+  } else if (phase_ == Phase::kAccepting) {
+    progress_time_ = now;
+    start_commit();
+  } else if (!is_own_proposal(proposal_)) {
+    start_ballot();
+  } else {
+    progress_time_ = now;
+    commit_end_time_ = std::min(commit_end_time_, now + kRemainingCommitTimeout);
+    if (call_->have_all_answered() || now >= commit_end_time_) result_ = Result<>{};
+  }
+}
+
+void Proposer::choose_proposal(TimePoint now) {
+  const RecordSet& records = get_records();
+  const uint64_t sequence_number = records.get_sequence_number();
+  if (own_proposal_ && !is_slot_open(own_proposal_->sequence_number, sequence_number)) {
+    may_be_superseded_ |= std::is_neq(compare_slots(sequence_number, own_proposal_->sequence_number));
+    if (is_own_proposal(*records.get_records().front())) {
+      proposal_ = *own_proposal_;
+      start_commit();
+      return;
+    }
+    own_proposal_.reset();
+  }
+  const std::optional<Vote> pending = routing_.get_catalog().find_pending_vote(options_.name);
+  if (pending && !is_own_proposal(pending->proposal)) {
+    start_accept(requires_all_origins() ? make_cancellation(*pending) : pending->proposal);
+    return;
+  }
+  if (!options_.choose_change) {
+    finish_read(now, {});
+    return;
+  }
+  Result<NameChange> change = options_.choose_change(records);
+  if (change && options_.check_channels && !has_proposed())
+    change = options_.check_channels(records, list_channel_names()).and_then([&] { return change; });
+  if (may_be_superseded_ && !(change && is_in_effect(*change, records))) {
+    // Proposing again could apply the change twice, and undo the change that has followed it.
+    result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");
+  } else if (!change) {
+    finish_read(now, tl::unexpected(change.error()));
+  } else if (holder_ids_.size() < options_.required_holder_count) {
+    abandon_ballot(now);
+  } else {
+    // An earlier ballot may have chosen the proposal, so its number must not change.
+    own_proposal_ = {own_proposal_ ? own_proposal_->sequence_number
+                                   : records.choose_next_sequence_number(*change, get_epoch(ballot_.round)),
+                     *change};
+    start_accept(*own_proposal_);
+  }
+}
+
+std::set<std::string> Proposer::list_channel_names() const {
+  std::set<std::string> channel_names;
+  for (const auto& [report, result] : call_->list_answers())
+    channel_names.insert(result.channel_names.begin(), result.channel_names.end());
+  return channel_names;
+}
+
+bool Proposer::are_records_replicated() const {
+  return is_record_replicated(routing_.get_catalog(), options_.name, call_->list_reports());
+}
+
+void Proposer::finish_read(TimePoint now, const Result<>& result) {
+  if (are_records_replicated()) {
+    result_ = result;
+  } else {
+    abandon_ballot(now);  // Meanwhile, the origins copy the record from the logs that this node relays.
+  }
+}
+
+void Proposer::start_accept(const NameRecord& record) {
+  proposal_ =
+      sign_name_record(record.sequence_number, record.change, RecordStage::kProposed, options_.private_key);
+  const bool requires_content =
+      is_own_proposal(proposal_) && options_.required_holder_count > 0 && !have_holders_accepted_;
+  start_call(requires_content ? Phase::kAcceptingOnHolders : Phase::kAccepting,
+             AcceptRequest{{ballot_, proposal_}, requires_content});
+}
+
+void Proposer::start_commit() {
+  start_call(Phase::kCommitting,
+             CommitRequest{sign_name_record(proposal_.sequence_number, proposal_.change,
+                                            RecordStage::kCommitted, options_.private_key),
+                           ballot_});
+}
+
+bool Proposer::has_vote_without_content() const {
+  const std::optional<Vote> pending = routing_.get_catalog().find_pending_vote(options_.name);
+  const Manifest* manifest = pending ? pending->proposal.get_manifest() : nullptr;
+  if (manifest == nullptr || is_own_proposal(pending->proposal) ||
+      get_records().find_manifest(get_reference(*manifest))) {
+    return false;
+  }
+  return std::ranges::none_of(call_->list_answers(), [&](const QuorumCall::Answer& answer) {
+    return std::ranges::count(answer.result.stored_content_ids, manifest->content_id) > 0;
+  });
+}
+
+NameRecord Proposer::make_cancellation(const Vote& vote) const {
+  return {vote.proposal.sequence_number,
+          make_neutral_change(options_.name, options_.private_key, get_records())};
+}
+
+bool Proposer::requires_all_origins() const {
+  if (phase_ != Phase::kPreparing || !has_vote_without_content()) return false;
+  const auto is_refusal = [](const QuorumCall::Answer& answer) {
+    return answer.result.outcome >= VoteOutcome::kUnavailable;
+  };
+  return !options_.is_withdrawal || (routing_.list_remote_origins().size() >= call_->get_origin_count() &&
+                                     std::ranges::none_of(call_->list_answers(), is_refusal));
+}
+
+size_t Proposer::get_quorum_size() const {
+  if (requires_all_origins()) return call_->get_origin_count();
+  if (phase_ == Phase::kAcceptingOnHolders) return options_.required_holder_count;
+  return get_majority(std::max(prepared_origin_count_, call_->get_origin_count()));
+}
+
+bool Proposer::is_own_proposal(const NameRecord& record) const {
+  return own_proposal_ && record.sequence_number == own_proposal_->sequence_number &&
+         get_signature(record.change) == get_signature(own_proposal_->change);
+}
+
+std::vector<QuorumCall::Answer> Proposer::list_answers() const {
+  return call_ ? call_->list_answers() : std::vector<QuorumCall::Answer>();
+}
+
+std::string Proposer::describe_wait() const {
+  const std::vector<QuorumCall::Answer> answers = list_answers();
+  if (answers.empty()) return "a majority of the origins must vote, but none has answered";
+  size_t grant_count = 0;
+  std::string refusals;
+  for (const auto& [report, result] : answers) {
+    if (result.outcome == VoteOutcome::kGranted) {
+      ++grant_count;
+    } else {
+      refusals += fmt::format("\n  voter {}: {}", report.description.label, result.reason);
+    }
+  }
+  if (phase_ == Phase::kAcceptingOnHolders)
+    return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(),
+                       grant_count, refusals);
+  size_t origin_count = std::max(prepared_origin_count_, call_->get_origin_count());
+  if (requires_all_origins()) {
+    return fmt::format(
+        "an interrupted publish has left a vote on content that no responding origin has; all {} origins "
+        "must vote to cancel it, but {} voted{}\n  start the other origins, or unpublish the name",
+        origin_count, grant_count, refusals);
+  }
+  if (grant_count >= get_majority(origin_count) && !are_records_replicated())
+    return "a majority of the origins has answered, but has not stored the last record of the name";
+  if (answers.front().report.status.origin_count == 0)
+    origin_count = std::max(origin_count, options_.named_origin_count);
+  return fmt::format("a majority of {} of the {} origins must vote, but {} voted and {} did not answer{}",
+                     get_majority(origin_count), origin_count, grant_count,
+                     origin_count - std::min(origin_count, answers.size()), refusals);
+}
+
+}  // namespace rankcast

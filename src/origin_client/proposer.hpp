@@ -1,0 +1,122 @@
+// Has a majority of origins commit the next record of one name: the proposer of Paxos. It reaches every
+// origin through the routes of the origins that it is connected to. See docs/name-history.md.
+#pragma once
+
+#include "base/random.hpp"
+#include "origin_client/quorum_call.hpp"
+
+namespace rankcast {
+
+struct ProposerOptions {
+  std::string name;
+  PrivateKey private_key;
+
+  /// Returns the change that follows the name's current records, or the error that ends the operation.
+  /// If it is null, the operation only reads those records.
+  std::function<Result<NameChange>(const RecordSet&)> choose_change;
+
+  /// The distinct stores among set_holders() that must accept the change before any other origin sees it.
+  size_t required_holder_count = 0;
+
+  /// A lower bound of the number of origins, until they report it.
+  size_t named_origin_count = 0;
+
+  /// The change withdraws any content, so it need not wait for an origin that may have the last copy of an
+  /// unfinished publish.
+  bool is_withdrawal = false;
+
+  /// If set, runs before the first proposal, with the channels that some origin shows as pointing to the
+  /// name. Those include every committed one. An error ends the operation.
+  std::function<Result<>(const RecordSet&, const std::set<std::string>& channel_names)> check_channels;
+};
+
+/// Returns a change that leaves the name as `records` have it.
+NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
+                               const RecordSet& records);
+
+class Proposer final : private RoutingDelegate {
+ public:
+  Proposer(FaceTable& faces, ProposerOptions options);
+
+  /// While it is disabled, the proposer starts no ballot.
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  void set_holders(std::vector<NodeId> origin_ids) { holder_ids_ = std::move(origin_ids); }
+
+  /// Call it before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+  /// Empty until the operation has ended. Success means that a majority has the committed record durably.
+  [[nodiscard]] const std::optional<Result<>>& get_result() const { return result_; }
+
+  /// Returns the newest records that any answer has shown.
+  [[nodiscard]] const RecordSet& get_records() const {
+    return routing_.get_catalog().get_records(options_.name);
+  }
+
+  /// Returns whether an origin may have accepted the change, so that it can take effect despite a failure.
+  [[nodiscard]] bool has_proposed() const { return own_proposal_ || may_be_superseded_; }
+  [[nodiscard]] bool has_started() const { return call_.has_value(); }
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
+
+  /// Returns the answers to the latest request.
+  [[nodiscard]] std::vector<QuorumCall::Answer> list_answers() const;
+
+  /// Says how many origins have granted the latest request, with one indented line per refusal.
+  [[nodiscard]] std::string describe_wait() const;
+
+ private:
+  enum class Phase : uint8_t { kIdle, kPreparing, kAcceptingOnHolders, kAccepting, kCommitting };
+
+  void handle_vote_answer(const CatalogAnswer& answer) override;
+  void start_call(Phase phase, VoteRequest request);
+  void start_ballot();
+  void abandon_ballot(TimePoint now);
+
+  /// Handles the answers of a call that has no quorum.
+  void handle_refusals(TimePoint now);
+  void found_network_if_new();
+  void finish_call(TimePoint now);
+  void choose_proposal(TimePoint now);
+  [[nodiscard]] std::set<std::string> list_channel_names() const;
+  [[nodiscard]] bool are_records_replicated() const;
+
+  /// Ends the operation with a `result` that follows from the current records, once a majority has them.
+  void finish_read(TimePoint now, const Result<>& result);
+  void start_accept(const NameRecord& record);
+  void start_commit();
+
+  /// Returns whether another publisher has left a vote on a content that no prepared origin stores.
+  [[nodiscard]] bool has_vote_without_content() const;
+
+  /// Returns a record that takes the sequence number of such a vote, and publishes nothing.
+  [[nodiscard]] NameRecord make_cancellation(const Vote& vote) const;
+
+  /// Only the promises of all origins prove that such a vote is not committed, and never will be.
+  [[nodiscard]] bool requires_all_origins() const;
+  [[nodiscard]] size_t get_quorum_size() const;
+  [[nodiscard]] bool is_own_proposal(const NameRecord& record) const;
+
+  ProposerOptions options_;
+  RoutingAgent routing_;
+  Random random_;
+  Ballot ballot_;
+  Phase phase_ = Phase::kIdle;
+  std::optional<QuorumCall> call_;
+  uint32_t call_count_ = 0;
+  size_t prepared_origin_count_ = 0;
+  std::vector<NodeId> founder_ids_;
+  std::vector<NodeId> reachable_origin_ids_;
+  std::vector<NodeId> holder_ids_;
+  NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
+  std::optional<NameRecord> own_proposal_;
+  bool may_be_superseded_ = false;      ///< An earlier proposal may have been committed, and replaced since.
+  bool have_holders_accepted_ = false;  ///< In the running ballot.
+  bool is_enabled_ = true;
+  Duration max_backoff_{};
+  TimePoint next_ballot_time_ = TimePoint::min();
+  TimePoint commit_end_time_ = kNoDeadline;
+  TimePoint progress_time_ = TimePoint::min();
+  std::optional<Result<>> result_;
+};
+
+}  // namespace rankcast

@@ -1,4 +1,0 @@
-rankcast_add_library(publish_library rankcast_publishing)
-target_include_directories(rankcast_publish_library PUBLIC ${PROJECT_SOURCE_DIR}/include)
-rankcast_add_shared_library(rankcast-publish publish exports.map $<TARGET_OBJECTS:rankcast_publish_library>)
-target_link_libraries(rankcast-publish_shared PRIVATE rankcast_publishing)

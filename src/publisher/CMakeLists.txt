@@ -1,1 +1,0 @@
-rankcast_add_library(publisher rankcast_routing rankcast_upload)

@@ -1,1 +1,0 @@
-rankcast_add_library(publishing rankcast_config rankcast_packer rankcast_publisher)

@@ -1,0 +1,4 @@
+rankcast_add_library(studio_api rankcast_studio_operations)
+target_include_directories(rankcast_studio_api PUBLIC ${PROJECT_SOURCE_DIR}/include)
+rankcast_add_shared_library(rankcast-publish publish exports.map $<TARGET_OBJECTS:rankcast_studio_api>)
+target_link_libraries(rankcast-publish_shared PRIVATE rankcast_studio_operations)

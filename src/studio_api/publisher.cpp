@@ -1,0 +1,149 @@
+#include "config/key_files.hpp"
+#include "library/exception.hpp"
+#include "rankcast/publish.hpp"
+#include "studio_operations/channel_operations.hpp"
+#include "studio_operations/name_operations.hpp"
+#include "studio_operations/version_publish.hpp"
+
+namespace rankcast::studio {
+namespace {
+
+using client::check_argument;
+using client::unwrap_result;
+
+/// Calls `operation` with a copy of `shared_context`, and converts its exceptions.
+template <class Operation>
+auto run_operation(const PublisherContext& shared_context, const Operation& operation) {
+  PublisherContext context = shared_context;
+  bool is_cancelled = false;
+  context.handle_progress = [&, handler = context.handle_progress](const ProgressSample& sample) {
+    is_cancelled = is_cancelled || !handler(sample);
+    return !is_cancelled;
+  };
+  try {
+    return operation(context);
+  } catch (const CommandError& error) {
+    throw Exception(is_cancelled ? Status::kCancelled : client::to_status(error.get_code()), error.what());
+  } catch (const std::system_error& error) {
+    throw Exception(Status::kOtherError, error.what());
+  }
+}
+
+PublisherContext load_context(const Options& options) {
+  check_argument(!options.origins.empty(), "origins is empty");
+  check_argument(options.identity_path.empty() != options.network_key_path.empty(),
+                 "exactly one of identity_path and network_key_path is required");
+  PublisherContext context{
+      .identity = unwrap_result(load_publisher_identity(options.identity_path, options.network_key_path)),
+      .private_key = unwrap_result(load_private_key(options.private_key_path)),
+      .timeout = client::convert_duration("timeout", options.timeout)};
+  if (options.on_warning) context.handle_warning = options.on_warning;
+  if (options.on_progress) {
+    context.handle_progress = [on_progress = options.on_progress](const ProgressSample& sample) {
+      return on_progress({sample.label, sample.completed_bytes, sample.total_bytes, sample.note});
+    };
+  }
+  context.origins = run_operation(context, [&](const PublisherContext& copy) {
+    return resolve_endpoints(options.origins, 1, copy.handle_warning);
+  });
+  return context;
+}
+
+std::uint64_t run_set_channel(const PublisherContext& shared_context, const std::string& channel,
+                              const std::string& name, SwitchTime switch_time) {
+  return run_operation(shared_context, [&](const PublisherContext& context) {
+    return set_channel(context, get_or_throw(parse_name(channel)),
+                       get_or_throw(parse_content_reference(name)), switch_time)
+        .channel_version;
+  });
+}
+
+/// A time after the year 2262 becomes the last one that the clock can represent.
+std::chrono::system_clock::time_point convert_timestamp(uint64_t timestamp) {
+  constexpr uint64_t kMaxTimestamp = std::chrono::system_clock::duration::max() / 1us;
+  return std::chrono::system_clock::time_point(std::chrono::microseconds(std::min(timestamp, kMaxTimestamp)));
+}
+
+}  // namespace
+
+struct Publisher::Context : PublisherContext {};
+
+Publisher::Publisher(const Options& options)
+    : context_(std::make_shared<Context>(Context{load_context(options)})) {}
+
+Publication Publisher::publish_version(const Request& request) const {
+  const int level = request.compression_level.value_or(1);
+  check_argument(level >= 1 && level <= kMaxCompressionLevel,
+                 "compression_level is {}, but must be from 1 to {}", level, kMaxCompressionLevel);
+  const auto [manifest, tree, origins, update_bytes] =
+      run_operation(*context_, [&](const PublisherContext& context) {
+        return rankcast::publish_version(context, {request.source_path,
+                                                   request.name,
+                                                   {request.base_names, request.trusted_key_files,
+                                                    request.compression_level, request.is_embargoed}});
+      });
+  return {to_string(manifest.content_id), tree ? tree->summary.size_bytes : manifest.size_bytes,
+          manifest.size_bytes, update_bytes.value_or(0)};
+}
+
+void Publisher::unpublish_name(const std::string& name) const {
+  run_operation(*context_, [&](const PublisherContext& context) {
+    rankcast::unpublish_name(context, get_or_throw(parse_content_reference(name)),
+                             LiveChannelPolicy::kRefuse);
+  });
+}
+
+void Publisher::force_unpublish_name(const std::string& name) const {
+  run_operation(*context_, [&](const PublisherContext& context) {
+    rankcast::unpublish_name(context, get_or_throw(parse_content_reference(name)), LiveChannelPolicy::kForce);
+  });
+}
+
+void Publisher::release_name(const std::string& name,
+                             std::optional<std::chrono::system_clock::time_point> release_time) const {
+  // A time in the wrong unit would release at once, which cannot be undone.
+  check_argument(!release_time || *release_time >= std::chrono::sys_days(std::chrono::year(2000) / 1 / 1),
+                 "the release time is before the year 2000; check its unit");
+  run_operation(*context_, [&](const PublisherContext& context) {
+    rankcast::release_name(context, get_or_throw(parse_content_reference(name)),
+                           release_time ? release_time->time_since_epoch() / 1us : kImmediateRelease);
+  });
+}
+
+std::uint64_t Publisher::set_channel(const std::string& channel, const std::string& name) const {
+  return run_set_channel(*context_, channel, name, SwitchTime::kNow);
+}
+
+std::uint64_t Publisher::set_channel_at_release(const std::string& channel, const std::string& name) const {
+  return run_set_channel(*context_, channel, name, SwitchTime::kAtRelease);
+}
+
+std::vector<EmbargoedBuild> Publisher::list_embargoed_builds(const std::string& name_prefix) const {
+  return run_operation(*context_, [&](const PublisherContext& context) {
+    std::vector<EmbargoedBuild> builds;
+    for (const Manifest& manifest :
+         rankcast::list_embargoed_builds(context, get_or_throw(parse_name_prefix(name_prefix)))) {
+      builds.push_back({manifest.name, to_string(manifest.content_id), manifest.size_bytes,
+                        convert_timestamp(manifest.timestamp)});
+      if (const auto release_time = manifest.get_scheduled_time())
+        builds.back().release_time = convert_timestamp(*release_time);
+    }
+    return builds;
+  });
+}
+
+std::vector<ChannelChange> Publisher::list_channel_history(const std::string& channel) const {
+  return run_operation(*context_, [&](const PublisherContext& context) {
+    std::vector<ChannelChange> changes;
+    for (const auto& change : rankcast::list_channel_history(context, get_or_throw(parse_name(channel)))) {
+      changes.push_back({.version = change.version,
+                         .name = change.target ? change.target->name : "",
+                         .content_id = change.target ? to_string(*change.target->content_id) : "",
+                         .is_scheduled = change.is_scheduled});
+      if (change.timestamp) changes.back().set_time = convert_timestamp(*change.timestamp);
+    }
+    return changes;
+  });
+}
+
+}  // namespace rankcast::studio

@@ -1,0 +1,103 @@
+#include "studio_operations/channel_operations.hpp"
+
+#include "io/system.hpp"
+
+namespace rankcast {
+namespace {
+
+ChannelOutcome schedule_switch(const PublisherContext& context, const std::string& channel_name,
+                               const ContentReference& target, const RecordSet& target_records) {
+  if (context.origins.size() < kRequiredStoreCount)
+    throw CommandError(
+        {ErrorCode::kInvalidArgument, "2 origins must store the switch; repeat --origin for each origin"});
+  const RecordSet records =
+      run_name_change(
+          context, make_switch_cancellation_request(channel_name, get_unix_timestamp(), context.private_key))
+          .records;
+  const NameRecord record = make_scheduled_switch(records, target, target_records, context.private_key);
+  try {
+    return {record.sequence_number, *record.get_channel_pointer()->target.content_id, true,
+            run_store_request(context, ScheduledSwitch{record}, kRequiredStoreCount).origins};
+  } catch (const CommandError& error) {
+    throw CommandError(
+        {error.get_code(),
+         fmt::format("{}\n  the switch may still take effect, and any earlier one is cancelled; it is safe "
+                     "to run the same command again",
+                     error.what())});
+  }
+}
+
+ChannelChange describe_change(const NameRecord& record) {
+  ChannelChange change{.version = record.sequence_number, .publisher_key = record.get_publisher_key()};
+  if (const ChannelPointer* pointer = record.get_channel_pointer()) change.target = pointer->target;
+  const uint64_t timestamp =
+      std::visit([](const auto& signed_change) { return signed_change.timestamp; }, record.change);
+  if (timestamp != kScheduledSwitchTimestamp) change.timestamp = timestamp;
+  return change;
+}
+
+/// Returns whether the target of the scheduled `record` is still the publication for which it was signed.
+bool is_target_published(const PublisherContext& context, const NameRecord& record) {
+  const ChannelPointer& pointer = *record.get_channel_pointer();
+  const RecordSet records = look_up_name(context, pointer.target.name);
+  return records.find_manifest(pointer.target) && !records.is_republished_after(pointer);
+}
+
+}  // namespace
+
+ChannelOutcome set_channel(const PublisherContext& context, const std::string& channel_name,
+                           const ContentReference& target, SwitchTime switch_time) {
+  const RecordSet target_records =
+      run_name_change(context, make_target_lookup_request(target, context.private_key)).records;
+  const auto manifest = target_records.find_manifest(target);
+  if (manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease)
+    return schedule_switch(context, channel_name, target, target_records);
+  const auto [records, origins] = run_name_change(
+      context,
+      make_channel_request(channel_name, target, target_records, get_unix_timestamp(), context.private_key));
+  if (manifest->is_embargoed()) {
+    context.handle_warning(
+        fmt::format("{} is under embargo: the channel shows its name, and can only be preloaded until the "
+                    "release; a live "
+                    "channel needs --at-release",
+                    target.name));
+  }
+  return {records.get_sequence_number(), manifest->content_id, false, origins};
+}
+
+std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
+                                                const std::string& channel_name) {
+  const RecordSet current = look_up_name(context, channel_name);
+  std::map<uint64_t, NameRecord> records;
+  std::optional<NameRecord> scheduled_switch;
+  const auto is_valid = [&](const NameRecord& record) {
+    return record.get_name() == channel_name && has_valid_signatures(record, RecordStage::kCommitted);
+  };
+  const auto add_record = [&](const NameRecord& record) {
+    NameRecord& stored = records.try_emplace(record.sequence_number, record).first->second;
+    if (supersedes(record, stored)) stored = record;
+  };
+  if (current.find_channel_pointer() != nullptr) add_record(*current.get_records().front());
+  const auto [all_replies, origins] = run_store_request(context, HistoryRequest{channel_name}, 1);
+  for (const OriginReplies& replies : all_replies) {
+    for (const NameRecord& record : replies.history) {
+      if (is_valid(record)) add_record(record);
+    }
+    if (replies.scheduled_switch && is_valid(*replies.scheduled_switch) &&
+        !current.covers_record(*replies.scheduled_switch))
+      scheduled_switch = replies.scheduled_switch;
+  }
+  if (const std::string reason = describe_stalled_origin(origins); !reason.empty())
+    context.handle_warning(fmt::format("the history may be incomplete: {}", reason));
+  std::vector<ChannelChange> changes;
+  changes.reserve(records.size() + 1);
+  for (const auto& [version, record] : records) changes.push_back(describe_change(record));
+  if (scheduled_switch && !records.contains(scheduled_switch->sequence_number) &&
+      is_target_published(context, *scheduled_switch))
+    changes.emplace_back(describe_change(*scheduled_switch)).is_scheduled = true;
+  if (changes.empty())
+    throw CommandError({ErrorCode::kNotFound, fmt::format("{} has never been a channel", channel_name)});
+  return changes;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,138 @@
+#include "studio_operations/content_aliases.hpp"
+
+#include <deque>
+#include <future>
+
+#include "base/timestamp.hpp"
+#include "config/key_files.hpp"
+#include "io/posix_file_system.hpp"
+#include "io/system.hpp"
+#include "origin_client/publisher_node.hpp"
+#include "runtime/thread_pool_executor.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxConcurrentVotes = 32;
+
+/// Each call takes several round trips and disk writes.
+void run_concurrently(std::span<const Manifest> aliases,
+                      const std::function<void(const Manifest&)>& function) {
+  std::deque<std::future<void>> calls;
+  for (const Manifest& alias : aliases) {
+    calls.push_back(std::async(std::launch::async, function, alias));
+    if (calls.size() < kMaxConcurrentVotes) continue;
+    calls.front().get();
+    calls.pop_front();
+  }
+  for (std::future<void>& call : calls) call.get();
+}
+
+/// Returns the stores that have verified the generations of `alias`.
+std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest& alias,
+                                const GenerationSource& repair_source) {
+  EventLoop loop;
+  add_default_socket(loop);
+  PosixFileSystem file_system;
+  ThreadPoolExecutor executor(loop, 1);  // Only a repair reads the source.
+  PublisherNode node({.faces = make_face_options(Role::kPublisher, context.identity),
+                      .origins = context.origins,
+                      .name = alias.name,
+                      .timestamp = get_unix_timestamp(),
+                      .private_key = context.private_key,
+                      .timeout = context.timeout,
+                      .precomputed_manifest = alias,
+                      .is_alias = true,
+                      .repair_source = repair_source},
+                     file_system, executor);
+  loop.run_node(node, [&] { return node.get_result().has_value(); });
+  if (const Result<Manifest>& result = *node.get_result(); !result) {
+    throw CommandError(
+        {result.error().code,
+         fmt::format("cannot keep the data of --base: {}\n  if no origin has an intact copy, publish the "
+                     "base again from its own source, or this version without --base",
+                     result.error().message)});
+  }
+  std::set<StoreId> store_ids;
+  for (const OriginStatus& origin : node.get_progress().origins) {
+    if (origin.is_confirmed) store_ids.insert(*origin.store_id);
+  }
+  return store_ids;
+}
+
+/// All of `aliases` belong to versions of `name`.
+void remove_unused_name_aliases(const PublisherContext& context, const std::string& name,
+                                std::vector<Manifest> aliases) {
+  RecordSet records = look_up_name(context, name);
+  // An occupied name needs no fence: a publish of other content can only follow a new tombstone.
+  if (records.list_manifests().empty() && records.find_channel_pointer() == nullptr)
+    records = run_name_change(context, make_fence_request(name, context.private_key)).records;
+  std::erase_if(aliases, [&](const Manifest& alias) {
+    return records.find_manifest(*parse_alias_owner(alias.name)) != nullptr;
+  });
+  // A publish that has started after the fence renews its aliases, so they no longer equal the listed ones.
+  run_concurrently(aliases, [&](const Manifest& alias) {
+    run_name_change(context.copy_without_handlers(),
+                    make_alias_removal_request(alias, get_unix_timestamp(), context.private_key));
+  });
+}
+
+}  // namespace
+
+std::vector<Manifest> make_aliases(const ContentReference& version, std::span<const Manifest> contents) {
+  std::vector<Manifest> aliases;
+  const auto add_alias = [&](Manifest content) {
+    content.name = get_or_throw(parse_name(
+        fmt::format("{}/{}", get_alias_prefix(version.name, *version.content_id), aliases.size())));
+    content.alias_generations.emplace();
+    aliases.push_back(std::move(content));
+  };
+  for (const Manifest& content : contents) {
+    add_alias(content);
+    for (const GenerationRange& range : content.alias_generations->get_ranges()) {
+      if (encode_manifest(aliases.back()).size() + kMaxEncodedRangeBytes > kMaxManifestBytes)
+        add_alias(content);
+      aliases.back().alias_generations->add_range(range);
+    }
+  }
+  return aliases;
+}
+
+AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
+                             std::span<const Manifest> contents, const GenerationSource& repair_source) {
+  const uint64_t sequence_number = look_up_name(context, version.name).get_sequence_number();
+  std::mutex mutex;
+  std::optional<std::set<StoreId>> common_store_ids;
+  run_concurrently(make_aliases(version, contents), [&](const Manifest& alias) {
+    const std::set<StoreId> store_ids = publish_alias(context, alias, repair_source);
+    const std::scoped_lock lock(mutex);
+    if (!common_store_ids) common_store_ids = store_ids;
+    std::erase_if(*common_store_ids, [&](const StoreId& store_id) { return !store_ids.contains(store_id); });
+  });
+  return {sequence_number, common_store_ids.value()};
+}
+
+void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases) {
+  std::map<std::string, std::vector<Manifest>> aliases_by_name;
+  for (const Manifest& alias : aliases) {
+    if (const auto version = parse_alias_owner(alias.name)) aliases_by_name[version->name].push_back(alias);
+  }
+  for (auto& [name, name_aliases] : aliases_by_name) {
+    try {
+      remove_unused_name_aliases(context, name, std::move(name_aliases));
+    } catch (const CommandError& error) {
+      if (error.get_code() != ErrorCode::kUntrusted) throw;
+      context.handle_warning(
+          fmt::format("an interrupted command keeps withdrawn data for {}; unpublish that name with a key "
+                      "that is trusted for it",
+                      name));
+    }
+  }
+}
+
+std::vector<Manifest> list_aliases(const PublisherContext& context, const ContentReference& version) {
+  const std::string prefix = get_alias_prefix(version.name, *version.content_id);
+  return validate_name(prefix) ? list_manifests(context, prefix) : std::vector<Manifest>();
+}
+
+}  // namespace rankcast

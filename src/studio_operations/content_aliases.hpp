@@ -1,0 +1,25 @@
+// A version keeps the generations of earlier contents that it reads under the aliases
+// NAME/.rankcast/CONTENT_ID/INDEX, so that they outlive the names of those contents. See
+// journal/withdrawn-bases.md.
+#pragma once
+
+#include "origin_client/publisher_node.hpp"
+#include "studio_operations/publisher_context.hpp"
+
+namespace rankcast {
+
+/// Names the result of list_referenced_contents(). A content has several aliases if its ranges exceed the
+/// size of one manifest.
+std::vector<Manifest> make_aliases(const ContentReference& version, std::span<const Manifest> contents);
+
+/// `contents` must not be empty.
+AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
+                             std::span<const Manifest> contents, const GenerationSource& repair_source = {});
+
+/// Removes those of `aliases` whose version is not published, after it has cancelled any publish of that
+/// version.
+void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases);
+
+std::vector<Manifest> list_aliases(const PublisherContext& context, const ContentReference& version);
+
+}  // namespace rankcast

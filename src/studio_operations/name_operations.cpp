@@ -1,0 +1,157 @@
+#include "studio_operations/name_operations.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/timestamp.hpp"
+#include "io/system.hpp"
+#include "studio_operations/channel_operations.hpp"
+#include "studio_operations/content_aliases.hpp"
+#include "studio_operations/embargo_dependencies.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
+/// keeps withdrawn data. The aliases of a running publish stay while its base is published.
+void collect_aliases(const PublisherContext& context, const std::string& unpublished_name) {
+  std::vector<Manifest> manifests = list_manifests(context, "/");
+  std::set<ContentReference> versions;
+  std::set<ContentId> named_contents;
+  for (const Manifest& manifest : manifests) {
+    if (parse_alias_owner(manifest.name)) continue;
+    versions.insert(get_reference(manifest));
+    named_contents.insert(manifest.content_id);
+  }
+  std::erase_if(manifests, [&](const Manifest& manifest) {
+    const Result<ContentReference> version = parse_alias_owner(manifest.name);
+    if (!version || versions.contains(*version)) return true;
+    return version->name != unpublished_name && named_contents.contains(manifest.content_id);
+  });
+  remove_unused_aliases(context, manifests);
+}
+
+/// The outcome of the unpublish is already decided, so a failure here must not replace it.
+void collect_aliases_or_warn(const PublisherContext& context, const std::string& unpublished_name) {
+  try {
+    collect_aliases(context, unpublished_name);
+  } catch (const CommandError& error) {
+    context.handle_warning(
+        fmt::format("any data that {} has kept from its bases remains until the same command runs again: {}",
+                    unpublished_name, error.what()));
+  }
+}
+
+/// One origin's report of a channel can be outdated, so this asks a majority.
+bool does_channel_resolve_to(const PublisherContext& context, const std::string& channel_name,
+                             const ContentReference& reference, const RecordSet& records) {
+  try {
+    return std::ranges::any_of(
+        resolve_reference({channel_name}, look_up_name(context, channel_name), records),
+        [&](const auto& manifest) { return matches_reference(*manifest, reference); });
+  } catch (const CommandError& error) {
+    if (error.get_code() != ErrorCode::kUntrusted) throw;
+    return true;  // The key is not trusted for the channel, so the report cannot be checked.
+  }
+}
+
+void warn_of_cancelled_switch(const PublisherContext& context, const std::string& channel_name,
+                              const std::string& target_name) {
+  try {
+    const ChannelChange change = list_channel_history(context.copy_without_handlers(), channel_name).back();
+    if (!change.is_scheduled || change.target->name != target_name) return;
+  } catch (const CommandError& /*error*/) {
+    return;  // A missing warning must not prevent the withdrawal.
+  }
+  context.handle_warning(
+      fmt::format("this cancels the switch of {}; run `rankcast channel set --at-release` for the next build",
+                  channel_name));
+}
+
+/// A channel is live if its target is public. Breaking any other one only needs a warning.
+void check_broken_channels(const PublisherContext& context, const ContentReference& reference,
+                           const RecordSet& records, std::set<std::string> channel_names,
+                           LiveChannelPolicy policy) {
+  const auto manifest = records.find_manifest(reference);
+  if (manifest && manifest->is_embargoed()) {
+    for (const std::string& channel_name : channel_names)
+      warn_of_cancelled_switch(context, channel_name, reference.name);
+  }
+  std::erase_if(channel_names, [&](const std::string& channel_name) {
+    return !does_channel_resolve_to(context, channel_name, reference, records);
+  });
+  if (channel_names.empty()) return;
+  const std::string names = fmt::to_string(fmt::join(channel_names, ", "));
+  if (policy == LiveChannelPolicy::kRefuse && manifest && !manifest->is_embargoed()) {
+    throw CommandError(
+        {ErrorCode::kConflict,
+         fmt::format("cannot unpublish {}: it is the target of the channel {}\n  run `rankcast channel "
+                     "set` with another name first, or add --force",
+                     reference.name, names)});
+  }
+  context.handle_warning(fmt::format("fetches of {} will fail until the next `rankcast channel set`", names));
+}
+
+/// The vote reports the channels that point to the name. It stops for new ones, and restarts after their
+/// check.
+NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentReference& reference,
+                                LiveChannelPolicy policy) {
+  std::set<std::string> checked_names;
+  std::set<std::string> unchecked_names;
+  RecordSet target_records;
+  NameChangeRequest request = make_unpublish_request(reference, get_unix_timestamp(), context.private_key);
+  request.proposer_options.check_channels = [&](const RecordSet& records,
+                                                const std::set<std::string>& channel_names) -> Result<> {
+    target_records = records;
+    std::ranges::set_difference(channel_names, checked_names,
+                                std::inserter(unchecked_names, unchecked_names.end()));
+    if (unchecked_names.empty()) return {};
+    return make_error(ErrorCode::kConflict, "a channel may point to {}", reference.name);
+  };
+  while (true) {
+    try {
+      return run_name_change(context, request);
+    } catch (const CommandError& error) {
+      if (error.get_code() != ErrorCode::kConflict || unchecked_names.empty()) throw;
+    }
+    checked_names.insert(unchecked_names.begin(), unchecked_names.end());
+    check_broken_channels(context, reference, target_records, std::exchange(unchecked_names, {}), policy);
+  }
+}
+
+}  // namespace
+
+NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference,
+                                 LiveChannelPolicy policy) {
+  NameChangeOutcome outcome;
+  try {
+    outcome = withdraw_name(context, reference, policy);
+  } catch (const CommandError& error) {
+    // A killed publish can have left aliases.
+    if (error.get_code() == ErrorCode::kNotFound) collect_aliases_or_warn(context, reference.name);
+    throw;
+  }
+  collect_aliases_or_warn(context, reference.name);
+  return outcome;
+}
+
+NameChangeOutcome release_name(const PublisherContext& context, const ContentReference& reference,
+                               uint64_t release_time) {
+  const auto manifest = look_up_name(context, reference.name).find_manifest(reference);
+  if (manifest && manifest->is_embargoed()) check_dependencies_released(context, *manifest);
+  NameChangeOutcome outcome =
+      run_name_change(context, make_release_request(reference, release_time, context.private_key));
+  if (manifest && manifest->embargo &&
+      manifest->embargo->release_time.value_or(UINT64_MAX) < std::min(release_time, get_unix_timestamp()))
+    context.handle_warning("the previous release time has passed, so consoles may already have the key");
+  return outcome;
+}
+
+std::vector<Manifest> list_embargoed_builds(const PublisherContext& context, const std::string& name_prefix) {
+  std::vector<Manifest> manifests = list_manifests(context, name_prefix);
+  std::erase_if(manifests, [public_key = derive_public_key(context.private_key)](const Manifest& manifest) {
+    return !manifest.is_embargoed() || manifest.publisher_key != public_key;
+  });
+  return manifests;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,230 @@
+#include "studio_operations/tree_packing.hpp"
+
+#include <future>
+
+#include "config/key_files.hpp"
+#include "io/posix_file_system.hpp"
+#include "packer/rollback_packer.hpp"
+#include "studio_operations/embargo_dependencies.hpp"
+#include "studio_operations/generation_rebuilder.hpp"
+#include "studio_operations/output_fetcher.hpp"
+#include "tree/preload_plan.hpp"
+
+namespace rankcast {
+namespace {
+
+size_t get_pack_thread_count() { return std::max(std::thread::hardware_concurrency(), 1U); }
+
+OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
+                                PackProgress& progress) {
+  const auto trust_store =
+      std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications)));
+  trust_store->add_key(derive_public_key(options.private_key));
+  return {options.origins, trust_store, options.timeout,
+          [&progress](TimePoint /*now*/, FetchNode& node) {
+            progress.begin_step("reading the base", 0);
+            if (!progress.add_completed_bytes(node.get_counters().generations_verified * kGenerationBytes)) {
+              node.cancel_fetch();
+            }
+          },
+          EmbargoPolicy::kAccept};
+}
+
+Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,
+                                 const PrivateKey& private_key) {
+  const auto manifest =
+      fetcher.fetch_content(name, [](Executor& /*executor*/) { return std::make_shared<EmptyOutput>(); });
+  if (!manifest) return make_error(manifest.error().code, "cannot read --base: {}", manifest.error().message);
+  const Pack pack{*manifest, find_release_key(**manifest, private_key)};
+  if (pack.content->embargo && !pack.key) {
+    return make_error(ErrorCode::kUntrusted, "--base {} is under the embargo of another --key", name);
+  }
+  return BaseOptions{
+      pack, [&fetcher, reference = to_string(get_reference(**manifest))](const OutputFactory& factory) {
+        return fetcher.fetch_content(reference, factory).map([](const auto& /*manifest*/) {});
+      }};
+}
+
+std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<const Manifest> dependencies) {
+  std::vector<Manifest> contents = footer.referenced_contents;
+  std::ranges::copy_if(dependencies, std::back_inserter(contents), [&](const Manifest& dependency) {
+    return std::ranges::count(footer.referenced_contents, dependency.content_id, &Manifest::content_id) == 0;
+  });
+  return contents;
+}
+
+/// Returns the timestamp of the unpublish that precedes the current or next publication of `name`, or 0.
+uint64_t find_withdrawal_time(const PublisherContext& context, const std::string& name) {
+  const RecordSet records = look_up_name(context, name);
+  for (const RecordPointer& record : records.get_records()) {
+    const Manifest* manifest = record->get_manifest();
+    if (manifest != nullptr && manifest->embargo) return get_salt_withdrawal_time(manifest->embargo->salt);
+    const auto* tombstone = std::get_if<Tombstone>(&record->change);
+    if (tombstone != nullptr && tombstone->reference.content_id != kNoContentId) return tombstone->timestamp;
+  }
+  return 0;
+}
+
+/// Hashes everything that the content and its aliases depend on.
+Digest hash_pack_inputs(const SourceTree& source, std::span<const BaseVersion> bases,
+                        std::span<const Manifest> dependencies, int compression_level) {
+  Bytes inputs = encode_tree_index({.files = source.files, .file_hash = source.file_hash});
+  ByteWriter writer(inputs);
+  writer.write_varint(compression_level);
+  writer.write_varint(bases.size());
+  for (const BaseVersion& base : bases) writer.write_bytes(base.get_manifest().content_id.bytes);
+  for (const Manifest& dependency : dependencies) writer.write_bytes(dependency.content_id.bytes);
+  return compute_sha256(inputs);
+}
+
+GenerationSource make_repair_source(SourceTree source, PackLayout layout, const TreeArguments& arguments) {
+  return std::bind_front(&GenerationRebuilder::rebuild_generation,
+                         std::make_shared<GenerationRebuilder>(
+                             std::move(source), std::move(layout),
+                             arguments.compression_level.value_or(PackOptions().compression_level)));
+}
+
+std::vector<PackedRollback> pack_rollbacks(const SourceTree& source, const TreeIndex& index,
+                                           std::span<const BaseVersion> bases,
+                                           const std::filesystem::path& temporary_directory,
+                                           PackProgress& progress) {
+  std::vector<PackedRollback> rollbacks;
+  for (const BaseVersion& base : bases) {
+    if (!needs_rollback(source, base)) continue;
+    const std::filesystem::path path = temporary_directory / fmt::format("rollback-{}", rollbacks.size());
+    const auto file = get_or_throw(source.file_system->open_file(path, OpenMode::kReadWriteOrCreate));
+    rollbacks.push_back(
+        {base.get_manifest().name,
+         get_or_throw(pack_rollback(source, index, base, get_pack_thread_count(), *file, progress)), path});
+  }
+  return rollbacks;
+}
+
+/// Returns the bases that `arguments` names, followed by the inherited ones that the key can read.
+std::vector<BaseVersion> fetch_bases(
+    const TreeArguments& arguments, const PublisherContext& context, const OutputFetcher& fetcher,
+    const std::function<BaseVersion(BaseOptions, size_t index)>& fetch_base) {
+  if (arguments.base_names.size() > kMaxBaseCount) {
+    throw CommandError(
+        {ErrorCode::kInvalidArgument, fmt::format("--base can be given at most {} times", kMaxBaseCount)});
+  }
+  std::vector<BaseVersion> bases;
+  for (const std::string& name : arguments.base_names) {
+    const BaseOptions base = get_or_throw(resolve_base(fetcher, name, context.private_key));
+    if (base.pack.content->is_embargoed() && !arguments.is_embargoed) {
+      throw CommandError(
+          {ErrorCode::kInvalidArgument,
+           fmt::format("--base {} is under embargo, and a public version would reveal its key; add --embargo",
+                       name)});
+    }
+    bases.push_back(fetch_base(base, bases.size()));
+  }
+  for (const ContentReference& reference : list_inherited_bases(context, bases)) {
+    const Result<BaseOptions> base = resolve_base(fetcher, to_string(reference), context.private_key);
+    if (base && bases.size() < kMaxBaseCount) bases.push_back(fetch_base(*base, bases.size()));
+  }
+  return bases;
+}
+
+PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                        const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
+  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  PackOptions pack_options{.thread_count = get_pack_thread_count()};
+  pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
+  const auto fetch_base = [&](BaseOptions base, size_t index) {
+    base.temporary_path = temporary_directory / fmt::format("base-{}", index);
+    return get_or_throw(BaseVersion::fetch(file_system, base, pack_options.thread_count, progress));
+  };
+  const std::vector<BaseVersion> bases = fetch_bases(arguments, context, fetcher, fetch_base);
+  SourceTree source =
+      get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
+  const std::vector<Manifest> dependencies = list_dependencies(context, bases);
+  if (arguments.is_embargoed) {
+    options.embargo_salt = make_embargo_salt(
+        options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options.compression_level),
+        find_withdrawal_time(context, options.name));
+    pack_options.key = derive_release_key(options.private_key, options.name, *options.embargo_salt);
+  }
+  options.format = ContentFormat::kTree;
+  options.source_path = temporary_directory / "content";
+  const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
+  auto [footer, index, layout] = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
+  PackedSource packed{summarize_tree(source.files, source.file_hash), footer.update_offset,
+                      list_alias_contents(footer, dependencies),
+                      pack_rollbacks(source, index, bases, temporary_directory, progress)};
+  options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
+  return packed;
+}
+
+std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, std::string& warning,
+                                                 PackProgress& progress, PublisherOptions& options) {
+  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
+  const Result<BaseOptions> published = resolve_base(fetcher, options.name, options.private_key);
+  if (!published) {
+    if (published.error().code == ErrorCode::kUntrusted)
+      warning = fmt::format(
+          "another key has signed {}; to sign the same files again, end any embargo and add --trust with "
+          "that key",
+          options.name);
+    return std::nullopt;
+  }
+  const Manifest& manifest = *published->pack.content;
+  const bool is_embargo_compatible =
+      arguments.is_embargoed ? manifest.embargo.has_value() : !manifest.is_embargoed();
+  if (manifest.name != options.name || manifest.format != ContentFormat::kTree || !is_embargo_compatible)
+    return std::nullopt;
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  const BaseVersion version =
+      get_or_throw(BaseVersion::fetch(file_system, *published, get_pack_thread_count(), progress));
+  const TreeIndex& index = version.index;
+  SourceTree source =
+      get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress));
+  if (source.file_hash != index.file_hash ||
+      (!source.file_hash && encode_tree_index({source.files}) != encode_tree_index({index.files})))
+    return std::nullopt;
+  options.format = ContentFormat::kTree;
+  options.precomputed_manifest = manifest;
+  options.is_alias = true;
+  options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
+  return PackedSource{summarize_tree(index.files, index.file_hash), version.footer.update_offset,
+                      list_referenced_contents(version.layout, version.plan.referenced_ranges)};
+}
+
+template <class Function>
+auto run_with_pack_progress(const PublisherContext& context, const Function& function) {
+  PackProgress progress;
+  auto result = std::async(std::launch::async, [&] { return function(progress); });
+  while (result.wait_for(100ms) != std::future_status::ready) {
+    if (!context.handle_progress({progress.label.load(), progress.completed_bytes, progress.total_bytes}))
+      progress.is_cancelled = true;
+  }
+  return result.get();
+}
+
+}  // namespace
+
+bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path) {
+  std::error_code error;
+  return !arguments.base_names.empty() || arguments.compression_level || arguments.is_embargoed ||
+         std::filesystem::is_directory(source_path, error);
+}
+
+PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                         const PublisherContext& context, PublisherOptions& options) {
+  return run_with_pack_progress(context, [&](PackProgress& progress) {
+    return run_packer(arguments, temporary_directory, context.copy_without_handlers(), progress, options);
+  });
+}
+
+std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+                                                 const PublisherContext& context, PublisherOptions& options) {
+  std::string warning;
+  auto tree = run_with_pack_progress(context, [&](PackProgress& progress) {
+    return match_published_tree(arguments, warning, progress, options);
+  });
+  if (!warning.empty()) context.handle_warning(warning);
+  return tree;
+}
+
+}  // namespace rankcast

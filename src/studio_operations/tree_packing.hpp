@@ -1,0 +1,44 @@
+// The first half of the publish of a tree: it fetches the base versions, and packs the source.
+#pragma once
+
+#include "origin_client/publisher_node.hpp"
+#include "packer/tree_packer.hpp"
+#include "studio_operations/publisher_context.hpp"
+
+namespace rankcast {
+
+inline constexpr int kMaxCompressionLevel = 19;
+
+struct TreeArguments {
+  std::vector<std::string> base_names;
+  std::vector<std::string> trust_specifications;
+  std::optional<int> compression_level;
+  bool is_embargoed = false;
+};
+
+/// A rollback delta in the temporary directory.
+struct PackedRollback {
+  std::string base_name;
+  std::string name;
+  std::filesystem::path path;
+};
+
+struct PackedSource {
+  TreeSummary summary;
+  uint64_t update_offset = 0;  ///< See TreeFooter.
+  std::vector<Manifest> alias_contents;
+  std::vector<PackedRollback> rollbacks;
+};
+
+bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);
+
+/// Packs `options.source_path` into `temporary_directory`, and makes `options` publish the result.
+PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                         const PublisherContext& context, PublisherOptions& options);
+
+/// If `options.name` is published as a tree with the files of `options.source_path`, makes `options` sign
+/// that content again without an upload. Otherwise it returns no value.
+std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+                                                 const PublisherContext& context, PublisherOptions& options);
+
+}  // namespace rankcast

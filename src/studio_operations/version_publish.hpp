@@ -1,0 +1,23 @@
+// Publishes a file or directory: it packs, uploads, publishes the aliases and runs the vote.
+#pragma once
+
+#include "studio_operations/tree_packing.hpp"
+
+namespace rankcast {
+
+struct PublishRequest {
+  std::string source_path;
+  std::string name;
+  TreeArguments tree;
+};
+
+struct PublishOutcome {
+  Manifest manifest;
+  std::optional<PackedSource> tree;
+  std::vector<OriginStatus> origins;
+  std::optional<uint64_t> update_bytes;  ///< The index and all deltas, if the request has a base.
+};
+
+PublishOutcome publish_version(const PublisherContext& context, const PublishRequest& request);
+
+}  // namespace rankcast

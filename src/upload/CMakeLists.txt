@@ -1,1 +1,0 @@
-rankcast_add_library(upload rankcast_content rankcast_face rankcast_tables)
