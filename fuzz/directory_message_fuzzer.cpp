@@ -1,7 +1,7 @@
 // Parses the input as a directory request, a directory reply and a denial proof. Accepted messages must
 // round-trip.
-#include "routing/denial_proof.hpp"
-#include "routing/directory_messages.hpp"
+#include "names/denial_proof.hpp"
+#include "names/directory_messages.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto request = rankcast::parse_directory_request({data, size})) {

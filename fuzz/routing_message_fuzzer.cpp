@@ -2,7 +2,7 @@
 // sends each of them to its neighbors, an origin and another router, in a virtual network.
 #include <spdlog/spdlog.h>
 
-#include "routing/routing_messages.hpp"
+#include "names/catalog_messages.hpp"
 #include "testbed/routing_network/routing_network.hpp"
 
 namespace rankcast::testbed {

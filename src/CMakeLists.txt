@@ -1,6 +1,6 @@
 # The client library consists of these directories, src/library and a platform.
 set(RANKCAST_CLIENT_DIRECTORIES
-    base client coding config congestion consumer content discovery face identity rollout routing runtime tree update wire)
+    base client coding config congestion consumer content discovery face identity names rollout routing runtime tree update wire)
 
 if(RANKCAST_BUILDS_SERVERS)
   rankcast_add_subdirectories(windows)
@@ -12,7 +12,7 @@ if(RANKCAST_PLATFORM_TARGET MATCHES "^rankcast_(io|windows)$")
   list(APPEND directories ${CMAKE_MATCH_1})
 endif()
 if(TARGET PkgConfig::RANKCAST_UTF8PROC)
-  list(APPEND directories origin_client origin_protocol packer studio_api studio_operations)
+  list(APPEND directories control_plane origin_client origin_protocol packer studio_api studio_operations)
 endif()
 if(PROJECT_IS_TOP_LEVEL)
   list(APPEND directories cli)

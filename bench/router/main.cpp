@@ -6,7 +6,7 @@
 #include "config/key_files.hpp"
 #include "io/event_loop.hpp"
 #include "io/system.hpp"
-#include "routing/resolver.hpp"
+#include "names/resolver.hpp"
 #include "runtime/address_resolution.hpp"
 
 namespace rankcast {

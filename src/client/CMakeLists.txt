@@ -1,1 +1,1 @@
-rankcast_add_library(client rankcast_consumer rankcast_discovery rankcast_rollout rankcast_routing)
+rankcast_add_library(client rankcast_consumer rankcast_discovery rankcast_rollout rankcast_names)

@@ -4,8 +4,8 @@
 
 #include "client/fetch_options.hpp"
 #include "client/path_set.hpp"
-#include "routing/name_lookup.hpp"
-#include "routing/resolver.hpp"
+#include "names/name_lookup.hpp"
+#include "names/resolver.hpp"
 
 namespace rankcast {
 

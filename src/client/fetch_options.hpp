@@ -3,7 +3,7 @@
 
 #include "client/path_options.hpp"
 #include "face/face_options.hpp"
-#include "routing/resolve_options.hpp"
+#include "names/resolve_options.hpp"
 
 namespace rankcast {
 

@@ -5,9 +5,9 @@
 
 #include "base/metric.hpp"
 #include "base/node.hpp"
+#include "control_plane/service_error.hpp"
 #include "daemon/daemon_config.hpp"
 #include "io/event_loop.hpp"
-#include "routing/service_error.hpp"
 
 namespace rankcast {
 

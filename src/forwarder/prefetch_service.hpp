@@ -4,11 +4,11 @@
 
 #include <deque>
 
+#include "control_plane/routing_agent.hpp"
 #include "forwarder/disk_cache.hpp"
 #include "forwarder/local_fetcher.hpp"
 #include "forwarder/prefetch_messages.hpp"
 #include "forwarder/rollout/name_contents.hpp"
-#include "routing/routing_agent.hpp"
 
 namespace rankcast {
 

@@ -3,8 +3,8 @@
 // executor.
 #pragma once
 
+#include "control_plane/routing_agent.hpp"
 #include "forwarder/router_options.hpp"
-#include "routing/routing_agent.hpp"
 
 namespace rankcast {
 

@@ -1,8 +1,8 @@
 // Decides which contents a router must stop serving and erase (journal/revocation.md).
 #pragma once
 
+#include "control_plane/routing_agent.hpp"
 #include "forwarder/disk_cache.hpp"
-#include "routing/routing_agent.hpp"
 
 namespace rankcast {
 

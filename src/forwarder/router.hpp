@@ -7,8 +7,8 @@
 
 #include "base/metric.hpp"
 #include "base/node.hpp"
+#include "control_plane/service_error.hpp"
 #include "forwarder/router_options.hpp"
-#include "routing/service_error.hpp"
 
 namespace rankcast {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "consumer/forwarding_context.hpp"
+#include "control_plane/routing_agent.hpp"
 #include "forwarder/disk_cache.hpp"
-#include "routing/routing_agent.hpp"
 #include "tables/pit.hpp"
 
 namespace rankcast {

@@ -10,7 +10,7 @@
 #include "forwarder/router.hpp"
 #include "forwarder/silence_detector.hpp"
 #include "forwarder/worker_channels.hpp"
-#include "routing/directory_service.hpp"
+#include "names/directory_service.hpp"
 #include "tables/content_store.hpp"
 
 namespace rankcast {

@@ -1,1 +1,1 @@
-rankcast_add_library(origin rankcast_consumer rankcast_discovery rankcast_rollout rankcast_routing rankcast_store rankcast_origin_protocol nlohmann_json::nlohmann_json spdlog::spdlog)
+rankcast_add_library(origin rankcast_consumer rankcast_discovery rankcast_rollout rankcast_control_plane rankcast_store rankcast_origin_protocol nlohmann_json::nlohmann_json spdlog::spdlog)

@@ -1,7 +1,7 @@
 // A wall-clock time that no single wrong clock can advance. Times are microseconds since the Unix epoch.
 #pragma once
 
-#include "routing/read_barrier.hpp"
+#include "names/read_barrier.hpp"
 
 namespace rankcast {
 

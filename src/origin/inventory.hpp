@@ -2,8 +2,8 @@
 // removes what it supersedes, only once it is durable.
 #pragma once
 
+#include "control_plane/routing_agent.hpp"
 #include "origin/record_writer.hpp"
-#include "routing/routing_agent.hpp"
 
 namespace rankcast {
 

@@ -1,9 +1,9 @@
 // Keeps the keys of embargoed contents durably, and copies them between origins. See docs/releases.md.
 #pragma once
 
+#include "control_plane/routing_agent.hpp"
 #include "origin/inventory.hpp"
 #include "origin/record_writer.hpp"
-#include "routing/routing_agent.hpp"
 
 namespace rankcast {
 

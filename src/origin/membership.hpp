@@ -2,8 +2,8 @@
 // See docs/name-history.md.
 #pragma once
 
+#include "control_plane/routing_agent.hpp"
 #include "origin/record_writer.hpp"
-#include "routing/routing_agent.hpp"
 
 namespace rankcast {
 

@@ -6,10 +6,10 @@
 
 #include "base/executor.hpp"
 #include "base/file_system.hpp"
+#include "control_plane/service_error.hpp"
 #include "face/face_table.hpp"
 #include "origin/executor_queues.hpp"
 #include "origin/origin_options.hpp"
-#include "routing/service_error.hpp"
 
 namespace rankcast {
 

@@ -1,8 +1,8 @@
 // Keeps every revocation in the origin's store, from which the network learns it again after any restart.
 #pragma once
 
+#include "control_plane/routing_agent.hpp"
 #include "origin/record_writer.hpp"
-#include "routing/routing_agent.hpp"
 
 namespace rankcast {
 

@@ -1,1 +1,1 @@
-rankcast_add_library(origin_client rankcast_routing rankcast_origin_protocol)
+rankcast_add_library(origin_client rankcast_control_plane rankcast_origin_protocol)

@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "routing/name_lister.hpp"
-#include "routing/resolver.hpp"
+#include "names/name_lister.hpp"
+#include "names/resolver.hpp"
 
 namespace rankcast {
 namespace {

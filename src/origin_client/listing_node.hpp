@@ -3,8 +3,8 @@
 
 #include <variant>
 
+#include "names/directory_client.hpp"
 #include "origin_client/origin_endpoint.hpp"
-#include "routing/directory_client.hpp"
 
 namespace rankcast {
 

@@ -5,7 +5,7 @@
 // them granted. They then held the grant at one instant, so every later catch-up finds it.
 #pragma once
 
-#include "routing/routing_agent.hpp"
+#include "control_plane/routing_agent.hpp"
 
 namespace rankcast {
 

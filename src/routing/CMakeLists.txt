@@ -1,1 +1,1 @@
-rankcast_add_library(routing rankcast_content rankcast_face nlohmann_json::nlohmann_json)
+rankcast_add_library(routing rankcast_content rankcast_face)

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "routing/neighbor_table.hpp"
-#include "routing/routing_messages.hpp"
+#include "routing/route_messages.hpp"
 
 namespace rankcast {
 
@@ -21,7 +21,7 @@ inline constexpr Distance kOriginTransitCost = 2048;
 
 class DistanceVector {
  public:
-  DistanceVector(const NeighborMap& neighbors, RoutingMessageSender send_message)
+  DistanceVector(const NeighborMap& neighbors, RouteMessageSender send_message)
       : neighbors_(&neighbors), send_message_(std::move(send_message)) {}
 
   /// Makes this node a destination.
@@ -84,7 +84,7 @@ class DistanceVector {
                        std::map<FaceId, RouteUpdate>& updates) const;
 
   const NeighborMap* neighbors_;
-  RoutingMessageSender send_message_;
+  RouteMessageSender send_message_;
   std::map<NodeId, Destination> destinations_;
   uint64_t overflow_count_ = 0;
 };

@@ -25,6 +25,13 @@ std::optional<NodeCertificate> verify_credential_identity(const OriginCredential
   return certificate && certificate->role == Role::kOrigin ? certificate : std::nullopt;
 }
 
+std::string sanitize_label(std::string_view label) {
+  std::string result(label.substr(0, kMaxLabelBytes));
+  std::ranges::replace_if(
+      result, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return result;
+}
+
 void write_description(ByteWriter& writer, const OriginDescription& description) {
   writer.write_bytes(description.store_id.bytes);
   writer.write_integer(description.origin_count);

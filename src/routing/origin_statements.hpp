@@ -1,10 +1,24 @@
 // What an origin signs about itself, so that the routers that relay it need not be trusted.
 #pragma once
 
+#include "content/sealed_key.hpp"
+#include "content/store_id.hpp"
 #include "identity/certified_signature.hpp"
-#include "routing/publication.hpp"
 
 namespace rankcast {
+
+inline constexpr size_t kMaxLabelBytes = 64;
+
+struct OriginDescription {
+  StoreId store_id;
+  uint16_t origin_count = 0;  ///< The value of --origin-count, or 0 if it is not given.
+  std::string label;          ///< Shown in listings, such as the listen address. Truncated to 64 bytes.
+  SealingKey sealing_key;
+  bool operator==(const OriginDescription&) const = default;
+};
+
+/// Truncates `label` to kMaxLabelBytes and replaces each byte that is not printable ASCII with '?'.
+std::string sanitize_label(std::string_view label);
 
 /// Binds one run of an origin to the key with which that run signs everything else. The key outlives a
 /// rotation of the network key, after which the origin issues a credential with the next revision.

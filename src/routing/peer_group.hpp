@@ -17,7 +17,7 @@ class PeerGroup {
   };
 
   PeerGroup(const FaceTable& faces, const NeighborMap& neighbors, const DistanceVector& routes,
-            RoutingMessageSender send_message)
+            RouteMessageSender send_message)
       : faces_(&faces), neighbors_(&neighbors), routes_(&routes), send_message_(std::move(send_message)) {}
 
   void apply_announcement(FaceId face_id, PeerAnnouncement announcement);
@@ -54,7 +54,7 @@ class PeerGroup {
   const FaceTable* faces_;
   const NeighborMap* neighbors_;
   const DistanceVector* routes_;
-  RoutingMessageSender send_message_;
+  RouteMessageSender send_message_;
   NodeId member_id_ = faces_->get_options().member_id.value_or(faces_->get_options().node_id);
   std::map<FaceId, Exchange> exchanges_;
   std::vector<FaceId> router_faces_;

@@ -4,13 +4,13 @@
 
 #include "routing/neighbor_table.hpp"
 #include "routing/origin_registry.hpp"
-#include "routing/routing_messages.hpp"
+#include "routing/route_messages.hpp"
 
 namespace rankcast {
 
 class RouteAuthenticator {
  public:
-  RouteAuthenticator(const NeighborMap& neighbors, OriginRegistry& origins, RoutingMessageSender send_message)
+  RouteAuthenticator(const NeighborMap& neighbors, OriginRegistry& origins, RouteMessageSender send_message)
       : neighbors_(&neighbors), origins_(&origins), send_message_(std::move(send_message)) {}
 
   /// Turns each unsupported advertisement into a retraction, and removes each unsupported request.
@@ -39,7 +39,7 @@ class RouteAuthenticator {
 
   const NeighborMap* neighbors_;
   OriginRegistry* origins_;
-  RoutingMessageSender send_message_;
+  RouteMessageSender send_message_;
   std::map<FaceId, std::map<NodeId, SentRoute>> sent_routes_;
   uint64_t unsupported_count_ = 0;
 };

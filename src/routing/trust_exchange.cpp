@@ -10,21 +10,14 @@ void TrustExchange::send_revocations(FaceId face_id) {
     send_message_(face_id, revocation);
 }
 
-bool TrustExchange::handle_message(FaceId face_id, const RoutingMessage& message) {
-  if (const auto* credential = std::get_if<OriginCredential>(&message)) {
-    origins_->evict_origins([this](NodeId origin_id) { return routes_->has_destination(origin_id); });
-    if (origins_->add_credential(*credential)) authenticator_->send_new_credentials();
-  } else if (const auto* proof = std::get_if<SequenceProof>(&message)) {
-    origins_->add_proof(*proof);
-  } else if (const auto* revocation = std::get_if<NodeRevocation>(&message)) {
-    handle_revocation(*revocation);
-  } else if (std::holds_alternative<RootChange>(message)) {
-    send_revocations(face_id);
-    authenticator_->repeat_routes(face_id);
-  } else {
-    return false;
-  }
-  return true;
+void TrustExchange::handle_credential(const OriginCredential& credential) {
+  origins_->evict_origins([this](NodeId origin_id) { return routes_->has_destination(origin_id); });
+  if (origins_->add_credential(credential)) authenticator_->send_new_credentials();
+}
+
+void TrustExchange::handle_root_change(FaceId face_id) {
+  send_revocations(face_id);
+  authenticator_->repeat_routes(face_id);
 }
 
 void TrustExchange::handle_revocation(const NodeRevocation& revocation) {

@@ -11,7 +11,7 @@ namespace rankcast {
 class TrustExchange {
  public:
   TrustExchange(FaceTable& faces, const NeighborMap& neighbors, OriginRegistry& origins,
-                RouteAuthenticator& authenticator, DistanceVector& routes, RoutingMessageSender send_message)
+                RouteAuthenticator& authenticator, DistanceVector& routes, RouteMessageSender send_message)
       : faces_(&faces),
         identity_(faces.get_options().identity),
         neighbors_(&neighbors),
@@ -23,8 +23,9 @@ class TrustExchange {
   /// Call it first in each session, because the neighbor may have missed any revocation.
   void send_revocations(FaceId face_id);
 
-  /// Returns false if the message is for another module.
-  bool handle_message(FaceId face_id, const RoutingMessage& message);
+  void handle_credential(const OriginCredential& credential);
+  void handle_root_change(FaceId face_id);
+  void handle_revocation(const NodeRevocation& revocation);
 
   /// Ends the sessions and routes of the revoked node, and tells all neighbors. It checks no signature.
   void add_revocation(const NodeRevocation& revocation);
@@ -41,7 +42,6 @@ class TrustExchange {
 
  private:
   void handle_identity_change();
-  void handle_revocation(const NodeRevocation& revocation);
 
   FaceTable* faces_;
   IdentityPointer identity_;
@@ -49,7 +49,7 @@ class TrustExchange {
   OriginRegistry* origins_;
   RouteAuthenticator* authenticator_;
   DistanceVector* routes_;
-  RoutingMessageSender send_message_;
+  RouteMessageSender send_message_;
   std::vector<NodeRevocation> received_revocations_;
   uint64_t invalid_count_ = 0;
 };

@@ -4,7 +4,7 @@
 
 #include "client/fetch_node.hpp"
 #include "coding/decoder.hpp"
-#include "routing/resolver.hpp"
+#include "names/resolver.hpp"
 
 namespace rankcast::testbed {
 

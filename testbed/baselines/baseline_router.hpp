@@ -7,7 +7,7 @@
 #include <set>
 
 #include "coding/decoder.hpp"
-#include "routing/routing_agent.hpp"
+#include "control_plane/routing_agent.hpp"
 #include "testbed/baselines/slice_request.hpp"
 #include "testbed/scenario/scenario.hpp"
 

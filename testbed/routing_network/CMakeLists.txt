@@ -1,1 +1,1 @@
-rankcast_add_library(routing_network rankcast_network rankcast_routing)
+rankcast_add_library(routing_network rankcast_network rankcast_control_plane)

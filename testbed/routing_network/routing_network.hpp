@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/random.hpp"
-#include "routing/routing_agent.hpp"
+#include "control_plane/routing_agent.hpp"
 #include "testbed/network/network.hpp"
 #include "testbed/network/simulated_identity.hpp"
 

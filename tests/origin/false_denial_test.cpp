@@ -1,11 +1,11 @@
 // A router that tells its own client that a published name is not found, or omits it from a listing. All
 // signatures are real.
 #include "client/fetch_node.hpp"
+#include "names/answer_signatures.hpp"
+#include "names/denial_proof.hpp"
+#include "names/directory_messages.hpp"
+#include "names/directory_service.hpp"
 #include "origin_client/listing_node.hpp"
-#include "routing/answer_signatures.hpp"
-#include "routing/denial_proof.hpp"
-#include "routing/directory_messages.hpp"
-#include "routing/directory_service.hpp"
 #include "testbed/routing_network/routing_network.hpp"
 #include "tests/origin/origin_cluster.hpp"
 

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "forwarder/router.hpp"
-#include "routing/resolver.hpp"
+#include "names/resolver.hpp"
 #include "tests/origin/history_faults.hpp"
 
 namespace rankcast::testbed {

@@ -2,7 +2,7 @@
 // downstream neighbor, and lets a test change, drop and inject them.
 #pragma once
 
-#include "routing/routing_agent.hpp"
+#include "control_plane/routing_agent.hpp"
 
 namespace rankcast::testbed {
 

@@ -145,7 +145,7 @@ class RandomGraph {
   void restart_node(size_t node_index) {
     GraphNode& node = nodes_[node_index];
     node.node_id = NodeId{random_()};
-    node.routes.emplace(node.neighbors, [this](FaceId face_id, const RoutingMessage& message) {
+    node.routes.emplace(node.neighbors, [this](FaceId face_id, const RouteMessage& message) {
       faces_[static_cast<size_t>(face_id) ^ 1].incoming_updates.push_back(std::get<RouteUpdate>(message));
     });
     if (node_index < kOriginCount) node.routes->originate_route(origin_ids_.emplace_back(node.node_id));
@@ -180,7 +180,7 @@ TEST(DistanceVector, NeverLoopsAndConvergesToAllShortestPaths) {
 
 TEST(DistanceVector, FullTableEvictsOnlyUnreachableOrigins) {
   const NeighborMap neighbors{{FaceId{1}, {}}};
-  DistanceVector routes(neighbors, [](FaceId, const RoutingMessage&) {});
+  DistanceVector routes(neighbors, [](FaceId, const RouteMessage&) {});
   const auto advertise_route = [&](uint64_t origin_index, Distance distance) {
     routes.apply_update(FaceId{1},
                         {.advertisements = {{.origin_id = NodeId{origin_index}, .distance = distance}}});

@@ -1,7 +1,7 @@
 // The contents that a fetch of one name can read.
 #pragma once
 
-#include "routing/catalog.hpp"
+#include "names/catalog.hpp"
 
 namespace rankcast {
 

@@ -5,7 +5,7 @@
 
 #include "face/face_table.hpp"
 #include "forwarder/worker_channels.hpp"
-#include "routing/rate_limiter.hpp"
+#include "names/rate_limiter.hpp"
 
 namespace rankcast {
 

@@ -1,0 +1,1 @@
+rankcast_add_library(control_plane rankcast_names nlohmann_json::nlohmann_json)

@@ -1,0 +1,207 @@
+// A replica of the log of every origin, indexed by name and by content ID.
+#pragma once
+
+#include <map>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "content/trust_store.hpp"
+#include "names/catalog_messages.hpp"
+#include "names/version_set.hpp"
+
+namespace rankcast {
+
+/// Counts one entry per origin and record: 100 times 10,000 names on 4 origins.
+inline constexpr size_t kMaxCatalogEntries = 4'000'000;
+
+/// How much of one origin's log this node has.
+struct LogState {
+  OriginDescription description;
+  VerifyingKey run_key;
+  uint64_t version =
+      0;  ///< Deltas have brought the entries up to this version. Answers may have brought later ones.
+  LogCheckpoint
+      checkpoint;  ///< The latest that the entries have matched, so none up to its version is missing.
+  bool is_synchronized = false;  ///< The last delta has ended with that checkpoint.
+};
+
+/// A record supersedes older ones whether or not its keys are trusted, so that nodes can change their keys in
+/// any order. Only trusted manifests are served.
+class Catalog {
+ public:
+  explicit Catalog(TrustStore trust_store) : trust_store_(std::move(trust_store)) {}
+
+  void set_trust_store(TrustStore trust_store);
+  [[nodiscard]] const TrustStore& get_trust_store() const { return trust_store_; }
+
+  /// Returns whether this node trusts the key for `name`, and no majority of the origins rejects it there.
+  [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;
+  [[nodiscard]] bool is_trusted(const Manifest& manifest) const {
+    return is_key_trusted(manifest.publisher_key, manifest.name);
+  }
+
+  /// Creates the log if it does not exist.
+  LogState& open_log(const KnownOrigin& origin);
+  void remove_log(NodeId origin_id);
+  [[nodiscard]] const LogState* find_log(NodeId origin_id) const;
+  [[nodiscard]] bool is_log_synchronized(NodeId origin_id) const;
+
+  /// Returns whether an answer has added an entry above LogState::version to an open log.
+  [[nodiscard]] bool has_entries_ahead(NodeId origin_id) const;
+  [[nodiscard]] std::vector<NodeId> list_logs() const;
+
+  /// Returns the LogCheckpoint::entries_digest of the entries that an open log has now.
+  [[nodiscard]] Digest compute_entries_digest(NodeId origin_id) const {
+    return logs_.at(origin_id).versions.compute_digest();
+  }
+
+  enum class SignatureCheck : uint8_t { kRequired, kDone };
+
+  /// Adds an entry to an open log, and removes the entries that it replaces. A record that another entry
+  /// already has is not verified again. Returns false if the origin has not signed an entry of that version.
+  bool add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check = SignatureCheck::kRequired);
+
+  /// Adds a committed record that no log has brought. No origin has checked it, so its key must be trusted.
+  void add_unlogged_record(const NameRecord& record, SignatureCheck check = SignatureCheck::kRequired);
+
+  /// Removes the names that only add_unlogged_record() has added.
+  void remove_unlogged_names();
+  [[nodiscard]] bool has_unlogged_names() const { return has_unlogged_names_; }
+
+  /// Returns the current records of the names that follow `after_name`, in order. It cuts a name's records
+  /// only if they alone exceed `max_count`.
+  [[nodiscard]] std::vector<RecordPointer> list_records(std::string_view after_name = {},
+                                                        size_t max_count = SIZE_MAX) const;
+
+  /// Returns at most kMaxEntriesPerMessage entries of an open log.
+  [[nodiscard]] CatalogDelta make_delta(NodeId origin_id, uint64_t after_version) const;
+
+  /// Returns the entries of one origin for `key`. Those of superseded records come last.
+  [[nodiscard]] std::vector<CatalogEntry> find_entries(NodeId origin_id, const CatalogKey& key) const;
+
+  /// Returns the names whose current records, or the trust in them, have changed since the last call.
+  std::set<std::string> take_changed_names() { return std::exchange(changed_names_, {}); }
+
+  /// Returns the contents that have lost their last trusted manifest since the last call, by a withdrawal or
+  /// a change of trust. The expiry of an unreachable origin's log revokes nothing.
+  std::set<ContentId> take_revoked_contents();
+
+  /// Increases with every modification.
+  [[nodiscard]] uint64_t get_revision() const { return revision_; }
+
+  /// Returns the current records. They outlive the logs that brought them while any log has the name.
+  [[nodiscard]] const RecordSet& get_records(std::string_view name) const { return get_name(name).records; }
+
+  /// Returns the manifests that match `reference` or, for a channel, its target. They need not be trusted.
+  [[nodiscard]] std::vector<std::shared_ptr<const Manifest>> resolve_reference(
+      const ContentReference& reference) const;
+
+  /// Returns the channels that resolve to a manifest of `target_name`.
+  [[nodiscard]] std::vector<std::string> list_channels(const std::string& target_name) const;
+
+  /// Returns the current records that none of `origin_ids` has in its log.
+  [[nodiscard]] std::vector<RecordPointer> list_records_missing_from(
+      std::span<const NodeId> origin_ids) const;
+
+  /// Returns the version at which the log of `origin_id` has a record with the name's current sequence
+  /// number.
+  [[nodiscard]] std::optional<uint64_t> find_record_version(NodeId origin_id, std::string_view name) const;
+
+  /// Returns the name of the first entry of an open log after `after_version`, with the version of that
+  /// entry.
+  [[nodiscard]] std::optional<std::pair<std::string_view, uint64_t>> find_next_entry(
+      NodeId origin_id, uint64_t after_version) const;
+
+  /// Returns the vote with the highest precedence, if its sequence number is above that of the current
+  /// records.
+  [[nodiscard]] std::optional<Vote> find_pending_vote(std::string_view name) const;
+
+  /// Returns a current, trusted manifest of the content, or nullptr.
+  [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id) const;
+
+  /// Returns whether the content has only aliases as its trusted manifests, and all of them omit the
+  /// generation.
+  [[nodiscard]] bool is_generation_withdrawn(const GenerationKey& key) const;
+
+  /// Returns the data generations of all trusted manifests of the content.
+  [[nodiscard]] GenerationSet get_published_generations(const ContentId& content_id) const;
+
+  /// Returns the origins that hold the content intact, under any name for which it is current and trusted.
+  [[nodiscard]] std::vector<NodeId> find_holders(const ContentId& content_id) const;
+
+  /// Returns the origins that hold the content of `manifest` intact, under its name.
+  [[nodiscard]] std::vector<NodeId> find_holders(const Manifest& manifest) const;
+
+  /// Returns the first name under `name_prefix` that follows `after_name` and has any entry, or nullptr.
+  [[nodiscard]] const std::string* find_next_name(const std::string& name_prefix,
+                                                  const std::string& after_name) const;
+  [[nodiscard]] auto list_names() const { return std::views::keys(names_); }
+
+  /// Returns whether names are published, and none of their manifests is trusted.
+  [[nodiscard]] bool has_only_untrusted_publications() const;
+
+  [[nodiscard]] size_t get_name_count() const { return names_.size(); }
+  [[nodiscard]] size_t get_entry_count() const { return entry_count_; }
+
+  struct Counters {
+    uint64_t signature_checks = 0;
+    uint64_t invalid_signatures = 0;
+    uint64_t overflows = 0;
+  };
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
+
+ private:
+  struct StoredEntry {
+    NodeId origin_id{};
+    CatalogEntry entry;  ///< Origins that announce the same record share it.
+  };
+
+  struct NameState {
+    RecordSet records;
+    std::vector<StoredEntry> entries;
+  };
+
+  using NameMap = std::map<std::string, NameState, std::less<>>;
+
+  struct Log {
+    LogState state;
+    std::map<uint64_t, NameMap::iterator> names_by_version;
+    VersionSet
+        versions;  ///< Includes the entries that the origin has signed, but that this node has dropped.
+  };
+
+  [[nodiscard]] const NameState& get_name(std::string_view name) const;
+
+  /// Calls `visit` with each current manifest of the content, until it returns false.
+  void visit_manifests(const ContentId& content_id,
+                       const std::function<bool(const std::shared_ptr<const Manifest>&)>& visit) const;
+
+  void store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check);
+
+  /// Replaces the record of `entry` by an equal one that is stored. Returns false if it is invalid.
+  bool intern_record(CatalogEntry& entry, SignatureCheck check);
+  void add_record(NameMap::iterator name, const RecordPointer& record);
+  void remove_from_indexes(NameMap::iterator name);
+
+  static bool has_untrusted_entry(const NameState& name);
+
+  /// Call it before a change of the name's records or of the trust in them.
+  void note_change(NameMap::const_iterator name);
+
+  TrustStore trust_store_;
+  NameMap names_;
+
+  /// Indexes the current manifests. The views are keys of `names_`.
+  std::set<std::pair<ContentId, std::string_view>> names_by_content_;
+  std::set<std::pair<std::string, std::string_view>> channels_by_target_;
+  std::map<NodeId, Log> logs_;
+  std::set<std::string> changed_names_;
+  std::set<ContentId> revocation_candidates_;
+  size_t entry_count_ = 0;
+  uint64_t revision_ = 0;
+  bool has_unlogged_names_ = false;
+  Counters counters_;
+};
+
+}  // namespace rankcast

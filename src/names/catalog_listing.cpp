@@ -1,0 +1,64 @@
+#include "names/catalog_listing.hpp"
+
+namespace rankcast {
+namespace {
+
+/// An internal content is a rollback delta, which would show that its base has a successor under embargo.
+bool is_listed_publicly(const Manifest& manifest) {
+  return !manifest.is_embargoed() && (manifest.is_alias() || !is_internal_name(manifest.name));
+}
+
+}  // namespace
+
+std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,
+                                                std::string_view name_prefix, ListingAudience audience) {
+  if (is_hidden_name(name, name_prefix, audience)) return {};
+  const RecordSet& own_records = catalog.get_records(name);
+  const ChannelPointer* pointer = own_records.find_channel_pointer();
+  if (pointer != nullptr &&
+      (!catalog.is_key_trusted(pointer->publisher_key, name) || catalog.resolve_reference({name}).empty()))
+    return {};
+  const ContentReference target = own_records.follow_channel({.name = name});
+  std::vector<RecordPointer> records;
+  for (const RecordPointer& record : catalog.get_records(target.name).get_records()) {
+    const Manifest* manifest = record->get_manifest();
+    if (manifest != nullptr && matches_reference(*manifest, target) && catalog.is_trusted(*manifest) &&
+        (audience == ListingAudience::kPublisher || is_listed_publicly(*manifest)) &&
+        records.size() < kMaxRowsPerName)
+      records.push_back(record);
+  }
+  if (pointer != nullptr && !records.empty())
+    records.insert(records.begin(), own_records.get_records().front());
+  return records;
+}
+
+NameRange get_page_range(const DirectoryRequest& request, const DirectoryReply& reply) {
+  NameRange range{.name_prefix = request.name_prefix, .after_name = request.after_name};
+  for (size_t index = 0; reply.has_next_page && index < reply.rows.size(); ++index) {
+    range.last_name = reply.rows[index].record.get_name();
+    if (reply.rows[index].record.get_channel_pointer() != nullptr) ++index;  // The row of its target follows.
+  }
+  return range;
+}
+
+Digest compute_listing_digest(std::span<const DirectoryRow> rows) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  for (const DirectoryRow& row : rows) write_name_record(writer, row.record);
+  return compute_sha256(bytes);
+}
+
+Digest compute_listing_digest(const Catalog& catalog, const NameRange& range) {
+  std::vector<DirectoryRow> rows;
+  for (const std::string* name = catalog.find_next_name(range.name_prefix, range.after_name);
+       name != nullptr && (range.last_name.empty() || *name <= range.last_name);
+       name = catalog.find_next_name(range.name_prefix, *name)) {
+    for (const RecordPointer& record :
+         list_visible_records(catalog, *name, range.name_prefix, ListingAudience::kClient))
+      rows.push_back({.record = *record});
+    if (rows.size() > kMaxRowsPerReply) return {};
+  }
+  return compute_listing_digest(rows);
+}
+
+}  // namespace rankcast

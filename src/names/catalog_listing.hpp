@@ -1,0 +1,30 @@
+// Which records a listing shows. A router selects its rows by this rule, and an origin the digest that proves
+// them complete. See journal/signed-listings.md.
+#pragma once
+
+#include "names/catalog.hpp"
+#include "names/directory_messages.hpp"
+
+namespace rankcast {
+
+/// Only a publisher sees aliases and names under embargo.
+enum class ListingAudience : uint8_t { kClient, kPublisher };
+
+inline bool is_hidden_name(std::string_view name, std::string_view name_prefix, ListingAudience audience) {
+  return audience == ListingAudience::kClient && is_internal_name(name) && !is_internal_name(name_prefix);
+}
+
+/// Returns the trusted manifests of `name`, or the record of a channel and the manifest of its target.
+std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,
+                                                std::string_view name_prefix, ListingAudience audience);
+
+/// Returns the names that `reply` claims to list completely.
+NameRange get_page_range(const DirectoryRequest& request, const DirectoryReply& reply);
+
+/// Returns the SHA-256 of the records of `rows`.
+Digest compute_listing_digest(std::span<const DirectoryRow> rows);
+
+/// The same for the rows that a client must get for `range`. Returns zeros if they exceed one reply.
+Digest compute_listing_digest(const Catalog& catalog, const NameRange& range);
+
+}  // namespace rankcast

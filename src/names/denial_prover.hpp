@@ -1,0 +1,53 @@
+// Adds a DenialProof to each "not found" reply and each page of a listing whose request asks for one.
+#pragma once
+
+#include <list>
+
+#include "names/denial_proof.hpp"
+#include "names/directory_messages.hpp"
+#include "names/query_forwarder.hpp"
+#include "names/rate_limiter.hpp"
+
+namespace rankcast {
+
+class DenialProver {
+ public:
+  using ReplySender = std::function<void(Bytes)>;
+
+  DenialProver(const DistanceVector& routes, const OriginRegistry& origins, QueryForwarder& queries)
+      : routes_(&routes), origins_(&origins), queries_(&queries) {}
+
+  /// Sends `reply` once the origins have answered for the nonce of `request`. If they disagree, or after a
+  /// timeout, it sends the reply without a proof, so that the client repeats its request.
+  void prove_denial(TimePoint now, const DirectoryRequest& request, DirectoryReply reply,
+                    ReplySender send_reply);
+
+  /// Takes a verified answer whose query ID has kProofQueryFlag.
+  void handle_answer(const CatalogAnswer& answer);
+
+  /// Returns the next deadline.
+  TimePoint poll(TimePoint now);
+  [[nodiscard]] uint64_t get_overload_count() const { return overload_count_; }
+
+ private:
+  struct PendingDenial {
+    DirectoryRequest request;
+    DirectoryReply reply;
+    ReplySender send_reply;
+    TimePoint end_time;
+    std::set<std::pair<NodeId, CatalogKey>> unanswered_queries;
+    DenialProof proof;
+  };
+
+  /// Returns whether the reply is sent.
+  bool add_answer(PendingDenial& denial, const CatalogAnswer& answer) const;
+
+  const DistanceVector* routes_;
+  const OriginRegistry* origins_;
+  QueryForwarder* queries_;
+  std::list<PendingDenial> pending_denials_;  ///< By ascending `end_time`.
+  RateLimiter rate_limiter_;
+  uint64_t overload_count_ = 0;
+};
+
+}  // namespace rankcast

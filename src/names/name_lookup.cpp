@@ -1,0 +1,53 @@
+#include "names/name_lookup.hpp"
+
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+/// Bounds the delay of a fetch whose routers cannot reach the origins.
+constexpr Duration kLookupTimeout = 5s;
+
+}  // namespace
+
+void NameLookup::look_up_name(const std::string& name, RecordHandler handler) {
+  start_request({.operation = DirectoryOperation::kResolve, .reference = {name}});
+  handler_ = std::move(handler);
+  record_ = nullptr;
+  end_time_ = kNoDeadline;
+}
+
+void NameLookup::cancel_lookup() {
+  end_request();
+  handler_ = nullptr;
+}
+
+Result<> NameLookup::accept_rows(const DirectoryReply& reply) {
+  const std::string& name = get_request().reference.name;
+  for (const auto& [record, holders] : reply.rows) {
+    if (record.get_name() == name && (!record_ || supersedes(record, *record_)) &&
+        verify_key(record.get_publisher_key(), name) && verify_key(record.get_ordering_key(), name) &&
+        has_valid_signatures(record, RecordStage::kCommitted)) {
+      record_ = std::make_shared<const NameRecord>(record);
+    }
+  }
+  return {};
+}
+
+TimePoint NameLookup::report_result(TimePoint now) {
+  end_time_ = std::min(end_time_, now + kLookupTimeout);
+  const auto has_final_reply = [](const auto& item) { return item.second.has_final_reply; };
+  const bool has_answer =
+      (!get_paths().empty() && std::ranges::all_of(get_paths(), has_final_reply)) ||
+      (record_ && record_->get_manifest() != nullptr) ||
+      std::ranges::any_of(get_paths(), [](const auto& item) {
+        const Path& path = item.second;
+        return path.has_final_reply && (path.result || path.result.error().code != ErrorCode::kUnavailable);
+      });
+  if (!has_answer && now < end_time_) return end_time_;
+  end_request();
+  std::exchange(handler_, nullptr)(now, RecordPointer(record_));
+  return now;
+}
+
+}  // namespace rankcast

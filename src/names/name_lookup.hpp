@@ -1,0 +1,34 @@
+// Reads the record of one name, for a client that can do without it. Unlike Resolver, it takes the first
+// answer.
+#pragma once
+
+#include "names/directory_client.hpp"
+
+namespace rankcast {
+
+/// A server keeps one request per face, so a lookup replaces that of any other DirectoryClient of the faces.
+class NameLookup final : public DirectoryClient {
+ public:
+  /// Receives the newest record with trusted signatures, or nullptr.
+  using RecordHandler = std::function<void(TimePoint, const RecordPointer&)>;
+
+  explicit NameLookup(FaceTable& faces) : DirectoryClient(faces, {}, kFirstRequestId) {}
+
+  /// Ends at the first manifest, at the first final reply, or after a few seconds.
+  void look_up_name(const std::string& name, RecordHandler handler);
+  void cancel_lookup();
+  [[nodiscard]] bool is_running() const { return handler_ != nullptr; }
+
+ private:
+  /// Far above the IDs of the Resolver that shares the faces.
+  static constexpr uint64_t kFirstRequestId = uint64_t{1} << 48;
+
+  Result<> accept_rows(const DirectoryReply& reply) override;
+  TimePoint report_result(TimePoint now) override;
+
+  RecordHandler handler_;
+  RecordPointer record_;
+  TimePoint end_time_ = kNoDeadline;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_test(control_plane rankcast_routing_network)

@@ -1,0 +1,1 @@
+rankcast_add_test(names rankcast_routing_network)
