@@ -18,6 +18,7 @@ constexpr size_t kMaxStripeSlices = kGenerationSize + ErrorLocator::kMaxCheckSli
 struct AugmentedRow {
   static constexpr size_t kFactorOffset = kGenerationSize + kSliceBytes;
   static constexpr size_t kWidthBytes = kFactorOffset + kMaxStripeSlices;
+  static_assert(kWidthBytes <= kMaxProductWidthBytes);
 
   AugmentedRow(const StoredSlice& slice, size_t slice_index, Rank full_rank) {
     std::copy_n(slice.coefficients.begin(), full_rank, bytes.begin());

@@ -12,12 +12,15 @@ namespace rankcast {
 /// A kernel may read, and then ignores, this many bytes past the end of each source.
 inline constexpr size_t kKernelOverreadBytes = 320;
 
+/// A slice with its coefficients and the factors that the ErrorLocator tracks.
+inline constexpr size_t kMaxProductWidthBytes = 1280;
+
 /// outputs[i] = the sum over j of matrix[i][j] * sources[j]. No output may overlap a source.
 struct MatrixProduct {
   std::span<const Coefficients> matrix;     ///< At most kGenerationSize rows.
   std::span<const uint8_t* const> sources;  ///< 1 to kGenerationSize.
   std::span<uint8_t* const> outputs;        ///< At least one per row of `matrix`.
-  size_t width_bytes = 0;                   ///< The length of each source and output.
+  size_t width_bytes = 0;                   ///< Of each source and output. At most kMaxProductWidthBytes.
 };
 
 struct CodingKernel {

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <algorithm>
+#include <cassert>
 #include <cstring>
 
+#include "base/prefetch.hpp"
 #include "coding/kernel_variants.hpp"
 
 namespace rankcast {
@@ -23,52 +25,75 @@ class LookupKernel {
   // A tile of 4 outputs by 2 vectors occupies 8 accumulators and 4 registers of half bytes, out of 16.
   static constexpr size_t kTileRows = 4;
   static constexpr size_t kTileBytes = 2 * sizeof(Vector);
-  static_assert(kTileBytes <= kKernelOverreadBytes);
+  static_assert(kTileBytes <= kKernelOverreadBytes && kMaxProductWidthBytes % kTileBytes == 0);
 
+  // The slots of a stripe are 8 KiB apart, so they share their sets of the L1 cache, which has 8 ways. The
+  // hardware prefetcher also follows only a few of them at once (journal/codec.md).
+  static constexpr size_t kBlockColumns = 4;
+
+  struct alignas(kCacheLineBytes) RowSum {
+    std::array<uint8_t, kMaxProductWidthBytes> bytes;
+  };
+
+  /// Adds the products of kBlockColumns sources to `sums`, or stores them if `first_column` is 0.
   template <size_t kRowCount>
-  RANKCAST_KERNEL_TARGET static void multiply_tile(const MatrixProduct& product, size_t first_row,
-                                                   size_t offset) {
-    Vector sums[kRowCount][2] = {};  // NOLINT(*-avoid-c-arrays): std::array drops the alignment
-    const Coefficients* rows = &product.matrix[first_row];
-    for (size_t column = 0; column < product.sources.size(); ++column) {
-      const uint8_t* source = product.sources[column] + offset;
+  RANKCAST_KERNEL_TARGET static void multiply_block(const MatrixProduct& product, size_t first_row,
+                                                    size_t first_column, RowSum* sums) {
+    const size_t column_count = std::min(kBlockColumns, product.sources.size() - first_column);
+    std::array<const uint8_t*, kBlockColumns> sources;
+    std::array<const uint8_t*, kBlockColumns> next_sources;
+    alignas(kCacheLineBytes) std::array<std::array<NibbleTable, kRowCount>, kBlockColumns> tables;
+    for (size_t index = 0; index < column_count; ++index) {
+      const size_t column = first_column + index;
+      sources[index] = product.sources[column];
+      next_sources[index] = product.sources[std::min(column + kBlockColumns, product.sources.size() - 1)];
+      for (size_t row = 0; row < kRowCount; ++row)
+        tables[index][row] = kNibbleTables[product.matrix[first_row + row][column]];
+    }
+    for (size_t offset = 0, width_bytes = product.width_bytes; offset < width_bytes; offset += kTileBytes) {
+      Vector tile[kRowCount][2] = {};  // NOLINT(*-avoid-c-arrays): std::array drops the alignment
+      if (first_column > 0) {
+#pragma GCC unroll 4
+        for (size_t row = 0; row < kRowCount; ++row) {
+          tile[row][0] = load_vector(&sums[row].bytes[offset]);
+          tile[row][1] = load_vector(&sums[row].bytes[offset + sizeof(Vector)]);
+        }
+      }
+      for (size_t index = 0; index < column_count; ++index) {
+        __builtin_prefetch(next_sources[index] + offset);
+        const uint8_t* source = sources[index] + offset;
+#pragma GCC unroll 4
+        for (size_t row = 0; row < kRowCount; ++row) {
+          tile[row][0] ^= Instructions::scale_vector(source, tables[index][row]);
+          tile[row][1] ^= Instructions::scale_vector(source + sizeof(Vector), tables[index][row]);
+        }
+      }
 #pragma GCC unroll 4
       for (size_t row = 0; row < kRowCount; ++row) {
-        sums[row][0] ^= Instructions::scale_vector(source, kNibbleTables[rows[row][column]]);
-        sums[row][1] ^= Instructions::scale_vector(source + sizeof(Vector), kNibbleTables[rows[row][column]]);
-      }
-    }
-#pragma GCC unroll 4
-    for (size_t row = 0; row < kRowCount; ++row) {
-      uint8_t* output = product.outputs[first_row + row] + offset;
-      store_vector(output, sums[row][0]);
-      store_vector(output + sizeof(Vector), sums[row][1]);
-    }
-  }
-
-  static void multiply_tiles(const MatrixProduct& product) {
-    static constexpr std::array kTileFunctions = {&multiply_tile<1>, &multiply_tile<2>, &multiply_tile<3>,
-                                                  &multiply_tile<kTileRows>};
-    for (size_t offset = 0; offset < product.width_bytes; offset += kTileBytes) {
-      // There is no byte-masked store, so the last tile overlaps the previous one.
-      const size_t tile_offset = std::min(offset, product.width_bytes - kTileBytes);
-      for (size_t row = 0; row < product.matrix.size(); row += kTileRows) {
-        kTileFunctions[std::min(kTileRows, product.matrix.size() - row) - 1](product, row, tile_offset);
+        store_vector(&sums[row].bytes[offset], tile[row][0]);
+        store_vector(&sums[row].bytes[offset + sizeof(Vector)], tile[row][1]);
       }
     }
   }
 
   static void multiply_matrix(const MatrixProduct& product) {
-    if (product.width_bytes >= kTileBytes) {
-      multiply_tiles(product);
-      return;
+    static constexpr std::array kBlockFunctions = {&multiply_block<1>, &multiply_block<2>, &multiply_block<3>,
+                                                   &multiply_block<kTileRows>};
+    assert(product.width_bytes <= kMaxProductWidthBytes);
+    std::array<RowSum, kTileRows> sums;
+    for (size_t first_row = 0; first_row < product.matrix.size(); first_row += kTileRows) {
+      const size_t row_count = std::min(kTileRows, product.matrix.size() - first_row);
+      for (size_t column = 0; column < product.sources.size(); column += kBlockColumns)
+        kBlockFunctions[row_count - 1](product, first_row, column, sums.data());
+      for (size_t row = 0; row < row_count; ++row)
+        std::copy_n(sums[row].bytes.begin(), product.width_bytes, product.outputs[first_row + row]);
     }
-    std::array<std::array<uint8_t, kTileBytes>, kGenerationSize> tiles;
-    std::array<uint8_t*, kGenerationSize> outputs{};
-    std::ranges::transform(tiles, outputs.begin(), std::ranges::data);
-    multiply_tiles({product.matrix, product.sources, outputs, kTileBytes});
-    for (size_t row = 0; row < product.matrix.size(); ++row)
-      std::copy_n(outputs[row], product.width_bytes, product.outputs[row]);
+  }
+
+  RANKCAST_KERNEL_TARGET static Vector load_vector(const uint8_t* source) {
+    Vector vector{};
+    std::memcpy(&vector, source, sizeof vector);
+    return vector;
   }
 
   RANKCAST_KERNEL_TARGET static void store_vector(uint8_t* destination, Vector vector) {
@@ -78,8 +103,7 @@ class LookupKernel {
   RANKCAST_KERNEL_TARGET static void add_scaled_row(Coefficients& sum, const Coefficients& row,
                                                     uint8_t factor) {
     for (size_t offset = 0; offset < sum.size(); offset += sizeof(Vector)) {
-      Vector vector{};
-      std::memcpy(&vector, &sum[offset], sizeof vector);
+      Vector vector = load_vector(&sum[offset]);
       vector ^= Instructions::scale_vector(&row[offset], kNibbleTables[factor]);
       store_vector(&sum[offset], vector);
     }

@@ -29,7 +29,7 @@ class KernelTest : public testing::TestWithParam<size_t> {
 
 TEST_P(KernelTest, MatrixProductMatchesReferenceAndWritesOnlyItsWidth) {
   for (size_t trial = 0; trial < 200; ++trial) {
-    const size_t width_bytes = trial < 70 ? trial + 1 : 1 + random_.sample_below(kSliceBytes);
+    const size_t width_bytes = trial < 70 ? trial + 1 : kMaxProductWidthBytes - ((trial - 70) * 9);
     const auto matrix = make_random_matrix(1 + random_.sample_below(kGenerationSize), random_);
     const size_t stride = width_bytes + kKernelOverreadBytes;
     std::vector<const uint8_t*> sources(1 + random_.sample_below(kGenerationSize));
