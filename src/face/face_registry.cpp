@@ -20,7 +20,7 @@ Face& FaceRegistry::add_face(const FaceInfo& info) {
   Face& face = *faces_.emplace(face_id, std::make_unique<Face>()).first->second;
   face.id = face_id;
   face.info = info;
-  face.timer = timers_.emplace(kNoDeadline, &face);
+  face.timer = timers_.add_entry(kNoDeadline, &face);
   if (face.info.is_incoming_client()) {
     face.admitted_address = get_quota_address(info.path.remote.ip);
     if (client_faces_.get_entry_count() >= context_->options.max_client_faces) {
@@ -48,7 +48,7 @@ void FaceRegistry::remove_face(Face& face) {
     set_charge(face, 0);
   }
   release_token(face);
-  timers_.erase(face.timer);
+  timers_.remove_entry(face.timer);
   const FaceId face_id = face.id;
   faces_.erase(face_id);
 }
@@ -153,20 +153,19 @@ bool FaceRegistry::is_token_used(TimePoint now, SessionToken token) {
 }
 
 void FaceRegistry::set_deadline(Face& face, TimePoint deadline) {
-  auto node = timers_.extract(face.timer);
-  node.key() = deadline;
-  face.timer = timers_.insert(std::move(node));
+  timers_.remove_entry(std::exchange(face.timer, timers_.add_entry(deadline, &face)));
 }
 
 TimePoint FaceRegistry::get_wake_time(TimePoint now, size_t max_face_count) const {
   TimePoint wake_time = get_next_deadline();
   if (wake_time <= now || faces_.size() < kMinCoalescingFaceCount) return wake_time;
   TimePoint time_limit = kNoDeadline;
-  for (const auto& [deadline, face] : timers_) {
-    if (deadline >= time_limit || max_face_count-- == 0) break;
-    wake_time = deadline;
-    time_limit = std::min(time_limit, deadline + face->slack);
-  }
+  timers_.visit_entries([&](const auto& timer) {
+    if (timer.key.deadline >= time_limit || max_face_count-- == 0) return false;
+    wake_time = timer.key.deadline;
+    time_limit = std::min(time_limit, wake_time + timer.value->slack);
+    return true;
+  });
   return wake_time;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/address_usage_table.hpp"
 #include "face/client_memory_table.hpp"
+#include "face/deadline_queue.hpp"
 #include "face/secure/tls_exchange.hpp"
 #include "face/session.hpp"
 #include "face/udp/udp_transport.hpp"
@@ -18,7 +19,7 @@ struct Face {
   FaceInfo info;
   std::unique_ptr<Session> session;
   UdpTransport* udp_transport = nullptr;  ///< The transport of `session`, if it runs over UDP.
-  std::multimap<TimePoint, Face*>::iterator timer;
+  DeadlineKey timer;
   Duration slack{};                         ///< See Transport::get_slack().
   std::optional<SessionToken> local_token;  ///< Unset between a session and the next Hello.
 
@@ -75,14 +76,23 @@ class FaceRegistry {
   /// Lowers the face's deadline to `deadline`, but not below `now`, which would overtake faces that are due.
   void advance_deadline(TimePoint now, Face& face, TimePoint deadline) {
     deadline = std::max(deadline, now);
-    if (deadline < face.timer->first) set_deadline(face, deadline);
+    if (deadline < face.timer.deadline) set_deadline(face, deadline);
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return timers_.empty() ? kNoDeadline : timers_.begin()->first;
+    return timers_.is_empty() ? kNoDeadline : timers_.get_first_entry().key.deadline;
   }
-  [[nodiscard]] const auto& get_timers() const { return timers_; }
-  [[nodiscard]] Face& get_next_due_face() const { return *timers_.begin()->second; }
+  [[nodiscard]] size_t get_face_count() const { return faces_.size(); }
+  [[nodiscard]] Face& get_next_due_face() const { return *timers_.get_first_entry().value; }
+
+  /// Calls `visit_face` for the first `max_face_count` faces that are due at `now`, in their order.
+  void visit_due_faces(TimePoint now, size_t max_face_count, const auto& visit_face) const {
+    timers_.visit_entries([&](const auto& timer) {
+      if (timer.key.deadline > now || max_face_count-- == 0) return false;
+      visit_face(*timer.value);
+      return true;
+    });
+  }
 
   /// Returns the latest of the next `max_face_count` deadlines that is within the slack of all earlier ones,
   /// so that one wake-up serves them all. A face that is due at `now` does not wait.
@@ -113,7 +123,7 @@ class FaceRegistry {
   std::unordered_map<FaceId, std::unique_ptr<Face>> faces_;
   std::unordered_map<SessionToken, Face*> faces_by_local_token_;
   std::map<std::pair<SessionToken, FaceId>, Face*> resettable_faces_;
-  std::multimap<TimePoint, Face*> timers_;
+  DeadlineQueue<Face*> timers_;
   AddressUsageTable<FaceId> client_faces_;
   ClientMemoryTable client_memory_;
   std::unordered_set<SessionToken> retired_tokens_;

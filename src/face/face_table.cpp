@@ -42,22 +42,18 @@ class FaceTable::Implementation {
   }
 
   void prefetch_due_faces() {
-    size_t count = 0;
-    for (const auto& [deadline, face] : registry.get_timers()) {
-      if (deadline > now || count++ == kMaxFacesPerPoll) break;
-      prefetcher.add_face(*face);
-    }
+    registry.visit_due_faces(now, kMaxFacesPerPoll, [this](const Face& face) { prefetcher.add_face(face); });
     prefetcher.prefetch_sessions();
   }
 
   // They load while `face` is polled.
   void prefetch_following_slices(const Face& face) const {
-    const auto timer = std::next(face.timer);
-    if (timer != registry.get_timers().end() && timer->first <= now && timer->second->session)
-      timer->second->session->get_answers().prefetch_slices();
+    registry.visit_due_faces(now, 2, [&face](const Face& due_face) {
+      if (&due_face != &face && due_face.session) due_face.session->get_answers().prefetch_slices();
+    });
   }
 
-  [[nodiscard]] bool needs_prefetch() const { return registry.get_timers().size() >= kMinPrefetchFaceCount; }
+  [[nodiscard]] bool needs_prefetch() const { return registry.get_face_count() >= kMinPrefetchFaceCount; }
 
   void poll_client_face(Face& face, DatagramSink& sink) {
     if (const TimePoint send_time = context.probe_limiter.get_send_time(now, face.new_input);
@@ -87,7 +83,7 @@ class FaceTable::Implementation {
       return;
     }
     Transport& transport = face.session->get_transport();
-    context.poll_lateness = now - face.timer->first;
+    context.poll_lateness = now - face.timer.deadline;
     const bool must_end = face.is_closing || std::exchange(face.is_revoked, false);
     if (!must_end) transport.poll(now, sink);
     if (must_end || transport.has_ended()) {
