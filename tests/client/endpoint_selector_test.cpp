@@ -27,12 +27,12 @@ class EndpointSelectorTest : public FetchFixture {
   const Server* second;
 };
 
-TEST_F(EndpointSelectorTest, StaysWithTheFirstRouterOnAFullLink) {
+SEEDED_TEST_F(EndpointSelectorTest, StaysWithTheFirstRouterOnAFullLink) {
   start_fetch();
   EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(19.2), Lt(0.4)));
 }
 
-TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
+SEEDED_TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
   start_fetch();
   network.run_for(3s);
   network.block_link(first->link);
@@ -45,7 +45,7 @@ TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
   EXPECT_LT(max_progress_gap, 1s);
 }
 
-TEST_F(EndpointSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
+SEEDED_TEST_F(EndpointSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
   start_fetch();
   network.run_for(12s);
   set_egress_rate(*first, 0.5);
@@ -53,7 +53,7 @@ TEST_F(EndpointSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
   EXPECT_GT(measure_rates(1s)[1], 18);
 }
 
-TEST_F(EndpointSelectorTest, LeavesACongestedRouterAndReturnsAfterItsRecovery) {
+SEEDED_TEST_F(EndpointSelectorTest, LeavesACongestedRouterAndReturnsAfterItsRecovery) {
   start_fetch();
   network.run_for(5s);
   set_egress_rate(*first, 0.3);
@@ -64,14 +64,14 @@ TEST_F(EndpointSelectorTest, LeavesACongestedRouterAndReturnsAfterItsRecovery) {
   EXPECT_THAT(measure_rates(5s), ElementsAre(Gt(18), Lt(2)));
 }
 
-TEST_F(EndpointSelectorTest, FindsAFasterRouterIfTheFirstWasAlwaysSlow) {
+SEEDED_TEST_F(EndpointSelectorTest, FindsAFasterRouterIfTheFirstWasAlwaysSlow) {
   set_egress_rate(*first, 2);
   start_fetch();
   network.run_for(3s);
   EXPECT_GT(measure_rates(1s)[1], 17);
 }
 
-TEST_F(EndpointSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
+SEEDED_TEST_F(EndpointSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
   set_egress_rate(*first, 5);
   set_egress_rate(*second, 8);
   start_fetch();
@@ -79,7 +79,7 @@ TEST_F(EndpointSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
   EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(4.8), Gt(7.7)));
 }
 
-TEST_F(EndpointSelectorTest, DividesTheRateLimitAmongSlowRouters) {
+SEEDED_TEST_F(EndpointSelectorTest, DividesTheRateLimitAmongSlowRouters) {
   set_egress_rate(*first, 6);
   set_egress_rate(*second, 6);
   options.rate_limit_bps = 10e6;
@@ -94,7 +94,7 @@ class DistantRouterTest : public EndpointSelectorTest {
   DistantRouterTest() : EndpointSelectorTest(120ms, 10ms) {}
 };
 
-TEST_F(DistantRouterTest, MovesToTheNearerRouter) {
+SEEDED_TEST_F(DistantRouterTest, MovesToTheNearerRouter) {
   start_fetch();
   network.run_for(8s);
   EXPECT_THAT(measure_rates(10s), ElementsAre(Lt(1), Gt(18.5)));
@@ -105,7 +105,7 @@ class SatelliteRouterTest : public EndpointSelectorTest {
   SatelliteRouterTest() : EndpointSelectorTest(1s, 1s) {}
 };
 
-TEST_F(SatelliteRouterTest, KeepsOneRouterIfTheRoundTripExceedsTheStallTimeout) {
+SEEDED_TEST_F(SatelliteRouterTest, KeepsOneRouterIfTheRoundTripExceedsTheStallTimeout) {
   start_fetch();
   network.run_for(20s);
   EXPECT_THAT(measure_rates(30s), testing::UnorderedElementsAre(Gt(16), Lt(2)));

@@ -13,10 +13,11 @@ constexpr NetworkKey kNetworkKey{{2}};
 }  // namespace
 
 FetchFixture::FetchFixture(uint64_t content_size_bytes, PayloadMode payload_mode)
-    : network({.payload_mode = payload_mode}), size_bytes_(content_size_bytes) {
+    : network({.seed = get_test_seed(), .payload_mode = payload_mode}), size_bytes_(content_size_bytes) {
   auto trust_store = std::make_shared<TrustStore>();
   trust_store->add_key(derive_public_key(kPrivateKey));
-  options = {.faces = {.hooks = {.payload_mode = payload_mode}},
+  options = {.faces = {.random_seed = {static_cast<uint8_t>(get_test_seed() - 1)},
+                       .hooks = {.payload_mode = payload_mode}},
              .name = "/test/patch",
              .trust_store = trust_store,
              .timeout = 5s};
@@ -41,6 +42,7 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
                                          .node_id = NodeId{number},
                                          .identity = enroll_self(kNetworkKey, Role::kOrigin),
                                          .random_seed = {number},
+                                         .probe_clock = ProbeClock(get_test_clock_offset()),
                                          .hooks = options.faces.hooks},
                                .store_directory = "/store",
                                .origin_count = 1};
@@ -85,9 +87,8 @@ void FetchFixture::start_fetch(FetchOutput* output) {
 Result<> FetchFixture::wait_for_result() {
   network.run_until([this] { return fetch->get_result().has_value(); }, 600s);
   Result<> result = fetch->get_result().value();
-  if (result) {
-    EXPECT_EQ(fetch->get_progress().verified_bytes, size_bytes_);
-  }
+  assert_for_every_seed(!result || fetch->get_progress().verified_bytes == size_bytes_,
+                        "a successful fetch has verified every byte");
   return result;
 }
 
@@ -116,7 +117,7 @@ std::vector<double> FetchFixture::measure_rates(Duration duration) {
 
 void FetchFixture::check_generation(GenerationIndex index, const Generation& generation) {
   if (options.faces.hooks.payload_mode == PayloadMode::kIncluded) {
-    EXPECT_TRUE(testbed::matches_object_bytes({.size_bytes = size_bytes_}, index * kGenerationBytes,
+    ASSERT_TRUE(testbed::matches_object_bytes({.size_bytes = size_bytes_}, index * kGenerationBytes,
                                               generation.get_bytes()));
   }
   const TimePoint now = network.get_time();

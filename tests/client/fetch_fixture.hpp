@@ -10,6 +10,7 @@
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
 #include "testbed/workload/corrupting_source.hpp"
+#include "tests/seeded_test.hpp"
 
 namespace rankcast {
 

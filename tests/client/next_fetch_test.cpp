@@ -18,7 +18,7 @@ class NextFetchTest : public FetchFixture {
     } else {
       start_fetch();
     }
-    EXPECT_TRUE(wait_for_result());
+    assert_for_every_seed(wait_for_result().has_value(), "the fetch succeeds");
     return network.get_time() - start_time;
   }
 
@@ -72,7 +72,7 @@ TEST_F(NextFetchTest, SucceedsAfterTheSessionHasExpiredOrTheNatHasRebound) {
   EXPECT_LT(time_fetch(), 1s);
 }
 
-TEST_F(NextFetchTest, RepeatsControlPacketsUnderBurstLossAsANewConnectionDoes) {
+SEEDED_TEST_F(NextFetchTest, RepeatsControlPacketsUnderBurstLossAsANewConnectionDoes) {
   const Server& server = add_path(20, kRtt);
   const Duration loss_free_duration = time_fetch();
   network.set_link_parameters(server.link, testbed::make_symmetric_link(20, kRtt, 0.1, 4));

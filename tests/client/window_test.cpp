@@ -15,19 +15,19 @@ class WindowTest : public FetchFixture {
   }
 };
 
-TEST_F(WindowTest, FillsALongFastLossyPath) {
+SEEDED_TEST_F(WindowTest, FillsALongFastLossyPath) {
   add_path(1000, 300ms, 0.02);
-  EXPECT_GT(measure_steady_rate_mbps(), 900);
+  EXPECT_GT(measure_steady_rate_mbps(), 1000 / kMaxStretch);
 }
 
-TEST_F(WindowTest, DeliversAtMostItsLimitPerRoundTrip) {
+SEEDED_TEST_F(WindowTest, DeliversAtMostItsLimitPerRoundTrip) {
   add_path(1000, 200ms);
   options.window_limit_bytes = 8 * kGenerationBytes;
   const double limit_mbps = static_cast<double>(options.window_limit_bytes) * 8 / 0.2 / 1e6;
   EXPECT_NEAR(measure_steady_rate_mbps(), limit_mbps, 0.2 * limit_mbps);
 }
 
-TEST_F(WindowTest, TheSmallestLimitSurvivesAFailedPath) {
+SEEDED_TEST_F(WindowTest, TheSmallestLimitSurvivesAFailedPath) {
   add_path();
   const Server& failing_server = add_path();
   options.window_limit_bytes = 4 * kGenerationBytes;

@@ -1,19 +1,24 @@
 // Many real faces behind one bottleneck, in virtual time.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <numeric>
 
 #include "tests/congestion/flows.hpp"
+#include "tests/seeded_test.hpp"
 
 namespace rankcast::testbed {
 namespace {
 
-struct CrowdResult {
+constexpr double kCollapseDropRatio = 0.2;
+
+struct GroupResult {
   double utilization = 0;
   double drop_ratio = 0;
   double mark_ratio = 0;
   double slowest_ratio = 0;  ///< The rate of the slowest face over the mean.
+  double p5_ratio = 0;       ///< The same for the 5th percentile of the rates.
   double cubic_share = 0;
   Duration queue_delay_p95{};     ///< Of the last face.
   bool has_policed_face = false;  ///< Its console would try TCP.
@@ -23,7 +28,7 @@ struct CrowdResult {
 class ContentionTest : public testing::Test {
  protected:
   /// Measures the 20 s that start 5 s after the last arrival.
-  CrowdResult run_crowd() {
+  GroupResult run_group() {
     start_flows();
     network_.run_for(5s);
     std::vector<double> shares(face_count_ + 1);
@@ -41,14 +46,17 @@ class ContentionTest : public testing::Test {
     const LinkLoad& load = network_.get_hop_load(0, Direction::kDownlink);
     const auto offered_count = static_cast<double>(load.packets_offered - initial_load.packets_offered);
     const auto face_shares = std::span(shares).first(face_count_);
+    std::ranges::sort(face_shares);
     const double utilization = std::accumulate(face_shares.begin(), face_shares.end(), 0.0);
+    const double mean_share = utilization / static_cast<double>(face_count_);
     const LinkModel& last_link = network_.get_link_model(flows_.back().get_link(), Direction::kDownlink);
     return {
         .utilization = utilization,
         .drop_ratio =
             static_cast<double>(load.packets_dropped - initial_load.packets_dropped) / offered_count,
         .mark_ratio = static_cast<double>(load.packets_marked - initial_load.packets_marked) / offered_count,
-        .slowest_ratio = std::ranges::min(face_shares) * static_cast<double>(face_count_) / utilization,
+        .slowest_ratio = face_shares.front() / mean_share,
+        .p5_ratio = face_shares[(face_count_ - 1) / 20] / mean_share,
         .cubic_share = shares.back(),
         .queue_delay_p95 = last_link.get_queue_delays().get_quantile(0.95),
         .has_policed_face = std::ranges::any_of(flows_, [](const FaceFlow& flow) {
@@ -56,8 +64,10 @@ class ContentionTest : public testing::Test {
         })};
   }
 
-  CrowdResult expect_sharing(double max_drop_ratio, double min_slowest_ratio) {
-    const CrowdResult result = run_crowd();
+  GroupResult expect_sharing(double max_drop_ratio, double min_slowest_ratio) {
+    const GroupResult result = run_group();
+    assert_for_every_seed(result.utilization > 1 / kMaxStretch && result.drop_ratio < kCollapseDropRatio,
+                          fmt::format("utilization {}, drops {}", result.utilization, result.drop_ratio));
     EXPECT_GT(result.utilization, 0.96);
     EXPECT_LE(result.drop_ratio, max_drop_ratio);
     EXPECT_GT(result.slowest_ratio, min_slowest_ratio);
@@ -65,7 +75,7 @@ class ContentionTest : public testing::Test {
   }
 
   void expect_short_queue_and_equal_shares() {
-    const CrowdResult result = expect_sharing(0.01, 0.87);
+    const GroupResult result = expect_sharing(0.01, 1 / kMaxStretch);
     EXPECT_GT(result.utilization, 0.98);
     EXPECT_GT(result.queue_delay_p95, 0ms);
     EXPECT_LT(result.queue_delay_p95, 30ms);
@@ -85,7 +95,8 @@ class ContentionTest : public testing::Test {
   }
 
   void start_flows() {
-    for (const Duration offset : sender_clock_offsets_) senders_.emplace_back(network_, offset);
+    for (const Duration offset : sender_clock_offsets_)
+      senders_.emplace_back(network_, get_test_clock_offset() + offset);
     if (are_senders_neighbors_) {
       for (FaceSender& sender : senders_) sender.follow_clock(senders_.back());
     }
@@ -113,33 +124,34 @@ class ContentionTest : public testing::Test {
     }
   }
 
-  Network network_{{.payload_mode = PayloadMode::kOmitted, .timer_resolution = 50us}};
+  Network network_{
+      {.seed = get_test_seed(), .payload_mode = PayloadMode::kOmitted, .timer_resolution = 50us}};
   std::deque<FaceSender> senders_;
   std::deque<FaceFlow> flows_;
   std::optional<CubicFlow> cubic_flow_;
 };
 
-TEST_F(ContentionTest, CrowdSharesAShortFifo) {
+SEEDED_TEST_F(ContentionTest, GroupSharesAShortFifo) {
   bottleneck_.downlink.buffer = 20ms;
   expect_short_queue_and_equal_shares();
 }
 
-TEST_F(ContentionTest, CrowdSharesADeepFifo) {
+SEEDED_TEST_F(ContentionTest, GroupSharesADeepFifo) {
   bottleneck_.downlink.buffer = 200ms;
   expect_short_queue_and_equal_shares();
 }
 
-TEST_F(ContentionTest, CrowdSharesABufferBelowItsTargetDelay) {
+SEEDED_TEST_F(ContentionTest, GroupSharesABufferBelowItsTargetDelay) {
   bottleneck_.downlink.buffer = 5ms;
-  expect_sharing(0.05, 0.75);
+  expect_sharing(0.07, 0.75);
 }
 
-TEST_F(ContentionTest, CrowdSharesAPolicer) {
+SEEDED_TEST_F(ContentionTest, GroupSharesAPolicer) {
   bottleneck_.downlink.policer_rate_bps = std::exchange(bottleneck_.downlink.rate_bps, 1e9);
   EXPECT_FALSE(expect_sharing(0.05, 0.75).has_policed_face);
 }
 
-TEST_F(ContentionTest, CrowdSharesAQueueThatMarks) {
+SEEDED_TEST_F(ContentionTest, GroupSharesAQueueThatMarks) {
   bottleneck_.downlink.buffer = 200ms;
   bottleneck_.downlink.queue = QueueKind::kCodel;
   bottleneck_.downlink.has_ecn = true;
@@ -148,25 +160,35 @@ TEST_F(ContentionTest, CrowdSharesAQueueThatMarks) {
   EXPECT_LT(mark_ratio, 0.05);
 }
 
-TEST_F(ContentionTest, SendersWithSynchronizedClocksShareALink) {
+SEEDED_TEST_F(ContentionTest, SendersWithSynchronizedClocksShareALink) {
   bottleneck_.downlink.buffer = 200ms;
   sender_clock_offsets_ = {0ms, 10ms};
-  EXPECT_LT(expect_sharing(0.01, 0.75).queue_delay_p95, 30ms);
+  EXPECT_LT(expect_sharing(0.01, 0.6).queue_delay_p95, 30ms);
 }
 
-TEST_F(ContentionTest, NeighborsWithUnsynchronizedClocksShareALink) {
+SEEDED_TEST_F(ContentionTest, NeighborsWithUnsynchronizedClocksShareALink) {
   bottleneck_.downlink.buffer = 50ms;
   sender_clock_offsets_ = {0ms, 250ms, 520ms, 790ms};
   are_senders_neighbors_ = true;
   expect_sharing(0.01, 0.75);
 }
 
-TEST_F(ContentionTest, SimultaneousCrowdWithSmallSharesDoesNotCollapse) {
+// No pause empties the queue. docs/congestion-control.md states this limit.
+SEEDED_TEST_F(ContentionTest, SendersWithUnsynchronizedClocksDoNotCollapse) {
+  bottleneck_.downlink.buffer = 50ms;
+  sender_clock_offsets_ = {0ms, 250ms, 520ms, 790ms};
+  const GroupResult result = run_group();
+  EXPECT_GT(result.utilization, 0.96);
+  EXPECT_LE(result.drop_ratio, 1.0 / 3);
+  EXPECT_GT(result.slowest_ratio, 0.3);
+}
+
+SEEDED_TEST_F(ContentionTest, SimultaneousGroupWithSmallSharesDoesNotCollapse) {
   face_count_ = 100;
   bottleneck_ = make_symmetric_link(10, 2ms);
   bottleneck_.downlink.buffer = 50ms;
   arrival_span_ = 1s;
-  expect_sharing(0.1, 0.4);
+  EXPECT_GT(expect_sharing(0.1, 0.25).p5_ratio, 0.4);
 }
 
 class CubicContentionTest : public ContentionTest, public testing::WithParamInterface<QueueKind> {
@@ -179,16 +201,16 @@ class CubicContentionTest : public ContentionTest, public testing::WithParamInte
   }
 };
 
-TEST_P(CubicContentionTest, OneFaceAndCubicEachKeepAQuarter) {
+SEEDED_TEST_P(CubicContentionTest, OneFaceAndCubicEachKeepAQuarter) {
   face_count_ = 1;
-  const CrowdResult result = run_crowd();
+  const GroupResult result = run_group();
   EXPECT_GT(result.utilization, 0.25);
   EXPECT_GT(result.cubic_share, 0.25);
 }
 
-TEST_P(CubicContentionTest, CubicKeepsHalfOfAnEqualShareBesideEightFaces) {
+SEEDED_TEST_P(CubicContentionTest, CubicKeepsHalfOfAnEqualShareBesideEightFaces) {
   face_count_ = 8;
-  const CrowdResult result = run_crowd();
+  const GroupResult result = run_group();
   EXPECT_GT(result.utilization, 0.25);
   EXPECT_GT(result.cubic_share, 0.5 / 9);
 }

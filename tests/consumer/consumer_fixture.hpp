@@ -13,6 +13,7 @@
 #include "content/manifest.hpp"
 #include "testbed/network/network.hpp"
 #include "testbed/workload/corrupting_source.hpp"
+#include "tests/seeded_test.hpp"
 
 namespace rankcast {
 
@@ -61,7 +62,7 @@ class ConsumerTest : public testing::Test, public Node, public ConsumerDelegate 
   explicit ConsumerTest(const ConsumerOptions& options = {}) : consumer_(faces_, *this, options) {
     network_.start_node(host_, *this);
   }
-  void TearDown() override { EXPECT_EQ(network_.get_busy_loop_count(), 0); }
+  void TearDown() override { ASSERT_EQ(network_.get_busy_loop_count(), 0); }
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     faces_.handle_datagram(now, path, datagram);
@@ -73,7 +74,7 @@ class ConsumerTest : public testing::Test, public Node, public ConsumerDelegate 
   Route get_route(const ContentId& /*content_id*/) override { return route_; }
   void handle_generation(TimePoint /*now*/, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override {
-    EXPECT_TRUE(std::ranges::equal(generation->get_bytes(), generations_.at(key.index)->get_bytes()))
+    ASSERT_TRUE(std::ranges::equal(generation->get_bytes(), generations_.at(key.index)->get_bytes()))
         << key.index;
     delivered_indexes_.push_back(key.index);
   }
@@ -131,7 +132,7 @@ class ConsumerTest : public testing::Test, public Node, public ConsumerDelegate 
            static_cast<double>(counters.slices_received);
   }
 
-  testbed::Network network_;
+  testbed::Network network_{{.seed = get_test_seed()}};
   testbed::HostId host_ = network_.add_host();
   GenerationList generations_;
   GenerationIndex data_generation_count_ = 0;

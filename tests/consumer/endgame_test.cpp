@@ -10,7 +10,7 @@ constexpr Duration kSinglePathTime = 960ms;
 
 using EndgameTest = ConsumerTest;
 
-TEST_F(EndgameTest, SlowPathDoesNotDelayTheFetch) {
+SEEDED_TEST_F(EndgameTest, SlowPathDoesNotDelayTheFetch) {
   add_server(100, 20ms);
   add_server(0.5, 20ms);
   request_content(kEndgameContentBytes);
@@ -18,7 +18,7 @@ TEST_F(EndgameTest, SlowPathDoesNotDelayTheFetch) {
   EXPECT_LT(get_rank_waste(), 0.005);
 }
 
-TEST_F(EndgameTest, DistantLossyPathDoesNotDelayTheFetch) {
+SEEDED_TEST_F(EndgameTest, DistantLossyPathDoesNotDelayTheFetch) {
   add_server(100, 20ms);
   const MemoryServer& distant_server = add_server(20, 400ms, 0.1);
   request_content(kEndgameContentBytes);
@@ -27,7 +27,7 @@ TEST_F(EndgameTest, DistantLossyPathDoesNotDelayTheFetch) {
   EXPECT_LT(get_rank_waste(), 0.005);
 }
 
-TEST_F(EndgameTest, PathThatFailsNearTheEndIsReplacedBeforeItsTimeout) {
+SEEDED_TEST_F(EndgameTest, PathThatFailsNearTheEndIsReplacedBeforeItsTimeout) {
   add_server(100, 20ms);
   const MemoryServer& failing_server = add_server(5, 100ms);
   request_content(kEndgameContentBytes);
@@ -36,24 +36,24 @@ TEST_F(EndgameTest, PathThatFailsNearTheEndIsReplacedBeforeItsTimeout) {
   EXPECT_TRUE(wait_for_content(300ms));
 }
 
-TEST_F(EndgameTest, LossFreePathReceivesNoRedundantSlice) {
+SEEDED_TEST_F(EndgameTest, LossFreePathReceivesNoRedundantSlice) {
   add_server(100, 20ms);
   request_content(kEndgameContentBytes);
-  ASSERT_TRUE(wait_for_content(kSinglePathTime));
+  EXPECT_TRUE(wait_for_content(kSinglePathTime));
   network_.run_for(100ms);
   EXPECT_EQ(consumer_.get_counters().slices_non_innovative, 0);
 }
 
-TEST_F(EndgameTest, WasteBudgetFollowsTheRangeInsteadOfTheContent) {
+SEEDED_TEST_F(EndgameTest, WasteBudgetFollowsTheRangeInsteadOfTheContent) {
   add_server(100, 20ms, 0.1);
   create_content(5 * kEndgameContentBytes);
   consumer_.request_range(manifest_, 0, 1);
   network_.run_for(1s);
-  EXPECT_EQ(delivered_indexes_.size(), 1);
+  ASSERT_EQ(delivered_indexes_.size(), 1);
   EXPECT_LT(get_rank_waste(), 0.005);
 }
 
-TEST_F(EndgameTest, RedundantRepairsStayWithinTheWasteBudget) {
+SEEDED_TEST_F(EndgameTest, RedundantRepairsStayWithinTheWasteBudget) {
   add_server(100, 20ms, 0.1);
   add_server(30, 60ms, 0.1);
   request_content(kEndgameContentBytes);

@@ -4,6 +4,7 @@
 #include "discovery/router_drain_node.hpp"
 #include "testbed/simulator/simulated_run.hpp"
 #include "testbed/simulator/simulation.hpp"
+#include "tests/seeded_test.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 std::string make_scenario_text(size_t console_count, int duration_s, std::string_view faults = "",
                                std::string_view interface_keys = "") {
   return fmt::format(R"(schema_version = 1
+seed = {}
 node_groups = [{{name = "origin", role = "origin", count = 1}},
                {{name = "edge", role = "router", count = 6, region_count = 2, egress_link_class = "egress"}}]
 links = [{{downstream = "edge", upstream = "origin", link_class = "backbone"}}]
@@ -28,7 +30,7 @@ backbone = {{downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 10}}
 egress = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, buffer_ms = 50}}
 access = {{downlink_mbps = 4, uplink_mbps = 1, rtt_ms = 20, buffer_ms = 50, loss_rate = 0.02}}
 )",
-                     duration_s * 500'000,
+                     get_test_seed(), duration_s * 500'000,
                      faults.empty() ? "" : fmt::format("faults = [{{group = 'edge', {}}}]", faults),
                      console_count, interface_keys);
 }
@@ -53,8 +55,8 @@ double measure_egress_mbps(Network& network, const std::vector<size_t>& router_i
   return static_cast<double>((count_packets() - initial_count) * kSliceBytes) * 8e-6 / to_seconds(duration);
 }
 
-TEST(SimulatedDiscoveryTest, ConsolesSpreadOverTheirRegion) {
-  const SimulatedRun run = simulate_discovery(make_scenario_text(22, 15));
+SEEDED_TEST(SimulatedDiscoveryTest, ConsolesSpreadOverTheirRegion) {
+  const SimulatedRun run = simulate_discovery(make_scenario_text(22, 20));
   EXPECT_LT(run.get_metric("fair_stretch"), 1.15) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
   EXPECT_LT(run.get_metric("non_innovative_ratio", Statistic::kMean), 0.005);
@@ -95,14 +97,14 @@ TEST(SimulatedDiscoveryTest, ReturnsToTheBootstrapRouterIfTheReferredOnesAreUnre
   EXPECT_LT(run.get_metric("completion_time_s"), 2) << run.summary;
 }
 
-TEST(SimulatedDiscoveryTest, UsesRemoteRoutersOnlyWhileTheRegionIsDown) {
+SEEDED_TEST(SimulatedDiscoveryTest, UsesRemoteRoutersOnlyWhileTheRegionIsDown) {
   const SimulatedRun run = simulate_discovery(make_scenario_text(
       3, 40, "action = 'crash', regions = [0], at_s = 4, duration_s = 6", kFirstRegionKeys));
   EXPECT_LT(run.get_metric("fair_stretch"), 1.15) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0.1), testing::Lt(0.4)));
 }
 
-TEST(SimulatedDiscoveryTest, RecoveredRouterCarriesItsShareWithinTenSecondsAndKeepsIt) {
+SEEDED_TEST(SimulatedDiscoveryTest, RecoveredRouterCarriesItsShareWithinTenSecondsAndKeepsIt) {
   for (const std::string action : {"'crash'", "'set_rate', egress = true, rate_multiplier = 0.05"}) {
     const Scenario scenario =
         parse_scenario(make_scenario_text(14, 40,
@@ -117,24 +119,28 @@ TEST(SimulatedDiscoveryTest, RecoveredRouterCarriesItsShareWithinTenSecondsAndKe
   }
 }
 
-TEST(SimulatedDiscoveryTest, DrainEmptiesARouterWithoutLoweringTheGoodput) {
+SEEDED_TEST(SimulatedDiscoveryTest, DrainEmptiesARouterWithoutLoweringTheGoodput) {
   const std::string text = make_scenario_text(7, 30, "", kFirstRegionKeys);
   const Scenario scenario = parse_scenario(text).value();
   Simulation simulation(scenario, {.payload_mode = PayloadMode::kOmitted});
   ASSERT_TRUE(simulation.run_setup());
   Network& network = simulation.get_network();
-  ASSERT_GT(measure_egress_mbps(network, {1}, 4s), 2);
+  network.run_for(4s);
+  const size_t router_index = std::ranges::max(std::array<size_t, 3>{0, 1, 2}, {}, [&](size_t index) {
+    return network.get_hop_load(index, Direction::kDownlink).packets_offered;
+  });
+  const HostId router_host{static_cast<uint32_t>(1 + router_index)};
 
   const HostId host = network.add_host();
   const SimulationContext context(scenario, {.payload_mode = PayloadMode::kOmitted});
   RouterDrainNode drain({make_simulated_face_options(context, Role::kPublisher, host, 0),
-                         network.get_uplink_path(network.add_link(host, HostId{2})).remote});
+                         network.get_uplink_path(network.add_link(host, router_host)).remote});
   const double initial_mbps = measure_egress_mbps(network, {0, 1, 2}, 2s);
   network.start_node(host, drain);
   EXPECT_GT(measure_egress_mbps(network, {0, 1, 2}, 4s), 0.97 * initial_mbps);
   ASSERT_TRUE(network.run_until([&] { return drain.get_result().has_value(); }, 15s));
-  EXPECT_TRUE(*drain.get_result());
-  EXPECT_LT(measure_egress_mbps(network, {1}, 5s), 0.3);  // A probe ends with the referral.
+  ASSERT_TRUE(*drain.get_result());
+  EXPECT_LT(measure_egress_mbps(network, {router_index}, 5s), 0.3);  // A probe ends with the referral.
 
   // The random probes of the two runs differ, which alone changes a time by up to 0.3 s.
   const RunRecord& record = simulation.run_to_end();

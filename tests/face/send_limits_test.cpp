@@ -194,7 +194,7 @@ TEST_F(SendLimitsTest, TheEgressLimitIsMaxMinFairAcrossWorkers) {
   EXPECT_NEAR(measure_rates_mbps(2s)[1], 20, 0.5) << "the unused shares go to the remaining client";
 }
 
-TEST_F(SendLimitsTest, TheEgressLimitServesEveryClientOfACrowd) {
+TEST_F(SendLimitsTest, TheEgressLimitServesEachOfManyClients) {
   start_workers(std::make_shared<EgressLimiter>(10e6));
   for (size_t index = 0; index < 50; ++index) add_client(make_symmetric_link(50, 20ms), {}, index % 2);
   measure_rates_mbps(8s);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "testbed/simulator/simulation.hpp"
+#include "tests/seeded_test.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -20,6 +21,7 @@ class TcpFallbackTest : public testing::Test {
   void start_fetch(std::string_view interfaces = "{router_group = 'edge', link_class = 'open'}",
                    size_t client_count = 1) {
     scenario_ = parse_scenario(fmt::format(R"(schema_version = 1
+seed = {}
 node_groups = [{{name = "origin", role = "origin", count = 1}}, {{name = "edge", role = "router", count = 8}}]
 links = [{{downstream = "edge", upstream = "origin", link_class = "backbone"}}]
 content = [{{name = "patch", size_bytes = 1_000_000_000}}]
@@ -29,8 +31,9 @@ backbone = {{downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 4}}
 open = {{downlink_mbps = 20, uplink_mbps = 5, rtt_ms = 20, loss_rate = 0.02}}
 blocked = {{downlink_mbps = 20, uplink_mbps = 5, rtt_ms = 20, loss_rate = 0.02, udp = "blocked"}}
 cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
+policed = {{downlink_mbps = 200, uplink_mbps = 20, rtt_ms = 2, policer_mbps = 20, policer_burst_bytes = 60_000}}
 )",
-                                           client_count, interfaces))
+                                           get_test_seed(), client_count, interfaces))
                     .value();
     simulation_.emplace(scenario_, SimulationOptions{.payload_mode = PayloadMode::kOmitted});
     ASSERT_TRUE(simulation_->run_setup());
@@ -44,7 +47,7 @@ cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
   }
 
   /// Returns the time until a whole second has over 17 Mbit/s of `transport`, or kTimeout.
-  Duration wait_for_full_rate(double TransportRates::* transport) {
+  Duration wait_for_full_rate(double TransportRates::*transport) {
     constexpr Duration kTimeout = 60s;
     Duration duration{};
     while (duration < kTimeout && measure_rates(1s).*transport <= 17) duration += 1s;
@@ -84,13 +87,13 @@ cell = {{downlink_mbps = 20, uplink_mbps = 20, rtt_ms = 2, queue = "codel"}}
   TransportRates megabits_;
 };
 
-TEST_F(TcpFallbackTest, ReceivesDataWithinOneSecondWithoutUdp) {
+SEEDED_TEST_F(TcpFallbackTest, ReceivesDataWithinOneSecondWithoutUdp) {
   start_fetch("{router_group = 'edge', link_class = 'blocked', router_count = 8}");
   EXPECT_GT(measure_rates(1s).tcp_mbps, 1);
   EXPECT_GT(measure_rates(10s).tcp_mbps, 18);
 }
 
-TEST_F(TcpFallbackTest, MixesBothTransports) {
+SEEDED_TEST_F(TcpFallbackTest, MixesBothTransports) {
   start_fetch(
       "{router_group = 'edge', link_class = 'blocked'}, {router_group = 'edge', link_class = 'open'}");
   measure_rates(2s);
@@ -99,19 +102,19 @@ TEST_F(TcpFallbackTest, MixesBothTransports) {
   EXPECT_GT(rates.tcp_mbps, 18);
 }
 
-TEST_F(TcpFallbackTest, KeepsTheByteBudget) {
+SEEDED_TEST_F(TcpFallbackTest, KeepsTheByteBudget) {
   start_fetch("{router_group = 'edge', link_class = 'blocked', budget_bytes = 5_000_000}");
   const double sent_bytes = measure_rates(10s).tcp_mbps * 10 / 8e-6;
-  EXPECT_LT(sent_bytes, 5e6);
+  ASSERT_LT(sent_bytes, 5e6);
   EXPECT_GT(sent_bytes, 3.8e6);
 }
 
-TEST_F(TcpFallbackTest, StaysWithUdpOnAFullLink) {
+SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpOnAFullLink) {
   start_fetch();
   EXPECT_LT(measure_rates(30s).tcp_mbps, 0.3);
 }
 
-TEST_F(TcpFallbackTest, StaysWithUdpOnASharedLink) {
+SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpOnASharedLink) {
   start_fetch(
       "{router_group = 'edge', zipf_exponent = 100, link_class = 'open', shared_link_class = 'cell', "
       "clients_per_shared_link = 8}",
@@ -119,7 +122,15 @@ TEST_F(TcpFallbackTest, StaysWithUdpOnASharedLink) {
   EXPECT_LT(measure_rates(40s).tcp_mbps, 0.1);
 }
 
-TEST_F(TcpFallbackTest, FallsBackFromAShaperThatPassesWholeBursts) {
+SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpBehindASharedPolicer) {
+  start_fetch(
+      "{router_group = 'edge', zipf_exponent = 100, link_class = 'open', shared_link_class = 'policed', "
+      "clients_per_shared_link = 8}",
+      8);
+  EXPECT_LT(measure_rates(40s).tcp_mbps, 0.3);
+}
+
+SEEDED_TEST_F(TcpFallbackTest, FallsBackFromAShaperThatPassesWholeBursts) {
   impair_udp(make_symmetric_link(1, 0ms).downlink);
   release_whole_bursts();
   start_fetch();
@@ -135,14 +146,14 @@ class ImpairedUdpTest : public TcpFallbackTest, public testing::WithParamInterfa
   }
 };
 
-TEST_P(ImpairedUdpTest, FallsBackAtTheStart) {
+SEEDED_TEST_P(ImpairedUdpTest, FallsBackAtTheStart) {
   impair_udp(get_impairment());
   start_fetch();
   measure_rates(7s);
   EXPECT_GT(measure_rates(5s).tcp_mbps, 17);
 }
 
-TEST_P(ImpairedUdpTest, FallsBackDuringAFetchAndReturns) {
+SEEDED_TEST_P(ImpairedUdpTest, FallsBackDuringAFetchAndReturns) {
   start_fetch();
   EXPECT_EQ(measure_rates(2s).tcp_mbps, 0);
   measure_rates(1s);  // The first probe can start.
@@ -164,7 +175,7 @@ class ShapedUdpTest : public TcpFallbackTest, public testing::WithParamInterface
   void shape_udp() { impair_udp(make_symmetric_link(GetParam(), 0ms).downlink); }
 };
 
-TEST_P(ShapedUdpTest, FallsBackAtTheStartAndStays) {
+SEEDED_TEST_P(ShapedUdpTest, FallsBackAtTheStartAndStays) {
   shape_udp();
   start_fetch();
   EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 10);
@@ -172,7 +183,7 @@ TEST_P(ShapedUdpTest, FallsBackAtTheStartAndStays) {
   EXPECT_GT(rates.tcp_mbps + rates.udp_mbps, 18.5);
 }
 
-TEST_P(ShapedUdpTest, FallsBackDuringAFetchAndReturns) {
+SEEDED_TEST_P(ShapedUdpTest, FallsBackDuringAFetchAndReturns) {
   start_fetch();
   measure_rates(10s);
   shape_udp();
