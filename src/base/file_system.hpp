@@ -62,6 +62,10 @@ class File {
   /// Starts writing a range to disk so that a later sync_data() is short. It guarantees nothing.
   virtual void start_writeback(uint64_t offset, uint64_t size_bytes) = 0;
 
+  /// Moves the modification time back by more than the resolution of any file system, so that the next write
+  /// changes it even in the same clock tick. It has no effect if the time cannot be set.
+  virtual void backdate_modification_time() {}
+
   /// Hints that a nonempty range is not read again, so that the page cache can reuse its memory.
   virtual void release_cached_range(uint64_t /*offset*/, uint64_t /*size_bytes*/) {}
 

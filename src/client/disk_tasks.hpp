@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "base/executor.hpp"
 #include "base/result.hpp"
@@ -10,8 +11,11 @@ namespace rankcast {
 
 enum class DiskQueue : uint8_t { kWrite, kHash, kScanAndCommit };
 
+inline constexpr size_t kFileOutputQueueCount = 3;
+
 class DiskTasks {
  public:
+  using Work = std::function<Result<>()>;
   using Completion = std::function<void(TimePoint)>;
   using ResultHandler = std::function<void(TimePoint, const Result<>&)>;
 
@@ -20,7 +24,11 @@ class DiskTasks {
       : executor_(&executor), handle_result_(std::move(handle_result)) {}
 
   /// Runs `work` in the background, and then `completion`. A failure cancels all other tasks instead.
-  void run_task(DiskQueue queue, std::function<Result<>()> work, Completion completion);
+  void run_task(DiskQueue queue, Work work, Completion completion);
+
+  /// Runs the tasks that `take_work` returns until it returns an empty one, and then `completion`. Each queue
+  /// has one of them at a time, so other tasks and a cancellation wait for one at most.
+  void run_on_all_queues(std::function<Work()> take_work, Completion completion);
 
   /// Skips the queued tasks and all completions. Calls `completion` once no task is running, possibly at
   /// once. No task may be added until then. A second call replaces `completion`.
@@ -29,6 +37,8 @@ class DiskTasks {
   [[nodiscard]] bool has_tasks() const { return task_count_ > 0; }
 
  private:
+  void run_task_series(DiskQueue queue, Work work, std::shared_ptr<std::function<Work()>> take_work,
+                       Completion completion);
   void finish_cancellation(TimePoint now);
 
   Executor* executor_;
@@ -37,5 +47,8 @@ class DiskTasks {
   size_t task_count_ = 0;
   std::atomic<bool> is_cancelling_ = false;
 };
+
+/// Returns a function whose call number `call_count` calls `completion`.
+DiskTasks::Completion join_completions(size_t call_count, DiskTasks::Completion completion);
 
 }  // namespace rankcast

@@ -84,8 +84,9 @@ class StagedFileOutput final : public FileOutput {
   void begin_staging() {
     step_ = Step::kStaging;
     pipeline_.emplace(*staging_, tasks_, *manifest_, *listener_, [this](TimePoint now) {
-      finish_verification(
-          now, [this, size_bytes = manifest_->size_bytes] { return staging_->commit_output(size_bytes); });
+      finish_verification(now, [this, manifest = manifest_] {
+        return staging_->commit_output(manifest->size_bytes, manifest->content_hash);
+      });
     });
   }
 

@@ -3,6 +3,7 @@
 
 #include "base/executor.hpp"
 #include "base/file_system.hpp"
+#include "client/disk_tasks.hpp"
 #include "client/fetch_output.hpp"
 
 namespace rankcast {
@@ -24,7 +25,5 @@ Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Ex
                                                      uint64_t fetch_id = 0);
 
 std::unique_ptr<FileOutput> make_file_output(std::shared_ptr<StagingArea> staging, Executor& executor);
-
-inline constexpr size_t kFileOutputQueueCount = 3;
 
 }  // namespace rankcast

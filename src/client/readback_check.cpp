@@ -1,45 +1,45 @@
 #include "client/readback_check.hpp"
 
-#include "wire/packet_protection.hpp"
+#include "wire/crc32c.hpp"
 
 namespace rankcast {
 namespace {
 
-/// Older bytes have been written back. Reusing their page cache costs less than growing it.
-constexpr uint64_t kMaxCachedBytes = uint64_t{64} << 20;
+/// Bounds the time for which a cancellation waits.
+constexpr GenerationIndex kGenerationsPerReadback = 64;
 
 }  // namespace
 
-StagedGeneration::StagedGeneration(GenerationIndex generation_index, ByteSpan verified_bytes)
-    : index(generation_index), checksum(compute_crc32c(verified_bytes, 0)) {}
-
-Result<bool> ReadbackCheck::check_batch(File& file, std::vector<StagedGeneration> batch) {
-  std::ranges::sort(batch, {}, &StagedGeneration::index);
-  std::vector<Extent> extents;
-  for (const StagedGeneration& generation : batch) {
-    const uint64_t offset = uint64_t{generation.index} * kGenerationBytes;
-    buffer_.resize(layout_.get_generation_size(generation.index));
-    const Result<size_t> size_bytes = file.read_at(offset, buffer_);
-    RANKCAST_RETURN_IF_ERROR(size_bytes);
-    if (*size_bytes != buffer_.size() ||
-        StagedGeneration(generation.index, buffer_).checksum != generation.checksum)
-      return false;
-    if (extents.empty() || extents.back().offset + extents.back().size_bytes != offset)
-      extents.push_back({offset});
-    extents.back().size_bytes += buffer_.size();
-  }
-  for (const Extent& extent : extents) retire_extent(file, extent);
-  return true;
+void ReadbackCheck::record_generation(GenerationIndex index, ByteSpan verified_bytes) {
+  checksums_[index] = compute_crc32c(verified_bytes, 0);
 }
 
-void ReadbackCheck::retire_extent(File& file, const Extent& extent) {
-  file.start_writeback(extent.offset, extent.size_bytes);
-  cached_extents_.push_back(extent);
-  for (cached_bytes_ += extent.size_bytes; cached_bytes_ > kMaxCachedBytes; cached_extents_.pop_front()) {
-    const Extent& oldest = cached_extents_.front();
-    file.release_cached_range(oldest.offset, oldest.size_bytes);
-    cached_bytes_ -= oldest.size_bytes;
+void ReadbackCheck::check_file(DiskTasks& tasks, DiskTasks::Completion completion) {
+  tasks.run_task(
+      DiskQueue::kScanAndCommit, [this] { return staging_->seal_data_file(size_bytes_); },
+      [this, &tasks, completion = std::move(completion)](TimePoint /*now*/) {
+        tasks.run_on_all_queues(std::bind_front(&ReadbackCheck::take_batch, this), completion);
+      });
+}
+
+DiskTasks::Work ReadbackCheck::take_batch() {
+  const GenerationIndex begin = next_index_;
+  next_index_ = std::min(begin + kGenerationsPerReadback, layout_.get_data_generation_count());
+  if (begin == next_index_) return {};
+  return std::bind_front(&ReadbackCheck::check_generations, this, begin, next_index_);
+}
+
+Result<> ReadbackCheck::check_generations(GenerationIndex begin, GenerationIndex end) const {
+  Bytes buffer;
+  for (GenerationIndex index = begin; index < end; ++index) {
+    buffer.resize(layout_.get_generation_size(index));
+    const Result<size_t> size_bytes =
+        staging_->get_data_file().read_at(uint64_t{index} * kGenerationBytes, buffer);
+    RANKCAST_RETURN_IF_ERROR(size_bytes);
+    if (*size_bytes != buffer.size() || compute_crc32c(buffer, 0) != checksums_[index])
+      return staging_->make_damage_error();
   }
+  return {};
 }
 
 }  // namespace rankcast

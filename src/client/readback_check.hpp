@@ -1,42 +1,37 @@
-// Reads staged generations back, in any order, and compares each with a checksum of its verified bytes. This
+// Reads a complete staged file back, and compares each generation with a checksum of its verified bytes. This
 // detects lost writes and other writers without a second cryptographic hash (journal/staging.md).
 #pragma once
 
-#include <deque>
-
-#include "base/file_system.hpp"
+#include "client/disk_tasks.hpp"
+#include "client/staging_area.hpp"
 #include "content/layout.hpp"
 
 namespace rankcast {
 
-struct StagedGeneration {
-  StagedGeneration(GenerationIndex generation_index, ByteSpan verified_bytes);
-
-  GenerationIndex index;
-  uint32_t checksum;
-};
-
-/// It blocks, and serves one thread at a time.
+/// It must outlive its tasks.
 class ReadbackCheck {
  public:
-  explicit ReadbackCheck(const ContentLayout& layout) : layout_(layout) {}
+  ReadbackCheck(StagingArea& staging, uint64_t size_bytes)
+      : staging_(&staging),
+        size_bytes_(size_bytes),
+        layout_(size_bytes),
+        checksums_(layout_.get_data_generation_count()) {}
 
-  /// Returns whether `file` has all generations of `batch`. Nothing reads them afterwards, so it also starts
-  /// their writeback, and releases the page cache of earlier batches.
-  Result<bool> check_batch(File& file, std::vector<StagedGeneration> batch);
+  /// Calls for different values of `index` may be concurrent.
+  void record_generation(GenerationIndex index, ByteSpan verified_bytes);
+
+  /// Follows the last write. Seals the data file, and reads it on all disk queues.
+  void check_file(DiskTasks& tasks, DiskTasks::Completion completion);
 
  private:
-  struct Extent {
-    uint64_t offset = 0;
-    uint64_t size_bytes = 0;
-  };
+  DiskTasks::Work take_batch();
+  [[nodiscard]] Result<> check_generations(GenerationIndex begin, GenerationIndex end) const;
 
-  void retire_extent(File& file, const Extent& extent);
-
+  StagingArea* staging_;
+  uint64_t size_bytes_;
   ContentLayout layout_;
-  Bytes buffer_;
-  std::deque<Extent> cached_extents_;
-  uint64_t cached_bytes_ = 0;
+  std::vector<uint32_t> checksums_;
+  GenerationIndex next_index_ = 0;
 };
 
 }  // namespace rankcast

@@ -42,6 +42,18 @@ tl::unexpected<Error> make_busy_output_error(const std::filesystem::path& output
                     output_path.string());
 }
 
+Result<bool> has_file_hash(File& file, uint64_t size_bytes, const Digest& expected_hash) {
+  Sha256 hash;
+  Bytes block;
+  for (uint64_t offset = 0; offset < size_bytes; offset += block.size()) {
+    block.resize(std::min<uint64_t>(kCopiedBytesPerCall, size_bytes - offset));
+    const Result<size_t> read_bytes = file.read_at(offset, block);
+    RANKCAST_RETURN_IF_ERROR(read_bytes);
+    hash.add_bytes(ByteSpan(block).first(*read_bytes));
+  }
+  return hash.finish_digest() == expected_hash;
+}
+
 StagingArea::StagingArea(FileSystem& file_system, const std::filesystem::path& output_path)
     : file_system_(&file_system),
       output_path_(output_path),
@@ -197,20 +209,59 @@ Result<> StagingArea::sync_data_file() const {
   return result;
 }
 
-Result<> StagingArea::commit_output(uint64_t size_bytes) {
-  existing_output_.reset();  // An SMB server refuses to replace an open file.
+Result<> StagingArea::seal_data_file(uint64_t size_bytes) {
+  sealed_status_.reset();
   // At the right size, this only releases the space that was reserved for a larger content.
   if (auto result = data_file_->set_size(size_bytes); !result) {
     const auto status = data_file_->get_status();
     if (!status || status->size_bytes != size_bytes) return result;
   }
   RANKCAST_RETURN_IF_ERROR(sync_data_file());
+  data_file_->backdate_modification_time();
+  const auto status = data_file_->get_status();
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (status->size_bytes != size_bytes) return make_damage_error();
+  sealed_status_ = *status;
+  return {};
+}
+
+tl::unexpected<Error> StagingArea::make_damage_error() const {
+  return make_error(ErrorCode::kIo, "{} has changed during the fetch, or the disk has lost a write",
+                    data_path_.string());
+}
+
+Result<bool> StagingArea::is_seal_intact(TimeComparison comparison) const {
+  return data_file_->get_status().map([&](const FileStatus& status) {
+    return sealed_status_ && status.size_bytes == sealed_status_->size_bytes &&
+           has_file_times(status, get_file_times(*sealed_status_), comparison);
+  });
+}
+
+Result<> StagingArea::verify_data_file(uint64_t size_bytes, const Digest& content_hash,
+                                       TimeComparison comparison) {
+  Result<bool> is_intact = is_seal_intact(comparison);
+  if (is_intact == false) {
+    RANKCAST_RETURN_IF_ERROR(seal_data_file(size_bytes));
+    is_intact = has_file_hash(*data_file_, size_bytes, content_hash);
+    if (is_intact == true) is_intact = is_seal_intact(comparison);
+  }
+  RANKCAST_RETURN_IF_ERROR(is_intact);
+  return *is_intact ? Result<>() : make_damage_error();
+}
+
+Result<> StagingArea::commit_output(uint64_t size_bytes, const Digest& content_hash) {
+  const auto verify_bytes = std::bind_front(&StagingArea::verify_data_file, this, size_bytes, content_hash);
+  existing_output_.reset();  // An SMB server refuses to replace an open file.
+  RANKCAST_RETURN_IF_ERROR(verify_bytes(TimeComparison::kBothTimes));
   RANKCAST_RETURN_IF_ERROR(data_file_->copy_attributes(output_path_, AttributeCopyMode::kExact));
+  RANKCAST_RETURN_IF_ERROR(verify_bytes(TimeComparison::kModificationTime));
   RANKCAST_RETURN_IF_ERROR(check_data_file_identity(data_path_));
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(data_path_, output_path_));
   // No system call renames a descriptor, so another fetch can take the shared path between the check and the
-  // rename.
-  if (auto result = check_data_file_identity(output_path_); !result && !is_private_) {
+  // rename. Another program can also write in that interval.
+  Result<> result = is_private_ ? Result<>() : check_data_file_identity(output_path_);
+  if (result) result = verify_bytes(TimeComparison::kModificationTime);
+  if (!result) {
     std::ignore = file_system_->rename_file(output_path_, data_path_);
     return result;
   }

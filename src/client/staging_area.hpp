@@ -5,13 +5,17 @@
 // shared one or, on a file system without locks, creates a private one. See journal/staging.md.
 #pragma once
 
-#include "base/file_system.hpp"
+#include "base/digest.hpp"
+#include "base/file_times.hpp"
 
 namespace rankcast {
 
 /// Appends `suffix` to the file name or, if that would be too long, to its hash.
 std::filesystem::path make_staging_path(const std::filesystem::path& output_path, std::string_view suffix);
 tl::unexpected<Error> make_busy_output_error(const std::filesystem::path& output_path);
+
+/// Returns whether the first `size_bytes` of `file` have the SHA-256 `expected_hash`.
+Result<bool> has_file_hash(File& file, uint64_t size_bytes, const Digest& expected_hash);
 
 class StagingArea {
  public:
@@ -41,8 +45,15 @@ class StagingArea {
   /// Makes the data file durable, or empties it and fails.
   Result<> sync_data();
 
-  /// Durably replaces the output with the first `size_bytes` of the data file.
-  Result<> commit_output(uint64_t size_bytes);
+  /// Follows the last write. Makes the first `size_bytes` of the data file durable, drops the rest, and
+  /// records its times. The caller must then verify its bytes.
+  Result<> seal_data_file(uint64_t size_bytes);
+
+  /// Durably replaces the output with the data file. Unless that has its times of seal_data_file(), it is
+  /// first compared with the SHA-256 `content_hash`.
+  Result<> commit_output(uint64_t size_bytes, const Digest& content_hash);
+
+  [[nodiscard]] tl::unexpected<Error> make_damage_error() const;
 
   Result<> remove_staged_data() const;
   Result<> remove_if_empty() const;
@@ -64,6 +75,9 @@ class StagingArea {
   bool copy_previous_range();
   Result<> sync_data_file() const;
 
+  [[nodiscard]] Result<bool> is_seal_intact(TimeComparison comparison) const;
+  Result<> verify_data_file(uint64_t size_bytes, const Digest& content_hash, TimeComparison comparison);
+
   /// Fails unless `path` names the data file. After its removal, another fetch can own its path.
   Result<> check_data_file_identity(const std::filesystem::path& path) const;
   Result<> remove_data_file() const;
@@ -75,6 +89,7 @@ class StagingArea {
   std::shared_ptr<File> data_file_;
   std::shared_ptr<File> existing_output_;
   FileStatus existing_output_status_;
+  std::optional<FileStatus> sealed_status_;
   uint64_t initial_size_bytes_ = 0;
   bool is_private_ = false;
   bool is_directory_synced_ = false;

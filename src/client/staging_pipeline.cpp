@@ -1,5 +1,7 @@
 #include "client/staging_pipeline.hpp"
 
+#include <utility>
+
 #include "coding/generation.hpp"
 
 namespace rankcast {
@@ -11,9 +13,8 @@ constexpr size_t kMaxQueuedWrites = 16;
 constexpr size_t kMaxRequestedGenerations = 256;
 constexpr size_t kMaxScannedPages = 8;
 
-/// Each task also starts the writeback of its range. A larger value saves thread wake-ups and disk requests,
-/// but leaves more work after the last packet.
-constexpr GenerationIndex kGenerationsPerReadback = 16;
+/// A larger value saves thread wake-ups and disk requests, but leaves more work after the last packet.
+constexpr size_t kGenerationsPerWriteback = 16;
 
 /// Bounds the transfer that a power loss discards.
 constexpr Duration kSyncInterval = 1s;
@@ -30,8 +31,8 @@ StagingPipeline::StagingPipeline(StagingArea& staging, DiskTasks& tasks, const M
       layout_(manifest.size_bytes),
       listener_(&listener),
       completion_(std::move(completion)),
-      readback_(layout_),
-      unchecked_count_(layout_.get_data_generation_count()) {
+      readback_(staging, manifest.size_bytes),
+      unstaged_count_(layout_.get_data_generation_count()) {
   prepare_staging();
 }
 
@@ -63,34 +64,32 @@ void StagingPipeline::handle_generation(GenerationIndex index, std::shared_ptr<c
   }
   --requested_count_;
   ++queued_write_count_;
-  const StagedGeneration staged(index, generation->get_bytes());
   run_task(
       DiskQueue::kWrite,
       [this, index, generation = std::move(generation)] {
+        readback_.record_generation(index, generation->get_bytes());
         return staging_->get_data_file().write_at(get_offset(index), generation->get_bytes());
       },
-      [this, staged](TimePoint now) {
+      [this, index](TimePoint now) {
         --queued_write_count_;
-        readback_queue_.push_back(staged);
+        count_staged_generation(index);
         if (now >= next_sync_time_) start_sync();
       });
 }
 
 bool StagingPipeline::is_backlogged() const { return queued_write_count_ >= kMaxQueuedWrites; }
 
-void StagingPipeline::run_task(DiskQueue queue, std::function<Result<>()> work,
-                               DiskTasks::Completion completion) {
+void StagingPipeline::run_task(DiskQueue queue, DiskTasks::Work work, DiskTasks::Completion completion) {
   tasks_->run_task(queue, std::move(work), [this, completion = std::move(completion)](TimePoint now) {
     completion(now);
-    advance_pipeline(now);
+    advance_pipeline();
   });
 }
 
-void StagingPipeline::advance_pipeline(TimePoint now) {
+void StagingPipeline::advance_pipeline() {
   request_hash_pages();
   request_missing_generations();
-  start_readback();
-  if (unchecked_count_ == 0 && !tasks_->has_tasks()) completion_(now);
+  if (unstaged_count_ == 0 && !tasks_->has_tasks()) readback_.check_file(*tasks_, completion_);
 }
 
 void StagingPipeline::start_sync() {
@@ -121,7 +120,8 @@ void StagingPipeline::scan_generations(GenerationIndex begin, ByteSpan hashes) {
           const Result<bool> is_staged = reuse_generation(
               begin + slot, ByteSpan(expected_hashes).subspan(slot * kDigestBytes, kDigestBytes), buffer);
           RANKCAST_RETURN_IF_ERROR(is_staged);
-          if (*is_staged) (*result)[slot].emplace(begin + slot, buffer);
+          if (*is_staged) readback_.record_generation(begin + slot, buffer);
+          (*result)[slot] = *is_staged;
         }
         return {};
       },
@@ -143,8 +143,8 @@ void StagingPipeline::apply_scan_result(TimePoint now, GenerationIndex begin, co
   std::erase_if(scanned_pages_, [begin](const auto& page) { return page.second == begin; });
   GenerationIndex gap_begin = begin;
   for (GenerationIndex index = begin; index < begin + result.size(); ++index) {
-    if (const auto& staged = result[index - begin]) {
-      readback_queue_.push_back(*staged);
+    if (result[index - begin]) {
+      count_staged_generation(index);
       gap_begin = index + 1;
       listener_->handle_output_progress(now, layout_.get_generation_size(index));
     } else {
@@ -166,25 +166,23 @@ void StagingPipeline::request_missing_generations() {
   }
 }
 
-void StagingPipeline::start_readback() {
-  const GenerationIndex count = std::min(kGenerationsPerReadback, unchecked_count_);
-  if (is_reading_back_ || count == 0 || readback_queue_.size() < count) return;
-  std::vector batch(readback_queue_.begin(), readback_queue_.begin() + count);
-  readback_queue_.erase(readback_queue_.begin(), readback_queue_.begin() + count);
-  is_reading_back_ = true;
-  run_task(
-      DiskQueue::kHash,
-      [this, batch = std::move(batch)]() -> Result<> {
-        const Result<bool> is_intact = readback_.check_batch(staging_->get_data_file(), batch);
-        RANKCAST_RETURN_IF_ERROR(is_intact);
-        if (*is_intact) return {};
-        return make_error(ErrorCode::kIo, "{} has changed during the fetch, or the disk has lost a write",
-                          staging_->get_data_path().string());
-      },
-      [this, count](TimePoint /*now*/) {
-        is_reading_back_ = false;
-        unchecked_count_ -= count;
-      });
+void StagingPipeline::count_staged_generation(GenerationIndex index) {
+  --unstaged_count_;
+  writeback_queue_.push_back(index);
+  if (writeback_queue_.size() == kGenerationsPerWriteback) start_writeback();
+}
+
+void StagingPipeline::start_writeback() {
+  std::ranges::sort(writeback_queue_);
+  const auto write_extents = [this, indexes = std::exchange(writeback_queue_, {})] {
+    for (size_t begin = 0, end = 1; begin < indexes.size(); ++end) {
+      if (end < indexes.size() && indexes[end] == indexes[end - 1] + 1) continue;
+      staging_->get_data_file().start_writeback(get_offset(indexes[begin]), (end - begin) * kGenerationBytes);
+      begin = end;
+    }
+    return Result<>();
+  };
+  run_task(DiskQueue::kHash, write_extents, [](TimePoint /*now*/) {});
 }
 
 Result<> StagingPipeline::read_generation(File& file, GenerationIndex index, Bytes& buffer) const {

@@ -1,7 +1,8 @@
 // The step of a file output that fills the staging file with one content.
 //
-// Three executor queues work at once: one writes generations, one reads them back, and one compares the bytes
-// that the file or the output already had with the signed hashes.
+// Three executor queues work at once: one writes generations, one starts their writeback, and one compares
+// the bytes that the file or the output already had with the signed hashes. All three then read the file
+// back.
 #pragma once
 
 #include <map>
@@ -26,13 +27,13 @@ class StagingPipeline {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
-  /// One entry per generation; nullopt if the generation is missing.
-  using ScanResult = std::vector<std::optional<StagedGeneration>>;
+  /// Whether each generation is staged.
+  using ScanResult = std::vector<bool>;
 
   /// Advances the pipeline after `completion`.
-  void run_task(DiskQueue queue, std::function<Result<>()> work, DiskTasks::Completion completion);
+  void run_task(DiskQueue queue, DiskTasks::Work work, DiskTasks::Completion completion);
   void prepare_staging();
-  void advance_pipeline(TimePoint now);
+  void advance_pipeline();
   void start_sync();
 
   void request_hash_pages();
@@ -45,7 +46,8 @@ class StagingPipeline {
   void apply_scan_result(TimePoint now, GenerationIndex begin, const ScanResult& result);
   void request_missing_generations();
 
-  void start_readback();
+  void count_staged_generation(GenerationIndex index);
+  void start_writeback();
   Result<> read_generation(File& file, GenerationIndex index, Bytes& buffer) const;
 
   // Constant, so that tasks may read them.
@@ -56,19 +58,18 @@ class StagingPipeline {
   FetchOutputListener* listener_;
   DiskTasks::Completion completion_;
 
-  ReadbackCheck readback_;  ///< Used by one task at a time.
+  ReadbackCheck readback_;
 
   // Used on the node's thread.
-  std::deque<StagedGeneration> readback_queue_;
+  std::vector<GenerationIndex> writeback_queue_;
   std::map<GenerationIndex, GenerationIndex> missing_ranges_;  ///< Begin to end. Not requested yet.
   std::map<GenerationIndex, GenerationIndex> scanned_pages_;   ///< Page index to its first generation.
   GenerationIndex scan_begin_ = 0;
   GenerationIndex scan_end_ = 0;
-  GenerationIndex unchecked_count_;  ///< The generations that have not been read back.
+  GenerationIndex unstaged_count_;
   size_t requested_count_ = 0;
   size_t queued_write_count_ = 0;
   TimePoint next_sync_time_;
-  bool is_reading_back_ = false;
 };
 
 }  // namespace rankcast

@@ -27,7 +27,7 @@ class ChangePlanner {
   /// Without a record, the retired paths of the index stand in for it, if the output has a file of the
   /// product.
   [[nodiscard]] const FileTable* find_installed_files() const {
-    if (products_->own_files) return &*products_->own_files;
+    if (products_->own_product) return &products_->own_product->files;
     for (size_t index = 0; index < files_->get_entries().size(); ++index) {
       if (is_file_type(local_->get_entry(index).type)) return &local_->get_index().retired_files;
     }
@@ -163,7 +163,7 @@ class ChangePlanner {
       const std::optional<size_t> index = table.find_entry(removal.path);
       return index && removal.content == get_listed_content(table, table.get_entries()[*index]);
     };
-    return is_listed(*files_) || (products_->own_files && is_listed(*products_->own_files)) ||
+    return is_listed(*files_) || (products_->own_product && is_listed(products_->own_product->files)) ||
            obsolete_contents_.contains(removal.content);
   }
 

@@ -110,12 +110,13 @@ Result<> DirectoryCommit::update_removals() {
     const auto status = inspector.get_status(removal.path);
     RANKCAST_RETURN_IF_ERROR(status);
     const std::filesystem::path path = plan_->root.path / removal.path;
-    const bool is_unchanged =
-        *status && check_entry_content(*file_system_, path, **status, removal.content, removal.verified_times,
-                                       TimeComparison::kBothTimes)
-                       .value_or(false);
-    is_cancelled.push_back(!*status || (!is_unchanged && removal.reason == RemovalReason::kObsolete));
-    if (is_unchanged || is_cancelled.back()) continue;
+    const Result<bool> is_unchanged =
+        *status ? check_entry_content(*file_system_, path, **status, removal.content, removal.verified_times,
+                                      TimeComparison::kBothTimes)
+                : false;
+    RANKCAST_RETURN_IF_ERROR(is_unchanged);
+    is_cancelled.push_back(!*status || (!*is_unchanged && removal.reason == RemovalReason::kObsolete));
+    if (*is_unchanged || is_cancelled.back()) continue;
     removal.reason = RemovalReason::kDisplaced;
     removal.content = read_entry_content(*file_system_, path, **status).value_or(EntryContent());
     removal.verified_times = get_file_times(**status);
@@ -217,7 +218,7 @@ Result<> DirectoryCommit::finish_commit() {
   // These two need no free space, so a full disk cannot keep the launcher from starting the new version.
   RANKCAST_RETURN_IF_ERROR(editor_.delete_backups());
   RANKCAST_RETURN_IF_ERROR(remove_marker());
-  RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->product_keys, index_->files));
+  RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->product_keys, *index_));
   state_->write_installed_index(*index_);
   std::ignore = locations_->remove_all_entries();
   return log_.remove_plan();

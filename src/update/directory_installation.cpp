@@ -31,8 +31,8 @@ class DirectoryInstallation final : public Installation {
         read_installed_products(*file_system_, output_path_, std::array{name, requested_name_}, index);
     RANKCAST_RETURN_IF_ERROR(products);
     products_ = std::move(*products);
-    auto root =
-        *exists ? find_local_root(*file_system_, output_path_, products_) : LocalRoot{provisional_root};
+    auto root = *exists ? find_local_root(*file_system_, output_path_, products_, index)
+                        : LocalRoot{provisional_root};
     RANKCAST_RETURN_IF_ERROR(root);
     plan_ = {.name = name,
              .product_keys = products_.keys,

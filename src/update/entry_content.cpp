@@ -38,11 +38,7 @@ Result<bool> check_entry_content(FileSystem& file_system, const std::filesystem:
   if (get_content_type(get_entry_type(status)) != expected.type) return false;
   if (status.is_regular_file) {
     if (status.size_bytes != expected.size_bytes) return false;
-    if (verified_times && verified_times->modification_time_ns == status.modification_time_ns &&
-        (comparison == TimeComparison::kModificationTime ||
-         verified_times->change_time_ns == status.change_time_ns)) {
-      return true;
-    }
+    if (verified_times && has_file_times(status, *verified_times, comparison)) return true;
   }
   const Result<EntryContent> content = read_entry_content(file_system, path, status);
   RANKCAST_RETURN_IF_ERROR(content);

@@ -1,6 +1,7 @@
 // Identifies a file, link or directory by its content, because some file systems reassign inode numbers.
 #pragma once
 
+#include "base/file_times.hpp"
 #include "tree/file_table.hpp"
 
 namespace rankcast {
@@ -20,25 +21,11 @@ struct EntryContent {
   auto operator<=>(const EntryContent&) const = default;
 };
 
-/// The times of a file when its content was last verified. A write changes them.
-struct FileTimes {
-  int64_t modification_time_ns = 0;
-  int64_t change_time_ns = 0;
-  bool operator==(const FileTimes&) const = default;
-};
-
-inline FileTimes get_file_times(const FileStatus& status) {
-  return {status.modification_time_ns, status.change_time_ns};
-}
-
 EntryContent get_listed_content(const FileTable& table, const TreeEntry& entry);
 
 /// Reads the entry at `path`, which has `status`. It blocks.
 Result<EntryContent> read_entry_content(FileSystem& file_system, const std::filesystem::path& path,
                                         const FileStatus& status);
-
-/// A rename or a mode change updates the change time.
-enum class TimeComparison : uint8_t { kBothTimes, kModificationTime };
 
 /// Returns whether the entry at `path`, which has `status`, has the `expected` content. It reads a file only
 /// if its times differ from `verified_times`, and then updates those. It blocks.

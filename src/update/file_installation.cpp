@@ -15,8 +15,9 @@ class FileInstallation final : public Installation {
   }
 
   Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
+    staged_size_bytes_.reset();
     if (local.get_entry(0).has_same_content) return {};
-    const uint64_t size_bytes = local.get_index().files.get_stream_size();
+    const uint64_t size_bytes = staged_size_bytes_.emplace(local.get_index().files.get_stream_size());
     while (true) {
       const auto staged_bytes = staging_->prepare_data_file(size_bytes);
       RANKCAST_RETURN_IF_ERROR(staged_bytes);
@@ -29,22 +30,15 @@ class FileInstallation final : public Installation {
   }
 
   Result<> seal_staged_files() override {
-    return staging_->get_data_file().get_status().map(
-        [this](const FileStatus& status) { sealed_status_ = status; });
+    return staged_size_bytes_ ? staging_->seal_data_file(*staged_size_bytes_) : Result<>();
   }
 
-  /// StagingArea::commit_output() syncs the file.
+  /// seal_staged_files() has synced the file.
   Result<> sync_staged_files() override { return {}; }
 
   Result<> commit_update(const LocalTree& local) override {
-    if (local.get_entry(0).has_same_content) return staging_->keep_existing_output();
-    const Result<FileStatus> status = staging_->get_data_file().get_status();
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (status->size_bytes != sealed_status_.size_bytes ||
-        status->modification_time_ns != sealed_status_.modification_time_ns)
-      return make_error(ErrorCode::kIo, "{} has changed during the fetch",
-                        staging_->get_data_path().string());
-    return staging_->commit_output(local.get_index().files.get_stream_size());
+    return staged_size_bytes_ ? staging_->commit_output(*staged_size_bytes_, *local.get_index().file_hash)
+                              : staging_->keep_existing_output();
   }
 
   Result<> defer_update(const TreeIndex& index) override {
@@ -59,7 +53,7 @@ class FileInstallation final : public Installation {
   FileSystem* file_system_;
   std::shared_ptr<StagingArea> staging_;
   std::filesystem::path output_path_;
-  FileStatus sealed_status_;
+  std::optional<uint64_t> staged_size_bytes_;  ///< No value if the output already has the content.
 };
 
 }  // namespace

@@ -3,6 +3,15 @@
 #include "update/commit_log.hpp"
 
 namespace rankcast {
+namespace {
+
+/// Precedes a rename, after which the change time no longer reveals a writer that has restored the other
+/// time.
+void discard_changed_times(const FileStatus& status, std::optional<FileTimes>& verified_times) {
+  if (verified_times != get_file_times(status)) verified_times.reset();
+}
+
+}  // namespace
 
 Result<> OutputEditor::move_entries_to_backups() {
   RANKCAST_RETURN_IF_ERROR(
@@ -31,16 +40,31 @@ Result<> OutputEditor::uninstall_entries() {
 Result<> OutputEditor::delete_backups() {
   RANKCAST_RETURN_IF_ERROR(
       run_removal_steps(EntryKind::kOther, Order::kParentsLast, &OutputEditor::delete_backup));
-  if (plan_->staging_directories.empty()) return {};
+  const auto is_directory = [](const Removal& removal) {
+    return removal.content.type == EntryType::kDirectory;
+  };
+  if (plan_->staging_directories.empty() || std::ranges::none_of(plan_->removals, is_directory)) return {};
   // Without the marker, the next steps have been completed, and the output must stay whole.
   const auto marker = file_system_->get_link_status(plan_->root.path / kUpdateMarkerName);
   RANKCAST_RETURN_IF_ERROR(marker);
   if (!*marker) return {};
-  // Backups have kept obsolete directories from being empty. One of those can be another spelling of a new
+  // Backups have kept obsolete directories from being empty. One of those can be another spelling of a listed
   // one.
   RANKCAST_RETURN_IF_ERROR(
       run_removal_steps(EntryKind::kDirectory, Order::kParentsLast, &OutputEditor::remove_old_directory));
-  return run_entry_steps(EntryKind::kDirectory, Order::kParentsFirst, &OutputEditor::create_new_directory);
+  return create_missing_directories();
+}
+
+Result<> OutputEditor::create_missing_directories() {
+  inspector_.emplace(*file_system_, plan_->root, PathInspector::CachePolicy::kUncached);
+  for (const TreeEntry& entry : files_->get_entries()) {
+    if (entry.type != EntryType::kDirectory) continue;
+    changed_paths_.emplace(entry.directory);
+    const auto status = inspector_->get_status(entry.get_path());
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status) RANKCAST_RETURN_IF_ERROR(create_directory(entry.get_path()));
+  }
+  return sync_changed_paths();
 }
 
 Result<> OutputEditor::run_entry_steps(EntryKind kind, Order order, EntryStep step) {
@@ -123,6 +147,7 @@ Result<> OutputEditor::move_to_backup(Removal& removal) {
     RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(backup_path, removal.path));
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(backup_path.parent_path()));
   }
+  discard_changed_times(**status, removal.verified_times);
   return file_system_->rename_file(plan_->root.path / removal.path, backup_path);
 }
 
@@ -180,7 +205,9 @@ Result<> OutputEditor::install_entry(const TreeEntry& entry, EntryPlan& entry_pl
   const auto status = file_system_->get_link_status(staged_path);
   RANKCAST_RETURN_IF_ERROR(status);
   // The verification of the output decides whether a missing file is installed or lost.
-  return *status ? move_to_path(staged_path, entry.get_path()) : Result<>();
+  if (!*status) return {};
+  discard_changed_times(**status, entry_plan.verified_times);
+  return move_to_path(staged_path, entry.get_path());
 }
 
 // The entry is checked after it has left the output, under a name that no sweep deletes.

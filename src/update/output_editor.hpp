@@ -35,6 +35,7 @@ class OutputEditor {
   Result<> run_entry_steps(EntryKind kind, Order order, EntryStep step);
   Result<> run_removal_steps(EntryKind kind, Order order, RemovalStep step);
   Result<> sync_changed_paths();
+  Result<> create_missing_directories();
 
   Result<> move_to_backup(Removal& removal);
   Result<> restore_backup(Removal& removal);

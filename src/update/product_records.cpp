@@ -4,7 +4,6 @@
 
 #include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
-#include "update/entry_content.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
@@ -15,63 +14,25 @@ constexpr std::string_view kProductsName = "products";
 /// State format 1 has this list of paths without hashes. Its cached index then serves as the record.
 constexpr std::string_view kFormat1PathListName = "installed";
 
-/// State format 1 does not record a name.
-constexpr const char* kFormat1Key = "";
-
-bool is_version_number(std::string_view component) {
-  if (component.starts_with('v') || component.starts_with('V')) component.remove_prefix(1);
-  return component.find_first_of("0123456789") == 0 &&
-         component.find_first_not_of("0123456789.-_") == std::string_view::npos;
-}
-
-bool ends_with_version_number(std::string_view name) {
-  return is_version_number(name.substr(name.rfind('/') + 1));
-}
-
-bool has_common_key(const ProductKeys& left, const ProductKeys& right) {
-  return std::ranges::any_of(left, [&](const std::string& key) { return right.contains(key); });
-}
-
-/// Returns whether the paths show that `index` is another version of `record`, and not an addition to it.
-bool has_related_paths(const ProductRecord& record, const TreeIndex& index) {
-  const auto is_leaf = [](const TreeEntry& entry) { return entry.type != EntryType::kDirectory; };
-  size_t installed_count = 0;
-  size_t common_count = 0;
-  size_t retired_count = 0;
+/// Turns `record` into that of the version with `index`, except for its keys and files. A directory that a
+/// version drops stays while it has other files, so the player can move it at any later time.
+void update_retired_paths(ProductRecord& record, const TreeIndex& index) {
   for (const TreeEntry& entry : record.files.get_entries()) {
-    if (!is_leaf(entry)) continue;
-    ++installed_count;
-    common_count += index.files.find_entry(entry.get_path()).has_value() ? 1 : 0;
-    retired_count += index.retired_files.find_entry(entry.get_path()).has_value() ? 1 : 0;
+    if (entry.type == EntryType::kDirectory) record.retired_directories.insert(entry.get_path());
   }
-  if (installed_count > 0 && common_count + retired_count == installed_count) return true;
-  const size_t max_count =
-      std::max<size_t>(installed_count, std::ranges::count_if(index.files.get_entries(), is_leaf));
-  // Without a name, the paths are the only evidence for a rollback.
-  return record.keys.contains(kFormat1Key) ? 3 * common_count >= max_count : 2 * common_count > max_count;
+  record.retired_files.clear();
+  for (const TreeEntry& entry : index.retired_files.get_entries())
+    (entry.type == EntryType::kDirectory ? record.retired_directories : record.retired_files)
+        .insert(entry.get_path());
+  std::erase_if(record.retired_directories,
+                [&](const std::string& path) { return index.files.find_entry(path).has_value(); });
 }
 
-/// A number in a name can also identify an expansion. That adds files, and shares only equal ones that are
-/// not programs, such as a license.
-bool can_be_separate_product(const ProductRecord& record, const TreeIndex& index) {
-  for (const TreeEntry& entry : record.files.get_entries()) {
-    if (entry.type == EntryType::kDirectory) continue;
-    if (index.retired_files.find_entry(entry.get_path())) return false;
-    const std::optional<size_t> match = index.files.find_entry(entry.get_path());
-    if (!match) continue;
-    const EntryContent content = get_listed_content(index.files, index.files.get_entries()[*match]);
-    if (entry.type == EntryType::kExecutable || content != get_listed_content(record.files, entry))
-      return false;
-  }
-  return std::ranges::any_of(index.files.get_entries(), [&](const TreeEntry& entry) {
-    return !record.files.find_entry(entry.get_path());
-  });
-}
-
-bool has_common_pattern(const ProductKeys& left, const ProductKeys& right) {
-  return std::ranges::any_of(left, [&](const std::string& key) {
-    return std::ranges::count(right, make_name_pattern(key), make_name_pattern) > 0;
-  });
+/// Returns nullopt unless `files` lists a link at `path`.
+std::optional<std::string_view> find_link_target(const FileTable& files, std::string_view path) {
+  const std::optional<size_t> index = files.find_entry(path);
+  if (!index || files.get_entries()[*index].type != EntryType::kLink) return std::nullopt;
+  return files.get_entries()[*index].link_target;
 }
 
 Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
@@ -85,13 +46,11 @@ Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
   RANKCAST_RETURN_IF_ERROR(index_bytes);
   if (Result<TreeIndex> index = parse_tree_index(*index_bytes)) {
     // The earlier release has run last, so its index replaces an existing record of the product.
-    const auto is_same_product = [&](const ProductRecord& record) {
-      return record.keys.contains(kFormat1Key) || has_related_paths(record, *index);
-    };
-    auto record = std::ranges::find_if(*records, is_same_product);
-    if (record == records->end()) record = records->emplace(records->begin());
-    record->keys.insert(kFormat1Key);
-    record->files = std::move(index->files);
+    const std::optional<size_t> record_index = find_replaced_product(*records, {kUnknownProductKey}, *index);
+    ProductRecord& record = record_index ? (*records)[*record_index] : *records->emplace(records->begin());
+    record.keys.insert(kUnknownProductKey);
+    update_retired_paths(record, *index);
+    record.files = std::move(index->files);
   }
   return records;
 }
@@ -107,20 +66,12 @@ Result<std::vector<ProductRecord>> read_product_records(FileSystem& file_system,
 
 }  // namespace
 
-std::string make_name_pattern(std::string_view name) {
-  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
-    const size_t offset = prefix.rfind('/') + 1;
-    if (is_version_number(prefix.substr(offset)))
-      return fmt::format("{}*{}", name.substr(0, offset), name.substr(prefix.size()));
-  }
-  return std::string(name);
-}
-
 std::vector<ProductRecord> parse_product_records(ByteSpan fields) {
   std::vector<ProductRecord> records;
   ByteReader reader(fields);
   while (reader.get_remaining_size() > 0)
-    records.push_back({read_string_list<ProductKeys>(reader), read_file_table(reader)});
+    records.push_back({read_string_list<ProductKeys>(reader), read_file_table(reader),
+                       read_string_list<PathList>(reader), read_string_list<PathList>(reader)});
   if (!reader.is_valid()) records.clear();
   return records;
 }
@@ -135,55 +86,44 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
   for (const std::string& name : names) {
     if (!name.empty()) products.keys.insert(name);
   }
-  auto own_record = std::ranges::find_if(
-      *records, [&](const ProductRecord& record) { return has_common_key(products.keys, record.keys); });
-  if (own_record == records->end()) {
-    own_record = std::ranges::find_if(*records, [&](const ProductRecord& record) {
-      // The first product of an output is the program, whose next version can rename every file.
-      const bool trusts_name =
-          &record == &records->front() && std::ranges::any_of(products.keys, ends_with_version_number);
-      return has_common_pattern(products.keys, record.keys) &&
-             (trusts_name || !can_be_separate_product(record, index));
-    });
-  }
-  if (own_record == records->end()) {
-    own_record = std::ranges::find_if(
-        *records, [&](const ProductRecord& record) { return has_related_paths(record, index); });
-  }
-  if (own_record != records->end()) {
-    products.keys.merge(own_record->keys);
-    products.own_files = std::move(own_record->files);
-    records->erase(own_record);
+  if (const std::optional<size_t> own_index = find_replaced_product(*records, products.keys, index)) {
+    products.own_product = std::move((*records)[*own_index]);
+    products.keys.merge(products.own_product->keys);
+    records->erase(records->begin() + static_cast<ptrdiff_t>(*own_index));
   }
   products.other_products = std::move(*records);
   return products;
 }
 
 Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem::path& output_path,
-                                  const InstalledProducts& products) {
+                                  const InstalledProducts& products, const TreeIndex& index) {
+  std::vector<const ProductRecord*> records;
+  if (products.own_product) records.push_back(&*products.own_product);
+  for (const ProductRecord& record : products.other_products) records.push_back(&record);
+  PathList directories;
+  for (const ProductRecord* record : records) {
+    for (const TreeEntry& entry : record->files.get_entries()) {
+      if (entry.type == EntryType::kDirectory) directories.insert(entry.get_path());
+    }
+    for (const std::string& path : record->retired_directories) {
+      if (index.files.find_entry(path)) directories.insert(path);
+    }
+  }
   LocalRoot root{output_path};
   PathInspector inspector(file_system, root);
-  const auto add_links = [&](const FileTable& files) -> Result<> {
-    for (const TreeEntry& entry : files.get_entries()) {
-      if (entry.type != EntryType::kDirectory) continue;
-      const auto status = inspector.get_status(entry.get_path());
-      RANKCAST_RETURN_IF_ERROR(status);
-      if (*status && (*status)->is_symbolic_link) root.relocated_directories.insert(entry.get_path());
-    }
-    return {};
-  };
-  if (products.own_files) RANKCAST_RETURN_IF_ERROR(add_links(*products.own_files));
-  for (const ProductRecord& record : products.other_products)
-    RANKCAST_RETURN_IF_ERROR(add_links(record.files));
-  // A link that a version has listed is not the user's.
-  const auto remove_listed_links = [&](const FileTable& files) {
-    std::erase_if(root.relocated_directories, [&](const std::string& path) {
-      const std::optional<size_t> index = files.find_entry(path);
-      return index && files.get_entries()[*index].type == EntryType::kLink;
-    });
-  };
-  if (products.own_files) remove_listed_links(*products.own_files);
-  for (const ProductRecord& record : products.other_products) remove_listed_links(record.files);
+  for (const std::string& path : directories) {
+    const auto status = inspector.get_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status || !(*status)->is_symbolic_link) continue;
+    // A link that a version has listed is not the user's.
+    const auto lists_link = [&](const ProductRecord* record) {
+      return find_link_target(record->files, path).has_value();
+    };
+    const std::optional<std::string_view> new_target = find_link_target(index.files, path);
+    if (std::ranges::none_of(records, lists_link) &&
+        !(new_target && file_system.read_link(output_path / path) == *new_target))
+      root.relocated_directories.insert(path);
+  }
   return root;
 }
 
@@ -191,31 +131,34 @@ LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& 
                           const TreeIndex& index) {
   if (index.file_hash) return {output_path};
   return read_installed_products(file_system, output_path, {}, index)
-      .and_then(std::bind_front(find_local_root, std::ref(file_system), output_path))
+      .and_then(
+          [&](const auto& products) { return find_local_root(file_system, output_path, products, index); })
       .value_or(LocalRoot{output_path});
 }
 
-Result<> write_product_record(const StateDirectory& state, const ProductKeys& keys, const FileTable& files) {
+Result<> write_product_record(const StateDirectory& state, const ProductKeys& keys, const TreeIndex& index) {
   FileSystem& file_system = state.get_file_system();
-  const auto records = read_product_records(file_system, state.get_output_path());
+  auto records = read_product_records(file_system, state.get_output_path());
   RANKCAST_RETURN_IF_ERROR(records);
-  ProductKeys named_keys = keys;
-  named_keys.erase(kFormat1Key);
+  const auto is_replaced = [&](const ProductRecord& record) { return has_common_key(keys, record.keys); };
+  const auto previous_record = std::ranges::find_if(*records, is_replaced);
+  ProductRecord own_record =
+      previous_record == records->end() ? ProductRecord() : std::move(*previous_record);
+  if (previous_record != records->end()) records->erase(previous_record);
+  std::erase_if(*records, is_replaced);
+  own_record.keys = keys;
+  own_record.keys.erase(kUnknownProductKey);
+  update_retired_paths(own_record, index);
   const auto write_fields = [&](const BlockHandler& handle_block) {
     BlockWriter blocks(handle_block);
-    const auto write_record = [&](const ProductKeys& record_keys, const FileTable& record_files) {
-      write_string_list(blocks, record_keys);
-      write_file_table(blocks, record_files);
+    const auto write_record = [&](const ProductRecord& record, const FileTable& files) {
+      write_string_list(blocks, record.keys);
+      write_file_table(blocks, files);
+      write_string_list(blocks, record.retired_files);
+      write_string_list(blocks, record.retired_directories);
     };
-    bool is_written = false;  // The records stay in the order of their first installation.
-    for (const ProductRecord& record : *records) {
-      if (!has_common_key(keys, record.keys)) {
-        write_record(record.keys, record.files);
-      } else if (!std::exchange(is_written, true)) {
-        write_record(named_keys, files);
-      }
-    }
-    if (!is_written) write_record(named_keys, files);
+    write_record(own_record, index.files);  // If several records match a later version, the newest one does.
+    for (const ProductRecord& record : *records) write_record(record, record.files);
     blocks.flush_block();
   };
   RANKCAST_RETURN_IF_ERROR(write_state_file(file_system, state.get_path() / kProductsName, write_fields));

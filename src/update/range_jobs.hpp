@@ -13,12 +13,8 @@ struct LocalRange {
 
 using RangeWork = std::function<Result<>(std::span<const LocalRange>)>;
 
-/// Calls `work` for batches of `ranges`, on all disk queues. Each queue has one batch at a time, so other
-/// tasks and a cancellation wait for one batch at most.
+/// Calls `work` for batches of `ranges`, with DiskTasks::run_on_all_queues().
 void process_ranges(DiskTasks& tasks, std::vector<LocalRange> ranges, RangeWork work,
                     DiskTasks::Completion completion);
-
-/// Returns a function whose call number `call_count` calls `completion`.
-DiskTasks::Completion join_completions(size_t call_count, DiskTasks::Completion completion);
 
 }  // namespace rankcast

@@ -8,18 +8,6 @@ namespace {
 
 constexpr std::string_view kStagedFileRecordName = "staged-file";
 
-Result<bool> has_file_hash(File& file, uint64_t size_bytes, const Digest& expected_hash) {
-  Sha256 hash;
-  Bytes block;
-  for (const ByteRange& range : split_range({0, size_bytes}, kPieceBytes)) {
-    block.resize(range.size_bytes);
-    const Result<size_t> read_bytes = file.read_at(range.offset, block);
-    RANKCAST_RETURN_IF_ERROR(read_bytes);
-    hash.add_bytes(ByteSpan(block).first(*read_bytes));
-  }
-  return hash.finish_digest() == expected_hash;
-}
-
 Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64_t fetch_id) {
   ByteReader reader(record);
   const uint64_t size_bytes = reader.read_varint(kMaxContentBytes);
@@ -35,11 +23,9 @@ Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64
   Result<std::optional<uint64_t>> staged_bytes = std::nullopt;
   while (staged_bytes && !*staged_bytes) staged_bytes = staging->prepare_data_file(0);
   RANKCAST_RETURN_IF_ERROR(staged_bytes);
-  const Result<bool> is_intact = has_file_hash(staging->get_data_file(), size_bytes, file_hash);
-  RANKCAST_RETURN_IF_ERROR(is_intact);
-  if (*is_intact) return staging->commit_output(size_bytes);
+  if (*staged_bytes >= size_bytes) return staging->commit_output(size_bytes, file_hash);
   std::ignore = staging->remove_if_empty();
-  return make_error(ErrorCode::kIo, "the staged copy of {} is missing or damaged",
+  return make_error(ErrorCode::kIo, "the staged copy of {} is missing or truncated",
                     state.get_output_path().string());
 }
 

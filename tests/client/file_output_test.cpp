@@ -271,6 +271,54 @@ TEST_F(FileOutputTest, FailsIfAStagedGenerationChanges) {
   }
 }
 
+TEST_F(FileOutputTest, DetectsABitThatFlipsLongBeforeTheLastWrite) {
+  const Content large_content(100 * kGenerationBytes);
+  size_t write_count = 0;
+  disk.set_fault_injector([&](DiskOperation operation, const std::filesystem::path& /*path*/) {
+    if (operation == DiskOperation::kWrite && ++write_count == 100)
+      disk.flip_bit(kDataPath, 0, testbed::DiskLayer::kPageCache);
+    return DiskFault::kNone;
+  });
+  const Result<> result = fetch_content(large_content);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("has changed during the fetch"));
+  EXPECT_FALSE(disk.read_file(kOutputPath));
+  expect_exact_resume(large_content);
+  EXPECT_THAT(requested_generations, ElementsAre(0));
+}
+
+TEST_F(FileOutputTest, DetectsAWriteAtAnyOperation) {
+  size_t failure_count = 0;
+  for (size_t write_index = 0, operation_count = 1; write_index < operation_count; ++write_index) {
+    SCOPED_TRACE(write_index);
+    Machine machine;
+    operation_count = 0;
+    machine.disk.set_fault_injector([&](DiskOperation /*operation*/, const std::filesystem::path& /*path*/) {
+      if (operation_count++ != write_index) return DiskFault::kNone;
+      if (const auto file = machine.disk.open_file(kDataPath, OpenMode::kReadWrite)) {
+        EXPECT_TRUE((*file)->write_at(0, old_output));
+      }
+      return DiskFault::kNone;
+    });
+    const Result<> result = machine.fetch_content(content);
+    failure_count += result ? 0 : 1;
+    const Result<Bytes> output = machine.disk.read_file(kOutputPath);
+    EXPECT_TRUE(result ? output == content.bytes : !output);
+  }
+  EXPECT_GT(failure_count, 2 * content.layout.get_data_generation_count());
+}
+
+TEST_F(FileOutputTest, HashesAFileThatIsWrittenBeforeTheConfirmation) {
+  for (const Bytes& bytes : {old_output, content.bytes}) {
+    RunningFetch run;
+    ASSERT_TRUE(run.start_fetch(disk, content));
+    ASSERT_TRUE(run.network.run_until([&] { return run.fetch->is_verified; }, 10s));
+    ASSERT_TRUE(disk.open_file(kDataPath, OpenMode::kReadWrite).value()->write_at(0, bytes));
+    EXPECT_EQ(run.finish_fetch().has_value(), bytes == content.bytes);
+    EXPECT_EQ(disk.read_file(kOutputPath).has_value(), bytes == content.bytes);
+  }
+}
+
 TEST_F(FileOutputTest, ResumesContentWithoutHashPage) {
   const Content small_content(1000);
   ASSERT_TRUE(disk.write_file(kDataPath, small_content.bytes));

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import RANKCAST, Content, run_command, run_rankcast
+from harness import RANKCAST, Content, run_command, run_rankcast, wait_until
 from harness.fail_system_calls import make_failure_prefix
 from test_trees import create_mount_namespace, describe_tree, fetch_tree, publish_version, verify_output
 
@@ -89,6 +89,53 @@ def test_directory_behind_a_link_is_updated_in_place(network, router, tmp_path):
     assert (output_path / "data").is_symlink()
     assert read_files(moved_path) == {"world": b"2", "map/new": b"n", "slot1.sav": SAVE}
     verify_output(network, second, router, output_path, 0)
+
+
+@pytest.mark.parametrize("fetch_count_before_move", [1, 2, 3])
+def test_dropped_directory_behind_a_link_returns_with_a_rollback(network, router, tmp_path,
+                                                                 fetch_count_before_move):
+    first_files = {"bin/game": b"1", "data/maps/world": b"1"}
+    versions = [publish_files(network, f"/game/{number}", files)
+                for number, files in enumerate([first_files, {"bin/game": b"2"}, {"bin/game": b"3"}])]
+    conflicting = publish_files(network, "/game/9", {"bin/game": b"9", "data": b"file"})
+    output_path, moved_path = tmp_path / "game", tmp_path / "moved"
+    for count, version in enumerate(versions, 1):
+        run_fetch(network, version, router, output_path)
+        (output_path / "data/slot1.sav").write_bytes(SAVE)
+        if count == fetch_count_before_move:
+            (output_path / "data").rename(moved_path)
+            (output_path / "data").symlink_to(moved_path)
+    assert read_files(moved_path) == {"slot1.sav": SAVE}
+    assert "moved directory" in run_fetch(network, conflicting, router, output_path, expected_code=6)["error"]
+    run_fetch(network, versions[0], router, output_path)
+    assert (output_path / "data").is_symlink()
+    assert read_files(moved_path) == {"maps/world": b"1", "slot1.sav": SAVE}
+    verify_output(network, versions[0], router, output_path, 0)
+
+
+@pytest.mark.parametrize("has_base", [False, True])
+@pytest.mark.parametrize("restores_time", [False, True])
+def test_bit_that_flips_in_a_staged_single_file_is_not_installed(network, router, tmp_path, has_base,
+                                                                 restores_time):
+    contents = [Content(f"/patch/{number}", tmp_path / f"source-{number}") for number in (1, 2)]
+    for content in contents:
+        content.path.write_bytes(os.urandom(12_000_000))
+    publish_version(network, contents[0])
+    publish_version(network, contents[1], *(["--base", contents[0].name] if has_base else []))
+    output_path, staged_path = tmp_path / "patch", tmp_path / "patch.rankcast-part"
+    fetch = network.start_fetch(contents[1], [router], "--rate-limit", "40Mbit/s", output_path=output_path)
+    expected = contents[1].path.read_bytes()[:8_000_000]
+    wait_until(lambda: staged_path.exists() and staged_path.read_bytes().startswith(expected),
+               "8 MB of staged data")
+    with staged_path.open("r+b", buffering=0) as file:
+        status = os.stat(file.fileno())
+        file.write(bytes([expected[0] ^ 1]))
+        if restores_time:
+            os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
+    fetch.wait_for_exit(6)
+    assert not output_path.exists()
+    assert run_fetch(network, contents[1], router, output_path)["resumed_bytes"] > 10_000_000
+    assert output_path.read_bytes() == contents[1].path.read_bytes()
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing a group needs root")

@@ -91,6 +91,10 @@ class RandomUpdateTest : public TreeFixture {
         {{"expansion", {EntryType::kFile, fmt::format("{}product", kForeignPrefix)}}})));
     expansion->name = "/expansion";
 
+    // Without a common program, only a channel shows that the two are one product.
+    const bool has_program =
+        old_tree_.contains("game") && old_tree_.at("game").type == EntryType::kExecutable;
+    channel_name = game_channel_name_ = has_program ? "" : "/game/stable";
     disk = {};
     write_snapshot(disk, {});
     has_expansion_ = false;
@@ -99,6 +103,7 @@ class RandomUpdateTest : public TreeFixture {
     } else {
       expect_installation(old_version_, old_tree_);
       has_expansion_ = random.sample_below(3) == 0;
+      channel_name.clear();
       ASSERT_TRUE(!has_expansion_ || install_version(expansion));
     }
     initial_disk_.copy_from(disk);
@@ -153,7 +158,8 @@ class RandomUpdateTest : public TreeFixture {
  private:
   Result<> fetch_version(const Version& version) {
     MemoryFetch fetch(contents);
-    const auto output = open_output(file_system_, fetch.executor, kOutputPath);
+    const auto output =
+        open_output(file_system_, fetch.executor, kOutputPath, {.requested_name = game_channel_name_});
     RANKCAST_RETURN_IF_ERROR(output);
     fetch.begin_content(**output, version);
     Result<> result = fetch.run_fetch();
@@ -330,6 +336,7 @@ class RandomUpdateTest : public TreeFixture {
   Snapshot new_tree_;
   Version old_version_;
   Version new_version_;
+  std::string game_channel_name_;
   bool has_expansion_ = false;
   size_t initial_change_count_ = 0;
   uint64_t seed_ = 0;

@@ -181,7 +181,7 @@ TreeFixture::Version TreeFixture::publish_content(const Bytes& content, ContentF
 Result<uint64_t> TreeFixture::install_version(const Version& version,
                                               const std::function<bool()>& should_stop) {
   MemoryFetch fetch(contents);
-  const auto output = open_output(disk, fetch.executor, kOutputPath);
+  const auto output = open_output(disk, fetch.executor, kOutputPath, {.requested_name = channel_name});
   RANKCAST_RETURN_IF_ERROR(output);
   fetch.begin_content(**output, version);
   const Result<> result = fetch.run_fetch(should_stop);

@@ -120,6 +120,7 @@ class TreeFixture : public testing::Test {
   uint64_t expect_installation(const Version& version, const Snapshot& expected);
 
   ContentStore contents;
+  std::string channel_name;  ///< By which install_version() fetches, unless it is empty.
   testbed::SimulatedFileSystem disk;
 
  private:

@@ -3,7 +3,6 @@
 #include "io/posix_file_system.hpp"
 #include "tests/update/tree_fixture.hpp"
 #include "update/output.hpp"
-#include "update/product_records.hpp"
 
 namespace rankcast {
 namespace {
@@ -55,6 +54,7 @@ void mutate_snapshot(Snapshot& snapshot, Random& random) {
 }
 
 TEST_F(TreeUpdateTest, AnyVersionOfARandomHistoryUpdatesToAnyOther) {
+  channel_name = "/game/stable";  // Distant versions can have no path in common.
   Random random(1);
   std::vector<Snapshot> snapshots{make_directory_snapshot({})};
   std::vector<Version> versions{publish_tree(snapshots.back())};
@@ -275,6 +275,34 @@ TEST_F(TreeUpdateTest, BitThatFlipsInStagingIsNotInstalled) {
   }
 }
 
+TEST_F(TreeUpdateTest, WriteToAStagedSingleFileAtAnyCallIsNotInstalled) {
+  constexpr const char* kDataPath = "/games/output.rankcast-part";
+  const Snapshot old_file{{"", {EntryType::kFile, make_random_text(1000, 1)}}};
+  const Snapshot new_file{{"", {EntryType::kFile, old_file.at("").bytes + make_random_text(1000, 2)}}};
+  const Version version = publish_tree(new_file, {publish_tree(old_file)});
+  size_t failure_count = 0;
+  for (size_t write_index = 0, call_count = 1; write_index < call_count; ++write_index) {
+    SCOPED_TRACE(write_index);
+    disk = {};
+    write_snapshot(disk, old_file);
+    call_count = 0;
+    disk.set_fault_injector([&](testbed::DiskOperation /*operation*/, const std::filesystem::path& /*path*/) {
+      if (call_count++ != write_index) return testbed::DiskFault::kNone;
+      if (const auto file = disk.open_file(kDataPath, OpenMode::kReadWrite)) {
+        EXPECT_TRUE((*file)->write_at(0, as_byte_span("damage")));
+      }
+      return testbed::DiskFault::kNone;
+    });
+    const Result<uint64_t> result = install_version(version);
+    disk.set_fault_injector({});
+    failure_count += result ? 0 : 1;
+    const Snapshot output = read_snapshot(disk);
+    EXPECT_TRUE(result ? output == new_file : output == old_file || output.empty());
+    expect_installation(version, new_file);
+  }
+  EXPECT_GE(failure_count, 3U);
+}
+
 TEST_F(TreeUpdateTest, RepairDisplacesALargeDamagedFile) {
   const Snapshot snapshot = make_game(3 * kMegabyte);
   const Version version = publish_tree(snapshot);
@@ -283,18 +311,6 @@ TEST_F(TreeUpdateTest, RepairDisplacesALargeDamagedFile) {
   expect_installation(version, snapshot);
   EXPECT_EQ(disk.list_directory("/games/output.rankcast/displaced").value().size(), 1);
   EXPECT_LT(disk.get_used_bytes(), 7 * kMegabyte);
-}
-
-TEST(ProductKeyTest, OnlyTheLastVersionNumberIsReplaced) {
-  for (const auto& [name, key] :
-       std::map<std::string, std::string>{{"/game/1.2", "/game/*"},
-                                          {"/game/v7/linux", "/game/*/linux"},
-                                          {"/2048/2027-01-08", "/2048/*"},
-                                          {"/game/4k-textures", "/game/4k-textures"},
-                                          {"/game/dlc-2", "/game/dlc-2"},
-                                          {"/game/v", "/game/v"}}) {
-    EXPECT_EQ(make_name_pattern(name), key);
-  }
 }
 
 TEST_F(TreeUpdateTest, ReadsFormat1) {

@@ -1,0 +1,140 @@
+#include "update/product_identity.hpp"
+
+#include "tests/update/tree_fixture.hpp"
+
+namespace rankcast {
+namespace {
+
+class ProductIdentityTest : public TreeFixture {
+ protected:
+  static EntryData make_pak(uint64_t seed) { return {EntryType::kFile, make_random_text(20'000, seed)}; }
+  static EntryData make_text(std::string text) { return {EntryType::kFile, std::move(text)}; }
+  static EntryData make_program(std::string text) { return {EntryType::kExecutable, std::move(text)}; }
+
+  Version publish_product(std::string name, const Snapshot& files, const std::vector<Version>& bases = {}) {
+    const auto manifest = std::make_shared<Manifest>(*publish_tree(make_directory_snapshot(files), bases));
+    manifest->name = std::move(name);
+    return manifest;
+  }
+
+  void remove_output() {
+    disk = {};
+    write_snapshot(disk, {});
+  }
+
+  /// Fetches the products in both orders, and then the first one again. No fetch may remove a path.
+  void expect_separate_products(const std::string& left_name, const Snapshot& left,
+                                const std::string& right_name, const Snapshot& right) {
+    SCOPED_TRACE(fmt::format("{} and {}", left_name, right_name));
+    const std::array products{std::pair(publish_product(left_name, left), left),
+                              std::pair(publish_product(right_name, right), right)};
+    for (size_t first_index = 0; first_index < 2; ++first_index) {
+      remove_output();
+      Snapshot expected;
+      for (const size_t index : {first_index, 1 - first_index, first_index}) {
+        for (const auto& [path, entry] : products.at(index).second) expected[path] = entry;
+        expect_installation(products.at(index).first, make_directory_snapshot(expected));
+      }
+    }
+  }
+
+  /// Each version replaces the other one in a new output.
+  void expect_same_product(const Version& first, const Snapshot& first_files, const Version& second,
+                           const Snapshot& second_files) {
+    SCOPED_TRACE(fmt::format("{} and {}", first->name, second->name));
+    const std::array versions{std::pair(first, first_files), std::pair(second, second_files)};
+    for (size_t first_index = 0; first_index < 2; ++first_index) {
+      remove_output();
+      for (const size_t index : {first_index, 1 - first_index})
+        expect_installation(versions.at(index).first, make_directory_snapshot(versions.at(index).second));
+      EXPECT_FALSE(disk.get_status("/games/output.rankcast/displaced").value());
+    }
+  }
+};
+
+TEST_F(ProductIdentityTest, NumberedExpansionsKeepTheirFiles) {
+  const std::vector<std::pair<Snapshot, Snapshot>> shared_files{
+      {{}, {}},
+      {{{"license", make_text("a")}, {"readme", make_text("b")}},
+       {{"license", make_text("a")}, {"readme", make_text("b")}}},
+      {{{"dlc.json", make_text("1001")}}, {{"dlc.json", make_text("1002")}}},
+      {{{"uninstall", make_program("a")}}, {{"uninstall", make_program("a")}}},
+      {{{"common.pak", make_pak(3)}}, {{"common.pak", make_pak(3)}}}};
+  for (const std::string prefix : {"/game/dlc/", "/game/dlc-", "/game/dlc/v"}) {
+    for (auto [left, right] : shared_files) {
+      left["dlc/1001.pak"] = make_pak(1);
+      right["dlc/1002.pak"] = make_pak(2);
+      expect_separate_products(prefix + "1001", left, prefix + "1002", right);
+    }
+  }
+}
+
+TEST_F(ProductIdentityTest, ExpansionWithoutDataKeepsAnotherOne) {
+  const Snapshot expansion{{"license", make_text("a")}, {"1001.pak", make_pak(1)}};
+  expect_separate_products("/dlc/1001", expansion, "/dlc/1002", {});
+  expect_separate_products("/dlc/1001", expansion, "/dlc/1002", {{"license", make_text("a")}});
+}
+
+TEST_F(ProductIdentityTest, ExpansionThatOverridesMostFilesKeepsTheGame) {
+  expect_separate_products(
+      "/game/1", {{"game", make_program("1")}, {"a.pak", make_pak(1)}, {"b.pak", make_pak(2)}},
+      "/game/textures", {{"a.pak", make_pak(3)}, {"b.pak", make_pak(4)}, {"c.pak", make_pak(5)}});
+}
+
+TEST_F(ProductIdentityTest, FileThatMovesToAnExpansionKeepsTheGame) {
+  const Snapshot game{{"game", make_program("2")}};
+  const Snapshot expansion{{"moon.pak", make_pak(1)}};
+  Snapshot both = game;
+  both.merge(Snapshot(expansion));
+  const std::array versions{publish_product("/game/2", game, {publish_product("/game/1", both)}),
+                            publish_product("/moon/1", expansion)};
+  for (size_t first_index = 0; first_index < 2; ++first_index) {
+    remove_output();
+    ASSERT_TRUE(install_version(versions.at(first_index)));
+    expect_installation(versions.at(1 - first_index), make_directory_snapshot(both));
+  }
+}
+
+TEST_F(ProductIdentityTest, NumberedVersionsWithoutABaseReplaceEachOther) {
+  const std::vector<std::pair<Snapshot, Snapshot>> versions{
+      {{{"game", make_program("1")}, {"old.pak", make_pak(1)}},
+       {{"game", make_program("2")}, {"new.pak", make_pak(2)}}},
+      {{{"a.pak", make_pak(1)}, {"old.pak", make_pak(2)}},
+       {{"a.pak", make_pak(3)}, {"new.pak", make_pak(4)}}},
+      {{{"a.pak", make_pak(1)}}, {{"a.pak", make_pak(1)}, {"new.pak", make_pak(2)}}}};
+  for (const std::string prefix : {"/game/", "/game/patch-1."}) {
+    for (const auto& [first, second] : versions)
+      expect_same_product(publish_product(prefix + "1", first), first, publish_product(prefix + "2", second),
+                          second);
+  }
+}
+
+TEST_F(ProductIdentityTest, VersionWithABaseCanRenameEveryFile) {
+  const Snapshot first{{"old.pak", make_pak(1)}};
+  const Snapshot second{{"new.pak", make_pak(2)}};
+  const Version base = publish_product("/game/1", first);
+  expect_same_product(base, first, publish_product("/game/2", second, {base}), second);
+}
+
+TEST_F(ProductIdentityTest, VersionsWithUnrelatedNamesShareTheProgramAndMostPaths) {
+  const Snapshot first{{"game", make_program("1")}, {"a.pak", make_pak(1)}, {"old.pak", make_pak(2)}};
+  const Snapshot second{{"game", make_program("2")}, {"a.pak", make_pak(1)}, {"new.pak", make_pak(3)}};
+  expect_same_product(publish_product("/game/alpha", first), first, publish_product("/game/beta", second),
+                      second);
+}
+
+TEST(ProductKeyTest, OnlyTheLastVersionNumberIsReplaced) {
+  for (const auto& [name, key] :
+       std::map<std::string, std::string>{{"/game/1.2", "/game/*"},
+                                          {"/game/v7/linux", "/game/*/linux"},
+                                          {"/2048/2027-01-08", "/2048/*"},
+                                          {"/game/patch-1.2", "/game/patch-*"},
+                                          {"/game/4k-textures", "/game/4k-textures"},
+                                          {"/game/dlc-2", "/game/dlc-2"},
+                                          {"/game/v", "/game/v"}}) {
+    EXPECT_EQ(make_name_pattern(name), key);
+  }
+}
+
+}  // namespace
+}  // namespace rankcast
