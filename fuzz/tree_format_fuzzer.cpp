@@ -6,6 +6,7 @@
 #include "tree/pack_layout.hpp"
 #include "tree/preload_plan.hpp"
 #include "tree/tree_index.hpp"
+#include "tree/waypoint.hpp"
 #include "update/commit_plan.hpp"
 
 namespace rankcast {
@@ -42,6 +43,12 @@ void check_ancestors(ByteSpan bytes) {
   const Bytes encoded = encode_ancestor_list(*ancestors);
   RANKCAST_ASSERT(parse_ancestor_list(encoded).map(encode_ancestor_list) == encoded);
   std::ignore = parse_ancestor_keys(bytes.last(std::min(bytes.size(), kDigestBytes + 1)), *ancestors);
+}
+
+void check_waypoints(ByteSpan bytes) {
+  if (const Result<Bytes> encoded = parse_waypoints(bytes).map(encode_waypoints)) {
+    RANKCAST_ASSERT(parse_waypoints(*encoded).map(encode_waypoints) == *encoded);
+  }
 }
 
 void check_preload_plan(ByteSpan bytes) {
@@ -85,10 +92,11 @@ void check_patch(ByteSpan bytes) {
 }  // namespace rankcast
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  constexpr std::array kChecks{
-      rankcast::check_index,      rankcast::check_layout,       rankcast::check_footer,
-      rankcast::check_chunk_page, rankcast::check_frame,        rankcast::check_state_files,
-      rankcast::check_patch,      rankcast::check_preload_plan, rankcast::check_ancestors};
+  constexpr std::array kChecks{rankcast::check_index,     rankcast::check_layout,
+                               rankcast::check_footer,    rankcast::check_chunk_page,
+                               rankcast::check_frame,     rankcast::check_state_files,
+                               rankcast::check_patch,     rankcast::check_preload_plan,
+                               rankcast::check_ancestors, rankcast::check_waypoints};
   if (size > 0) kChecks[data[0] % kChecks.size()]({data + 1, size - 1});
   return 0;
 }

@@ -27,13 +27,30 @@ The first option is used for one case: a fixed build inherits the public bases o
 
 The first spool kept the delta of a piece whole, so each short copy parsed all of it. That took half of the CPU time of a chain; it is now spooled in blocks.
 
-## Still without a delta
+## Indirect rollbacks, siblings and plain files
 
-Each of these downloaded 5.1 to 6.1 MB of a 6 MB file in which every 20,000th byte changes. [updates.md](../docs/updates.md#skipped-versions-and-rollbacks) says how to avoid them.
+Six more cases downloaded 5.1 to 6.1 MB of a 6 MB file in which every 20,000th byte changes: a rollback by two versions, to a plain file or of a copied
+installation, a change to a sibling, and a chain or a rollback through an unpublished version. The console knows only its target's name and a hash of its own version.
 
-- A rollback by two public versions. The console would need the name of the version between, which no content has.
-- A chain through an unpublished version, whose delta must not be served any more.
-- A rollback to a plain file, which has no index to plan with, and one of a copied installation.
+| Option, compared on paper | Verdict |
+|---|---|
+| Every version inherits the bases of its base | Solves most, but a fix of 1 kB then stores the previous major update twice more: 197 MB for warzone |
+| The console remembers the bases of its version | A single file has no state directory, and the format of the index is fixed |
+| `channel set` computes the missing delta | Delays the rollback, or comes after the consoles have started |
+| `unpublish` bridges the version that it removes | A cleanup of old names would compress for hours |
+| The later version keeps the deltas of an unpublished one | Anyone with the earlier version could rebuild the withdrawn build |
+| **Records of about 200 bytes, named under the target, tell the console the next version to pass** | No further delta. A publish has up to 5 more votes, after its own and concurrent |
+
+A withdrawn version must not be served, so only a new delta bridges it. A repeated `publish` adds one, and `unpublish` says when it is needed.
+
+The first planner compared a sibling's route with an estimate of the frames that ignored local chunks. Two builds of one release share nearly all chunks,
+and the test downloaded 13.6 MB for an insertion of 3 bytes. The planner now searches the chunks first, for siblings only.
+
+A plain file has no index, so it borrows that of the delta and is installed as a tree with a synthesized layout. Filling its staging file before the
+ordinary download was the alternative, but the estimate and the progress would have needed their own code.
+
+A copied installation is found by the hashes of its files at the target's paths. Anyone can compute those for a build that only adds files, so a build under
+embargo has no such record.
 
 ## The roofline of applying a delta
 

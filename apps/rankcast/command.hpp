@@ -14,6 +14,7 @@ namespace rankcast {
 
 void add_fetch_command(CLI::App& app);
 void add_commit_command(CLI::App& app);
+void add_discard_command(CLI::App& app);
 void add_recover_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
 void add_release_command(CLI::App& app);

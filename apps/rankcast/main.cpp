@@ -9,6 +9,7 @@ void add_commands(CLI::App& app) {
   // The order is that of the help text.
   add_fetch_command(app);
   add_commit_command(app);
+  add_discard_command(app);
   add_recover_command(app);
   add_publish_command(app);
   add_release_command(app);

@@ -1,4 +1,4 @@
-// rankcast commit and rankcast recover: users of the public client library that need no network.
+// rankcast commit, discard and recover: users of the public client library that need no network.
 #include <nlohmann/json.hpp>
 
 #include "apps/rankcast/fetch_support.hpp"
@@ -41,6 +41,17 @@ void run_commit(const OutputArguments& arguments) {
   }
 }
 
+void run_discard(const OutputArguments& arguments) try {
+  client::discard_partial_fetch(arguments.output_path);
+  if (arguments.is_json) {
+    print_json({{"output", arguments.output_path}});
+  } else {
+    print_line(fmt::format("{}: no partial, staged or preloaded data remains", arguments.output_path));
+  }
+} catch (const client::Exception& error) {
+  throw make_command_error(error.get_status(), error.what());
+}
+
 void add_output_command(CLI::App& app, const char* name, const char* description,
                         void (*run)(const OutputArguments&)) {
   const auto arguments = std::make_shared<OutputArguments>();
@@ -55,6 +66,11 @@ void add_output_command(CLI::App& app, const char* name, const char* description
 void add_commit_command(CLI::App& app) {
   add_output_command(app, "commit", "Install what `fetch --stage` has staged, without the network",
                      run_commit);
+}
+
+void add_discard_command(CLI::App& app) {
+  add_output_command(app, "discard", "Delete what unfinished, staged and preloading fetches have stored",
+                     run_discard);
 }
 
 void add_recover_command(CLI::App& app) {

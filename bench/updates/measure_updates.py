@@ -136,6 +136,36 @@ def measure_release_night(network: LocalNetwork, dataset: Path) -> None:
     print("update from 0 to 1:", network.fetch_version("/1", "old", dataset / "1"))
 
 
+def measure_indirect_routes(network: LocalNetwork, dataset: Path) -> None:
+    """A rollback of a fix and its version, one of a copied installation, a sibling, and a bridge."""
+    publish_history(network, dataset)
+    fixed = shutil.copytree(dataset / "2", network.directory / "fixed", symlinks=True)
+    edit_files(fixed, 1, 1000, random.Random(2), inserts=True)
+    print("publish a fix:", network.publish_version(fixed, "/3", "--base=/2"))
+    network.fetch_version("/3", "new", fixed)
+    for version in "10":
+        network.copy_output("new", "output")
+        print(f"rollback of the fix to {version}:",
+              network.fetch_version(f"/{version}", "output", dataset / version))
+    network.remove_output("output")
+    shutil.copytree(dataset / "2", network.directory / "output", symlinks=True)
+    print("rollback of a copy of 2 to 1:", network.run_fetch("/1", "output"))
+    network.run_command("verify", "output", "/1", "--via", network.router, "--trust", "publisher.pub")
+    network.publish_version(fixed, "/sibling", "--base=/1")
+    network.remove_output("output")
+    network.fetch_version("/2", "output", dataset / "2")
+    print("from 2 to its sibling with the fix:", network.fetch_version("/sibling", "output", fixed))
+    network.change_name("unpublish", "/2")
+    print("publish a bridge:", network.publish_version(fixed, "/3", "--base=/1"))
+    print("rollback over the bridge:", network.fetch_version("/1", "new", dataset / "1"))
+    print("update over the bridge:", network.fetch_version("/3", "new", fixed))
+    for version in "10":
+        network.publish_version(dataset / version, f"/direct-{version}", "--base=/3")
+        network.copy_output("new", "output")
+        print(f"direct delta from the fix to {version}:",
+              network.fetch_version(f"/direct-{version}", "output", dataset / version))
+
+
 def measure_rollback_crowd(network: LocalNetwork, dataset: Path) -> None:
     """100 consoles, 5 at a time, roll back through a cold router after the unpublish of their version."""
     publish_history(network, dataset)
@@ -154,7 +184,7 @@ def measure_rollback_crowd(network: LocalNetwork, dataset: Path) -> None:
 
 CASES = {"sizes": measure_sizes, "two-bases": measure_two_bases, "history": measure_history,
          "crowd": measure_crowd, "release-night": measure_release_night,
-         "rollback-crowd": measure_rollback_crowd}
+         "indirect-routes": measure_indirect_routes, "rollback-crowd": measure_rollback_crowd}
 
 
 def main() -> None:

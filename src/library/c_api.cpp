@@ -142,7 +142,9 @@ rankcast_status rankcast_recover_output(const char* output_path, rankcast_recove
 
 rankcast_status rankcast_commit_output(const char* output_path) {
   return catch_errors([&] {
+    client::last_displaced_paths.clear();
     const client::Outcome outcome = client::commit_output(check_pointer(output_path, "output_path"));
+    client::last_displaced_paths = outcome.displaced_paths;
     if (outcome.status != client::Status::kOk) throw client::Exception(outcome.status, outcome.message);
   });
 }

@@ -94,14 +94,10 @@ Result<> BaseVersion::fetch_plain_file(size_t thread_count, PackProgress& progre
   index = {.files = std::move(file->files), .file_hash = file->file_hash};
   chunks = std::move(file->chunks);
   if (*needs_packing) return {};
-  layout.packs = {{.content = options_.pack.content, .is_raw = true}};
-  for (uint64_t offset = 0; offset < index.files.get_stream_size();
-       offset = layout.frames.back().range.get_end()) {
-    const ByteRange range{offset,
-                          chunks.find_chunks({offset, kPackFrameBytes}).back().range.get_end() - offset};
-    layout.extents.push_back({range, static_cast<uint32_t>(layout.frames.size())});
-    layout.frames.push_back({0, range, static_cast<uint32_t>(range.size_bytes)});
-  }
+  std::vector<ByteRange> ranges;
+  for (uint64_t offset = 0; offset < index.files.get_stream_size(); offset = ranges.back().get_end())
+    ranges.push_back({offset, chunks.find_chunks({offset, kPackFrameBytes}).back().range.get_end() - offset});
+  layout = make_plain_layout(options_.pack.content, ranges);
   return {};
 }
 

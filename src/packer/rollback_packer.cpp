@@ -1,6 +1,5 @@
 #include "packer/rollback_packer.hpp"
 
-#include "packer/delta_writer.hpp"
 #include "tree/rollback_delta.hpp"
 
 namespace rankcast {
@@ -18,22 +17,22 @@ FileTable list_added_files(const FileTable& files, const FileTable& base_files) 
 
 }  // namespace
 
-// A plain file is fetched without deltas, and a directory cannot replace a single file.
-bool needs_rollback(const SourceTree& source, const BaseVersion& base) {
-  return base.is_tree() && base.index.file_hash.has_value() == source.file_hash.has_value() &&
-         !std::ranges::equal(base.index.files.get_piece_hashes(), source.files.get_piece_hashes());
+// A directory cannot replace a single file.
+bool needs_rollback(const TreeIndex& source, const BaseVersion& target) {
+  return target.index.file_hash.has_value() == source.file_hash.has_value() &&
+         !std::ranges::equal(target.index.files.get_piece_hashes(), source.files.get_piece_hashes());
 }
 
-Result<std::string> pack_rollback(const SourceTree& source, const TreeIndex& index, const BaseVersion& base,
+Result<std::string> pack_rollback(const DeltaVersion& source, const TreeIndex& index, const BaseVersion& base,
                                   size_t thread_count, File& output, PackProgress& progress) {
   const VersionIdentity identity = identify_version(index);
   ContentWriter writer(output, derive_rollback_key(base.get_pack(), identity));
   TreeIndex rollback_index{.files = base.index.files,
-                           .retired_files = list_added_files(source.files, base.index.files),
+                           .retired_files = list_added_files(index.files, base.index.files),
                            .file_hash = base.index.file_hash};
-  RANKCAST_RETURN_IF_ERROR(write_delta(make_delta_version(base), make_delta_version(source), rollback_index,
-                                       writer, thread_count, progress));
-  const Bytes base_index = encode_tree_index(base.index);
+  RANKCAST_RETURN_IF_ERROR(
+      write_delta(make_delta_version(base), source, rollback_index, writer, thread_count, progress));
+  const Bytes base_index = base.is_tree() ? encode_tree_index(base.index) : Bytes();
   const Result<ByteRange> index_frame =
       writer.write_frame(make_patch(base_index, encode_tree_index(rollback_index)));
   RANKCAST_RETURN_IF_ERROR(index_frame);

@@ -71,10 +71,7 @@ void remove_unused_name_aliases(const PublisherContext& context, const std::stri
     return records.find_manifest(*parse_alias_owner(alias.name)) != nullptr;
   });
   // A publish that has started after the fence renews its aliases, so they no longer equal the listed ones.
-  run_concurrently(aliases, [&](const Manifest& alias) {
-    run_name_change(context.copy_without_handlers(),
-                    make_alias_removal_request(alias, get_unix_timestamp(), context.private_key));
-  });
+  remove_internal_names(context, aliases);
 }
 
 }  // namespace
@@ -110,6 +107,13 @@ AliasOutcome publish_aliases(const PublisherContext& context, const ContentRefer
     std::erase_if(*common_store_ids, [&](const StoreId& store_id) { return !store_ids.contains(store_id); });
   });
   return {sequence_number, common_store_ids.value()};
+}
+
+void remove_internal_names(const PublisherContext& context, std::span<const Manifest> manifests) {
+  run_concurrently(manifests, [&](const Manifest& manifest) {
+    run_name_change(context.copy_without_handlers(),
+                    make_alias_removal_request(manifest, get_unix_timestamp(), context.private_key));
+  });
 }
 
 void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases) {

@@ -16,6 +16,9 @@ std::vector<Manifest> make_aliases(const ContentReference& version, std::span<co
 AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
                              std::span<const Manifest> contents, const GenerationSource& repair_source = {});
 
+/// Unpublishes each alias, rollback delta or waypoint record that still has its manifest.
+void remove_internal_names(const PublisherContext& context, std::span<const Manifest> manifests);
+
 /// Removes those of `aliases` whose version is not published, after it has cancelled any publish of that
 /// version.
 void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases);

@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "studio_operations/content_aliases.hpp"
-#include "tree/rollback_delta.hpp"
+#include "studio_operations/version_graph.hpp"
 
 namespace rankcast {
 namespace {
@@ -37,7 +37,6 @@ std::vector<Manifest> list_dependencies(const PublisherContext& context, std::sp
   return dependencies;
 }
 
-// A content does not name its bases, but each of them has a rollback delta from it.
 std::vector<ContentReference> list_inherited_bases(const PublisherContext& context,
                                                    std::span<const BaseVersion> bases) {
   std::vector<VersionIdentity> identities;
@@ -47,17 +46,12 @@ std::vector<ContentReference> list_inherited_bases(const PublisherContext& conte
     if (base.get_manifest().is_embargoed()) identities.push_back(identify_version(base.index));
   }
   if (identities.empty()) return {};
-  const std::vector<Manifest> manifests = list_manifests(context, "/");
-  std::set<std::string> names;
-  for (const Manifest& manifest : manifests) names.insert(manifest.name);
+  const VersionGraph graph(list_manifests(context, "/"));
   std::vector<ContentReference> references;
-  for (const Manifest& manifest : manifests) {
-    const auto has_rollback = [&](const VersionIdentity& identity) {
-      return names.contains(get_rollback_name(get_reference(manifest), identity));
-    };
-    if (!manifest.is_embargoed() && std::ranges::any_of(identities, has_rollback) &&
-        base_ids.insert(manifest.content_id).second)
-      references.push_back(get_reference(manifest));
+  for (const VersionIdentity& identity : identities) {
+    for (const Manifest* target : graph.list_delta_targets(identity)) {
+      if (base_ids.insert(target->content_id).second) references.push_back(get_reference(*target));
+    }
   }
   return references;
 }

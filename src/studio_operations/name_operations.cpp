@@ -7,14 +7,15 @@
 #include "studio_operations/channel_operations.hpp"
 #include "studio_operations/content_aliases.hpp"
 #include "studio_operations/embargo_dependencies.hpp"
+#include "studio_operations/version_graph.hpp"
 
 namespace rankcast {
 namespace {
 
 /// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
 /// keeps withdrawn data. The aliases of a running publish stay while its base is published.
-void collect_aliases(const PublisherContext& context, const std::string& unpublished_name) {
-  std::vector<Manifest> manifests = list_manifests(context, "/");
+void collect_aliases(const PublisherContext& context, const std::string& unpublished_name,
+                     std::vector<Manifest> manifests) {
   std::set<ContentReference> versions;
   std::set<ContentId> named_contents;
   for (const Manifest& manifest : manifests) {
@@ -30,10 +31,26 @@ void collect_aliases(const PublisherContext& context, const std::string& unpubli
   remove_unused_aliases(context, manifests);
 }
 
+/// No console has a version that was never released, so its rollback deltas are useless. A released one can
+/// have been the only connection between its bases and its successors.
+void disconnect_version(const PublisherContext& context, const VersionGraph& graph, const Manifest& version) {
+  if (version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp())
+    remove_internal_names(context, graph.list_outgoing_contents(version));
+  for (const auto& [base, successor] : graph.list_broken_chains(version)) {
+    context.handle_warning(fmt::format(
+        "no delta connects {0} and {1} any more; if consoles need one, publish the files of {1} again "
+        "under that name with --base {0}",
+        base->name, successor->name));
+  }
+}
+
 /// The outcome of the unpublish is already decided, so a failure here must not replace it.
-void collect_aliases_or_warn(const PublisherContext& context, const std::string& unpublished_name) {
+void collect_aliases_or_warn(const PublisherContext& context, const std::string& unpublished_name,
+                             const Manifest* version) {
   try {
-    collect_aliases(context, unpublished_name);
+    const std::vector<Manifest> manifests = list_manifests(context, "/");
+    collect_aliases(context, unpublished_name, manifests);
+    if (version != nullptr) disconnect_version(context, VersionGraph(manifests), *version);
   } catch (const CommandError& error) {
     context.handle_warning(
         fmt::format("any data that {} has kept from its bases remains until the same command runs again: {}",
@@ -92,12 +109,11 @@ void check_broken_channels(const PublisherContext& context, const ContentReferen
 }
 
 /// The vote reports the channels that point to the name. It stops for new ones, and restarts after their
-/// check.
+/// check. `target_records` receives the records that the vote replaces.
 NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentReference& reference,
-                                LiveChannelPolicy policy) {
+                                LiveChannelPolicy policy, RecordSet& target_records) {
   std::set<std::string> checked_names;
   std::set<std::string> unchecked_names;
-  RecordSet target_records;
   NameChangeRequest request = make_unpublish_request(reference, get_unix_timestamp(), context.private_key);
   request.proposer_options.check_channels = [&](const RecordSet& records,
                                                 const std::set<std::string>& channel_names) -> Result<> {
@@ -123,14 +139,15 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
 NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference,
                                  LiveChannelPolicy policy) {
   NameChangeOutcome outcome;
+  RecordSet target_records;
   try {
-    outcome = withdraw_name(context, reference, policy);
+    outcome = withdraw_name(context, reference, policy, target_records);
   } catch (const CommandError& error) {
     // A killed publish can have left aliases.
-    if (error.get_code() == ErrorCode::kNotFound) collect_aliases_or_warn(context, reference.name);
+    if (error.get_code() == ErrorCode::kNotFound) collect_aliases_or_warn(context, reference.name, nullptr);
     throw;
   }
-  collect_aliases_or_warn(context, reference.name);
+  collect_aliases_or_warn(context, reference.name, target_records.find_manifest(reference).get());
   return outcome;
 }
 

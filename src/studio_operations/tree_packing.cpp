@@ -84,20 +84,36 @@ GenerationSource make_repair_source(SourceTree source, PackLayout layout, const 
                              arguments.compression_level.value_or(PackOptions().compression_level)));
 }
 
-std::vector<PackedRollback> pack_rollbacks(const SourceTree& source, const TreeIndex& index,
-                                           std::span<const BaseVersion> bases,
-                                           const std::filesystem::path& temporary_directory,
-                                           PackProgress& progress) {
-  std::vector<PackedRollback> rollbacks;
-  for (const BaseVersion& base : bases) {
-    if (!needs_rollback(source, base)) continue;
-    const std::filesystem::path path = temporary_directory / fmt::format("rollback-{}", rollbacks.size());
-    const auto file = get_or_throw(source.file_system->open_file(path, OpenMode::kReadWriteOrCreate));
-    rollbacks.push_back(
-        {base.get_manifest().name,
-         get_or_throw(pack_rollback(source, index, base, get_pack_thread_count(), *file, progress)), path});
+/// Packs rollback deltas into a temporary directory.
+class RollbackPacker {
+ public:
+  RollbackPacker(FileSystem& file_system, std::filesystem::path directory, PackProgress& progress)
+      : file_system_(&file_system), directory_(std::move(directory)), progress_(&progress) {}
+
+  void add_delta(const DeltaVersion& source, const TreeIndex& index, const BaseVersion& target,
+                 std::optional<uint64_t> source_timestamp = std::nullopt) {
+    if (!needs_rollback(index, target)) return;
+    const std::filesystem::path path = directory_ / fmt::format("rollback-{}", rollbacks_.size());
+    const auto file = get_or_throw(file_system_->open_file(path, OpenMode::kReadWriteOrCreate));
+    rollbacks_.push_back(
+        {target.get_manifest().name,
+         get_or_throw(pack_rollback(source, index, target, get_pack_thread_count(), *file, *progress_)), path,
+         source_timestamp});
   }
-  return rollbacks;
+
+  std::vector<PackedRollback> take_deltas() { return std::move(rollbacks_); }
+
+ private:
+  FileSystem* file_system_;
+  std::filesystem::path directory_;
+  PackProgress* progress_;
+  std::vector<PackedRollback> rollbacks_;
+};
+
+BaseVersion fetch_version(FileSystem& file_system, const std::filesystem::path& temporary_directory,
+                          PackProgress& progress, BaseOptions options, size_t index) {
+  options.temporary_path = temporary_directory / fmt::format("base-{}", index);
+  return get_or_throw(BaseVersion::fetch(file_system, std::move(options), get_pack_thread_count(), progress));
 }
 
 /// Returns the bases that `arguments` names, followed by the inherited ones that the key can read.
@@ -132,10 +148,8 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   PosixFileSystem file_system(SyncSupport::kOptional);
   PackOptions pack_options{.thread_count = get_pack_thread_count()};
   pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
-  const auto fetch_base = [&](BaseOptions base, size_t index) {
-    base.temporary_path = temporary_directory / fmt::format("base-{}", index);
-    return get_or_throw(BaseVersion::fetch(file_system, base, pack_options.thread_count, progress));
-  };
+  const auto fetch_base =
+      std::bind_front(fetch_version, std::ref(file_system), temporary_directory, std::ref(progress));
   const std::vector<BaseVersion> bases = fetch_bases(arguments, context, fetcher, fetch_base);
   SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
@@ -150,15 +164,19 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   options.source_path = temporary_directory / "content";
   const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
   auto [footer, index, layout] = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
+  RollbackPacker rollbacks(file_system, temporary_directory, progress);
+  for (const BaseVersion& base : bases) rollbacks.add_delta(make_delta_version(source), index, base);
   PackedSource packed{summarize_tree(source.files, source.file_hash), footer.update_offset,
-                      list_alias_contents(footer, dependencies),
-                      pack_rollbacks(source, index, bases, temporary_directory, progress)};
+                      list_alias_contents(footer, dependencies), rollbacks.take_deltas(),
+                      describe_lineage(index, pack_options.key, bases)};
   options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
   return packed;
 }
 
-std::optional<PackedSource> match_published_tree(const TreeArguments& arguments, std::string& warning,
-                                                 PackProgress& progress, PublisherOptions& options) {
+std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
+                                                 const std::filesystem::path& temporary_directory,
+                                                 std::string& warning, PackProgress& progress,
+                                                 PublisherOptions& options) {
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   const Result<BaseOptions> published = resolve_base(fetcher, options.name, options.private_key);
   if (!published) {
@@ -175,20 +193,32 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   if (manifest.name != options.name || manifest.format != ContentFormat::kTree || !is_embargo_compatible)
     return std::nullopt;
   PosixFileSystem file_system(SyncSupport::kOptional);
-  const BaseVersion version =
-      get_or_throw(BaseVersion::fetch(file_system, *published, get_pack_thread_count(), progress));
+  const BaseVersion version = fetch_version(file_system, temporary_directory, progress, *published, 0);
   const TreeIndex& index = version.index;
   SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress));
   if (source.file_hash != index.file_hash ||
       (!source.file_hash && encode_tree_index({source.files}) != encode_tree_index({index.files})))
     return std::nullopt;
+  RollbackPacker rollbacks(file_system, temporary_directory, progress);
+  std::vector<BaseVersion> bases;
+  for (const std::string& name : arguments.base_names) {
+    const Result<BaseOptions> base_options = resolve_base(fetcher, name, options.private_key);
+    if (!base_options || base_options->pack.content->is_embargoed()) continue;
+    const BaseVersion& base = bases.emplace_back(
+        fetch_version(file_system, temporary_directory, progress, *base_options, bases.size() + 1));
+    rollbacks.add_delta(make_delta_version(source), index, base);
+    if (std::ranges::count(version.plan.deltas, identify_version(base.index).hash, &BaseDelta::base_hash) ==
+        0)
+      rollbacks.add_delta(make_delta_version(base), base.index, version, base.get_manifest().timestamp);
+  }
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
   options.is_alias = true;
   options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
   return PackedSource{summarize_tree(index.files, index.file_hash), version.footer.update_offset,
-                      list_referenced_contents(version.layout, version.plan.referenced_ranges)};
+                      list_referenced_contents(version.layout, version.plan.referenced_ranges),
+                      rollbacks.take_deltas(), describe_lineage(index, version.get_pack().key, bases)};
 }
 
 template <class Function>
@@ -218,10 +248,11 @@ PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::
 }
 
 std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+                                                 const std::filesystem::path& temporary_directory,
                                                  const PublisherContext& context, PublisherOptions& options) {
   std::string warning;
   auto tree = run_with_pack_progress(context, [&](PackProgress& progress) {
-    return match_published_tree(arguments, warning, progress, options);
+    return match_published_tree(arguments, temporary_directory, warning, progress, options);
   });
   if (!warning.empty()) context.handle_warning(warning);
   return tree;

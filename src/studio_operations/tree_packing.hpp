@@ -3,7 +3,7 @@
 
 #include "origin_client/publisher_node.hpp"
 #include "packer/tree_packer.hpp"
-#include "studio_operations/publisher_context.hpp"
+#include "studio_operations/waypoint_records.hpp"
 
 namespace rankcast {
 
@@ -18,9 +18,10 @@ struct TreeArguments {
 
 /// A rollback delta in the temporary directory.
 struct PackedRollback {
-  std::string base_name;
+  std::string target_name;
   std::string name;
   std::filesystem::path path;
+  std::optional<uint64_t> source_timestamp;  ///< Set unless it leads from the version itself.
 };
 
 struct PackedSource {
@@ -28,6 +29,7 @@ struct PackedSource {
   uint64_t update_offset = 0;  ///< See TreeFooter.
   std::vector<Manifest> alias_contents;
   std::vector<PackedRollback> rollbacks;
+  VersionLineage lineage;
 };
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);
@@ -37,8 +39,10 @@ PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::
                          const PublisherContext& context, PublisherOptions& options);
 
 /// If `options.name` is published as a tree with the files of `options.source_path`, makes `options` sign
-/// that content again without an upload. Otherwise it returns no value.
+/// that content again without an upload, and packs the deltas that its public `base_names` lack. Otherwise it
+/// returns no value.
 std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+                                                 const std::filesystem::path& temporary_directory,
                                                  const PublisherContext& context, PublisherOptions& options);
 
 }  // namespace rankcast

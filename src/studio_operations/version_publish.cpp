@@ -118,40 +118,78 @@ PublishOutcome upload_tree(const PublisherContext& context, PublisherOptions opt
   return outcome;
 }
 
-/// The version is already published, so a failure is only a warning.
-void upload_rollback(const PublisherContext& context, PublisherOptions options,
-                     const PackedRollback& rollback) {
-  try {
-    options.faces = make_face_options(Role::kPublisher, context.identity);
-    options.name = get_or_throw(parse_name(rollback.name));
-    options.source_path = rollback.path;
-    VersionUpload(context, options, {}).run_upload();
-  } catch (const CommandError& error) {
-    if (error.get_code() == ErrorCode::kConflict)
-      return;  // An earlier publish has stored an equivalent delta.
-    context.handle_warning(fmt::format("a rollback to {} has no delta until the same command runs again: {}",
-                                       rollback.base_name, error.what()));
+/// Publishes a rollback delta or a waypoint record. An earlier publish can have stored an equivalent one.
+void upload_internal_content(const PublisherContext& context, PublisherOptions options,
+                             const std::string& name, const std::filesystem::path& path) try {
+  options.faces = make_face_options(Role::kPublisher, context.identity);
+  options.name = get_or_throw(parse_name(name));
+  options.source_path = path;
+  VersionUpload(context, options, {}).run_upload();
+} catch (const CommandError& error) {
+  if (error.get_code() != ErrorCode::kConflict) throw;
+}
+
+void upload_waypoint_records(const PublisherContext& context, const PublisherOptions& options,
+                             const PublishOutcome& outcome,
+                             const std::filesystem::path& temporary_directory) {
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  std::vector<std::future<void>> uploads;
+  for (const auto& [name, bytes] : make_waypoint_records(context, outcome.manifest, outcome.tree->lineage)) {
+    const std::filesystem::path path = temporary_directory / fmt::format("record-{}", uploads.size());
+    get_or_throw(get_or_throw(file_system.open_file(path, OpenMode::kReadWriteOrCreate))->write_at(0, bytes));
+    uploads.push_back(std::async(std::launch::async, upload_internal_content, context.copy_without_handlers(),
+                                 options, name, path));
   }
+  for (std::future<void>& upload : uploads) upload.get();
+}
+
+/// The version is already published, so a failure is only a warning. VersionGraph relies on the timestamps.
+void upload_rollbacks(const PublisherContext& context, PublisherOptions options,
+                      const PublishOutcome& outcome, const std::filesystem::path& temporary_directory) {
+  const auto run_or_warn = [&](const std::string& subject, const std::function<void()>& upload) {
+    try {
+      upload();
+    } catch (const CommandError& error) {
+      context.handle_warning(
+          fmt::format("{} has no delta until the same command runs again: {}", subject, error.what()));
+    }
+  };
+  for (const PackedRollback& rollback : outcome.tree->rollbacks) {
+    options.timestamp = rollback.source_timestamp.value_or(outcome.manifest.timestamp);
+    run_or_warn(
+        fmt::format("{} to {}", rollback.source_timestamp ? "an update" : "a rollback", rollback.target_name),
+        [&] { upload_internal_content(context, options, rollback.name, rollback.path); });
+  }
+  options.timestamp = outcome.manifest.timestamp;
+  run_or_warn("an indirect rollback",
+              [&] { upload_waypoint_records(context, options, outcome, temporary_directory); });
 }
 
 PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments& arguments,
-                            PublisherOptions options) {
-  try {
-    const TemporaryDirectory temporary_directory;
-    PublisherOptions packed_options = options;
-    const PackedSource tree = pack_source(arguments, temporary_directory.get_path(), context, packed_options);
-    PublishOutcome outcome = upload_tree(context, packed_options, tree);
-    for (const PackedRollback& rollback : tree.rollbacks) upload_rollback(context, options, rollback);
+                            const PublisherOptions& options) {
+  const auto upload_version = [&](const PublisherOptions& tree_options, const PackedSource& tree,
+                                  const TemporaryDirectory& directory) {
+    PublishOutcome outcome = upload_tree(context, tree_options, tree);
+    upload_rollbacks(context, options, outcome, directory.get_path());
     return outcome;
+  };
+  try {
+    const TemporaryDirectory directory;
+    PublisherOptions tree_options = options;
+    const PackedSource tree = pack_source(arguments, directory.get_path(), context, tree_options);
+    return upload_version(tree_options, tree, directory);
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.
     if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kConflict) throw;
-    const auto tree = reuse_published_tree(arguments, context, options);
+    const TemporaryDirectory directory;
+    PublisherOptions tree_options = options;
+    const auto tree = reuse_published_tree(arguments, directory.get_path(), context, tree_options);
     if (!tree) throw;
-    context.handle_warning(fmt::format(
-        "{} already has these files, so it keeps its content; --base and --compression-level have no effect",
-        options.name));
-    return upload_tree(context, options, *tree);
+    context.handle_warning(
+        fmt::format("{} already has these files, so it keeps its content; a public --base only adds deltas "
+                    "from and to it",
+                    options.name));
+    return upload_version(tree_options, *tree, directory);
   }
 }
 

@@ -22,10 +22,7 @@ Bytes encode_ancestor_list(const std::vector<Ancestor>& ancestors) {
 Bytes encode_ancestor_keys(std::span<const Ancestor> ancestors) {
   Bytes bytes;
   ByteWriter writer(bytes);
-  for (const Ancestor& ancestor : ancestors) {
-    write_optional(writer, ancestor.pack.key,
-                   [](ByteWriter& output, const ReleaseKey& key) { output.write_bytes(key.bytes); });
-  }
+  for (const Ancestor& ancestor : ancestors) write_optional_key(writer, ancestor.pack.key);
   return bytes;
 }
 
@@ -45,10 +42,7 @@ Result<std::vector<Ancestor>> parse_ancestor_list(ByteSpan bytes) {
 
 Result<> parse_ancestor_keys(ByteSpan bytes, std::span<Ancestor> ancestors) {
   ByteReader reader(bytes);
-  for (Ancestor& ancestor : ancestors) {
-    ancestor.pack.key =
-        read_optional(reader, [](ByteReader& input) { return ReleaseKey{input.read_array<kDigestBytes>()}; });
-  }
+  for (Ancestor& ancestor : ancestors) ancestor.pack.key = read_optional_key(reader);
   if (!reader.is_complete()) return make_format_error("list of keys");
   return {};
 }

@@ -1,5 +1,7 @@
 #include "tree/footer.hpp"
 
+#include "base/message_fields.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -52,6 +54,16 @@ Manifest read_content_identity(ByteReader& reader) {
                    .tree_root = reader.read_array<kDigestBytes>()};
   content.content_id = compute_content_id(content.size_bytes, content.content_hash, content.tree_root);
   return content;
+}
+
+void write_optional_key(ByteWriter& writer, const std::optional<ReleaseKey>& key) {
+  write_optional(writer, key,
+                 [](ByteWriter& output, const ReleaseKey& value) { output.write_bytes(value.bytes); });
+}
+
+std::optional<ReleaseKey> read_optional_key(ByteReader& reader) {
+  return read_optional(reader,
+                       [](ByteReader& input) { return ReleaseKey{input.read_array<kDigestBytes>()}; });
 }
 
 ByteRange get_footer_range(uint64_t content_size_bytes) {

@@ -52,6 +52,9 @@ ByteRange get_footer_range(uint64_t content_size_bytes);
 void write_content_identity(ByteWriter& writer, const Manifest& content);
 Manifest read_content_identity(ByteReader& reader);
 
+void write_optional_key(ByteWriter& writer, const std::optional<ReleaseKey>& key);
+std::optional<ReleaseKey> read_optional_key(ByteReader& reader);
+
 Bytes encode_tree_footer(const TreeFooter& footer);
 
 /// `suffix` is any range that ends with the content and includes the footer.

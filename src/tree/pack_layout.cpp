@@ -20,6 +20,15 @@ Pack read_referenced_pack(ByteReader& reader, const Manifest& content) {
 
 }  // namespace
 
+PackLayout make_plain_layout(std::shared_ptr<const Manifest> content, std::span<const ByteRange> ranges) {
+  PackLayout layout{.packs = {{.content = std::move(content), .is_raw = true}}};
+  for (const ByteRange& range : ranges) {
+    layout.extents.push_back({range, static_cast<uint32_t>(layout.frames.size())});
+    layout.frames.push_back({0, range, static_cast<uint32_t>(range.size_bytes)});
+  }
+  return layout;
+}
+
 Bytes encode_pack_layout(const PackLayout& layout) {
   Bytes bytes;
   ByteWriter writer(bytes);

@@ -43,6 +43,9 @@ struct PackLayout {
   std::vector<ChunkPage> chunk_pages;
 };
 
+/// Returns the layout of a plain file, whose frames are `ranges`.
+PackLayout make_plain_layout(std::shared_ptr<const Manifest> content, std::span<const ByteRange> ranges);
+
 Bytes encode_pack_layout(const PackLayout& layout);
 Result<PackLayout> parse_pack_layout(ByteSpan bytes, const Pack& own_pack, const TreeFooter& footer,
                                      uint64_t stream_size_bytes);

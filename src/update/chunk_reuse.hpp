@@ -11,8 +11,11 @@ struct ChunkQuery {
   const LocalTree* local = nullptr;
   const StagedPieces* staged = nullptr;
   std::vector<ByteRange> missing_ranges;  ///< Of the stream, sorted.
-  RemoteTree::StreamHandler
-      store_chunk;  ///< Receives each chunk that is found, once for each of its offsets.
+
+  /// Receives each chunk that is found, once for each of its offsets.
+  RemoteTree::StreamHandler store_chunk = [](uint64_t /*stream_offset*/, ByteSpan /*bytes*/) {
+    return Result<>();
+  };
 };
 
 /// Receives the sorted ranges of the stream that are still missing.

@@ -1,5 +1,6 @@
 #include "update/delta_planner.hpp"
 
+#include "update/chunk_reuse.hpp"
 #include "update/download_costs.hpp"
 #include "update/installed_version.hpp"
 
@@ -14,6 +15,18 @@ bool has_preloaded_ancestor(const RemoteTree& remote) {
   return std::ranges::any_of(remote.get_ancestors(), [&](const Ancestor& ancestor) {
     return count_download_bytes(remote, {&ancestor.pack, ancestor.index_frame}) == 0;
   });
+}
+
+/// Returns the paths of `index` that `scanned_index` lacks. The result has no sizes and no hashes.
+FileTable list_other_paths(const TreeIndex& index, const TreeIndex& scanned_index) {
+  std::set<std::string> paths;
+  for (size_t path_index = 0; path_index < index.get_path_count(); ++path_index) {
+    std::string path = index.get_path_entry(path_index).get_path();
+    if (!scanned_index.find_path(path)) paths.insert(std::move(path));
+  }
+  FileTable files;
+  for (const std::string& path : paths) files.add_entry({path});
+  return files;
 }
 
 }  // namespace
@@ -53,11 +66,13 @@ void DeltaPlanner::try_own_deltas() {
       completion_();
       return;
     }
-    identify_installed_version(*tasks_, local_->get_file_system(), local_->get_root_path(),
-                               [this](const auto& identity) {
-                                 installed_ = identity;
-                                 installed_ ? try_cheapest_chain() : try_longer_chain({});
-                               });
+    const auto handle_identity = [this](const std::optional<VersionIdentity>& identity) {
+      installed_ = identity;
+      installed_ ? try_cheapest_chain() : try_fingerprint();
+    };
+    remote_->is_plain_file() ? handle_identity(remote_->get_installed_file())
+                             : identify_installed_version(*tasks_, local_->get_file_system(),
+                                                          local_->get_root_path(), handle_identity);
   });
 }
 
@@ -77,25 +92,74 @@ void DeltaPlanner::try_cheapest_chain() {
   });
 }
 
+void DeltaPlanner::try_fingerprint() {
+  const FileTable& files = remote_->get_index().files;
+  if (local_pieces_.is_empty() || schedule_.open_ranges.empty()) {
+    completion_();
+    return;
+  }
+  const VersionIdentity fingerprint = compute_fingerprint(
+      files, [&](const TreeEntry& entry) { return local_->get_piece_hashes(files.get_entry_index(entry)); });
+  const auto handle_successors = [this](const std::vector<Waypoint>& successors) {
+    if (!successors.empty()) installed_ = successors.front().identity;
+    installed_ ? try_rollback() : try_longer_chain({});
+  };
+  remote_->get_rollback().fetch_waypoints(locate_fingerprint_record(remote_->get_pack(), fingerprint),
+                                          handle_successors);
+}
+
 void DeltaPlanner::try_rollback() {
-  RemoteRollback& rollback = remote_->get_rollback();
-  rollback.fetch_footer(*installed_, [this, &rollback](TimePoint /*now*/) {
-    if (!rollback.get_footer()) {
-      try_longer_chain({});
-      return;
-    }
-    rollback.fetch_index(remote_->get_index(), [this, &rollback](TimePoint /*now*/) {
-      rollback.get_index() ? scan_rollback_sources() : completion_();
-    });
+  const TreeIndex* index = remote_->is_plain_file() ? nullptr : &remote_->get_index();
+  remote_->get_rollback().find_route(*installed_, index, [this](const std::optional<RollbackRoute>& route) {
+    route ? try_route(*route) : try_sibling_route();
   });
 }
 
-void DeltaPlanner::scan_rollback_sources() {
-  const RemoteRollback& rollback = remote_->get_rollback();
-  added_paths_ = {.retired_files = rollback.get_index()->retired_files};
-  const auto evaluate = [this, &rollback] {
+void DeltaPlanner::try_sibling_route() {
+  if (remote_->get_plan().deltas.empty()) {
+    completion_();
+    return;
+  }
+  remote_->get_rollback().find_route_to_base(*installed_, [this](const std::optional<RollbackRoute>& route) {
+    // Two builds of one release share most chunks, while both of their deltas can be large.
+    route ? search_chunks([this, route] { try_route(*route); }) : try_longer_chain({});
+  });
+}
+
+void DeltaPlanner::search_chunks(const Step& next_step) {
+  const auto evaluate = [this] {
+    schedule_ = schedule_deltas(inventory_, {}, {});
+    schedule_bytes_ = estimate_pack_bytes(schedule_.open_ranges);
+    evaluate_inputs({});
+  };
+  const auto keep_remainder = [=, this](std::span<const ByteRange> remainder) {
+    absent_chunk_ranges_.emplace(remainder.begin(), remainder.end());
+    run_in_background(evaluate, next_step);
+  };
+  remote_->fetch_layout([=, this](TimePoint /*now*/) {
+    reuse_chunks(*tasks_, *remote_, {local_, inventory_.staged, inventory_.staged->list_missing_ranges()},
+                 keep_remainder);
+  });
+}
+
+void DeltaPlanner::try_route(const RollbackRoute& route) {
+  std::vector<DeltaInput> inputs;
+  inputs.reserve(route.deltas.size() + 1);
+  for (const RollbackDelta* delta : route.deltas) {
+    inputs.push_back({.pack = &delta->pack,
+                      .index = &*delta->index,
+                      .base_files = inputs.empty() ? nullptr : &inputs.back().index->files,
+                      .is_intermediate = route.base || delta != route.deltas.back()});
+  }
+  const FileTable* base_files = &inputs.back().index->files;
+  for (const auto& [base_hash, range] : remote_->get_plan().deltas) {
+    if (route.base && route.base->hash == base_hash)
+      inputs.push_back({&remote_->get_pack(), &remote_->get_index(), range, base_files});
+  }
+  added_paths_ = {.retired_files = list_other_paths(*inputs.front().index, remote_->get_index())};
+  const auto evaluate = [this, inputs] {
     local_pieces_.add_tree(*added_files_);
-    evaluate_inputs({{&rollback.get_pack(), &*rollback.get_index()}});
+    evaluate_inputs(inputs);
   };
   added_files_.emplace(local_->copy_with_index(added_paths_))
       .scan_entries(*tasks_, {}, [=, this](TimePoint /*now*/) { run_in_background(evaluate, completion_); });
@@ -164,18 +228,33 @@ void DeltaPlanner::evaluate_inputs(std::vector<DeltaInput> inputs) {
     if (remote_->get_fetcher().is_unavailable(*frame.pack)) return false;
     return installation_bytes_ > 0 || count_download_bytes(*remote_, frame) == 0;
   });
-  double size_bytes = estimate_pack_bytes(schedule.open_ranges);
-  for (const std::vector<ScheduledSegment>& round : schedule.rounds) {
-    for (const ScheduledSegment& segment : round)
-      size_bytes += static_cast<double>(count_download_bytes(*remote_, segment.frame));
-  }
+  const double size_bytes = estimate_pack_bytes(schedule.open_ranges) + count_segment_bytes(schedule);
   if (size_bytes > schedule_bytes_) return;
   schedule_bytes_ = size_bytes;
   schedule_ = std::move(schedule);
 }
 
-// Each range also costs the rest of the frames at its ends.
+double DeltaPlanner::count_segment_bytes(const DeltaSchedule& schedule) const {
+  uint64_t size_bytes = 0;
+  for (const std::vector<ScheduledSegment>& round : schedule.rounds) {
+    for (const ScheduledSegment& segment : round) size_bytes += count_download_bytes(*remote_, segment.frame);
+  }
+  return static_cast<double>(size_bytes);
+}
+
 double DeltaPlanner::estimate_pack_bytes(std::span<const ByteRange> ranges) const {
+  if (absent_chunk_ranges_) {
+    std::vector<ByteRange> absent_ranges;
+    for (const ByteRange& range : ranges) {
+      for (const ByteRange& overlap : find_overlaps(*absent_chunk_ranges_, range))
+        absent_ranges.push_back(intersect_ranges(range, overlap));
+    }
+    uint64_t size_bytes = 0;
+    for (const FrameRequest& frame : remote_->list_stream_frames(absent_ranges))
+      size_bytes += count_download_bytes(*remote_, frame);
+    return static_cast<double>(size_bytes);
+  }
+  // Each range also costs the rest of the frames at its ends.
   const auto decoded_bytes = static_cast<double>(sum_range_sizes(ranges) + (ranges.size() * kPackFrameBytes));
   return static_cast<double>(installation_bytes_) *
          std::min(1.0, decoded_bytes / static_cast<double>(inventory_.files->get_stream_size()));

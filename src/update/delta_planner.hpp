@@ -1,4 +1,4 @@
-// Chooses the deltas of an update: the version's own, a chain through its ancestors, or a rollback delta.
+// Chooses the deltas of an update: the version's own, a chain through its ancestors, or rollback deltas.
 #pragma once
 
 #include "update/delta_schedule.hpp"
@@ -29,8 +29,13 @@ class DeltaPlanner {
   void run_in_background(const Step& work, const Step& next_step);
   void try_own_deltas();
   void try_cheapest_chain();
+  void try_fingerprint();
   void try_rollback();
-  void scan_rollback_sources();
+  void try_sibling_route();
+  void try_route(const RollbackRoute& route);
+
+  /// Finds the chunks that the output has, which makes the costs of the packs exact, and chooses again.
+  void search_chunks(const Step& next_step);
 
   /// For an output of an unknown version. Extends `chain` backwards along the first bases.
   void try_longer_chain(std::vector<ChainStep> chain);
@@ -41,6 +46,7 @@ class DeltaPlanner {
 
   /// Keeps the schedule of `inputs` and of all own segments, if it is the cheapest so far. It blocks.
   void evaluate_inputs(std::vector<DeltaInput> inputs);
+  [[nodiscard]] double count_segment_bytes(const DeltaSchedule& schedule) const;
   [[nodiscard]] double estimate_pack_bytes(std::span<const ByteRange> ranges) const;
 
   DiskTasks* tasks_;
@@ -52,8 +58,9 @@ class DeltaPlanner {
   uint64_t installation_bytes_ = 0;
   std::optional<VersionIdentity> installed_;
   std::map<const Ancestor*, std::optional<TreeIndex>> ancestor_indexes_;
-  TreeIndex added_paths_;  ///< Those of a rollback delta.
+  TreeIndex added_paths_;  ///< The sources of a route that the version lacks.
   std::optional<LocalTree> added_files_;
+  std::optional<std::vector<ByteRange>> absent_chunk_ranges_;  ///< Of the stream, after search_chunks().
   DeltaSchedule schedule_;
   double schedule_bytes_ = std::numeric_limits<double>::infinity();
 };

@@ -40,8 +40,7 @@ void DownloadPlanner::plan_deltas() {
 }
 
 void DownloadPlanner::plan_frames() {
-  const ChunkQuery query{&*local_, &*pieces_, delta_planner_->get_schedule().open_ranges,
-                         [](uint64_t /*stream_offset*/, ByteSpan /*bytes*/) { return Result<>(); }};
+  const ChunkQuery query{&*local_, &*pieces_, delta_planner_->get_schedule().open_ranges};
   reuse_chunks(*tasks_, *remote_, query, [this](std::span<const ByteRange> remainder) {
     std::ranges::copy(remote_->list_stream_frames(remainder), std::back_inserter(requests_));
     handler_(std::exchange(requests_, {}));

@@ -33,7 +33,8 @@ class TreeEstimator final : public TreeOutput {
                  .phase = OutputPhase::kScanning};
     planner_.emplace(tasks, tree, *file_system_, output_path_);
     planner_->plan_from_index([=, this, &tree, &tasks](std::vector<FrameRequest> requests) {
-      requests.push_back({&tree.get_pack(), get_footer_range(tree.get_pack().content->size_bytes)});
+      if (!tree.is_plain_file())
+        requests.push_back({&tree.get_pack(), get_footer_range(tree.get_pack().content->size_bytes)});
       requests.push_back(tree.get_index_request());
       tasks.run_task(
           DiskQueue::kScanAndCommit,
@@ -78,9 +79,10 @@ std::unique_ptr<FileOutput> make_estimating_output(FileSystem& file_system, Exec
   const auto store =
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
   store->open_existing_contents();
-  return make_format_dispatcher(executor,
-                                {make_plain_file_comparer(file_system, executor, path),
-                                 std::make_shared<TreeEstimator>(file_system, executor, path, store)});
+  FormatOutputs outputs{make_plain_file_comparer(file_system, executor, path)};
+  outputs.set_updating_tree(std::make_shared<TreeEstimator>(file_system, executor, path, store), file_system,
+                            path);
+  return make_format_dispatcher(executor, std::move(outputs));
 }
 
 }  // namespace rankcast

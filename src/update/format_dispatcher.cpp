@@ -9,6 +9,9 @@
 namespace rankcast {
 namespace {
 
+/// A smaller file downloads in about the round trips that finding a delta takes.
+constexpr uint64_t kMinPlainRollbackBytes = 2 * kPieceBytes;
+
 class FormatDispatcher final : public FileOutput {
  public:
   FormatDispatcher(Executor& executor, FormatOutputs outputs)
@@ -24,8 +27,14 @@ class FormatDispatcher final : public FileOutput {
         listener.handle_output_result(time, tl::unexpected(outputs_.plain.error()));
         return;
       }
-      output_ = is_tree ? outputs_.tree.get() : outputs_.plain->get();
-      output_->begin_content(time, manifest, listener);
+      if (is_tree || !outputs_.begin_plain_rollback || manifest->size_bytes < kMinPlainRollbackBytes) {
+        select_output(is_tree ? *outputs_.tree : **outputs_.plain, time);
+        return;
+      }
+      output_ = outputs_.tree.get();
+      outputs_.begin_plain_rollback(time, manifest, listener, [this](TimePoint refusal_time) {
+        select_output(**outputs_.plain, refusal_time);
+      });
     };
     if (!std::exchange(has_begun_, true)) {
       begin_output(now);
@@ -76,6 +85,11 @@ class FormatDispatcher final : public FileOutput {
   }
 
  private:
+  void select_output(FetchOutput& output, TimePoint now) {
+    output_ = &output;
+    output.begin_content(now, manifest_, *listener_);
+  }
+
   void stop_output(TimePoint now) {
     barrier_.discard_completions();
     if (output_ != nullptr) std::exchange(output_, nullptr)->discard_content(now);
@@ -91,6 +105,15 @@ class FormatDispatcher final : public FileOutput {
 };
 
 }  // namespace
+
+void FormatOutputs::set_updating_tree(const std::shared_ptr<TreeOutput>& output, FileSystem& file_system,
+                                      const std::filesystem::path& output_path) {
+  tree = output;
+  const FileStatus status = file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus());
+  if (status.is_regular_file && status.size_bytes >= kMinPlainRollbackBytes)
+    begin_plain_rollback =
+        std::bind_front(&TreeOutput::begin_plain_rollback, output, std::ref(file_system), output_path);
+}
 
 std::unique_ptr<FileOutput> make_format_dispatcher(Executor& executor, FormatOutputs outputs) {
   return std::make_unique<FormatDispatcher>(executor, std::move(outputs));

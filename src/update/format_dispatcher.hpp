@@ -1,7 +1,7 @@
 // A FileOutput that forwards each call to the output for the format of the current content.
 #pragma once
 
-#include "client/file_output.hpp"
+#include "update/tree_output.hpp"
 
 namespace rankcast {
 
@@ -12,6 +12,15 @@ struct FormatOutputs {
 
   /// If set, it runs in the background instead of the commit of `plain`.
   std::function<Result<>(const Manifest&)> defer_plain_commit;
+
+  /// If set, a large plain file begins here. See TreeOutput::begin_plain_rollback().
+  std::function<void(TimePoint, std::shared_ptr<const Manifest>, FetchOutputListener&,
+                     const DiskTasks::Completion&)>
+      begin_plain_rollback;
+
+  /// Sets `tree`, and lets it update a large file at `output_path` to a plain one. It blocks.
+  void set_updating_tree(const std::shared_ptr<TreeOutput>& output, FileSystem& file_system,
+                         const std::filesystem::path& output_path);
 };
 
 std::unique_ptr<FileOutput> make_format_dispatcher(Executor& executor, FormatOutputs outputs);

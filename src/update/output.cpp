@@ -88,7 +88,8 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   if (status ? !status->is_directory : output_path.has_filename()) RANKCAST_RETURN_IF_ERROR(staging);
   const auto installer = std::make_shared<TreeInstaller>(file_system, executor, path, staging, options);
   FormatOutputs outputs{staging.map([&](const auto& area) { return make_file_output(area, executor); }),
-                        installer, std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
+                        nullptr, std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
+  outputs.set_updating_tree(installer, file_system, path);
   if (options.defers_commit) {
     outputs.defer_plain_commit = [&file_system, path, staging](const Manifest& manifest) {
       return record_staged_file(file_system, path, **staging, manifest.size_bytes, manifest.content_hash);

@@ -51,15 +51,30 @@ void RemoteTree::fetch_index(const std::function<Bytes()>& read_installed_index,
     });
   };
   const Completion fetch_whole = [=, this](TimePoint /*now*/) { fetch_whole_index(completion); };
-  const auto fetch_rollback_patch = [=, this](TimePoint now) {
-    const std::optional<TreeFooter>& footer = rollback_.get_footer();
-    footer ? fetch_index_patch(rollback_.get_pack(), *footer, fetch_whole) : fetch_whole(now);
+  const auto fetch_rollback_patch = [=, this](const RollbackDelta* delta) {
+    delta != nullptr ? fetch_index_patch(delta->pack, *delta->footer, fetch_whole)
+                     : fetch_whole_index(completion);
   };
   const auto find_rollback = [=, this](TimePoint now) {
-    has_index_ ? fetch_whole(now) : rollback_.fetch_footer(installed_index_->identity, fetch_rollback_patch);
+    has_index_ ? fetch_whole(now) : rollback_.find_delta(installed_index_->identity, fetch_rollback_patch);
   };
   fetch_frame(raw_pack_, get_footer_range(pack_.content->size_bytes), read_footer, [=, this](TimePoint now) {
     installed_index_ ? fetch_index_patch(pack_, footer_, find_rollback) : fetch_whole(now);
+  });
+}
+
+void RemoteTree::fetch_plain_index(const VersionIdentity& installed,
+                                   const std::function<void(bool)>& handler) {
+  installed_file_ = installed;
+  rollback_.find_route(installed, nullptr, [=, this](const std::optional<RollbackRoute>& route) {
+    if (route) {
+      const RollbackDelta& delta = *route->deltas.back();
+      index_ = {.files = delta.index->files, .file_hash = delta.index->file_hash};
+      index_request_ = {&delta.pack, delta.footer->index_frame};
+      footer_.update_offset = pack_.content->size_bytes;
+    }
+    handler(index_.file_hash == pack_.content->content_hash &&
+            index_.files.get_stream_size() == pack_.content->size_bytes);
   });
 }
 
@@ -113,7 +128,10 @@ void RemoteTree::fetch_layout(Completion completion) {
   const auto parse_layout = [this](ByteSpan bytes) {
     return assign_result(layout_, parse_pack_layout(bytes, pack_, footer_, index_.files.get_stream_size()));
   };
-  fetch_frame(pack_, index_.layout_frame, parse_layout, std::move(completion));
+  if (is_plain_file())
+    layout_ = make_plain_layout(pack_.content, split_range({0, pack_.content->size_bytes}, kPieceBytes));
+  fetch_frame(pack_, is_plain_file() ? std::nullopt : std::optional(index_.layout_frame), parse_layout,
+              std::move(completion));
 }
 
 void RemoteTree::fetch_chunks(std::span<const ByteRange> ranges, ChunkHandler handler,

@@ -19,11 +19,15 @@ class RemoteTree {
   RemoteTree(const RemoteTree&) = delete;
   RemoteTree& operator=(const RemoteTree&) = delete;
 
-  /// One of these two must be complete before any other call. The footer and the plan need no release key.
+  /// One of these three must be complete before any other call. The footer and the plan need no release key.
   /// `read_installed_index` returns any bytes, and saves most of the download if they are the encoded index
   /// of a base or of a successor.
   void fetch_footer(Completion completion);
   void fetch_index(const std::function<Bytes()>& read_installed_index, const Completion& completion);
+
+  /// Presents a plain file as a tree, with the index of a rollback delta from `installed`. `handler` receives
+  /// false if there is none.
+  void fetch_plain_index(const VersionIdentity& installed, const std::function<void(bool)>& handler);
 
   /// Also fetches the ancestors.
   void fetch_plan(const Completion& completion);
@@ -47,6 +51,10 @@ class RemoteTree {
   [[nodiscard]] Digest get_version_hash() const {
     return index_.file_hash.value_or(pack_.content->content_hash);
   }
+  [[nodiscard]] bool is_plain_file() const { return pack_.content->format != ContentFormat::kTree; }
+
+  /// Has a value after fetch_plain_index().
+  [[nodiscard]] const std::optional<VersionIdentity>& get_installed_file() const { return installed_file_; }
   [[nodiscard]] const Pack& get_pack() const { return pack_; }
   [[nodiscard]] FrameFetcher& get_fetcher() const { return *fetcher_; }
   [[nodiscard]] RemoteRollback& get_rollback() { return rollback_; }
@@ -85,6 +93,7 @@ class RemoteTree {
   FrameRequest index_request_{};  ///< The index or the index patch that was fetched.
   RemoteRollback rollback_{pack_, *fetcher_};
   std::optional<InstalledIndex> installed_index_;
+  std::optional<VersionIdentity> installed_file_;
   bool has_index_ = false;
   TreeIndex index_;
   PreloadPlan plan_;

@@ -43,7 +43,7 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   if (record->empty())
     return make_error(ErrorCode::kNotFound, "no version is staged for {}", state.get_output_path().string());
   RANKCAST_RETURN_IF_ERROR(commit_staged_file(state, *record, fetch_id));
-  return file_system.remove_file(record_path);
+  return remove_staged_file_record(state);
 }
 
 }  // namespace
@@ -61,6 +61,10 @@ Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path
                             handle_block(fields);
                             handle_block(file_hash);
                           });
+}
+
+Result<> remove_staged_file_record(const StateDirectory& state) {
+  return state.get_file_system().remove_file(state.get_path() / kStagedFileRecordName);
 }
 
 Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,

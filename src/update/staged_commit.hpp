@@ -1,4 +1,4 @@
-// Commits, without the network, what a fetch with OutputOptions::defers_commit has staged. Both functions
+// Commits, without the network, what a fetch with OutputOptions::defers_commit has staged. The functions
 // block.
 #pragma once
 
@@ -10,6 +10,9 @@ namespace rankcast {
 /// Makes the complete data of `staging` durable, and records its size and SHA-256.
 Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
                             StagingArea& staging, uint64_t size_bytes, const Digest& file_hash);
+
+/// Removes what record_staged_file() has recorded.
+Result<> remove_staged_file_record(const StateDirectory& state);
 
 /// Hashes the staged files again, and commits them. Returns the displaced paths. The error is
 /// ErrorCode::kNotFound if nothing is staged. For `fetch_id`, see StagingArea::open().

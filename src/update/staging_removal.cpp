@@ -2,6 +2,7 @@
 
 #include "client/staging_area.hpp"
 #include "update/directory_commit.hpp"
+#include "update/staged_commit.hpp"
 
 namespace rankcast {
 namespace {
@@ -22,6 +23,7 @@ Result<> remove_staged_entries(const StateDirectory& state) {
   StagingLocations locations(state);
   RANKCAST_RETURN_IF_ERROR(recover_directory(state, locations));
   RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state.get_path()).remove_plan());
+  RANKCAST_RETURN_IF_ERROR(remove_staged_file_record(state));
   RANKCAST_RETURN_IF_ERROR(locations.remove_all_entries());
   return remove_recursively(file_system,
                             StateDirectory::get_preload_directory(file_system, state.get_output_path()));

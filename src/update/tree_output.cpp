@@ -1,24 +1,57 @@
 #include "update/tree_output.hpp"
 
+#include "update/installed_version.hpp"
+
 namespace rankcast {
 
 TreeOutput::TreeOutput(Executor& executor, std::optional<ReleaseKey> key)
     : key_(key), tasks_(executor, std::bind_front(&TreeOutput::handle_task_result, this)) {}
 
-void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
-                               FetchOutputListener& listener) {
+void TreeOutput::open_tree(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                           FetchOutputListener& listener, std::function<void()> fetch_index) {
   listener_ = &listener;
   is_reading_ = has_index_ = false;
-  tasks_.cancel_tasks(now, [this, manifest = std::move(manifest)](TimePoint /*now*/) {
-    is_reading_ = true;
-    tree_.emplace(Pack{manifest, key_ ? key_ : manifest->get_release_key()},
-                  fetcher_.emplace(tasks_, *listener_));
+  tasks_.cancel_tasks(
+      now, [this, manifest = std::move(manifest), fetch_index = std::move(fetch_index)](TimePoint /*now*/) {
+        is_reading_ = true;
+        tree_.emplace(Pack{manifest, key_ ? key_ : manifest->get_release_key()},
+                      fetcher_.emplace(tasks_, *listener_));
+        fetch_index();
+      });
+}
+
+void TreeOutput::handle_index() {
+  has_index_ = true;
+  read_tree(*tree_, tasks_, std::bind_front(&FetchOutputListener::handle_output_verified, listener_));
+}
+
+void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                               FetchOutputListener& listener) {
+  open_tree(now, std::move(manifest), listener, [this] {
     tree_->fetch_index([this] { return read_installed_index(); },
-                       [this](TimePoint /*now*/) {
-                         has_index_ = true;
-                         read_tree(*tree_, tasks_,
-                                   std::bind_front(&FetchOutputListener::handle_output_verified, listener_));
-                       });
+                       [this](TimePoint /*now*/) { handle_index(); });
+  });
+}
+
+// The marker spares all other plain files the hashing of their output.
+void TreeOutput::begin_plain_rollback(FileSystem& file_system, const std::filesystem::path& output_path,
+                                      TimePoint now, std::shared_ptr<const Manifest> manifest,
+                                      FetchOutputListener& listener,
+                                      const DiskTasks::Completion& handle_refusal) {
+  const auto finish_search = [this, handle_refusal](bool has_delta) {
+    has_delta ? handle_index()
+              : tasks_.run_task(DiskQueue::kScanAndCommit, [] { return Result<>(); }, handle_refusal);
+  };
+  const auto find_delta = [this, finish_search](const std::optional<VersionIdentity>& installed) {
+    installed && installed->digest != tree_->get_pack().content->content_hash
+        ? tree_->fetch_plain_index(*installed, finish_search)
+        : finish_search(false);
+  };
+  const auto identify_output = [=, this, &file_system](const std::shared_ptr<const Manifest>& marker) {
+    marker ? identify_installed_version(tasks_, file_system, output_path, find_delta) : finish_search(false);
+  };
+  open_tree(now, std::move(manifest), listener, [this, identify_output] {
+    tree_->get_rollback().look_up_content(locate_successor_marker(tree_->get_pack()).name, identify_output);
   });
 }
 

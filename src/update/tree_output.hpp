@@ -1,6 +1,7 @@
 // The base of the outputs that read a tree. It fetches the index, and the subclass continues from there.
 #pragma once
 
+#include "base/file_system.hpp"
 #include "update/remote_tree.hpp"
 
 namespace rankcast {
@@ -13,6 +14,12 @@ class TreeOutput : public FetchOutput {
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) final;
+
+  /// Like begin_content(), for a plain file to which a rollback delta may lead from the file at
+  /// `output_path`. Without one, it calls `handle_refusal`, and is then idle.
+  void begin_plain_rollback(FileSystem& file_system, const std::filesystem::path& output_path, TimePoint now,
+                            std::shared_ptr<const Manifest> manifest, FetchOutputListener& listener,
+                            const DiskTasks::Completion& handle_refusal);
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) final;
   void commit_content(TimePoint now) final;
@@ -33,6 +40,9 @@ class TreeOutput : public FetchOutput {
   [[nodiscard]] bool has_index() const { return has_index_; }
 
  private:
+  void open_tree(TimePoint now, std::shared_ptr<const Manifest> manifest, FetchOutputListener& listener,
+                 std::function<void()> fetch_index);
+  void handle_index();
   void handle_task_result(TimePoint now, const Result<>& result);
 
   std::optional<ReleaseKey> key_;

@@ -1,5 +1,6 @@
 #include "update/tree_update.hpp"
 
+#include "client/output_comparison.hpp"
 #include "update/chunk_reuse.hpp"
 
 namespace rankcast {
@@ -87,7 +88,8 @@ void TreeUpdate::fetch_missing_pieces() {
 void TreeUpdate::verify_staging() {
   phase_ = OutputPhase::kVerifying;
   const auto read_and_sync = [this](TimePoint /*now*/) {
-    const DiskTasks::Completion finish_part = join_completions(2, completion_);
+    const DiskTasks::Completion finish_part = join_completions(3, completion_);
+    check_plain_file_hash(finish_part);
     tasks_->run_task(
         DiskQueue::kScanAndCommit, [this] { return installation_->sync_staged_files(); }, finish_part);
     process_ranges(*tasks_, staged_.list_staged_pieces(),
@@ -95,6 +97,22 @@ void TreeUpdate::verify_staging() {
   };
   tasks_->run_task(
       DiskQueue::kScanAndCommit, [this] { return installation_->seal_staged_files(); }, read_and_sync);
+}
+
+// The piece hashes of a plain file come from a rollback delta, which its content ID does not cover.
+void TreeUpdate::check_plain_file_hash(const DiskTasks::Completion& completion) {
+  const auto report = [this, completion](TimePoint /*now*/, bool is_equal) {
+    tasks_->run_task(
+        DiskQueue::kHash, [is_equal] { return is_equal ? Result<>() : make_format_error("rollback delta"); },
+        completion);
+  };
+  if (!remote_->is_plain_file()) {
+    report({}, true);
+    return;
+  }
+  // The installation of a single file owns its staged file, and has opened it.
+  File& file = *installation_->open_staged_file(remote_->get_index().files.get_entries().front()).value();
+  compare_output(*tasks_, file, *remote_->get_pack().content, report);
 }
 
 FetchProgress TreeUpdate::get_progress() const {

@@ -15,6 +15,14 @@ def router(network):
     return network.start_router()
 
 
+def publish_data(network, kind):
+    content = publish_files(network, "/game/1", {"data": os.urandom(300_000)})
+    if kind != "directory":
+        content = Content("/file/1", content.path / "data")
+        publish_version(network, content, *(["--compression-level", 1] if kind == "compressed" else []))
+    return content
+
+
 def test_update_is_estimated_staged_and_committed_offline(network, router, tmp_path):
     old_files = {"bin/game": os.urandom(4_000_000), "kept": os.urandom(2_000_000), "old": b"old"}
     new_files = {"bin/game": old_files["bin/game"] + os.urandom(1_000_000), "kept": old_files["kept"]}
@@ -43,10 +51,7 @@ def test_update_is_estimated_staged_and_committed_offline(network, router, tmp_p
 
 @pytest.mark.parametrize("kind", ["directory", "plain", "compressed"])
 def test_commit_refuses_a_bit_flip_that_keeps_the_modification_time(network, router, tmp_path, kind):
-    content = publish_files(network, "/game/1", {"data": os.urandom(300_000)})
-    if kind != "directory":
-        content = Content("/file/1", content.path / "data")
-        publish_version(network, content, *(["--compression-level", 1] if kind == "compressed" else []))
+    content = publish_data(network, kind)
     output_path = tmp_path / "game"
     run_fetch(network, content, router, output_path, "--stage")
     [path] = tmp_path.glob("game.rankcast/staging/*" if kind == "directory" else "game.rankcast-part")
@@ -60,6 +65,17 @@ def test_commit_refuses_a_bit_flip_that_keeps_the_modification_time(network, rou
         run_fetch(network, content, router, output_path, "--stage")
         run_rankcast("commit", output_path)
         run_command("diff", "-r", content.path, output_path)
+
+
+@pytest.mark.parametrize("step", ["--stage", "--preload"])
+@pytest.mark.parametrize("kind", ["directory", "plain", "compressed"])
+def test_discard_leaves_nothing_to_commit(network, router, tmp_path, kind, step):
+    content = publish_data(network, kind)
+    output_path = tmp_path / "game"
+    run_fetch(network, content, router, output_path, step)
+    run_rankcast("discard", output_path)
+    assert not list(tmp_path.glob("game*"))
+    run_rankcast("commit", output_path, expected_code=4)
 
 
 @pytest.mark.parametrize("is_compressible", [False, True])

@@ -29,6 +29,15 @@ void wait_until(const std::function<bool()>& condition) {
   }
 }
 
+using CFetch = std::unique_ptr<rankcast_fetch, decltype(&rankcast_destroy_fetch)>;
+
+CFetch run_c_fetch(const rankcast_options& options, rankcast_status expected_status = RANKCAST_OK) {
+  rankcast_fetch* fetch = nullptr;
+  EXPECT_EQ(rankcast_start_fetch(&options, &fetch), RANKCAST_OK) << rankcast_get_error_message();
+  EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), expected_status) << rankcast_get_error_message();
+  return {fetch, rankcast_destroy_fetch};
+}
+
 /// Runs an origin on loopback.
 class LibraryTest : public testing::Test {
  public:
@@ -50,6 +59,18 @@ class LibraryTest : public testing::Test {
     auto fetch = std::make_unique<Fetch>(options);
     wait_until([&] { return fetch->get_progress().paths[0].state == PathState::kBudgetExhausted; });
     return fetch;
+  }
+
+  /// Returns `options` for the C API, with one path.
+  rankcast_options make_c_options(rankcast_mode mode = RANKCAST_MODE_INSTALL) {
+    c_paths_ = {address.c_str()};
+    c_keys_ = {options.trusted_keys[0].pem.c_str()};
+    return {.struct_size = sizeof(rankcast_options),
+            .name = kName,
+            .output_path = options.output_path.c_str(),
+            .paths = c_paths_.data(),
+            .trusted_key_pems = c_keys_.data(),
+            .mode = mode};
   }
 
   double count_origin_sessions() { return origin_->get_metric("rankcast_sessions_started_total"); }
@@ -80,6 +101,8 @@ class LibraryTest : public testing::Test {
     address = origin_.emplace(target.store_directory, 1).get_address().to_string();
   }
 
+  std::array<const char*, 2> c_paths_{};
+  std::array<const char*, 2> c_keys_{};
   PosixFileSystem file_system_;
   std::optional<LoopbackOrigin> origin_;
 };
@@ -169,13 +192,7 @@ TEST_F(LibraryTest, AFinishedFetchCannotControlTheNextFetchOfItsConnection) {
 }
 
 TEST_F(LibraryTest, AFetchOutlivesItsClientInTheCApi) {
-  const std::array<const char*, 2> paths{address.c_str()};
-  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str()};
-  const rankcast_options c_options{.struct_size = sizeof c_options,
-                                   .name = kName,
-                                   .output_path = options.output_path.c_str(),
-                                   .paths = paths.data(),
-                                   .trusted_key_pems = keys.data()};
+  const rankcast_options c_options = make_c_options();
   rankcast_client* client = nullptr;
   rankcast_fetch* fetch = nullptr;
   EXPECT_EQ(rankcast_start_client_fetch(client, &c_options, &fetch), RANKCAST_INVALID_ARGUMENT);
@@ -244,12 +261,9 @@ TEST_F(LibraryTest, ReportsTypedErrors) {
 }
 
 TEST_F(LibraryTest, ControlsFetchThroughTheCApi) {
-  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str(), nullptr};
   rankcast_status outcome = RANKCAST_RUNNING;
-  rankcast_options c_options = RANKCAST_OPTIONS_INITIALIZER;
-  c_options.name = kName;
-  c_options.output_path = options.output_path.c_str();
-  c_options.trusted_key_pems = keys.data();
+  rankcast_options c_options = make_c_options();
+  c_options.paths = nullptr;
   c_options.user_data = &outcome;
   c_options.on_outcome = [](void* user_data, rankcast_status status, const char* /*message*/) {
     *static_cast<rankcast_status*>(user_data) = status;
@@ -280,23 +294,11 @@ TEST_F(LibraryTest, ControlsFetchThroughTheCApi) {
 }
 
 TEST_F(LibraryTest, CApiEstimatesStagesAndCommits) {
-  const std::array<const char*, 2> paths{address.c_str()};
-  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str()};
   const std::string output_path = options.output_path.string();
   for (const rankcast_mode mode : {RANKCAST_MODE_ESTIMATE, RANKCAST_MODE_STAGE}) {
     EXPECT_EQ(rankcast_commit_output(output_path.c_str()), RANKCAST_NOT_FOUND);
-    const rankcast_options c_options{.struct_size = sizeof c_options,
-                                     .name = kName,
-                                     .output_path = output_path.c_str(),
-                                     .paths = paths.data(),
-                                     .trusted_key_pems = keys.data(),
-                                     .mode = mode};
-    rankcast_fetch* fetch = nullptr;
-    ASSERT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK) << rankcast_get_error_message();
-    EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), RANKCAST_OK);
     rankcast_fetch_state state{};
-    EXPECT_EQ(rankcast_get_fetch_state(fetch, &state), RANKCAST_OK);
-    rankcast_destroy_fetch(fetch);
+    EXPECT_EQ(rankcast_get_fetch_state(run_c_fetch(make_c_options(mode)).get(), &state), RANKCAST_OK);
     EXPECT_EQ(state.phase, RANKCAST_PHASE_COMMITTING);
     EXPECT_EQ(state.download_bytes, content.size());
     EXPECT_EQ(state.disk_bytes, content.size());
@@ -319,27 +321,17 @@ TEST(CApiTest, RefusesInvalidArguments) {
 }
 
 TEST_F(LibraryTest, CApiResolvesAndPreloadsWithoutCreatingTheOutput) {
-  const std::array<const char*, 2> paths{address.c_str()};
-  const std::array<const char*, 2> keys{options.trusted_keys[0].pem.c_str()};
   for (const rankcast_mode mode : {RANKCAST_MODE_RESOLVE, RANKCAST_MODE_PRELOAD, RANKCAST_MODE_INSTALL}) {
     EXPECT_FALSE(std::filesystem::exists(options.output_path));
-    const rankcast_options c_options{
-        .struct_size = sizeof c_options,
-        .name = kName,
-        .output_path = mode == RANKCAST_MODE_RESOLVE ? nullptr : options.output_path.c_str(),
-        .paths = paths.data(),
-        .trusted_key_pems = keys.data(),
-        .mode = mode};
-    rankcast_fetch* fetch = nullptr;
-    ASSERT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK) << rankcast_get_error_message();
-    EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), RANKCAST_OK);
+    rankcast_options c_options = make_c_options(mode);
+    if (mode == RANKCAST_MODE_RESOLVE) c_options.output_path = nullptr;
+    const CFetch fetch = run_c_fetch(c_options);
     rankcast_release release{};
-    EXPECT_EQ(rankcast_get_release(fetch, &release), RANKCAST_OK);
+    EXPECT_EQ(rankcast_get_release(fetch.get(), &release), RANKCAST_OK);
     EXPECT_STREQ(release.name, kName);
     rankcast_progress progress{};
-    EXPECT_EQ(rankcast_get_progress(fetch, &progress), RANKCAST_OK);
+    EXPECT_EQ(rankcast_get_progress(fetch.get(), &progress), RANKCAST_OK);
     EXPECT_EQ(progress.resumed_bytes, mode == RANKCAST_MODE_INSTALL ? content.size() : 0);
-    rankcast_destroy_fetch(fetch);
   }
   EXPECT_TRUE(is_output_correct());
 }
@@ -357,53 +349,43 @@ TEST_F(LibraryTest, DiscardRemovesTheStagedDataOnlyAfterTheFetch) {
 }
 
 TEST_F(LibraryTest, CApiHasTheResultsOfEachMode) {
-  const std::array<const char*, 2> paths{address.c_str()};
-  const std::array<const char*, 2> pems{options.trusted_keys[0].pem.c_str()};
   const std::array<const char*, 2> labels{"fibre"};
   std::array<const char*, 2> prefixes{"/test"};
-  rankcast_options c_options{.struct_size = sizeof c_options,
-                             .name = kName,
-                             .paths = paths.data(),
-                             .trusted_key_pems = pems.data(),
-                             .trusted_key_prefixes = prefixes.data(),
-                             .path_labels = labels.data()};
-  rankcast_fetch* fetch = nullptr;
-  const auto run_fetch = [&](rankcast_mode mode) {
-    rankcast_destroy_fetch(fetch);
-    c_options.mode = mode;
-    EXPECT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK);
-    return rankcast_wait_for_fetch(fetch, -1);
-  };
-  ASSERT_EQ(run_fetch(RANKCAST_MODE_MEMORY), RANKCAST_OK);
+  rankcast_options c_options = make_c_options(RANKCAST_MODE_MEMORY);
+  c_options.output_path = nullptr;
+  c_options.trusted_key_prefixes = prefixes.data();
+  c_options.path_labels = labels.data();
+  CFetch fetch = run_c_fetch(c_options);
   const uint8_t* data = nullptr;
   size_t size_bytes = 0;
-  ASSERT_EQ(rankcast_get_data(fetch, &data, &size_bytes), RANKCAST_OK);
+  ASSERT_EQ(rankcast_get_data(fetch.get(), &data, &size_bytes), RANKCAST_OK);
   EXPECT_TRUE(as_string_view({data, size_bytes}) == content);
   rankcast_statistics statistics{};
-  rankcast_get_statistics(fetch, &statistics);
+  rankcast_get_statistics(fetch.get(), &statistics);
   EXPECT_GE(statistics.slices_received, content.size() / kSliceBytes);
   rankcast_path_details details{};
-  rankcast_get_path_details(fetch, 0, &details);
+  rankcast_get_path_details(fetch.get(), 0, &details);
   EXPECT_EQ(details.router, address);
   EXPECT_STREQ(details.label, "fibre");
   rankcast_name_info info{};
-  EXPECT_EQ(rankcast_get_name_info(fetch, &info), RANKCAST_INVALID_ARGUMENT);
+  EXPECT_EQ(rankcast_get_name_info(fetch.get(), &info), RANKCAST_INVALID_ARGUMENT);
 
-  ASSERT_EQ(run_fetch(RANKCAST_MODE_INSPECT), RANKCAST_OK);
-  rankcast_get_name_info(fetch, &info);
+  c_options.mode = RANKCAST_MODE_INSPECT;
+  fetch = run_c_fetch(c_options);
+  rankcast_get_name_info(fetch.get(), &info);
   EXPECT_EQ(info.size_bytes, content.size());
   EXPECT_EQ(info.publisher_key, format_hex(derive_public_key(kPrivateKey).bytes));
 
   prefixes[0] = "/other";
-  EXPECT_EQ(run_fetch(RANKCAST_MODE_INSPECT), RANKCAST_UNTRUSTED);
+  run_c_fetch(c_options, RANKCAST_UNTRUSTED);
 
   c_options.struct_size = offsetof(rankcast_options, max_memory_bytes);  // An earlier header has no prefixes.
   c_options.output_path = options.output_path.c_str();
   ASSERT_TRUE(create_text_file(options.output_path, "other", std::filesystem::perms::owner_all));
-  EXPECT_EQ(run_fetch(RANKCAST_MODE_VERIFY), RANKCAST_MISMATCH);
-  EXPECT_STREQ(rankcast_get_damaged_path(fetch, 0), "output");
-  EXPECT_EQ(rankcast_get_damaged_path(fetch, 1), nullptr);
-  rankcast_destroy_fetch(fetch);
+  c_options.mode = RANKCAST_MODE_VERIFY;
+  fetch = run_c_fetch(c_options, RANKCAST_MISMATCH);
+  EXPECT_STREQ(rankcast_get_damaged_path(fetch.get(), 0), "output");
+  EXPECT_EQ(rankcast_get_damaged_path(fetch.get(), 1), nullptr);
 }
 
 }  // namespace

@@ -43,11 +43,13 @@ class PublishLibraryTest : public testing::Test {
   }
 
   /// Returns the installed version, or the exit code.
-  [[nodiscard]] std::string fetch_version(const std::string& name) const {
+  [[nodiscard]] std::string fetch_version(const std::string& name,
+                                          client::Mode mode = client::Mode::kInstall) const {
     const client::Fetch fetch({.name = name,
                                .output_path = directory / "output",
                                .paths = {client::parse_path(options.origins[0])},
-                               .trusted_keys = {{format_public_key_pem(derive_public_key(kPrivateKey))}}});
+                               .trusted_keys = {{format_public_key_pem(derive_public_key(kPrivateKey))}},
+                               .mode = mode});
     const Status status = fetch.wait_for_outcome().status;
     return status == Status::kOk ? read_text_file(directory / "output/version").value()
                                  : fmt::format("exit {}", static_cast<int>(status));
@@ -117,6 +119,16 @@ TEST_F(PublishLibraryTest, DiscardRemovesAPreloadAndKeepsTheInstalledVersion) {
   EXPECT_TRUE(exists(displaced_path));
   EXPECT_EQ(read_text_file(directory / "output/version"), "one");
   EXPECT_EQ(fetch_version("/game/2"), "two");
+}
+
+TEST_F(PublishLibraryTest, CApiCommitReportsTheFileThatItDisplaces) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  std::ignore = write_file("output/version", "the user's");
+  EXPECT_EQ(fetch_version("/game/1", client::Mode::kStage), "the user's");
+  ASSERT_EQ(rankcast_commit_output((directory / "output").c_str()), RANKCAST_OK);
+  ASSERT_NE(rankcast_get_last_displaced_path(0), nullptr);
+  EXPECT_EQ(read_text_file(rankcast_get_last_displaced_path(0)), "the user's");
+  EXPECT_EQ(rankcast_get_last_displaced_path(1), nullptr);
 }
 
 TEST_F(PublishLibraryTest, ShipsAnUpdateUnderEmbargoAndRollsItBack) {

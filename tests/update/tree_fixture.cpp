@@ -107,7 +107,7 @@ Result<> MemoryFetch::run_fetch(const std::function<bool()>& should_stop) {
     if (should_stop && should_stop()) return make_error(ErrorCode::kOther, "stopped");
     if (finish_lookup_) std::exchange(finish_lookup_, nullptr)();
     if (std::exchange(is_verified, false)) output_->commit_content({});
-    if (!executor.run_step() && requests_.empty())
+    if (!executor.run_step() && requests_.empty() && !finish_lookup_)
       return make_error(ErrorCode::kOther, "the output is deadlocked");
     if (requests_.empty()) continue;
     std::swap(requests_.front(), requests_[random_.sample_below(std::min<size_t>(4, requests_.size()))]);
@@ -152,10 +152,11 @@ TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const s
   const PackedTree tree =
       pack_tree(source, base_versions, {.compression_level = 1, .key = key}, *file, progress).value();
   for (const BaseVersion& base : base_versions) {
-    if (!needs_rollback(source, base)) continue;
+    if (!needs_rollback(tree.index, base)) continue;
     const std::string path = "/rollback-" + to_string(base.get_manifest().content_id);
     const auto rollback_file = publisher_disk.open_file(path, OpenMode::kReadWriteOrCreate).value();
-    const std::string name = pack_rollback(source, tree.index, base, 1, *rollback_file, progress).value();
+    const std::string name =
+        pack_rollback(make_delta_version(source), tree.index, base, 1, *rollback_file, progress).value();
     const Version rollback = publish_content(publisher_disk.read_file(path).value(), ContentFormat::kFile);
     contents.records[name] = contents.records.at(rollback->name);
   }

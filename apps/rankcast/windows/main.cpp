@@ -8,6 +8,8 @@ namespace {
 
 void add_commands(CLI::App& app) {
   add_fetch_command(app);
+  add_commit_command(app);
+  add_discard_command(app);
   add_recover_command(app);
 }
 

@@ -1,0 +1,90 @@
+#include "studio_operations/version_graph.hpp"
+
+#include "tree/rollback_delta.hpp"
+
+namespace rankcast {
+namespace {
+
+std::string get_delta_name(const VersionIdentity& source, const Manifest& target) {
+  return get_rollback_name(get_reference(target), source);
+}
+
+Pack make_keyless_pack(const Manifest& content) { return {std::make_shared<const Manifest>(content)}; }
+
+}  // namespace
+
+VersionGraph::VersionGraph(std::vector<Manifest> manifests) {
+  for (Manifest& manifest : manifests) {
+    const Result<ContentReference> owner = parse_alias_owner(manifest.name);
+    if (!owner) {
+      versions_.push_back(std::move(manifest));
+    } else if (!manifest.is_alias()) {
+      if (is_rollback_name(manifest.name)) bases_by_timestamp_[manifest.timestamp].insert(*owner);
+      internal_contents_.emplace(manifest.name, manifest);
+    }
+  }
+  std::ranges::stable_sort(versions_, std::greater(), &Manifest::timestamp);
+}
+
+std::vector<const Manifest*> VersionGraph::list_targets(std::span<const NameFunction> name_functions) const {
+  std::vector<const Manifest*> targets;
+  for (const Manifest& version : versions_) {
+    const auto is_published = [&](const NameFunction& get_name) {
+      return internal_contents_.contains(get_name(version));
+    };
+    if (!version.is_embargoed() && std::ranges::any_of(name_functions, is_published))
+      targets.push_back(&version);
+  }
+  return targets;
+}
+
+std::vector<const Manifest*> VersionGraph::list_delta_targets(const VersionIdentity& source) const {
+  return list_targets(std::to_array<NameFunction>({std::bind_front(get_delta_name, source)}));
+}
+
+std::vector<const Manifest*> VersionGraph::list_route_targets(const VersionIdentity& source) const {
+  const auto get_route_name = [&](const Manifest& target) {
+    return locate_route_record(make_keyless_pack(target), source).name;
+  };
+  return list_targets(std::to_array<NameFunction>({std::bind_front(get_delta_name, source), get_route_name}));
+}
+
+std::set<ContentReference> VersionGraph::list_bases(const Manifest& version) const {
+  const auto entry = bases_by_timestamp_.find(version.timestamp);
+  return entry == bases_by_timestamp_.end() ? std::set<ContentReference>() : entry->second;
+}
+
+std::vector<Manifest> VersionGraph::list_outgoing_contents(const Manifest& version) const {
+  // A later name with the same single file has found its deltas published, and so has none of its own.
+  const auto can_share_deltas = [&](const Manifest& other) {
+    return other.timestamp > version.timestamp && list_bases(other).empty() &&
+           internal_contents_.contains(locate_bases_record(make_keyless_pack(other)).name);
+  };
+  std::vector<Manifest> contents;
+  if (std::ranges::any_of(versions_, can_share_deltas)) return contents;
+  for (const auto& [name, content] : internal_contents_) {
+    if (content.timestamp == version.timestamp && content.publisher_key == version.publisher_key &&
+        parse_alias_owner(name) != get_reference(version) && !is_successor_marker(name))
+      contents.push_back(content);
+  }
+  return contents;
+}
+
+std::vector<std::pair<const Manifest*, const Manifest*>> VersionGraph::list_broken_chains(
+    const Manifest& version) const {
+  std::vector<std::pair<const Manifest*, const Manifest*>> chains;
+  const std::set<ContentReference> bases = list_bases(version);
+  for (const Manifest& successor : versions_) {
+    const std::set<ContentReference> successor_bases = list_bases(successor);
+    if (successor.timestamp <= version.timestamp || !successor_bases.contains(get_reference(version)))
+      continue;
+    for (const Manifest& base : versions_) {
+      if (base.timestamp < version.timestamp && bases.contains(get_reference(base)) &&
+          !successor_bases.contains(get_reference(base)))
+        chains.emplace_back(&base, &successor);
+    }
+  }
+  return chains;
+}
+
+}  // namespace rankcast

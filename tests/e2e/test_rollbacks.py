@@ -1,0 +1,162 @@
+"""Updates and rollbacks between versions that no direct delta connects."""
+import os
+import shutil
+
+import pytest
+
+from harness import Content, run_rankcast, wait_until
+from harness.studio import Studio
+
+# Each version edits every piece of 6 MB, so only deltas stay below this.
+MAX_DELTA_BYTES = 1_000_000
+
+
+@pytest.fixture
+def studio(network):
+    return Studio(network)
+
+
+def publish_version(studio, version, *arguments):
+    publish = studio.network.start_publish(version, *arguments)
+    publish.wait_for_exit()
+    assert "no delta" not in publish.read_stderr()
+
+
+def derive_version(studio, base, name, *arguments):
+    """Edits the data of `base`. In a directory, it also renames the file."""
+    source_path = next(base.path.iterdir()) if base.path.is_dir() else base.path
+    data = bytearray(source_path.read_bytes())
+    data[::20_000] = os.urandom(len(data[::20_000]))
+    version = Content(name, studio.network.make_path("version"))
+    if base.path.is_dir():
+        version.path.mkdir()
+    (version.path / f"data-{name.split('/')[-1]}" if base.path.is_dir() else version.path).write_bytes(data)
+    publish_version(studio, version, "--base", base.name, *arguments)
+    return version
+
+
+def publish_history(studio, kind, count):
+    first = Content("/game/0", studio.network.make_path("version"))
+    if kind == "directory":
+        first.path.mkdir()
+    (first.path / "data" if kind == "directory" else first.path).write_bytes(os.urandom(6_000_000))
+    publish_version(studio, first, *(["--compression-level", 1] if kind == "compressed" else []))
+    versions = [first]
+    for number in range(1, count):
+        versions.append(derive_version(studio, versions[-1], f"/game/{number}"))
+    return versions
+
+
+def unpublish_version(studio, version):
+    """Returns the warnings."""
+    result = studio.change_name("unpublish", version.name)
+    studio.router = studio.network.start_router()  # The previous one can serve its cache for another 2 s.
+    return result.stderr
+
+
+def count_stored_contents(studio):
+    return len(list(studio.network.origins[0].store_directory.glob("content/*.data")))
+
+
+@pytest.mark.parametrize("kind", ["directory", "compressed", "plain"])
+@pytest.mark.parametrize("version_count", [1, 2, 4])
+def test_rollback_needs_only_deltas(studio, kind, version_count):
+    versions = publish_history(studio, kind, version_count + 1)
+    studio.install_version(versions[-1])
+    assert studio.run_fetch(versions[0].name, "--estimate")["download_bytes"] < MAX_DELTA_BYTES
+    assert studio.install_version(versions[0]) < MAX_DELTA_BYTES
+    assert studio.install_version(versions[0]) < MAX_DELTA_BYTES
+
+
+def test_staged_rollback_to_a_plain_file_commits_offline(studio):
+    first, second = publish_history(studio, "plain", 2)
+    studio.install_version(second)
+    assert studio.run_fetch(first.name, "--stage")["slices_received"] < 1000
+    studio.assert_installed(second)
+    studio.router.kill()
+    run_rankcast("commit", studio.output_path)
+    studio.assert_installed(first)
+
+
+def test_plain_file_replaces_a_file_that_no_delta_starts_from(studio):
+    first, second = publish_history(studio, "plain", 2)
+    studio.install_version(second)
+    with studio.output_path.open("ab") as output:
+        output.write(b"edit")
+    assert studio.install_version(first) > 6_000_000
+
+
+@pytest.mark.parametrize("kind", ["directory", "plain"])
+def test_console_on_a_withdrawn_build_reaches_its_sibling_by_deltas(studio, kind):
+    first, withdrawn = publish_history(studio, kind, 2)
+    studio.install_version(withdrawn)
+    unpublish_version(studio, withdrawn)
+    assert studio.install_version(derive_version(studio, first, "/game/2")) < MAX_DELTA_BYTES
+
+
+def test_similar_sibling_costs_its_chunks_and_not_two_large_deltas(studio):
+    [first] = publish_history(studio, "compressed", 1)
+    data = os.urandom(16_000_000)
+    siblings = [Content(f"/game/{number}", studio.network.make_path("version")) for number in (1, 2)]
+    for sibling, prefix in zip(siblings, (b"", b"fix")):
+        sibling.path.write_bytes(prefix + first.path.read_bytes() * 4 + data)
+        publish_version(studio, sibling, "--base", first.name)
+    studio.install_version(siblings[0])
+    assert studio.install_version(siblings[1]) < 4_000_000
+
+
+@pytest.mark.parametrize("kind", ["directory", "compressed", "plain"])
+def test_repeated_publish_bridges_a_withdrawn_version(studio, kind):
+    first, withdrawn, last = publish_history(studio, kind, 3)
+    studio.install_version(first)
+    assert f"no delta connects {first.name} and {last.name}" in unpublish_version(studio, withdrawn)
+    publish_version(studio, last, "--base", first.name)
+    assert studio.install_version(last) < MAX_DELTA_BYTES
+    assert studio.install_version(first) < MAX_DELTA_BYTES
+
+
+def test_rollback_through_a_withdrawn_version_uses_frames(studio):
+    first, withdrawn, last = publish_history(studio, "directory", 3)
+    studio.install_version(last)
+    unpublish_version(studio, withdrawn)
+    assert studio.install_version(first) > 6_000_000
+
+
+def test_copied_installation_finds_its_rollback(studio):
+    first, second = studio.publish_edited_versions(2)
+    shutil.copytree(second.path, studio.output_path)
+    assert studio.install_version(first) < MAX_DELTA_BYTES
+
+
+@pytest.mark.parametrize("kind", ["directory", "plain"])
+def test_cancelled_build_leaves_no_content_and_keeps_other_rollbacks(studio, kind):
+    first, second = publish_history(studio, kind, 2)
+    content_count = count_stored_contents(studio)
+    cancelled = derive_version(studio, second, "/game/2", "--embargo")
+    assert count_stored_contents(studio) > content_count + 1
+    assert "no delta" not in unpublish_version(studio, cancelled)
+    wait_until(lambda: count_stored_contents(studio) == content_count, "the removal of the contents")
+    studio.install_version(second)
+    assert studio.install_version(first) < MAX_DELTA_BYTES
+
+
+def test_cancelled_name_keeps_the_rollback_of_another_name_for_the_same_file(studio):
+    [first] = publish_history(studio, "plain", 1)
+    cancelled = derive_version(studio, first, "/game/wrong", "--embargo")
+    second = Content("/game/1", cancelled.path)
+    publish_version(studio, second, "--base", first.name)
+    unpublish_version(studio, cancelled)
+    studio.install_version(second)
+    assert studio.install_version(first) < MAX_DELTA_BYTES
+
+
+def test_fix_of_a_cancelled_build_with_other_paths_has_deltas_from_and_to_the_public_versions(studio):
+    first, second = publish_history(studio, "directory", 2)
+    cancelled = derive_version(studio, second, "/game/2", "--embargo")
+    fixed = derive_version(studio, cancelled, "/game/3", "--embargo")
+    unpublish_version(studio, cancelled)
+    studio.install_version(first)
+    assert studio.run_fetch(fixed.name, "--preload")["size_bytes"] < MAX_DELTA_BYTES
+    studio.change_name("release", fixed.name)
+    assert studio.install_version(fixed) < MAX_DELTA_BYTES
+    assert studio.install_version(first) < MAX_DELTA_BYTES
