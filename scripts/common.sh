@@ -63,6 +63,12 @@ configure_build() {
   CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$launcher cmake -S . -B "$1" --log-level=WARNING "${@:2}"
 }
 
+# Arguments: cross target, build_directory. scripts/cross-dependencies must have run.
+configure_cross_build() {
+  configure_build "$2" --toolchain "$PWD/cmake/toolchains/$1.cmake" -DCMAKE_UNITY_BUILD=ON \
+    "-DCMAKE_FIND_ROOT_PATH=$PWD/build-$1/root" --no-warn-unused-cli
+}
+
 # Arguments: build_directory, targets.
 build_targets() {
   cmake --build "$1" --parallel "$job_count" --target "${@:2}"

@@ -7,7 +7,7 @@
 #include <map>
 #include <regex>
 
-#include "tree/file_table.hpp"
+#include "content/name.hpp"
 
 namespace rankcast {
 namespace {
@@ -115,6 +115,16 @@ Result<> check_portable_names(const std::filesystem::path& directory, std::span<
     }
   }
   return {};
+}
+
+std::optional<std::string> find_link_beside_windows_program(const FileTable& files) {
+  const std::vector<TreeEntry>& entries = files.get_entries();
+  const auto is_windows_program = [](const TreeEntry& entry) {
+    return to_lowercase(entry.get_path()).ends_with(".exe");
+  };
+  const auto link = std::ranges::find(entries, EntryType::kLink, &TreeEntry::type);
+  if (link == entries.end() || std::ranges::none_of(entries, is_windows_program)) return std::nullopt;
+  return link->get_path();
 }
 
 }  // namespace rankcast

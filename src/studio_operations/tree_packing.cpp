@@ -4,6 +4,7 @@
 
 #include "config/key_files.hpp"
 #include "io/posix_file_system.hpp"
+#include "packer/portable_names.hpp"
 #include "packer/rollback_packer.hpp"
 #include "studio_operations/embargo_dependencies.hpp"
 #include "studio_operations/generation_rebuilder.hpp"
@@ -166,9 +167,10 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   auto [footer, index, layout] = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
   RollbackPacker rollbacks(file_system, temporary_directory, progress);
   for (const BaseVersion& base : bases) rollbacks.add_delta(make_delta_version(source), index, base);
-  PackedSource packed{summarize_tree(source.files, source.file_hash), footer.update_offset,
-                      list_alias_contents(footer, dependencies), rollbacks.take_deltas(),
-                      describe_lineage(index, pack_options.key, bases)};
+  PackedSource packed{
+      summarize_tree(source.files, source.file_hash),   footer.update_offset,
+      list_alias_contents(footer, dependencies),        rollbacks.take_deltas(),
+      describe_lineage(index, pack_options.key, bases), find_link_beside_windows_program(source.files)};
   options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
   return packed;
 }

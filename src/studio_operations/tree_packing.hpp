@@ -30,6 +30,7 @@ struct PackedSource {
   std::vector<Manifest> alias_contents;
   std::vector<PackedRollback> rollbacks;
   VersionLineage lineage;
+  std::optional<std::string> uninstallable_link_path;  ///< On Windows.
 };
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);

@@ -177,6 +177,11 @@ PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments
     const TemporaryDirectory directory;
     PublisherOptions tree_options = options;
     const PackedSource tree = pack_source(arguments, directory.get_path(), context, tree_options);
+    if (tree.uninstallable_link_path) {
+      context.handle_warning(
+          fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy",
+                      options.name, *tree.uninstallable_link_path));
+    }
     return upload_version(tree_options, tree, directory);
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.

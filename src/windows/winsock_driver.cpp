@@ -73,8 +73,8 @@ class WinsockDatagramSocket final : public DatagramSocket, public Socket {
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
     NativeAddress native = convert_address(destination);
-    ::sendto(get_handle(), as_string_view(datagram).data(), static_cast<int>(datagram.size()), 0,
-             native.get(), native.size_bytes);
+    ::sendto(get_handle(), reinterpret_cast<const char*>(datagram.data()), static_cast<int>(datagram.size()),
+             0, native.get(), native.size_bytes);
   }
 
   std::optional<ReceivedDatagram> receive_datagram(MutableByteSpan buffer) override {
@@ -98,7 +98,8 @@ class WinsockStreamSocket final : public StreamSocket, public Socket {
 
   std::optional<size_t> send_bytes(ByteSpan bytes) override {
     return transfer_bytes([&] {
-      return ::send(get_handle(), as_string_view(bytes).data(), static_cast<int>(bytes.size()), 0);
+      return ::send(get_handle(), reinterpret_cast<const char*>(bytes.data()), static_cast<int>(bytes.size()),
+                    0);
     });
   }
 

@@ -34,10 +34,11 @@ class Target:
     def run_program(self, program, *arguments, **options):
         return run_command(*self.make_command(program), *arguments, **options)
 
-    def start_fetch(self, network, content, paths, output_path):
+    def start_fetch(self, network, content, paths, output_path, *arguments):
         return network.start_process(
             *self.make_command("bin/rankcast"), "fetch", content.name, "--json",
-            *repeat_option("--via", paths), "--trust", network.keys.public_key, "--output", output_path)
+            *repeat_option("--via", paths), "--trust", network.keys.public_key, "--output", output_path,
+            *arguments)
 
     def run_fetch(self, *arguments, expected_code=0):
         fetch = self.start_fetch(*arguments)
@@ -220,6 +221,22 @@ def test_file_that_the_game_holds_open_rolls_the_update_back(target, network, ro
     holder.kill()
     target.run_fetch(network, second, [router], output_path)
     assert read_files(output_path) == versions[1]
+
+
+@restrict_targets("linux-arm64", "windows-x86_64")
+def test_staged_version_is_discarded_or_committed_and_rolled_back(target, network, router, tmp_path):
+    data = os.urandom(3_000_000)
+    versions = [{"data": data, "old": b"1"}, {"data": b"2" + data, "new": b"2"}]
+    first = publish_files(network, "/game/1", versions[0])
+    second = publish_files(network, "/game/2", versions[1], "--base", first.name)
+    output_path = tmp_path / "game"
+    target.run_fetch(network, first, [router], output_path)
+    for command, expected_files in zip(("discard", "commit"), versions):
+        target.run_fetch(network, second, [router], output_path, "--stage")
+        target.run_program("bin/rankcast", command, output_path)
+        assert read_files(output_path) == expected_files
+    assert target.run_fetch(network, first, [router], output_path)["slices_received"] < 1000
+    assert read_files(output_path) == versions[0]
 
 
 @restrict_targets("windows-x86_64")

@@ -301,6 +301,17 @@ def test_publish_refuses_paths_that_a_client_cannot_install(network, path, expec
     assert expected_message in publish.read_stdout()
 
 
+@pytest.mark.parametrize("program_name, expects_warning", [("Game.EXE", True), ("game", False)])
+def test_publish_warns_of_a_link_in_a_windows_version(network, router, program_name, expects_warning):
+    content = Content("/game/1", network.make_path("tree"))
+    content.path.mkdir()
+    (content.path / program_name).write_bytes(b"program")
+    (content.path / "start").symlink_to(program_name)
+    publish = network.start_publish(content)
+    publish.wait_for_exit()
+    assert ("start is a symbolic link" in publish.read_stderr()) == expects_warning
+
+
 def list_aliases(router, content):
     listing = run_rankcast("list", f"{content.name}/.rankcast", "--via", router.address, "--json")
     return json.loads(listing.stdout)["publications"]
