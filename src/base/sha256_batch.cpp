@@ -1,10 +1,11 @@
 #include "base/sha256_batch.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #ifdef __x86_64__
 #include <cpuid.h>
 #include <immintrin.h>
-
-#include <algorithm>
 
 #include "base/serialization.hpp"
 
@@ -109,14 +110,61 @@ Bytes make_final_blocks(ByteSpan message) {
   return blocks;
 }
 
-RANKCAST_TARGET_SHA void append_digest_pair(ByteSpan first, ByteSpan second, std::vector<Digest>& digests) {
-  const Sha256State initial_state{load_vector(kInitialAbef.data()), load_vector(kInitialCdgh.data())};
-  const StatePair states = compress_blocks({initial_state, initial_state}, first, second);
-  for (const Sha256State& state :
-       compress_blocks(states, make_final_blocks(first), make_final_blocks(second))) {
-    Digest& digest = digests.emplace_back();
-    store_reversed(digest.data(), _mm_unpackhi_epi64(state.cdgh, state.abef));
-    store_reversed(&digest[16], _mm_unpacklo_epi64(state.cdgh, state.abef));
+/// One of the two messages in progress.
+class HashLane {
+ public:
+  RANKCAST_TARGET_SHA void begin_message(ByteSpan message, Digest& digest) {
+    state = {load_vector(kInitialAbef.data()), load_vector(kInitialCdgh.data())};
+    final_blocks_ = make_final_blocks(message);
+    digest_ = &digest;
+    blocks_ = message.first(message.size() / kSha256BlockBytes * kSha256BlockBytes);
+    is_in_final_blocks_ = false;
+    consume_bytes(0);
+  }
+
+  /// The result is empty once the digest is stored.
+  [[nodiscard]] ByteSpan get_blocks() const { return blocks_; }
+
+  RANKCAST_TARGET_SHA void consume_bytes(size_t size_bytes) {
+    blocks_ = blocks_.subspan(size_bytes);
+    if (!blocks_.empty()) return;
+    if (!std::exchange(is_in_final_blocks_, true)) {
+      blocks_ = final_blocks_;
+      return;
+    }
+    store_reversed(digest_->data(), _mm_unpackhi_epi64(state.cdgh, state.abef));
+    store_reversed(&(*digest_)[16], _mm_unpacklo_epi64(state.cdgh, state.abef));
+  }
+
+  Sha256State state{};
+
+ private:
+  ByteSpan blocks_;
+  Bytes final_blocks_;
+  bool is_in_final_blocks_ = false;
+  Digest* digest_ = nullptr;
+};
+
+/// A lane takes the next message when its own ends. An idle lane repeats the blocks of the other one.
+RANKCAST_TARGET_SHA void hash_in_two_lanes(std::span<const ByteSpan> messages, std::span<Digest> digests) {
+  std::array<HashLane, 2> lanes;
+  for (size_t next_index = 0;;) {
+    for (HashLane& lane : lanes) {
+      if (!lane.get_blocks().empty() || next_index == messages.size()) continue;
+      lane.begin_message(messages[next_index], digests[next_index]);
+      ++next_index;
+    }
+    const ByteSpan first = lanes[lanes[0].get_blocks().empty() ? 1 : 0].get_blocks();
+    const ByteSpan second = lanes[1].get_blocks().empty() ? first : lanes[1].get_blocks();
+    const size_t size_bytes = std::min(first.size(), second.size());
+    if (size_bytes == 0) return;
+    const StatePair states =
+        compress_blocks({lanes[0].state, lanes[1].state}, first.first(size_bytes), second);
+    for (size_t index = 0; index < lanes.size(); ++index) {
+      if (lanes[index].get_blocks().empty()) continue;
+      lanes[index].state = states[index];
+      lanes[index].consume_bytes(size_bytes);
+    }
   }
 }
 
@@ -133,19 +181,15 @@ bool has_sha_instructions() {
 namespace rankcast {
 
 std::vector<Digest> compute_sha256_batch(std::span<const ByteSpan> messages) {
-  std::vector<Digest> digests;
-  digests.reserve(messages.size());
-  while (digests.size() < messages.size()) {
-    const std::span<const ByteSpan> remaining = messages.subspan(digests.size());
+  std::vector<Digest> digests(messages.size());
 #ifdef __x86_64__
-    static const bool kCanHashPairs = has_sha_instructions();
-    if (kCanHashPairs && remaining.size() >= 2 && remaining[0].size() == remaining[1].size()) {
-      append_digest_pair(remaining[0], remaining[1], digests);
-      continue;
-    }
-#endif
-    digests.push_back(compute_sha256(remaining[0]));
+  static const bool kHasShaInstructions = has_sha_instructions();
+  if (kHasShaInstructions && messages.size() > 1) {
+    hash_in_two_lanes(messages, digests);
+    return digests;
   }
+#endif
+  std::ranges::transform(messages, digests.begin(), compute_sha256);
   return digests;
 }
 

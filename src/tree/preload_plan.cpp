@@ -9,9 +9,8 @@ VersionIdentity identify_file_version(const Digest& file_hash) {
 }
 
 VersionIdentity identify_directory_version(ByteSpan encoded_index) {
-  VersionIdentity identity{compute_sha256(encoded_index)};
-  std::copy_n(identity.digest.begin(), kShortHashBytes, identity.hash.begin());
-  return identity;
+  const Digest digest = compute_sha256(encoded_index);
+  return {digest, shorten_digest(digest)};
 }
 
 VersionIdentity identify_version(const TreeIndex& index) {

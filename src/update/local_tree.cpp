@@ -1,9 +1,13 @@
 #include "update/local_tree.hpp"
 
+#include "base/sha256_batch.hpp"
 #include "update/file_system_probes.hpp"
 
 namespace rankcast {
 namespace {
+
+/// Two pieces hash in about the time of one.
+constexpr size_t kHashBatchBytes = 2 * kPieceBytes;
 
 std::optional<uint64_t> get_device(FileSystem& file_system, const std::filesystem::path& path) {
   const std::optional<FileStatus> status = file_system.get_status(path).value_or(std::nullopt);
@@ -76,19 +80,34 @@ std::vector<LocalRange> LocalTree::list_pieces() const {
 
 Result<> LocalTree::hash_pieces(const MatchHandler& handle_match, std::span<const LocalRange> pieces) {
   EntryReader reader = make_reader();
-  for (const LocalRange& piece : pieces) {
-    const TreeEntry& entry = index_->get_path_entry(piece.path_index);
-    const ShortHash hash =
-        reader.read_range(entry, piece.range).map(compute_short_hash).value_or(ShortHash());
-    piece_hashes_[get_piece_index(piece)] = hash;
-    if (piece.path_index >= index_->files.get_entries().size() ||
-        piece.range.offset >= entry.range.size_bytes) {
-      continue;
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kHashBatchBytes);
+  while (!pieces.empty()) {
+    std::vector<const LocalRange*> read_pieces;
+    std::vector<ByteSpan> messages;
+    for (MutableByteSpan space(buffer.get(), kHashBatchBytes);
+         !pieces.empty() && pieces.front().range.size_bytes <= space.size(); pieces = pieces.subspan(1)) {
+      const auto& [path_index, range] = pieces.front();
+      if (!reader.read_entry(index_->get_path_entry(path_index), range.offset, space.first(range.size_bytes)))
+        continue;
+      read_pieces.push_back(&pieces.front());
+      messages.emplace_back(space.first(range.size_bytes));
+      space = space.subspan(range.size_bytes);
     }
-    const PieceIndex piece_index = entry.first_piece_index + (piece.range.offset / kPieceBytes);
-    if (hash == index_->files.get_piece_hashes()[piece_index]) handle_match(piece_index);
+    const std::vector<Digest> digests = compute_sha256_batch(messages);
+    for (size_t index = 0; index < digests.size(); ++index)
+      record_piece_hash(*read_pieces[index], shorten_digest(digests[index]), handle_match);
   }
   return {};
+}
+
+void LocalTree::record_piece_hash(const LocalRange& piece, const ShortHash& hash,
+                                  const MatchHandler& handle_match) {
+  piece_hashes_[get_piece_index(piece)] = hash;
+  const TreeEntry& entry = index_->get_path_entry(piece.path_index);
+  if (piece.path_index >= index_->files.get_entries().size() || piece.range.offset >= entry.range.size_bytes)
+    return;
+  const PieceIndex piece_index = entry.first_piece_index + (piece.range.offset / kPieceBytes);
+  if (hash == index_->files.get_piece_hashes()[piece_index]) handle_match(piece_index);
 }
 
 void LocalTree::compare_files() {

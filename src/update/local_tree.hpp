@@ -72,6 +72,7 @@ class LocalTree {
   }
   Result<> inspect_entries(std::span<const LocalRange> paths);
   Result<> hash_pieces(const MatchHandler& handle_match, std::span<const LocalRange> pieces);
+  void record_piece_hash(const LocalRange& piece, const ShortHash& hash, const MatchHandler& handle_match);
   void compare_files();
 
   FileSystem* file_system_;

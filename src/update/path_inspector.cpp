@@ -12,7 +12,9 @@ Result<std::optional<FileStatus>> PathInspector::get_status(std::string_view pat
 }
 
 Result<bool> PathInspector::is_directory(std::string_view path) {
-  if (path.empty() || path == checked_directory_) return true;
+  const bool is_checked = checked_directory_.starts_with(path) && (checked_directory_.size() == path.size() ||
+                                                                   checked_directory_[path.size()] == '/');
+  if (path.empty() || is_checked) return true;
   const auto status = get_status(path);
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status || !(*status)->is_directory) return false;

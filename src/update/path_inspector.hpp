@@ -40,7 +40,7 @@ class PathInspector {
   FileSystem* file_system_;
   const LocalRoot* root_;
   CachePolicy cache_policy_;
-  std::string checked_directory_;
+  std::string checked_directory_;  ///< Its ancestors are checked too.
   std::map<std::string, Result<std::vector<std::string>>, std::less<>> listings_;
 };
 

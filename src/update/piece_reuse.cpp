@@ -41,7 +41,7 @@ Result<> PieceReuse::copy_pieces(std::span<const LocalRange> pieces) const {
     if (!context_.staged->is_missing(index)) continue;  // An equal piece has supplied it.
     bytes.resize(range.size_bytes);
     if (reader.read_piece(*context_.local->find_hash(context_.files->get_piece_hashes()[index]), 0, bytes))
-      RANKCAST_RETURN_IF_ERROR(context_.staged->store_piece(bytes, DataOrigin::kDisk));
+      RANKCAST_RETURN_IF_ERROR(context_.staged->store_pieces(std::array{ByteSpan(bytes)}, DataOrigin::kDisk));
   }
   return {};
 }

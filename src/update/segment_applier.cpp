@@ -75,8 +75,7 @@ class TargetBatch {
 
   Result<> stage_pieces() {
     while (!copies_.empty()) add_copies(std::exchange(copies_, {}));
-    for (const ByteSpan piece : std::exchange(pieces_, {}))
-      RANKCAST_RETURN_IF_ERROR(context_.staged->store_piece(piece, DataOrigin::kNetwork));
+    RANKCAST_RETURN_IF_ERROR(context_.staged->store_pieces(std::exchange(pieces_, {}), DataOrigin::kNetwork));
     bytes_.clear();
     return {};
   }

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/sha256_batch.hpp"
 #include "wire/packet_protection.hpp"
 
 namespace rankcast {
@@ -62,8 +63,15 @@ void StagedPieces::start_writeback(File& file, PieceIndex index) const {
   }
 }
 
-Result<> StagedPieces::store_piece(ByteSpan bytes, DataOrigin origin) {
-  for (const PieceIndex index : find_pieces(compute_short_hash(bytes))) {
+Result<> StagedPieces::store_pieces(std::span<const ByteSpan> pieces, DataOrigin origin) {
+  const std::vector<Digest> digests = compute_sha256_batch(pieces);
+  for (size_t index = 0; index < pieces.size(); ++index)
+    RANKCAST_RETURN_IF_ERROR(store_piece(pieces[index], shorten_digest(digests[index]), origin));
+  return {};
+}
+
+Result<> StagedPieces::store_piece(ByteSpan bytes, const ShortHash& hash, DataOrigin origin) {
+  for (const PieceIndex index : find_pieces(hash)) {
     uint32_t size_bytes = bytes.size();
     if (!states_[index].missing_bytes.compare_exchange_strong(size_bytes, 0)) continue;
     states_[index].checksum = compute_crc32c(bytes, 0);

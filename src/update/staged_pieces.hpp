@@ -11,7 +11,7 @@ namespace rankcast {
 
 enum class DataOrigin : uint8_t { kDisk, kNetwork };
 
-/// The methods that store data may run concurrently, but store_piece() not with store_range().
+/// The methods that store data may run concurrently, but store_pieces() not with store_range().
 class StagedPieces {
  public:
   StagedPieces(const FileTable& files, EntryOpener open_staged_file);
@@ -25,8 +25,8 @@ class StagedPieces {
   /// Accepts a piece that an earlier fetch has staged, if `bytes` match its hash.
   void adopt_piece(PieceIndex index, ByteSpan bytes);
 
-  /// Writes `bytes` to each missing piece that has their hash.
-  Result<> store_piece(ByteSpan bytes, DataOrigin origin);
+  /// Writes each of `pieces` to each missing piece that has its hash. Two hash in about the time of one.
+  Result<> store_pieces(std::span<const ByteSpan> pieces, DataOrigin origin);
 
   /// Writes the parts of `bytes` that belong to missing pieces. No byte of the stream may be stored twice.
   /// Fails if a piece is then complete and does not match its hash.
@@ -56,6 +56,7 @@ class StagedPieces {
   };
 
   Result<std::shared_ptr<File>> write_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes);
+  Result<> store_piece(ByteSpan bytes, const ShortHash& hash, DataOrigin origin);
   Result<> store_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes);
   void start_writeback(File& file, PieceIndex index) const;
   void count_bytes(PieceIndex index, uint64_t size_bytes, DataOrigin origin);

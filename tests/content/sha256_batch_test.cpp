@@ -22,5 +22,19 @@ TEST(Sha256BatchTest, MatchesOpensslForPairsAndSingleMessages) {
   check_size(kGenerationBytes);
 }
 
+TEST(Sha256BatchTest, MatchesOpensslForMessagesOfRandomSizes) {
+  Random random(2);
+  Bytes bytes(2000);
+  std::ranges::generate(bytes, random);
+  for (size_t message_count = 0; message_count < 100; ++message_count) {
+    std::vector<ByteSpan> messages(message_count);
+    for (ByteSpan& message : messages)
+      message = ByteSpan(bytes).subspan(random.sample_below(1000), random.sample_below(1000));
+    std::vector<Digest> expected_digests(message_count);
+    std::ranges::transform(messages, expected_digests.begin(), compute_sha256);
+    EXPECT_EQ(compute_sha256_batch(messages), expected_digests);
+  }
+}
+
 }  // namespace
 }  // namespace rankcast
