@@ -44,7 +44,7 @@ rankcast_options extend_options(const rankcast_options* options) {
 
 template <class Element>
 void assign_list(const char* const* list, const char* list_name, std::vector<Element>& elements,
-                 std::string Element::* member) {
+                 auto member) {
   const std::vector<std::string> values = convert_list(list);
   check_argument(values.size() <= elements.size(), "{} has {} elements, but may have at most {}", list_name,
                  values.size(), elements.size());
@@ -64,8 +64,7 @@ Outcome get_current_outcome(const rankcast_fetch* fetch) {
   return check_pointer(fetch, "fetch")->wait_for_outcome(0ms).value_or(Outcome());
 }
 
-const char* get_outcome_path(const rankcast_fetch* fetch, std::vector<std::string> Outcome::* list,
-                             size_t index) {
+const char* get_outcome_path(const rankcast_fetch* fetch, auto list, size_t index) {
   thread_local std::string path;
   path.clear();
   catch_errors([&] {

@@ -17,7 +17,8 @@ void DownloadPlanner::plan_from_index(RangeHandler handler) {
     return Result<>();
   };
   tasks_->run_task(DiskQueue::kScanAndCommit, open_output, [this](TimePoint /*now*/) {
-    local_->scan_entries(*tasks_, [](PieceIndex /*index*/) {}, [this](TimePoint /*now*/) { plan_deltas(); });
+    const auto ignore_match = [](PieceIndex /*index*/) {};
+    local_->scan_entries(*tasks_, ignore_match, [this](TimePoint /*now*/) { plan_deltas(); });
   });
 }
 

@@ -33,14 +33,15 @@ void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> ma
   });
 }
 
-// The marker spares all other plain files the hashing of their output.
+// The marker spares all other plain files the hashing of their output. A refusal passes through a task, which
+// supplies its time.
 void TreeOutput::begin_plain_rollback(FileSystem& file_system, const std::filesystem::path& output_path,
                                       TimePoint now, std::shared_ptr<const Manifest> manifest,
                                       FetchOutputListener& listener,
                                       const DiskTasks::Completion& handle_refusal) {
   const auto finish_search = [this, handle_refusal](bool has_delta) {
-    has_delta ? handle_index()
-              : tasks_.run_task(DiskQueue::kScanAndCommit, [] { return Result<>(); }, handle_refusal);
+    const auto do_nothing = [] { return Result<>(); };
+    has_delta ? handle_index() : tasks_.run_task(DiskQueue::kScanAndCommit, do_nothing, handle_refusal);
   };
   const auto find_delta = [this, finish_search](const std::optional<VersionIdentity>& installed) {
     installed && installed->digest != tree_->get_pack().content->content_hash
