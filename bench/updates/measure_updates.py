@@ -7,6 +7,7 @@ import argparse
 import concurrent.futures
 import random
 import shutil
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -150,7 +151,8 @@ def measure_indirect_routes(network: LocalNetwork, dataset: Path) -> None:
     network.remove_output("output")
     shutil.copytree(dataset / "2", network.directory / "output", symlinks=True)
     print("rollback of a copy of 2 to 1:", network.run_fetch("/1", "output"))
-    network.run_command("verify", "output", "/1", "--via", network.router, "--trust", "publisher.pub")
+    subprocess.run([network.program, "verify", "output", "/1", "--via", network.router, "--trust",
+                    "publisher.pub"], cwd=network.directory, check=True)
     network.publish_version(fixed, "/sibling", "--base=/1")
     network.remove_output("output")
     network.fetch_version("/2", "output", dataset / "2")

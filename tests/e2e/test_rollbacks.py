@@ -22,26 +22,30 @@ def publish_version(studio, version, *arguments):
     assert "no delta" not in publish.read_stderr()
 
 
-def derive_version(studio, base, name, *arguments):
-    """Edits the data of `base`. In a directory, it also renames the file."""
-    source_path = next(base.path.iterdir()) if base.path.is_dir() else base.path
-    data = bytearray(source_path.read_bytes())
-    data[::20_000] = os.urandom(len(data[::20_000]))
+def write_version(studio, name, data, is_directory):
+    """Each directory has its data at another path, and a changed program that identifies the product."""
     version = Content(name, studio.network.make_path("version"))
-    if base.path.is_dir():
-        version.path.mkdir()
-    (version.path / f"data-{name.split('/')[-1]}" if base.path.is_dir() else version.path).write_bytes(data)
+    if not is_directory:
+        version.path.write_bytes(data)
+        return version
+    version.path.mkdir()
+    (version.path / f"data-{name.split('/')[-1]}").write_bytes(data)
+    (version.path / "game").write_text(name)
+    (version.path / "game").chmod(0o755)
+    return version
+
+
+def derive_version(studio, base, name, *arguments):
+    data = bytearray((next(base.path.glob("data-*")) if base.path.is_dir() else base.path).read_bytes())
+    data[::20_000] = os.urandom(len(data[::20_000]))
+    version = write_version(studio, name, data, base.path.is_dir())
     publish_version(studio, version, "--base", base.name, *arguments)
     return version
 
 
 def publish_history(studio, kind, count):
-    first = Content("/game/0", studio.network.make_path("version"))
-    if kind == "directory":
-        first.path.mkdir()
-    (first.path / "data" if kind == "directory" else first.path).write_bytes(os.urandom(6_000_000))
-    publish_version(studio, first, *(["--compression-level", 1] if kind == "compressed" else []))
-    versions = [first]
+    versions = [write_version(studio, "/game/0", os.urandom(6_000_000), kind == "directory")]
+    publish_version(studio, versions[0], *(["--compression-level", 1] if kind == "compressed" else []))
     for number in range(1, count):
         versions.append(derive_version(studio, versions[-1], f"/game/{number}"))
     return versions
