@@ -32,7 +32,9 @@ class FetchDisplay {
     if (std::exchange(resumed_bytes_, progress.resumed_bytes) != progress.resumed_bytes) {
       resume_end_time_ = now + kStallDisplayDelay;
     }
-    sample_.label = now < resume_end_time_ ? "resuming" : "fetching";
+    // An update also copies local pieces while it downloads.
+    sample_.label =
+        now < resume_end_time_ && progress.verified_bytes == progress.resumed_bytes ? "resuming" : "fetching";
     if (progress.phase == client::Phase::kScanning) sample_.label = "scanning";
     if (progress.phase == client::Phase::kVerifying) sample_.label = "verifying";
     if (progress.phase == client::Phase::kCommitting) sample_.label = "committing";

@@ -132,8 +132,8 @@ def measure_release_night(network: LocalNetwork, dataset: Path) -> None:
     network.copy_output("output", "new")
     print("rollback to 1:", network.fetch_version("/1", "output", dataset / "1"))
     print("update from 1 to 2:", network.fetch_version("/2", "output", dataset / "2"))
-    network.publish_version(dataset / "1", "/direct", "--base=/2")
-    print("direct delta from 2 to 1:", network.fetch_version("/direct", "output", dataset / "1"))
+    network.publish_version(dataset / "1", "/4", "--base=/2")
+    print("direct delta from 2 to 1:", network.fetch_version("/4", "output", dataset / "1"))
     print("update from 0 to 1:", network.fetch_version("/1", "old", dataset / "1"))
 
 
@@ -153,19 +153,19 @@ def measure_indirect_routes(network: LocalNetwork, dataset: Path) -> None:
     print("rollback of a copy of 2 to 1:", network.run_fetch("/1", "output"))
     subprocess.run([network.program, "verify", "output", "/1", "--via", network.router, "--trust",
                     "publisher.pub"], cwd=network.directory, check=True)
-    network.publish_version(fixed, "/sibling", "--base=/1")
+    network.publish_version(fixed, "/2.1", "--base=/1")
     network.remove_output("output")
     network.fetch_version("/2", "output", dataset / "2")
-    print("from 2 to its sibling with the fix:", network.fetch_version("/sibling", "output", fixed))
+    print("from 2 to its sibling with the fix:", network.fetch_version("/2.1", "output", fixed))
     network.change_name("unpublish", "/2")
     print("publish a bridge:", network.publish_version(fixed, "/3", "--base=/1"))
     print("rollback over the bridge:", network.fetch_version("/1", "new", dataset / "1"))
     print("update over the bridge:", network.fetch_version("/3", "new", fixed))
     for version in "10":
-        network.publish_version(dataset / version, f"/direct-{version}", "--base=/3")
+        network.publish_version(dataset / version, f"/4.{version}", "--base=/3")
         network.copy_output("new", "output")
         print(f"direct delta from the fix to {version}:",
-              network.fetch_version(f"/direct-{version}", "output", dataset / version))
+              network.fetch_version(f"/4.{version}", "output", dataset / version))
 
 
 def measure_rollback_crowd(network: LocalNetwork, dataset: Path) -> None:

@@ -182,10 +182,12 @@ enum class Mode {
   kInspect,  ///< Fills in Outcome::info, also under embargo.
   kMemory,   ///< Fetches a single file into Outcome::data.
 
-  kStage,     ///< Like kInstall, but leaves the output unchanged until commit_output(). The program can run
-              ///< meanwhile.
-  kEstimate,  ///< Fills in Progress::download_bytes and Progress::disk_bytes for kInstall, and changes
-              ///< nothing.
+  /// Like kInstall, but leaves the output unchanged until commit_output(). The program can run meanwhile.
+  kStage,
+
+  /// Fills in Progress::download_bytes and Progress::disk_bytes for kInstall or, under embargo, for kPreload.
+  /// It changes nothing.
+  kEstimate,
 };
 
 /// Returns whether an interrupted fetch has left parts of two versions in the directory `output_path`. A

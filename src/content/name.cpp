@@ -111,6 +111,10 @@ bool is_internal_name(std::string_view name) {
   return (std::string(name) + '/').find(kAliasSeparator) != std::string::npos;
 }
 
+bool is_data_name(std::string_view internal_name) {
+  return internal_name.find_last_not_of("0123456789abcdef") == internal_name.rfind('/');
+}
+
 std::string to_string(const ContentId& content_id) { return format_hex(content_id.bytes); }
 
 std::string to_string(const ContentReference& reference) {

@@ -40,6 +40,10 @@ Result<ContentReference> parse_alias_owner(std::string_view alias_name);
 /// Returns whether `name` has the component .rankcast. Only a prefix with that component lists such a name.
 bool is_internal_name(std::string_view name);
 
+/// Returns whether the last component is hexadecimal, as that of an alias or a rollback delta is. Any other
+/// internal name is that of a waypoint record; see docs/tree-format.md.
+bool is_data_name(std::string_view internal_name);
+
 /// Returns 64 hexadecimal digits.
 std::string to_string(const ContentId& content_id);
 std::string to_string(const ContentReference& reference);

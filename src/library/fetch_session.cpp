@@ -46,8 +46,8 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
                          options.after_channel_version};
   if (options.mode == Mode::kPreload && options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAcceptAndWait;
-  if ((options.mode == Mode::kPreload || options.mode == Mode::kResolve || options.mode == Mode::kInspect) &&
-      !options.waits_for_release)
+  constexpr std::array kEmbargoModes{Mode::kPreload, Mode::kResolve, Mode::kInspect, Mode::kEstimate};
+  if (std::ranges::count(kEmbargoModes, options.mode) > 0 && !options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAccept;
   if (options.state_directory.empty() && options.output_path.empty()) return resolve;
   const std::filesystem::path directory =

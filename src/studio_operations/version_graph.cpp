@@ -19,7 +19,7 @@ VersionGraph::VersionGraph(std::vector<Manifest> manifests) {
     if (!owner) {
       versions_.push_back(std::move(manifest));
     } else if (!manifest.is_alias()) {
-      if (is_rollback_name(manifest.name)) bases_by_timestamp_[manifest.timestamp].insert(*owner);
+      if (is_data_name(manifest.name)) bases_by_timestamp_[manifest.timestamp].insert(*owner);
       internal_contents_.emplace(manifest.name, manifest);
     }
   }

@@ -8,10 +8,6 @@ std::string get_rollback_name(const ContentReference& base, const VersionIdentit
                      format_hex(ByteSpan(digest).first(kShortHashBytes)));
 }
 
-bool is_rollback_name(std::string_view internal_name) {
-  return internal_name.size() - internal_name.rfind('/') - 1 == 2 * kShortHashBytes;
-}
-
 ReleaseKey derive_rollback_key(const Pack& base, const VersionIdentity& version) {
   return {compute_hmac(compute_hmac(version.digest, as_byte_span("rankcast rollback key")),
                        base.key.value_or(ReleaseKey()).bytes)};

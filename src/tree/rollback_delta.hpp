@@ -11,7 +11,6 @@ inline constexpr size_t kMaxRouteDeltaCount = 4;
 
 /// `base` must have its content ID.
 std::string get_rollback_name(const ContentReference& base, const VersionIdentity& version);
-bool is_rollback_name(std::string_view internal_name);
 ReleaseKey derive_rollback_key(const Pack& base, const VersionIdentity& version);
 
 }  // namespace rankcast

@@ -3,7 +3,7 @@
 #include "content/layout.hpp"
 #include "update/download_planner.hpp"
 #include "update/format_dispatcher.hpp"
-#include "update/preload_store.hpp"
+#include "update/preload_reader.hpp"
 #include "update/state_directory.hpp"
 #include "update/tree_output.hpp"
 #include "update/verifying_output.hpp"
@@ -32,32 +32,37 @@ class TreeEstimator final : public TreeOutput {
                  .content_hash = tree.get_version_hash(),
                  .phase = OutputPhase::kScanning};
     planner_.emplace(tasks, tree, *file_system_, output_path_);
-    planner_->plan_from_index([=, this, &tree, &tasks](std::vector<FrameRequest> requests) {
+    const auto handle_requests = [=, this, &tree, &tasks](std::vector<FrameRequest> requests) {
       if (!tree.is_plain_file())
         requests.push_back({&tree.get_pack(), get_footer_range(tree.get_pack().content->size_bytes)});
-      requests.push_back(tree.get_index_request());
-      tasks.run_task(
-          DiskQueue::kScanAndCommit,
-          [this, requests = std::move(requests)] { return count_generations(requests); },
-          [=, this](TimePoint now) {
-            progress_.download_bytes = download_bytes_;
-            progress_.disk_bytes = planner_->count_changed_bytes();
-            completion(now);
-          });
-    });
+      if (!tree.lacks_key()) requests.push_back(tree.get_index_request());
+      const auto count_bytes = [this, requests = std::move(requests)] { return count_generations(requests); };
+      tasks.run_task(DiskQueue::kScanAndCommit, count_bytes, [=, this, &tree](TimePoint now) {
+        progress_.download_bytes = download_bytes_;
+        // Under embargo, this is what a preload checks.
+        progress_.disk_bytes =
+            tree.lacks_key() ? download_bytes_ + total_bytes_ : planner_->count_changed_bytes();
+        if (tree.lacks_key()) progress_.size_bytes = total_bytes_;
+        completion(now);
+      });
+    };
+    tree.lacks_key() ? planner_->plan_from_footer(handle_requests)
+                     : planner_->plan_from_index(handle_requests);
   }
 
   Result<> count_generations(std::span<const FrameRequest> requests) {
     std::set<GenerationKey> keys;
-    download_bytes_ = 0;
+    download_bytes_ = total_bytes_ = 0;
     for (const auto& [pack, range] : requests) {
       const Manifest& content = *pack->content;
       const ByteRange content_range = intersect_ranges(range, {0, content.size_bytes});
       const auto [begin, end] = get_generation_range(content_range);
       for (GenerationIndex index = begin; index < end && content_range.size_bytes > 0; ++index) {
         const GenerationKey key{content.content_id, index};
-        if (keys.insert(key).second && !store_->has_generation(key))
-          download_bytes_ += ContentLayout(content.size_bytes).get_generation_size(index);
+        if (!keys.insert(key).second) continue;
+        const size_t size_bytes = ContentLayout(content.size_bytes).get_generation_size(index);
+        total_bytes_ += size_bytes;
+        if (!store_->has_generation(key)) download_bytes_ += size_bytes;
       }
     }
     return {};
@@ -68,6 +73,7 @@ class TreeEstimator final : public TreeOutput {
   std::shared_ptr<PreloadStore> store_;
   std::optional<DownloadPlanner> planner_;
   uint64_t download_bytes_ = 0;
+  uint64_t total_bytes_ = 0;  ///< With the preloaded generations.
   FetchProgress progress_;
 };
 
@@ -82,7 +88,8 @@ std::unique_ptr<FileOutput> make_estimating_output(FileSystem& file_system, Exec
   FormatOutputs outputs{make_plain_file_comparer(file_system, executor, path)};
   outputs.set_updating_tree(std::make_shared<TreeEstimator>(file_system, executor, path, store), file_system,
                             path);
-  return make_format_dispatcher(executor, std::move(outputs));
+  return add_preload_reader(make_format_dispatcher(executor, std::move(outputs)), store,
+                            PreloadRole::kEstimate, executor);
 }
 
 }  // namespace rankcast

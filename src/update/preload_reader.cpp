@@ -52,7 +52,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override { return output_->get_progress(); }
 
   void remove_unused_staging() override {
-    if (is_store_obsolete_) store_->remove_files();
+    if (is_store_obsolete_ && role_ != PreloadRole::kEstimate) store_->remove_files();
     output_->remove_unused_staging();
   }
 

@@ -99,9 +99,8 @@ void RemoteTree::fetch_whole_index(const Completion& completion) {
 
 void RemoteTree::fetch_plan(const Completion& completion) {
   const auto fetch_keys = [=, this](TimePoint /*now*/) {
-    const bool has_key = pack_.key || !pack_.content->is_embargoed();
     fetch_frame(
-        pack_, has_key ? std::optional(footer_.ancestor_frames->key_frame) : std::nullopt,
+        pack_, lacks_key() ? std::nullopt : std::optional(footer_.ancestor_frames->key_frame),
         [this](ByteSpan bytes) { return parse_ancestor_keys(bytes, ancestors_); }, completion);
   };
   const Completion fetch_ancestors = [=, this](TimePoint /*now*/) {

@@ -51,6 +51,7 @@ class RemoteTree {
   [[nodiscard]] Digest get_version_hash() const {
     return index_.file_hash.value_or(pack_.content->content_hash);
   }
+  [[nodiscard]] bool lacks_key() const { return pack_.content->is_embargoed() && !pack_.key; }
   [[nodiscard]] bool is_plain_file() const { return pack_.content->format != ContentFormat::kTree; }
 
   /// Has a value after fetch_plain_index().

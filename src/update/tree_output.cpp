@@ -28,8 +28,9 @@ void TreeOutput::handle_index() {
 void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                                FetchOutputListener& listener) {
   open_tree(now, std::move(manifest), listener, [this] {
-    tree_->fetch_index([this] { return read_installed_index(); },
-                       [this](TimePoint /*now*/) { handle_index(); });
+    const DiskTasks::Completion completion = [this](TimePoint /*now*/) { handle_index(); };
+    tree_->lacks_key() ? tree_->fetch_footer(completion)
+                       : tree_->fetch_index([this] { return read_installed_index(); }, completion);
   });
 }
 

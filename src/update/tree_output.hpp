@@ -31,6 +31,7 @@ class TreeOutput : public FetchOutput {
   virtual Bytes read_installed_index() { return {}; }
 
   /// Called once for each content, when its index is known and no task is running. It ends in `completion`.
+  /// A tree without its release key has only its footer.
   virtual void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) = 0;
 
   /// Runs in the background, once the name's record is confirmed.

@@ -199,6 +199,22 @@ def test_waiting_preload_follows_its_channel_to_a_fixed_build(studio):
     assert json.loads(fetch.read_stdout())["slices_received"] == 0 and not preload_path.exists()
 
 
+def test_estimate_under_embargo_describes_the_preload_and_subtracts_an_earlier_one(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    fixed = Content("/game/fixed", shutil.copytree(second.path, studio.network.make_path("tree")))
+    (fixed.path / "fix").write_bytes(os.urandom(1000))
+    studio.network.start_publish(fixed, "--base", second.name, "--embargo").wait_for_exit()
+    assert 7_000_000 <= studio.run_fetch(second.name, "--estimate")["download_bytes"] < 8_600_000
+    assert not list(studio.output_path.parent.glob("game*"))
+    studio.install_version(first)
+    for version, max_bytes in ((second, 1_300_000), (fixed, 600_000)):
+        estimate = studio.run_fetch(version.name, "--estimate")
+        received_bytes = studio.run_fetch(version.name, "--preload")["paths"][0]["bytes_received"]
+        assert estimate["embargoed"] and estimate["disk_bytes"] > estimate["download_bytes"]
+        assert 0.9 * received_bytes - 20_000 < estimate["download_bytes"] < min(received_bytes, max_bytes)
+        assert studio.run_fetch(version.name, "--estimate")["download_bytes"] == 0
+
+
 def test_version_inherits_the_public_base_of_its_unreleased_base(studio):
     first, second, third = studio.publish_edited_versions(3, "--embargo")
     studio.network.run_unpublish(second)

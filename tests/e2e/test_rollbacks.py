@@ -126,6 +126,16 @@ def test_rollback_through_a_withdrawn_version_uses_frames(studio):
     assert studio.install_version(first) > 6_000_000
 
 
+def test_router_is_warm_without_the_waypoint_records(studio):
+    first, second = publish_history(studio, "directory", 2)
+    studio.install_version(second)
+    studio.install_version(first)
+    studio.install_version(second)
+    report = run_rankcast("rollout", second.name, "--via", studio.router.address, "--network-key",
+                          studio.network.keys.network_key)
+    assert "1 of 1 routers are warm" in report.stdout
+
+
 def test_copied_installation_finds_its_rollback(studio):
     first, second = studio.publish_edited_versions(2)
     shutil.copytree(second.path, studio.output_path)

@@ -9,8 +9,11 @@ ManifestList list_name_contents(const Catalog& catalog, const ContentReference& 
   ManifestList manifests;
   const std::string prefix = get_alias_prefix(manifest->name, manifest->content_id);
   for (const std::string* name = catalog.find_next_name(prefix, ""); name != nullptr;
-       name = catalog.find_next_name(prefix, *name))
-    std::ranges::copy(catalog.get_records(*name).list_manifests(), std::back_inserter(manifests));
+       name = catalog.find_next_name(prefix, *name)) {
+    // Few consoles read a waypoint record, so a router is warm without it.
+    if (is_data_name(*name))
+      std::ranges::copy(catalog.get_records(*name).list_manifests(), std::back_inserter(manifests));
+  }
   manifests.push_back(manifest);
   return manifests;
 }
