@@ -66,5 +66,16 @@ egress with what its uplinks and its peer can supply. Simulated, seeds 1 to 16:
 | 200 Mbit/s, 10 or 20 ms | 1, 1.5 | 114%, 99% |
 | 200 or 300 Mbit/s, 80 or 40 ms | 1.5, 2, 3.5, 3.5 | 80 to 85% |
 
-The cause of the last row was not traced, and nothing was changed for it. A content of 500 MB hides it: the windows of 80 readers then
+A content of 500 MB hides it: the windows of 80 readers then
 overlap, and merging gives them three times the uplinks' rate.
+
+We suspected start-up or the request window for the last row, but a trace showed full uplinks. The outage leaves each console with several generations
+of which one path has delivered its part. A console with two faces to one router marked every Interest `verified_only`, so the edge fetched
+whole generations for those remainders. That rule was older than the rank ledger, which adds up the counts of all faces of one node ID. We deleted it.
+
+| `--separate-objects`, seeds 4 and 6 | Seconds to 90% | Mean share from 2 to 8 s |
+|---|---|---|
+| With the rule | Over 8, 1.5 | 77%, 73% |
+| Without it | 1, 1 | 103%, 103% |
+
+The share counts repairs on the access links, so it can exceed 100%. A later reader of such a generation makes the edge fetch the rest.

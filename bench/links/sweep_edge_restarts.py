@@ -34,10 +34,14 @@ class Case:
     uplink: Link
     peer_link: Link | None
     parent_count: int
+    has_separate_objects: bool
 
     def get_crash_time_s(self) -> int:
         """The first console is then as close to the end as the observation allows."""
-        return int(self.size_bytes * 8e-6 / (FIBRE_MBPS + HOTSPOT_MBPS)) - OBSERVATION_S
+        return int(self.get_object_bytes() * 8e-6 / (FIBRE_MBPS + HOTSPOT_MBPS)) - OBSERVATION_S
+
+    def get_object_bytes(self) -> int:
+        return self.size_bytes // CONSOLE_COUNT if self.has_separate_objects else self.size_bytes
 
     def get_supply_mbps(self) -> float:
         links = [self.uplink] * self.parent_count + ([self.peer_link] if self.peer_link else [])
@@ -60,7 +64,7 @@ class Case:
                             router | {"name": "edge", "egress_link_class": "egress"}],
             "links": [{"downstream": "parent", "upstream": "origin", "link_class": "backbone", "degree": 4},
                       {"downstream": "edge", "upstream": "parent", "link_class": "uplink", "degree": 2}],
-            "content": [{"name": "patch", "size_bytes": self.size_bytes}],
+            "content": [{"name": "patch", "size_bytes": self.get_object_bytes(), "warm_groups": []}],
             "client_groups": [{
                 "name": "console", "count": CONSOLE_COUNT, "content": "patch",
                 "arrival": {"end_s": self.get_crash_time_s() - 3},
@@ -77,16 +81,21 @@ class Case:
             tables["links"] += [
                 {"downstream": "peer", "upstream": "parent", "link_class": "uplink", "degree": 2},
                 {"downstream": "edge", "upstream": "peer", "link_class": "peering"}]
-            tables["content"][0]["warm_groups"] = ["peer"]
+            tables["content"][0]["warm_groups"] += ["peer"]
+        if self.has_separate_objects:
+            tables["content"][0]["count"] = CONSOLE_COUNT
+            tables["content"][0]["warm_groups"] += ["parent", "edge"]
+            tables["client_groups"][0] |= {"object_selection": "round_robin", "arrival": {"end_s": 2}}
         return format_document(tables)
 
 
-def generate_case(seed: int, size_bytes: int) -> Case:
+def generate_case(seed: int, size_bytes: int, has_separate_objects: bool) -> Case:
     random = Random(seed)
     uplink = make_link(random.choice([100, 300, 1000, 2500]), random.choice([10, 20, 40, 80]),
                        random.choice([0, 0.002, 0.01]))
     peer_link = make_link(random.choice([500, 1000, 4000]), random.choice([2, 5, 20]), 0)
-    return Case(seed, size_bytes, uplink, peer_link if seed % 2 else None, 1 + seed // 2 % 2)
+    return Case(seed, size_bytes, uplink, peer_link if seed % 2 else None, 1 + seed // 2 % 2,
+                has_separate_objects)
 
 
 def describe_run(case: Case, report: Report) -> Row:
@@ -107,9 +116,12 @@ def describe_run(case: Case, report: Report) -> Row:
 def main() -> None:
     parser = make_argument_parser(__doc__, seed_count=24)
     parser.add_argument("--size-bytes", type=float, default=6e9)
+    parser.add_argument("--separate-objects", action="store_true",
+                        help="give each console its own object, so that all can start at once")
     parser.add_argument("--print", action="store_true", help="only print the scenario of the first seed")
     arguments = parser.parse_args()
-    cases = [generate_case(arguments.first_seed + index, int(arguments.size_bytes))
+    cases = [generate_case(arguments.first_seed + index, int(arguments.size_bytes),
+                           arguments.separate_objects)
              for index in range(arguments.seed_count)]
     if arguments.print:
         print(cases[0].format_scenario())

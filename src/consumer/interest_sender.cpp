@@ -209,14 +209,8 @@ void InterestSender::retry_blocked_fetches() {
 // A partial subspace is wasted if it reaches one decoder twice. The counts of the routers on its way prevent
 // that, unless it returns to one of them over a detour.
 bool InterestSender::needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop) {
-  const auto shares_neighbor = [&](FaceId face_id) {
-    const NextHop* other = tables_->hops.find_hop(face_id);
-    return other != nullptr && other != &hop && other->node_id == hop.node_id;
-  };
   return !tables_->hops.is_next_hop(*fetch.content, hop.face_id) || fetch.failure_count > 0 ||
-         fetch.non_innovative_count > kMaxChanceDependencies ||
-         hop.quarantine.requires_verified_source(now) ||
-         std::ranges::any_of(tables_->hops.get_route(*fetch.content).next_hops, shares_neighbor);
+         fetch.non_innovative_count > kMaxChanceDependencies || hop.quarantine.requires_verified_source(now);
 }
 
 }  // namespace rankcast

@@ -71,6 +71,17 @@ TEST_F(AnswerPolicyTest, TwoPathsToOneRouterHaveNoRankWaste) {
   EXPECT_LE(get_rank_waste(client), 0.005);
 }
 
+TEST_F(AnswerPolicyTest, TwoPathsToASaturatedRouterMakeItFetchOnlyTheirShare) {
+  const testbed::HostId origin = add_origin(200);
+  const TestRouter& saturated = add_router({{origin, make_symmetric_link(15, 10ms)}});
+  const testbed::LinkParameters slow_link = make_symmetric_link(10, 20ms, 0.03);
+  const TestClient& client = add_client(
+      {{saturated.host, slow_link}, {saturated.host, slow_link}, {add_router({{origin}}).host, kAccessLink}});
+  complete_fetches();
+  EXPECT_GE(count_copies({client.links[0], client.links[1]}), 0.85 * count_copies(saturated.links));
+  EXPECT_LE(get_rank_waste(client), 0.005);
+}
+
 TEST_F(AnswerPolicyTest, HundredClientsPullOneCopy) {
   const TestRouter& router = add_router({{add_origin(12)}}, {.worker_count = 4});
   for (int index = 0; index < 100; ++index)
