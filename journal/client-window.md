@@ -57,3 +57,17 @@ The first test of this window reached only 530 of 1,000 Mbit/s. We suspected the
 it fetched from an origin, which gives one client a quarter of its 256 MiB cache. In the cold 10 Gbit/s case, whose goal is 1.2, allowing 921 open
 requests raised the stretch from 1.26 to 2.23. The router's PIT admitted only 512 waiting Interests per face, and probably rejected the rest. That path has
 about 710 generations in flight. With both limits at 1,024, its stretch is 1.06 (simulated, one seed).
+
+## The first round trips of a tree
+
+A tree needs its footer, its index and its layout before it knows its frames. On a long, lossy path those fetches take several round trips, in
+which the path is nearly idle. A first installation needs the start of the content in any case, and now requests it behind the footer.
+
+| Generations requested early | Time against a plain file on 12 `long-rtt` links, simulated: median / p90 / maximum |
+|---|---|
+| None | 1.015 / 1.051 / 1.057 |
+| **4** | 0.999 / 1.011 / 1.046 |
+| 16 | 1.001 / 1.013 / 1.046 |
+
+The maximum is a link of 0.6 Mbit/s and 800 ms, on which the plain file alone varies by 8% with the seed of the loss. Over 8 seeds its tree takes 1.027 times as long.
+An update requests nothing early, because it may need less than one generation.

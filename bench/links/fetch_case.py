@@ -18,7 +18,7 @@ schema_version = 1
 name = "link-sweep"
 seed = {seed}
 run = {{ cores = 4, timeout_s = 1500 }}
-content = [{{ name = "patch", size_bytes = {size_bytes}, seed = {seed} }}]
+content = [{{ name = "patch", size_bytes = {size_bytes}, seed = {seed}, format = "{content_format}" }}]
 node_groups = {node_groups}
 links = {links}
 link_classes = {link_classes}
@@ -64,6 +64,7 @@ class FetchCase:
     access_links: list[Link]
     backbone: Link = field(default_factory=BACKBONE.copy)
     has_core_router: bool = False
+    content_format: str = "file"
 
     def format_scenario(self, output: str) -> str:
         names = [f"path{index}" for index in range(len(self.access_links))]
@@ -76,6 +77,7 @@ class FetchCase:
         return SCENARIO_TEMPLATE.format(
             seed=self.seed,
             size_bytes=self.size_bytes,
+            content_format=self.content_format,
             output=output,
             node_groups=format_toml([{"name": "origin", "role": "origin", "count": 2}, *routers]),
             links=format_toml(links),

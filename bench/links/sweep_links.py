@@ -5,7 +5,7 @@ import itertools
 import math
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
 from fetch_case import BACKBONE, FetchCase, FetchResult, Link, Testbed
@@ -29,6 +29,12 @@ def format_percentiles(values: Iterable[float], digit_count: int) -> str:
 def compute_size_bytes(link: Link, duration_s: float) -> int:
     """Returns what the link carries in duration_s, at most 2 GB."""
     return int(min(2e9, link.get("policer_mbps", link["downlink_mbps"]) * 125e3 * duration_s))
+
+
+def make_class_case(seed: int, class_name: str) -> FetchCase:
+    """One link of the class, with content for 30 s plus 60 round trips."""
+    link = LinkSampler(f"{class_name} {seed}").sample_link(class_name)
+    return FetchCase(seed, compute_size_bytes(link, 30 + 0.06 * link["rtt_ms"]), [link])
 
 
 def make_loss_case(seed: int, size_bytes: int, hop_count: int, loss: Link) -> FetchCase:
@@ -83,12 +89,8 @@ class Sweep:
                 "worst seed": str(self.seeds[ratios.index(max(ratios))])}
 
     def sweep_classes(self) -> Iterator[Row]:
-        """One link of each class, with content for 30 s plus 60 round trips."""
         for name in self.class_names:
-            links = {seed: LinkSampler(f"{name} {seed}").sample_link(name) for seed in self.seeds}
-            results = self.run_fetches(
-                FetchCase(seed, compute_size_bytes(link, 30 + 0.06 * link["rtt_ms"]), [link])
-                for seed, link in links.items())
+            results = self.run_fetches(make_class_case(seed, name) for seed in self.seeds)
             yield {
                 "link class": name,
                 **self.summarize_ratios("stretch", [result.stretch for result in results]),
@@ -96,6 +98,17 @@ class Sweep:
                 "max received per byte": f"{max(result.receive_amplification for result in results):.3f}",
                 "max sent per byte": f"{max(result.uplink_ratio for result in results):.4f}",
             }
+
+    def sweep_trees(self) -> Iterator[Row]:
+        """As sweep_classes, with a tree against a plain file of the same bytes."""
+        for name in self.class_names:
+            cases = [make_class_case(seed, name) for seed in self.seeds]
+            results = self.run_fetches(replace(case, content_format=content_format)
+                                       for case in cases for content_format in ("file", "tree"))
+            ratios = [tree.completion_time_s / file.completion_time_s
+                      for file, tree in zip(results[::2], results[1::2])]
+            yield {"link class": name, **self.summarize_ratios("time of tree / time of file", ratios),
+                   "runs above 1.03": f"{sum(ratio > 1.03 for ratio in ratios)} of {len(ratios)}"}
 
     def sweep_paths(self) -> Iterator[Row]:
         """A link of each class together with a link of a random class, against the faster one alone."""
@@ -169,9 +182,9 @@ class Sweep:
                 }
 
 
-SWEEPS = {"classes": Sweep.sweep_classes, "paths": Sweep.sweep_paths, "loss": Sweep.sweep_loss,
-          "long-paths": Sweep.sweep_long_paths, "random-paths": Sweep.sweep_random_paths,
-          "reference": Sweep.sweep_reference}
+SWEEPS = {"classes": Sweep.sweep_classes, "trees": Sweep.sweep_trees, "paths": Sweep.sweep_paths,
+          "loss": Sweep.sweep_loss, "long-paths": Sweep.sweep_long_paths,
+          "random-paths": Sweep.sweep_random_paths, "reference": Sweep.sweep_reference}
 
 
 def main() -> None:

@@ -55,6 +55,14 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
   start_frames(kMaxInitialSlotCount);
 }
 
+void FrameFetcher::prefetch_range(const Pack& pack, ByteRange range) {
+  const auto [begin, end] = get_generation_range(range);
+  for (GenerationIndex index = begin; index < end; ++index) {
+    if (slots_.try_emplace({pack.content->content_id, index}, Slot{.user_count = 1}).second)
+      listener_->request_content_range(pack.content, index, index + 1);
+  }
+}
+
 void FrameFetcher::request_read_position() {
   read_position_ = std::make_shared<std::optional<GenerationKey>>();
   std::map<ContentId, uint64_t> content_bytes;

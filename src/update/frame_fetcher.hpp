@@ -29,6 +29,9 @@ class FrameFetcher {
   /// around.
   void fetch_frames(std::vector<FrameRequest> requests, FrameHandler handle_frame,
                     DiskTasks::Completion completion);
+
+  /// Requests the generations of `range` outside of any batch, and keeps them for the later batches.
+  void prefetch_range(const Pack& pack, ByteRange range);
   void handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation);
 
   /// Returns whether a frame of the optional pack was unavailable. The handler is not called for such frames.

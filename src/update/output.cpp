@@ -12,6 +12,16 @@ namespace {
 /// Holds the reason if the output path cannot be a regular file.
 using FileStaging = Result<std::shared_ptr<StagingArea>>;
 
+/// The state directory holds the preloads, and the staged files of an output that does not exist yet.
+bool is_first_installation(FileSystem& file_system, const std::filesystem::path& output_path,
+                           const FileStaging& staging) {
+  const auto is_missing = [&](const std::filesystem::path& path) {
+    return !file_system.get_status(path).value_or(FileStatus{});
+  };
+  return is_missing(output_path) && is_missing(StateDirectory::find_path(file_system, output_path)) &&
+         (!staging || (*staging)->get_initial_size() == 0);
+}
+
 class TreeInstaller final : public TreeOutput {
  public:
   TreeInstaller(FileSystem& file_system, Executor& executor, const std::filesystem::path& output_path,
@@ -20,6 +30,7 @@ class TreeInstaller final : public TreeOutput {
         file_system_(&file_system),
         output_path_(output_path),
         options_(options),
+        is_first_installation_(is_first_installation(file_system, output_path, staging)),
         file_(staging.map(
             [&](const auto& area) { return make_file_installation(file_system, area, output_path); })),
         directory_(make_directory_installation(file_system, output_path, options.requested_name)) {}
@@ -43,6 +54,8 @@ class TreeInstaller final : public TreeOutput {
     return StateDirectory::read_installed_index(*file_system_, output_path_);
   }
 
+  [[nodiscard]] bool needs_whole_tree() const override { return is_first_installation_; }
+
   void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) override {
     const std::optional<Digest>& file_hash = tree.get_index().file_hash;
     content_hash_ = tree.get_version_hash();
@@ -65,6 +78,7 @@ class TreeInstaller final : public TreeOutput {
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   OutputOptions options_;
+  bool is_first_installation_;
   Result<std::unique_ptr<Installation>> file_;
   std::unique_ptr<Installation> directory_;
   std::optional<TreeUpdate> update_;

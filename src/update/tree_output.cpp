@@ -3,6 +3,13 @@
 #include "update/installed_version.hpp"
 
 namespace rankcast {
+namespace {
+
+/// Keeps the paths busy during the round trips for the footer, the index and the layout. On a slow link, more
+/// would delay the checks that need the index (journal/client-window.md).
+constexpr uint64_t kPrefetchBytes = 4 * kGenerationBytes;
+
+}  // namespace
 
 TreeOutput::TreeOutput(Executor& executor, std::optional<ReleaseKey> key)
     : key_(key), tasks_(executor, std::bind_front(&TreeOutput::handle_task_result, this)) {}
@@ -31,6 +38,9 @@ void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> ma
     const DiskTasks::Completion completion = [this](TimePoint /*now*/) { handle_index(); };
     tree_->lacks_key() ? tree_->fetch_footer(completion)
                        : tree_->fetch_index([this] { return read_installed_index(); }, completion);
+    const Pack& pack = tree_->get_pack();
+    if (needs_whole_tree() && !tree_->lacks_key())
+      fetcher_->prefetch_range(pack, {0, std::min(pack.content->size_bytes, kPrefetchBytes)});
   });
 }
 

@@ -30,6 +30,9 @@ class TreeOutput : public FetchOutput {
   /// Runs in the background. See RemoteTree::fetch_index().
   virtual Bytes read_installed_index() { return {}; }
 
+  /// Returns whether no part of any version is local, so that the start of the content is certainly needed.
+  [[nodiscard]] virtual bool needs_whole_tree() const { return false; }
+
   /// Called once for each content, when its index is known and no task is running. It ends in `completion`.
   /// A tree without its release key has only its footer.
   virtual void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) = 0;

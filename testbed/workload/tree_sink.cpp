@@ -24,6 +24,8 @@ class TreeSink final : public TreeOutput {
   }
 
  private:
+  [[nodiscard]] bool needs_whole_tree() const override { return true; }
+
   void read_tree(RemoteTree& tree, DiskTasks& /*tasks*/, DiskTasks::Completion completion) override {
     compared_bytes_ = 0;
     if (!has_object_files(tree.get_index().files, *object_)) record_->has_corrupt_output = true;

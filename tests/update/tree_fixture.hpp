@@ -62,6 +62,8 @@ class MemoryFetch final : public FetchOutputListener {
   /// Runs until the output has a result. Fails earlier if `should_stop` returns true.
   Result<> run_fetch(const std::function<bool()>& should_stop = {});
 
+  [[nodiscard]] size_t get_open_request_count() const { return requests_.size(); }
+
   void request_range(GenerationIndex begin, GenerationIndex end) override {
     request_content_range(manifest_, begin, end);
   }

@@ -53,6 +53,23 @@ void mutate_snapshot(Snapshot& snapshot, Random& random) {
   snapshot = make_directory_snapshot(std::move(snapshot));
 }
 
+TEST_F(TreeUpdateTest, OnlyAFirstInstallationRequestsDataTogetherWithTheFooter) {
+  const Snapshot snapshot =
+      make_directory_snapshot({{"pak", {EntryType::kFile, make_random_text(6 * kMegabyte, 1)}}});
+  const Version version = publish_tree(snapshot);
+  const auto count_initial_requests = [&] {
+    MemoryFetch fetch(contents);
+    const auto output = open_output(disk, fetch.executor, kOutputPath, {}).value();
+    fetch.begin_content(*output, version);
+    while (fetch.executor.run_step()) continue;
+    output->remove_unused_staging();
+    return fetch.get_open_request_count();
+  };
+  EXPECT_EQ(count_initial_requests(), 5);
+  EXPECT_EQ(expect_installation(version, snapshot), version->size_bytes);
+  EXPECT_EQ(count_initial_requests(), 1);
+}
+
 TEST_F(TreeUpdateTest, AnyVersionOfARandomHistoryUpdatesToAnyOther) {
   channel_name = "/game/stable";  // Distant versions can have no path in common.
   Random random(1);
