@@ -22,5 +22,58 @@ without an uplink keeps its share. Together they give 1.30 copies and a p99 stre
 Most misses have a crash. A restarted router had a new random ID, so two shares moved, and we expected a stable ID to remove those misses.
 It did not. We kept it because the other members then fetch nothing again after a short restart, and a disk tier keeps its share.
 
-In each seed above 1.35, the surviving caches hold only 0.9 to 1.5 copies. The survivors probably evict their own shares for that of the failed member.
-Treating an inherited share as a replica for a while was not tried.
+We then guessed that the survivors evict their own shares for that of the failed member. That is a small part.
+
+## Three causes, from traces
+
+We logged each Interest on an uplink, and each cache's owned, pinned and waiting generations per second. All figures are simulated.
+
+**Detours around short queues.** Without any fault, 1.14 to 1.21 copies entered. The hash fills the uplinks unevenly, and an owner with
+three generations in its queue sent a reservation to a peer. The peer then fetched the generation too.
+
+| Margin for a detour through a peer | Copies in seeds 1, 7 and 19 |
+|---|---|
+| 50 ms | 1.14, 1.18, 1.21 |
+| 1 s for a move | 1.11, 1.13, 1.15 |
+| The same, and 500 ms for a new request | 1.07, 1.08, 1.09 |
+| No detours for speed | 1.06, 1.06, 1.07 |
+
+The product uses 500 ms for both. With 1 s for a move, the mean excess of 12 bad seeds was only 0.01 lower.
+
+**Leaks in the pacer.** One router fell from 65 owned generations to 13 within a second. Consoles that fail over send their whole window at once
+and as urgent, on a face that had no paced answer yet. Each of those three facts bypassed the pacer. Cache hits bypassed it too, and pinned 10 replicas per console.
+
+| Each row adds to the previous ones | Copies in seeds 52, 56, 60 and 78 |
+|---|---|
+| The margins above | 2.77, 2.44, 2.35, 2.37 |
+| A token bucket, also for urgent Interests and new faces | 2.60, 1.44, 1.57, 1.80 |
+| Eight times as many admitted misses (not kept) | 2.52, 1.44, 1.57, 1.80 |
+| 0.3 times the backlog per miss and the idle rate | 1.91, 1.39, 1.59, 1.84 |
+| Hits are paced too | 1.80, 1.35, 1.62, 1.81 |
+
+Equal variants differ by up to 0.1 in one seed. In eight other groups, with gigabit consoles, uplinks of up to 300 ms or slow peer links, the
+final design changes the slowest fetch by -2% to +1.5%.
+
+**A crash cost two shares.** The survivors fetched the share, and the restarted member fetched it again while they evicted it. With five
+members or fewer, that alone exceeds the goal. The member with the second highest hash now keeps a generation in its spare memory, and an owner asks it first.
+
+| Design | Excess in seeds 2, 31, 49, 52, 56, 60 and 78 | Of 40 other seeds with a crash, above 1.2 |
+|---|---|---|
+| No successor | 1.32, 1.49, 1.57, 1.55, 1.18, 1.38, 1.47 | 7 |
+| **Successors keep copies, and owners ask them** | 1.26, 1.39, 1.49, 1.49, 1.13, 1.26, 1.46 | 3 |
+| Successors keep only what they once owned | 1.22, 1.37, 1.43, 1.47, 1.15, 1.30, 1.41 | |
+| Owners ask only an adjacent successor | 1.27, 1.40, 1.51, 1.53, 1.19, 1.30, 1.41 | |
+
+The peer links carry up to 11% more. A miss at the successor is no extra copy, because it then fetches in the owner's place. So there is no
+cache-only query and no warm-up timer. Two details came from failures:
+
+- An owner that always asks its successor never uses its own uplink for its own consoles. It stops when the successor is 500 ms slower.
+- At the level of the other members, the owner's Interest and the successor's crossed and rejected each other: 1.33 copies instead of 1.15 or less.
+
+Bypassing a slow owner per generation instead of per hop, and in the order of the levels, changed nothing beyond the noise.
+
+## What remains
+
+On seeds 1001 to 1100, the excess is above 1.2 in 6 rings and at most 1.51, and one p99 stretch is above 1.25. In each of them, the caches that
+survive a crash hold at most 1.16 copies, of which about 0.2 are the windows of the consoles. Scattered readers then miss at the rate of the
+uplinks for as long as the member is down. Neither the pacer nor the successors can add memory, so we stopped.

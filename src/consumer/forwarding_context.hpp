@@ -22,10 +22,11 @@ inline WaitLevel get_wait_level(const Interest& interest) {
   return {interest.distance, interest.detour_budget};
 }
 
-/// The path to the router that fetches and caches a generation for a peer group.
-struct OwnerPath {
+/// The path to a router that caches a generation for a peer group.
+struct HolderPath {
   FaceId face_id{};
   uint8_t hop_count = 0;
+  bool starts_at_owner = false;  ///< This router owns the generation, and the path leads to its successor.
 };
 
 class ForwardingContext {
@@ -35,8 +36,12 @@ class ForwardingContext {
   /// Returns the faces to routers that may be asked although they are not next hops.
   [[nodiscard]] virtual std::span<const FaceId> get_detour_faces() const = 0;
 
-  /// Returns nullopt if this router owns the generation.
-  [[nodiscard]] virtual std::optional<OwnerPath> find_owner(const GenerationKey& key) const = 0;
+  /// Returns the path to the generation's owner. At the owner and beyond it, returns the path to the
+  /// successor, and nullopt at the end of that path.
+  [[nodiscard]] virtual std::optional<HolderPath> find_holder(const GenerationKey& key) const = 0;
+
+  /// Returns whether the face leads to a member of this router's peer group.
+  [[nodiscard]] virtual bool is_peer(FaceId face_id) const = 0;
 
   /// Returns the level below which an Interest on the face must be, or nullopt if that neighbor itself waits
   /// for the generation.

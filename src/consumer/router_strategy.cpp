@@ -21,6 +21,15 @@ constexpr Duration kMaxOwnerWait = 4s;
 // Smaller differences between two estimates are noise.
 constexpr Duration kEstimateMargin = 50ms;
 
+// The hash fills the uplinks of a group unevenly for this long. A detour around such a queue often makes two
+// members fetch the generation (journal/peer-group-stability.md).
+constexpr Duration kPeerQueueMargin = 500ms;
+
+// The latency of small contents and hash pages matters more than their copies.
+bool is_shared_by_peers(const GenerationFetch& fetch) {
+  return !fetch.content->is_small() && !fetch.content->layout.is_hash_page(fetch.key.index);
+}
+
 // Returns when `hops` would together have delivered `generation_count` more generations.
 Duration estimate_delivery_time(HopSpan hops, size_t generation_count) {
   Duration start_time = Duration::max();
@@ -41,7 +50,7 @@ Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {
 
 // A wait at the owner means that the generation has not entered the group yet. Bypassing the owner would add
 // a copy to the group's uplinks, and the owner can itself take a detour.
-bool is_owner_usable(const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops, Duration direct_time) {
+bool is_holder_usable(const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops, Duration direct_time) {
   constexpr size_t kSliceCount = kGenerationSize * kStripeCount;
   const Duration max_time = kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
   const Duration max_wait = std::min(kMaxOwnerWait, estimate_delivery_time(next_hops, kOwnerWaitGenerations));
@@ -62,16 +71,22 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
   const Duration direct_time = estimate_delivery_time(
       hops, fetch.content->pending.size() + (fetch.stage == GenerationFetch::Stage::kPending ? 0 : 1));
   // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.
-  if (const std::optional<OwnerPath> owner = find_owner(fetch); owner && fetch.move_count == 0) {
-    HopList owner_hops = list_detours(now, fetch, [&](NextHop* hop) {
-      return hop->face_id == owner->face_id && !hop->is_quarantined(now) &&
-             is_owner_usable(fetch, hop, hops, direct_time);
+  if (const std::optional<HolderPath> holder = find_holder(fetch); holder && fetch.move_count == 0) {
+    HopList holder_hops = list_detours(now, fetch, [&](NextHop* hop) {
+      if (hop->face_id != holder->face_id || hop->is_quarantined(now)) return false;
+      // An owner that always waited for its successor would leave its own uplinks idle.
+      if (holder->starts_at_owner && !fetch.has_outstanding_demand())
+        return estimate_detour_time(fetch, hop) < direct_time + kPeerQueueMargin;
+      return is_holder_usable(fetch, hop, hops, direct_time);
     });
-    if (!owner_hops.empty()) return owner_hops;
+    if (!holder_hops.empty()) return holder_hops;
   }
   const auto is_faster = [&](NextHop* hop) {
+    const bool may_add_copy =
+        is_shared_by_peers(fetch) && !fetch.is_held_by(*hop) && context_->is_peer(hop->face_id);
+    const Duration margin = may_add_copy ? kPeerQueueMargin : kEstimateMargin;
     return hop->quarantine.allows_detour(now, fetch.failure_count) && now >= hop->detour_backoff.end_time &&
-           (kMinDetourSpeedup * estimate_detour_time(fetch, hop)) + kEstimateMargin < direct_time;
+           (kMinDetourSpeedup * estimate_detour_time(fetch, hop)) + margin < direct_time;
   };
   std::ranges::copy(list_detours(now, fetch, is_faster), std::back_inserter(hops));
   return hops;
@@ -115,10 +130,8 @@ HopList RouterStrategy::list_detours(TimePoint now, const GenerationFetch& fetch
   return detours;
 }
 
-std::optional<OwnerPath> RouterStrategy::find_owner(const GenerationFetch& fetch) const {
-  // Their latency matters more than their copies.
-  if (fetch.content->is_small() || fetch.content->layout.is_hash_page(fetch.key.index)) return std::nullopt;
-  return context_->find_owner(fetch.key);
+std::optional<HolderPath> RouterStrategy::find_holder(const GenerationFetch& fetch) const {
+  return is_shared_by_peers(fetch) ? context_->find_holder(fetch.key) : std::nullopt;
 }
 
 std::optional<WaitLevel> RouterStrategy::find_wait_level(const GenerationFetch& fetch, FaceId face_id) {
@@ -126,9 +139,11 @@ std::optional<WaitLevel> RouterStrategy::find_wait_level(const GenerationFetch& 
   const std::optional<WaitLevel> limit = context_->find_level_limit(fetch.key, face_id);
   if (!limit) return std::nullopt;
   if (!hops_->is_next_hop(*fetch.content, face_id)) {
-    // Each router on the way to the owner sends a lower level than it receives, so their Interests merge.
-    const std::optional<OwnerPath> owner = find_owner(fetch);
-    level.detour_budget = kDetourBudget + (owner && owner->face_id == face_id ? owner->hop_count : 0);
+    // Each router on the way to the owner sends a lower level than it receives, so their Interests merge. The
+    // owner's own Interest is lower than all of them, so it rejects none that crosses it.
+    const std::optional<HolderPath> holder = find_holder(fetch);
+    const bool leads_to_holder = holder && !holder->starts_at_owner && holder->face_id == face_id;
+    level.detour_budget = kDetourBudget + (leads_to_holder ? holder->hop_count : 0);
   }
   if (level < *limit) return level;
   if (limit->detour_budget <= 1) return std::nullopt;

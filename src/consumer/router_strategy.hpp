@@ -1,4 +1,4 @@
-// The strategy of a router. A generation comes from its owner in a peer group, from one next hop, or from a
+// The strategy of a router. A generation comes from a holder in the peer group, from one next hop, or from a
 // detour that measures clearly faster (docs/forwarding.md).
 #pragma once
 
@@ -31,7 +31,7 @@ class RouterStrategy final : public ForwardingStrategy {
  private:
   HopList list_detours(TimePoint now, const GenerationFetch& fetch,
                        const std::function<bool(NextHop*)>& is_useful);
-  [[nodiscard]] std::optional<OwnerPath> find_owner(const GenerationFetch& fetch) const;
+  [[nodiscard]] std::optional<HolderPath> find_holder(const GenerationFetch& fetch) const;
 
   NextHopTable* hops_;
   const ForwardingContext* context_;

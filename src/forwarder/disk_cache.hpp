@@ -39,8 +39,8 @@ class DiskCache {
   }
   [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
   [[nodiscard]] bool has_content(const ContentId& content_id) const { return index_.has_content(content_id); }
-  void set_replica_predicate(ReplicaPredicate is_replica) {
-    index_.set_replica_predicate(std::move(is_replica));
+  void set_retention_classifier(RetentionClassifier classify_key) {
+    index_.set_retention_classifier(std::move(classify_key));
   }
 
   /// Starts to erase one unused slot, unless another erasure is running. Call it after every completion. With

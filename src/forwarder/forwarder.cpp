@@ -18,12 +18,14 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       revocations_(routing_, store, disk_cache) {
   if (options.disk_cache) record_file_.emplace(*options.disk_cache, routing_);
   if (options.state_directory) revoked_node_writer_.emplace(*options.state_directory);
-  const ReplicaPredicate is_replica = [this](const GenerationKey& key) {
-    return routing_.get_peer_group().find_owner(key) != nullptr;
+  const RetentionClassifier classify_key = [this](const GenerationKey& key) {
+    const auto [owner, successor] = routing_.get_peer_group().find_holders(key);
+    if (owner == nullptr) return RetentionClass::kOwner;
+    return successor == nullptr ? RetentionClass::kSuccessor : RetentionClass::kReplica;
   };
   // The last tier keeps the router's share of its group's generations.
-  disk_cache == nullptr ? store.set_replica_predicate(is_replica)
-                        : disk_cache->set_replica_predicate(is_replica);
+  disk_cache == nullptr ? store.set_retention_classifier(classify_key)
+                        : disk_cache->set_retention_classifier(classify_key);
 }
 
 TimePoint Forwarder::poll(TimePoint now) {
@@ -50,11 +52,11 @@ void Forwarder::handle_worker_message(TimePoint now, const DemandCancellation& c
 }
 
 void Forwarder::handle_worker_message(TimePoint now, const DirectoryMessage& request) {
+  const auto send_reply = [this, face = request.face](Bytes reply) {
+    channels_->send_to_worker(face.worker_index, DirectoryMessage{face, std::move(reply)});
+  };
   routing_.answer_directory_request(now, {request.face.worker_index, request.face.face_id}, request.bytes,
-                                    [this, face = request.face](Bytes reply) {
-                                      channels_->send_to_worker(face.worker_index,
-                                                                DirectoryMessage{face, std::move(reply)});
-                                    });
+                                    send_reply);
 }
 
 void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notice) {

@@ -239,13 +239,13 @@ void MissPipeline::send_reply(DemandReply reply) {
 
 void MissPipeline::answer_demand(const PitEntry& entry, const Demand& demand,
                                  std::shared_ptr<const SliceSource> source) {
-  const DemandId id = demand.id;
-  const bool needs_pacing = demand.client_address && disk_cache_ == nullptr &&
-                            !context_.fits_cache(*entry.get_manifest()) &&
-                            !routing_->get_peer_group().get_members().empty();
   if (!source->is_verified()) ++counters_.partial_answers;
-  pit_.remove_demand(id, DemandOutcome::kAnswered);
-  send_reply({.id = id, .source = std::move(source), .needs_pacing = needs_pacing});
+  DemandReply reply{.id = demand.id, .source = std::move(source)};
+  if (disk_cache_ == nullptr && !context_.fits_cache(*entry.get_manifest()) &&
+      !routing_->get_peer_group().get_members().empty())
+    reply.paced_content_id = demand.interest.key.content_id;
+  pit_.remove_demand(reply.id, DemandOutcome::kAnswered);
+  send_reply(std::move(reply));
 }
 
 void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {

@@ -13,10 +13,17 @@ std::span<const FaceId> RouterContext::get_detour_faces() const {
   return faces.first(std::min(faces.size(), kMaxDetourFaces));
 }
 
-std::optional<OwnerPath> RouterContext::find_owner(const GenerationKey& key) const {
-  const PeerGroup::MemberRoute* owner = routing_->get_peer_group().find_owner(key);
-  if (owner == nullptr) return std::nullopt;
-  return OwnerPath{owner->face_id, owner->hop_count};
+std::optional<HolderPath> RouterContext::find_holder(const GenerationKey& key) const {
+  const auto [owner, successor] = routing_->get_peer_group().find_holders(key);
+  // A neighbor on the path to the owner waits for the generation only if the owner lacks it.
+  const auto* holder = owner != nullptr && find_level_limit(key, owner->face_id) ? owner : successor;
+  if (holder == nullptr) return std::nullopt;
+  return HolderPath{holder->face_id, holder->hop_count, owner == nullptr};
+}
+
+bool RouterContext::is_peer(FaceId face_id) const {
+  return std::ranges::count(routing_->get_peer_group().get_members(), face_id,
+                            &PeerGroup::MemberRoute::face_id) > 0;
 }
 
 std::optional<WaitLevel> RouterContext::find_level_limit(const GenerationKey& key, FaceId face_id) const {

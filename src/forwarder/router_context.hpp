@@ -15,7 +15,8 @@ class RouterContext final : public ForwardingContext {
       : routing_(&routing), pit_(&pit), store_(&store), disk_cache_(disk_cache) {}
 
   [[nodiscard]] std::span<const FaceId> get_detour_faces() const override;
-  [[nodiscard]] std::optional<OwnerPath> find_owner(const GenerationKey& key) const override;
+  [[nodiscard]] std::optional<HolderPath> find_holder(const GenerationKey& key) const override;
+  [[nodiscard]] bool is_peer(FaceId face_id) const override;
   [[nodiscard]] std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                           FaceId face_id) const override;
   [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const override {

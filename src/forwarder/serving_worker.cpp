@@ -14,8 +14,8 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
       channels_(&channels),
       faces_(face_options),
       referral_service_(faces_, discovery),
-      miss_pacer_(faces_, store.get_budget().get_capacity_bytes() / face_options.worker_count,
-                  [this](FaceId face_id) { return count_waiting_interests(face_id); }) {
+      interest_pacer_(faces_, store.get_budget().get_capacity_bytes() / face_options.worker_count,
+                      [this](FaceId face_id) { return count_waiting_interests(face_id); }) {
   faces_.set_interest_handler(*this);
   faces_.add_listener(*this);
   if (worker_index_ == 0) {
@@ -40,14 +40,17 @@ void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, Byte
 TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
   if (now >= get_silence_check_time()) reject_silent_faces(now);
   sampler_.poll(now);
-  for (const Demand& demand : miss_pacer_.take_due_demands(now))
-    channels_->send_to_forwarder(worker_index_, demand);
+  for (const Demand& demand : interest_pacer_.take_due_demands(now)) {
+    const DemandId& id = demand.id;
+    waiting_serial_numbers_.erase({id.face.face_id, id.request_id});
+    if (!answer_from_cache(now, id.face.face_id, id.request_id, demand.interest.key)) forward_demand(demand);
+  }
   const TimePoint deadline = forwarder_ == nullptr ? kNoDeadline : forwarder_->poll(now);
   for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
   return std::min(
-      {deadline, miss_pacer_.get_deadline(), get_silence_check_time(), referral_service_.poll(now),
+      {deadline, interest_pacer_.get_deadline(), get_silence_check_time(), referral_service_.poll(now),
        discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline, faces_.poll(now, sink)});
 }
 
@@ -77,22 +80,46 @@ void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId req
     faces_.reject_interest(face_id, request_id, kOverloadNack);
     return;
   }
-  store_->get_readers().record_request(now, interest.key);
-  if (GenerationPointer generation = store_->find_generation(worker_index_, interest.key)) {
-    ++hit_count_;
-    pin_limiter_.count_answer(face_id);
-    faces_.answer_interest(face_id, request_id, std::move(generation));
-    return;
+  const bool is_paced = interest_pacer_.is_paced(now, interest.key.content_id) &&
+                        faces_.find_face(face_id)->remote_role == Role::kClient;
+  if (is_paced) {
+    const Demand demand = make_demand(face_id, request_id, interest);
+    if (interest_pacer_.delay_demand(now, demand)) {
+      waiting_serial_numbers_[{face_id, request_id}] = demand.id.serial_number;
+      return;
+    }
   }
+  if (!answer_from_cache(now, face_id, request_id, interest.key))
+    forward_demand(make_demand(face_id, request_id, interest));
+}
+
+bool ServingWorker::answer_from_cache(TimePoint now, FaceId face_id, RequestId request_id,
+                                      const GenerationKey& key) {
+  store_->get_readers().record_request(now, key);
+  GenerationPointer generation = store_->find_generation(worker_index_, key);
+  if (!generation) return false;
+  ++hit_count_;
+  pin_limiter_.count_answer(face_id);
+  faces_.answer_interest(face_id, request_id, std::move(generation));
+  return true;
+}
+
+Demand ServingWorker::make_demand(FaceId face_id, RequestId request_id, const Interest& interest) {
   const FaceInfo& face = *faces_.find_face(face_id);
-  Demand demand{.id = {{worker_index_, face_id}, ++miss_count_, request_id},
+  Demand demand{.id = {{worker_index_, face_id}, ++last_serial_number_, request_id},
                 .interest = interest,
                 .requester = face.remote_node_id};
   if (face.remote_role == Role::kClient) demand.client_address = get_quota_address(face.path.remote.ip);
-  if (miss_pacer_.delay_demand(demand) || forward_request(demand)) {
-    waiting_serial_numbers_[{face_id, request_id}] = demand.id.serial_number;
+  return demand;
+}
+
+void ServingWorker::forward_demand(const Demand& demand) {
+  ++miss_count_;
+  const DemandId& id = demand.id;
+  if (forward_request(demand)) {
+    waiting_serial_numbers_[{id.face.face_id, id.request_id}] = id.serial_number;
   } else {
-    faces_.reject_interest(face_id, request_id, kOverloadNack);
+    faces_.reject_interest(id.face.face_id, id.request_id, kOverloadNack);
   }
 }
 
@@ -101,7 +128,7 @@ void ServingWorker::handle_cancel(TimePoint /*now*/, FaceId face_id, RequestId r
   const auto waiting = waiting_serial_numbers_.extract({face_id, request_id});
   if (waiting.empty()) return;
   const DemandId id{{worker_index_, face_id}, waiting.mapped(), request_id};
-  if (miss_pacer_.cancel_demand(id)) return;
+  if (interest_pacer_.cancel_demand(id)) return;
   const FaceInfo* face = faces_.find_face(face_id);
   const bool may_return = face != nullptr && face->state == FaceState::kUp;
   channels_->send_to_forwarder(worker_index_, DemandCancellation{id, may_return});
@@ -112,7 +139,7 @@ void ServingWorker::handle_face_up(TimePoint /*now*/, FaceId /*face_id*/) { chan
 void ServingWorker::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   channels_->remove_face();
   pin_limiter_.remove_face(face_id);
-  miss_pacer_.remove_face(face_id);
+  interest_pacer_.remove_face(face_id);
 }
 
 void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
@@ -131,12 +158,12 @@ void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const ReadPositi
   faces_.send_message(reply.face.face_id, MessageChannel::kReadPosition, encode_key_message(reply.key));
 }
 
-void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const DemandReply& reply) {
+void ServingWorker::handle_forwarder_message(TimePoint now, const DemandReply& reply) {
   const FaceId face_id = reply.id.face.face_id;
   const auto waiting = waiting_serial_numbers_.find({face_id, reply.id.request_id});
   if (waiting == waiting_serial_numbers_.end() || waiting->second != reply.id.serial_number) return;
   waiting_serial_numbers_.erase(waiting);
-  if (reply.needs_pacing) miss_pacer_.add_face(face_id);
+  if (reply.paced_content_id) interest_pacer_.add_content(now, *reply.paced_content_id);
   if (reply.source) {
     pin_limiter_.count_answer(face_id);
     faces_.answer_interest(face_id, reply.id.request_id, reply.source);

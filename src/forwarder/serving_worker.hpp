@@ -4,7 +4,7 @@
 
 #include "discovery/discovery_agent.hpp"
 #include "discovery/referral_service.hpp"
-#include "forwarder/miss_pacer.hpp"
+#include "forwarder/interest_pacer.hpp"
 #include "forwarder/pin_limiter.hpp"
 #include "forwarder/rollout/worker_sampler.hpp"
 #include "forwarder/router.hpp"
@@ -43,6 +43,11 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
+  /// Returns false after a miss.
+  bool answer_from_cache(TimePoint now, FaceId face_id, RequestId request_id, const GenerationKey& key);
+  Demand make_demand(FaceId face_id, RequestId request_id, const Interest& interest);
+  void forward_demand(const Demand& demand);
+
   void handle_forwarder_message(TimePoint now, const DemandReply& reply);
   void handle_forwarder_message(TimePoint now, const DirectoryMessage& reply);
   void handle_forwarder_message(TimePoint now, const ShedRequest& request);
@@ -69,10 +74,11 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.
   std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;
   PinLimiter pin_limiter_;
-  MissPacer miss_pacer_;
+  InterestPacer interest_pacer_;
   SilenceDetector silence_detector_{faces_};
   WorkerSampler sampler_{faces_, *channels_,
                          [this](FaceId face_id) { return count_answered_interests(face_id); }};
+  uint64_t last_serial_number_ = 0;
   uint64_t hit_count_ = 0;
   uint64_t miss_count_ = 0;
   uint64_t backlog_drop_count_ = 0;

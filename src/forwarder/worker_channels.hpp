@@ -38,8 +38,8 @@ struct DemandReply {
   std::shared_ptr<const SliceSource> source;
   Nack nack;  ///< Applies if `source` is nullptr.
 
-  /// The requester is a client, and the answer takes memory from the router's share of a peer group's cache.
-  bool needs_pacing = false;
+  /// Set if the answer takes memory from the router's share of a peer group's cache.
+  std::optional<ContentId> paced_content_id;
 };
 
 /// Asks a worker to release generations that its faces pin without consuming them.

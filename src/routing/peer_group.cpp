@@ -41,13 +41,21 @@ void PeerGroup::update_members() {
   }
 }
 
-const PeerGroup::MemberRoute* PeerGroup::find_owner(const GenerationKey& key) const {
-  const auto get_score = [&key](const MemberRoute& member) {
-    return compute_rendezvous_score(key, member.node_id);
-  };
-  const auto owner = std::ranges::max_element(members_, {}, get_score);
-  return owner != members_.end() && get_score(*owner) > compute_rendezvous_score(key, member_id_) ? &*owner
-                                                                                                  : nullptr;
+PeerGroup::Holders PeerGroup::find_holders(const GenerationKey& key) const {
+  Holders holders;
+  uint64_t owner_score = compute_rendezvous_score(key, member_id_);
+  uint64_t successor_score = 0;
+  for (const MemberRoute& member : members_) {
+    const uint64_t score = compute_rendezvous_score(key, member.node_id);
+    if (score > owner_score) {
+      holders = {.owner = &member, .successor = holders.owner};
+      successor_score = std::exchange(owner_score, score);
+    } else if (score > successor_score) {
+      holders.successor = &member;
+      successor_score = score;
+    }
+  }
+  return holders;
 }
 
 void PeerGroup::sort_router_faces() {

@@ -16,6 +16,12 @@ class PeerGroup {
     auto operator<=>(const MemberRoute&) const = default;
   };
 
+  /// nullptr stands for this router.
+  struct Holders {
+    const MemberRoute* owner = nullptr;
+    const MemberRoute* successor = nullptr;  ///< Owns the generation while `owner` is not a member.
+  };
+
   PeerGroup(const FaceTable& faces, const NeighborMap& neighbors, const DistanceVector& routes,
             RouteMessageSender send_message)
       : faces_(&faces), neighbors_(&neighbors), routes_(&routes), send_message_(std::move(send_message)) {}
@@ -29,8 +35,7 @@ class PeerGroup {
   /// Recomputes the members and sends the changes. Call it after DistanceVector::update_routes().
   void update_members();
 
-  /// Returns nullptr if this router owns the generation.
-  [[nodiscard]] const MemberRoute* find_owner(const GenerationKey& key) const;
+  [[nodiscard]] Holders find_holders(const GenerationKey& key) const;
   [[nodiscard]] const std::vector<MemberRoute>& get_members() const { return members_; }
 
   /// Returns the usable and quarantined faces to routers, those closest to an origin first.

@@ -1,9 +1,10 @@
 // The lookup table and the eviction policy of both cache tiers (journal/cache-eviction.md).
 // The generation that a current reader reaches last is evicted first. Among those that no reader approaches,
-// it is the one with the fewest hits per time in the cache. Within a content, the generations that a peer
-// owns go first.
+// it is the one with the fewest hits per time in the cache. Within a content, a lower retention class
+// goes first.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <ranges>
@@ -17,8 +18,9 @@
 
 namespace rankcast {
 
-/// Returns whether another router of the peer group keeps the generation.
-using ReplicaPredicate = std::function<bool(const GenerationKey&)>;
+/// This router's role for a generation in its peer group.
+enum class RetentionClass : uint8_t { kReplica, kSuccessor, kOwner };
+using RetentionClassifier = std::function<RetentionClass(const GenerationKey&)>;
 
 /// Several threads may call the const methods at once.
 template <class Value>
@@ -26,7 +28,7 @@ class CacheIndex {
  public:
   CacheIndex(const ReaderTracker& readers, uint64_t seed) : readers_(&readers), random_(seed) {}
 
-  void set_replica_predicate(ReplicaPredicate is_replica) { is_replica_ = std::move(is_replica); }
+  void set_retention_classifier(RetentionClassifier classify_key) { classify_key_ = std::move(classify_key); }
 
   [[nodiscard]] const Value* find_value(const GenerationKey& key) const {
     const auto found = entries_.find(key);
@@ -50,7 +52,8 @@ class CacheIndex {
     samples_.add_item(*position);
     Content& content = contents_[key.content_id];
     ++content.entry_count;
-    if (is_replica(key)) content.replicas.add_item(*position);
+    content.get_items(position->second.retention_class).add_item(*position);
+    update_retention_class(content, *position);
   }
 
   /// Returns the removed value, or nullopt if `key` is absent.
@@ -59,7 +62,7 @@ class CacheIndex {
     if (node.empty()) return std::nullopt;
     samples_.remove_entry(node.mapped());
     Content& content = contents_.at(node.key().content_id);
-    content.replicas.remove_entry(node.mapped());
+    content.get_items(node.mapped().retention_class).remove_entry(node.mapped());
     if (--content.entry_count == 0) contents_.erase(node.key().content_id);
     return std::move(node.mapped().value);
   }
@@ -70,17 +73,18 @@ class CacheIndex {
   std::optional<GenerationKey> select_victim(const Predicate& is_evictable) {
     const std::vector<Item*> candidates = sample_candidates(samples_.items, is_evictable);
     if (candidates.empty()) return std::nullopt;
-    const ContentId& content_id = candidates.front()->first.content_id;
+    const GenerationKey& least_valuable_key = candidates.front()->first;
+    Content& content = contents_.at(least_valuable_key.content_id);
+    for (Item* item : candidates) {
+      if (item->first.content_id == least_valuable_key.content_id) update_retention_class(content, *item);
+    }
     // A sample of all entries would often miss a few replicas, and evict the group's only copy instead.
-    auto& replicas = contents_.at(content_id).replicas;
-    for (Item* item : sample_candidates(replicas.items, is_evictable)) {
-      if (is_replica(item->first)) return item->first;
-      replicas.remove_entry(item->second);
+    for (const RetentionClass retention_class : {RetentionClass::kReplica, RetentionClass::kSuccessor}) {
+      for (Item* item : sample_candidates(content.get_items(retention_class).items, is_evictable)) {
+        if (update_retention_class(content, *item) <= retention_class) return item->first;
+      }
     }
-    for (const Item* item : candidates) {
-      if (item->first.content_id == content_id && is_replica(item->first)) return item->first;
-    }
-    return candidates.front()->first;
+    return least_valuable_key;
   }
 
   /// Returns the fraction of a sample of the entries that `is_evictable` accepts.
@@ -114,19 +118,19 @@ class CacheIndex {
 
  private:
   static constexpr size_t kSampleSize = 32;
-  static constexpr size_t kNoIndex = SIZE_MAX;
 
   struct Entry {
     Value value{};
-    size_t sample_index = kNoIndex;
-    size_t replica_index = kNoIndex;
+    size_t sample_index = 0;
+    size_t class_index = 0;
+    RetentionClass retention_class = RetentionClass::kOwner;  ///< When the entry was last sampled.
     uint64_t insertion_number = 0;
     mutable std::atomic<uint64_t> access_count = 1;
   };
   using Item = std::pair<const GenerationKey, Entry>;
 
   /// Entries with random access. Each stores its position in its member `kIndex`.
-  template <size_t Entry::* kIndex>
+  template <auto kIndex>
   struct ItemSet {
     void add_item(Item& item) {
       item.second.*kIndex = items.size();
@@ -134,9 +138,8 @@ class CacheIndex {
     }
 
     void remove_entry(Entry& entry) {
-      if (entry.*kIndex == kNoIndex) return;
       items.back()->second.*kIndex = entry.*kIndex;
-      items[std::exchange(entry.*kIndex, kNoIndex)] = items.back();
+      items[entry.*kIndex] = items.back();
       items.pop_back();
     }
 
@@ -145,7 +148,11 @@ class CacheIndex {
 
   struct Content {
     size_t entry_count = 0;
-    ItemSet<&Entry::replica_index> replicas;  ///< Those that a peer owned when they were inserted.
+    std::array<ItemSet<&Entry::class_index>, 3> items_by_class;
+
+    auto& get_items(RetentionClass retention_class) {
+      return items_by_class[static_cast<size_t>(retention_class)];
+    }
   };
 
   /// Returns a sample of the evictable items, the least valuable first. It is empty only if there is none.
@@ -166,7 +173,16 @@ class CacheIndex {
     return {sorted_items.begin(), sorted_items.end()};
   }
 
-  [[nodiscard]] bool is_replica(const GenerationKey& key) const { return is_replica_ && is_replica_(key); }
+  /// Returns the item's present class.
+  RetentionClass update_retention_class(Content& content, Item& item) {
+    RetentionClass& retention_class = item.second.retention_class;
+    const RetentionClass new_class = classify_key_ ? classify_key_(item.first) : RetentionClass::kOwner;
+    if (new_class != retention_class) {
+      content.get_items(std::exchange(retention_class, new_class)).remove_entry(item.second);
+      content.get_items(new_class).add_item(item);
+    }
+    return new_class;
+  }
 
   [[nodiscard]] double get_priority(const Item& item) const {
     const auto& [key, entry] = item;
@@ -176,7 +192,7 @@ class CacheIndex {
   }
 
   const ReaderTracker* readers_;
-  ReplicaPredicate is_replica_;
+  RetentionClassifier classify_key_;
   std::unordered_map<GenerationKey, Entry> entries_;
   ItemSet<&Entry::sample_index> samples_;  ///< Every entry.
   std::unordered_map<ContentId, Content> contents_;

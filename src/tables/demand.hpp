@@ -19,7 +19,7 @@ struct WorkerFaceId {
 struct DemandId {
   WorkerFaceId face;
 
-  /// Increases with each miss of the worker. A RequestId can be reused while its reply is in a mailbox.
+  /// Increases with each demand of the worker. A RequestId can be reused while its reply is in a mailbox.
   uint64_t serial_number = 0;
   RequestId request_id{};
   auto operator<=>(const DemandId&) const = default;

@@ -43,15 +43,31 @@ TEST_F(ContentStoreTest, EvictsGenerationThatReaderReachesLast) {
 TEST_F(ContentStoreTest, EvictsTheOnlyReplicaAmongManyOwnedGenerations) {
   constexpr GenerationIndex kOwnedCount = 200;
   store.set_capacity((kOwnedCount + 1) * footprint_bytes);
-  store.set_replica_predicate([](const GenerationKey& key) { return key.index >= kOwnedCount; });
+  store.set_retention_classifier([](const GenerationKey& key) {
+    return key.index < kOwnedCount ? RetentionClass::kOwner : RetentionClass::kReplica;
+  });
   for (GenerationIndex index = 0; index < 2 * kOwnedCount; ++index) insert_generation(index);
   for (GenerationIndex index = 0; index < kOwnedCount; ++index)
     EXPECT_TRUE(store.find_generation(0, {.index = index})) << index;
 }
 
+TEST_F(ContentStoreTest, EvictsReplicasBeforeTheSuccessorsGenerationsAndThoseBeforeOwnedOnes) {
+  store.set_retention_classifier([](const GenerationKey& key) {
+    return std::array{RetentionClass::kOwner, RetentionClass::kSuccessor,
+                      RetentionClass::kReplica}[key.index % 3];
+  });
+  for (const GenerationIndex index : {0, 1, 2, 3}) insert_generation(index);
+  EXPECT_FALSE(store.has_generation({.index = 2}));
+  EXPECT_TRUE(store.has_generation({.index = 1}));
+  insert_generation(6);
+  EXPECT_FALSE(store.has_generation({.index = 1}));
+}
+
 TEST_F(ContentStoreTest, EvictionFollowsAChangeOfOwners) {
   GenerationIndex replica_index = 0;
-  store.set_replica_predicate([&](const GenerationKey& key) { return key.index == replica_index; });
+  store.set_retention_classifier([&](const GenerationKey& key) {
+    return key.index == replica_index ? RetentionClass::kReplica : RetentionClass::kOwner;
+  });
   for (const GenerationIndex index : {0, 1, 2}) insert_generation(index);
   replica_index = 2;
   insert_generation(3);

@@ -49,7 +49,16 @@ TEST_F(DetourTest, ThinUplinksOfPeersAddUp) {
   const auto ring = add_ring(5, {add_router({{add_origin(200)}}).host, make_symmetric_link(12, 20ms)});
   for (const TestRouter* router : ring) add_client({{router->host, kAccessLink}});
   complete_fetches(12s);  // The access link needs 8.8 s, and one uplink 37 s.
-  EXPECT_LE(count_group_copies(ring), 1.3);
+  EXPECT_LE(count_group_copies(ring), 1.12);
+}
+
+TEST_F(DetourTest, UplinksOfTwoPeersAddUpForTheConsoleOfOne) {
+  const Uplink parent{add_router({{add_origin(200)}}).host, make_symmetric_link(25, 20ms)};
+  const TestRouter& peer = add_router({parent});
+  const TestRouter& edge = add_router({parent, {peer.host}});
+  network.run_for(1s);
+  add_client({{edge.host, kAccessLink}});
+  complete_fetches(11s);  // Both uplinks need 8.8 s, and one 17.6 s.
 }
 
 TEST_F(DetourTest, SmallCachesOfPeersAddUpAndAFailureCostsOneShare) {
@@ -81,6 +90,25 @@ TEST_F(DetourTest, RestartedMemberOwnsTheSameShare) {
     copy_count = count_copies({ring[0]->links[0], ring[1]->links[0], ring[3]->links[0]});
   }
   EXPECT_NEAR(copy_counts.back(), copy_counts.front(), 0.05);
+}
+
+TEST_F(DetourTest, RestartedMemberGetsItsShareFromItsSuccessors) {
+  const auto ring = add_ring(3, {add_router({{add_origin(200)}}).host}, {.cache_size_bytes = 36 << 20});
+  ring[2]->options.faces.member_id = NodeId{7};
+  network.stop_node(ring[2]->host);
+  network.run_for(2s);
+  for (const TestRouter* router : {ring[0], ring[1]}) add_client({{router->host, kAccessLink}});
+  complete_fetches();
+  const double copy_count = count_group_copies(ring);
+
+  restart_router(*ring[2]);
+  network.run_for(2s);
+  for (const TestRouter* router : ring) {
+    add_client({{router->host, kAccessLink}});
+    complete_fetches();
+  }
+  EXPECT_EQ(ring[2]->get_metric("rankcast_routing_group_peers"), 2);
+  EXPECT_NEAR(count_group_copies(ring), copy_count, 0.03);  // A share is 0.35 copies.
 }
 
 TEST_F(DetourTest, RoutersWithOneMemberIdStillFormAGroup) {
@@ -126,27 +154,40 @@ TEST_F(DetourTest, MemberWaitsForAnOwnerWhoseUplinkIsSaturated) {
   EXPECT_LE(count_group_copies(ring), 1.15);
 }
 
-TEST_F(DetourTest, LargeWindowOfASlowConsoleDoesNotDisplaceTheShareOfItsRouter) {
+struct WindowCase {
+  Duration interest_interval;
+  bool is_urgent = false;
+};
+
+class LargeWindowTest : public DetourTest, public testing::WithParamInterface<WindowCase> {};
+
+TEST_P(LargeWindowTest, SlowConsoleDoesNotDisplaceTheShareOfItsRouter) {
   const auto ring = add_ring(4, {add_router({{add_origin(160)}}).host}, {.cache_size_bytes = 16 << 20});
   add_client({{ring[2]->host}});
   complete_fetches();
   const double copy_count = count_group_copies(ring);
   ProbeNode& probe = add_probe(*ring[0]);
   probe.limit_rate(2000);
+  const TimePoint end_time = network.get_time() + 9600ms;  // The probe needs 9 s.
   std::vector<const ProbeNode::Request*> requests;
   for (GenerationIndex index = 0; index < 80; ++index) {
-    requests.push_back(&probe.send_interest({get_key(index)}));
-    network.run_for(20ms);
+    requests.push_back(&probe.send_interest({.key = get_key(index), .is_urgent = GetParam().is_urgent}));
+    // The router paces a content from its first answered miss.
+    network.run_for(index < 4 ? 20ms : GetParam().interest_interval);
   }
   probe.cancel_request(*requests.back());
   requests.pop_back();
-  network.run_for(8s);  // The probe needs 9 s in all.
+  network.run_for(end_time - network.get_time());
   for (const ProbeNode::Request* request : requests)
     EXPECT_EQ(request->verified_slice_count, kGenerationSize * kStripeCount);
   add_client({{ring[2]->host}});
   complete_fetches();
   EXPECT_NEAR(count_group_copies(ring), copy_count, 0.01);
 }
+
+// A console that fails over sends its whole window at once, and as urgent.
+INSTANTIATE_TEST_SUITE_P(Arrivals, LargeWindowTest,
+                         testing::Values(WindowCase{20ms}, WindowCase{0ms}, WindowCase{0ms, true}));
 
 TEST_F(RouterNetworkTest, ClientMayWaitForTheWindowOfATenGigabitPath) {
   const TestRouter& edge = add_router({{add_origin(4), make_symmetric_link(1, 20ms)}});
