@@ -11,8 +11,17 @@ namespace rankcast {
 /// The handshakes, the name and the first request of a new face.
 inline constexpr int kConnectRoundTrips = 4;
 
-/// Bounds the packets to an address at which no router listens.
-inline constexpr Duration kEndpointConnectTimeout = 1500ms;
+/// A router that works starts a session within this time. It is also the shortest time between two attempts.
+inline constexpr Duration kEndpointConnectTimeout = 2s;
+
+/// A session that works delivers a slice within this time.
+inline constexpr Duration kEndpointDeliveryTimeout = 3s;
+
+/// The time between two measurements of the faces.
+inline constexpr Duration kPathUpdateInterval = 50ms;
+
+/// The most routers that a path uses at once, and that it remembers.
+inline constexpr size_t kMaxPathRouterCount = 4;
 
 /// Bounds each exponential backoff.
 inline constexpr int kMaxEndpointRetryDoublings = 8;
@@ -38,6 +47,10 @@ struct FaceMeasurement {
   uint64_t round_lost_count = 0;    ///< Data packets that were lost in the current round.
   bool is_losing_all_data = false;  ///< Packets were lost, and none has arrived since.
   TimePoint connecting_time;        ///< The latest time at which the face had no session.
+
+  // The bursts of a probe build a queue, which hides a policer from `link` for a round.
+  TimePoint policed_time = TimePoint::min();  ///< The latest time at which `link` has shown a policer.
+  bool is_policed = false;                    ///< That was less than kEndpointConnectTimeout ago.
 };
 
 struct Endpoint {

@@ -5,21 +5,19 @@
 namespace rankcast {
 namespace {
 
-/// A UDP session that has delivered nothing for this long may be losing its large Control packets.
-constexpr Duration kUnproductiveSessionTimeout = 3s;
-
 /// Below this goodput, a face on a congested link can lose several packets in a row by chance.
 constexpr double kMinCertainLossPps = 100;
 
 /// A path that has had no progress for this long connects to all of its routers.
 constexpr Duration kMaxOutageDuration = 10s;
 
+/// A UDP session that has delivered nothing may be losing its large Control packets.
 bool is_session_impaired(TimePoint now, const Endpoint& udp) {
   const bool is_loss_certain =
-      udp.face.goodput_pps >= kMinCertainLossPps || now >= udp.progress_time + kUnproductiveSessionTimeout;
+      udp.face.goodput_pps >= kMinCertainLossPps || now >= udp.progress_time + kEndpointDeliveryTimeout;
   return (udp.face.is_losing_all_data && is_loss_certain) ||
          (!udp.has_delivered() &&
-          now >= std::max(udp.open_time, udp.face.connecting_time) + kUnproductiveSessionTimeout);
+          now >= std::max(udp.open_time, udp.face.connecting_time) + kEndpointDeliveryTimeout);
 }
 
 }  // namespace
@@ -63,13 +61,12 @@ bool EndpointRace::is_udp_responding(const Endpoint& endpoint) const {
 
 bool EndpointRace::is_outage_likely(TimePoint now) const {
   const std::list<Endpoint>& endpoints = table_->get_endpoints();
+  const auto is_impaired = [&](const Endpoint& endpoint) {
+    return is_udp_responding(endpoint) && is_session_impaired(now, endpoint);
+  };
   return now < table_->get_progress_time() + kMaxOutageDuration && !endpoints.empty() &&
          !std::ranges::max_element(endpoints, {}, &Endpoint::progress_time)->is_tcp() &&
-         std::ranges::none_of(
-             endpoints,
-             [&](const Endpoint& endpoint) {
-               return is_udp_responding(endpoint) && is_session_impaired(now, endpoint);
-             });
+         std::ranges::none_of(endpoints, is_impaired);
 }
 
 void EndpointRace::connect_during_outage(TimePoint now) {

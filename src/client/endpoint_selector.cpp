@@ -6,8 +6,6 @@
 namespace rankcast {
 namespace {
 
-constexpr size_t kMaxFaceCount = 4;
-
 /// A path that does not fill its link keeps this many faces. Their coupled controllers balance differences
 /// between routers that are too small for a handover to measure.
 constexpr size_t kBalancingFaceCount = 2;
@@ -15,13 +13,8 @@ constexpr size_t kBalancingFaceCount = 2;
 /// The lowest rate limit. An endpoint that delivers less beside another one is closed.
 constexpr double kMinFaceRatePps = 10;
 
-// The time between cycles. With the jitter, clients return to a recovered router within 10 s.
-constexpr Duration kMinCycleInterval = 1s;
+/// With the jitter, clients return to a recovered router within 10 s.
 constexpr Duration kMaxCycleInterval = 4s;
-
-/// On a full link, only a slow router that serves nobody else can be improved on, and the first cycle finds
-/// that. Later ones are this much rarer, and rarer still with long rounds.
-constexpr int kFullLinkIntervalFactor = 12;
 
 /// The part of the goodput that a probe may add at first, and that a handover leaves for the other endpoints
 /// to fill.
@@ -44,13 +37,6 @@ constexpr Duration kMaxDetourTime = 150ms;
 
 /// Above any supported random loss.
 constexpr double kMaxLossRatio = 0.25;
-
-/// Keeps the probes of many clients from overloading a slow router.
-constexpr Duration kCongestedRetryDelay = 8s;
-
-// A higher tier is probed this long after the start or a collapse, and otherwise at the interval.
-constexpr Duration kFallbackProbeDelay = 2s;
-constexpr Duration kFallbackProbeInterval = 60s;
 
 /// A shorter fetch does not repay a fallback probe, unless its goodput has collapsed or is policed.
 constexpr int kMinRemainingRounds = 60;
@@ -135,7 +121,8 @@ void EndpointSelector::close_congested_endpoints(TimePoint now) {
     if (round.get_goodput_pps(*endpoint) < min_pps ||
         is_loss_heavy(face.round_lost_count, face.round_slice_count))
       close_endpoint(now, *endpoint,
-                     face.round_slice_count + face.round_lost_count > 0 ? kCongestedRetryDelay : 0s);
+                     face.round_slice_count + face.round_lost_count > 0 ? CloseReason::kCongested
+                                                                        : CloseReason::kUnneeded);
   }
 }
 
@@ -144,10 +131,11 @@ void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, c
   const Endpoint* candidate = select_probe(now, open);
   const Endpoint::Tier tier = open.back()->get_tier();
   const bool is_ideal =
-      (round.is_link_full() || table_->find_main_endpoint()->face.link.is_policed) &&
+      (round.is_link_full() || table_->find_main_endpoint()->face.is_policed) &&
       open.front()->get_tier() == tier &&
       (candidate == nullptr || (candidate->get_tier() == tier && !table_->is_home(*candidate)));
-  cycle_delay_ -= is_ideal ? kMinRoundDuration / kFullLinkIntervalFactor : round.duration;
+  // On a full link, only a slow router without other clients can be improved on. One cycle finds that.
+  cycle_delay_ -= round.duration / (is_ideal ? kRareProbeInterval / kMaxCycleInterval : 1);
   // A rise would count as the gain of a probe, and may make it unnecessary.
   if (round.is_rising) return;
 
@@ -171,7 +159,7 @@ const Endpoint* EndpointSelector::select_probe(TimePoint now, const Endpoints& o
     return !endpoint.is_open() && now >= endpoint.retry_time && endpoint.get_tier() <= worst.get_tier() &&
            (worst.is_tcp() || !endpoint.is_tcp());
   });
-  if (candidates.empty() || open.size() >= kMaxFaceCount) return nullptr;
+  if (candidates.empty() || open.size() >= kMaxPathRouterCount) return nullptr;
   // A path over TCP tries UDP, and also other routers while they could add something.
   const bool prefers_tcp = worst.is_tcp() && (cycle_interval_ == 0s ||
                                               (!get_round().is_link_full() && random_.sample_below(2) == 0));
@@ -187,7 +175,7 @@ const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const End
                                                         const PathDemand& demand) {
   const Round& round = get_round();
   const Endpoint& main = *table_->find_main_endpoint();
-  const bool is_impaired = round.has_collapsed() || main.face.link.is_policed;
+  const bool is_impaired = round.has_collapsed() || main.face.is_policed;
   if ((!is_impaired && demand.remaining_time_s < kMinRemainingRounds * to_seconds(round.duration)) ||
       kFallbackGain * round.goodput_pps > demand.rate_limit_pps)
     return nullptr;
@@ -199,15 +187,16 @@ const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const End
       return &endpoint == &table_->get_other_transport(main) && !main.face.link.shares_losses;
     return endpoint.is_draining() || kFallbackGain * round.goodput_pps < round.capacity_pps;
   });
+  // A higher tier is probed soon after the start or a collapse, and otherwise rarely.
   for (const Endpoint* endpoint : candidates) {
     const Duration first_delay =
-        endpoint->is_draining() ? kFallbackProbeInterval : add_jitter(kFallbackProbeDelay, random_);
+        endpoint->is_draining() ? kRareProbeInterval : add_jitter(kEndpointConnectTimeout, random_);
     TimePoint& probe_time =
         fallback_probe_times_.try_emplace(endpoint->get_tier(), now + first_delay).first->second;
-    const bool is_new_collapse = round.collapse_time <= now - kFallbackProbeDelay &&
-                                 round.collapse_time > probe_time - kFallbackProbeInterval;
+    const bool is_new_collapse = round.collapse_time <= now - kEndpointConnectTimeout &&
+                                 round.collapse_time > probe_time - kRareProbeInterval;
     if (now < probe_time && !is_new_collapse) continue;
-    probe_time = now + kFallbackProbeInterval;
+    probe_time = now + kRareProbeInterval;
     return endpoint;
   }
   return nullptr;
@@ -231,7 +220,7 @@ void EndpointSelector::update_probe(TimePoint now, const Endpoints& open, const 
     // Such a probe costs no Data, so it needs little backoff unless UDP is blocked.
     schedule_cycle(2 * (is_silent && !active.is_tcp() ? kMinCycleInterval : cycle_interval_));
   } else if (is_peer && is_more_congested(probed, active)) {
-    close_endpoint(now, probed, kCongestedRetryDelay);
+    close_endpoint(now, probed, CloseReason::kCongested);
     schedule_cycle(cycle_interval_);
   } else if (probed.has_delivered()) {
     ++step_.round_count;
@@ -282,7 +271,7 @@ void EndpointSelector::update_fallback_probe(TimePoint now, const Endpoints& ope
   } else if (is_useless || (is_promising ? step_.round_count >= kMaxStepRounds : has_probe_settled())) {
     table_->set_state(now, probed, EndpointState::kClosed);
     is_fallback_probe_repeated_ = is_promising && !is_fallback_probe_repeated_;
-    if (is_fallback_probe_repeated_) fallback_probe_times_[probed.get_tier()] = now + kFallbackProbeDelay;
+    if (is_fallback_probe_repeated_) fallback_probe_times_[probed.get_tier()] = now + kEndpointConnectTimeout;
   }
 }
 
@@ -293,8 +282,7 @@ bool EndpointSelector::shares_bottleneck(const Endpoint& tcp) const {
   // bursts.
   const Endpoint& udp = table_->get_other_transport(tcp);
   if (udp.face.link.shares_losses) return true;
-  if (udp.face.link.is_policed || udp.face.link.link_rate_pps <= kFallbackGain * step_.reference_pps)
-    return false;
+  if (udp.face.is_policed || udp.face.link.link_rate_pps <= kFallbackGain * step_.reference_pps) return false;
   const FaceInfo& udp_face = table_->get_face(udp);
   return table_->get_face(tcp).smoothed_rtt > (udp_face.min_rtt + udp_face.smoothed_rtt) / 2;
 }
@@ -303,7 +291,7 @@ void EndpointSelector::start_handover(TimePoint now, const Endpoints& open, cons
   const Round& round = get_round();
   const bool is_fallback = open.back()->get_tier() > open.front()->get_tier();
   if (!is_fallback && !round.is_link_full() && open.size() <= kBalancingFaceCount &&
-      !table_->find_main_endpoint()->face.link.is_policed) {
+      !table_->find_main_endpoint()->face.is_policed) {
     schedule_cycle(2 * cycle_interval_);
     return;
   }
@@ -336,7 +324,10 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
   const bool is_tcp_unfair =
       leaving.is_tcp() && !open.front()->is_tcp() && !is_lossy && !preferred.link.is_policed &&
       table_->get_face(*open.front()).smoothed_rtt < table_->get_face(leaving).smoothed_rtt + kDelayMargin;
-  if (has_timed_out && is_fallback)
+  // The burst of a policer would look like a return of UDP.
+  const bool is_udp_policed =
+      leaving.is_tcp() && (is_lossy || preferred.is_policed) && !preferred.link.shares_losses;
+  if (has_timed_out && is_fallback && (leaving.is_draining() || !is_udp_policed))
     required_pps = leaving.is_draining() || is_tcp_unfair ? 0 : step_.reference_pps / kFallbackGain;
   if (other_pps > std::max(required_pps, 0.0)) {
     close_endpoint(now, leaving);
@@ -350,11 +341,13 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
   }
 }
 
-void EndpointSelector::close_endpoint(TimePoint now, const Endpoint& endpoint, Duration retry_delay) {
+void EndpointSelector::close_endpoint(TimePoint now, const Endpoint& endpoint, CloseReason reason) {
   // An endpoint that has failed or is congested stays the home, so that its clients return to it.
-  const bool is_replaced = endpoint.face.round_slice_count > 0 && retry_delay == 0s;
+  const bool is_replaced = endpoint.face.round_slice_count > 0 && reason != CloseReason::kCongested;
   table_->set_state(now, endpoint, EndpointState::kClosed);
-  table_->delay_retry(endpoint, now + add_jitter(retry_delay, random_));
+  // The probes of many clients must not overload a slow router.
+  if (reason == CloseReason::kCongested)
+    table_->delay_retry(endpoint, now + add_jitter(2 * kMaxCycleInterval, random_));
   if (is_replaced && table_->is_home(endpoint)) table_->set_home(*table_->find_main_endpoint());
 }
 
@@ -377,9 +370,8 @@ double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
       // This suffices to show the gain of a fallback, and leaves the link room for the other endpoints.
       const double max_pps = (kFallbackGain - 1) / kSlowdownFraction *
                              std::max(reference_pps, total_pps - endpoint.face.goodput_pps);
-      goodput_pps = get_round().has_collapsed() || active->face.link.is_policed
-                        ? max_pps
-                        : std::min(goodput_pps, max_pps);
+      goodput_pps =
+          get_round().has_collapsed() || active->face.is_policed ? max_pps : std::min(goodput_pps, max_pps);
     }
   }
   return std::max(goodput_pps * (1 + endpoint.face.link.loss_rate), kMinFaceRatePps);

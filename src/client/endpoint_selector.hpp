@@ -47,6 +47,8 @@ class EndpointSelector {
   /// The open endpoints, by tier.
   using Endpoints = std::vector<const Endpoint*>;
 
+  enum class CloseReason : uint8_t { kUnneeded, kCongested };
+
   /// The current probe or handover.
   struct Step {
     double reference_pps = 0;  ///< The goodput before it.
@@ -72,7 +74,7 @@ class EndpointSelector {
   /// Returns whether a probe of `tcp` competes with the UDP faces, which a limit on UDP alone would prevent.
   [[nodiscard]] bool shares_bottleneck(const Endpoint& tcp) const;
   [[nodiscard]] bool has_probe_settled() const;
-  void close_endpoint(TimePoint now, const Endpoint& endpoint, Duration retry_delay = {});
+  void close_endpoint(TimePoint now, const Endpoint& endpoint, CloseReason reason = CloseReason::kUnneeded);
   void schedule_cycle(Duration interval);
   void cancel_cycle(TimePoint now);
   [[nodiscard]] const Round& get_round() const { return meter_.get_last_round(); }

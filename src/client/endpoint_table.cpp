@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "consumer/quarantine.hpp"
 #include "discovery/ip_prefix.hpp"
 
 namespace rankcast {
@@ -11,15 +12,7 @@ namespace {
 /// A router that repeats one combination still sends one innovative slice per stripe, which is not progress.
 constexpr uint64_t kMaxDependentSlicesPerInnovative = 2;
 
-/// Each one that has gone delays the start by one progress timeout.
-constexpr size_t kMaxRememberedRouters = 4;
 constexpr ptrdiff_t kMaxReferredEndpoints = 64;
-constexpr Duration kGoodputSmoothingTime = 70ms;
-
-/// Follows a face that has delivered nothing. It doubles for a referred address that does not answer.
-constexpr Duration kRetryDelay = 2s;
-
-constexpr Duration kQuarantineRetryDelay = 30s;
 
 }  // namespace
 
@@ -132,7 +125,7 @@ std::vector<SocketAddress> EndpointTable::list_good_routers() const {
   std::vector<SocketAddress> addresses;
   for (const Endpoint* endpoint : endpoints) {
     const SocketAddress& address = endpoint->network_path.remote;
-    if (addresses.size() < kMaxRememberedRouters && std::ranges::count(addresses, address) == 0)
+    if (addresses.size() < kMaxPathRouterCount && std::ranges::count(addresses, address) == 0)
       addresses.push_back(address);
   }
   return addresses;
@@ -165,10 +158,12 @@ void EndpointTable::close_face(TimePoint now, Endpoint& endpoint) {
   const FaceInfo& face = get_face(endpoint);
   endpoint.unanswered_count = face.has_had_session() ? 0 : endpoint.unanswered_count + 1;
   if (endpoint.face.status.is_quarantined) {
-    endpoint.retry_time = now + kQuarantineRetryDelay;
+    endpoint.retry_time = now + Quarantine::kInitialDuration;
   } else if (face.state != FaceState::kUp || !endpoint.has_delivered()) {
+    // The delay doubles for a referred address that does not answer.
     const int doubling_count = endpoint.is_listed ? 0 : endpoint.unanswered_count - 1;
-    endpoint.retry_time = now + apply_doublings(kRetryDelay, doubling_count, kMaxEndpointRetryDoublings);
+    endpoint.retry_time =
+        now + apply_doublings(kEndpointConnectTimeout, doubling_count, kMaxEndpointRetryDoublings);
   }
   faces_->close_face(endpoint.face_id);
   endpoint.face = {};
@@ -215,7 +210,7 @@ uint64_t EndpointTable::measure_face(Duration interval, Endpoint& endpoint) {
   const uint64_t slice_count = face.status.innovative_slice_count - previous.innovative_slice_count;
   const uint64_t dependent_count = face.status.dependent_slice_count - previous.dependent_slice_count;
   face.goodput_pps = std::lerp(face.goodput_pps, static_cast<double>(slice_count) / to_seconds(interval),
-                               -std::expm1(-to_seconds(interval) / to_seconds(kGoodputSmoothingTime)));
+                               -std::expm1(-to_seconds(interval) / to_seconds(kPathUpdateInterval)));
   if (dependent_count <= kMaxDependentSlicesPerInnovative * slice_count) {
     face.round_slice_count += slice_count;
     endpoint.progress_time = std::max(endpoint.progress_time, face.status.last_innovative_slice_time);
@@ -228,6 +223,8 @@ uint64_t EndpointTable::measure_face(Duration interval, Endpoint& endpoint) {
       face.link.lost_packet_count - std::min(face.link.lost_packet_count, previous_lost_count);
   face.is_losing_all_data = slice_count == 0 && (face.is_losing_all_data || lost_count > 0);
   face.round_lost_count += lost_count;
+  if (face.link.is_policed) face.policed_time = measurement_time_;
+  face.is_policed = measurement_time_ < face.policed_time + kEndpointConnectTimeout;
   return lost_count;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <climits>
 #include <cmath>
 #include <utility>
 
@@ -12,20 +13,8 @@
 namespace rankcast {
 namespace {
 
-constexpr Duration kUpdateInterval = 50ms;
-
 /// With the handshake of the next router, this keeps a gap in progress below 1 s on usual links.
 constexpr Duration kPathProgressTimeout = 400ms;
-
-/// Prevents a flapping path from restarting the backup path's congestion controller repeatedly.
-constexpr Duration kBackupHoldTime = 500ms;
-
-/// How long all routers stay open for the source of a corrupt slice, or a newer record, to be found.
-constexpr Duration kProbeDuration = 3s;
-
-/// The stall after which a path replaces its sessions, which cures any defective state in them. The delay
-/// doubles each time, because a new session also loses its position in the queue of a busy router.
-constexpr Duration kMaxInitialReconnectDelay = 6s;
 
 /// Fewer lost or rejected Data packets do not explain a stall.
 constexpr uint64_t kMinReportedPacketCount = 4;
@@ -34,14 +23,11 @@ constexpr uint64_t kMinReportedPacketCount = 4;
 constexpr uint64_t kBudgetReserveBytes = 64'000;
 
 /// Stands for the retransmissions and acknowledgements of TCP, which a client cannot count.
-constexpr size_t kTcpBudgetMarginPercent = 20;
+constexpr double kTcpBudgetMargin = 0.2;
 
-/// A path may spend its remaining budget in no less than this time plus four round trips, so that the packets
-/// in flight never exceed it.
-constexpr Duration kBudgetHorizon = 4 * kUpdateInterval;
-
-/// The part of the rate limit that is shared equally, so that an idle path can grow. At most this is unused.
-constexpr double kEqualRateShare = 0.04;
+/// A path may spend its remaining budget in no less than this many updates and round trips, so that the
+/// packets in flight never exceed it.
+constexpr int kBudgetFeedbackDelays = 4;
 
 /// The deliveries of the paths of a fetch, or of the faces of a path.
 struct GoodputTotal {
@@ -53,10 +39,12 @@ struct GoodputTotal {
     ++member_count;
   }
 
-  /// A member that cannot use its share loses some of it to the others with each update.
+  /// A member that cannot use its share loses some of it to the others with each update. A small part is
+  /// shared equally, so that an idle member can grow.
   [[nodiscard]] double get_rate_share(double member_pps) const {
     const double equal_share = 1 / member_count;
-    return std::lerp(goodput_pps < 1 ? equal_share : member_pps / goodput_pps, equal_share, kEqualRateShare);
+    return std::lerp(goodput_pps < 1 ? equal_share : member_pps / goodput_pps, equal_share,
+                     kGoodputTolerance);
   }
 };
 
@@ -81,7 +69,8 @@ PathSet::PathSet(FaceTable& faces, Consumer& consumer)
 }
 
 void PathSet::begin_fetch(Duration fetch_timeout) {
-  initial_reconnect_delay_ = std::clamp(fetch_timeout / 2, kPathIdleTime, kMaxInitialReconnectDelay);
+  // New sessions cure any defective state. TCP gets its attempt first.
+  initial_reconnect_delay_ = std::clamp(fetch_timeout / 2, kPathIdleTime, 2 * kEndpointDeliveryTimeout);
   for (Path& path : paths_) path.bytes_received = path.bytes_sent = path.ip_bytes = 0;
   resume_paths();
 }
@@ -167,7 +156,8 @@ void PathSet::count_received_datagram(TimePoint now, const NetworkPath& network_
   }
   path->bytes_received += size_bytes;
   path->ip_bytes += size_bytes + get_ip_header_bytes(network_path);
-  if (network_path.is_tcp()) path->ip_bytes += size_bytes * kTcpBudgetMarginPercent / 100;
+  if (network_path.is_tcp())
+    path->ip_bytes += static_cast<uint64_t>(kTcpBudgetMargin * static_cast<double>(size_bytes));
   if (path->is_budget_exhausted()) path->table.close_endpoints(now, &Endpoint::is_open);
 }
 
@@ -179,7 +169,7 @@ void PathSet::count_sent_datagrams(const NetworkPath& network_path, size_t size_
 }
 
 void PathSet::probe_all_routers(TimePoint now) {
-  probe_end_time_ = now + kProbeDuration;
+  probe_end_time_ = now + kEndpointDeliveryTimeout;
   update_time_ = TimePoint::min();
 }
 
@@ -194,13 +184,14 @@ TimePoint PathSet::poll(TimePoint now) {
     update_path(now, path);
     if (!needs_failover(now, path)) needs_backup = false;
   }
-  if (needs_backup) backup_end_time_ = now + kBackupHoldTime;
+  // A flapping path must not restart the backup path's congestion controller repeatedly.
+  if (needs_backup) backup_end_time_ = now + kPathProgressTimeout;
   for (Path& path : paths_) {
     if (path.options.is_backup) update_path(now, path);
   }
 
   update_rate_limits();
-  update_time_ = is_paused_ ? kNoDeadline : now + kUpdateInterval;
+  update_time_ = is_paused_ ? kNoDeadline : now + kPathUpdateInterval;
   return update_time_;
 }
 
@@ -225,7 +216,7 @@ void PathSet::update_path(TimePoint now, Path& path) {
   update_stall(now, path, lost_packet_count);
   if (needs_failover(now, path)) {
     path.selector.fail_over(now);
-  } else if (path.stall || now <= last_idle_time_ + kUpdateInterval) {
+  } else if (path.stall || now <= last_idle_time_ + kPathUpdateInterval) {
     path.selector.restart_round(now);
   } else {
     path.selector.update_selection(now, path.demand);
@@ -254,6 +245,7 @@ void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count
     stall.data_packet_count = 0;
   }
   if (now < stall.reconnect_time) return;
+  // A new session also loses its position in the queue of a busy router.
   stall.reconnect_delay *= 2;
   stall.reconnect_time = now + stall.reconnect_delay;
   path.table.reopen_faces(now);
@@ -268,11 +260,12 @@ void PathSet::update_rate_limits() {
   for (Path& path : paths_) {
     if (!path.table.has_faces()) continue;
     double bytes_per_second =
-        rate_limit_bps_.value_or(INFINITY) / 8 * total.get_rate_share(path.table.get_goodput_pps());
+        rate_limit_bps_.value_or(INFINITY) / CHAR_BIT * total.get_rate_share(path.table.get_goodput_pps());
     if (path.options.budget_bytes) {
       const auto remaining_bytes = static_cast<double>(*path.options.budget_bytes - path.ip_bytes);
       bytes_per_second = std::min(
-          bytes_per_second, remaining_bytes / to_seconds(kBudgetHorizon + (4 * path.table.get_max_rtt())));
+          bytes_per_second, remaining_bytes / to_seconds(kBudgetFeedbackDelays *
+                                                         (kPathUpdateInterval + path.table.get_max_rtt())));
     }
     path.demand = {.rate_limit_pps = bytes_per_second / static_cast<double>(path.get_data_packet_size()),
                    .remaining_time_s = static_cast<double>(remaining_bytes_) / kSliceBytes /

@@ -6,12 +6,10 @@
 namespace rankcast {
 namespace {
 
-// A round lasts for this many slices at the peak goodput, within the limits, and for a few round trips.
+// A round lasts for this many slices at the peak goodput, within the limits, and until a new face can
+// deliver.
 constexpr double kRoundSlices = 100;
-constexpr Duration kMaxRoundDuration = 1s;
-constexpr int kRoundTripsPerRound = 3;
-
-constexpr Duration kPeakDecayTime = 30s;
+constexpr Duration kMinRoundDuration = 250ms;
 
 }  // namespace
 
@@ -28,7 +26,7 @@ Duration RoundMeter::get_round_duration() const {
     if (face_rtt > 0s && (rtt == 0s || face_rtt < rtt)) rtt = face_rtt;
   }
   const Duration duration = peak_pps_ > 0 ? from_seconds(kRoundSlices / std::max(peak_pps_, 1.0)) : 0s;
-  return std::max(std::clamp(duration, kMinRoundDuration, kMaxRoundDuration), kRoundTripsPerRound * rtt);
+  return std::max(std::clamp(duration, kMinRoundDuration, kMinCycleInterval), (kConnectRoundTrips - 1) * rtt);
 }
 
 bool RoundMeter::finish_round(TimePoint now, double rate_limit_pps) {
@@ -41,8 +39,9 @@ bool RoundMeter::finish_round(TimePoint now, double rate_limit_pps) {
     link_goodput_pps = std::max(link_goodput_pps, link.link_rate_pps * (1 - link.loss_rate));
   }
   round.sustained_pps = std::min(round.goodput_pps, round_.goodput_pps);
-  peak_pps_ = std::max(round.sustained_pps,
-                       peak_pps_ * std::exp(-to_seconds(round.duration) / to_seconds(kPeakDecayTime)));
+  // A collapse causes one fallback probe, and is mostly forgotten before the next one.
+  peak_pps_ = std::max(round.sustained_pps, peak_pps_ * std::exp(-to_seconds(round.duration) /
+                                                                 to_seconds(kRareProbeInterval / 2)));
   round.capacity_pps = std::min(std::max(peak_pps_, link_goodput_pps), rate_limit_pps);
   // Each of the two rounds has its own noise.
   round.is_rising =

@@ -15,7 +15,11 @@ inline constexpr double kSlowdownFraction = 0.7;
 /// fair queue.
 inline constexpr double kFallbackGain = 2.2;
 
-inline constexpr Duration kMinRoundDuration = 250ms;
+/// The shortest time between two cycles of the selector. A round is no longer, unless the round trip is long.
+inline constexpr Duration kMinCycleInterval = 1s;
+
+/// The time between probes that will probably gain nothing.
+inline constexpr Duration kRareProbeInterval = 60s;
 
 struct Round {
   Duration duration{};

@@ -15,6 +15,8 @@ struct TransportRates {
   double tcp_mbps = 0;
 };
 
+using TransportRate = double TransportRates::*;
+
 class TcpFallbackTest : public testing::Test {
  protected:
   /// `interfaces` is the content of a TOML array.
@@ -47,7 +49,7 @@ policed = {{downlink_mbps = 200, uplink_mbps = 20, rtt_ms = 2, policer_mbps = 20
   }
 
   /// Returns the time until a whole second has over 17 Mbit/s of `transport`, or kTimeout.
-  Duration wait_for_full_rate(double TransportRates::*transport) {
+  Duration wait_for_full_rate(TransportRate transport) {
     constexpr Duration kTimeout = 60s;
     Duration duration{};
     while (duration < kTimeout && measure_rates(1s).*transport <= 17) duration += 1s;
