@@ -9,25 +9,34 @@ namespace {
 
 constexpr std::string_view kPemDashes = "-----";
 
-/// A key of 32 bytes has 43 base64 digits.
-constexpr size_t kMinKeyLineLength = 40;
+/// A key has 43 or 59 base64 digits and one padding character. A line break can divide them.
+constexpr size_t kMinKeyFragmentLength = 20;
 
 bool is_ascii_alphanumeric(char character) {
   return (character >= '0' && character <= '9') || ((character | 0x20) >= 'a' && (character | 0x20) <= 'z');
 }
 
+bool is_base64_digit(char character) {
+  return is_ascii_alphanumeric(character) || character == '+' || character == '/';
+}
+
 /// Recognizes a boundary line by its letters alone, which survive other spaces, dashes and encodings.
-bool is_part_of_key(std::string_view line) {
+bool is_pem_boundary(std::string_view line) {
   std::string letters;
   std::ranges::copy_if(line, std::back_inserter(letters), is_ascii_alphanumeric);
   letters = to_lowercase(letters);
   for (const char* boundary : {"beginpublickey", "endpublickey", "beginrankcast", "endrankcast"}) {
     if (letters.find(boundary) != std::string::npos) return true;
   }
-  return letters.size() >= kMinKeyLineLength && std::ranges::all_of(line, [](char character) {
-           return is_ascii_alphanumeric(character) ||
-                  std::string_view("+/=").find(character) != std::string::npos;
-         });
+  return line.starts_with(kPemDashes) && kPublicKeyPemHeader.starts_with(line);  // A truncated header.
+}
+
+bool is_key_body(std::string_view line) {
+  const bool has_padding = line.ends_with('=');
+  if (has_padding) line.remove_suffix(1);
+  const auto digit_count =
+      static_cast<size_t>(std::find_if_not(line.rbegin(), line.rend(), is_base64_digit) - line.rbegin());
+  return digit_count >= kMinKeyFragmentLength && (has_padding || digit_count == line.size());
 }
 
 /// Returns the PEM block with which `text` starts, up to the last dash of its footer.
@@ -66,7 +75,11 @@ Result<size_t> parse_trust_file_item(std::string_view text, TrustFile& file) {
     return add_pem_block(block, file).map([&] { return block.size(); });
   }
   const std::string_view line = text.substr(0, text.find('\n'));
-  if (!is_part_of_key(trim_text(line))) return line.size();
+  // A power loss during an append can leave zeros in place of a key.
+  if (line.find('\0') != std::string_view::npos)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "found a zero byte; copy the public key again as plain ASCII text");
+  if (!is_pem_boundary(trim_text(line)) && !is_key_body(trim_text(line))) return line.size();
   return make_error(ErrorCode::kInvalidArgument,
                     "found a part of a key outside a valid PEM block; copy the public key again as plain "
                     "ASCII text, with its BEGIN and END lines");

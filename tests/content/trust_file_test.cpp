@@ -35,6 +35,8 @@ TEST_F(TrustFileTest, ReadsConcatenatedFilesAndComments) {
   expect_both_keys(replace_all(byte_order_mark + publisher_pem + byte_order_mark + root_pem, "\n", " \r\n"));
   expect_both_keys("# The public key of the studio\n" + publisher_pem + "\nNetwork key:\n" + root_pem +
                    "End");
+  expect_both_keys(publisher_pem + "# /etc/rankcast/keys/network\n----------\n# SHA-256 " +
+                   std::string(64, 'a') + '\n' + root_pem);
 }
 
 TEST_F(TrustFileTest, RefusesEachKindOfDamageToEitherKey) {
@@ -49,6 +51,9 @@ TEST_F(TrustFileTest, RefusesEachKindOfDamageToEitherKey) {
                                                                       {"-----BEGIN", "#-----BEGIN"},
                                                                       {"PUBLIC", "PUBLIK"},
                                                                       {"\n", " "},
+                                                                      {"-----.*\n(.*)\n.*", "> $1"},
+                                                                      {"-----.*\n(.{30})(.*)\n.*", "$1\n$2"},
+                                                                      {"[^]", std::string(1, '\0')},
                                                                       {"([^])", std::string("$1\0", 3)}};
   for (const auto& [pattern, replacement] : replacements) {
     for (const auto& [intact, other] : {std::pair(publisher_pem, root_pem), {root_pem, publisher_pem}}) {
@@ -57,6 +62,11 @@ TEST_F(TrustFileTest, RefusesEachKindOfDamageToEitherKey) {
       EXPECT_FALSE(parse_trust_file(damaged + intact)) << damaged;
     }
   }
+}
+
+TEST_F(TrustFileTest, RefusesAFileThatEndsInsideAKey) {
+  for (size_t size_bytes = 5; size_bytes < root_pem.size() - 1; ++size_bytes)
+    EXPECT_FALSE(parse_trust_file(publisher_pem + root_pem.substr(0, size_bytes))) << size_bytes;
 }
 
 TEST_F(TrustFileTest, RefusesSecretKeysAndNamesTheLine) {
