@@ -136,11 +136,15 @@ void Acceptor::handle_durable_record(const NameRecord& record) {
   votes_.erase(vote);
 }
 
-bool Acceptor::is_content_proposed(const Manifest& manifest) const {
+bool Acceptor::is_content_proposed(const Manifest& manifest, const NameRecord* new_record) const {
+  const auto needs_content = [&](const Vote& vote) {
+    return vote.proposal.has_content(manifest.content_id) &&
+           (new_record == nullptr ||
+            is_slot_open(vote.proposal.sequence_number, new_record->sequence_number));
+  };
   const std::optional<Vote> pending = routing_->get_catalog().find_pending_vote(manifest.name);
-  return (pending && pending->proposal.has_content(manifest.content_id)) ||
-         (votes_.contains(manifest.name) &&
-          votes_.at(manifest.name).proposal.has_content(manifest.content_id));
+  return (pending && needs_content(*pending)) ||
+         (votes_.contains(manifest.name) && needs_content(votes_.at(manifest.name)));
 }
 
 Result<> Acceptor::verify_record(const std::string& name, const NameRecord& record, RecordStage stage) const {

@@ -45,8 +45,9 @@ class Acceptor {
   /// Removes the vote that the durable `record` has made obsolete.
   void handle_durable_record(const NameRecord& record);
 
-  /// Returns whether a vote of any origin may still publish the content under the name of `manifest`.
-  [[nodiscard]] bool is_content_proposed(const Manifest& manifest) const;
+  /// Returns whether a vote of any origin may still publish the content under the name of `manifest`,
+  /// after `new_record` if that is not nullptr.
+  [[nodiscard]] bool is_content_proposed(const Manifest& manifest, const NameRecord* new_record) const;
 
  private:
   /// Returns whether the effect of a request has reached the disk.

@@ -65,13 +65,13 @@ void Inventory::add_record(const RecordPointer& record) {
   if (std::ranges::any_of(list_records(record->get_name()), covers_record)) return;
   const bool is_complete =
       record->get_manifest() != nullptr && has_generations(*record->get_manifest(), &Entry::is_complete);
-  if (Entry* entry = insert_record(record)) {
-    entry->is_complete = is_complete;
-  } else if (is_trusted(*record) && record->sequence_number > 0) {
-    // An upload can be a copy of the withdrawn content whose own record this origin has missed.
+  if (Entry* entry = insert_record(record)) entry->is_complete = is_complete;
+  if (is_trusted(*record) && record->sequence_number > 0) {
+    // An upload can be a copy of withdrawn content whose record, or also whose tombstone, this origin has
+    // missed.
     std::vector<Entry*> uploads = list_entries(record->get_name());
-    std::erase_if(uploads, [this](const Entry* other) {
-      return other->record || delegate_->is_content_reserved(*other->manifest);
+    std::erase_if(uploads, [&](const Entry* other) {
+      return other->record || delegate_->is_content_reserved(*other->manifest, record.get());
     });
     apply_removals(plan_removals(uploads));
   }
@@ -115,7 +115,7 @@ void Inventory::remove_superseded(const NameRecord& record) {
     spdlog::info("unpublished {}", to_string(other->get_reference()));
     Entry& entry = *entries_.at(other->get_reference());
     // A record of an untrusted key keeps its position in the history, but deletes no content.
-    if (is_trusted(record) && !delegate_->is_content_reserved(*entry.manifest)) {
+    if (is_trusted(record) && !delegate_->is_content_reserved(*entry.manifest, nullptr)) {
       removed_entries.push_back(&entry);
     } else {
       entry.record = entry.held_record = nullptr;
@@ -164,7 +164,7 @@ std::vector<Inventory::Removal> Inventory::plan_upload_removals(const std::strin
   std::vector<Entry*> uploads;
   for (const auto& [reference, entry] : entries_) {
     if (!entry->record && has_name_prefix(reference.name, name_prefix) &&
-        !delegate_->is_content_reserved(*entry->manifest))
+        !delegate_->is_content_reserved(*entry->manifest, nullptr))
       uploads.push_back(entry.get());
   }
   return plan_removals(uploads);

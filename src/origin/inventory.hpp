@@ -21,7 +21,9 @@ class InventoryDelegate {
   virtual void handle_removed_entry(const ContentReference& reference) = 0;
 
   /// Returns whether a publish that is running, or that may still be committed, needs the content files.
-  [[nodiscard]] virtual bool is_content_reserved(const Manifest& manifest) const = 0;
+  /// `new_record` is a record of the same name that is not durable yet, or nullptr.
+  [[nodiscard]] virtual bool is_content_reserved(const Manifest& manifest,
+                                                 const NameRecord* new_record) const = 0;
 };
 
 class Inventory {

@@ -120,8 +120,9 @@ class OriginNode::Implementation final : public RoutingDelegate,
     transfers_.update_generations(*reference.content_id);
   }
 
-  [[nodiscard]] bool is_content_reserved(const Manifest& manifest) const override {
-    return uploads_.is_content_in_use(manifest) || acceptor_.is_content_proposed(manifest);
+  [[nodiscard]] bool is_content_reserved(const Manifest& manifest,
+                                         const NameRecord* new_record) const override {
+    return uploads_.is_content_in_use(manifest) || acceptor_.is_content_proposed(manifest, new_record);
   }
 
   std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) override {

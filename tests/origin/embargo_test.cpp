@@ -166,6 +166,33 @@ INSTANTIATE_TEST_SUITE_P(OriginCounts, EmbargoTest, testing::Values(2, 4));
 
 class EmbargoMajorityTest : public EmbargoTest {};
 
+TEST_P(EmbargoMajorityTest, OriginThatHasVotedButMissedTheCommitErasesTheWithdrawnKey) {
+  const OriginIndexes other_origins(all_origins.begin() + 1, all_origins.end());
+  const auto list_record_files = [&] {
+    return cluster.get_origin(0).disk.list_directory(get_record_directory(kStoreDirectory)).value();
+  };
+  for (const bool is_name_reused : {false, true}) {
+    ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+    TestPublisher& publisher = cluster.add_publisher(encrypt_frame(key, make_content(1000)), all_origins);
+    publisher.options.embargo_salt = Digest{};
+    cluster.start_publisher(publisher);
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return testing::Value(list_record_files(), testing::Contains(testing::EndsWith(".vote"))); }));
+    cluster.stop_origin(0);
+    ASSERT_THAT(list_record_files(), testing::Contains(testing::EndsWith(".key")));
+    ASSERT_THAT(cluster.finish_publish(publisher), is_success());
+    ASSERT_THAT(cluster.unpublish_name({kTestName}, other_origins), is_success());
+    if (is_name_reused) {
+      ASSERT_THAT(cluster.publish_content(Bytes(5), other_origins), is_success());
+    }
+    cluster.restart_origin(0);
+    network.run_for(3s);
+    EXPECT_THAT(list_record_files(), testing::Each(testing::Not(testing::EndsWith(".key"))))
+        << is_name_reused;
+    EXPECT_EQ(cluster.get_metric(0, "rankcast_store_uncertified_uploads"), 0) << is_name_reused;
+  }
+}
+
 TEST_P(EmbargoMajorityTest, OneSlowClockDelaysNothing) {
   clock_errors[1] = -24h;
   expect_release_at(schedule_release(10s), {1});
