@@ -23,6 +23,7 @@ constexpr std::array kFaultScenarios{
 struct CheckArguments {
   uint64_t first_seed = 0;
   size_t seed_count = 100;
+  size_t timing_count = 1;
   size_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
   std::string printed_scenario;
 };
@@ -42,11 +43,12 @@ void print_crash_message(int signal_number) {
   std::raise(signal_number);
 }
 
-SeedResult check_all_scenarios(uint64_t seed) {
-  SeedResult result = check_seed(seed);
+SeedResult check_all_scenarios(uint64_t seed, size_t timing_index) {
+  const SimulationOptions options = make_timing_variant(timing_index);
+  SeedResult result = check_seed(seed, options);
   for (const auto& [name, kind] : kFaultScenarios) {
     if (kind == NetworkKind::kPrivate) continue;
-    const SeedResult other_result = check_fault_scenario(seed, kind);
+    const SeedResult other_result = check_fault_scenario(seed, kind, options);
     for (const Violation& violation : other_result.violations)
       result.violations.push_back(
           {violation.property, fmt::format("with {} links, {}", name, violation.message)});
@@ -56,10 +58,10 @@ SeedResult check_all_scenarios(uint64_t seed) {
   return result;
 }
 
-void add_seed_result(uint64_t seed, const SeedResult& result, CheckTotals& totals) {
+void add_seed_result(std::string_view label, const SeedResult& result, CheckTotals& totals) {
   for (const auto& [description, count] : result.event_counts) totals.counts[description] += count;
   for (const Violation& violation : result.violations) {
-    print_line(fmt::format("seed {}: {}: {}", seed, to_string(violation.property), violation.message));
+    print_line(fmt::format("{}: {}: {}", label, to_string(violation.property), violation.message));
     ++totals.counts[fmt::format("violations: {}", to_string(violation.property))];
   }
   if (!result.violations.empty()) ++totals.failed_seed_count;
@@ -77,14 +79,18 @@ int check_seeds(const CheckArguments& arguments) {
   CheckTotals totals;
   std::mutex totals_mutex;
   ParallelLoop(arguments.thread_count)
-      .run_iterations(arguments.seed_count, [&](size_t index, size_t /*thread_index*/) {
-        const uint64_t seed = arguments.first_seed + index;
-        const std::string message = fmt::format("seed {} crashed\n", seed);
+      .run_iterations(arguments.seed_count * arguments.timing_count, [&](size_t index,
+                                                                         size_t /*thread_index*/) {
+        const uint64_t seed = arguments.first_seed + (index / arguments.timing_count);
+        const size_t timing_index = index % arguments.timing_count;
+        const std::string label = timing_index == 0 ? fmt::format("seed {}", seed)
+                                                    : fmt::format("seed {}, timing {}", seed, timing_index);
+        const std::string message = label + " crashed\n";
         crash_message = message;
-        const SeedResult result = check_all_scenarios(seed);
+        const SeedResult result = check_all_scenarios(seed, timing_index);
         crash_message = {};
         const std::scoped_lock lock(totals_mutex);
-        add_seed_result(seed, result, totals);
+        add_seed_result(label, result, totals);
       });
 
   std::vector<std::vector<std::string>> rows;
@@ -118,6 +124,11 @@ void add_check_command(CLI::App& app, int& exit_code) {
       ->capture_default_str();
   command.add_option("--seeds", arguments->seed_count, "The number of consecutive seeds")
       ->check(CLI::Range(1, 1'000'000'000))
+      ->type_name("N")
+      ->capture_default_str();
+  command
+      .add_option("--timings", arguments->timing_count, "Runs of each seed, with different timer resolutions")
+      ->check(CLI::Range(1, 1000))
       ->type_name("N")
       ->capture_default_str();
   command.add_option("--threads", arguments->thread_count, "Seeds to check at once; default: the core count")

@@ -24,6 +24,12 @@ std::map<std::string, uint64_t> count_events(const Observation& observation) {
 
 }  // namespace
 
+SimulationOptions make_timing_variant(size_t timing_index) {
+  SimulationOptions options;
+  options.timer_resolution += 100ns * timing_index;
+  return options;
+}
+
 SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, SimulationOptions options) {
   // An origin needs 30 s to replicate 6 MB over a degraded link.
   if (kind == NetworkKind::kDegraded) options.replication_timeout = 60s;

@@ -19,4 +19,8 @@ SeedResult check_seed(uint64_t seed, const SimulationOptions& options = {});
 /// Checks only the seed's fault scenario. check_seed() includes that with private links.
 SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, SimulationOptions options = {});
 
+/// Returns options with which a scenario keeps its links and faults, but has another trace. Index 0 is the
+/// default.
+SimulationOptions make_timing_variant(size_t timing_index);
+
 }  // namespace rankcast::testbed
