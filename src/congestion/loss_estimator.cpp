@@ -64,9 +64,10 @@ double compute_gap_noise(const PacketCounts& first, const PacketCounts& second) 
 }  // namespace
 
 void LossEstimator::add_sample(const PathSample& sample, const PathModel& model) {
-  // The first packets cannot congest an idle path, and one loss burst among so few would end start-up.
+  // One loss burst among the first packets would end start-up. They cannot congest a path without other
+  // flows.
   const bool is_early_burst = total_.sent < kClientInitialWindowPackets &&
-                              model.jitter_s < kIdleNoiseSeconds &&
+                              (model.jitter_s < kIdleNoiseSeconds || model.hint_pps == 0) &&
                               get_lost_fraction(sample.counts) > kMaxRandomLoss;
   total_.scale_counts(std::exp(-sample.counts.sent / kLossRateHistoryPackets));
   total_.add_counts(sample.counts);
@@ -74,7 +75,11 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
   if (sample.phase <= ProbePhase::kBaseline && !model.is_in_startup) {
     current_baseline_.add_counts(sample.counts);
   } else if (sample.phase > ProbePhase::kPlateau || model.is_in_startup) {
-    recent_.scale_counts(std::exp(-sample.active_duration_s / model.get_loss_window_s()));
+    const double decay = std::exp(-sample.active_duration_s / model.get_loss_window_s());
+    longest_gap_packets_ =
+        std::max(decay * longest_gap_packets_,
+                 (sample.counts.sent - sample.counts.received) / std::max(1.0, sample.counts.gaps));
+    recent_.scale_counts(decay);
     recent_.add_counts(sample.counts);
   }
   if (sample.phase == ProbePhase::kNormal && current_baseline_.sent > 0) {
@@ -105,8 +110,13 @@ double LossEstimator::compute_certain_loss(const PathModel& model) const {
   const double random_loss =
       std::clamp(get_lost_fraction(baseline_), kSupportedLoss, get_max_random_loss(model));
   const double noise = std::sqrt(kBurstLossVariance / (recent_.sent + 1));
+  // An overload causes many gaps, and a loss burst of any length only one. A flow of a group has too few
+  // packets to wait for a second gap.
+  const double repeated_loss =
+      get_lost_fraction({.sent = recent_.sent - (model.hint_pps == 0 ? longest_gap_packets_ : 0),
+                         .received = recent_.received});
   const double loss =
-      remove_noise(model.recent_loss - random_loss, get_margin(model) * noise) / (1 - random_loss);
+      remove_noise(repeated_loss - random_loss, get_margin(model) * noise) / (1 - random_loss);
   // What exceeds the link rate is dropped at a short, full queue. Without any queue, the link rate is wrong.
   const bool can_measure_overload = model.is_dispersion_regular() &&
                                     model.mean_queue_delay_s > kIdleNoiseSeconds / 2 &&

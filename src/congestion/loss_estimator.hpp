@@ -23,6 +23,7 @@ class LossEstimator {
   [[nodiscard]] double compute_certain_loss(const PathModel& model) const;
 
   PacketCounts recent_;
+  double longest_gap_packets_ = 0;  ///< Of `recent_`, with the same decay.
   PacketCounts current_baseline_;
   PacketCounts baseline_;
   PacketCounts total_;

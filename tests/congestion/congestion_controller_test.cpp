@@ -36,6 +36,22 @@ TEST(CongestionControllerTest, LossBurstAmongTheFirstPacketsDoesNotEndStartup) {
   EXPECT_TRUE(controller->is_in_startup());
 }
 
+TEST(CongestionControllerTest, SingleLossBurstOnAPathWithJitterDoesNotEndStartup) {
+  for (const uint64_t first_lost_number : {6U, 20U, 40U, 60U}) {
+    for (const uint64_t lost_count : {10U, 30U, 60U}) {
+      const auto controller = make_congestion_controller(60ms, kClientInitialWindowPackets);
+      Random random(first_lost_number);
+      TimePoint send_time{get_phase_end(ProbePhase::kReference)};
+      for (uint64_t number = 0; number < first_lost_number + lost_count + 20; ++number, send_time += 2ms) {
+        if (number >= first_lost_number && number < first_lost_number + lost_count) continue;
+        controller->handle_data(send_time + (1us * random.sample_below(1000)),
+                                {number, send_time.time_since_epoch()});
+      }
+      EXPECT_TRUE(controller->is_in_startup()) << lost_count << " packets from " << first_lost_number;
+    }
+  }
+}
+
 TEST(CongestionControllerTest, QueueOfOneGenerationDoesNotEndStartupFarBelowTheLinkRate) {
   constexpr Duration kLinkPacketTime = 80us;
   const auto controller = make_congestion_controller(200ms, kPeerInitialWindowPackets);
