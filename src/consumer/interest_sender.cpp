@@ -153,8 +153,7 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
   }
   const Duration wait = request.get_wait(now);
   if (!request.hop->is_quarantined(now) &&
-      wait < move.target->quarantine.get_min_wait_before_move(now, fetch.failure_count) &&
-      tables_->requests.is_oldest_waiting_request(move.tag, RequestKind::kDemand))
+      wait < move.target->quarantine.get_min_wait_before_move(now, fetch.failure_count))
     return;
   if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
     send_reservation(now, fetch, *request.hop);

@@ -31,7 +31,7 @@ class Quarantine {
   /// Returns whether a hop at which requests wait for `upstream_wait` makes the quarantined ones unnecessary.
   [[nodiscard]] bool is_healthy(TimePoint now, Duration upstream_wait) const;
 
-  /// Returns how long the oldest request of an intact hop must have waited before it moves to this neighbor.
+  /// Returns how long a request at an intact hop must have waited before it moves to this neighbor.
   [[nodiscard]] Duration get_min_wait_before_move(TimePoint now, uint32_t failure_count) const;
 
  private:

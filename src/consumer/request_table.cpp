@@ -65,12 +65,11 @@ void RequestTable::remove_request(uint64_t tag) {
   requests_.erase(std::exchange(recent_request_, requests_.end()));
 }
 
-bool RequestTable::is_oldest_waiting_request(uint64_t tag, std::optional<RequestKind> kind) const {
+bool RequestTable::is_oldest_waiting_request(uint64_t tag) const {
   const NextHop* hop = requests_.at(tag).hop;
-  const auto oldest = std::ranges::find_if(requests_, [hop, kind](const auto& entry) {
+  const auto oldest = std::ranges::find_if(requests_, [hop](const auto& entry) {
     const OutstandingRequest& request = entry.second;
-    return request.hop == hop && request.state == OutstandingRequest::State::kWaiting &&
-           (!kind || request.kind == kind);
+    return request.hop == hop && request.state == OutstandingRequest::State::kWaiting;
   });
   return oldest != requests_.end() && oldest->first == tag;
 }

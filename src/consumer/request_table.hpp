@@ -36,9 +36,8 @@ class RequestTable {
     while (!fetch.request_tags.empty()) remove_request(fetch.request_tags.back());
   }
 
-  /// Returns whether the request waits, and no earlier one waits at the same hop. If `kind` is set, other
-  /// kinds are ignored.
-  [[nodiscard]] bool is_oldest_waiting_request(uint64_t tag, std::optional<RequestKind> kind = {}) const;
+  /// Returns whether the request waits, and no earlier one waits at the same hop.
+  [[nodiscard]] bool is_oldest_waiting_request(uint64_t tag) const;
   [[nodiscard]] const Requests& get_requests() const { return requests_; }
 
  private:
