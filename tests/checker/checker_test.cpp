@@ -50,6 +50,18 @@ INSTANTIATE_TEST_SUITE_P(RepeatedMoves, NetworkKindSeedTest,
                          testing::Combine(testing::Values<uint64_t>(140098, 540436, 550170, 550176, 560042),
                                           testing::Values(NetworkKind::kDegraded)));
 
+class TimingVariantTest : public testing::TestWithParam<size_t> {};
+
+// A console has a corrupting router, and an intact one that has little memory and a saturated uplink.
+TEST_P(TimingVariantTest, CorruptingRouterDoesNotTakeTheRequestsOfAnIntactOne) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const Violation& violation :
+       check_fault_scenario(8004632, NetworkKind::kDegraded, make_timing_variant(GetParam())).violations)
+    ADD_FAILURE() << violation.message;
+}
+
+INSTANTIATE_TEST_SUITE_P(Timings, TimingVariantTest, testing::Range<size_t>(0, 24));
+
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
 TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
   spdlog::set_level(spdlog::level::critical);
@@ -60,6 +72,14 @@ TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
 TEST(LossScenarioTest, FalseFairRateDoesNotLimitAFlowThatStartedAlone) {
   spdlog::set_level(spdlog::level::critical);
   for (const uint64_t seed : {300459U, 301381U, 400838U}) {
+    for (const Violation& violation : check_seed(seed).violations) ADD_FAILURE() << violation.message;
+  }
+}
+
+// A loss burst hits the first packets on an access link with jitter.
+TEST(LossScenarioTest, EarlyLossBurstDoesNotDoubleTheTime) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const uint64_t seed : {8013596U, 9202855U, 9203689U, 9205011U}) {
     for (const Violation& violation : check_seed(seed).violations) ADD_FAILURE() << violation.message;
   }
 }
@@ -122,9 +142,9 @@ class LossBasedController final : public CongestionController {
 TEST(PlantedBugTest, IntegrityFailsIfTheClientWritesAfterVerifying) {
   const auto configure_disk = [](size_t, SimulatedFileSystem& disk) {
     disk.set_fault_injector([&disk](DiskOperation operation, const std::filesystem::path& path) {
-      if (operation == DiskOperation::kRename && path == "/output") {
-        EXPECT_TRUE(
-            disk.open_file("/output.rankcast-part", OpenMode::kReadWrite).value()->write_at(0, Bytes(8)));
+      // The client verifies the file once more after its rename, and then syncs the directory.
+      if (operation == DiskOperation::kSyncDirectory && path == "/" && disk.get_status("/output").value()) {
+        EXPECT_TRUE(disk.open_file("/output", OpenMode::kReadWrite).value()->write_at(0, Bytes(8)));
       }
       return DiskFault::kNone;
     });
