@@ -34,7 +34,8 @@ class SessionHarness final : public InterestHandler, public SliceHandler, public
     packet.resize(body.size() + kChecksumBytes);
     protection_.seal_packet(packet, 0);
     if (is_data_packet(packet)) {
-      transport_->handle_data_packet(now_, packet, delay < 128ms ? EcnCodepoint::kEct0 : EcnCodepoint::kCe);
+      transport_->handle_data_packet(now_, packet, delay < 128ms ? EcnCodepoint::kEct0 : EcnCodepoint::kCe,
+                                     std::nullopt);
     } else {
       transport_->handle_control_packet(now_, {.socket_index = static_cast<uint16_t>(delay / 128ms)}, packet);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
@@ -76,12 +77,34 @@ class DatagramSink {
   virtual ConnectionDriver* get_connections() { return nullptr; }
 };
 
+/// States that a datagram has a valid tag as the given Data packet of the given session.
+struct VerifiedTag {
+  uint64_t session_number = 0;  ///< 0 states nothing, so the node checks the datagram itself.
+  uint64_t sequence_number = 0;
+};
+
+/// A snapshot of a node's keys. It shares no state with the node, so any one thread can use it.
+class TagVerifier {
+ public:
+  virtual ~TagVerifier() = default;
+  virtual VerifiedTag verify_tag(ByteSpan datagram) = 0;
+};
+
 /// A protocol state machine. One thread at a time calls it, and `now` never decreases.
 class Node {
  public:
   virtual ~Node() = default;
 
   virtual void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) = 0;
+
+  /// Returns a verifier for the present sessions, or nullptr.
+  [[nodiscard]] virtual std::unique_ptr<TagVerifier> make_tag_verifier() const { return nullptr; }
+
+  /// Has the effect of handle_datagram(). `tag` is what one of this node's verifiers returned for `datagram`.
+  virtual void handle_verified_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram,
+                                        VerifiedTag /*tag*/) {
+    handle_datagram(now, path, datagram);
+  }
 
   /// A hint that handle_datagram() follows for each of `datagrams`, of which only the headers count.
   virtual void prefetch_input(std::span<const ByteSpan> /*datagrams*/) {}

@@ -32,6 +32,8 @@ class IpsecMbGmac final : public Gmac {
   }
   ~IpsecMbGmac() override { OPENSSL_cleanse(&key_data_, sizeof key_data_); }
 
+  [[nodiscard]] std::unique_ptr<Gmac> clone() const override { return std::make_unique<IpsecMbGmac>(*this); }
+
   // GMAC is GCM with an empty plaintext.
   void compute_tag(const Nonce& nonce, ByteSpan message, uint8_t* tag) override {
     IMB_AES128_GCM_ENC(manager_, &key_data_, &context_, nullptr, nullptr, 0, nonce.data(), message.data(),

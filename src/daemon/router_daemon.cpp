@@ -24,6 +24,9 @@ constexpr Duration kMemoryLimitCheckInterval = 1s;
 constexpr size_t kMaxHashThreadCount = 4;
 constexpr size_t kFirstHashQueueIndex = 32;
 
+// Two threads receive and authenticate more than worker 0 decodes.
+constexpr size_t kMaxReceiveThreadCount = 2;
+
 // In a virtual machine, the first use of a page can take longer than receiving its bytes.
 constexpr size_t kMaxExtraPrefaultThreadCount = 3;
 
@@ -124,6 +127,9 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
     if (modify_options) modify_options(options);
     Result<std::unique_ptr<Router>> router = create_router_within_limits(options, context);
     RANKCAST_RETURN_IF_ERROR(router);
+    if (const size_t thread_count = std::min(options.worker_count / 2, kMaxReceiveThreadCount);
+        thread_count > 0)
+      context.loop.add_receive_threads(0, {.thread_count = thread_count});
     return std::make_unique<RouterService>(std::move(*router));
   };
   return run_daemon(Role::kRouter, arguments, create_service);

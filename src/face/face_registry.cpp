@@ -77,7 +77,7 @@ void FaceRegistry::start_session(TimePoint now, Face& face, const TransportFacto
   face.session = std::make_unique<Session>(*context_, face.id, face.info, make_transport);
   if (face.receive_rate_limit_pps)
     face.session->get_transport().set_receive_rate_limit(face.receive_rate_limit_pps);
-  ++context_->counters.sessions_started;
+  face.session_number = ++context_->counters.sessions_started;
   set_deadline(face, now);
   context_->notify_listeners(&FaceListener::handle_face_up, now, face.id);
 }

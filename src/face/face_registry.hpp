@@ -19,6 +19,7 @@ struct Face {
   FaceInfo info;
   std::unique_ptr<Session> session;
   UdpTransport* udp_transport = nullptr;  ///< The transport of `session`, if it runs over UDP.
+  uint64_t session_number = 0;            ///< Of `session`. It is positive, and unique in the table.
   DeadlineKey timer;
   Duration slack{};                         ///< See Transport::get_slack().
   std::optional<SessionToken> local_token;  ///< Unset between a session and the next Hello.

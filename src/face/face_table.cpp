@@ -6,6 +6,7 @@
 #include "face/face_prefetcher.hpp"
 #include "face/secure/handshake_endpoint.hpp"
 #include "face/tcp/tcp_endpoint.hpp"
+#include "face/udp/data_tag_verifier.hpp"
 
 namespace rankcast {
 namespace {
@@ -125,7 +126,8 @@ void FaceTable::set_redirector(Redirector redirector) {
   implementation_->context.redirector = std::move(redirector);
 }
 
-void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+void FaceTable::handle_verified_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram,
+                                         VerifiedTag tag) {
   Implementation& table = *implementation_;
   table.now = now;
   if (path.is_tcp()) {
@@ -143,13 +145,27 @@ void FaceTable::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
     table.endpoint.handle_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), *header, datagram);
   } else if (header->type == PacketType::kData) {
     ++face->new_input.data_packet_count;
-    table.registry.advance_deadline(now, *face,
-                                    face->udp_transport->handle_data_packet(now, datagram, path.ecn));
+    const auto verified_number =
+        tag.session_number == face->session_number ? std::optional(tag.sequence_number) : std::nullopt;
+    table.registry.advance_deadline(
+        now, *face, face->udp_transport->handle_data_packet(now, datagram, path.ecn, verified_number));
   } else {
     face->udp_transport->handle_control_packet(now, path.copy_with_ecn(EcnCodepoint::kNotEct), datagram);
     table.registry.advance_deadline(now, *face, face->udp_transport->get_deadline());
     face->slack = face->udp_transport->get_slack();
   }
+}
+
+std::unique_ptr<TagVerifier> FaceTable::make_tag_verifier() const {
+  auto verifier = std::make_unique<DataTagVerifier>();
+  for (const Face* face : implementation_->registry.list_node_faces()) {
+    const auto sequence_number = face->udp_transport->get_next_receive_sequence_number();
+    if (!sequence_number || !face->local_token) continue;
+    verifier->add_session(*face->local_token,
+                          {face->session_number, *sequence_number,
+                           face->udp_transport->get_channel().clone_receive_protection()});
+  }
+  return verifier;
 }
 
 void FaceTable::prefetch_input(std::span<const ByteSpan> datagrams) {

@@ -27,7 +27,12 @@ class FaceTable final : public Node {
   void set_slice_handler(SliceHandler& handler);
   void set_redirector(Redirector redirector);
 
-  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    handle_verified_datagram(now, path, datagram, {});
+  }
+  void handle_verified_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram,
+                                VerifiedTag tag) override;
+  [[nodiscard]] std::unique_ptr<TagVerifier> make_tag_verifier() const override;
   void prefetch_input(std::span<const ByteSpan> datagrams) override;
 
   /// Returns `now` if it has invoked a callback, so that the other modules of the node are polled again.

@@ -32,9 +32,10 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
   });
 }
 
-void ServingWorker::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
+void ServingWorker::handle_verified_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram,
+                                             VerifiedTag tag) {
   if (discovery_agent_ && discovery_agent_->handle_challenge(datagram)) return;
-  faces_.handle_datagram(now, path, datagram);
+  faces_.handle_verified_datagram(now, path, datagram, tag);
 }
 
 TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {

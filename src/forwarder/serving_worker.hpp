@@ -27,7 +27,14 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   [[nodiscard]] FaceTable& get_faces() { return faces_; }
   [[nodiscard]] const DiscoveryAgent& get_discovery_agent() const { return *discovery_agent_; }
 
-  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    handle_verified_datagram(now, path, datagram, {});
+  }
+  void handle_verified_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram,
+                                VerifiedTag tag) override;
+  [[nodiscard]] std::unique_ptr<TagVerifier> make_tag_verifier() const override {
+    return faces_.make_tag_verifier();
+  }
   void prefetch_input(std::span<const ByteSpan> datagrams) override { faces_.prefetch_input(datagrams); }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] Duration get_max_input_delay() const override { return faces_.get_max_input_delay(); }

@@ -7,9 +7,11 @@
 #include <deque>
 #include <thread>
 
+#include "base/prefetch.hpp"
 #include "io/input_moderator.hpp"
 #include "io/overflow_counter.hpp"
 #include "io/receive_batch.hpp"
+#include "io/receive_pipeline.hpp"
 #include "io/send_batch.hpp"
 #include "io/system.hpp"
 #include "io/tcp_connections.hpp"
@@ -31,6 +33,9 @@ constexpr size_t kMaxReceiveBatchesPerPoll = 4;
 /// also bounds the effect of a step of the system clock.
 constexpr Duration kMaxArrivalAge = 10ms;
 
+/// The loop itself checks the tags of a new session for at most this long.
+constexpr Duration kVerifierLifetime = 100ms;
+
 constexpr size_t kMaxEventCount = 64;
 
 enum class EventSource : uint8_t { kWakeup, kSocket, kConnections, kWatch };
@@ -44,6 +49,15 @@ int wait_for_epoll(int descriptor, std::span<epoll_event, kMaxEventCount> events
   if (errno == ENOSYS) ::ppoll(&readable_event, 1, &timeout, nullptr);
   // After SIGSTOP and SIGCONT, the queued datagrams must be handled before the timers that have expired.
   return ::epoll_wait(descriptor, events.data(), kMaxEventCount, 0);
+}
+
+/// The bytes of a receive thread's batch are in the cache of another core.
+void prefetch_following_datagram(const ReceivedMessage& message, ByteSpan datagram) {
+  constexpr size_t kDistanceDatagrams = 2;
+  const size_t offset =
+      (datagram.data() - message.bytes.data()) + (kDistanceDatagrams * message.datagram_bytes);
+  if (offset < message.bytes.size())
+    prefetch_memory(&message.bytes[offset], std::min(message.datagram_bytes, message.bytes.size() - offset));
 }
 
 }  // namespace
@@ -68,6 +82,12 @@ class EventLoop::Implementation final : private DatagramSink {
     sockets_[socket_index] = OpenSocket{std::move(socket)};
   }
 
+  void add_receive_threads(uint16_t socket_index, const ReceiveThreadOptions& options) {
+    RANKCAST_ASSERT(!receive_threads_ && sockets_.at(socket_index) && options.thread_count > 0);
+    receive_threads_ =
+        std::make_unique<ReceiveThreads>(*loop_, sockets_[socket_index]->udp, socket_index, options);
+  }
+
   void watch_descriptor(int descriptor, Task task) {
     register_descriptor(descriptor, 0, EventSource::kWatch, watch_tasks_.size());
     watch_tasks_.push_back(std::move(task));
@@ -76,9 +96,10 @@ class EventLoop::Implementation final : private DatagramSink {
   void close_socket(uint16_t socket_index) {
     std::optional<OpenSocket>& socket = sockets_.at(socket_index);
     if (!socket) return;
+    if (receive_threads_ && receive_threads_->socket_index == socket_index) receive_threads_.reset();
     closed_socket_overflow_count_ += socket->update_drop_count();
     // close() alone leaves the registration in place while a forked child has a copy of the descriptor.
-    ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, socket->udp.get_descriptor(), nullptr);
+    unregister_descriptor(socket->udp.get_descriptor());
     send_batch_.set_socket(socket_index, -1);
     connections_.set_local_link(socket_index, std::nullopt);
     socket.reset();
@@ -99,23 +120,26 @@ class EventLoop::Implementation final : private DatagramSink {
   }
 
   void handle_input(Node& node, TimePoint deadline) {
+    if (receive_threads_) deadline = std::min(deadline, receive_threads_->get_deadline());
     defer_input(node, deadline);
     const int count = wait_for_epoll(epoll_descriptor_.get(), events_, loop_->begin_wait(deadline));
     throw_if_failed(count, "epoll_pwait2");
     for (const epoll_event& event : std::span(events_).first(static_cast<size_t>(count)))
       handle_event(node, event.data.u64);
+    if (receive_threads_) poll_receive_threads(node, *receive_threads_);
   }
 
   void interrupt_wait() { ::eventfd_write(wakeup_descriptor_.get(), 1); }
 
   void collect_metrics(MetricList& metrics) {
     const SendCounters& sent = send_batch_.get_counters();
-    const ReceiveCounters& received = receive_batch_.get_counters();
     add_traffic_metrics(metrics, "sent", sent);
-    add_traffic_metrics(metrics, "received", received);
+    add_traffic_metrics(metrics, "received", received_);
     metrics.add_counter("rankcast_udp_segmentation_fallbacks_total",
                         "Batches sent as single datagrams because segmentation offload failed.",
                         sent.segmentation_fallbacks);
+    metrics.add_counter("rankcast_udp_threaded_batches_total",
+                        "Batches that a receive thread has read for a worker.", threaded_batch_count_);
     uint64_t overflow_count = closed_socket_overflow_count_;
     for (std::optional<OpenSocket>& socket : sockets_) {
       if (socket) overflow_count += socket->update_drop_count();
@@ -134,6 +158,24 @@ class EventLoop::Implementation final : private DatagramSink {
     uint64_t update_drop_count() { return overflow_counter.update_drop_count(udp); }
   };
 
+  struct ReceiveThreads {
+    ReceiveThreads(EventLoop& loop, const UdpSocket& socket, uint16_t index,
+                   const ReceiveThreadOptions& options)
+        : socket_index(index),
+          start_bytes_per_second(options.start_bytes_per_second),
+          pipeline(socket.get_descriptor(), index, options.thread_count, [&loop] { loop.wake_node(); }) {}
+
+    [[nodiscard]] TimePoint get_deadline() const {
+      if (!pipeline.is_reading()) return kNoDeadline;
+      return pipeline.find_next_batch() == nullptr ? verifier_expiry_time : TimePoint::min();
+    }
+
+    uint16_t socket_index;
+    double start_bytes_per_second;
+    TimePoint verifier_expiry_time;
+    ReceivePipeline pipeline;
+  };
+
   static void add_traffic_metrics(MetricList& metrics, const std::string& direction, const auto& counters) {
     const std::map<std::string, std::string> labels{{"direction", direction}};
     metrics.add_counter("rankcast_udp_datagrams_total", "UDP datagrams.", counters.datagrams, labels);
@@ -146,6 +188,10 @@ class EventLoop::Implementation final : private DatagramSink {
     epoll_event event{.events = EPOLLIN | flags,
                       .data = {.u64 = (index << 8) | static_cast<uint8_t>(source)}};
     throw_if_failed(::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+  }
+
+  void unregister_descriptor(int descriptor) {
+    ::epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   }
 
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override {
@@ -179,29 +225,70 @@ class EventLoop::Implementation final : private DatagramSink {
     for (size_t count = 0; count < kMaxReceiveBatchesPerPoll; ++count) {
       const std::span<const ReceivedMessage> messages =
           receive_batch_.receive_messages(descriptor, socket_index);
-      socket->overflow_counter.count_messages(socket->udp, messages);
-      deliver_messages(node, messages);
+      deliver_messages(node, *socket, messages, {});
       if (receive_batch_.is_socket_drained()) return;
     }
     has_unread_datagrams_ = true;
   }
 
-  // The kernel's arrival times keep the wait in the socket out of the node's delay measurements.
-  void deliver_messages(Node& node, std::span<const ReceivedMessage> messages) {
+  void poll_receive_threads(Node& node, ReceiveThreads& threads) {
+    ReceivePipeline& pipeline = threads.pipeline;
+    const int descriptor = sockets_[threads.socket_index]->udp.get_descriptor();
+    const TimePoint now = get_current_time();
+    const double start_ratio = input_moderator_.get_byte_rate(now) / threads.start_bytes_per_second;
+    if (!pipeline.is_reading() && start_ratio < 1) return;
+    if (start_ratio < 0.5) {
+      // This also follows a pause of the process, whose queued datagrams must precede the expired timers.
+      pipeline.stop_reading();
+      deliver_verified_batches(node, threads, SIZE_MAX);
+      register_descriptor(descriptor, 0, EventSource::kSocket, threads.socket_index);
+      receive_datagrams(node, threads.socket_index);
+      return;
+    }
+    if (!pipeline.is_reading()) unregister_descriptor(descriptor);
+    if (!pipeline.is_reading() || now >= threads.verifier_expiry_time) {
+      pipeline.start_reading(node);
+      threads.verifier_expiry_time = now + kVerifierLifetime;
+    }
+    deliver_verified_batches(node, threads, kMaxReceiveBatchesPerPoll);
+  }
+
+  void deliver_verified_batches(Node& node, ReceiveThreads& threads, size_t max_count) {
+    for (size_t count = 0; count < max_count; ++count) {
+      const VerifiedBatch* batch = threads.pipeline.find_next_batch();
+      if (batch == nullptr) return;
+      deliver_messages(node, *sockets_[threads.socket_index], batch->messages, batch->tags);
+      threads.pipeline.release_batch();
+      ++threaded_batch_count_;
+    }
+  }
+
+  // `tags` is empty, or has one element per datagram. The kernel's arrival times keep the wait in the socket
+  // out of the node's delay measurements.
+  void deliver_messages(Node& node, OpenSocket& socket, std::span<const ReceivedMessage> messages,
+                        std::span<const VerifiedTag> tags) {
+    socket.overflow_counter.count_messages(socket.udp, messages);
     const auto system_time = std::chrono::system_clock::now();
     const TimePoint now = get_current_time();
     std::array<ByteSpan, ReceiveBatch::kMaxMessageCount> datagrams;
     std::ranges::transform(messages, datagrams.begin(), &ReceivedMessage::bytes);
     node.prefetch_input(std::span(datagrams).first(messages.size()));
     size_t size_bytes = 0;
+    size_t datagram_count = 0;
     for (const ReceivedMessage& message : messages) {
       const Duration age =
           std::clamp<Duration>(system_time - message.kernel_time.value_or(system_time), {}, kMaxArrivalAge);
       node_time_ = std::max(node_time_, now - age);
-      message.visit_datagrams(
-          [&](ByteSpan datagram) { node.handle_datagram(node_time_, message.path, datagram); });
+      message.visit_datagrams([&](ByteSpan datagram) {
+        if (!tags.empty()) prefetch_following_datagram(message, datagram);
+        node.handle_verified_datagram(node_time_, message.path, datagram,
+                                      tags.empty() ? VerifiedTag{} : tags[datagram_count]);
+        ++datagram_count;
+      });
       size_bytes += message.bytes.size();
     }
+    received_ = {received_.datagrams + datagram_count, received_.bytes + size_bytes,
+                 received_.system_calls + 1};
     input_moderator_.count_input(now, messages.size(), size_bytes);
   }
 
@@ -217,10 +304,13 @@ class EventLoop::Implementation final : private DatagramSink {
   TimePoint send_progress_time_;
   bool is_socket_stalled_ = false;
   ReceiveBatch receive_batch_;
+  ReceiveCounters received_;
+  uint64_t threaded_batch_count_ = 0;
   InputModerator input_moderator_;
   TimePoint node_time_;  // The latest time that the node has seen.
   TcpConnections connections_;
   bool has_unread_datagrams_ = false;
+  std::unique_ptr<ReceiveThreads> receive_threads_;  // They end before the descriptors close.
 };
 
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>(*this)) {}
@@ -237,6 +327,10 @@ void EventLoop::collect_metrics(MetricList& metrics) const { implementation_->co
 
 void EventLoop::replace_socket(uint16_t socket_index, UdpSocket socket) {
   implementation_->replace_socket(socket_index, std::move(socket));
+}
+
+void EventLoop::add_receive_threads(uint16_t socket_index, const ReceiveThreadOptions& options) {
+  implementation_->add_receive_threads(socket_index, options);
 }
 
 void EventLoop::watch_descriptor(int descriptor, Task task) {

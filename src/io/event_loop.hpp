@@ -12,6 +12,14 @@ namespace rankcast {
 
 class TcpConnections;
 
+struct ReceiveThreadOptions {
+  size_t thread_count = 1;
+
+  /// The threads read the socket from this input rate on, until it falls to half of it. At lower rates, the
+  /// handover would cost more CPU time and latency than it saves.
+  double start_bytes_per_second = 300e6;
+};
+
 class EventLoop final : public NodeLoop {
  public:
   /// Throws std::system_error if the process has no free file descriptor.
@@ -23,6 +31,10 @@ class EventLoop final : public NodeLoop {
 
   /// Closes the socket at once, and gives its index to `socket`. To the node this is a NAT rebinding.
   void replace_socket(uint16_t socket_index, UdpSocket socket);
+
+  /// Lets other threads read an open socket and check its tags while input is heavy. It applies to one
+  /// socket, until that is closed or replaced.
+  void add_receive_threads(uint16_t socket_index, const ReceiveThreadOptions& options);
 
   Result<uint16_t> open_socket(const LocalLink& link, std::optional<uint16_t> replaced_index) override;
   void set_server_name(const SocketAddress& remote, std::string_view host_and_port) override;

@@ -18,6 +18,10 @@ class InputModerator {
     update_time_ = now;
   }
 
+  [[nodiscard]] double get_byte_rate(TimePoint now) const {
+    return get_decay(now) * size_bytes_ / to_seconds(kRateWindow);
+  }
+
   /// Returns how long to sleep without watching the sockets. It is at most `max_delay`, and ends by
   /// `deadline`.
   [[nodiscard]] Duration get_delay(TimePoint now, TimePoint deadline, Duration max_delay) const {

@@ -69,13 +69,17 @@ inline void write_data_header(const DataHeader& header, uint8_t* packet) {
                    sizeof header.request_id);
 }
 
+/// Returns the truncated sequence number of a packet of at least kDataHeaderBytes.
+inline uint32_t read_data_sequence_number(ByteSpan packet) {
+  return static_cast<uint32_t>(load_big_endian(&packet[kDataSequenceOffset], kTruncatedBytes));
+}
+
 /// Parses a Data packet without its tag.
 inline std::optional<DataPacket> parse_data_packet(ByteSpan body, PayloadMode mode) {
   if (!is_data_packet(body) || body.size() < kDataHeaderBytes) return std::nullopt;
   DataHeader header = parse_data_type_byte(body[0]);
   header.token = static_cast<SessionToken>(load_big_endian(&body[1], sizeof(SessionToken)));
-  header.truncated_sequence_number =
-      static_cast<uint32_t>(load_big_endian(&body[kDataSequenceOffset], kTruncatedBytes));
+  header.truncated_sequence_number = read_data_sequence_number(body);
   header.timestamp = static_cast<uint32_t>(load_big_endian(&body[kDataTimestampOffset], kTruncatedBytes));
   header.request_id = static_cast<RequestId>(load_big_endian(&body[kDataRequestOffset], sizeof(RequestId)));
   const auto slice =

@@ -21,10 +21,15 @@ class OpensslGmac final : public Gmac {
   explicit OpensslGmac(Key key) {
     check_openssl_call(
         cipher_ && EVP_EncryptInit_ex2(cipher_.get(), EVP_aes_128_ecb(), key.data(), nullptr, nullptr) == 1);
-    // The EVP interface to GCM looks up parameters by name for every packet (journal/router-speed.md).
-    context_.reset(CRYPTO_gcm128_new(cipher_.get(), encrypt_block));
-    check_openssl_call(context_ != nullptr);
+    create_context();
   }
+
+  OpensslGmac(const OpensslGmac& other) {
+    check_openssl_call(cipher_ && EVP_CIPHER_CTX_copy(cipher_.get(), other.cipher_.get()) == 1);
+    create_context();
+  }
+
+  [[nodiscard]] std::unique_ptr<Gmac> clone() const override { return std::make_unique<OpensslGmac>(*this); }
 
   void compute_tag(const Nonce& nonce, ByteSpan message, uint8_t* tag) override {
     CRYPTO_gcm128_setiv(context_.get(), nonce.data(), nonce.size());
@@ -33,6 +38,12 @@ class OpensslGmac final : public Gmac {
   }
 
  private:
+  // The EVP interface to GCM looks up parameters by name for every packet (journal/router-speed.md).
+  void create_context() {
+    context_.reset(CRYPTO_gcm128_new(cipher_.get(), encrypt_block));
+    check_openssl_call(context_ != nullptr);
+  }
+
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher_{EVP_CIPHER_CTX_new(),
                                                                      EVP_CIPHER_CTX_free};
   std::unique_ptr<GCM128_CONTEXT, void (*)(GCM128_CONTEXT*)> context_{nullptr, CRYPTO_gcm128_release};

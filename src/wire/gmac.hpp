@@ -19,6 +19,9 @@ class Gmac {
 
   /// Writes kGmacBytes to `tag`.
   virtual void compute_tag(const Nonce& nonce, ByteSpan message, uint8_t* tag) = 0;
+
+  /// Returns an instance with the same key, which another thread can use.
+  [[nodiscard]] virtual std::unique_ptr<Gmac> clone() const = 0;
 };
 
 using GmacFactory = std::unique_ptr<Gmac> (*)(Gmac::Key key);

@@ -20,6 +20,9 @@ class PacketProtection {
  public:
   PacketProtection(ProtectionMode mode, const Digest& key);
 
+  /// Returns an instance with the same key, which another thread can use.
+  [[nodiscard]] PacketProtection clone() const { return {checksum_key_, gmac_ ? gmac_->clone() : nullptr}; }
+
   [[nodiscard]] size_t get_tag_size() const { return gmac_ ? kGmacBytes : kChecksumBytes; }
 
   /// Returns `packet` without its tag, or nothing if it is too short.
@@ -33,6 +36,9 @@ class PacketProtection {
   [[nodiscard]] bool verify_packet(ByteSpan packet, uint64_t number);
 
  private:
+  PacketProtection(uint32_t checksum_key, std::unique_ptr<Gmac> gmac)
+      : checksum_key_(checksum_key), gmac_(std::move(gmac)) {}
+
   void compute_tag(ByteSpan body, uint64_t number, uint8_t* tag);
 
   uint32_t checksum_key_;

@@ -49,8 +49,10 @@ bool SecureChannel::is_valid_reset(ByteSpan reset) {
   return parse_sealed_packet(quoted_packet, send_protection_).has_value();
 }
 
-bool SecureChannel::verify_data_packet(ByteSpan packet, uint64_t sequence_number) {
-  if (!receive_protection_.verify_packet(packet, sequence_number)) return false;
+bool SecureChannel::verify_data_packet(ByteSpan packet, uint64_t sequence_number,
+                                       std::optional<uint64_t> verified_number) {
+  if (verified_number != sequence_number && !receive_protection_.verify_packet(packet, sequence_number))
+    return false;
   confirm_prefix_.clear();
   return true;
 }

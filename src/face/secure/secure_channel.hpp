@@ -34,7 +34,11 @@ class SecureChannel {
   void seal_data_packet(MutableByteSpan packet, uint64_t sequence_number) {
     send_protection_.seal_packet(packet, sequence_number);
   }
-  bool verify_data_packet(ByteSpan packet, uint64_t sequence_number);
+
+  /// `verified_number` is the sequence number with which a copy of the receive protection has accepted
+  /// `packet`.
+  bool verify_data_packet(ByteSpan packet, uint64_t sequence_number, std::optional<uint64_t> verified_number);
+  [[nodiscard]] PacketProtection clone_receive_protection() const { return receive_protection_.clone(); }
 
   /// Returns `packet` without its tag.
   [[nodiscard]] ByteSpan get_body(ByteSpan packet) const { return receive_protection_.get_body(packet); }

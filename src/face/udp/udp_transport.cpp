@@ -62,7 +62,8 @@ void UdpTransport::send_message(TimePoint now, MessageChannel channel, ByteSpan 
   control_.schedule_packet(now, PacketUrgency::kRedundant);
 }
 
-TimePoint UdpTransport::handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
+TimePoint UdpTransport::handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn,
+                                           std::optional<uint64_t> verified_number) {
   const auto packet =
       parse_data_packet(get_channel().get_body(datagram), context_->options.hooks.payload_mode);
   if (!packet || !state_.receiver) {
@@ -71,7 +72,7 @@ TimePoint UdpTransport::handle_data_packet(TimePoint now, ByteSpan datagram, Ecn
   }
   DataReceiver& receiver = *state_.receiver;
   const uint64_t sequence_number = receiver.expand_sequence_number(packet->header);
-  if (!get_channel().verify_data_packet(datagram, sequence_number)) {
+  if (!get_channel().verify_data_packet(datagram, sequence_number, verified_number)) {
     context_->counters.count_drop(FaceDropReason::kInvalidTag);
     return kNoDeadline;
   }

@@ -14,13 +14,20 @@ class UdpTransport final : public Transport {
                Duration handshake_rtt, TransportListener& listener);
 
   /// Returns when the transport must be polled because of this packet.
-  TimePoint handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn);
+  TimePoint handle_data_packet(TimePoint now, ByteSpan datagram, EcnCodepoint ecn,
+                               std::optional<uint64_t> verified_number);
   void handle_control_packet(TimePoint now, const NetworkPath& path, ByteSpan datagram);
 
   /// Handles the reply to one of the session's Hellos.
   void handle_challenge(TimePoint now, Duration rtt);
   void set_uplink_estimator(const UplinkEstimator& estimator) { state_.uplink = estimator; }
   SecureChannel& get_channel() { return state_.output.channel; }
+
+  /// Returns nullopt if this session has never requested Data.
+  [[nodiscard]] std::optional<uint64_t> get_next_receive_sequence_number() const {
+    return state_.receiver ? std::optional(state_.receiver->get_next_sequence_number()) : std::nullopt;
+  }
+
   void prefetch_runs() const { state_.sender.prefetch_runs(); }
 
   void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) override;
