@@ -1,6 +1,7 @@
 // Identifiers that several layers share.
 #pragma once
 
+#include <bit>
 #include <compare>
 #include <cstring>
 #include <functional>
@@ -21,9 +22,12 @@ enum class NodeId : uint64_t {};
 struct ContentId {
   Digest bytes{};
 
-  // Most keys of a table have the same content, and compilers inline memcmp() only as a test for equality.
+  // Most keys of a table have the same content, and GCC does not inline memcmp() in a tree's search.
   bool operator==(const ContentId& other) const {
-    return std::memcmp(bytes.data(), other.bytes.data(), bytes.size()) == 0;
+    using Words = std::array<uint64_t, 4>;
+    const auto left = std::bit_cast<Words>(bytes);
+    const auto right = std::bit_cast<Words>(other.bytes);
+    return ((left[0] ^ right[0]) | (left[1] ^ right[1]) | (left[2] ^ right[2]) | (left[3] ^ right[3])) == 0;
   }
   std::strong_ordering operator<=>(const ContentId& other) const {
     return *this == other ? std::strong_ordering::equal : bytes <=> other.bytes;
