@@ -27,6 +27,9 @@ constexpr size_t kFirstHashQueueIndex = 32;
 // Two threads receive and authenticate more than worker 0 decodes.
 constexpr size_t kMaxReceiveThreadCount = 2;
 
+// The default buffer holds 6 ms at 20 Gbit/s, which is less than the queue that congestion control builds.
+constexpr size_t kIngestBufferFactor = 4;
+
 // In a virtual machine, the first use of a page can take longer than receiving its bytes.
 constexpr size_t kMaxExtraPrefaultThreadCount = 3;
 
@@ -129,7 +132,9 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
     RANKCAST_RETURN_IF_ERROR(router);
     if (const size_t thread_count = std::min(options.worker_count / 2, kMaxReceiveThreadCount);
         thread_count > 0)
-      context.loop.add_receive_threads(0, {.thread_count = thread_count});
+      context.loop.add_receive_threads(
+          0, {.thread_count = thread_count,
+              .receive_buffer_bytes = kIngestBufferFactor * context.config.socket.buffer_bytes});
     return std::make_unique<RouterService>(std::move(*router));
   };
   return run_daemon(Role::kRouter, arguments, create_service);

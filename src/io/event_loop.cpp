@@ -84,6 +84,7 @@ class EventLoop::Implementation final : private DatagramSink {
 
   void add_receive_threads(uint16_t socket_index, const ReceiveThreadOptions& options) {
     RANKCAST_ASSERT(!receive_threads_ && sockets_.at(socket_index) && options.thread_count > 0);
+    sockets_[socket_index]->udp.set_receive_buffer_size(options.receive_buffer_bytes);
     receive_threads_ =
         std::make_unique<ReceiveThreads>(*loop_, sockets_[socket_index]->udp, socket_index, options);
   }

@@ -14,6 +14,7 @@ class TcpConnections;
 
 struct ReceiveThreadOptions {
   size_t thread_count = 1;
+  size_t receive_buffer_bytes = UdpSocketOptions{}.buffer_bytes;
 
   /// The threads read the socket from this input rate on, until it falls to half of it. At lower rates, the
   /// handover would cost more CPU time and latency than it saves.

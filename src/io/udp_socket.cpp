@@ -4,6 +4,8 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
+#include <climits>
+
 #include "io/native_address.hpp"
 #include "io/socket_options.hpp"
 
@@ -17,14 +19,17 @@ std::array<uint32_t, SK_MEMINFO_VARS> get_memory_info(int descriptor) {
   return values;
 }
 
+// The FORCE options exceed net.core.rmem_max and net.core.wmem_max, and need CAP_NET_ADMIN.
+void set_buffer_size(int descriptor, int force_option, int limited_option, size_t size_bytes) {
+  const auto size = static_cast<int>(std::min<size_t>(size_bytes, INT_MAX / 2));
+  if (!set_option(descriptor, SOL_SOCKET, force_option, size))
+    set_option(descriptor, SOL_SOCKET, limited_option, size);
+}
+
 /// Sets the options that affect only speed, so their failures are ignored.
 void tune_socket(int descriptor, size_t buffer_bytes) {
-  // The FORCE options exceed net.core.rmem_max and net.core.wmem_max, and need CAP_NET_ADMIN.
-  const int size = static_cast<int>(buffer_bytes);
-  if (!set_option(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, size))
-    set_option(descriptor, SOL_SOCKET, SO_RCVBUF, size);
-  if (!set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, size))
-    set_option(descriptor, SOL_SOCKET, SO_SNDBUF, size);
+  set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
+  set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes);
   set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   // A dual-stack socket needs both options to report the ECN field.
@@ -109,6 +114,10 @@ Result<std::vector<UdpSocket>> UdpSocket::open_group(const UdpSocketOptions& opt
     return make_socket_error("attach the steering program to", member_options.local_address);
   }
   return sockets;
+}
+
+void UdpSocket::set_receive_buffer_size(size_t size_bytes) {
+  set_buffer_size(descriptor_.get(), SO_RCVBUFFORCE, SO_RCVBUF, size_bytes);
 }
 
 uint64_t UdpSocket::get_overflow_count() const {

@@ -42,6 +42,9 @@ class UdpSocket {
   /// Returns a message that names the sysctl to raise if the receive buffer is below `expected_bytes`.
   [[nodiscard]] std::optional<std::string> check_buffer_size(size_t expected_bytes) const;
 
+  /// Without CAP_NET_ADMIN, the kernel limits it to net.core.rmem_max.
+  void set_receive_buffer_size(size_t size_bytes);
+
  private:
   enum class PortSharing : uint8_t { kExclusive, kShared };
 

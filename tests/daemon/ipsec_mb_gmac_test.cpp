@@ -20,6 +20,9 @@ TEST(FastestGmacTest, MatchesOpensslAtEveryPacketSize) {
     make_fastest_gmac(key)->compute_tag(nonce, message, tag.data());
     make_openssl_gmac(key)->compute_tag(nonce, message, expected_tag.data());
     ASSERT_EQ(tag, expected_tag) << message.size() << " bytes";
+    tag = {};
+    make_fastest_gmac(key)->clone()->compute_tag(nonce, message, tag.data());
+    ASSERT_EQ(tag, expected_tag) << "clone, " << message.size() << " bytes";
   }
 }
 
