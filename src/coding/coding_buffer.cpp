@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kBlockBytes = kGenerationBytes + kPageBytes;
-static_assert(kKernelOverreadBytes <= kPageBytes);
+static_assert(kKernelOverreadBytes + CodingBuffer::kMetadataBytes <= kPageBytes);
 
 constexpr size_t kSlabBytes = size_t{64} << 20;  // A whole number of huge pages.
 constexpr size_t kBlocksPerSlab = kSlabBytes / kBlockBytes;
@@ -164,6 +164,10 @@ uint8_t* allocate_bytes(size_t size_bytes) {
 
 CodingBuffer::CodingBuffer(size_t size_bytes) : bytes_(allocate_bytes(size_bytes), Deleter{size_bytes}) {
   live_buffer_bytes.fetch_add(size_bytes, std::memory_order_relaxed);
+}
+
+void* CodingBuffer::find_metadata() const {
+  return get_bytes().size() == kGenerationBytes ? bytes_.get() + kBlockBytes - kMetadataBytes : nullptr;
 }
 
 void CodingBuffer::Deleter::operator()(uint8_t* bytes) const {

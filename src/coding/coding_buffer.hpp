@@ -12,6 +12,8 @@ namespace rankcast {
 /// Uninitialized bytes, followed by kKernelOverreadBytes readable bytes.
 class CodingBuffer {
  public:
+  static constexpr size_t kMetadataBytes = 1024;
+
   CodingBuffer() = default;
   explicit CodingBuffer(size_t size_bytes);
 
@@ -19,6 +21,10 @@ class CodingBuffer {
   [[nodiscard]] MutableByteSpan get_bytes() const {
     return {bytes_.get(), bytes_ ? bytes_.get_deleter().size_bytes : 0};
   }
+
+  /// Returns kMetadataBytes of uninitialized, aligned storage, or nullptr unless the size is
+  /// kGenerationBytes.
+  [[nodiscard]] void* find_metadata() const;
 
  private:
   struct Deleter {

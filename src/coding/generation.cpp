@@ -26,6 +26,13 @@ Generation::Generation(size_t size_bytes, CodingBuffer buffer)
       bytes_(buffer_.get_bytes().first(std::min(size_bytes, buffer_.get_bytes().size()))) {
   assert(size_bytes <= kGenerationBytes);
   std::ranges::fill(buffer_.get_bytes().subspan(bytes_.size()), 0);
+  static_assert(sizeof(ChecksumTable) <= CodingBuffer::kMetadataBytes);
+  if (void* metadata = buffer_.find_metadata()) checksums_ = new (metadata) ChecksumTable{};
+}
+
+std::span<CachedChecksum> Generation::get_cached_checksums(StripeIndex stripe) const {
+  if (checksums_ == nullptr) return {};
+  return (*checksums_)[stripe];
 }
 
 void Generation::encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const {
@@ -49,6 +56,7 @@ void Generation::encode_slices(StripeIndex stripe, std::span<const SliceOutput> 
 void Generation::prefetch_slice(StripeIndex stripe, CoefficientSeed seed) const {
   if (!bytes_.empty() && seed < ranks_[stripe]) {
     StripeView(buffer_.get_bytes(), stripe).prefetch_slot(seed);
+    if (checksums_ != nullptr) __builtin_prefetch(&(*checksums_)[stripe][seed]);
   }
 }
 

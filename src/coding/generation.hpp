@@ -30,13 +30,17 @@ class Generation final : public SliceSource {
   [[nodiscard]] bool is_verified() const override { return true; }
   [[nodiscard]] StripeCounts get_ranks() const override { return ranks_; }
   void encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const override;
+  [[nodiscard]] std::span<CachedChecksum> get_cached_checksums(StripeIndex stripe) const override;
   void prefetch_slice(StripeIndex stripe, CoefficientSeed seed) const override;
 
  private:
+  using ChecksumTable = std::array<std::array<CachedChecksum, kGenerationSize>, kStripeCount>;
+
   size_t size_bytes_;
   StripeCounts ranks_;
   CodingBuffer buffer_;
   MutableByteSpan bytes_;
+  ChecksumTable* checksums_ = nullptr;  ///< In the metadata of `buffer_`, if that has any.
 };
 
 }  // namespace rankcast

@@ -1,6 +1,7 @@
 // What a face draws slices from when it answers an Interest.
 #pragma once
 
+#include <atomic>
 #include <span>
 
 #include "base/geometry.hpp"
@@ -14,6 +15,9 @@ struct SliceOutput {
   uint8_t* coefficients =
       nullptr;  ///< kGenerationSize bytes. Only a source that is not verified writes them.
 };
+
+/// Where senders keep the checksum of one slice's payload. 0 means that it is not computed yet.
+using CachedChecksum = std::atomic<uint32_t>;
 
 /// An immutable subspace of one generation. Several threads may use it at once.
 class SliceSource {
@@ -29,6 +33,11 @@ class SliceSource {
   /// Builds one slice of `stripe` per output. For a source that is not verified, any r out of 224 consecutive
   /// seeds with equal high 16 bits give independent slices, where r is the rank of the stripe.
   virtual void encode_slices(StripeIndex stripe, std::span<const SliceOutput> outputs) const = 0;
+
+  /// Returns one element for each seed of a source segment of `stripe`, or none.
+  [[nodiscard]] virtual std::span<CachedChecksum> get_cached_checksums(StripeIndex /*stripe*/) const {
+    return {};
+  }
 
   /// Hints that the slice with `seed` is built soon.
   virtual void prefetch_slice(StripeIndex /*stripe*/, CoefficientSeed /*seed*/) const {}

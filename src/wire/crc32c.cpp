@@ -3,6 +3,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/geometry.hpp"
+
 #if defined(__x86_64__)
 #include <immintrin.h>
 #define RANKCAST_TARGET_CRC [[gnu::target("sse4.2")]]
@@ -35,6 +37,22 @@ constexpr CrcTable make_crc_table(size_t byte_index, size_t bit_count) {
   return table;
 }
 
+/// Applies shift_crc() for a fixed number of zero bytes.
+class CrcShifter {
+ public:
+  explicit constexpr CrcShifter(size_t size_bytes)
+      : tables_{make_crc_table(0, 8 * size_bytes), make_crc_table(1, 8 * size_bytes),
+                make_crc_table(2, 8 * size_bytes), make_crc_table(3, 8 * size_bytes)} {}
+
+  [[nodiscard]] uint32_t shift_value(uint32_t crc) const {
+    return tables_[0][crc & 0xFF] ^ tables_[1][(crc >> 8) & 0xFF] ^ tables_[2][(crc >> 16) & 0xFF] ^
+           tables_[3][crc >> 24];
+  }
+
+ private:
+  std::array<CrcTable, 4> tables_;
+};
+
 uint32_t compute_crc_by_table(ByteSpan bytes, uint32_t crc) {
   static constexpr CrcTable kTable = make_crc_table(0, 8);
   for (const uint8_t byte : bytes) crc = (crc >> 8) ^ kTable[(crc ^ byte) & 0xFF];
@@ -63,13 +81,7 @@ inline uint64_t load_crc_word(const uint8_t* source) {
 /// The instruction has a latency of 3 cycles, so it works on 3 streams at once. A slice is two such blocks.
 RANKCAST_TARGET_CRC uint32_t compute_crc_by_instruction(ByteSpan bytes, uint32_t initial_value) {
   constexpr size_t kStreamBytes = 200;
-  static constexpr std::array kTables{
-      make_crc_table(0, 8 * kStreamBytes), make_crc_table(1, 8 * kStreamBytes),
-      make_crc_table(2, 8 * kStreamBytes), make_crc_table(3, 8 * kStreamBytes)};
-  const auto skip_stream = [](uint32_t value) {
-    return kTables[0][value & 0xFF] ^ kTables[1][(value >> 8) & 0xFF] ^ kTables[2][(value >> 16) & 0xFF] ^
-           kTables[3][value >> 24];
-  };
+  static constexpr CrcShifter kShifter(kStreamBytes);
   uint64_t crc = initial_value;
   for (; bytes.size() >= 3 * kStreamBytes; bytes = bytes.subspan(3 * kStreamBytes)) {
     uint64_t second_crc = 0;
@@ -79,7 +91,7 @@ RANKCAST_TARGET_CRC uint32_t compute_crc_by_instruction(ByteSpan bytes, uint32_t
       second_crc = add_crc_word(second_crc, load_crc_word(&bytes[kStreamBytes + offset]));
       third_crc = add_crc_word(third_crc, load_crc_word(&bytes[(2 * kStreamBytes) + offset]));
     }
-    crc = skip_stream(skip_stream(crc) ^ second_crc) ^ third_crc;
+    crc = kShifter.shift_value(kShifter.shift_value(crc) ^ second_crc) ^ third_crc;
   }
   for (; bytes.size() >= 8; bytes = bytes.subspan(8)) crc = add_crc_word(crc, load_crc_word(bytes.data()));
   for (const uint8_t byte : bytes) crc = add_crc_byte(crc, byte);
@@ -136,6 +148,11 @@ std::vector<decltype(&compute_crc32c)> list_crc32c_functions() {
 uint32_t compute_crc32c(ByteSpan bytes, uint32_t initial_value) {
   static const auto kFunction = list_crc32c_functions().front();
   return kFunction(bytes, initial_value);
+}
+
+uint32_t append_payload_crc32c(uint32_t prefix_crc, uint32_t payload_crc) {
+  static const CrcShifter kShifter(kSliceBytes);
+  return kShifter.shift_value(prefix_crc) ^ payload_crc;
 }
 
 }  // namespace rankcast

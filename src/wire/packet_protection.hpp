@@ -1,6 +1,8 @@
 // The tag that ends every Data and Control packet.
 #pragma once
 
+#include <atomic>
+
 #include "wire/crc32c.hpp"
 #include "wire/gmac.hpp"
 #include "wire/packet_header.hpp"
@@ -33,12 +35,17 @@ class PacketProtection {
   /// Overwrites the last get_tag_size() bytes of `packet`.
   void seal_packet(MutableByteSpan packet, uint64_t number);
 
+  /// Has the same result for a packet whose body ends with a payload of kSliceBytes. A checksum reads the
+  /// payload only if `payload_checksum` is 0, and then sets it. All packets with that payload can share it.
+  void seal_packet(MutableByteSpan packet, uint64_t number, std::atomic<uint32_t>& payload_checksum);
+
   [[nodiscard]] bool verify_packet(ByteSpan packet, uint64_t number);
 
  private:
   PacketProtection(uint32_t checksum_key, std::unique_ptr<Gmac> gmac)
       : checksum_key_(checksum_key), gmac_(std::move(gmac)) {}
 
+  [[nodiscard]] uint32_t compute_checksum(ByteSpan bytes, uint64_t number) const;
   void compute_tag(ByteSpan body, uint64_t number, uint8_t* tag);
 
   uint32_t checksum_key_;

@@ -133,5 +133,21 @@ TEST_F(FaceTest, BoundsTheInterestsOfOneClient) {
   EXPECT_EQ(count, 512);
 }
 
+TEST_F(FaceTest, CachedChecksumsBelongToOneSegmentOfOneGeneration) {
+  start_nodes(Role::kClient);
+  Random random(1);
+  // The third generation reuses the memory of the first.
+  for (size_t round = 1; round <= 3; ++round) {
+    Bytes bytes(kGenerationBytes);
+    std::ranges::generate(bytes, std::ref(random));
+    initiator_->generation = responder_->generation = Generation::copy_from(bytes);
+    request_generations(2);
+    ASSERT_TRUE(wait_for_generations(2 * round, 2s));
+    network_.run_until([] { return false; }, 500ms);
+    EXPECT_NE(responder_->generation->get_cached_checksums(kStripeCount - 1).back(), 0);
+    EXPECT_FALSE(initiator_->get_info().has_lost_data);
+  }
+}
+
 }  // namespace
 }  // namespace rankcast

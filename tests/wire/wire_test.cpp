@@ -158,6 +158,22 @@ TEST(PacketProtection, BindsKeyBytesAndFullSequenceNumber) {
   }
 }
 
+TEST(PacketProtection, CachedPayloadChecksumGivesTheSameTagForAnyHeaderAndKey) {
+  for (const ProtectionMode mode : {ProtectionMode::kChecksum, ProtectionMode::kGmac}) {
+    std::atomic<uint32_t> payload_checksum = 0;
+    for (uint8_t index = 0; index < 40; ++index) {
+      PacketProtection protection(mode, {index});
+      Bytes packet(1 + index, 0x80 | index);
+      for (size_t offset = 0; offset < kSliceBytes; ++offset) packet.push_back(offset * 7 % 251);
+      packet.resize(packet.size() + protection.get_tag_size());
+      const uint64_t number = uint64_t{index} << 22;
+      protection.seal_packet(packet, number, payload_checksum);
+      EXPECT_TRUE(protection.clone().verify_packet(packet, number));
+      EXPECT_EQ(payload_checksum != 0, mode == ProtectionMode::kChecksum);
+    }
+  }
+}
+
 // The expected tag is from `openssl mac -cipher AES-128-GCM ... GMAC`, with a zero key and the nonce 7.
 TEST(PacketProtection, GmacMatchesKnownTag) {
   Bytes packet(100 + kGmacBytes);

@@ -31,8 +31,13 @@ class SecureChannel {
   bool is_valid_reset(ByteSpan reset);
 
   /// The transport numbers Data packets, and drops their duplicates.
-  void seal_data_packet(MutableByteSpan packet, uint64_t sequence_number) {
-    send_protection_.seal_packet(packet, sequence_number);
+  void seal_data_packet(MutableByteSpan packet, uint64_t sequence_number,
+                        std::atomic<uint32_t>* payload_checksum = nullptr) {
+    if (payload_checksum == nullptr) {
+      send_protection_.seal_packet(packet, sequence_number);
+    } else {
+      send_protection_.seal_packet(packet, sequence_number, *payload_checksum);
+    }
   }
 
   /// `verified_number` is the sequence number with which a copy of the receive protection has accepted

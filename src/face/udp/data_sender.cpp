@@ -105,8 +105,13 @@ size_t DataSender::send_run(TimePoint now, DatagramSink& sink, size_t max_count)
     header.truncated_sequence_number = (next_sequence_number_ + index) & kTruncatedMask;
     write_data_header(header, &packets[index * stride_bytes]);
   }
+  const bool has_payload = context.options.hooks.payload_mode == PayloadMode::kIncluded;
+  const auto checksums =
+      has_payload ? batch.source->get_cached_checksums(run.stripe) : std::span<CachedChecksum>{};
   batch.write_slices(&packets[kDataHeaderBytes], stride_bytes, [&](size_t index) {
-    channel.seal_data_packet(packets.subspan(index * stride_bytes, packet_size), next_sequence_number_++);
+    const CoefficientSeed seed = batch.seeds[index];
+    channel.seal_data_packet(packets.subspan(index * stride_bytes, packet_size), next_sequence_number_++,
+                             seed < checksums.size() ? &checksums[seed] : nullptr);
   });
   if (runs_in_flight_.empty() || !runs_in_flight_.back().try_append(run)) runs_in_flight_.push_back(run);
   return run.count;
