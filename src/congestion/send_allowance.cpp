@@ -22,10 +22,6 @@ constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported que
 constexpr double kSlowBurstPackets = 3;
 constexpr double kMaxSlowBurstIntervalSeconds = 0.04;
 
-// The same for a member of a group whose buffer holds a standing queue without loss.
-constexpr double kGroupBurstPackets = 5;
-constexpr double kMaxGroupBurstIntervalSeconds = 0.05;
-
 constexpr double kFullBufferLoss = 0.02;
 constexpr double kMinPeakLinkShare = 0.9;  ///< Of a flow that has its slowest link for itself.
 
@@ -66,10 +62,6 @@ double compute_burst_packets(const PathModel& model) {
 }
 
 double compute_min_burst_packets(const PathModel& model) {
-  if (!model.is_in_startup && model.peak_rate_pps < kMinPeakLinkShare * model.link_rate_pps &&
-      model.congestion_loss <= kFullBufferLoss && !model.is_loss_limited && model.hint_pps > 0 &&
-      model.mean_queue_delay_s > model.get_target_delay_s() / 2)
-    return std::min(kGroupBurstPackets, kMaxGroupBurstIntervalSeconds * model.rate_pps);
   if (model.is_in_startup || model.congestion_loss > kFullBufferLoss ||
       model.peak_rate_pps < kMinPeakLinkShare * model.link_rate_pps)
     return 1;

@@ -1,8 +1,6 @@
 #include "io/send_batch.hpp"
 
-#include <linux/if_packet.h>
 #include <netinet/udp.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <utility>
@@ -52,123 +50,9 @@ void append_ecn_codepoint(msghdr& header, const NetworkPath& path) {
   }
 }
 
-// Prototype for IPv4 clients on loopback, which needs the sysctls route_localnet and accept_local.
-// RANKCAST_PACKET_SOCKET=1 uses sendmmsg() on an AF_PACKET socket, and 2 its transmit ring.
-class PacketTransmitter {
- public:
-  PacketTransmitter(int udp_descriptor, bool has_ring) {
-    socklen_t size_bytes = sizeof source_;
-    ::getsockname(udp_descriptor, reinterpret_cast<sockaddr*>(&source_), &size_bytes);
-    const auto set_option = [&](int level, int name, const auto& value) {
-      RANKCAST_ASSERT(::setsockopt(descriptor_, level, name, &value, sizeof value) == 0);
-    };
-    set_option(SOL_SOCKET, SO_SNDBUFFORCE, 16 << 20);
-    set_option(SOL_PACKET, PACKET_VERSION, int{TPACKET_V2});
-    set_option(SOL_PACKET, PACKET_VNET_HDR, 1);
-    set_option(SOL_PACKET, PACKET_QDISC_BYPASS, 1);
-    if (has_ring) {
-      set_option(SOL_PACKET, PACKET_TX_RING, tpacket_req{kBlockBytes, 4, kFrameBytes, kFrameCount});
-      ring_ = static_cast<uint8_t*>(
-          ::mmap(nullptr, 4 * kBlockBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0));
-    }
-    const sockaddr_ll address{.sll_family = AF_PACKET, .sll_ifindex = 1};
-    RANKCAST_ASSERT(::bind(descriptor_, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
-  }
-
-  int send_messages(std::span<mmsghdr> messages) {
-    messages = messages.first(std::min<size_t>(messages.size(), 64));
-    std::array<std::array<uint8_t, kPrefixBytes>, 64> prefixes;
-    std::array<std::array<iovec, 2>, 64> vectors;
-    std::array<mmsghdr, 64> headers;
-    for (size_t index = 0; index < messages.size(); ++index) {
-      msghdr& message = messages[index].msg_hdr;
-      if (ring_ == nullptr) {
-        write_prefix(message, prefixes[index].data());
-        vectors[index] = {iovec{prefixes[index].data(), kPrefixBytes}, *message.msg_iov};
-        headers[index] = {{&address_, sizeof address_, vectors[index].data(), 2}};
-        continue;
-      }
-      const size_t frame_index = next_frame_index_++ % kFrameCount;
-      uint8_t* frame = ring_ + (frame_index / 24 * kBlockBytes) + (frame_index % 24 * kFrameBytes);
-      auto* header = reinterpret_cast<tpacket2_hdr*>(frame);
-      RANKCAST_ASSERT((header->tp_status & 7) == TP_STATUS_AVAILABLE);
-      uint8_t* prefix = frame + TPACKET2_HDRLEN - sizeof(sockaddr_ll);
-      write_prefix(message, prefix);
-      std::memcpy(prefix + kPrefixBytes, message.msg_iov->iov_base, message.msg_iov->iov_len);
-      header->tp_len = kPrefixBytes + message.msg_iov->iov_len;
-      __atomic_store_n(&header->tp_status, TP_STATUS_SEND_REQUEST, __ATOMIC_RELEASE);
-    }
-    if (ring_ == nullptr) return ::sendmmsg(descriptor_, headers.data(), messages.size(), MSG_DONTWAIT);
-    RANKCAST_ASSERT(::sendto(descriptor_, nullptr, 0, MSG_DONTWAIT, reinterpret_cast<sockaddr*>(&address_),
-                             sizeof address_) >= 0);
-    return static_cast<int>(messages.size());
-  }
-
- private:
-  static constexpr unsigned kBlockBytes = 2 << 20;
-  static constexpr unsigned kFrameBytes = 86208;
-  static constexpr unsigned kFrameCount = 96;
-  static constexpr size_t kPrefixBytes = 10 + 14 + 20 + 8;  // virtio-net, Ethernet, IPv4 and UDP headers.
-
-  void write_prefix(msghdr& message, uint8_t* prefix) const {
-    uint16_t segment_bytes = 0;
-    uint8_t type_of_service = 0;
-    for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
-      if (control->cmsg_level == SOL_UDP) std::memcpy(&segment_bytes, CMSG_DATA(control), 2);
-      if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS)
-        type_of_service = *CMSG_DATA(control);
-    }
-    const auto& destination = *static_cast<const sockaddr_in*>(message.msg_name);
-    const size_t size_bytes = message.msg_iov->iov_len;
-    std::array<uint16_t, kPrefixBytes / 2> words{uint16_t(segment_bytes ? 0x0501 : 1),
-                                                 42,
-                                                 segment_bytes,
-                                                 34,
-                                                 6,
-                                                 0,
-                                                 0,
-                                                 0,
-                                                 0,
-                                                 0,
-                                                 0,
-                                                 htons(0x0800),
-                                                 htons(0x4500 | type_of_service),
-                                                 htons(size_bytes + 28),
-                                                 0,
-                                                 0,
-                                                 htons(0x4011)};
-    std::memcpy(&words[18], &source_.sin_addr, 4);
-    std::memcpy(&words[20], &destination.sin_addr, 4);
-    uint32_t sum = 0;
-    for (size_t index = 12; index < 22; ++index) sum += words[index];
-    sum = (sum & 0xFFFF) + (sum >> 16);
-    words[17] = ~(sum + (sum >> 16));
-    words[22] = source_.sin_port;
-    words[23] = destination.sin_port;
-    words[24] = htons(size_bytes + 8);
-    std::memcpy(prefix, words.data(), kPrefixBytes);
-  }
-
-  int descriptor_ = ::socket(AF_PACKET, SOCK_RAW, 0);
-  sockaddr_in source_{};
-  sockaddr_ll address_{.sll_family = AF_PACKET, .sll_protocol = htons(0x0800), .sll_ifindex = 1};
-  uint8_t* ring_ = nullptr;
-  size_t next_frame_index_ = 0;
-};
-
 }  // namespace
 
 int send_to_kernel(int descriptor, std::span<mmsghdr> messages) {
-  static const char* const kMode = std::getenv("RANKCAST_PACKET_SOCKET");
-  if (kMode != nullptr && std::string_view(program_invocation_short_name) == "rankcast" &&
-      std::ranges::all_of(messages, [](const mmsghdr& message) {
-        const auto& destination = *static_cast<const sockaddr_in*>(message.msg_hdr.msg_name);
-        const uint32_t address = ntohl(destination.sin_addr.s_addr);
-        return destination.sin_family == AF_INET && address >> 24 == 127 && (address & 0xFF0000) != 0;
-      })) {
-    thread_local PacketTransmitter transmitter(descriptor, kMode[0] == '2');
-    return transmitter.send_messages(messages);
-  }
   return ::sendmmsg(descriptor, messages.data(), static_cast<unsigned>(messages.size()), MSG_DONTWAIT);
 }
 
