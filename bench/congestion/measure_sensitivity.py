@@ -24,7 +24,7 @@ TEST_TARGETS = ["congestion_test", "client_test", "consumer_test", "discovery_te
 TEST_TIMEOUT_S = 900
 FACTORS = (0.8, 1.2)
 
-# Unnamed literals with these values are part of a formula, such as a mean or a doubling.
+# Within an expression, these values are part of a formula, such as a mean or a doubling.
 STRUCTURAL_VALUES = (0, 1, 2)
 MICROSECONDS_PER_UNIT = {"us": 1, "ms": 1e3, "s": 1e6, "min": 6e7}
 NOT_CODE = re.compile(r'//.*|/\*.*?\*/|"[^"\n]*"|(<<|>>) \d+')
@@ -68,7 +68,8 @@ def find_constants(path: Path) -> list[Constant]:
                             definition[2] if definition else "", definition[1] if definition else "",
                             literal[1], literal[2] or "")
         is_duration = constant.unit and constant.value > 0
-        if constant.name or is_duration or constant.value not in STRUCTURAL_VALUES:
+        is_whole_definition = constant.name and code[literal.end()] == ";"
+        if is_whole_definition or is_duration or constant.value not in STRUCTURAL_VALUES:
             constants.append(constant)
     return constants
 
@@ -83,7 +84,8 @@ class Checkout:
             (directory / name).parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(REPOSITORY / name, directory / name, follow_symlinks=False)
         subprocess.run(["bash", "-c", "source scripts/common.sh && configure_build build "
-                        "-DCMAKE_BUILD_TYPE=Release -DRANKCAST_BUILD_TESTS=ON"], cwd=directory, check=True)
+                        "-DCMAKE_BUILD_TYPE=Release -DRANKCAST_BUILD_TESTS=ON"], cwd=directory, check=True,
+                       stdout=subprocess.DEVNULL)
 
     def build_tests(self, changes: list[Change], rounds_literals: bool) -> bool:
         originals = {constant.path: (self.directory / constant.path).read_text() for constant, _ in changes}
@@ -144,6 +146,8 @@ def measure_sensitivity(constants: list[Constant], arguments: argparse.Namespace
         checkouts: Queue[Checkout] = Queue()
         for checkout in executor.map(Checkout, (Path(directory, str(job)) for job in range(arguments.jobs))):
             checkouts.put(checkout)
+        if failures := checkout.list_failures([], arguments.filter):
+            raise SystemExit(f"error: these tests fail without any change: {', '.join(failures)}")
         results = [names for group_results in
                    executor.map(lambda group: measure_group(checkouts, group, arguments.filter), groups)
                    for names in group_results]

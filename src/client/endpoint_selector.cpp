@@ -356,13 +356,20 @@ void EndpointSelector::schedule_cycle(Duration interval) {
   cycle_delay_ = add_jitter(cycle_interval_, random_);
 }
 
+bool EndpointSelector::is_only_source(const Endpoint& endpoint) const {
+  const Duration round_duration = meter_.get_round_duration();
+  return std::ranges::all_of(table_->get_endpoints(), [&](const Endpoint& other) {
+    return &other == &endpoint || other.progress_time + round_duration < endpoint.progress_time;
+  });
+}
+
 double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
   const double total_pps = table_->get_goodput_pps();
   const double reference_pps = step_.reference_pps;
   double goodput_pps = INFINITY;
   if (endpoint.state == EndpointState::kLeaving) {
     goodput_pps = ((1 - kStepFraction) * reference_pps) - (total_pps - endpoint.face.goodput_pps);
-  } else if (endpoint.state == EndpointState::kProbing) {
+  } else if (endpoint.state == EndpointState::kProbing && !is_only_source(endpoint)) {
     const double added_pps = std::clamp(total_pps - reference_pps, 0.0, endpoint.face.goodput_pps);
     goodput_pps = (kStepFraction * reference_pps) + (kProbeGain * added_pps);
     const Endpoint* active = table_->find_endpoint(EndpointState::kActive);

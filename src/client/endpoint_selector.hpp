@@ -73,6 +73,10 @@ class EndpointSelector {
 
   /// Returns whether a probe of `tcp` competes with the UDP faces, which a limit on UDP alone would prevent.
   [[nodiscard]] bool shares_bottleneck(const Endpoint& tcp) const;
+
+  /// Returns whether no other endpoint has delivered for a round. The slices of such a probe prevent a
+  /// failover, so it must not be limited.
+  [[nodiscard]] bool is_only_source(const Endpoint& endpoint) const;
   [[nodiscard]] bool has_probe_settled() const;
   void close_endpoint(TimePoint now, const Endpoint& endpoint, CloseReason reason = CloseReason::kUnneeded);
   void schedule_cycle(Duration interval);

@@ -12,8 +12,8 @@ inline constexpr double kGoodputTolerance = 0.05;
 inline constexpr double kSlowdownFraction = 0.7;
 
 /// An endpoint of a higher tier must multiply the goodput by this. Any second face doubles the share of a
-/// fair queue.
-inline constexpr double kFallbackGain = 2.2;
+/// fair queue, and each of the two goodputs has its own noise.
+inline constexpr double kFallbackGain = 2 * (1 + (2 * kGoodputTolerance));
 
 /// The shortest time between two cycles of the selector. A round is no longer, unless the round trip is long.
 inline constexpr Duration kMinCycleInterval = 1s;

@@ -34,7 +34,7 @@ SEEDED_TEST_F(EndpointSelectorTest, StaysWithTheFirstRouterOnAFullLink) {
 
 SEEDED_TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
   start_fetch();
-  network.run_for(3s);
+  network.run_for(3s + get_test_clock_offset());
   network.block_link(first->link);
   network.run_for(2s);
   EXPECT_EQ(fetch->get_path_statistics()[0].router, second->path.remote);
@@ -44,6 +44,22 @@ SEEDED_TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
   EXPECT_THAT(measure_rates(2s), ElementsAre(Gt(18), Lt(2)));
   EXPECT_LT(max_progress_gap, 1s);
 }
+
+/// The parameter is the time of the failure in ms. It falls into each part of a round, a probe and a
+/// handover.
+class FailureTimeTest : public EndpointSelectorTest, public testing::WithParamInterface<int> {};
+
+TEST_P(FailureTimeTest, TheOtherRouterDeliversWithinOneSecond) {
+  start_fetch();
+  network.run_for(GetParam() * 1ms);
+  network.block_link(first->link);
+  network.run_for(800ms);
+  EXPECT_GT(measure_rates(200ms)[1], 5);
+  network.run_for(1s);
+  EXPECT_GT(measure_rates(1s)[1], 18);
+}
+
+INSTANTIATE_TEST_SUITE_P(Times, FailureTimeTest, testing::Range(400, 3400, 70));
 
 SEEDED_TEST_F(EndpointSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
   start_fetch();
