@@ -28,6 +28,9 @@ class FetchJob final : private FetchOutputListener {
   [[nodiscard]] bool is_committing() const { return phase_ == Phase::kCommitting; }
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const { return manifest_; }
   [[nodiscard]] const Resolution& get_resolution() const { return resolution_; }
+  [[nodiscard]] std::optional<ContentReference> find_withdrawn_reference() const {
+    return resolver_->find_withdrawn_reference();
+  }
   [[nodiscard]] FetchProgress get_progress() const;
   [[nodiscard]] std::string describe_path_error(PathIndex index) const;
 

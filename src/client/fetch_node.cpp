@@ -117,6 +117,10 @@ FetchProgress FetchNode::get_progress() const { return job_->get_progress(); }
 
 Resolution FetchNode::get_resolution() const { return job_->get_resolution(); }
 
+std::optional<ContentReference> FetchNode::find_withdrawn_reference() const {
+  return job_->find_withdrawn_reference();
+}
+
 const ConsumerCounters& FetchNode::get_counters() const { return connection_->get_consumer().get_counters(); }
 
 std::vector<PathStatistics> FetchNode::get_path_statistics() const {

@@ -67,6 +67,9 @@ class FetchNode final : public Node {
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const;
   [[nodiscard]] FetchProgress get_progress() const;
   [[nodiscard]] Resolution get_resolution() const;
+
+  /// Returns the name, or the target of the channel, if a trusted record has withdrawn it.
+  [[nodiscard]] std::optional<ContentReference> find_withdrawn_reference() const;
   [[nodiscard]] const ConsumerCounters& get_counters() const;  ///< The totals of all fetches.
   [[nodiscard]] std::vector<PathStatistics> get_path_statistics() const;
   [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;

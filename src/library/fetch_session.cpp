@@ -7,7 +7,7 @@
 #include "update/estimating_output.hpp"
 #include "update/output.hpp"
 #include "update/preload_output.hpp"
-#include "update/state_directory.hpp"
+#include "update/staging_removal.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -41,6 +41,13 @@ FetchOptions convert_options(const Options& options) {
   return converted;
 }
 
+std::filesystem::path get_channel_directory(FileSystem& file_system, const Options& options) {
+  return options.state_directory.empty()
+             ? StateDirectory::get_channel_directory(
+                   file_system, remove_trailing_separator(resolve_output_path(options.output_path)))
+             : remove_trailing_separator(resolve_output_path(options.state_directory));
+}
+
 ResolveOptions make_resolve_options(FileSystem& file_system, const Options& options) {
   ResolveOptions resolve{options.waits_for_release ? EmbargoPolicy::kWait : EmbargoPolicy::kFail,
                          options.after_channel_version};
@@ -50,11 +57,7 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
   if (std::ranges::count(kEmbargoModes, options.mode) > 0 && !options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAccept;
   if (options.state_directory.empty() && options.output_path.empty()) return resolve;
-  const std::filesystem::path directory =
-      options.state_directory.empty()
-          ? StateDirectory::get_channel_directory(
-                file_system, remove_trailing_separator(resolve_output_path(options.output_path)))
-          : remove_trailing_separator(resolve_output_path(options.state_directory));
+  const std::filesystem::path directory = get_channel_directory(file_system, options);
   resolve.load_channel_records = std::bind_front(load_channel_records, std::ref(file_system), directory,
                                                  unwrap_result(parse_content_reference(options.name)).name);
   if (options.mode != Mode::kVerify && options.mode != Mode::kEstimate)
@@ -100,12 +103,17 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
   const std::filesystem::path path =
       needs_output_path(options.mode) ? resolve_output_path(options.output_path) : "";
   mode_ = options.mode;
+  if (mode_ == Mode::kInstall || mode_ == Mode::kStage || mode_ == Mode::kPreload) {
+    changed_output_path_ = remove_trailing_separator(path);
+    source_.requested_name = unwrap_result(parse_content_reference(options.name)).name;
+    source_.channel_directory = get_channel_directory(file_system_, options);
+  }
   switch (options.mode) {
     case Mode::kInstall:
     case Mode::kStage:
       return open_output(file_system_, executor_, path,
                          {.fetch_id = static_cast<uint64_t>(generate_node_id()),
-                          .requested_name = unwrap_result(parse_content_reference(options.name)).name,
+                          .requested_name = source_.requested_name,
                           .displaced_paths = &displaced_paths_,
                           .defers_commit = options.mode == Mode::kStage});
     case Mode::kEstimate:
@@ -128,12 +136,33 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
 FetchSession::~FetchSession() {
   executor_.stop_threads();
   if (output_) output_->remove_unused_staging();
+  output_.reset();  // It has the locks.
+  if (is_staged_version_obsolete_) {
+    std::ignore =
+        remove_partial_fetch(file_system_, changed_output_path_, static_cast<uint64_t>(generate_node_id()),
+                             RemovalScope::kStagedVersion);
+  }
+}
+
+Result<> FetchSession::update_staged_source(const FetchNode& node) {
+  if (changed_output_path_.empty()) return {};
+  const bool is_successful = node.get_result()->has_value();
+  if (is_successful && mode_ == Mode::kStage) {
+    source_.version = get_reference(*node.get_manifest());
+    return record_staged_source(file_system_, changed_output_path_, source_);
+  }
+  const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
+  const std::optional<ContentReference> withdrawn = node.find_withdrawn_reference();
+  const bool is_withdrawn = staged && withdrawn && withdrawn->name == staged->name &&
+                            (!withdrawn->content_id || withdrawn == staged);
+  is_staged_version_obsolete_ = is_withdrawn || (staged && is_successful && mode_ == Mode::kInstall);
+  return {};
 }
 
 Outcome FetchSession::run_fetch(std::function<void()> report_progress) {
   connection_->run_fetch(std::move(report_progress));
   const FetchNode& node = connection_->get_node();
-  const Result<>& result = *node.get_result();
+  const Result<> result = update_staged_source(node).and_then([&] { return *node.get_result(); });
   if (!result)
     return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code),
             result.error().message};

@@ -5,6 +5,7 @@
 #include "library/connection.hpp"
 #include "runtime/thread_pool_executor.hpp"
 #include "update/memory_output.hpp"
+#include "update/staged_source.hpp"
 #include "update/verifying_output.hpp"
 
 namespace rankcast::client {
@@ -32,6 +33,9 @@ class FetchSession {
 
   Result<std::unique_ptr<FileOutput>> make_output(const Options& options);
 
+  /// Records a version that this fetch has staged, or notes that an earlier one is withdrawn or replaced.
+  Result<> update_staged_source(const FetchNode& node);
+
   TimePoint start_time_ = get_current_time();
   Connection* connection_;
   FileSystem& file_system_ = get_platform().get_file_system();
@@ -39,6 +43,9 @@ class FetchSession {
   VerificationReport verification_;
   std::vector<std::string> displaced_paths_;
   Mode mode_ = Mode::kInstall;
+  std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.
+  StagedSource source_;
+  bool is_staged_version_obsolete_ = false;
   std::optional<TreeSummary> summary_;
   std::shared_ptr<Bytes> data_;
   std::unique_ptr<FileOutput> output_;  ///< Null with Mode::kResolve.

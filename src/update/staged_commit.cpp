@@ -1,6 +1,7 @@
 #include "update/staged_commit.hpp"
 
 #include "base/geometry.hpp"
+#include "update/staged_source.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
@@ -33,7 +34,10 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   FileSystem& file_system = state.get_file_system();
   auto commit = read_stored_commit(state, CommitPhase::kStaged);
   RANKCAST_RETURN_IF_ERROR(commit);
-  if (*commit) return DirectoryCommit(state, locations, (*commit)->index, (*commit)->plan).commit_plan();
+  if (*commit) {
+    RANKCAST_RETURN_IF_ERROR(check_staged_source(state));
+    return DirectoryCommit(state, locations, (*commit)->index, (*commit)->plan).commit_plan();
+  }
   const Result<RecoveryAction> action = recover_directory(state, locations);
   RANKCAST_RETURN_IF_ERROR(action);
   if (*action == RecoveryAction::kCompleted) return {};
@@ -42,8 +46,8 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   RANKCAST_RETURN_IF_ERROR(record);
   if (record->empty())
     return make_error(ErrorCode::kNotFound, "no version is staged for {}", state.get_output_path().string());
-  RANKCAST_RETURN_IF_ERROR(commit_staged_file(state, *record, fetch_id));
-  return remove_staged_file_record(state);
+  RANKCAST_RETURN_IF_ERROR(check_staged_source(state));
+  return commit_staged_file(state, *record, fetch_id);
 }
 
 }  // namespace
@@ -63,8 +67,9 @@ Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path
                           });
 }
 
-Result<> remove_staged_file_record(const StateDirectory& state) {
-  return state.get_file_system().remove_file(state.get_path() / kStagedFileRecordName);
+Result<> remove_staging_records(const StateDirectory& state) {
+  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kStagedFileRecordName));
+  return remove_staged_source(state);
 }
 
 Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
@@ -77,6 +82,7 @@ Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
   RANKCAST_RETURN_IF_ERROR(state);
   StagingLocations locations(*state);
   Result<> result = commit_staged_version(*state, locations, fetch_id);
+  if (result) std::ignore = remove_staging_records(*state);
   state->remove_if_empty();
   if (!result && result.error().code == ErrorCode::kIo)
     result.error().message += "\n  a fetch repairs this, and reuses the staged data";

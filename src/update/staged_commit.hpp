@@ -11,11 +11,12 @@ namespace rankcast {
 Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
                             StagingArea& staging, uint64_t size_bytes, const Digest& file_hash);
 
-/// Removes what record_staged_file() has recorded.
-Result<> remove_staged_file_record(const StateDirectory& state);
+/// Removes what record_staged_file() and record_staged_source() have recorded.
+Result<> remove_staging_records(const StateDirectory& state);
 
 /// Hashes the staged files again, and commits them. Returns the displaced paths. The error is
-/// ErrorCode::kNotFound if nothing is staged. For `fetch_id`, see StagingArea::open().
+/// ErrorCode::kNotFound if nothing is staged, or see check_staged_source(). For `fetch_id`, see
+/// StagingArea::open().
 Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
                                                       const std::filesystem::path& output_path,
                                                       uint64_t fetch_id);

@@ -18,13 +18,14 @@ Result<> remove_staged_file(FileSystem& file_system, const std::filesystem::path
   });
 }
 
-Result<> remove_staged_entries(const StateDirectory& state) {
+Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope) {
   FileSystem& file_system = state.get_file_system();
   StagingLocations locations(state);
   RANKCAST_RETURN_IF_ERROR(recover_directory(state, locations));
   RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state.get_path()).remove_plan());
-  RANKCAST_RETURN_IF_ERROR(remove_staged_file_record(state));
+  RANKCAST_RETURN_IF_ERROR(remove_staging_records(state));
   RANKCAST_RETURN_IF_ERROR(locations.remove_all_entries());
+  if (scope == RemovalScope::kStagedVersion) return {};
   return remove_recursively(file_system,
                             StateDirectory::get_preload_directory(file_system, state.get_output_path()));
 }
@@ -32,14 +33,14 @@ Result<> remove_staged_entries(const StateDirectory& state) {
 }  // namespace
 
 Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::path& output_path,
-                              uint64_t fetch_id) {
+                              uint64_t fetch_id, RemovalScope scope) {
   RANKCAST_RETURN_IF_ERROR(remove_staged_file(file_system, output_path, fetch_id));
   const auto status = file_system.get_status(StateDirectory::find_path(file_system, output_path));
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status) return {};
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
-  Result<> result = remove_staged_entries(*state);
+  Result<> result = remove_staged_entries(*state, scope);
   state->remove_if_empty();
   return result;
 }

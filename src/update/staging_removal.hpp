@@ -5,9 +5,11 @@
 
 namespace rankcast {
 
+enum class RemovalScope : uint8_t { kStagedVersion, kStagedVersionAndPreload };
+
 /// Removes the staged and preloaded data of the output. It blocks, and first does what recover_output() does,
 /// because an interrupted commit needs that data. See StagingArea::open() for `fetch_id`.
 Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::path& output_path,
-                              uint64_t fetch_id);
+                              uint64_t fetch_id, RemovalScope scope = RemovalScope::kStagedVersionAndPreload);
 
 }  // namespace rankcast

@@ -88,8 +88,8 @@ void TreeUpdate::fetch_missing_pieces() {
 void TreeUpdate::verify_staging() {
   phase_ = OutputPhase::kVerifying;
   const auto read_and_sync = [this](TimePoint /*now*/) {
-    const DiskTasks::Completion finish_part = join_completions(3, completion_);
-    check_plain_file_hash(finish_part);
+    const DiskTasks::Completion finish_part = join_completions(
+        2, remote_->is_plain_file() ? continue_with(&TreeUpdate::check_plain_file_hash) : completion_);
     tasks_->run_task(
         DiskQueue::kScanAndCommit, [this] { return installation_->sync_staged_files(); }, finish_part);
     process_ranges(*tasks_, staged_.list_staged_pieces(),
@@ -100,16 +100,14 @@ void TreeUpdate::verify_staging() {
 }
 
 // The piece hashes of a plain file come from a rollback delta, which its content ID does not cover.
-void TreeUpdate::check_plain_file_hash(const DiskTasks::Completion& completion) {
-  const auto report = [this, completion](TimePoint /*now*/, bool is_equal) {
-    tasks_->run_task(
-        DiskQueue::kHash, [is_equal] { return is_equal ? Result<>() : make_format_error("rollback delta"); },
-        completion);
+void TreeUpdate::check_plain_file_hash() {
+  const auto report = [this](TimePoint /*now*/, bool is_equal) {
+    const auto get_result = [is_equal]() -> Result<> {
+      if (is_equal) return {};
+      return make_error(ErrorCode::kIo, "the staged file has changed, or the rollback delta is invalid");
+    };
+    tasks_->run_task(DiskQueue::kHash, get_result, completion_);
   };
-  if (!remote_->is_plain_file()) {
-    report({}, true);
-    return;
-  }
   // The installation of a single file owns its staged file, and has opened it.
   File& file = *installation_->open_staged_file(remote_->get_index().files.get_entries().front()).value();
   compare_output(*tasks_, file, *remote_->get_pack().content, report);

@@ -26,7 +26,7 @@ class TreeUpdate {
   void reuse_local_pieces();
   void fetch_missing_pieces();
   void verify_staging();
-  void check_plain_file_hash(const DiskTasks::Completion& completion);
+  void check_plain_file_hash();
 
   FileSystem* file_system_;
   DiskTasks* tasks_;

@@ -82,6 +82,28 @@ def test_staged_rollback_to_a_plain_file_commits_offline(studio):
     studio.assert_installed(first)
 
 
+@pytest.mark.parametrize("kind", ["directory", "compressed", "plain"])
+@pytest.mark.parametrize("event", ["channel rollback", "withdrawal", "installation", "unrelated change"])
+def test_commit_refuses_a_version_that_the_console_knows_to_be_obsolete(studio, kind, event):
+    installed, staged = reversed(publish_history(studio, kind, 2))
+    studio.install_version(installed)
+    studio.change_name("channel", "set", "/game/live", staged.name)
+    studio.run_fetch("/game/live", "--stage")
+    if event == "withdrawal":
+        studio.change_name("unpublish", staged.name, "--force")
+        studio.run_fetch("/game/live", "--preload", expected_code=4)
+        assert sum(path.stat().st_size for path in studio.output_path.parent.rglob("*")) < 7_000_000
+    elif event == "installation":
+        studio.install_version(installed)
+    else:
+        target = installed if event == "channel rollback" else staged
+        studio.change_name("channel", "set", "/game/live", target.name)
+        studio.run_fetch("/game/live", "--preload")
+    is_current = event == "unrelated change"
+    run_rankcast("commit", studio.output_path, expected_code=0 if is_current else 4)
+    studio.assert_installed(staged if is_current else installed)
+
+
 def test_plain_file_replaces_a_file_that_no_delta_starts_from(studio):
     first, second = publish_history(studio, "plain", 2)
     studio.install_version(second)
