@@ -4,6 +4,7 @@
 #include "content/name_record.hpp"
 #include "content/sealed_key.hpp"
 #include "content/trust_file.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 
 namespace rankcast {
 namespace {

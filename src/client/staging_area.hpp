@@ -28,7 +28,6 @@ class StagingArea {
   [[nodiscard]] uint64_t get_initial_size() const { return initial_size_bytes_; }
 
   [[nodiscard]] File& get_data_file() const { return *data_file_; }
-  [[nodiscard]] const std::filesystem::path& get_data_path() const { return data_path_; }
 
   /// Returns the existing output, or nullptr unless it is readable.
   [[nodiscard]] File* get_existing_output() const { return existing_output_.get(); }

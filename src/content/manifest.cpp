@@ -2,7 +2,6 @@
 
 #include "base/message_fields.hpp"
 #include "base/timestamp.hpp"
-#include "content/hash_tree.hpp"
 
 namespace rankcast {
 namespace {
@@ -83,16 +82,6 @@ Manifest sign_manifest(Manifest manifest, const PrivateKey& private_key) {
   return manifest;
 }
 
-Manifest make_manifest(std::string name, uint64_t timestamp, ByteSpan content,
-                       const PrivateKey& private_key) {
-  return sign_manifest({.name = std::move(name),
-                        .timestamp = timestamp,
-                        .size_bytes = content.size(),
-                        .content_hash = compute_sha256(content),
-                        .tree_root = build_hash_tree(compute_generation_hashes(content)).root},
-                       private_key);
-}
-
 bool has_valid_signature(const Manifest& manifest) {
   return is_signature_valid(manifest.publisher_key, encode_signed_message(manifest), manifest.signature);
 }
@@ -151,13 +140,6 @@ Manifest read_manifest(ByteReader& reader) {
   if (!validate_name(manifest.name) || manifest.size_bytes > kMaxContentBytes) reader.set_invalid();
   if (!reader.is_valid()) return {};
   manifest.content_id = compute_content_id(manifest.size_bytes, manifest.content_hash, manifest.tree_root);
-  return manifest;
-}
-
-std::optional<Manifest> parse_manifest(ByteSpan bytes) {
-  ByteReader reader(bytes);
-  Manifest manifest = read_manifest(reader);
-  if (!reader.is_complete()) return std::nullopt;
   return manifest;
 }
 

@@ -73,9 +73,6 @@ ContentId compute_content_id(uint64_t size_bytes, const Digest& content_hash, co
 /// Returns `manifest` with publisher_key, signature and content_id filled in.
 Manifest sign_manifest(Manifest manifest, const PrivateKey& private_key);
 
-/// Hashes and signs a content that is in memory.
-Manifest make_manifest(std::string name, uint64_t timestamp, ByteSpan content, const PrivateKey& private_key);
-
 /// Checks the signature against the embedded key only. TrustStore::verify_manifest() also checks the key.
 bool has_valid_signature(const Manifest& manifest);
 
@@ -95,6 +92,5 @@ Bytes encode_manifest(const Manifest& manifest);
 
 /// Checks the version, name, size and release key, but not the signature. A failure invalidates `reader`.
 Manifest read_manifest(ByteReader& reader);
-std::optional<Manifest> parse_manifest(ByteSpan bytes);
 
 }  // namespace rankcast

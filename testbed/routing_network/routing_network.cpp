@@ -1,5 +1,7 @@
 #include "testbed/routing_network/routing_network.hpp"
 
+#include "testbed/import/in_memory_manifest.hpp"
+
 namespace rankcast::testbed {
 
 double RoutingNode::get_metric(std::string_view name) const {

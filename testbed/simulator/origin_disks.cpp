@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/store_paths.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "testbed/simulator/packed_tree.hpp"
 
 namespace rankcast::testbed {

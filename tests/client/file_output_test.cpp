@@ -11,6 +11,7 @@
 #include "content/hash_tree.hpp"
 #include "content/manifest.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "testbed/network/network.hpp"
 #include "testbed/scenario/scenario.hpp"
 

@@ -3,6 +3,7 @@
 #include "base/timestamp.hpp"
 #include "content/name_record.hpp"
 #include "content/sealed_key.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 
 namespace rankcast {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "content/layout.hpp"
 #include "content/trust_store.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 
 namespace rankcast {
 namespace {

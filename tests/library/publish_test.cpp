@@ -7,6 +7,7 @@
 #include "io/temporary_directory.hpp"
 #include "rankcast/publish.h"
 #include "studio_operations/content_aliases.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "tests/library/loopback_origin.hpp"
 
 namespace rankcast::studio {

@@ -2,6 +2,7 @@
 // must never be regenerated: it stands for the stores that users already have.
 #include <fstream>
 
+#include "testbed/import/in_memory_manifest.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {

@@ -1,6 +1,7 @@
 // What a node with a router's identity cannot do. All nodes use real certificates and signatures.
 #include "tests/origin/misbehaving_router.hpp"
 
+#include "testbed/import/in_memory_manifest.hpp"
 #include "testbed/routing_network/routing_network.hpp"
 #include "tests/origin/origin_cluster.hpp"
 

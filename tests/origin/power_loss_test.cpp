@@ -1,6 +1,7 @@
 // Promise P2 under a fault at every single disk operation of a publish.
 #include "store/store.hpp"
 #include "store/store_paths.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {

@@ -1,5 +1,6 @@
 // An origin's answers to neighbors that misuse the protocol or overload it.
 #include "coding/generation.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {

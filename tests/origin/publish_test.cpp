@@ -1,5 +1,6 @@
 // Publishing: results, failures of the publisher and of origins, and conflicts.
 #include "store/store_paths.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {

@@ -1,6 +1,7 @@
 // Random sequences of publishes, unpublishes and purges under random faults, checked against a model.
 // RANKCAST_SEED_COUNT sets the number of sequences.
 #include "store/store_paths.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {

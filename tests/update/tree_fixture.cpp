@@ -2,6 +2,7 @@
 
 #include "coding/generation.hpp"
 #include "packer/rollback_packer.hpp"
+#include "testbed/import/in_memory_manifest.hpp"
 #include "update/output.hpp"
 #include "update/preload_output.hpp"
 
