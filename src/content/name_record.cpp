@@ -1,6 +1,7 @@
 #include "content/name_record.hpp"
 
 #include "base/message_fields.hpp"
+#include "content/migrated_records.hpp"
 
 namespace rankcast {
 namespace {
@@ -67,6 +68,10 @@ const PublicKey& NameRecord::get_publisher_key() const {
                     change);
 }
 
+const PublicKey& NameRecord::get_ordering_key() const {
+  return is_migrated(*this) ? get_publisher_key() : signer_key;
+}
+
 bool NameRecord::has_content(const ContentId& content_id) const {
   const Manifest* manifest = get_manifest();
   return manifest != nullptr && manifest->content_id == content_id;
@@ -83,7 +88,7 @@ bool has_valid_signatures(const NameRecord& record, RecordStage stage) {
   const auto is_change_valid = [&] {
     return std::visit([](const auto& change) { return has_valid_signature(change); }, record.change);
   };
-  if (record.sequence_number == 0) return stage == RecordStage::kCommitted && is_change_valid();
+  if (is_migrated(record)) return stage == RecordStage::kCommitted && is_change_valid();
   // The record's signature covers the change, and the origins have checked both in the proposal.
   const bool is_change_covered =
       stage == RecordStage::kCommitted && record.signer_key == record.get_publisher_key();
@@ -92,12 +97,7 @@ bool has_valid_signatures(const NameRecord& record, RecordStage stage) {
 }
 
 bool supersedes(const NameRecord& newer, const NameRecord& older) {
-  if (newer.sequence_number == 0 && older.sequence_number == 0) {
-    if (newer.get_manifest() == nullptr && older.get_manifest() != nullptr)
-      return is_revoked_by(*older.get_manifest(), std::get<Tombstone>(newer.change));
-    if (newer.change.index() != older.change.index() || newer.get_reference() != older.get_reference())
-      return false;
-  }
+  if (are_distinct_migrated_changes(newer, older)) return revokes_migrated_record(newer, older);
   return get_precedence(newer) > get_precedence(older);
 }
 
@@ -163,14 +163,14 @@ std::vector<std::shared_ptr<const Manifest>> resolve_reference(const ContentRefe
 
 void write_name_record(ByteWriter& writer, const NameRecord& record) {
   write_numbered_change(writer, record);
-  if (record.sequence_number == 0) return;
+  if (is_migrated(record)) return;
   writer.write_bytes(record.signer_key.bytes);
   writer.write_bytes(record.signature);
 }
 
 NameRecord read_name_record(ByteReader& reader) {
   NameRecord record{.sequence_number = reader.read_varint(), .change = read_change(reader)};
-  if (record.sequence_number == 0) {
+  if (is_migrated(record)) {
     if (record.get_channel_pointer() != nullptr) reader.set_invalid();
     return record;
   }

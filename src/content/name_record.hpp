@@ -12,7 +12,6 @@ namespace rankcast {
 /// The index of an alternative is its type byte.
 using NameChange = std::variant<Manifest, Tombstone, ChannelPointer>;
 
-/// Sequence number 0 has no signer. It marks the changes of store format 1, which no majority has ordered.
 struct NameRecord {
   uint64_t sequence_number = 0;
   NameChange change;
@@ -33,9 +32,7 @@ struct NameRecord {
   [[nodiscard]] const PublicKey& get_publisher_key() const;
 
   /// Returns the key whose signature determines the position of the record in the history.
-  [[nodiscard]] const PublicKey& get_ordering_key() const {
-    return sequence_number > 0 ? signer_key : get_publisher_key();
-  }
+  [[nodiscard]] const PublicKey& get_ordering_key() const;
   [[nodiscard]] bool has_content(const ContentId& content_id) const;
   bool operator==(const NameRecord&) const = default;
 };
@@ -53,13 +50,13 @@ bool has_valid_signatures(const NameRecord& record, RecordStage stage);
 
 /// Returns whether `newer` replaces `older`, a record of the same name. The higher sequence number wins, and
 /// then the record that has its release key.
-/// Timestamps order the records with sequence number 0, several of which can be current at once.
 bool supersedes(const NameRecord& newer, const NameRecord& older);
 
 /// Returns a pointer that shares the ownership of `record`, or nullptr if it has no manifest.
 std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record);
 
 /// The records of one name that no other known record supersedes. The order of additions does not matter.
+/// It has at most one, unless they are migrated; see migrated_records.hpp.
 class RecordSet {
  public:
   /// Returns false, and changes nothing, if the set has `record` or a record that supersedes it.
@@ -68,7 +65,15 @@ class RecordSet {
   /// Returns whether the set has `record` or a record that supersedes it.
   [[nodiscard]] bool covers_record(const NameRecord& record) const;
 
-  /// Manifests come first, by ascending content ID.
+  /// Returns the record that the bare name resolves to, or nullptr for an empty set.
+  [[nodiscard]] RecordPointer find_current_record() const {
+    return records_.empty() ? nullptr : records_.front();
+  }
+  [[nodiscard]] bool is_published() const {
+    return !records_.empty() && records_.front()->get_manifest() != nullptr;
+  }
+
+  /// For replication and listings. Manifests come first, by ascending content ID.
   [[nodiscard]] std::span<const RecordPointer> get_records() const { return records_; }
 
   /// Returns the first manifest that matches `reference`, or nullptr.

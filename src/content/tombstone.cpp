@@ -35,10 +35,6 @@ bool has_valid_signature(const Tombstone& tombstone) {
   return is_signature_valid(tombstone.publisher_key, encode_signed_message(tombstone), tombstone.signature);
 }
 
-bool is_revoked_by(const Manifest& manifest, const Tombstone& tombstone) {
-  return matches_reference(manifest, tombstone.reference) && manifest.timestamp <= tombstone.timestamp;
-}
-
 void write_tombstone(ByteWriter& writer, const Tombstone& tombstone) {
   write_signed_fields(writer, tombstone);
   writer.write_bytes(tombstone.signature);

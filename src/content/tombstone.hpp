@@ -24,9 +24,6 @@ Tombstone make_tombstone(ContentReference reference, uint64_t timestamp, const P
 /// Checks the signature against the embedded key only.
 bool has_valid_signature(const Tombstone& tombstone);
 
-/// Compares timestamps, which order only the records with sequence number 0.
-bool is_revoked_by(const Manifest& manifest, const Tombstone& tombstone);
-
 void write_tombstone(ByteWriter& writer, const Tombstone& tombstone);
 
 /// Checks the version and name, but not the signature. A failure invalidates `reader`.

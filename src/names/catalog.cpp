@@ -1,5 +1,7 @@
 #include "names/catalog.hpp"
 
+#include "content/migrated_records.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -7,12 +9,8 @@ namespace {
 bool replaces_entry(const CatalogEntry& later, const CatalogEntry& earlier) {
   if (later.version <= earlier.version) return false;
   if (later.ballot) return earlier.ballot.has_value();
-  const NameRecord& later_record = *later.record;
-  const NameRecord& earlier_record = *earlier.record;
-  if (later_record.sequence_number > 0 || earlier_record.sequence_number > 0)
-    return later_record.sequence_number >= earlier_record.sequence_number;
-  return later_record.change.index() == earlier_record.change.index() &&
-         later_record.get_reference() == earlier_record.get_reference();
+  return later.record->sequence_number >= earlier.record->sequence_number &&
+         !are_distinct_migrated_changes(*later.record, *earlier.record);
 }
 
 }  // namespace

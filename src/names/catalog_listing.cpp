@@ -28,7 +28,7 @@ std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const st
       records.push_back(record);
   }
   if (pointer != nullptr && !records.empty())
-    records.insert(records.begin(), own_records.get_records().front());
+    records.insert(records.begin(), own_records.find_current_record());
   return records;
 }
 

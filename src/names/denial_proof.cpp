@@ -42,7 +42,7 @@ std::optional<RecordSet> find_confirmed_records(const std::string& name,
     }
   }
   const bool is_confirmed =
-      records.get_records().empty() ? quorum.is_configured_majority() : quorum.is_read_quorum();
+      records.find_current_record() ? quorum.is_read_quorum() : quorum.is_configured_majority();
   return is_confirmed ? std::optional(records) : std::nullopt;
 }
 

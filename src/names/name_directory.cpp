@@ -267,7 +267,7 @@ std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name, cons
   const ChannelPointer* pointer = records.find_channel_pointer();
   if (pointer == nullptr) return find_own_rows(name, open);
   std::vector<DirectoryRow> rows = find_own_rows(pointer->target.name, open);
-  rows.insert(rows.begin(), {.record = *records.get_records().front()});
+  rows.insert(rows.begin(), {.record = *records.find_current_record()});
   return rows;
 }
 

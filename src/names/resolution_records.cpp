@@ -19,7 +19,7 @@ const RecordSet& ResolutionRecords::get_records(std::string_view name) const {
 }
 
 RecordPointer ResolutionRecords::find_channel_record() const {
-  return records_.find_channel_pointer() != nullptr ? records_.get_records().front() : nullptr;
+  return records_.find_channel_pointer() != nullptr ? records_.find_current_record() : nullptr;
 }
 
 std::vector<std::shared_ptr<const Manifest>> ResolutionRecords::list_manifests() const {
@@ -29,10 +29,10 @@ std::vector<std::shared_ptr<const Manifest>> ResolutionRecords::list_manifests()
 std::optional<std::string> ResolutionRecords::find_withdrawal_reason() const {
   const ContentReference target = records_.follow_channel(reference_);
   const RecordSet& records = get_records(target.name);
-  if (records.get_records().empty() || !list_manifests().empty()) return std::nullopt;
+  if (!records.find_current_record() || !list_manifests().empty()) return std::nullopt;
   if (records.find_manifest(target))
     return fmt::format("its target {} was unpublished after the channel was set", target.name);
-  const char* state = std::holds_alternative<Tombstone>(records.get_records().front()->change)
+  const char* state = std::holds_alternative<Tombstone>(records.find_current_record()->change)
                           ? "was unpublished"
                           : "is published with different content";
   if (target.name == reference_.name) return fmt::format("the name {}", state);

@@ -190,7 +190,7 @@ void Resolver::save_channel_record() {
       records.get_sequence_number() <= saved_sequence_number_)
     return;
   saved_sequence_number_ = records.get_sequence_number();
-  state_result_ = options_.save_channel_record(*records.get_records().front());
+  state_result_ = options_.save_channel_record(*records.find_current_record());
   if (state_result_) load_channel_records();
 }
 
@@ -224,7 +224,7 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
 void Resolver::update_outranking_record() {
   const auto is_newer = [this](const std::string& name, uint64_t sequence_number) {
     const RecordSet& records = records_.get_records(name);
-    return !records.get_records().empty() && sequence_number > records.get_sequence_number();
+    return records.find_current_record() && sequence_number > records.get_sequence_number();
   };
   if (outranking_record_ &&
       !(newest_manifest_ && is_newer(outranking_record_->name, outranking_record_->sequence_number)))

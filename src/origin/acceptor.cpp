@@ -1,5 +1,7 @@
 #include "origin/acceptor.hpp"
 
+#include "content/migrated_records.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -148,7 +150,7 @@ bool Acceptor::is_content_proposed(const Manifest& manifest, const NameRecord* n
 }
 
 Result<> Acceptor::verify_record(const std::string& name, const NameRecord& record, RecordStage stage) const {
-  if (record.get_name() != name || record.sequence_number == 0)
+  if (record.get_name() != name || is_migrated(record))
     return make_error(ErrorCode::kUntrusted, "the record has another name than {}, or no sequence number",
                       name);
   return routing_->get_catalog().get_trust_store().verify_record(record, stage);

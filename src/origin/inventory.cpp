@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "content/migrated_records.hpp"
 #include "origin/executor_queues.hpp"
 
 namespace rankcast {
@@ -66,7 +67,7 @@ void Inventory::add_record(const RecordPointer& record) {
   const bool is_complete =
       record->get_manifest() != nullptr && has_generations(*record->get_manifest(), &Entry::is_complete);
   if (Entry* entry = insert_record(record)) entry->is_complete = is_complete;
-  if (is_trusted(*record) && record->sequence_number > 0) {
+  if (is_trusted(*record) && !is_migrated(*record)) {
     // An upload can be a copy of withdrawn content whose record, or also whose tombstone, this origin has
     // missed.
     std::vector<Entry*> uploads = list_entries(record->get_name());

@@ -61,7 +61,7 @@ void ReleaseScheduler::start_read(TimePoint now) {
 RecordPointer ReleaseScheduler::find_embargoed_record(const std::string& name) const {
   const RecordSet& records = routing_->get_catalog().get_records(name);
   const auto manifest = records.find_manifest({name});
-  return manifest && manifest->is_embargoed() ? records.get_records().front() : nullptr;
+  return manifest && manifest->is_embargoed() ? records.find_current_record() : nullptr;
 }
 
 std::vector<RecordPointer> ReleaseScheduler::list_embargoed_records() const {

@@ -108,7 +108,7 @@ void UploadService::admit_session(FaceId face_id, Session& session) {
   // This origin's record may be outdated, so only the publisher's vote can establish a conflict.
   const RecordSet& records = catalog_->get_records(session.manifest->name);
   const bool has_conflict =
-      !records.list_manifests().empty() && !records.find_manifest(get_reference(*session.manifest));
+      records.is_published() && !records.find_manifest(get_reference(*session.manifest));
   if (session.is_abandoned || has_conflict) return;
   session.is_admitted = true;
   if (session.is_alias) {

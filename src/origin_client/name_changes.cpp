@@ -1,32 +1,28 @@
 #include "origin_client/name_changes.hpp"
 
+#include "content/migrated_records.hpp"
+
 namespace rankcast {
 namespace {
 
 bool was_never_published(const RecordSet& records) {
-  return std::ranges::all_of(records.get_records(), [](const RecordPointer& record) {
-    return record->get_reference().content_id == kNoContentId;
-  });
+  const RecordPointer record = records.find_current_record();
+  return !record || record->get_reference().content_id == kNoContentId;
 }
 
 Result<NameChange> choose_withdrawal(const ContentReference& reference, uint64_t timestamp,
                                      const PrivateKey& private_key, const RecordSet& records) {
   if (was_never_published(records))
     return make_tombstone({reference.name, kNoContentId}, timestamp, private_key);
-  auto remaining = records.list_manifests();
-  const size_t withdrawn_count =
-      std::erase_if(remaining, [&](const auto& manifest) { return matches_reference(*manifest, reference); });
-  const bool is_repeated = std::ranges::any_of(records.get_records(), [&](const RecordPointer& record) {
-    return !reference.content_id || record->get_reference() == reference;
-  });
-  if (withdrawn_count == 0 && (!is_repeated || !remaining.empty()))
+  const bool is_repeated =
+      !records.is_published() && std::ranges::any_of(records.get_records(), [&](const RecordPointer& record) {
+        return !reference.content_id || record->get_reference() == reference;
+      });
+  if (!records.find_manifest(reference) && !is_repeated)
     return make_error(ErrorCode::kNotFound, "{} is not published", to_string(reference));
-  if (remaining.empty()) return make_tombstone(reference, timestamp, private_key);
-  // Only store format 1 can have several contents under one name, and a record names at most one.
-  if (remaining.size() == 1) return *remaining.front();
-  return make_error(ErrorCode::kConflict,
-                    "{} has {} other contents; publish the one to keep, or unpublish the name",
-                    reference.name, remaining.size());
+  return find_remaining_manifest(records, reference).map([&](const auto& manifest) {
+    return manifest ? NameChange(*manifest) : make_tombstone(reference, timestamp, private_key);
+  });
 }
 
 Result<Manifest> find_published_manifest(const ContentReference& reference, const RecordSet& records) {
@@ -122,7 +118,7 @@ NameChangeRequest make_channel_request(const std::string& channel_name, const Co
   const ChannelPointer pointer =
       make_channel_pointer(channel_name, target, target_records, timestamp, private_key);
   const auto choose_change = [pointer](const RecordSet& records) -> Result<NameChange> {
-    if (records.list_manifests().empty() && pointer.name != pointer.target.name) return pointer;
+    if (!records.is_published() && pointer.name != pointer.target.name) return pointer;
     return make_not_a_channel_error(pointer.name);
   };
   return {"set the channel " + channel_name,
@@ -131,9 +127,8 @@ NameChangeRequest make_channel_request(const std::string& channel_name, const Co
 
 NameChangeRequest make_switch_cancellation_request(const std::string& channel_name, uint64_t timestamp,
                                                    const PrivateKey& private_key) {
-  const auto is_published = [](const RecordSet& records) { return !records.list_manifests().empty(); };
   const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
-    if (is_published(records)) return make_not_a_channel_error(channel_name);
+    if (records.is_published()) return make_not_a_channel_error(channel_name);
     // A timestamp of its own lets the record supersede a switch that has the same sequence number.
     const ChannelPointer* current = records.find_channel_pointer();
     if (current == nullptr) return make_tombstone({channel_name, kNoContentId}, timestamp, private_key);
@@ -142,7 +137,7 @@ NameChangeRequest make_switch_cancellation_request(const std::string& channel_na
     return sign_channel_pointer(std::move(pointer), private_key);
   };
   const auto check_result = [=](const RecordSet& records) -> Result<> {
-    if (is_published(records)) return make_not_a_channel_error(channel_name);
+    if (records.is_published()) return make_not_a_channel_error(channel_name);
     return {};
   };
   return {"set the channel " + channel_name,
@@ -153,7 +148,7 @@ NameChangeRequest make_switch_cancellation_request(const std::string& channel_na
 NameRecord make_scheduled_switch(const RecordSet& records, const ContentReference& target,
                                  const RecordSet& target_records, const PrivateKey& private_key) {
   return sign_name_record(records.get_sequence_number() + 1,
-                          make_channel_pointer(records.get_records().front()->get_name(), target,
+                          make_channel_pointer(records.find_current_record()->get_name(), target,
                                                target_records, kScheduledSwitchTimestamp, private_key),
                           RecordStage::kCommitted, private_key);
 }

@@ -28,7 +28,7 @@ bool is_in_effect(const NameChange& change, const RecordSet& records) {
   if (const auto* pointer = std::get_if<ChannelPointer>(&change))
     return current_pointer != nullptr && current_pointer->target == pointer->target;
   const auto* manifest = std::get_if<Manifest>(&change);
-  if (manifest == nullptr) return current_pointer == nullptr && records.list_manifests().empty();
+  if (manifest == nullptr) return current_pointer == nullptr && !records.is_published();
   const auto published = records.find_manifest(get_reference(*manifest));
   return published && get_release_time(*published) == get_release_time(*manifest);
 }
@@ -37,8 +37,8 @@ bool is_in_effect(const NameChange& change, const RecordSet& records) {
 
 NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
                                const RecordSet& records) {
-  if (records.get_records().empty()) return make_tombstone({name, kNoContentId}, 0, private_key);
-  return records.get_records().front()->change;
+  if (const RecordPointer record = records.find_current_record()) return record->change;
+  return make_tombstone({name, kNoContentId}, 0, private_key);
 }
 
 Proposer::Proposer(FaceTable& faces, ProposerOptions options)
@@ -152,7 +152,7 @@ void Proposer::choose_proposal(TimePoint now) {
   const uint64_t sequence_number = records.get_sequence_number();
   if (own_proposal_ && !is_slot_open(own_proposal_->sequence_number, sequence_number)) {
     may_be_superseded_ |= std::is_neq(compare_slots(sequence_number, own_proposal_->sequence_number));
-    if (is_own_proposal(*records.get_records().front())) {
+    if (is_own_proposal(*records.find_current_record())) {
       proposal_ = *own_proposal_;
       start_commit();
       return;

@@ -77,7 +77,7 @@ std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
     NameRecord& stored = records.try_emplace(record.sequence_number, record).first->second;
     if (supersedes(record, stored)) stored = record;
   };
-  if (current.find_channel_pointer() != nullptr) add_record(*current.get_records().front());
+  if (current.find_channel_pointer() != nullptr) add_record(*current.find_current_record());
   const auto [all_replies, origins] = run_store_request(context, HistoryRequest{channel_name}, 1);
   for (const OriginReplies& replies : all_replies) {
     for (const NameRecord& record : replies.history) {

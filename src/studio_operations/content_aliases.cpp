@@ -65,7 +65,7 @@ void remove_unused_name_aliases(const PublisherContext& context, const std::stri
                                 std::vector<Manifest> aliases) {
   RecordSet records = look_up_name(context, name);
   // An occupied name needs no fence: a publish of other content can only follow a new tombstone.
-  if (records.list_manifests().empty() && records.find_channel_pointer() == nullptr)
+  if (!records.is_published() && records.find_channel_pointer() == nullptr)
     records = run_name_change(context, make_fence_request(name, context.private_key)).records;
   std::erase_if(aliases, [&](const Manifest& alias) {
     return records.find_manifest(*parse_alias_owner(alias.name)) != nullptr;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "content/layout.hpp"
+#include "content/migrated_records.hpp"
 #include "content/trust_store.hpp"
 #include "testbed/import/in_memory_manifest.hpp"
 
