@@ -35,10 +35,6 @@ bool is_permanent_corruption(const Fault& fault) {
   return fault.action == FaultAction::kCorruptPayload && !fault.duration;
 }
 
-bool has_replication_backlog(const MetricList& metrics) {
-  return sum_metric(metrics, "rankcast_origin_replication_backlog") > 0;
-}
-
 /// Returns keep_permanent_faults() for the contents that are published during the run. An origin that a
 /// corrupting router keeps from replicating them counts as down.
 Scenario keep_replicated_origins(const Observation& observation) {
@@ -67,7 +63,8 @@ class FaultRunChecker {
       check_output(record.clients[index]);
       const auto& clean_fetches =
           find_publish(record.clients[index]) == nullptr ? clean_fetches_ : clean_update_fetches_;
-      check_completion(record.clients[index], clean_fetches[index].ideal_time_s, fair_times_s[index]);
+      check_completion(record.clients[index], clean_fetches[index].ideal_time_s, fair_times_s[index],
+                       compute_holder_time_s(index));
       check_failure(record.clients[index]);
     }
     for (const PublishRecord& publish : record.publishes) check_publish(publish);
@@ -109,6 +106,18 @@ class FaultRunChecker {
                                   publish->end_s <= to_seconds(get_plan(client).arrival_time));
   }
 
+  /// Returns the ideal time without the origins that still replicate the client's content at its arrival.
+  [[nodiscard]] double compute_holder_time_s(size_t record_index) const {
+    const ClientRecord& client = observation_->record.clients[record_index];
+    if (find_publish(client) == nullptr) return 0;
+    Scenario scenario = keep_permanent_faults(*scenario_);
+    for (const auto& [index, time_s] : observation_->last_backlog_times_s) {
+      if (time_s > to_seconds(get_plan(client).arrival_time))
+        scenario.faults.push_back({.action = FaultAction::kCrash, .host_indices = {index}});
+    }
+    return compute_ideal_fetches(scenario, observation_->record)[record_index].ideal_time_s;
+  }
+
   void check_output(const ClientRecord& client) {
     if (client.has_corrupt_output)
       add_violation(Property::kIntegrity, client.client_index, "delivered wrong bytes");
@@ -121,11 +130,14 @@ class FaultRunChecker {
     }
   }
 
-  void check_completion(const ClientRecord& client, double clean_ideal_time_s, double fair_time_s) {
+  void check_completion(const ClientRecord& client, double clean_ideal_time_s, double fair_time_s,
+                        double holder_time_s) {
     if (std::isinf(clean_ideal_time_s) || !is_published_at_arrival(client)) return;
     const double arrival_s = to_seconds(get_plan(client).arrival_time);
-    const double expected_time_s =
-        std::isinf(fair_time_s) ? clean_ideal_time_s : std::max(clean_ideal_time_s, fair_time_s);
+    double expected_time_s = clean_ideal_time_s;
+    for (const double time_s : {fair_time_s, holder_time_s}) {
+      if (std::isfinite(time_s)) expected_time_s = std::max(expected_time_s, time_s);
+    }
     const bool is_late = arrival_s > kFaultsEndS;
     if (client.outcome != Outcome::kSuccess) {
       const Property late_property =

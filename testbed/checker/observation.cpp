@@ -41,6 +41,16 @@ void collect_quarantines(Simulation& simulation, Observation& observation) {
   }
 }
 
+void collect_backlogs(Simulation& simulation, Observation& observation, double time_s) {
+  for (const ContentGroup& content : observation.scenario.contents) {
+    if (!content.timed_publish) continue;
+    for (const size_t index : content.origin_host_indices) {
+      if (has_replication_backlog(simulation.get_daemon(index).get_metrics()))
+        observation.last_backlog_times_s[index] = time_s;
+    }
+  }
+}
+
 size_t count_durable_copies(Simulation& simulation, const Scenario& scenario, const ContentObject& object) {
   const std::filesystem::path path = compute_payload_path(object);
   return std::ranges::count_if(
@@ -59,7 +69,8 @@ void run_simulation(Observation& observation, SimulationOptions options) {
   std::optional<PacketReplayer> replayer;
   options.has_torn_writes = random.sample_below(2) == 0;
   options.disk_latency = 20us * (1U << random.sample_below(9));
-  options.handle_progress = [&](const RunProgress& /*progress*/) {
+  options.handle_progress = [&](const RunProgress& progress) {
+    collect_backlogs(*simulation, observation, progress.time_s);
     collect_quarantines(*simulation, observation);
     if (replayer) replayer->replay_packets();
   };
@@ -78,6 +89,10 @@ void run_simulation(Observation& observation, SimulationOptions options) {
 }
 
 }  // namespace
+
+bool has_replication_backlog(const MetricList& metrics) {
+  return sum_metric(metrics, "rankcast_origin_replication_backlog") > 0;
+}
 
 Observation observe_fault_scenario(Scenario scenario, SimulationOptions options) {
   Observation observation;

@@ -22,8 +22,12 @@ struct Observation {
   std::vector<size_t>
       durable_copy_counts;  ///< By object: the origins with correct bytes after a final power loss.
   std::vector<MetricList> final_metrics;  ///< By origin or router, 10 s after the last fetch.
+  std::map<size_t, double>
+      last_backlog_times_s;  ///< By origin: the last sample at which it lacked a content.
   uint64_t busy_loop_count = 0;
 };
+
+bool has_replication_backlog(const MetricList& metrics);
 
 /// In addition to the scenario's faults, it replays old packets, and power losses tear unsynced writes.
 Observation observe_fault_scenario(Scenario scenario, SimulationOptions options);

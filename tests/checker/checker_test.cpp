@@ -50,6 +50,10 @@ INSTANTIATE_TEST_SUITE_P(RepeatedMoves, NetworkKindSeedTest,
                          testing::Combine(testing::Values<uint64_t>(140098, 540436, 550170, 550176, 560042),
                                           testing::Values(NetworkKind::kDegraded)));
 
+// The only origin with a fast link has missed the upload, so the holder's slow link bounds the time.
+INSTANTIATE_TEST_SUITE_P(ReplicatingOrigin, NetworkKindSeedTest,
+                         testing::Values(std::tuple(uint64_t{9220044}, NetworkKind::kDegraded)));
+
 class TimingVariantTest : public testing::TestWithParam<size_t> {};
 
 // A console has a corrupting router, and an intact one that has little memory and a saturated uplink.
