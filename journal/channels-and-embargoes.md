@@ -51,3 +51,15 @@ their routers for silent and reconnect, but that is not proven. The last three r
 
 On idle machines with 8 cores, p99 until the key was still 4.4 to 6.9 s, because the first installations take the cores from the other consoles. Spread over
 seven machines with 26 cores, it was at most 0.56 s in each of three runs.
+
+## Unpublishing a channel's target
+
+One reported case expects `unpublish` of a public target to exit 0, and another accepts a warning. A warning would satisfy both, but it comes after every
+console has lost the channel, and the requirement is a refusal. Calling a channel live only once a console has fetched it would also satisfy both, but origins
+cannot know that: routers answer from their catalogs. The command therefore refuses, and `test_unpublish_of_a_live_target_needs_force` runs the first case with `--force`.
+
+## A key that outlived its withdrawal
+
+We killed an origin at each of 33 file operations of an unpublish and 33 of a publish under embargo, and searched its store for the key's bytes. It kept the key if it
+was killed between its vote and the commit, and returned after the unpublish: the tombstone removed only uploads that no vote reserved, and the vote went only once that
+tombstone was durable. A vote whose slot the new record closes now reserves nothing. Any record now removes the name's other uploads, because a reused name hides the tombstone.

@@ -114,13 +114,4 @@ A neighbor with open requests probes every 100 ms, so a router now ends the wait
 is then at most 8 s for any idle timeout. Shortening the idle timeout or the idle entries instead would have cost sessions and decoders that are still useful.
 With every close suppressed and a corrupting router forced, 4 of 300 `udp-blocked` seeds failed before this change, and none with it alone.
 
-## Open seeds
-
-`rankcast-testbed check --first-seed 5200001 --seeds 10016` fails three seeds at `f1e4cfb`. A change of timing moves such failures to other seeds, so
-diagnose each at that commit.
-
-| Seed and scenario | Violation | What is known |
-|---|---|---|
-| 5208032, `degraded` | 17.0 s for an ideal time of 2.8 s; the limit is 16.3 s | A router keeps its 2.5 Mbit/s parent saturated, and never asks the faster one, which corrupted slices for 1.6 s at the start. The likely cause is that `list_usable_hops` excludes a quarantined hop while another waits less than 4 s. That wait omits the generations that are still pending |
-| 5200301, `udp-blocked` | A fetch gets no response for 12 s | Not traced. It has the symptom of the long loss bursts in [tcp-transport.md](tcp-transport.md) |
-| 5206087, `shared` | 14.0 s for a fair time of 2.0 s | A console on a private link with jitter follows the rate of a crowd; see [crowd-membership.md](crowd-membership.md) |
+Later seeds are in [failed-seeds.md](failed-seeds.md).

@@ -1,0 +1,71 @@
+# Telling a fix from a change of timing
+
+All results are simulated.
+
+Any change of the code gives a seed another trace, so a rare failure seems fixed although it has only moved to another seed. Three seeds that failed
+around `dabc540` all passed at `3096176`, although the causes of at least two remained. Reverting nine earlier commits one by one brought back neither 8004382 nor 8004632.
+Running one scenario with many timer resolutions brought back 8004632 at once, so that is now `check --timings N`.
+
+## The seeds of 3e2d03f
+
+Failures in 64 timings at `3e2d03f`, with each part of `8473c39` alone. The last column has 32 timings, with all later changes.
+
+| Seed and scenario | Cause | No fix | A | B | C | Now |
+|---|---|---|---|---|---|---|
+| 7206369, `degraded`: timeout | A quarantine moved a router's whole backlog to its slow parent, past the request window, and stalled misses waited behind it | 9 | 0 | 0 | 8 | 0 |
+| 5208032, `degraded`: 17.0 s for an ideal time of 2.8 s | 1.6 s of corruption idled the fast parent for the whole quarantine | 1 | 0 | 0 | 0 | 0 |
+| 5200301, `udp-blocked`: timeout | A TCP face is silent while it retransmits. The console then abandoned its requests, and discarded the slices that followed | 2 | 2 | 2 | 0 | 0 |
+| 5206087, `shared`: 14.0 s for a fair time of 2.0 s | A private link with jitter followed a group's rate; see [crowd-membership.md](crowd-membership.md). Groups now come from [probes](bottleneck-probes.md) | 11 | 14 | 11 | 9 | 0 |
+
+A: demand that a quarantine frees waits for a request window. B: a quarantined neighbor can be a faster detour after 2 s. C: a console keeps the requests
+of its only hop while that is silent. One failure in 64 cannot tell the parts apart for 5208032; `RouterFaultTest.QuarantinedParentIsUsedAgainAfterAShortFaultIfTheOtherIsSaturated` tests its cause directly.
+
+## One loss burst ended start-up
+
+8013596, 9202855, 9203689 and 9205011 took 2.0 to 2.6 times their loss-free time. In each, a burst among the first 40 packets ended start-up at a fifth to a third of the link rate.
+The exception for early bursts required a path without jitter. The loss law then needed 10 to 20 s to climb with an empty queue, because the noise of its baseline is as large as its target.
+
+Of 4,034 pairs with 10% burst loss, the 48 worst chose the design:
+
+| Option | Mean ratio | Above 1.5 | Worst |
+|---|---|---|---|
+| Before | 1.55 | 22 | 2.61 |
+| Reset the loss law's boost only for a significant gap rate | 1.51 | 21 | 2.07 |
+| Four times the noise allowance in the boost | 1.51 | 20 | 2.25 |
+| A gap counts as at most 8 packets | 1.43 | 16 | 1.86 |
+| At most 4 packets | 1.22 | 4 | 1.70 |
+| The early exception also with jitter | 1.21 | 3 | 1.63 |
+| The longest gap of the window does not count | 1.22 | 3 | 2.00 |
+| **Both of the last two** | 1.18 | 1 | 1.74 |
+
+Our first guess was the slow climb, and the two options for it gained almost nothing. A cap on gaps would hide a queue that drops the tail of each burst.
+On all 4,034 pairs, one instead of 22 now exceeds 1.5. The rules apply only without a rate hint. On 96 seeds of `sweep_sharing.py --suites mixed`:
+
+| | p95 stretch | p99 | Worst drops |
+|---|---|---|---|
+| Before | 1.213 | 1.345 | 24.5% |
+| **Without a hint** | 1.216 | 1.356 | 24.8% |
+| Always | 1.230 | 1.355 | 33.0% |
+
+The climb is still slow after a real reduction. In 9220044, an uplink needed 14 s from 26 to 190 packets/s after a series of MTU faults.
+
+## A corrupting router took the requests of an intact one
+
+In 8004632 a console has a router that corrupts every slice, and an intact one with a 3 MiB cache behind a 2 Mbit/s uplink. Only its oldest request stayed at the intact router.
+The others moved at once, and each cancellation lost its turn there. Generations reached that router's parent, but not the console.
+
+| Which requests wait before they move to a quarantined hop | Failures in 240 timings |
+|---|---|
+| The oldest | 18 |
+| The oldest, and those with a mismatch | 4 |
+| **All** | 0 |
+
+On 472 other `degraded` seeds with corruption, no outcome changed, and 166 of 2,097 fetches changed their time, by -0.2 s on average.
+
+## Others
+
+| Seed | Finding |
+|---|---|
+| 8004382, `degraded`: a slow fetch | Not reproduced in 600 timings at `dabc540`, or in 160 later. The late console takes 3.4 to 10.5 s. In the slowest of 400 timings its router kept four windows of requests at a 2 Mbit/s owner, beside a faster detour |
+| 9220044, `degraded`: 17 s for an ideal time of 1.6 s, in every timing | A fault of the checker. The only origin with a fast link had missed the upload, and replicated it over the same slow link as the console. The time limit now leaves out an origin that still replicates; the fetch must still succeed |
+| 9203341, `udp-blocked`: 13.6 s for a fair time of 2.0 s, in 4 of 32 timings | UDP faces got 20 packets/s beside six TCP faces of the same router, on an egress link with CoDel and ECN |
