@@ -38,6 +38,12 @@ Result<> FileSystem::remove_empty_directory(const std::filesystem::path& path) {
       [&](const std::vector<std::string>& names) { return names.empty() ? remove_file(path) : Result<>(); });
 }
 
+std::vector<Result<>> FileSystem::remove_files(std::span<const std::filesystem::path> paths) {
+  std::vector<Result<>> results;
+  for (const std::filesystem::path& path : paths) results.push_back(remove_file(path));
+  return results;
+}
+
 Result<> FileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
   for (size_t index = 0; index < path_count; ++index) {
     const std::filesystem::path path = get_path(index);

@@ -66,9 +66,6 @@ class File {
   /// changes it even in the same clock tick. It has no effect if the time cannot be set.
   virtual void backdate_modification_time() {}
 
-  /// Hints that a nonempty range is not read again, so that the page cache can reuse its memory.
-  virtual void release_cached_range(uint64_t /*offset*/, uint64_t /*size_bytes*/) {}
-
   /// Hints that this handle's reads and writes should skip the page cache. Their offsets, sizes and buffer
   /// addresses must then be multiples of 4,096.
   virtual void bypass_page_cache() {}
@@ -169,6 +166,9 @@ class FileSystem {
 
   /// Removes a file or an empty directory. A missing `path` is not an error.
   virtual Result<> remove_file(const std::filesystem::path& path) = 0;
+
+  /// Returns the result of remove_file() for each of `paths`. The removals can run concurrently.
+  virtual std::vector<Result<>> remove_files(std::span<const std::filesystem::path> paths);
 
   /// Makes the creations, renames and removals in the directory durable.
   virtual Result<> sync_directory(const std::filesystem::path& path) = 0;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxFileNameBytes = 254;
 constexpr std::string_view kSharedSuffix = ".rankcast-part";
+constexpr std::string_view kRestoredSuffix = ".rankcast-old";
 constexpr size_t kFetchIdDigits = 16;
 
 /// Bounds the time for which a cancellation waits.
@@ -251,22 +252,48 @@ Result<> StagingArea::verify_data_file(uint64_t size_bytes, const Digest& conten
 
 Result<> StagingArea::commit_output(uint64_t size_bytes, const Digest& content_hash) {
   const auto verify_bytes = std::bind_front(&StagingArea::verify_data_file, this, size_bytes, content_hash);
-  existing_output_.reset();  // An SMB server refuses to replace an open file.
   RANKCAST_RETURN_IF_ERROR(verify_bytes(TimeComparison::kBothTimes));
   RANKCAST_RETURN_IF_ERROR(data_file_->copy_attributes(output_path_, AttributeCopyMode::kExact));
   RANKCAST_RETURN_IF_ERROR(verify_bytes(TimeComparison::kModificationTime));
   RANKCAST_RETURN_IF_ERROR(check_data_file_identity(data_path_));
-  RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(data_path_, output_path_));
+  if (Result<> result = file_system_->rename_file(data_path_, output_path_); !result) {
+    // An SMB server refuses to replace an open file.
+    if (!std::exchange(existing_output_, nullptr)) return result;
+    return commit_output(size_bytes, content_hash);
+  }
   // No system call renames a descriptor, so another fetch can take the shared path between the check and the
   // rename. Another program can also write in that interval.
   Result<> result = is_private_ ? Result<>() : check_data_file_identity(output_path_);
   if (result) result = verify_bytes(TimeComparison::kModificationTime);
   if (!result) {
-    std::ignore = file_system_->rename_file(output_path_, data_path_);
+    if (file_system_->rename_file(output_path_, data_path_) && existing_output_) restore_existing_output();
     return result;
   }
+  existing_output_.reset();
   remove_other_data_files();
   return file_system_->sync_directory(directory_);
+}
+
+// The replaced file is still open, but no system call gives it a name again.
+void StagingArea::restore_existing_output() {
+  const std::filesystem::path path = make_staging_path(output_path_, kRestoredSuffix);
+  const auto write_copy = [&](const std::shared_ptr<File>& file) -> Result<> {
+    Bytes buffer(kCopiedBytesPerCall);
+    for (uint64_t offset = 0;; offset += buffer.size()) {
+      const Result<size_t> size_bytes = existing_output_->read_at(offset, buffer);
+      RANKCAST_RETURN_IF_ERROR(size_bytes);
+      RANKCAST_RETURN_IF_ERROR(file->write_at(offset, ByteSpan(buffer).first(*size_bytes)));
+      if (*size_bytes < buffer.size()) break;
+    }
+    RANKCAST_RETURN_IF_ERROR(file->sync_data());
+    return file->copy_attributes(data_path_, AttributeCopyMode::kExact);
+  };
+  std::ignore = file_system_->remove_file(path);
+  if (file_system_->open_replacement_file(path, OpenMode::kReadWriteOrCreate, data_path_)
+          .and_then(write_copy))
+    std::ignore = file_system_->rename_without_replacing(path, output_path_);
+  std::ignore = file_system_->remove_file(path);
+  std::ignore = file_system_->sync_directory(directory_);
 }
 
 Result<> StagingArea::remove_staged_data() const {

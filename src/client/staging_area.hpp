@@ -65,6 +65,7 @@ class StagingArea {
   Result<> open_private_file(uint64_t fetch_id);
   Result<> open_data_file();
   Result<> open_existing_output();
+  void restore_existing_output();
 
   /// Returns the data files of other fetches of the output, if the own one is private.
   [[nodiscard]] std::vector<std::filesystem::path> list_other_data_files() const;

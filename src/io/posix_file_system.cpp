@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <future>
 #include <map>
 
 #include "io/direct_read.hpp"
@@ -26,6 +27,13 @@ using Path = std::filesystem::path;
 /// pages of other programs.
 constexpr size_t kMaxIndividualSyncCount = 256;
 
+/// FAT rounds a modification time to 2 s, in either direction.
+constexpr time_t kBackdatedSeconds = 4;
+
+/// Freeing the blocks of a file takes no lock of its directory, and can wait for the device to discard them.
+constexpr size_t kMaxRemovalThreadCount = 8;
+constexpr size_t kMinRemovalsPerThread = 16;
+
 /// On other file systems, such as FUSE, syncfs() can return 0 without a request to the server or the device,
 /// and a rename can fail for reasons that no attribute shows.
 constexpr std::array<uint32_t, 6> kKnownFileSystemTypes{EXT4_SUPER_MAGIC,  XFS_SUPER_MAGIC,
@@ -33,7 +41,7 @@ constexpr std::array<uint32_t, 6> kKnownFileSystemTypes{EXT4_SUPER_MAGIC,  XFS_S
                                                         TMPFS_MAGIC,       OVERLAYFS_SUPER_MAGIC};
 
 bool is_known_file_system(int descriptor) {
-  struct statfs volume{};
+  struct statfs volume = {};
   return ::fstatfs(descriptor, &volume) == 0 &&
          std::ranges::count(kKnownFileSystemTypes, static_cast<uint32_t>(volume.f_type)) > 0;
 }
@@ -72,6 +80,20 @@ FileStatus to_file_status(const struct stat& status) {
           .link_count = static_cast<uint32_t>(status.st_nlink),
           .modification_time_ns = to_nanoseconds(status.st_mtim),
           .is_owned = user_id == 0 || user_id == status.st_uid};
+}
+
+/// Converts the fields that to_file_status() reads.
+struct stat to_stat(const struct statx& source) {
+  struct stat status = {};
+  status.st_dev = makedev(source.stx_dev_major, source.stx_dev_minor);
+  status.st_ino = source.stx_ino;
+  status.st_mode = source.stx_mode;
+  status.st_nlink = source.stx_nlink;
+  status.st_uid = source.stx_uid;
+  status.st_size = static_cast<off_t>(source.stx_size);
+  status.st_mtim = {source.stx_mtime.tv_sec, source.stx_mtime.tv_nsec};
+  status.st_ctim = {source.stx_ctime.tv_sec, source.stx_ctime.tv_nsec};
+  return status;
 }
 
 class PosixFile final : public File {
@@ -117,7 +139,7 @@ class PosixFile final : public File {
   }
 
   Result<FileStatus> get_status() override {
-    struct stat status{};
+    struct stat status = {};
     if (::fstat(descriptor_.get(), &status) != 0) return make_file_error("stat", path_);
     return to_file_status(status);
   }
@@ -137,9 +159,11 @@ class PosixFile final : public File {
                       SYNC_FILE_RANGE_WRITE);
   }
 
-  void release_cached_range(uint64_t offset, uint64_t size_bytes) override {
-    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes),
-                  POSIX_FADV_DONTNEED);
+  void backdate_modification_time() override {
+    std::array<timespec, 2> times{{{.tv_sec = 0, .tv_nsec = UTIME_OMIT}}};
+    ::clock_gettime(CLOCK_REALTIME, &times[1]);
+    times[1].tv_sec -= kBackdatedSeconds;
+    ::futimens(descriptor_.get(), times.data());
   }
 
   void bypass_page_cache() override {
@@ -156,7 +180,7 @@ class PosixFile final : public File {
   }
 
   Result<> set_executable(bool is_executable) override {
-    struct stat status{};
+    struct stat status = {};
     if (::fstat(descriptor_.get(), &status) != 0) return make_file_error("stat", path_);
     mode_t mode = status.st_mode & DEFFILEMODE;
     if (is_executable) mode |= (mode & (S_IRUSR | S_IRGRP | S_IROTH)) >> 2;
@@ -201,7 +225,7 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_file(const Path& path, OpenM
 
 Result<std::shared_ptr<File>> PosixFileSystem::open_replacement_file(const Path& path, OpenMode mode,
                                                                      const Path& destination) {
-  struct stat status{};
+  struct stat status = {};
   const mode_t permissions = ::stat(destination.c_str(), &status) == 0
                                  ? (status.st_mode & S_IXUSR) | S_IRUSR | S_IWUSR
                                  : DEFFILEMODE;
@@ -213,27 +237,26 @@ Result<std::string> PosixFileSystem::read_text_file(const Path& path) {
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) {
-  struct stat status{};
+  struct stat status = {};
   if (::stat(get_directory_path(path).c_str(), &status) == 0) return to_file_status(status);
   if (errno == ENOENT) return std::nullopt;
   return make_file_error("stat", path);
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_link_status(const Path& path) {
-  struct stat status{};
+  struct stat status = {};
   if (::lstat(path.c_str(), &status) == 0) return to_file_status(status);
   if (errno == ENOENT) return std::nullopt;
   return make_file_error("stat", path);
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_uncached_link_status(const Path& path) {
-  const auto is_missing = [&](int sync_flag) {
-    struct statx status{};
-    return ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | sync_flag, STATX_BASIC_STATS, &status) !=
-               0 &&
-           (errno == ENOENT || errno == ESTALE);
-  };
-  if (is_missing(AT_STATX_FORCE_SYNC) && !is_missing(AT_STATX_DONT_SYNC)) return std::nullopt;
+  struct statx status = {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS,
+              &status) == 0)
+    return to_file_status(to_stat(status));
+  if (errno == ENOENT || errno == ESTALE) return std::nullopt;
+  // FUSE fails a cached entry whose type has changed, and drops it.
   return get_link_status(path);
 }
 
@@ -249,11 +272,11 @@ Result<> PosixFileSystem::create_link(const Path& path, const std::string& targe
 }
 
 bool PosixFileSystem::is_mount_point(const Path& path) {
-  struct statx status{};
+  struct statx status = {};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &status) != 0) return false;
   if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;
   // A subvolume has its own device number, and need not be mounted.
-  struct stat parent{};
+  struct stat parent = {};
   return S_ISDIR(status.stx_mode) && ::stat((path / "..").c_str(), &parent) == 0 &&
          parent.st_dev != makedev(status.stx_dev_major, status.stx_dev_minor);
 }
@@ -268,7 +291,7 @@ DirectoryTraits PosixFileSystem::get_directory_traits(const Path& directory) {
 }
 
 std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
-  struct statfs volume{};
+  struct statfs volume = {};
   return ::statfs(directory.c_str(), &volume) == 0 ? get_usable_bytes(volume) : std::nullopt;
 }
 
@@ -285,6 +308,8 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const Path& pat
 }
 
 Result<> PosixFileSystem::create_directories(const Path& path) {
+  // Unlike stat(), mkdir() ignores the kernel's stale entry for another spelling of a removed path.
+  if (::mkdir(path.c_str(), ACCESSPERMS) == 0) return {};
   std::error_code error;
   std::filesystem::create_directories(get_directory_path(path), error);
   if (error) return make_file_error("create directory", path, error.value());
@@ -315,6 +340,22 @@ Result<> PosixFileSystem::remove_file(const Path& path) {
   return {};
 }
 
+std::vector<Result<>> PosixFileSystem::remove_files(std::span<const Path> paths) {
+  std::vector<Result<>> results(paths.size());
+  std::atomic<size_t> next_index = 0;
+  const auto remove_remaining_files = [&] {
+    for (size_t index = next_index++; index < paths.size(); index = next_index++)
+      results[index] = remove_file(paths[index]);
+  };
+  std::vector<std::future<void>> workers;
+  // The default launch policy defers the call if the process cannot create a thread.
+  while (workers.size() + 1 < std::min(kMaxRemovalThreadCount, paths.size() / kMinRemovalsPerThread))
+    workers.push_back(std::async(remove_remaining_files));
+  remove_remaining_files();
+  for (std::future<void>& worker : workers) worker.get();
+  return results;
+}
+
 Result<> PosixFileSystem::sync_directory(const Path& path) {
   const Path directory = get_directory_path(path);
   const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -328,7 +369,7 @@ Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_pa
   std::map<dev_t, bool> is_volume_synced;
   for (size_t index = 0; index < path_count; ++index) {
     const Path path = get_directory_path(get_path(index));
-    struct stat status{};
+    struct stat status = {};
     if (::stat(path.c_str(), &status) != 0) return make_file_error("stat", path);
     bool& is_synced = is_volume_synced[status.st_dev];
     if (is_synced) continue;

@@ -135,6 +135,7 @@ class ChangePlanner {
     RANKCAST_RETURN_IF_ERROR(removal);
     if (!*removal) return {};
     (*removal)->reason = is_published(**removal) ? RemovalReason::kReplaced : RemovalReason::kDisplaced;
+    (*removal)->is_foreign = is_foreign(**removal);
     if (local.type == EntryType::kDirectory && entry.type != EntryType::kDirectory) {
       const Result<bool> is_exact = inspector_.has_exact_spelling(path);
       RANKCAST_RETURN_IF_ERROR(is_exact);
@@ -165,6 +166,13 @@ class ChangePlanner {
     };
     return is_listed(*files_) || (products_->own_product && is_listed(products_->own_product->files)) ||
            obsolete_contents_.contains(removal.content);
+  }
+
+  /// A file system that ignores case can have an installed file under another spelling.
+  [[nodiscard]] bool is_foreign(const Removal& removal) {
+    return removal.reason == RemovalReason::kDisplaced && products_->own_product &&
+           !products_->own_product->files.find_entry(removal.path) &&
+           !is_listed_by_other_product(removal.path) && inspector_.has_exact_spelling(removal.path) == true;
   }
 
   Result<> check_replacement(const TreeEntry& entry, const Removal& removal) {

@@ -5,7 +5,8 @@
 namespace rankcast {
 namespace {
 
-constexpr std::array kLogNames{"commit.staged", "commit.removing", "commit.installing", "commit.committed"};
+constexpr std::array kLogNames{"commit.staged", "commit.restoring", "commit.removing", "commit.installing",
+                               "commit.committed"};
 
 }  // namespace
 
@@ -65,7 +66,7 @@ bool has_unfinished_commit(FileSystem& file_system, const std::filesystem::path&
       CommitLog(file_system, StateDirectory::find_path(file_system, output_path))
           .find_phase()
           .value_or(std::nullopt);
-  return phase == CommitPhase::kRemoving || phase == CommitPhase::kInstalling;
+  return phase > CommitPhase::kStaged && phase < CommitPhase::kCommitted;
 }
 
 }  // namespace rankcast

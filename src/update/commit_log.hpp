@@ -13,6 +13,7 @@ inline constexpr std::string_view kUpdateMarkerName = ".rankcast-updating";
 /// does.
 enum class CommitPhase : uint8_t {
   kStaged,      ///< The output is unchanged.
+  kRestoring,   ///< Like kRemoving, but a rollback has started, so an old entry can be a damaged backup.
   kRemoving,    ///< Old entries move to their backup paths.
   kInstalling,  ///< Staged entries move to their paths.
   kCommitted,   ///< The new version is complete and verified. The backups are deleted.

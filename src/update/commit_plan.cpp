@@ -37,6 +37,7 @@ EntryPlan read_entry_plan(ByteReader& reader, LocationIndex max_location_index) 
 void write_removal(ByteWriter writer, const Removal& removal) {
   writer.write_string(removal.path);
   writer.write_integer(static_cast<uint8_t>(removal.reason));
+  write_plan_flag(writer, removal.is_foreign);
   writer.write_varint(removal.location_index);
   writer.write_integer(static_cast<uint8_t>(removal.content.type));
   writer.write_varint(removal.content.size_bytes);
@@ -48,6 +49,7 @@ Removal read_removal(ByteReader& reader, LocationIndex max_location_index) {
   Removal removal{
       reader.read_string(),
       reader.read_enum(RemovalReason::kDisplaced),
+      read_plan_flag(reader),
       reader.read_varint<LocationIndex>(max_location_index),
       {reader.read_enum(EntryType::kSpecial), reader.read_varint(), reader.read_array<kShortHashBytes>()},
       read_file_times(reader)};

@@ -24,9 +24,12 @@ DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& 
 
 Result<> DirectoryCommit::commit_plan() {
   RANKCAST_RETURN_IF_ERROR(verify_entries(Verification::kBeforeCommit));
-  RANKCAST_RETURN_IF_ERROR(update_removals());
+  RANKCAST_RETURN_IF_ERROR(update_removals(Verification::kBeforeCommit));
   if (!plan_->has_changes()) return finish_commit();
-  RANKCAST_RETURN_IF_ERROR(log_.remove_plan());
+  // A staged version stays ready for another attempt if this one is interrupted here.
+  RANKCAST_RETURN_IF_ERROR(log_.find_phase().and_then([&](std::optional<CommitPhase> phase) {
+    return phase ? log_.write_plan(*phase, *plan_, *index_) : Result<>();
+  }));
   if (Result<> result = set_phase(CommitPhase::kRemoving); !result) {
     // Nothing has moved, and a rollback must not edit the output without a log.
     std::ignore = log_.remove_plan();
@@ -42,6 +45,10 @@ Result<> DirectoryCommit::commit_plan() {
 
 Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
   phase_ = phase;
+  // The user can have edited an old file since the interruption. If the log cannot record that, only a
+  // repeated rollback mistakes the edit for a damaged backup.
+  if (phase == CommitPhase::kRemoving && update_removals(Verification::kAfterRecovery) == true)
+    std::ignore = log_.write_plan(phase, *plan_, *index_);
   if (phase == CommitPhase::kCommitted) {
     RANKCAST_RETURN_IF_ERROR(set_phase(phase));
   } else if (!set_phase(phase) || !roll_forward(Verification::kAfterRecovery)) {
@@ -52,16 +59,13 @@ Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
 
 Result<> DirectoryCommit::verify_entries(Verification verification) {
   // The removal of an obsolete path can have hit another spelling of a kept one.
-  const bool bypasses_cache =
-      verification != Verification::kBeforeCommit &&
+  const bool has_obsolete_paths =
       std::ranges::count(plan_->removals, RemovalReason::kObsolete, &Removal::reason) > 0;
-  PathInspector inspector(
-      *file_system_, plan_->root,
-      bypasses_cache ? PathInspector::CachePolicy::kUncached : PathInspector::CachePolicy::kCached);
+  PathInspector inspector(*file_system_, plan_->root);
   for (size_t index = 0; index < plan_->entries.size(); ++index) {
     // A kept entry belongs to both versions, so a rollback repairs it only after such a removal.
     if (verification == Verification::kAfterRecovery && plan_->entries[index].action == EntryAction::kKeep &&
-        (!bypasses_cache ||
+        (!has_obsolete_paths ||
          inspector.get_status(index_->files.get_entries()[index].get_path()).value_or(FileStatus()))) {
       continue;
     }
@@ -102,21 +106,29 @@ Result<> DirectoryCommit::verify_entry(PathInspector& inspector, size_t index, V
   return {};
 }
 
-// An entry that has changed since the scan is no longer provably ours.
-Result<> DirectoryCommit::update_removals() {
+// An entry that has changed since the scan is no longer provably ours. Once the commit has started, one that
+// is missing can have lost its backup, so its removal stays.
+Result<bool> DirectoryCommit::update_removals(Verification verification) {
   PathInspector inspector(*file_system_, plan_->root);
-  std::vector<bool> is_cancelled;
-  for (Removal& removal : plan_->removals) {
+  std::vector<bool> is_cancelled(plan_->removals.size());
+  bool is_updated = false;
+  for (size_t index = 0; index < is_cancelled.size(); ++index) {
+    Removal& removal = plan_->removals[index];
+    if (verification == Verification::kAfterRecovery && editor_.has_backup(removal).value_or(true)) continue;
     const auto status = inspector.get_status(removal.path);
     RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status) {
+      is_cancelled[index] = verification == Verification::kBeforeCommit;
+      continue;
+    }
     const std::filesystem::path path = plan_->root.path / removal.path;
-    const Result<bool> is_unchanged =
-        *status ? check_entry_content(*file_system_, path, **status, removal.content, removal.verified_times,
-                                      TimeComparison::kBothTimes)
-                : false;
+    const Result<bool> is_unchanged = check_entry_content(*file_system_, path, **status, removal.content,
+                                                          removal.verified_times, TimeComparison::kBothTimes);
     RANKCAST_RETURN_IF_ERROR(is_unchanged);
-    is_cancelled.push_back(!*status || (!*is_unchanged && removal.reason == RemovalReason::kObsolete));
-    if (*is_unchanged || is_cancelled.back()) continue;
+    if (*is_unchanged) continue;
+    is_updated = true;
+    is_cancelled[index] = removal.reason == RemovalReason::kObsolete;
+    if (is_cancelled[index]) continue;
     removal.reason = RemovalReason::kDisplaced;
     removal.content = read_entry_content(*file_system_, path, **status).value_or(EntryContent());
     removal.verified_times = get_file_times(**status);
@@ -126,12 +138,13 @@ Result<> DirectoryCommit::update_removals() {
     if (!is_cancelled[index]) removals.push_back(std::move(plan_->removals[index]));
   }
   plan_->removals = std::move(removals);
-  return {};
+  return is_updated;
 }
 
 Result<> DirectoryCommit::verify_restored_entries() {
   PathInspector inspector(*file_system_, plan_->root);
   for (Removal& removal : plan_->removals) {
+    if (removal.is_foreign) continue;
     const auto status = inspector.get_status(removal.path);
     RANKCAST_RETURN_IF_ERROR(status);
     const Result<bool> is_restored =
@@ -181,7 +194,7 @@ Result<> DirectoryCommit::sync_all_entries() {
 
 Result<> DirectoryCommit::roll_forward(Verification verification) {
   RANKCAST_RETURN_IF_ERROR(prepare_root());
-  if (phase_ == CommitPhase::kRemoving) {
+  if (phase_ < CommitPhase::kInstalling) {
     RANKCAST_RETURN_IF_ERROR(editor_.move_entries_to_backups());
     RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kInstalling));
   }
@@ -195,8 +208,8 @@ Result<> DirectoryCommit::roll_back() {
   if (phase_ >= CommitPhase::kInstalling) {
     RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kInstalling));
     RANKCAST_RETURN_IF_ERROR(editor_.uninstall_entries());
-    RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kRemoving));
   }
+  RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kRestoring));
   RANKCAST_RETURN_IF_ERROR(editor_.restore_backups());
   RANKCAST_RETURN_IF_ERROR(verify_restored_entries());
   if (!plan_->is_first_installation && !plan_->has_mixed_versions) RANKCAST_RETURN_IF_ERROR(remove_marker());

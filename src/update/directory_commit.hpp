@@ -28,7 +28,9 @@ class DirectoryCommit {
 
   Result<> verify_entries(Verification verification);
   Result<> verify_entry(PathInspector& inspector, size_t index, Verification verification);
-  Result<> update_removals();
+
+  /// Returns whether an entry at the path of a removal has changed.
+  Result<bool> update_removals(Verification verification);
   Result<> verify_restored_entries();
 
   /// Runs the phases up to CommitPhase::kCommitted.

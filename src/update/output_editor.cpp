@@ -5,6 +5,9 @@
 namespace rankcast {
 namespace {
 
+/// Bounds the time between the check of a backup and its deletion.
+constexpr size_t kBackupsPerDeletion = 512;
+
 /// Precedes a rename, after which the change time no longer reveals a writer that has restored the other
 /// time.
 void discard_changed_times(const FileStatus& status, std::optional<FileTimes>& verified_times) {
@@ -14,6 +17,12 @@ void discard_changed_times(const FileStatus& status, std::optional<FileTimes>& v
 }  // namespace
 
 Result<> OutputEditor::move_entries_to_backups() {
+  if (std::ranges::count(plan_->removals, 0, &Removal::location_index) > 0) {
+    const std::filesystem::path directory = locations_->get_state_backup_location().directory;
+    if (file_system_->read_link(directory)) RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(directory));
+    RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory));
+    RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(directory.parent_path()));
+  }
   RANKCAST_RETURN_IF_ERROR(
       run_removal_steps(EntryKind::kOther, Order::kParentsLast, &OutputEditor::move_to_backup));
   return run_removal_steps(EntryKind::kDirectory, Order::kParentsLast, &OutputEditor::remove_old_directory);
@@ -56,7 +65,7 @@ Result<> OutputEditor::delete_backups() {
 }
 
 Result<> OutputEditor::create_missing_directories() {
-  inspector_.emplace(*file_system_, plan_->root, PathInspector::CachePolicy::kUncached);
+  inspector_.emplace(*file_system_, plan_->root);
   for (const TreeEntry& entry : files_->get_entries()) {
     if (entry.type != EntryType::kDirectory) continue;
     changed_paths_.emplace(entry.directory);
@@ -68,7 +77,7 @@ Result<> OutputEditor::create_missing_directories() {
 }
 
 Result<> OutputEditor::run_entry_steps(EntryKind kind, Order order, EntryStep step) {
-  inspector_.emplace(*file_system_, plan_->root, PathInspector::CachePolicy::kUncached);
+  inspector_.emplace(*file_system_, plan_->root);
   const size_t count = plan_->entries.size();
   for (size_t position = 0; position < count; ++position) {
     const size_t index = order == Order::kParentsFirst ? position : count - 1 - position;
@@ -86,7 +95,7 @@ Result<> OutputEditor::run_entry_steps(EntryKind kind, Order order, EntryStep st
 }
 
 Result<> OutputEditor::run_removal_steps(EntryKind kind, Order order, RemovalStep step) {
-  inspector_.emplace(*file_system_, plan_->root, PathInspector::CachePolicy::kUncached);
+  inspector_.emplace(*file_system_, plan_->root);
   const size_t count = plan_->removals.size();
   for (size_t position = 0; position < count; ++position) {
     Removal& removal = plan_->removals[order == Order::kParentsLast ? position : count - 1 - position];
@@ -95,11 +104,12 @@ Result<> OutputEditor::run_removal_steps(EntryKind kind, Order order, RemovalSte
     changed_locations_.insert(removal.location_index);
     RANKCAST_RETURN_IF_ERROR((this->*step)(removal));
   }
+  delete_checked_backups();
   return sync_changed_paths();
 }
 
 Result<> OutputEditor::sync_changed_paths() {
-  PathInspector inspector(*file_system_, plan_->root, PathInspector::CachePolicy::kUncached);
+  PathInspector inspector(*file_system_, plan_->root);
   std::vector<std::filesystem::path> paths;
   const auto add_path = [&](std::filesystem::path path, const std::optional<FileStatus>& status) {
     if (status && (status->is_directory || status->is_regular_file)) paths.push_back(std::move(path));
@@ -109,8 +119,9 @@ Result<> OutputEditor::sync_changed_paths() {
       changed_paths_.insert(plan_->staging_directories[index - 1]);
       continue;
     }
-    const std::filesystem::path directory = locations_->get_state_location().directory;
-    RANKCAST_RETURN_IF_ERROR(file_system_->get_status(directory).map(std::bind_front(add_path, directory)));
+    for (const auto& [directory, name_prefix] :
+         {locations_->get_state_location(), locations_->get_state_backup_location()})
+      RANKCAST_RETURN_IF_ERROR(file_system_->get_status(directory).map(std::bind_front(add_path, directory)));
   }
   // An interrupted step can have created an ancestor.
   for (const std::string& path : PathList(changed_paths_)) {
@@ -127,28 +138,43 @@ Result<> OutputEditor::sync_changed_paths() {
 }
 
 std::filesystem::path OutputEditor::get_backup_path(const Removal& removal) const {
-  return locations_->get_location(*plan_, removal.location_index).get_path(get_backup_name(removal.path));
+  const StagingLocation location = removal.location_index == 0
+                                       ? locations_->get_state_backup_location()
+                                       : locations_->get_location(*plan_, removal.location_index);
+  return location.get_path(get_backup_name(removal.path));
+}
+
+Result<bool> OutputEditor::has_backup(const Removal& removal) const {
+  return file_system_->get_link_status(get_backup_path(removal)).map([](const auto& status) {
+    return status.has_value();
+  });
+}
+
+Result<bool> OutputEditor::check_backup(Removal& removal, const FileStatus& status) {
+  return check_entry_content(*file_system_, get_backup_path(removal), status, removal.content,
+                             removal.verified_times, TimeComparison::kModificationTime);
 }
 
 Result<> OutputEditor::move_to_backup(Removal& removal) {
   const auto status = inspector_->get_status(removal.path);
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status) return {};
+  discard_changed_times(**status, removal.verified_times);
+  const std::filesystem::path source = plan_->root.path / removal.path;
   const std::filesystem::path backup_path = get_backup_path(removal);
+  const Result<bool> is_renamed = file_system_->rename_without_replacing(source, backup_path);
+  if (is_renamed != false) return is_renamed.map([](bool /*is_renamed*/) {});
+  // Another program has created one of the two entries.
   const auto backup_status = file_system_->get_link_status(backup_path);
   RANKCAST_RETURN_IF_ERROR(backup_status);
   if (*backup_status) {
-    // Another program has created one of the two entries.
-    const Result<bool> is_moved =
-        check_entry_content(*file_system_, backup_path, **backup_status, removal.content,
-                            removal.verified_times, TimeComparison::kModificationTime);
+    const Result<bool> is_moved = check_backup(removal, **backup_status);
     RANKCAST_RETURN_IF_ERROR(is_moved);
     if (*is_moved) return {};
     RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(backup_path, removal.path));
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(backup_path.parent_path()));
   }
-  discard_changed_times(**status, removal.verified_times);
-  return file_system_->rename_file(plan_->root.path / removal.path, backup_path);
+  return file_system_->rename_file(source, backup_path);
 }
 
 Result<> OutputEditor::restore_backup(Removal& removal) {
@@ -165,11 +191,12 @@ Result<> OutputEditor::delete_backup(Removal& removal) {
   if (!*status) return {};
   // The check follows the rename, so it also sees a write between the start of the commit and that rename.
   const Result<bool> is_published =
-      removal.reason == RemovalReason::kDisplaced
-          ? false
-          : check_entry_content(*file_system_, backup_path, **status, removal.content, removal.verified_times,
-                                TimeComparison::kModificationTime);
-  if (is_published == true && file_system_->remove_file(backup_path)) return {};
+      removal.reason == RemovalReason::kDisplaced ? false : check_backup(removal, **status);
+  if (is_published == true) {
+    deletable_backups_.push_back(&removal);
+    if (deletable_backups_.size() == kBackupsPerDeletion) delete_checked_backups();
+    return {};
+  }
   if (is_published == false && removal.reason == RemovalReason::kObsolete &&
       inspector_->is_directory(get_parent_path(removal.path)).value_or(false) &&
       file_system_->rename_without_replacing(backup_path, plan_->root.path / removal.path).value_or(false)) {
@@ -178,6 +205,17 @@ Result<> OutputEditor::delete_backup(Removal& removal) {
   // The version is complete in any case, and the next sweep of the location tries again.
   std::ignore = locations_->displace_entry(backup_path, removal.path);
   return {};
+}
+
+void OutputEditor::delete_checked_backups() {
+  std::vector<std::filesystem::path> paths;
+  for (const Removal* removal : deletable_backups_) paths.push_back(get_backup_path(*removal));
+  const std::vector<Result<>> results = file_system_->remove_files(paths);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (!results[index])
+      std::ignore = locations_->displace_entry(paths[index], deletable_backups_[index]->path);
+  }
+  deletable_backups_.clear();
 }
 
 Result<> OutputEditor::remove_old_directory(Removal& removal) {
@@ -207,7 +245,21 @@ Result<> OutputEditor::install_entry(const TreeEntry& entry, EntryPlan& entry_pl
   // The verification of the output decides whether a missing file is installed or lost.
   if (!*status) return {};
   discard_changed_times(**status, entry_plan.verified_times);
-  return move_to_path(staged_path, entry.get_path());
+  const std::string path = entry.get_path();
+  if (inspector_->is_directory(entry.directory).value_or(false)) {
+    const Result<bool> is_renamed =
+        file_system_->rename_without_replacing(staged_path, plan_->root.path / path);
+    if (is_renamed != false) return is_renamed.map([](bool /*is_renamed*/) {});
+    // Another program has created one of the two entries.
+    entry_plan.verified_times.reset();
+    if (const std::optional<FileStatus> occupant = inspector_->get_status(path).value_or(std::nullopt);
+        occupant && check_entry_content(*file_system_, plan_->root.path / path, *occupant,
+                                        get_listed_content(*files_, entry), entry_plan.verified_times,
+                                        TimeComparison::kBothTimes) == true) {
+      return {};
+    }
+  }
+  return move_to_path(staged_path, path);
 }
 
 // The entry is checked after it has left the output, under a name that no sweep deletes.

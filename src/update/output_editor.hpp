@@ -13,9 +13,10 @@ class OutputEditor {
   OutputEditor(FileSystem& file_system, StagingLocations& locations, const FileTable& files, CommitPlan& plan)
       : file_system_(&file_system), locations_(&locations), files_(&files), plan_(&plan) {}
 
-  /// For CommitPhase::kRemoving.
+  /// For CommitPhase::kRemoving and CommitPhase::kRestoring.
   Result<> move_entries_to_backups();
   Result<> restore_backups();
+  [[nodiscard]] Result<bool> has_backup(const Removal& removal) const;
 
   /// For CommitPhase::kInstalling.
   Result<> install_entries();
@@ -37,9 +38,11 @@ class OutputEditor {
   Result<> sync_changed_paths();
   Result<> create_missing_directories();
 
+  Result<bool> check_backup(Removal& removal, const FileStatus& status);
   Result<> move_to_backup(Removal& removal);
   Result<> restore_backup(Removal& removal);
   Result<> delete_backup(Removal& removal);
+  void delete_checked_backups();
   Result<> remove_old_directory(Removal& removal);
   Result<> restore_old_directory(Removal& removal);
   Result<> create_new_directory(const TreeEntry& entry, EntryPlan& entry_plan);
@@ -60,6 +63,7 @@ class OutputEditor {
   const FileTable* files_;
   CommitPlan* plan_;
   std::optional<PathInspector> inspector_;  ///< Each series of steps has a new one.
+  std::vector<const Removal*> deletable_backups_;
   PathList changed_paths_;
   std::set<LocationIndex> changed_locations_;
 };

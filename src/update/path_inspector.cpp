@@ -7,8 +7,7 @@ Result<std::optional<FileStatus>> PathInspector::get_status(std::string_view pat
   RANKCAST_RETURN_IF_ERROR(has_parent);
   if (!*has_parent) return std::nullopt;
   if (root_->relocated_directories.contains(path)) return file_system_->get_status(root_->path / path);
-  return cache_policy_ == CachePolicy::kCached ? file_system_->get_link_status(root_->path / path)
-                                               : file_system_->get_uncached_link_status(root_->path / path);
+  return file_system_->get_uncached_link_status(root_->path / path);
 }
 
 Result<bool> PathInspector::is_directory(std::string_view path) {

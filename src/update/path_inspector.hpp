@@ -20,11 +20,7 @@ struct LocalRoot {
 /// It assumes that no directory is replaced while it exists. `root` must outlive it.
 class PathInspector {
  public:
-  enum class CachePolicy : uint8_t { kCached, kUncached };
-
-  PathInspector(FileSystem& file_system, const LocalRoot& root,
-                CachePolicy cache_policy = CachePolicy::kCached)
-      : file_system_(&file_system), root_(&root), cache_policy_(cache_policy) {}
+  PathInspector(FileSystem& file_system, const LocalRoot& root) : file_system_(&file_system), root_(&root) {}
 
   /// Returns nullopt if `path` is missing, or if one of its ancestors is not a directory.
   Result<std::optional<FileStatus>> get_status(std::string_view path);
@@ -39,7 +35,6 @@ class PathInspector {
  private:
   FileSystem* file_system_;
   const LocalRoot* root_;
-  CachePolicy cache_policy_;
   std::string checked_directory_;  ///< Its ancestors are checked too.
   std::map<std::string, Result<std::vector<std::string>>, std::less<>> listings_;
 };

@@ -54,22 +54,24 @@ class FileOverlap {
 
   /// For names that differ only in a number, which can also identify an expansion.
   [[nodiscard]] bool confirms_similar_name() const {
-    if (has_retired_path_ || has_changed_executable_) return true;
+    if (has_retired_path_) return true;
     const bool shares_product_file = has_changed_file_ || has_common_executable_;
     if (common_count_ == installed_count_ && shares_product_file) return true;
     return has_substantial_bytes() && (shares_product_file || has_common_majority() ||
                                        common_count_ == std::min(installed_count_, new_count_));
   }
 
-  /// An expansion can override most files of its game, but it then lacks the program.
+  /// An expansion can override the program or most files of its game, but not both and most of its bytes too.
   [[nodiscard]] bool confirms_any_name() const {
+    if (has_retired_path_) return has_common_executable_ || has_common_majority();
     return has_common_majority() &&
-           (has_retired_path_ || has_common_executable_ || common_count_ == installed_count_);
+           (common_count_ == installed_count_ || (has_common_executable_ && has_most_installed_bytes()));
   }
 
   [[nodiscard]] bool confirms_unknown_name() const {
-    return has_changed_executable_ || (has_retired_path_ && common_count_ > 0) ||
-           (has_common_majority() && has_substantial_bytes());
+    return has_retired_path_
+               ? common_count_ > 0
+               : has_most_installed_bytes() && (has_common_executable_ || has_common_majority());
   }
 
  private:
@@ -79,11 +81,13 @@ class FileOverlap {
     common_new_bytes_ += new_entry.range.size_bytes;
     has_changed_file_ |= is_changed;
     has_common_executable_ |= installed_entry.type == EntryType::kExecutable;
-    has_changed_executable_ |= is_changed && installed_entry.type == EntryType::kExecutable;
   }
 
   [[nodiscard]] bool has_common_majority() const {
     return 2 * common_count_ > std::max(installed_count_, new_count_);
+  }
+  [[nodiscard]] bool has_most_installed_bytes() const {
+    return 2 * common_installed_bytes_ >= installed_bytes_;
   }
   [[nodiscard]] bool has_substantial_bytes() const {
     return common_installed_bytes_ >= installed_bytes_ / kIncidentalBytesDivisor &&
@@ -101,7 +105,6 @@ class FileOverlap {
       false;  ///< One of the two has dropped a file of the other, which only `--base` records.
   bool has_changed_file_ = false;
   bool has_common_executable_ = false;
-  bool has_changed_executable_ = false;
 };
 
 }  // namespace

@@ -28,11 +28,11 @@ void update_retired_paths(ProductRecord& record, const TreeIndex& index) {
                 [&](const std::string& path) { return index.files.find_entry(path).has_value(); });
 }
 
-/// Returns nullopt unless `files` lists a link at `path`.
-std::optional<std::string_view> find_link_target(const FileTable& files, std::string_view path) {
-  const std::optional<size_t> index = files.find_entry(path);
-  if (!index || files.get_entries()[*index].type != EntryType::kLink) return std::nullopt;
-  return files.get_entries()[*index].link_target;
+/// It ignores the path, of which a file system that ignores case has several spellings.
+bool has_link_target(const FileTable& files, std::string_view target) {
+  return std::ranges::any_of(files.get_entries(), [&](const TreeEntry& entry) {
+    return entry.type == EntryType::kLink && entry.link_target == target;
+  });
 }
 
 Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
@@ -116,12 +116,12 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status || !(*status)->is_symbolic_link) continue;
     // A link that a version has listed is not the user's.
+    const Result<std::string> target = file_system.read_link(output_path / path);
+    RANKCAST_RETURN_IF_ERROR(target);
     const auto lists_link = [&](const ProductRecord* record) {
-      return find_link_target(record->files, path).has_value();
+      return has_link_target(record->files, *target);
     };
-    const std::optional<std::string_view> new_target = find_link_target(index.files, path);
-    if (std::ranges::none_of(records, lists_link) &&
-        !(new_target && file_system.read_link(output_path / path) == *new_target))
+    if (!has_link_target(index.files, *target) && std::ranges::none_of(records, lists_link))
       root.relocated_directories.insert(path);
   }
   return root;

@@ -56,8 +56,10 @@ Result<std::shared_ptr<File>> StagedPieces::write_part(PieceIndex index, uint64_
   return file;
 }
 
-// Short pieces are left to the final sync, which writes many files in one pass.
-void StagedPieces::start_writeback(File& file, PieceIndex index) const {
+// Any piece can be the last write of its file. Short pieces are left to the final sync, which writes many
+// files in one pass.
+void StagedPieces::finish_piece(File& file, PieceIndex index) const {
+  file.backdate_modification_time();
   if (const ByteRange range = files_->get_piece_range(index); range.size_bytes == kPieceBytes) {
     file.start_writeback(range.offset - files_->get_piece_entry(index).range.offset, kPieceBytes);
   }
@@ -77,7 +79,7 @@ Result<> StagedPieces::store_piece(ByteSpan bytes, const ShortHash& hash, DataOr
     states_[index].checksum = compute_crc32c(bytes, 0);
     const auto file = write_part(index, files_->get_piece_range(index).offset, bytes);
     RANKCAST_RETURN_IF_ERROR(file);
-    start_writeback(**file, index);
+    finish_piece(**file, index);
     count_bytes(index, size_bytes, origin);
   }
   return {};
@@ -111,7 +113,7 @@ Result<> StagedPieces::store_part(PieceIndex index, uint64_t stream_offset, Byte
                       entry.get_path(), range.offset);
   }
   states_[index].checksum = compute_crc32c(*piece, 0);
-  start_writeback(**file, index);
+  finish_piece(**file, index);
   return {};
 }
 

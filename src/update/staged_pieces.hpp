@@ -58,7 +58,7 @@ class StagedPieces {
   Result<std::shared_ptr<File>> write_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes);
   Result<> store_piece(ByteSpan bytes, const ShortHash& hash, DataOrigin origin);
   Result<> store_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes);
-  void start_writeback(File& file, PieceIndex index) const;
+  void finish_piece(File& file, PieceIndex index) const;
   void count_bytes(PieceIndex index, uint64_t size_bytes, DataOrigin origin);
 
   const FileTable* files_;

@@ -56,9 +56,12 @@ Result<> StagingLocations::remove_unused_entries(const NameFilter& is_used) {
         get_output_location(remove_trailing_separator(state_->get_output_path() / directory)), is_used));
   }
   RANKCAST_RETURN_IF_ERROR(sweep_location(get_state_probe_location(), {}));
-  // The sweep would otherwise empty the target of the link.
-  if (state_->get_file_system().read_link(get_state_location().directory)) return {};
-  return sweep_location(get_state_location(), is_used);
+  for (const StagingLocation& location : {get_state_backup_location(), get_state_location()}) {
+    // The sweep would otherwise empty the target of the link.
+    if (!state_->get_file_system().read_link(location.directory))
+      RANKCAST_RETURN_IF_ERROR(sweep_location(location, is_used));
+  }
+  return {};
 }
 
 Result<> StagingLocations::sweep_location(const StagingLocation& location, const NameFilter& is_used) {
@@ -85,7 +88,8 @@ Result<> StagingLocations::remove_all_entries() {
   FileSystem& file_system = state_->get_file_system();
   RANKCAST_RETURN_IF_ERROR(remove_unused_entries({}));
   RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_provisional_root()));
-  RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(get_state_location().directory));
+  for (const StagingLocation& location : {get_state_backup_location(), get_state_location()})
+    RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(location.directory));
   return file_system.remove_file(state_->get_path() / kDirectoryListName);
 }
 

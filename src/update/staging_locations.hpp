@@ -38,6 +38,9 @@ class StagingLocations {
 
   [[nodiscard]] StagingLocation get_state_location() const { return {state_->get_path() / "staging"}; }
 
+  /// A program that empties the staging directory must not destroy both versions.
+  [[nodiscard]] StagingLocation get_state_backup_location() const { return {state_->get_path() / "backup"}; }
+
   /// The probes for the state directory are beside its staged files, not among them.
   [[nodiscard]] StagingLocation get_state_probe_location() const {
     return get_output_location(state_->get_path());
@@ -51,7 +54,7 @@ class StagingLocations {
   /// there must be no unfinished commit.
   Result<> remove_unused_entries(const NameFilter& is_used);
 
-  /// Also removes the provisional root, the staging directory and the list.
+  /// Also removes the provisional root, the staging and backup directories, and the list.
   Result<> remove_all_entries();
 
   /// Moves `source`, which belongs at `path` in the output, to a new name that no update deletes.

@@ -293,6 +293,7 @@ TEST_F(FileOutputTest, DetectsAWriteAtAnyOperation) {
   for (size_t write_index = 0, operation_count = 1; write_index < operation_count; ++write_index) {
     SCOPED_TRACE(write_index);
     Machine machine;
+    ASSERT_TRUE(machine.disk.write_file(kOutputPath, old_output));
     operation_count = 0;
     machine.disk.set_fault_injector([&](DiskOperation /*operation*/, const std::filesystem::path& /*path*/) {
       if (operation_count++ != write_index) return DiskFault::kNone;
@@ -303,8 +304,7 @@ TEST_F(FileOutputTest, DetectsAWriteAtAnyOperation) {
     });
     const Result<> result = machine.fetch_content(content);
     failure_count += result ? 0 : 1;
-    const Result<Bytes> output = machine.disk.read_file(kOutputPath);
-    EXPECT_TRUE(result ? output == content.bytes : !output);
+    EXPECT_TRUE(machine.disk.read_file(kOutputPath) == (result ? content.bytes : old_output));
   }
   EXPECT_GT(failure_count, 2 * content.layout.get_data_generation_count());
 }

@@ -1,7 +1,11 @@
 """What an update does to the user's files, on real file systems, and after a kill."""
+import itertools
 import json
 import os
+import shutil
+import signal
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -43,6 +47,10 @@ def run_fetch(network, content, router, output_path, *arguments, expected_code=0
 
 def read_files(root):
     return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def fold_paths(files):
+    return {path.lower(): data for path, data in files.items()}
 
 
 def test_update_deletes_only_published_bytes_and_displaces_other_files(network, router, tmp_path):
@@ -222,8 +230,7 @@ def test_update_on_a_windows_file_system(network, router, windows_volume):
     linked = publish_files(network, "/game/3", trees[0] | {"start": "bin/game"})
 
     def check_output(index):
-        assert {path.lower(): data for path, data in read_files(visible_path).items()} == {
-            path.lower(): data for path, data in (trees[index] | {"data/slot1.sav": SAVE}).items()}
+        assert fold_paths(read_files(visible_path)) == fold_paths(trees[index] | {"data/slot1.sav": SAVE})
         run_command(*command_prefix, RANKCAST, "verify", output_path, versions[index].name,
                     "--via", router.address, "--trust", network.keys.public_key)
 
@@ -240,6 +247,31 @@ def test_update_on_a_windows_file_system(network, router, windows_volume):
     else:
         assert "does not accept the symbolic link start" in report["error"]
         check_output(1)
+
+
+@pytest.mark.parametrize("removes_staged_files", [False, True])
+def test_commit_on_a_windows_file_system_is_recovered_after_each_rename(network, router, windows_volume,
+                                                                        removes_staged_files):
+    """The recovery runs while the kernel still caches the other spellings of the moved entries."""
+    _, mount_path, command_prefix = windows_volume
+    output_path = mount_path / "game"
+    visible_path = Path(f"/proc/{command_prefix[2]}/root{output_path}")
+    trees = [{"bin/game": b"1", "Intro.ogg": b"intro", "Data/same.pak": b"same", "maps": b"1", "Old/x": b"x"},
+             {"bin/game": b"2", "intro.ogg": b"intro", "data/same.pak": b"same", "Maps/x": b"2", "old": b"2"}]
+    versions = [publish_files(network, f"/game/{index}", files) for index, files in enumerate(trees)]
+    for rename_number in itertools.count(1):
+        run_fetch(network, versions[0], router, output_path, command_prefix=command_prefix)
+        run_fetch(network, versions[1], router, output_path, "--stage", command_prefix=command_prefix)
+        commit = subprocess.run([*map(str, command_prefix), "strace", "-fo/dev/null", "-etrace=rename",
+                                 f"-einject=rename:signal=KILL:when={rename_number}",
+                                 RANKCAST, "commit", output_path], capture_output=True)
+        if removes_staged_files:
+            shutil.rmtree(f"{visible_path}.rankcast/staging", ignore_errors=True)
+        run_command(*command_prefix, RANKCAST, "recover", output_path)
+        assert fold_paths(read_files(visible_path)) in map(fold_paths, trees)
+        if commit.returncode != -signal.SIGKILL:
+            break
+    assert commit.returncode == 0 and rename_number > 10
 
 
 def test_small_edit_of_a_large_file_is_displaced(network, router, tmp_path):

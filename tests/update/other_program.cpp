@@ -5,8 +5,9 @@
 namespace rankcast {
 namespace {
 
-constexpr std::array<std::string_view, 3> kChangedRoots{"/games/output/", "/games/output.rankcast/root/",
-                                                        "/games/output.rankcast/staging/"};
+constexpr std::array<std::string_view, 4> kChangedRoots{"/games/output/", "/games/output.rankcast/root/",
+                                                        "/games/output.rankcast/staging/",
+                                                        "/games/output.rankcast/backup/"};
 
 }  // namespace
 
@@ -26,7 +27,8 @@ OtherProgram::OtherProgram(testbed::SimulatedFileSystem& disk,
 }
 
 std::filesystem::path OtherProgram::choose_path() {
-  const std::filesystem::path root = kChangedRoots[random_.sample_below(2) * 2];
+  const std::filesystem::path root =
+      kChangedRoots[random_.sample_below(2) == 0 ? 0 : 2 + random_.sample_below(2)];
   const Snapshot entries = read_snapshot(*disk_, root);
   if (entries.size() < 2 || random_.sample_below(3) == 0)
     return root / new_paths_[random_.sample_below(new_paths_.size())];
@@ -47,8 +49,7 @@ void OtherProgram::change_file(const std::filesystem::path& next_path) {
   // A forged marker is indistinguishable from that of an earlier release, which has no log.
   if (!status && path.filename() == kUpdateMarkerName) return;
 
-  if (status && status->is_regular_file)
-    user_files.erase(std::string(as_string_view(disk_->read_file(path).value())));
+  if (status) user_files.erase(*destroyed_contents.insert(read_snapshot(*disk_, path).at("").bytes));
   const bool removes = status && random_.sample_below(3) == 0;
   if (removes || (status && (status->is_symbolic_link || random_.sample_below(3) == 0))) {
     ASSERT_TRUE(disk_->remove_file(path) && disk_->sync_directory(path.parent_path()));
@@ -63,7 +64,7 @@ void OtherProgram::change_file(const std::filesystem::path& next_path) {
   trace += fmt::format("\n  the other program {} {}", removes ? "removes" : "writes", path.native());
   const auto* const root = find_root(path);
   const std::string relative_path = path.native().substr(root->size());
-  if (root == &kChangedRoots.back() || is_client_path(relative_path)) return;
+  if (root >= &kChangedRoots[2] || is_client_path(relative_path)) return;
   changed_paths.insert(testbed::fold_ascii_case(relative_path));
   if (root == kChangedRoots.begin() && !removes) user_files[bytes] = path;
 }

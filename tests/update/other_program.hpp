@@ -28,6 +28,9 @@ class OtherProgram {
 
   /// The bytes of the files that it has written to the output and not destroyed, with their paths.
   std::map<std::string, std::filesystem::path> user_files;
+
+  /// The bytes of the files, and the targets of the links, that it has overwritten or removed.
+  std::multiset<std::string> destroyed_contents;
   size_t change_count = 0;
   std::string trace;
 

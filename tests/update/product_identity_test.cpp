@@ -59,6 +59,7 @@ TEST_F(ProductIdentityTest, NumberedExpansionsKeepTheirFiles) {
        {{"license", make_text("a")}, {"readme", make_text("b")}}},
       {{{"dlc.json", make_text("1001")}}, {{"dlc.json", make_text("1002")}}},
       {{{"uninstall", make_program("a")}}, {{"uninstall", make_program("a")}}},
+      {{{"install", make_program("1001")}}, {{"install", make_program("1002")}}},
       {{{"common.pak", make_pak(3)}}, {{"common.pak", make_pak(3)}}}};
   for (const std::string prefix : {"/game/dlc/", "/game/dlc-", "/game/dlc/v"}) {
     for (auto [left, right] : shared_files) {
@@ -81,6 +82,22 @@ TEST_F(ProductIdentityTest, ExpansionThatOverridesMostFilesKeepsTheGame) {
       "/game/textures", {{"a.pak", make_pak(3)}, {"b.pak", make_pak(4)}, {"c.pak", make_pak(5)}});
 }
 
+TEST_F(ProductIdentityTest, CommonProgramsAndSmallFilesDoNotMakeOneProduct) {
+  const Snapshot common{{"engine", make_program("e")}, {"license", make_text("l")}};
+  Snapshot game{{"game", make_program("1")}, {"world.pak", make_pak(1)}, {"music.pak", make_pak(2)}};
+  Snapshot expansion{{"game", make_program("2")}, {"moon.pak", make_pak(3)}};
+  game.merge(Snapshot(common));
+  expansion.merge(Snapshot(common));
+  expect_separate_products("/game/1", game, "/expansion/1", expansion);
+}
+
+TEST_F(ProductIdentityTest, VersionWithABaseAndTheProgramCanHaveAnyName) {
+  const Snapshot first{{"game", make_program("1")}, {"old.pak", make_pak(1)}};
+  const Snapshot second{{"game", make_program("2")}, {"new.pak", make_pak(2)}};
+  const Version base = publish_product("/game/alpha", first);
+  expect_same_product(base, first, publish_product("/game/beta", second, {base}), second);
+}
+
 TEST_F(ProductIdentityTest, FileThatMovesToAnExpansionKeepsTheGame) {
   const Snapshot game{{"game", make_program("2")}};
   const Snapshot expansion{{"moon.pak", make_pak(1)}};
@@ -97,8 +114,8 @@ TEST_F(ProductIdentityTest, FileThatMovesToAnExpansionKeepsTheGame) {
 
 TEST_F(ProductIdentityTest, NumberedVersionsWithoutABaseReplaceEachOther) {
   const std::vector<std::pair<Snapshot, Snapshot>> versions{
-      {{{"game", make_program("1")}, {"old.pak", make_pak(1)}},
-       {{"game", make_program("2")}, {"new.pak", make_pak(2)}}},
+      {{{"game", make_program(std::string(500, '1'))}, {"old.pak", make_pak(1)}},
+       {{"game", make_program(std::string(500, '2'))}, {"new.pak", make_pak(2)}}},
       {{{"a.pak", make_pak(1)}, {"old.pak", make_pak(2)}},
        {{"a.pak", make_pak(3)}, {"new.pak", make_pak(4)}}},
       {{{"a.pak", make_pak(1)}}, {{"a.pak", make_pak(1)}, {"new.pak", make_pak(2)}}}};

@@ -5,6 +5,7 @@
 #include "tests/update/other_program.hpp"
 #include "update/output.hpp"
 #include "update/recovery.hpp"
+#include "update/staged_commit.hpp"
 #include "update/verifying_output.hpp"
 
 namespace rankcast {
@@ -13,6 +14,8 @@ namespace {
 using testbed::fold_ascii_case;
 
 enum class FaultKind : uint8_t { kNone, kIoError, kKill, kPowerLoss, kPartialPowerLoss };
+
+enum class UpdateKind : uint8_t { kFetch, kStageAndCommit };
 
 /// The call indexes count the calls of the file system by one fetch or recovery.
 struct FaultSchedule {
@@ -112,7 +115,7 @@ class RandomUpdateTest : public TreeFixture {
   }
 
   /// Returns the number of calls of the update.
-  size_t run_scenario(const FaultSchedule& update_faults, Random& random) {
+  size_t run_scenario(UpdateKind update_kind, const FaultSchedule& update_faults, Random& random) {
     disk.copy_from(initial_disk_);
     file_system_.restrictions = restrictions_;
     Snapshot entries = old_tree_;
@@ -129,7 +132,14 @@ class RandomUpdateTest : public TreeFixture {
     late_paths_.clear();
     unreadable_paths_.clear();
 
-    const Result<> result = run_with_faults(update_faults, [&] { return fetch_version(new_version_); });
+    bool is_staged = false;
+    const Result<> result = run_with_faults(update_faults, [&]() -> Result<> {
+      RANKCAST_RETURN_IF_ERROR(fetch_version(new_version_, update_kind));
+      if (update_kind == UpdateKind::kFetch) return {};
+      is_staged = true;
+      EXPECT_EQ(describe_differences(old_tree_, program_->changed_paths), "") << program_->trace;
+      return commit_staged_version();
+    });
     const size_t call_count = call_count_;
     if (result) {
       disk.cut_power();
@@ -138,7 +148,8 @@ class RandomUpdateTest : public TreeFixture {
     } else {
       if (update_faults.kind == FaultKind::kNone && program_->change_count == 0)
         expect_refusal(result.error());
-      recover_offline(random);
+      const bool has_io_error = recover_offline(random) || update_faults.kind == FaultKind::kIoError;
+      if (is_staged && !has_io_error && program_->change_count == 0) expect_offline_commit();
     }
     expect_user_files();
     repair_online(random.sample_below(2) == 0 && !old_tree_.empty());
@@ -156,15 +167,38 @@ class RandomUpdateTest : public TreeFixture {
   size_t commit_call_index = 0;  ///< Of the last update: its first call with a commit log.
 
  private:
-  Result<> fetch_version(const Version& version) {
+  Result<> fetch_version(const Version& version, UpdateKind update_kind = UpdateKind::kFetch) {
     MemoryFetch fetch(contents);
-    const auto output =
-        open_output(file_system_, fetch.executor, kOutputPath, {.requested_name = game_channel_name_});
+    const auto output = open_output(
+        file_system_, fetch.executor, kOutputPath,
+        {.requested_name = game_channel_name_, .defers_commit = update_kind == UpdateKind::kStageAndCommit});
     RANKCAST_RETURN_IF_ERROR(output);
     fetch.begin_content(**output, version);
     Result<> result = fetch.run_fetch();
     (*output)->remove_unused_staging();
     return result;
+  }
+
+  Result<> commit_staged_version() {
+    return commit_staged_output(file_system_, kOutputPath, 0).map([](const auto& /*displaced_paths*/) {});
+  }
+
+  /// An interruption must not cost the staged version.
+  void expect_offline_commit() {
+    const Result<> result = commit_staged_version();
+    EXPECT_TRUE(result || result.error().code == ErrorCode::kNotFound) << program_->trace;
+    EXPECT_EQ(describe_differences(new_tree_, {}), "") << program_->trace;
+    if (result) ++outcome_counts["committed again offline"];
+  }
+
+  /// Returns whether the other program has destroyed an entry that `tree` has and `other_tree` lacks.
+  [[nodiscard]] bool is_version_destroyed(const Snapshot& tree, const Snapshot& other_tree) const {
+    return std::ranges::any_of(tree, [&](const auto& item) {
+      const auto& [path, entry] = item;
+      return entry.type != EntryType::kDirectory && program_->destroyed_contents.contains(entry.bytes) &&
+             (!other_tree.contains(path) || other_tree.at(path) != entry ||
+              program_->changed_paths.contains(fold_ascii_case(path)));
+    });
   }
 
   Result<> run_with_faults(const FaultSchedule& faults, const std::function<Result<>()>& operation) {
@@ -200,7 +234,9 @@ class RandomUpdateTest : public TreeFixture {
     return result;
   }
 
-  void recover_offline(Random& random) {
+  /// Returns whether one of the attempts had an I/O error.
+  bool recover_offline(Random& random) {
+    bool has_io_error = false;
     RecoveryAction action = RecoveryAction::kNone;
     const auto recover = [&] {
       return recover_output(file_system_, kOutputPath).map([&](const RecoveryReport& report) {
@@ -213,21 +249,24 @@ class RandomUpdateTest : public TreeFixture {
       if (!has_unfinished_commit(file_system_, kOutputPath)) expect_whole_version();
       FaultSchedule faults{static_cast<FaultKind>(random.sample_below(5)), random.sample_below(300)};
       if (random.sample_below(2) == 0) faults.change_call_indexes = {random.sample_below(100)};
+      has_io_error |= faults.kind == FaultKind::kIoError;
       std::ignore = run_with_faults(faults, recover);
     }
     if (!has_unfinished_commit(file_system_, kOutputPath)) expect_whole_version();
     if (const Result<> result = recover(); !result) {
       // One change can destroy a file of only one version.
-      EXPECT_TRUE(result.error().code == ErrorCode::kConflict && program_->change_count >= 2 &&
+      EXPECT_TRUE(result.error().code == ErrorCode::kConflict && program_->destroyed_contents.size() >= 2 &&
+                  is_version_destroyed(old_tree_, new_tree_) && is_version_destroyed(new_tree_, old_tree_) &&
                   has_unfinished_commit(file_system_, kOutputPath))
           << result.error().message << program_->trace;
       ++outcome_counts["both versions destroyed"];
-      return;
+      return has_io_error;
     }
     // A killed process can have removed its log without a sync.
     if (action != RecoveryAction::kNone) disk.cut_power();
     EXPECT_FALSE(has_unfinished_commit(file_system_, kOutputPath)) << program_->trace;
     expect_whole_version();
+    return has_io_error;
   }
 
   void repair_online(bool selects_old_version) {
@@ -360,32 +399,36 @@ TEST_F(RandomUpdateTest, FaultsAtRandomCallsLoseNoFile) {
     SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1", seed));
     create_scenario(seed);
     Random random(~seed);
-    commit_call_index = 0;
-    const size_t call_count = run_scenario({}, random);
-    const size_t first_commit_index = commit_call_index;
-    const auto sample_call_index = [&] {
-      const size_t first_index = random.sample_below(3) == 0 ? 0 : first_commit_index;
-      return first_index + random.sample_below(call_count - first_index);
-    };
-    for (uint8_t kind = 0; kind < 5 && !HasFailure(); ++kind) {
-      FaultSchedule faults{static_cast<FaultKind>(kind), sample_call_index()};
-      for (uint64_t count = random.sample_below(4); count > 0; --count)
-        faults.change_call_indexes.insert(sample_call_index());
-      run_scenario(faults, random);
+    for (const UpdateKind update_kind : {UpdateKind::kFetch, UpdateKind::kStageAndCommit}) {
+      commit_call_index = 0;
+      const size_t call_count = run_scenario(update_kind, {}, random);
+      const size_t first_commit_index = commit_call_index;
+      const auto sample_call_index = [&] {
+        const size_t first_index = random.sample_below(3) == 0 ? 0 : first_commit_index;
+        return first_index + random.sample_below(call_count - first_index);
+      };
+      for (uint8_t kind = 0; kind < 5 && !HasFailure(); ++kind) {
+        FaultSchedule faults{static_cast<FaultKind>(kind), sample_call_index()};
+        for (uint64_t count = random.sample_below(4); count > 0; --count)
+          faults.change_call_indexes.insert(sample_call_index());
+        run_scenario(update_kind, faults, random);
+      }
     }
   }
   fmt::print("{}\n", outcome_counts);
 }
 
 TEST_F(RandomUpdateTest, OtherProgramAtEachCallLosesNoFile) {
-  const auto [first_seed, end_seed] = get_seed_range(1);
+  const auto [first_seed, end_seed] = get_seed_range(2);
   for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     create_scenario(seed);
     Random random(~seed);
-    const size_t call_count = run_scenario({}, random);
+    const auto update_kind = static_cast<UpdateKind>(seed % 2);
+    const size_t call_count = run_scenario(update_kind, {}, random);
     for (size_t index = 0; index < call_count && !HasFailure(); ++index) {
       SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1, call {}", seed, index));
-      run_scenario({static_cast<FaultKind>(random.sample_below(5)),
+      run_scenario(update_kind,
+                   {static_cast<FaultKind>(random.sample_below(5)),
                     index + 1 + random.sample_below(call_count - index),
                     {index}},
                    random);

@@ -314,7 +314,7 @@ TEST_F(TreeUpdateTest, WriteToAStagedSingleFileAtAnyCallIsNotInstalled) {
     disk.set_fault_injector({});
     failure_count += result ? 0 : 1;
     const Snapshot output = read_snapshot(disk);
-    EXPECT_TRUE(result ? output == new_file : output == old_file || output.empty());
+    EXPECT_TRUE(output == (result ? new_file : old_file));
     expect_installation(version, new_file);
   }
   EXPECT_GE(failure_count, 3U);
