@@ -28,7 +28,8 @@ constexpr size_t kFirstHashQueueIndex = 32;
 constexpr size_t kMaxReceiveThreadCount = 2;
 
 // The default buffer holds 6 ms at 20 Gbit/s, which is less than the queue that congestion control builds.
-constexpr size_t kIngestBufferFactor = 4;
+// The memory reserve has one buffer per worker, and only that of worker 0 receives Data.
+constexpr size_t kMaxIngestBufferFactor = 4;
 
 // In a virtual machine, the first use of a page can take longer than receiving its bytes.
 constexpr size_t kMaxExtraPrefaultThreadCount = 3;
@@ -121,6 +122,14 @@ RouterOptions make_router_options(const DaemonContext& context) {
   return options;
 }
 
+void add_receive_threads(const DaemonContext& context, size_t worker_count) {
+  if (worker_count == 1) return;
+  const size_t buffer_bytes =
+      std::min(worker_count, kMaxIngestBufferFactor) * context.config.socket.buffer_bytes;
+  context.loop.add_receive_threads(0, {.thread_count = std::min(worker_count / 2, kMaxReceiveThreadCount),
+                                       .receive_buffer_bytes = buffer_bytes});
+}
+
 }  // namespace
 
 Result<> run_router_daemon(const DaemonArguments& arguments,
@@ -130,11 +139,7 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
     if (modify_options) modify_options(options);
     Result<std::unique_ptr<Router>> router = create_router_within_limits(options, context);
     RANKCAST_RETURN_IF_ERROR(router);
-    if (const size_t thread_count = std::min(options.worker_count / 2, kMaxReceiveThreadCount);
-        thread_count > 0)
-      context.loop.add_receive_threads(
-          0, {.thread_count = thread_count,
-              .receive_buffer_bytes = kIngestBufferFactor * context.config.socket.buffer_bytes});
+    add_receive_threads(context, options.worker_count);
     return std::make_unique<RouterService>(std::move(*router));
   };
   return run_daemon(Role::kRouter, arguments, create_service);
