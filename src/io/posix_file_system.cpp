@@ -160,9 +160,10 @@ class PosixFile final : public File {
   }
 
   void backdate_modification_time() override {
-    std::array<timespec, 2> times{{{.tv_sec = 0, .tv_nsec = UTIME_OMIT}}};
-    ::clock_gettime(CLOCK_REALTIME, &times[1]);
-    times[1].tv_sec -= kBackdatedSeconds;
+    timespec time{};
+    ::clock_gettime(CLOCK_REALTIME, &time);
+    time.tv_sec -= kBackdatedSeconds;
+    const std::array times{time, time};  // libfuse 2 ignores a call that omits the access time.
     ::futimens(descriptor_.get(), times.data());
   }
 

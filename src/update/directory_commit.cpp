@@ -54,7 +54,11 @@ Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
   } else if (!set_phase(phase) || !roll_forward(Verification::kAfterRecovery)) {
     return roll_back().map([] { return RecoveryAction::kRolledBack; });
   }
-  return finish_commit().map([] { return RecoveryAction::kCompleted; });
+  const Result<> result = finish_commit();
+  // finish_commit() rolls a first installation back if another program has created the output.
+  if (!result && phase_ == CommitPhase::kRestoring && !log_.find_phase().value_or(phase_))
+    return RecoveryAction::kRolledBack;
+  return result.map([] { return RecoveryAction::kCompleted; });
 }
 
 Result<> DirectoryCommit::verify_entries(Verification verification) {

@@ -15,6 +15,7 @@ from harness.fail_system_calls import make_failure_prefix
 from test_trees import create_mount_namespace, describe_tree, fetch_tree, publish_version, verify_output
 
 SAVE = b"level 12\n"
+STRACE = ["strace", "-f", "-ELSAN_OPTIONS=detect_leaks=0"]  # LeakSanitizer fails under a tracer.
 
 
 @pytest.fixture
@@ -225,6 +226,8 @@ def test_update_on_a_windows_file_system(network, router, windows_volume):
     kept = {"bin/game": os.urandom(2_000_000), "größe.map": b"map"}
     trees = [kept | {"Intro.ogg": b"intro", "Data/Map.pak": b"1", "Data/same.pak": b"same", "old/x": b"x"},
              kept | {"intro.ogg": b"intro", "data/map.pak": b"2", "data/same.pak": b"same", "old": b"file"}]
+    trees[0] |= {"DLC/maps/level": b"1", "art/maps/sky": b"sky"}
+    trees[1] |= {"dlc/maps/level/inner": b"2", "Art/maps/sky": b"sky"}
     versions = [publish_files(network, "/game/1", trees[0])]
     versions.append(publish_files(network, "/game/2", trees[1], "--base", "/game/1"))
     linked = publish_files(network, "/game/3", trees[0] | {"start": "bin/game"})
@@ -262,7 +265,7 @@ def test_commit_on_a_windows_file_system_is_recovered_after_each_rename(network,
     for rename_number in itertools.count(1):
         run_fetch(network, versions[0], router, output_path, command_prefix=command_prefix)
         run_fetch(network, versions[1], router, output_path, "--stage", command_prefix=command_prefix)
-        commit = subprocess.run([*map(str, command_prefix), "strace", "-fo/dev/null", "-etrace=rename",
+        commit = subprocess.run([*map(str, command_prefix), *STRACE, "-o/dev/null", "-etrace=rename",
                                  f"-einject=rename:signal=KILL:when={rename_number}",
                                  RANKCAST, "commit", output_path], capture_output=True)
         if removes_staged_files:
@@ -272,6 +275,27 @@ def test_commit_on_a_windows_file_system_is_recovered_after_each_rename(network,
         if commit.returncode != -signal.SIGKILL:
             break
     assert commit.returncode == 0 and rename_number > 10
+
+
+def test_write_before_the_rename_of_a_single_file_leaves_the_old_one(network, router, windows_volume):
+    """The write is in the same second as the last one of the fetch."""
+    _, mount_path, command_prefix = windows_volume
+    content = Content("/patch", network.make_path("source"))
+    content.path.write_bytes(os.urandom(100_000))
+    publish_version(network, content)
+    visible_path = Path(f"/proc/{command_prefix[2]}/root{mount_path}")
+    (visible_path / "patch").write_bytes(b"old")
+    trace_path = network.make_path("trace")
+    trace_path.touch()
+    tracer = [*STRACE, "-o", trace_path, "-P", mount_path / "patch.rankcast-part", "-etrace=rename",
+              "-einject=rename:delay_enter=2s:when=1"]
+    fetch = network.start_fetch(content, [router], output_path=mount_path / "patch",
+                                command_prefix=[*command_prefix, *tracer])
+    wait_until(lambda: "rename(" in trace_path.read_text(), "the rename of the staged file")
+    with (visible_path / "patch.rankcast-part").open("r+b") as file:
+        file.write(b"damage")
+    fetch.wait_for_exit(6)
+    assert (visible_path / "patch").read_bytes() == b"old"
 
 
 def test_small_edit_of_a_large_file_is_displaced(network, router, tmp_path):

@@ -135,6 +135,20 @@ TEST_F(RecoveryTest, FileAtAStagedPathDoesNotReplaceTheInstalledOne) {
   });
 }
 
+TEST_F(RecoveryTest, FirstInstallationRollsBackIfAnotherProgramCreatesTheOutput) {
+  new_version = publish_tree(make_directory_snapshot({{"game", make_file("1")}}));
+  file_system.hook = [&](const Path& source, const Path& destination) {
+    return source != destination && destination == kOutputPath ? make_error(ErrorCode::kIo, "killed")
+                                                               : Result<>();
+  };
+  ASSERT_FALSE(fetch_new_version());
+  file_system.hook = {};
+  const Snapshot saves = make_directory_snapshot({{"saves/slot", make_file("level 12")}});
+  write_snapshot(disk, saves);
+  EXPECT_EQ(recover_output(file_system, kOutputPath).value().action, RecoveryAction::kRolledBack);
+  EXPECT_EQ(read_snapshot(disk), saves);
+}
+
 TEST_F(RecoveryTest, FailureToWriteTheLogChangesNothing) {
   create_default_scenario();
   file_system.hook = [&](const Path& source, const Path& /*destination*/) -> Result<> {
