@@ -129,7 +129,7 @@ void Consumer::Implementation::run_periodic_check(TimePoint now) {
 }
 
 void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetch) {
-  if (fetch.is_stalled) sender_.report_stall(now, fetch);
+  if (fetch.is_expedited) sender_.expedite_requests(now, fetch);
   if (fetch.cached_page) {
     deliver_generation(now, fetch, fetch.cached_page);
   } else if (fetch.get_ranks() == fetch.full_ranks) {
@@ -186,8 +186,8 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
                                                             index, request.queue_position);
   fetch.is_requested = true;
   if (request.is_latency_bound) fetch.has_latency_bound_demand = true;
-  if (request.is_stalled && !fetch.is_stalled) {
-    tables.fetches.mark_stalled(fetch);
+  if (request.is_expedited && !fetch.is_expedited) {
+    tables.fetches.mark_expedited(fetch);
     tables.needs_scheduling = true;
   }
   const StripeCounts previous_ranks = fetch.target_ranks;

@@ -68,7 +68,7 @@ struct GenerationRequest {
   const SliceSource* partial_source = nullptr;
 
   bool is_latency_bound = false;  ///< As in Interest.
-  bool is_stalled = false;        ///< As in Interest.
+  bool is_expedited = false;      ///< As in Interest.
 };
 
 struct ConsumerCounters {

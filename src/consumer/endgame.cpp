@@ -71,7 +71,7 @@ std::optional<Duplicate> plan_duplicate(TimePoint now, const RequestTable::Reque
   });
   if (hops.empty()) return std::nullopt;
   const auto get_finish_time = [&](const NextHop* hop) {
-    return hop->get_latency() + hop->get_transfer_time(slice_count);
+    return hop->estimate_start_time() + hop->get_transfer_time(slice_count);
   };
   NextHop* hop = std::ranges::min(hops, {}, get_finish_time);
   const Duration finish_time = hop == request.hop ? get_finish_time(hop) : estimate_finish_time(now, request);

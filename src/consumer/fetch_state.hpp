@@ -38,6 +38,9 @@ struct DetourBackoff {
   }
 };
 
+/// A neighbor sends urgent slices ahead of the others on the same face.
+enum class RequestPriority : uint8_t { kNormal, kUrgent };
+
 /// A face on which the consumer requests slices.
 struct NextHop {
   FaceId face_id{};
@@ -53,14 +56,14 @@ struct NextHop {
   uint64_t dependent_slice_count = 0;
   size_t request_count = 0;
   size_t outstanding_slices = 0;
-  size_t urgent_slices = 0;   ///< The part of `outstanding_slices` that the neighbor sends first.
-  size_t stalled_slices = 0;  ///< The part of `outstanding_slices` that has a window of its own.
-  size_t window_slices = 0;   ///< New generations start while `outstanding_slices` is below it.
-  Duration mean_wait{};       ///< How long requests have recently waited for the neighbor's upstream.
-  Duration oldest_wait{};     ///< The longest get_delay() of its requests.
-  Duration answer_delay{};    ///< The same, without the requests that wait for its upstream.
-  size_t waiting_count = 0;   ///< Its requests that wait for the neighbor's upstream.
-  double split_credit = 0;    ///< Rounding remainder of its shares of generations, in pieces.
+  size_t urgent_slices = 0;     ///< The part of `outstanding_slices` that the neighbor sends first.
+  size_t expedited_slices = 0;  ///< The part of `outstanding_slices` that has a window of its own.
+  size_t window_slices = 0;     ///< New generations start while `outstanding_slices` is below it.
+  Duration mean_wait{};         ///< How long requests have recently waited for the neighbor's upstream.
+  Duration oldest_wait{};       ///< The longest get_delay() of its requests.
+  Duration answer_delay{};      ///< The same, without the requests that wait for its upstream.
+  size_t waiting_count = 0;     ///< Its requests that wait for the neighbor's upstream.
+  double split_credit = 0;      ///< Rounding remainder of its shares of generations, in pieces.
 
   std::optional<NackReason> last_nack_reason;
   DetourBackoff detour_backoff;
@@ -79,14 +82,16 @@ struct NextHop {
     return from_seconds(static_cast<double>(slice_count) / get_rate_pps());
   }
 
-  /// Returns the time from an Interest to its first slice, behind the outstanding requests.
-  [[nodiscard]] Duration get_start_time() const {
-    return std::max(get_latency(), get_transfer_time(outstanding_slices));
+  /// Returns the time from an Interest to its first slice, which needs `latency` and follows the outstanding
+  /// requests of at least its priority. Every choice between hops compares this estimate.
+  [[nodiscard]] Duration estimate_start_time(RequestPriority priority, Duration latency) const {
+    return std::max(latency, get_transfer_time(priority == RequestPriority::kUrgent ? urgent_slices
+                                                                                    : outstanding_slices));
   }
 
-  /// Returns the time from an urgent Interest to its first slice, if the neighbor has the generation.
-  [[nodiscard]] Duration get_urgent_start_time() const {
-    return std::max(smoothed_rtt, get_transfer_time(urgent_slices));
+  /// For a new generation.
+  [[nodiscard]] Duration estimate_start_time() const {
+    return estimate_start_time(RequestPriority::kNormal, get_latency());
   }
 };
 
@@ -163,7 +168,7 @@ struct GenerationFetch {
   std::vector<GenerationFetch*> dependents;  ///< The generations whose hashes this page holds.
 
   bool has_latency_bound_demand = false;
-  bool is_stalled = false;
+  bool is_expedited = false;
   bool is_queued_for_update = false;
   bool has_sent_interest = false;
   uint32_t non_innovative_count = 0;
@@ -241,7 +246,7 @@ struct ContentFetch {
   RejectionList rejections;
   std::map<GenerationIndex, GenerationFetch> generations;
   std::multimap<uint64_t, GenerationFetch*> pending;  ///< By round, then in the order of their requests.
-  uint64_t current_round = 1;                         ///< The latest that has started. Round 0 is for stalls.
+  uint64_t current_round = 1;                         ///< The latest that has started. Round 0 is expedited.
   std::deque<Range> ranges;
   size_t active_count = 0;
   uint64_t range_bytes = 0;          ///< Of all ranges so far.
@@ -275,7 +280,7 @@ struct OutstandingRequest {
   TimePoint answer_time;
   State state = State::kSent;
   bool is_urgent = false;
-  bool is_stalled = false;
+  bool is_expedited = false;
   bool verified_only = false;
   WaitLevel level;
 

@@ -55,7 +55,7 @@ GenerationFetch& FetchTable::find_or_add_fetch(ContentFetch& content, Generation
   GenerationFetch& fetch = entry->second;
   const uint64_t round = content.current_round + queue_position;
   if (!is_new) {
-    if (fetch.stage == GenerationFetch::Stage::kPartial && !fetch.is_stalled) fetch.round = round;
+    if (fetch.stage == GenerationFetch::Stage::kPartial && !fetch.is_expedited) fetch.round = round;
     advance_to_round(fetch, round);
     return fetch;
   }
@@ -162,8 +162,8 @@ void FetchTable::requeue_fetch(GenerationFetch& fetch) {
   fetch.pending_position = fetch.content->pending.emplace(fetch.round, &fetch);
 }
 
-void FetchTable::mark_stalled(GenerationFetch& fetch) {
-  fetch.is_stalled = true;
+void FetchTable::mark_expedited(GenerationFetch& fetch) {
+  fetch.is_expedited = true;
   advance_to_round(fetch, 0);
   queue_update(fetch);
 }

@@ -42,8 +42,8 @@ class FetchTable {
   /// Makes a data generation pending again, in its earlier round. It keeps its decoder and its requests.
   void requeue_fetch(GenerationFetch& fetch);
 
-  /// Puts the fetch ahead of all turns, behind the fetches that stalled earlier.
-  void mark_stalled(GenerationFetch& fetch);
+  /// Puts the fetch ahead of all turns, behind the fetches that were expedited earlier.
+  void mark_expedited(GenerationFetch& fetch);
   void set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage);
 
   /// Queues a fetch that is in progress for the consumer's next poll().

@@ -6,8 +6,6 @@
 
 namespace rankcast {
 
-enum class RequestPriority : uint8_t { kNormal, kUrgent };
-
 class ForwardingStrategy {
  public:
   virtual ~ForwardingStrategy() = default;

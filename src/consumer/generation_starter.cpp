@@ -18,10 +18,10 @@ bool has_later_turn(const ContentFetch* left, const ContentFetch* right) {
 }
 
 // The ordinary windows can be full of requests that wait for their turns upstream.
-bool can_start_stalled_generation(const ContentFetch& content, HopSpan hops) {
-  return !content.pending.empty() && content.pending.begin()->second->is_stalled &&
+bool can_start_expedited_generation(const ContentFetch& content, HopSpan hops) {
+  return !content.pending.empty() && content.pending.begin()->second->is_expedited &&
          std::ranges::any_of(hops,
-                             [](const NextHop* hop) { return hop->stalled_slices < hop->window_slices; });
+                             [](const NextHop* hop) { return hop->expedited_slices < hop->window_slices; });
 }
 
 }  // namespace
@@ -75,7 +75,7 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
   if (!fetches.can_start_generation(content)) return 0;
   HopList hops = content.pending.empty() ? tables_->hops.list_usable_hops(now, content)
                                          : strategy_->select_hops(now, *content.pending.begin()->second);
-  if (!can_start_stalled_generation(content, hops) && strategy_->needs_window(content, hops)) {
+  if (!can_start_expedited_generation(content, hops) && strategy_->needs_window(content, hops)) {
     if (content.pending.empty() && content.ranges.size() == 1)
       remove_late_hops(hops, content.count_unstarted_slices());
     hops = select_hops_for_new_generation(std::move(hops), fetches.get_max_active_generations());

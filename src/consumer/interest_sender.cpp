@@ -78,7 +78,7 @@ bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHo
   if (!level) return false;
   interest.distance = level->distance;
   interest.detour_budget = level->detour_budget;
-  interest.is_stalled = fetch.is_stalled;
+  interest.is_expedited = fetch.is_expedited;
   interest.weight = strategy_->get_weight(*fetch.content, *level);
   if (!tables_->requests.send_request(now, fetch, hop, interest, kind)) return false;
   ++tables_->counters.interests_sent;
@@ -162,10 +162,10 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
   tables_->requests.cancel_request(move.tag);
 }
 
-void InterestSender::report_stall(TimePoint now, GenerationFetch& fetch) {
+void InterestSender::expedite_requests(TimePoint now, GenerationFetch& fetch) {
   for (const uint64_t tag : std::vector(fetch.request_tags)) {
     const OutstandingRequest& request = tables_->requests.get_request(tag);
-    if (!request.is_stalled && !request.is_cancelled &&
+    if (!request.is_expedited && !request.is_cancelled &&
         request.state != OutstandingRequest::State::kAnswered && !fetch.is_held_by(*request.hop) &&
         fetch.find_rejection(now, request.hop->face_id) == nullptr)
       send_reservation(now, fetch, *request.hop);
@@ -176,7 +176,7 @@ void InterestSender::send_reservation(TimePoint now, GenerationFetch& fetch, Nex
   const auto is_reservation = [&](uint64_t tag) {
     const OutstandingRequest& request = tables_->requests.get_request(tag);
     return request.hop == &hop && request.kind == RequestKind::kReservation &&
-           request.is_stalled == fetch.is_stalled;
+           request.is_expedited == fetch.is_expedited;
   };
   if (std::ranges::any_of(fetch.request_tags, is_reservation)) return;
   // The slice must be innovative to show who holds the generation.

@@ -24,8 +24,8 @@ class InterestSender {
   /// reservation.
   void move_request(TimePoint now, const Move& move);
 
-  /// Passes `fetch.is_stalled` on to the hops at which earlier requests wait.
-  void report_stall(TimePoint now, GenerationFetch& fetch);
+  /// Passes `fetch.is_expedited` on to the hops at which earlier requests wait.
+  void expedite_requests(TimePoint now, GenerationFetch& fetch);
 
   /// Ends the requests at silent hops, unless the strategy waits for those.
   void abandon_silent_hops(TimePoint now);

@@ -32,7 +32,7 @@ NextHop* select_preferred_parent(const GenerationKey& key, HopSpan hops) {
   const NextHop* fastest = std::ranges::min(hops, {}, &NextHop::get_latency);
   const Duration min_latency = std::min(fastest->get_latency(), fastest->smoothed_rtt + kMaxUnsaturatedWait);
   const Duration finish_time =
-      preferred->get_start_time() + preferred->get_transfer_time(kGenerationSize * kStripeCount);
+      preferred->estimate_start_time() + preferred->get_transfer_time(kGenerationSize * kStripeCount);
   const Duration queue_time =
       fastest->get_latency() == min_latency ? compute_common_queue_time(hops) : Duration{};
   return finish_time <= std::max(min_latency, queue_time) + kMaxAddedDelay ? preferred : nullptr;

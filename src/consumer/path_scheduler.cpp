@@ -49,7 +49,7 @@ std::optional<Duration> estimate_start_after_move(const OutstandingRequest& requ
   if (request.state == OutstandingRequest::State::kWaiting) {
     // The target has answered a reservation. The requests that fill its window may all be waiting.
     if (request.fetch->move_count > 0 && request.fetch->is_held_by(target))
-      return source.smoothed_rtt + target.get_urgent_start_time();
+      return source.smoothed_rtt + target.estimate_start_time(RequestPriority::kUrgent, target.smoothed_rtt);
     if (target.node_id == source.node_id) return std::nullopt;
   }
   if (target.outstanding_slices + moving_slices >= target.window_slices) return std::nullopt;
@@ -57,7 +57,7 @@ std::optional<Duration> estimate_start_after_move(const OutstandingRequest& requ
   // hops starts it again.
   const Duration latency =
       request.fetch->is_held_by(target) ? target.smoothed_rtt : target.get_latency() + target.mean_wait;
-  return std::max(target.get_transfer_time(target.outstanding_slices), source.smoothed_rtt + latency);
+  return target.estimate_start_time(RequestPriority::kNormal, source.smoothed_rtt + latency);
 }
 
 }  // namespace
@@ -81,7 +81,7 @@ size_t compute_request_window(const NextHop& hop) {
 }
 
 void remove_late_hops(HopList& hops, size_t unstarted_slices) {
-  const auto get_start_time_s = [](const NextHop* hop) { return to_seconds(hop->get_start_time()); };
+  const auto get_start_time_s = [](const NextHop* hop) { return to_seconds(hop->estimate_start_time()); };
   while (hops.size() > 1) {
     const auto latest = std::ranges::max_element(hops, {}, get_start_time_s);
     const double first_piece_time_s =
@@ -168,7 +168,7 @@ std::vector<Assignment> split_by_finish_time(const GenerationFetch& fetch, HopSp
   return assign_pieces(hops, counts, [&](std::vector<Assignment>& assignments) -> Assignment& {
     return *std::ranges::min_element(assignments, {}, [&](const Assignment& assignment) {
       const NextHop& hop = *assignment.hop;
-      return std::max(fetch.estimate_latency(hop), hop.get_transfer_time(hop.urgent_slices)) +
+      return hop.estimate_start_time(RequestPriority::kUrgent, fetch.estimate_latency(hop)) +
              hop.get_transfer_time(sum_counts(assignment.counts) + kStripeCount);
     });
   });

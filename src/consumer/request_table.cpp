@@ -18,7 +18,7 @@ bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& 
                                             .remaining_total = total,
                                             .send_time = now,
                                             .is_urgent = interest.is_urgent,
-                                            .is_stalled = interest.is_stalled,
+                                            .is_expedited = interest.is_expedited,
                                             .verified_only = interest.verified_only,
                                             .level = get_wait_level(interest),
                                             .kind = kind});
@@ -30,7 +30,7 @@ bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& 
   ++hop.request_count;
   hop.outstanding_slices += total;
   if (interest.is_urgent) hop.urgent_slices += total;
-  if (interest.is_stalled) hop.stalled_slices += total;
+  if (interest.is_expedited) hop.expedited_slices += total;
   return true;
 }
 
@@ -40,7 +40,7 @@ void RequestTable::count_slice(uint64_t tag, StripeIndex stripe) {
   if (request.kind == RequestKind::kDemand) --request.fetch->outstanding_counts[stripe];
   --request.hop->outstanding_slices;
   if (request.is_urgent) --request.hop->urgent_slices;
-  if (request.is_stalled) --request.hop->stalled_slices;
+  if (request.is_expedited) --request.hop->expedited_slices;
   if (--request.remaining_total == 0) remove_request(tag);
 }
 
@@ -61,7 +61,7 @@ void RequestTable::remove_request(uint64_t tag) {
   --request.hop->request_count;
   request.hop->outstanding_slices -= request.remaining_total;
   if (request.is_urgent) request.hop->urgent_slices -= request.remaining_total;
-  if (request.is_stalled) request.hop->stalled_slices -= request.remaining_total;
+  if (request.is_expedited) request.hop->expedited_slices -= request.remaining_total;
   requests_.erase(std::exchange(recent_request_, requests_.end()));
 }
 

@@ -37,7 +37,7 @@ Duration estimate_delivery_time(HopSpan hops, size_t generation_count) {
   for (const NextHop* hop : hops) {
     // In start-up the estimated rate is only a lower bound.
     if (hop->link.is_in_startup) return hop->get_latency();
-    start_time = std::min(start_time, hop->get_start_time());
+    start_time = std::min(start_time, hop->estimate_start_time());
     total_rate_pps += hop->get_rate_pps();
   }
   return start_time + from_seconds(static_cast<double>(generation_count * kGenerationSize * kStripeCount) /
@@ -45,7 +45,8 @@ Duration estimate_delivery_time(HopSpan hops, size_t generation_count) {
 }
 
 Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {
-  return fetch.is_held_by(*hop) ? hop->get_urgent_start_time() : estimate_delivery_time({&hop, 1}, 1);
+  return fetch.is_held_by(*hop) ? hop->estimate_start_time(RequestPriority::kUrgent, hop->smoothed_rtt)
+                                : estimate_delivery_time({&hop, 1}, 1);
 }
 
 // A wait at the owner means that the generation has not entered the group yet. Bypassing the owner would add

@@ -176,14 +176,14 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
     entry.require_full_rank();
   admission_.add_demand(key, pit_.get_flow(demand));
   request_upstream(key, entry);
-  if (demand.interest.is_stalled && !demand.client_address) prioritize_entry(key);
+  if (demand.interest.is_expedited && !demand.client_address) prioritize_entry(key);
 }
 
 void MissPipeline::prioritize_entry(const GenerationKey& key) {
   PitEntry& entry = *pit_.find_entry(key);
-  if (entry.is_stalled()) return;
+  if (entry.is_expedited()) return;
   ++counters_.stalled_entries;
-  entry.mark_stalled();
+  entry.mark_expedited();
   admission_.prioritize_entry(key);
   request_upstream(key, entry);
 }
@@ -193,7 +193,7 @@ void MissPipeline::request_upstream(const GenerationKey& key, const PitEntry& en
   consumer_.request_generation(
       entry.get_manifest(), key.index,
       {entry.get_required_ranks(), entry.get_queue_position(), entry.get_partial_source().get(),
-       entry.is_latency_bound(), entry.is_stalled()});
+       entry.is_latency_bound(), entry.is_expedited()});
 }
 
 void MissPipeline::start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry) {
@@ -350,13 +350,13 @@ void MissPipeline::handle_preemption(const GenerationKey& key) {
   consumer_.cancel_generation(key);
 }
 
-void MissPipeline::handle_memory_pressure(bool is_stalled) {
+void MissPipeline::handle_memory_pressure(bool is_blocked) {
   // Overlapping cache hits could otherwise keep every generation pinned forever.
-  if (is_stalled) store_->evict_pinned_generations();
+  if (is_blocked) store_->evict_pinned_generations();
   const size_t generation_count = store_->get_budget().get_capacity_bytes() / kGenerationBytes;
-  // During a stall, even an address with one answer may be the one that blocks.
+  // In a blocked queue, even an address with one answer may be the cause.
   const size_t shared_count =
-      is_stalled ? 0 : std::max<size_t>(1, generation_count / 2 / channels_->get_worker_count());
+      is_blocked ? 0 : std::max<size_t>(1, generation_count / 2 / channels_->get_worker_count());
   const size_t max_address_count = pit_.get_address_count() > 1 ? generation_count / 2 : SIZE_MAX;
   channels_->send_to_all_workers(ShedRequest{shared_count, max_address_count, pit_.find_only_waiting_face()});
 }

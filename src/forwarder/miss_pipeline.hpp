@@ -80,7 +80,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   void handle_admission(TimePoint now, const GenerationKey& key) override;
   void handle_preemption(const GenerationKey& key) override;
   void handle_expiry(const GenerationKey& key) override { remove_entry(key); }
-  void handle_memory_pressure(bool is_stalled) override;
+  void handle_memory_pressure(bool is_blocked) override;
 
   RoutingAgent* routing_;
   WorkerChannels* channels_;

@@ -18,9 +18,9 @@ constexpr uint64_t kDecoderOverheadBytes = 16 * uint64_t{1024};
 constexpr Duration kMemoryRetryInterval = 2ms;
 constexpr Duration kPressureCheckInterval = 100ms;
 
-/// The queue is stalled if it admits fewer than kProgressAdmissions in kStallTimeout.
+/// The queue is blocked if it admits fewer than kProgressAdmissions in kAdmissionTimeout.
 constexpr uint64_t kProgressAdmissions = 8;
-constexpr Duration kStallTimeout = 500ms;
+constexpr Duration kAdmissionTimeout = 500ms;
 
 }  // namespace
 
@@ -135,7 +135,7 @@ bool AdmissionQueue::claim_memory(const GenerationKey& key) {
 
 void AdmissionQueue::preempt_entry(const GenerationKey& key) {
   // The entry has had its turn in the queue. At the end, it would wait for a greedy requester's backlog.
-  queue_entry(key, pit_->find_entry(key)->is_stalled() ? ++next_priority_round_ : current_round_ + 1);
+  queue_entry(key, pit_->find_entry(key)->is_expedited() ? ++next_priority_round_ : current_round_ + 1);
   delegate_->handle_preemption(key);
 }
 
@@ -198,24 +198,24 @@ TimePoint AdmissionQueue::check_memory_pressure(TimePoint now) {
 
   next_pressure_check_time_ = now + kPressureCheckInterval;
   std::erase_if(last_rounds_, [&](const auto& face_round) { return face_round.second <= current_round_; });
-  const bool is_stalled = now - last_progress_time_ >= kStallTimeout;
-  if (is_waiting_for_memory) delegate_->handle_memory_pressure(is_stalled);
-  if (is_stalled) preempt_for_starved_entries();
+  const bool is_blocked = now - last_progress_time_ >= kAdmissionTimeout;
+  if (is_waiting_for_memory) delegate_->handle_memory_pressure(is_blocked);
+  if (is_blocked) preempt_for_starved_entries();
   return now;
 }
 
 // Two contents, or one content on a detour, can flow in opposite directions between two routers. If each
 // router's memory were held by entries that wait in the other's queue, neither would progress. The older half
-// of the entries is never preempted, so a slow upstream still completes them. Stalled entries count as the
+// of the entries is never preempted, so a slow upstream still completes them. Expedited entries count as the
 // oldest, and take the memory of others, which can wait long for their turns upstream.
 void AdmissionQueue::preempt_for_starved_entries() {
   std::vector<std::tuple<bool, TimePoint, GenerationKey>> admitted;
-  size_t unstalled_count = 0;
+  size_t ordinary_count = 0;
   std::set<ContentId> admitted_contents;
   for (const auto& [key, entry] : pit_->get_entries()) {
     if (entry.get_stage() != MissStage::kFetching || entry.is_hash_page()) continue;
-    admitted.emplace_back(!entry.is_stalled(), entry.get_admission().time, key);
-    unstalled_count += entry.is_stalled() ? 0 : 1;
+    admitted.emplace_back(!entry.is_expedited(), entry.get_admission().time, key);
+    ordinary_count += entry.is_expedited() ? 0 : 1;
     admitted_contents.insert(key.content_id);
   }
   std::vector<GenerationKey> starved_keys;
@@ -223,7 +223,7 @@ void AdmissionQueue::preempt_for_starved_entries() {
     if (starved_keys.size() == admitted.size() / 2) break;
     const PitEntry& entry = *pit_->find_entry(key);
     if (!admitted_contents.contains(key.content_id) ||
-        (entry.is_stalled() && starved_keys.size() < unstalled_count) || entry.has_detour())
+        (entry.is_expedited() && starved_keys.size() < ordinary_count) || entry.has_detour())
       starved_keys.push_back(key);
   }
   std::ranges::sort(admitted);

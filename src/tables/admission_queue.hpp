@@ -25,9 +25,9 @@ class AdmissionDelegate {
   /// An idle entry must be removed.
   virtual void handle_expiry(const GenerationKey& key) = 0;
 
-  /// Entries are waiting for memory that faces have pinned. `is_stalled` says that little was released
+  /// Entries are waiting for memory that faces have pinned. `is_blocked` says that little was released
   /// lately.
-  virtual void handle_memory_pressure(bool is_stalled) = 0;
+  virtual void handle_memory_pressure(bool is_blocked) = 0;
 };
 
 class AdmissionQueue {

@@ -59,8 +59,8 @@ class PitEntry {
   [[nodiscard]] Admission& get_admission() { return admission_; }
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
 
-  void mark_stalled() { is_stalled_ = true; }
-  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  void mark_expedited() { is_expedited_ = true; }
+  [[nodiscard]] bool is_expedited() const { return is_expedited_; }
 
   void require_full_rank() { required_ranks_ = get_full_ranks(size_bytes_); }
   void set_partial_source(std::shared_ptr<const SliceSource> source) { partial_.source = std::move(source); }
@@ -100,7 +100,7 @@ class PitEntry {
   StripeCounts required_ranks_{};
   size_t queue_position_ = SIZE_MAX;
   bool is_latency_bound_ = false;
-  bool is_stalled_ = false;
+  bool is_expedited_ = false;
   PartialResult partial_;
   std::map<DemandId, PendingDemand> demands_;
   std::multiset<WaitLevel> detour_levels_;

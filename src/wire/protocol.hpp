@@ -39,7 +39,7 @@ struct Interest {
 
   /// A console behind the requester makes no progress without the generation, so it goes first in every
   /// queue.
-  bool is_stalled = false;
+  bool is_expedited = false;
 
   bool operator==(const Interest&) const = default;
 };

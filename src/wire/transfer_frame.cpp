@@ -14,7 +14,7 @@ constexpr uint8_t kRelayedFlag = 0x20;
 constexpr uint8_t kDetourBudgetFlag = 0x40;
 constexpr uint8_t kWeightFlag = 0x80;  // Higher flags have no fields, so a reader can ignore them.
 constexpr uint16_t kLatencyBoundFlag = 0x100;
-constexpr uint16_t kStalledFlag = 0x200;
+constexpr uint16_t kExpeditedFlag = 0x200;
 
 void write_request_id(ByteWriter& writer, RequestId request_id) {
   writer.write_integer(static_cast<uint16_t>(request_id));
@@ -36,7 +36,7 @@ void write_fields(ByteWriter& writer, const InterestFrame& frame) {
       (has_equal_counts ? 0 : kPerStripeCountsFlag) | (interest.first_segment ? kFirstSegmentFlag : 0) |
       (has_distance ? kDistanceFlag : 0) | (interest.is_relayed ? kRelayedFlag : 0) |
       (interest.detour_budget > 0 ? kDetourBudgetFlag : 0) | (interest.weight != 1 ? kWeightFlag : 0) |
-      (interest.is_latency_bound ? kLatencyBoundFlag : 0) | (interest.is_stalled ? kStalledFlag : 0));
+      (interest.is_latency_bound ? kLatencyBoundFlag : 0) | (interest.is_expedited ? kExpeditedFlag : 0));
   writer.write_varint(interest.key.index);
   writer.write_bytes(ByteSpan(interest.counts).first(has_equal_counts ? 1 : kStripeCount));
   if (interest.first_segment) writer.write_varint(*interest.first_segment);
@@ -68,7 +68,7 @@ Interest read_interest(ByteReader& reader) {
     interest.first_segment = reader.read_varint<uint8_t>(kGenerationSize - 1);
   if ((flags & kDistanceFlag) != 0) interest.distance = reader.read_varint<Distance>();
   interest.is_latency_bound = (flags & kLatencyBoundFlag) != 0;
-  interest.is_stalled = (flags & kStalledFlag) != 0;
+  interest.is_expedited = (flags & kExpeditedFlag) != 0;
   interest.is_relayed = (flags & kRelayedFlag) != 0;
   if ((flags & kDetourBudgetFlag) != 0) interest.detour_budget = reader.read_integer<uint8_t>();
   if ((flags & kWeightFlag) != 0) interest.weight = reader.read_varint<uint16_t>();

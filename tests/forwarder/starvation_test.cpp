@@ -40,7 +40,7 @@ INSTANTIATE_TEST_SUITE_P(CacheSizes, RouterChainTest,
 TEST_F(StarvationTest, ClientCannotClaimAStall) {
   const TestRouter& router = add_router({{add_origin(5)}});
   const ProbeNode::Request& request =
-      add_probe(router).send_interest({.key = get_key(0), .is_stalled = true});
+      add_probe(router).send_interest({.key = get_key(0), .is_expedited = true});
   network.run_for(3s);
   EXPECT_EQ(request.verified_slice_count, kGenerationSlices);
   EXPECT_EQ(router.get_metric("rankcast_pit_stalled_entries_total"), 0);
