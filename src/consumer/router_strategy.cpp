@@ -25,6 +25,10 @@ constexpr Duration kEstimateMargin = 50ms;
 // members fetch the generation (journal/peer-group-stability.md).
 constexpr Duration kPeerQueueMargin = 500ms;
 
+// Detours have no request window. Beyond this backlog on the link, a generation stays in the router's own
+// queue, where its demands merge and its turn counts (journal/cold-restart.md).
+constexpr Duration kMaxDetourBacklog = 500ms;
+
 // The latency of small contents and hash pages matters more than their copies.
 bool is_shared_by_peers(const GenerationFetch& fetch) {
   return !fetch.content->is_small() && !fetch.content->layout.is_hash_page(fetch.key.index);
@@ -49,16 +53,21 @@ Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {
                                 : estimate_delivery_time({&hop, 1}, 1);
 }
 
+// Returns the time for the slices that wait only for the link to the hop.
+Duration estimate_link_backlog(const NextHop& hop) {
+  const size_t waiting_slices = hop.waiting_count * kGenerationSize * kStripeCount;
+  return hop.get_transfer_time(hop.outstanding_slices - std::min(hop.outstanding_slices, waiting_slices));
+}
+
 // A wait at the owner means that the generation has not entered the group yet. Bypassing the owner would add
 // a copy to the group's uplinks, and the owner can itself take a detour.
 bool is_holder_usable(const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops, Duration direct_time) {
   constexpr size_t kSliceCount = kGenerationSize * kStripeCount;
   const Duration max_time = kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
   const Duration max_wait = std::min(kMaxOwnerWait, estimate_delivery_time(next_hops, kOwnerWaitGenerations));
-  const size_t waiting_slices = std::min(hop->outstanding_slices, hop->waiting_count * kSliceCount);
   return estimate_detour_time(fetch, hop) < max_time ||
          (hop->waiting_count > 0 && hop->answer_delay == Duration{} && hop->get_upstream_wait() < max_wait &&
-          hop->get_transfer_time(hop->outstanding_slices - waiting_slices + kSliceCount) < max_time);
+          estimate_link_backlog(*hop) + hop->get_transfer_time(kSliceCount) < max_time);
 }
 
 }  // namespace
@@ -71,10 +80,13 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
 
   const Duration direct_time = estimate_delivery_time(
       hops, fetch.content->pending.size() + (fetch.stage == GenerationFetch::Stage::kPending ? 0 : 1));
+  const auto has_room = [&](const NextHop* hop) {
+    return fetch.has_sent_interest || estimate_link_backlog(*hop) < kMaxDetourBacklog;
+  };
   // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.
   if (const std::optional<HolderPath> holder = find_holder(fetch); holder && fetch.move_count == 0) {
     HopList holder_hops = list_detours(now, fetch, [&](NextHop* hop) {
-      if (hop->face_id != holder->face_id || hop->is_quarantined(now)) return false;
+      if (hop->face_id != holder->face_id || hop->is_quarantined(now) || !has_room(hop)) return false;
       // An owner that always waited for its successor would leave its own uplinks idle.
       if (holder->starts_at_owner && !fetch.has_outstanding_demand())
         return estimate_detour_time(fetch, hop) < direct_time + kPeerQueueMargin;
@@ -87,7 +99,7 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
         is_shared_by_peers(fetch) && !fetch.is_held_by(*hop) && context_->is_peer(hop->face_id);
     const Duration margin = may_add_copy ? kPeerQueueMargin : kEstimateMargin;
     return hop->quarantine.allows_detour(now, fetch.failure_count) && now >= hop->detour_backoff.end_time &&
-           (kMinDetourSpeedup * estimate_detour_time(fetch, hop)) + margin < direct_time;
+           has_room(hop) && (kMinDetourSpeedup * estimate_detour_time(fetch, hop)) + margin < direct_time;
   };
   std::ranges::copy(list_detours(now, fetch, is_faster), std::back_inserter(hops));
   return hops;

@@ -61,6 +61,25 @@ TEST_F(DetourTest, UplinksOfTwoPeersAddUpForTheConsoleOfOne) {
   complete_fetches(11s);  // Both uplinks need 8.8 s, and one 17.6 s.
 }
 
+TEST_F(DetourTest, FacesTakeTurnsOnASaturatedLinkToAPeer) {
+  const testbed::HostId parent = add_router({{add_origin(200)}}).host;
+  const TestRouter& peer = add_router({{parent}});
+  add_client({{peer.host}});
+  complete_fetches();
+  const TestRouter& edge =
+      add_router({{parent, make_symmetric_link(5, 20ms)}, {peer.host, make_symmetric_link(50, 4ms)}});
+  ProbeNode& greedy_probe = add_probe(edge);
+  ProbeNode& late_probe = add_probe(edge);
+  for (GenerationIndex index = 0; index < 190; ++index) greedy_probe.send_interest({get_key(index)});
+  network.run_for(500ms);
+  std::vector<const ProbeNode::Request*> requests;
+  for (GenerationIndex index = 190; index < 200; ++index)
+    requests.push_back(&late_probe.send_interest({get_key(index)}));
+  network.run_for(2s);  // The earlier Interests need 7.6 s.
+  for (const ProbeNode::Request* request : requests)
+    EXPECT_EQ(request->verified_slice_count, kGenerationSize * kStripeCount);
+}
+
 TEST_F(DetourTest, SmallCachesOfPeersAddUpAndAFailureCostsOneShare) {
   const auto ring = add_ring(4, {add_origin(200)}, {.cache_size_bytes = 24 << 20});
   const auto fetch_through = [&](const TestRouter* router) {
