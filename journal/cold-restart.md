@@ -79,3 +79,16 @@ whole generations for those remainders. That rule was older than the rank ledger
 | Without it | 1, 1 | 103%, 103% |
 
 The share counts repairs on the access links, so it can exceed 100%. A later reader of such a generation makes the edge fetch the rest.
+
+That change made an edge with a saturated link to its peer slower. Detours have no window, so the edge sent the first path's share of every generation
+to the peer at once, and reached the face's request limit. The second path's share then waited in the edge, and with it the slices that had arrived.
+
+| Seconds to 90%, seeds 2001, 2003, 2009 and 2017 | |
+|---|---|
+| With the old rule | 1.5, 1.5, 5, 2.5 |
+| Without it | 5, 2.5, 2.5, 2 |
+| Wrong guess: the second share passes the queue as urgent. It now waits for the first | 4.5, 2.5, 2.5, 1.5 |
+| **Instead, a generation stays in the edge while the link to a detour has 500 ms of backlog** | 1, 1, 1, 1 |
+
+The backlog counts only slices that the neighbor has ready, so it cannot fill in a cycle. What remains is start-up on uplinks of 1 Gbit/s and 80 ms,
+which the edge needs in full: 2.5 s.

@@ -70,7 +70,8 @@ cache-only query and no warm-up timer. Two details came from failures:
 - An owner that always asks its successor never uses its own uplink for its own consoles. It stops when the successor is 500 ms slower.
 - At the level of the other members, the owner's Interest and the successor's crossed and rejected each other: 1.33 copies instead of 1.15 or less.
 
-Bypassing a slow owner per generation instead of per hop, and in the order of the levels, changed nothing beyond the noise.
+A member bypassed an owner for all generations once one of them had waited 4 s. A limit per generation changed nothing in the seeds above, and we first
+dropped it. It does matter when the hash overloads one uplink of a saturated ring: 1.07 copies instead of 1.20. Limits that grow along the path gained nothing.
 
 ## What remains
 

@@ -19,3 +19,21 @@ gives 38 to 43 ms with 2 origins, so the goal holds only there.
 
 The rest is flat. Of 60 ms under the profiler, loading the program takes 8, OpenSSL's start and the identity 9, the handshakes 10,
 three records and the content 15, and the votes' signatures most of the remainder.
+
+## The limit of a second design
+
+The remaining ideas were fewer signatures, by trusting the session to a neighboring origin, and fewer records, by keeping an upload's state in its
+vote. Before changing a protocol and a stored format, we measured their limits with a build that skips the work. Medians of 12 publishes, in 3
+alternating runs on an idle virtual machine:
+
+| | 2 origins | 4 origins |
+|---|---|---|
+| Release `3e2d03f` | 84, 91, 87 | 107, 118, 120 |
+| **The product** | 52, 59, 64 | 65, 72, 80 |
+| No check of a record's or a message's signature | 47, 52, 61 | 57, 65, 74 |
+| Neither of the two upload records | 45, 55, 54 | 59, 64, 68 |
+| Both | 42, 49, 51 | 46, 54, 57 |
+| The product, with its stores on tmpfs | 34, 34, 35 | 45, 45, 44 |
+
+Even both limits together miss 50 ms in half of the runs, so we built neither. An origin writes four records in series, with 24 syncs in all, and the disk
+accounts for 17 to 35 ms. A log with one sync per record would remove most of that, but [origin-store.md](origin-store.md) has the reason against it.

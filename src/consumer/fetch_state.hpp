@@ -171,6 +171,7 @@ struct GenerationFetch {
   bool is_expedited = false;
   bool is_queued_for_update = false;
   bool has_sent_interest = false;
+  TimePoint last_interest_time;
   uint32_t non_innovative_count = 0;
   uint32_t move_count = 0;
   std::optional<FaceId> moved_from;  ///< The face that the next assignment avoids.

@@ -70,6 +70,7 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
     }
   }
   fetch.has_sent_interest = true;
+  fetch.last_interest_time = now;
 }
 
 bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,

@@ -61,12 +61,16 @@ Duration estimate_link_backlog(const NextHop& hop) {
 
 // A wait at the owner means that the generation has not entered the group yet. Bypassing the owner would add
 // a copy to the group's uplinks, and the owner can itself take a detour.
-bool is_holder_usable(const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops, Duration direct_time) {
+bool is_holder_usable(TimePoint now, const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops,
+                      Duration direct_time) {
   constexpr size_t kSliceCount = kGenerationSize * kStripeCount;
   const Duration max_time = kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
   const Duration max_wait = std::min(kMaxOwnerWait, estimate_delivery_time(next_hops, kOwnerWaitGenerations));
+  // While the hop delivers, the long wait of one generation says little about the others.
+  const Duration wait = std::max(fetch.has_outstanding_demand() ? now - fetch.last_interest_time : Duration{},
+                                 std::min(hop->get_upstream_wait(), now - hop->last_slice_time));
   return estimate_detour_time(fetch, hop) < max_time ||
-         (hop->waiting_count > 0 && hop->answer_delay == Duration{} && hop->get_upstream_wait() < max_wait &&
+         (hop->waiting_count > 0 && hop->answer_delay == Duration{} && wait < max_wait &&
           estimate_link_backlog(*hop) + hop->get_transfer_time(kSliceCount) < max_time);
 }
 
@@ -90,7 +94,7 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
       // An owner that always waited for its successor would leave its own uplinks idle.
       if (holder->starts_at_owner && !fetch.has_outstanding_demand())
         return estimate_detour_time(fetch, hop) < direct_time + kPeerQueueMargin;
-      return is_holder_usable(fetch, hop, hops, direct_time);
+      return is_holder_usable(now, fetch, hop, hops, direct_time);
     });
     if (!holder_hops.empty()) return holder_hops;
   }
