@@ -39,13 +39,17 @@ Of 4,034 pairs with 10% burst loss, the 48 worst chose the design:
 | **Both of the last two** | 1.18 | 1 | 1.74 |
 
 Our first guess was the slow climb, and the two options for it gained almost nothing. A cap on gaps would hide a queue that drops the tail of each burst.
-On all 4,034 pairs, one instead of 22 now exceeds 1.5. The rules apply only without a rate hint. On 96 seeds of `sweep_sharing.py --suites mixed`:
+On all 4,034 pairs, one instead of 22 now exceeds 1.5. At first both rules applied only without a rate hint. On 96 seeds of `sweep_sharing.py --suites mixed`:
 
 | | p95 stretch | p99 | Worst drops |
 |---|---|---|---|
 | Before | 1.213 | 1.345 | 24.5% |
-| **Without a hint** | 1.216 | 1.356 | 24.8% |
+| Without a hint | 1.216 | 1.356 | 24.8% |
 | Always | 1.230 | 1.355 | 33.0% |
+
+9301359 then showed the same fault in a group: two bursts ended the start-up of a joining flow at 45 of 1,600 packets/s, and it took 30 s. With the retuned loss law that
+was in progress then, 8 of 96 timings still failed, and none once the longest gap never counted. That left the sweep unchanged (p95 1.201 to 1.202, worst drops 32% to 31%),
+so only the early exception depends on the hint now.
 
 The climb is still slow after a real reduction. In 9220044, an uplink needed 14 s from 26 to 190 packets/s after a series of MTU faults.
 

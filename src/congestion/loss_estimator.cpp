@@ -110,11 +110,9 @@ double LossEstimator::compute_certain_loss(const PathModel& model) const {
   const double random_loss =
       std::clamp(get_lost_fraction(baseline_), kSupportedLoss, get_max_random_loss(model));
   const double noise = std::sqrt(kBurstLossVariance / (recent_.sent + 1));
-  // An overload causes many gaps, and a loss burst of any length only one. A flow of a group has too few
-  // packets to wait for a second gap.
+  // An overload causes many gaps, and a loss burst of any length only one.
   const double repeated_loss =
-      get_lost_fraction({.sent = recent_.sent - (model.hint_pps == 0 ? longest_gap_packets_ : 0),
-                         .received = recent_.received});
+      get_lost_fraction({.sent = recent_.sent - longest_gap_packets_, .received = recent_.received});
   const double loss =
       remove_noise(repeated_loss - random_loss, get_margin(model) * noise) / (1 - random_loss);
   // What exceeds the link rate is dropped at a short, full queue. Without any queue, the link rate is wrong.

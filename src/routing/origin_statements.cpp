@@ -27,8 +27,7 @@ std::optional<NodeCertificate> verify_credential_identity(const OriginCredential
 
 std::string sanitize_label(std::string_view label) {
   std::string result(label.substr(0, kMaxLabelBytes));
-  std::ranges::replace_if(
-      result, [](char character) { return character < ' ' || character > '~'; }, '?');
+  std::ranges::replace_if(result, [](char character) { return character < ' ' || character > '~'; }, '?');
   return result;
 }
 
