@@ -43,3 +43,18 @@ A single repair from DRAM reads 37 KB and takes 4-7 us with either kernel. Prefe
 Payloads are not kept. Each innovative slice is a slice of the decoded generation, so its error is its coefficients applied
 to the difference from the correct generation. That fails if the padding of a short last segment is zeroed first: correct
 coded slices then differ too. The decoder saves the decoded padding for this purpose.
+
+## Reading a stripe from memory
+
+With the AVX2 kernel, repairs were 26% of a router's time under `paced-250`, against 6% with GFNI. A tile of 64 bytes read one cache line from each of 32
+slots. The slots are 8 KiB apart, so they evict each other from an L1 cache of 8 ways, and they are too many streams for the hardware prefetcher.
+The lookup kernels now read 4 slots from start to end, add them to sums in the L1 cache, and prefetch the next 4. On a busy Zen 5 machine, one slice from
+memory ran at 0.5-0.7 Gbit/s before, 1.0-1.2 with 8 slots, 1.3-1.5 with 4 and no prefetch, and 1.5-2.2 with it.
+
+| AVX2 on an idle Zen 3 machine, 2 runs | 1 slice: cache / memory | 4 slices | 32 slices | Decoding 0 / 5 / 100% coded slices |
+|---|---|---|---|---|
+| `3e2d03f`, with ISA-L | 5.0 / 1.5 | 11.2 / 3.6 | 11.2 / 10.2 | 185 / 87 / 9.2 |
+| `690014b` | 7.4 / 2.4 | 11.3 / 7.6 | 11.5 / 10.8 | 155 / 91 / 9.3 |
+
+So the [suspected loss](client-library.md#the-cost-on-linux) for 32 slices does not exist in this kernel. Decoding without coded slices uses no kernel;
+the probable cause of its loss is the decoder's prefetch, which this benchmark's cached buffer does not need.

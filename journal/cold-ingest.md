@@ -48,3 +48,39 @@ as busy, so both need more threads for the goal.
 
 Alternating runs on the same machine gave 9.1 (8.6-9.2) Gbit/s against 7.1 (7.0-7.1) for `a41a3bf`, three each. The new build also has the later
 changes of the transmit path. Three more runs of it alone, just before, gave 4.7 to 8.6.
+
+## Receive threads
+
+The goal is still not met, and this was the second design. These figures are for `cold-8` with 4 GB on idle Zen 3 machines, where ipsec-mb has no
+wide GMAC and needs 310 ns per slice. 20 Gbit/s allows 470 ns. Worker 0 took about 950 ns: 31% for GMAC, 11% for `recvmmsg`, and 6% to decode the
+repairs of what its socket had dropped.
+
+| Option | Outcome |
+|---|---|
+| A forwarder, a PIT and upstream faces per worker | Not built. A parent would see 8 flows and 8 sessions of one node, and the cache has one writer |
+| Steering one session's Data to several workers | Not built. The loss detector would take their reordering for loss |
+| **Two threads read worker 0's socket in turns, check the tags, and pass it ordered batches** (`0a15714`) | Chosen. They get a snapshot of the keys, so they share no state with a session |
+
+| Variant | Gbit/s, each run |
+|---|---|
+| Before | 8.2, 9.0, 9.8 |
+| Receive threads | 10.5, 11.2 |
+| ... with `--socket-buffer 64MiB` | 10.6, 14.0; 12.7 without the prefetch of the other core's bytes |
+| ... with 32 MiB for that socket by default, and content IDs compared by words | 9.1, 9.8, 13.5, 13.6 |
+| ... with 4 origins | 10.1, 10.3, 11.2, 12.3 |
+| Alternating: `3e2d03f` | 2.9, 6.0, **6.6**, 7.2, 7.2 |
+| Alternating: `97c8f73` | 1.6, 4.1, **9.3**, 12.7, 12.9 |
+
+The first run on a fresh virtual machine is slow, because its host has not backed the memory yet: 2.9 and 4.1. In the run of 1.6, the virtual CPUs waited for the host.
+The CPU time per byte is unchanged against `3e2d03f` (3.3 and 3.4 Gbit/s per core in the fast runs), but was 4.1 just before this change. The
+threads therefore run only above 2.4 Gbit/s.
+
+What remains:
+
+- Worker 0 takes 560 ns per slice if none of the 8 clients is its own, and each own client adds 100 ns. That explains the two groups of runs.
+  About 30% is the protocol's path per packet, 25% the tables per generation, 18% the copy into the decoder and 7% waking other threads.
+  Handling a run of packets at once, and copying on another thread, would each save about a sixth (estimated).
+- An origin sends about 8.5 Gbit/s on its one thread. A router uses two parents even when it has four, so it cannot exceed 17 Gbit/s on this processor.
+- The socket still drops 1 to 16% of the slices, against 4 to 7% before, because congestion control has no signal for a saturated receiver but its queue.
+
+The first version deadlocked when it was destroyed: it stopped its threads one by one, and the first waited for a mutex that a later one held.

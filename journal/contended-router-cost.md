@@ -3,12 +3,13 @@
 ## Problem
 
 A console of about 1 Mbit/s gets pairs of packets, and a core then serves 1.6 Gbit/s instead of 8. The goals were twice that, and 1.2 times
-the rate for 250 faster faces, without a worse stretch, queueing delay or wire overhead. **All three were missed.**
+the rate for 250 faster faces, without a worse stretch, queueing delay or wire overhead. **Both goals of 2 are missed, and that of 1.2 is reached
+only within the noise.** [The second round](#second-round) has the present figures.
 
 The loads are `shared-700`, `slow-2000` and `paced-250` of `bench/router/run`, with 1 or 2 GB of content. `3e2d03f` ran with the same load
 generator, built in its own tree. Figures are Gbit/s per core on real processes, as the median (range) of 3 alternating runs, unless stated.
 
-## Result
+## First round
 
 On a busy Zen 5 virtual machine, with the three loads at once:
 
@@ -80,10 +81,85 @@ receive side, and 4 the IPv4 identification field, which a datagram without the 
 about 2.9 Gbit/s per core, so twice the old rate needs longer bursts or a transmit ring. Under `paced-250`, `sendmmsg` takes 38%, the copy and
 checksum of slices 13%, and repairs 9%.
 
-No transmit ring was built: it needs `CAP_NET_RAW`, bypasses netfilter, and could not be tested with clients on another machine.
+## Second round
+
+On otherwise idle Zen 3 virtual machines (AVX2, no GFNI), one load at a time. Their host has other tenants: in the last run of `97c8f73`, the
+virtual CPUs waited 240 s for it, and that run is the minimum of `slow-2000` and `paced-250`.
+
+| | `shared-700` | `slow-2000` | `paced-250` |
+|---|---|---|---|
+| `3e2d03f`, 5 runs | 1.58 (1.37-1.82) | 1.55 (1.44-1.71) | 6.98 (6.20-7.49) |
+| `97c8f73`, 5 runs | 1.71 (1.35-1.84) | 2.35 (1.09-2.88) | 7.89 (3.14, 5.53, 7.89, 9.86, 10.01) |
+| Ratio | 1.08, within the noise | 1.51 | 1.13 |
+| p95 queueing delay, ms | 11.8 to 11.3 | 34.6 to 34.6 | 16.5 to 15.5 |
+| An earlier set of 3 runs: `3e2d03f` | 1.57 (1.44-1.64) | | 7.20 (6.40-7.78) |
+| ... `9f18056`, whose sending path is the same | 1.58 (1.48-1.98) | | 8.75 (8.74-8.99), or 1.22 times |
+| ... with the bursts of `b633aab` | **3.31 (3.26-3.34), or 2.11 times** | | |
+
+The run of 5.53 had 9 slices per message instead of 27. Receivers shorten their bursts when they measure jitter, which a disturbed host probably caused.
+
+### Profile
+
+| Share of the router's time | `shared-700`, busy Zen 5 | `paced-250`, idle Zen 3, before the cached checksums |
+|---|---|---|
+| Kernel | 68%; `sendmmsg` 60%, of which 20 points are the loopback's receive side | 48%; the copy in `sendmmsg` 15% |
+| `recvmmsg` for Interests and feedback | 2% | 5% (Zen 5) |
+| Copy and prefetch of slices | 6% | 13% |
+| Checksums | 1% | 11% |
+| Repairs | 2% | 7% |
+| The queue of deadlines | 6% | Under 1%, after the change |
+
+With pairs, free user code would give 1.5 times the present rate. One uplink packet arrives per 20 slices, so less feedback cannot gain much.
+
+### Each change by itself
+
+`shared-700` on an idle Zen 3 machine, with all variants running at once, 3 runs each.
+
+| Variant | Gbit/s per core | p95 queueing delay, ms | Kept |
+|---|---|---|---|
+| `3e2d03f` | 1.31 (1.30-1.34) | 13.9 | |
+| Pairs, with the first two changes below | 1.46 (1.46-1.48) | 11.3 | Yes |
+| ... through an `AF_PACKET` transmit ring (`71d02cc`) | 1.59 (1.58-1.60) | 11.3 | No |
+| ... through `sendmmsg` on an `AF_PACKET` socket (`71d02cc`) | 1.64 (1.50-1.64) | 11.8 | No |
+| Bursts of 4 for every flow | 2.08 (2.03-2.11) | 12.9 | No |
+| ... and the full slack | 2.38 (2.26-2.40) | 13.4 | No |
+| ... or the DF bit, which spares the identification field | 2.14 (2.01-2.15) | 12.9 | No |
+| ... or huge pages for the heap | 2.10 (2.04-2.11) | 12.9 | No |
+
+- **Deadlines in sorted arrays** (`7d94d73`) took that queue from 6% of the profile to about 3%. Some of its cache misses moved to the next reader of each
+  face, and the gain is below the noise of a rate. `sweep_sharing.py` prints identical tables with and without it.
+- **The [AVX2 kernel](codec.md#reading-a-stripe-from-memory)** makes a repair from memory 1.6 times as fast. With it, `paced-250` gave 1.15 times `3e2d03f`.
+- **Cached payload checksums** (`9f6a59c`) remove that 11% for every packet but the first of a segment. The next set of runs gave 1.22 times.
+  These loads read 1 GB several times. A segment that is sent only once gains nothing.
+- **The ring** had promised 1.5 times when nobody received its frames. With receivers it gains 9%. The loopback copies the ring's pages, routes each
+  frame on input, and frees it on the sender's core. A network card may do better, but no client on another machine was tried.
+
+### The rule that reaches the goal on shared links
+
+`b633aab` gives a member of a group bursts of 5 packets, at most one per 50 ms, and the full slack, while it sees a standing queue and no congestion loss.
+Its p95 queueing delay under `shared-700` was 14.9 ms, beside 11.3 ms for pairs and 12.3 ms for `3e2d03f`. That breaks the goal's condition, so `9f18056` removes it.
+
+| Simulated, median over the seeds | Pairs | 4 packets | 5 packets |
+|---|---|---|---|
+| `sweep_sharing.py`, `mixed`, 100 seeds: p99 stretch | 1.184 | 1.183 | 1.173 |
+| ... p99 over all 2,797 fetches | 1.343 | 1.412 | 1.360 |
+| ... p95 queueing delay, ms | 52 | 58 | 58 |
+| ... send amplification | 1.110 | 1.111 | 1.112 |
+| `sweep_contention.py`, up to 100 consoles, 40 seeds: p99 stretch, `fifo` | 1.104 | 1.106 | 1.113 |
+| ... `codel` | 1.110 | 1.116 | 1.136 |
+| ... `shallow-buffer` | 1.218 | 1.234 | 1.231 |
+
+On private links, bursts of 4 gave 2.77 under `slow-2000`, beside 2.31 for bursts of 3 and 1.50 for `3e2d03f` (one run each). That is still below the goal,
+and each further packet occupies a link of 1 Mbit/s for 10 ms.
 
 ## Beside nginx
 
-`bench/router/compare_nginx.py` gives each server and its interrupts one CPU, behind the 250 links of `paced-250`. On an idle machine, the router
-filled the links with 4.7 Gbit/s at 5.3 (5.0-5.8) Gbit/s per CPU. nginx with BBR saturated its CPU at 1.7 (1.6-1.8) Gbit/s. The kernel had no `fq`, so TCP
-paced with its own timers. One run with 60 links, on a busy machine that inflates both costs, gave 2.6 and 1.8.
+`bench/router/compare_nginx.py` gives each server and its interrupts one CPU, behind the links of `paced-250`. These are Gbit/s per CPU at `9f18056`, on an idle Zen 3
+machine. Its kernel had no `fq` in the first round, and was not checked again; without it, TCP paces with its own timers.
+
+| Links | Router | nginx with BBR | Ratio |
+|---|---|---|---|
+| 250 | 6.28 (6.14-6.36), at 4.7 Gbit/s | 1.68 (1.63-1.83), saturated | 3.7 |
+| 60 | 5.92 (5.83-5.97), at 1.2 Gbit/s | 1.31 (1.30-1.35), at 88% of its CPU | 4.5 |
+
+The first round gave 5.3 and 1.7 for 250 links. Its one run with 60 links, 2.6 and 1.8, was on a busy machine.

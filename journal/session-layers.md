@@ -65,4 +65,4 @@ buffer fills and `sendmmsg` returns EAGAIN. Measured with 16 fetches for 5 s thr
 | 4 MiB | 0, 0, 0 | 0, 0, 0 |
 | 208 KiB | 1,992, 1,676, 4,274 | 0, 0, 0 |
 
-No transmit ring is built. `tests/face/transmit_ring_test.cpp` shows that the sending path can fill one in place.
+The product has no transmit ring; [a prototype](contended-router-cost.md#second-round) gained 9%. `tests/face/transmit_ring_test.cpp` shows that the sending path can fill one in place.
