@@ -140,8 +140,7 @@ class ChangePlanner {
       const Result<bool> is_exact = inspector_.has_exact_spelling(path);
       RANKCAST_RETURN_IF_ERROR(is_exact);
       if (!*is_exact || std::ranges::count(respelled_directory_times_, local.times) > 0) {
-        mark_respelled_directory(local.times);
-        return {};
+        return replace_respelled_directory(path, local.times);
       }
     }
     RANKCAST_RETURN_IF_ERROR(check_replacement(entry, **removal));
@@ -150,12 +149,18 @@ class ChangePlanner {
   }
 
   /// A file replaces an obsolete directory with another spelling, which therefore must not hold backups. Only
-  /// its times identify that directory.
-  void mark_respelled_directory(const FileTimes& times) {
+  /// its times and its entries identify that directory.
+  Result<> replace_respelled_directory(const std::string& path, const FileTimes& times) {
+    const auto names = file_system_->list_directory(plan_->root.path / path);
+    RANKCAST_RETURN_IF_ERROR(names);
+    std::optional<Result<>> result;
     for (Removal& removal : plan_->removals) {
-      if (removal.content.type == EntryType::kDirectory && removal.verified_times == times)
-        removal.reason = RemovalReason::kReplaced;
+      if (removal.content.type != EntryType::kDirectory || removal.verified_times != times) continue;
+      removal.reason = RemovalReason::kReplaced;
+      if ((!result || !*result) && file_system_->list_directory(plan_->root.path / removal.path) == *names)
+        result = check_directory_obsolete(removal.path);
     }
+    return result ? *result : check_directory_obsolete(path);
   }
 
   /// A damaged copy does not count, because it is indistinguishable from one that the user has edited.
@@ -197,25 +202,29 @@ class ChangePlanner {
     return std::span(plan_->removals).first(obsolete_count_);
   }
 
+  /// It counts the entries, because the directory can list an obsolete one in another spelling.
   Result<> check_directory_obsolete(const std::string& directory) {
-    const auto names = file_system_->list_directory(plan_->root.path / directory);
+    auto names = file_system_->list_directory(plan_->root.path / directory);
     RANKCAST_RETURN_IF_ERROR(names);
-    for (const std::string& name : *names) {
-      // An interrupted fetch can have staged files here.
-      if (name.starts_with(kReservedPathPrefix)) continue;
-      const std::string path = fmt::format("{}/{}", directory, name);
-      const auto matches = std::ranges::equal_range(list_obsolete_paths(), path, {}, &Removal::path);
-      if (matches.empty()) {
-        return make_error(
-            ErrorCode::kIo,
-            "the release replaces a directory with a file or link, but {} is in it and belongs to "
-            "no release; move it away",
-            (plan_->root.path / path).string());
-      }
-      if (matches.front().content.type == EntryType::kDirectory)
-        RANKCAST_RETURN_IF_ERROR(check_directory_obsolete(path));
+    // An interrupted fetch can have staged files here.
+    std::erase_if(*names, [](const std::string& name) { return name.starts_with(kReservedPathPrefix); });
+    const std::string prefix = directory + '/';
+    const std::span<const Removal> obsolete_paths = list_obsolete_paths();
+    std::set<std::string> obsolete_names;
+    for (auto removal = std::ranges::lower_bound(obsolete_paths, prefix, {}, &Removal::path);
+         removal != obsolete_paths.end() && removal->path.starts_with(prefix); ++removal) {
+      if (get_parent_path(removal->path) != directory) continue;
+      obsolete_names.insert(removal->path.substr(prefix.size()));
+      if (removal->content.type == EntryType::kDirectory)
+        RANKCAST_RETURN_IF_ERROR(check_directory_obsolete(removal->path));
     }
-    return {};
+    if (names->size() <= obsolete_names.size()) return {};
+    const auto name = std::ranges::find_if(
+        *names, [&](const std::string& other) { return !obsolete_names.contains(other); });
+    return make_error(ErrorCode::kIo,
+                      "the release replaces a directory with a file or link, but {} is in it and belongs to "
+                      "no release; move it away",
+                      (plan_->root.path / directory / *name).string());
   }
 
   [[nodiscard]] tl::unexpected<Error> make_refusal(const std::string& path, std::string_view reason) const {

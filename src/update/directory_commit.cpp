@@ -118,7 +118,10 @@ Result<bool> DirectoryCommit::update_removals(Verification verification) {
   bool is_updated = false;
   for (size_t index = 0; index < is_cancelled.size(); ++index) {
     Removal& removal = plan_->removals[index];
-    if (verification == Verification::kAfterRecovery && editor_.has_backup(removal).value_or(true)) continue;
+    // The commit can have removed a directory, whose entries a rollback must restore.
+    if (verification == Verification::kAfterRecovery &&
+        (removal.content.type == EntryType::kDirectory || editor_.has_backup(removal).value_or(true)))
+      continue;
     const auto status = inspector.get_status(removal.path);
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status) {

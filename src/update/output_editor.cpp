@@ -209,6 +209,7 @@ Result<> OutputEditor::delete_backup(Removal& removal) {
 
 void OutputEditor::delete_checked_backups() {
   std::vector<std::filesystem::path> paths;
+  paths.reserve(deletable_backups_.size());
   for (const Removal* removal : deletable_backups_) paths.push_back(get_backup_path(*removal));
   const std::vector<Result<>> results = file_system_->remove_files(paths);
   for (size_t index = 0; index < paths.size(); ++index) {

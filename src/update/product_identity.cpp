@@ -131,8 +131,8 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
       },
       [&](const ProductRecord& record) {
         const FileOverlap overlap(record, index);
-        return overlap.confirms_any_name() ||
-               (record.keys.contains(kUnknownProductKey) && overlap.confirms_unknown_name());
+        const bool lacks_name = keys.contains(kUnknownProductKey) || record.keys.contains(kUnknownProductKey);
+        return overlap.confirms_any_name() || (lacks_name && overlap.confirms_unknown_name());
       }};
   for (const auto& is_replaced : rules) {
     if (const auto record = std::ranges::find_if(records, is_replaced); record != records.end())

@@ -95,8 +95,9 @@ class RandomUpdateTest : public TreeFixture {
     expansion->name = "/expansion";
 
     // Without a common program, only a channel shows that the two are one product.
-    const bool has_program =
-        old_tree_.contains("game") && old_tree_.at("game").type == EntryType::kExecutable;
+    const bool has_program = old_tree_.contains("game") &&
+                             old_tree_.at("game").type == EntryType::kExecutable &&
+                             !old_tree_.at("game").bytes.empty();
     channel_name = game_channel_name_ = has_program ? "" : "/game/stable";
     disk = {};
     write_snapshot(disk, {});

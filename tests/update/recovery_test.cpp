@@ -165,7 +165,7 @@ TEST_F(RecoveryTest, FailureToWriteTheLogChangesNothing) {
 TEST_F(RecoveryTest, UnreadableObsoleteLinkDoesNotLeaveTheOldVersion) {
   create_scenario({{"data/link", {EntryType::kLink, "target"}}, {"game", make_file("1")}},
                   {{"data", make_file("file")}, {"game", make_file("1")}});
-  for (size_t call_index = 0, call_count = 1; call_index < call_count; ++call_index) {
+  for (size_t call_index = 0, call_count = 0; call_index <= call_count; ++call_index) {
     SCOPED_TRACE(call_index);
     call_count = 0;
     file_system.hook = [&](const Path& source, const Path& destination) {
@@ -179,6 +179,41 @@ TEST_F(RecoveryTest, UnreadableObsoleteLinkDoesNotLeaveTheOldVersion) {
     file_system.hook = {};
     reset_disk();
   }
+}
+
+TEST_F(RecoveryTest, FileDoesNotReplaceARespelledDirectoryWithASave) {
+  file_system.restrictions.ignores_case = true;
+  create_scenario({{"Data/maps/level", make_file("1")}}, {{"data", make_file("2")}});
+  ASSERT_TRUE(disk.write_file("/games/output/Data/maps/save", as_byte_span("level 12")));
+  const Snapshot tree = read_snapshot(disk);
+  EXPECT_FALSE(fetch_new_version());
+  EXPECT_EQ(read_snapshot(disk), tree);
+  ASSERT_TRUE(disk.remove_file("/games/output/Data/maps/save"));
+  EXPECT_TRUE(fetch_new_version());
+  EXPECT_EQ(read_snapshot(disk), new_tree);
+}
+
+TEST_F(RecoveryTest, FileDoesNotReplaceTheUsersDirectoryWithAnotherSpelling) {
+  file_system.restrictions.ignores_case = true;
+  create_scenario({{"game", make_file("1")}}, {{"game", make_file("2")}, {"saves", make_file("2")}});
+  ASSERT_TRUE(disk.write_file("/games/output/Saves/slot", as_byte_span("level 12")));
+  const Snapshot tree = read_snapshot(disk);
+  EXPECT_FALSE(fetch_new_version());
+  EXPECT_EQ(read_snapshot(disk), tree);
+}
+
+TEST_F(RecoveryTest, FileAtARemovedDirectoryDoesNotBlockARollback) {
+  create_scenario({{"data/level", make_file("1")}}, {{"data", make_file("2")}});
+  size_t check_count = 0;
+  interrupt_each_commit_call([&] {
+    if (has_path("/games/output/data")) return;
+    ++check_count;
+    ASSERT_TRUE(disk.write_file("/games/output/data", as_byte_span("foreign")));
+    remove_staging_directory();
+    EXPECT_TRUE(recover_output(file_system, kOutputPath));
+    EXPECT_EQ(read_snapshot(disk), old_tree);
+  });
+  EXPECT_GT(check_count, 0U);
 }
 
 TEST_F(RecoveryTest, LoggedCommitCompletesAfterAPartialPowerLoss) {
