@@ -75,6 +75,10 @@ dropped it. It does matter when the hash overloads one uplink of a saturated rin
 
 ## What remains
 
-On seeds 1001 to 1100, the excess is above 1.2 in 6 rings and at most 1.51, and one p99 stretch is above 1.25. In each of them, the caches that
+On seeds 3001 to 3100, the excess is above 1.2 in 3 rings and at most 1.37, and no p99 stretch is above 1.13. Seeds 1001 to 1100, before the limit per
+generation, had 6 such rings, an excess of up to 1.51 and one stretch of 1.28. In each of the 9 rings, the caches that
 survive a crash hold at most 1.16 copies, of which about 0.2 are the windows of the consoles. Scattered readers then miss at the rate of the
 uplinks for as long as the member is down. Neither the pacer nor the successors can add memory, so we stopped.
+
+On real processes, four edges with 35% caches and an uplink outage of 10 s take 1.39 and 1.34 copies, with a p99 stretch of 1.06 and 1.05. Alternating with
+them, `3e2d03f` took 5.46 and 5.26 copies, with 2.34 and 2.07. In one more run of each the emulator lagged: 1.91 and 5.16 copies.
