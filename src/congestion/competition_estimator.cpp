@@ -5,21 +5,25 @@
 namespace rankcast {
 namespace {
 
-constexpr double kCompetingShare = 0.59;
+/// The part of the link that the probing flows leave to a competitor, so that the queue drains when it stops.
+constexpr double kReservedShare = 0.15;
+
+/// A larger share is no evidence of a competitor, and no single flow takes more.
+constexpr double kCompetingShare = 0.65;
 
 /// The fraction of the error in the logarithm of the rate that one period removes.
-constexpr double kCompetingGain = 0.7;
+constexpr double kCompetingGain = 0.6;
 
 constexpr double kMaxRateError = 1.5;
 
-constexpr double kEvidenceMemory = 0.65;
+constexpr double kEvidenceMemory = 0.7;
 constexpr double kEntryEvidence = 0.6;
 constexpr double kExitEvidence = 0.073;
 
 // The growth of a TCP window of W packets: this many packets per round trip, or, in CUBIC's own region, this
-// factor times W^(2/3) per second, whichever is more.
-constexpr double kRenoGrowthPackets = 1;
-constexpr double kCubicGrowthFactor = 0.83;
+// factor times W^(2/3) per second, whichever is more. The losses of other flows hide a part of the growth.
+constexpr double kRenoGrowthPackets = 0.75;
+constexpr double kCubicGrowthFactor = 0.6;
 
 double get_rtt_s(const PathModel& model) { return model.base_rtt_s + model.mean_queue_delay_s; }
 
@@ -53,6 +57,13 @@ double CompetitionEstimator::estimate_tcp_rate_pps(const PathModel& model) const
          rtt_s;
 }
 
+ForeignQueue CompetitionEstimator::classify_queue(const PathModel& model) const {
+  if (periods_since_foreign_queue_ > 1) return ForeignQueue::kAbsent;
+  if (model.mean_queue_delay_s < kEmptyQueueFraction * model.get_target_delay_s())
+    return ForeignQueue::kDrained;
+  return periods_since_foreign_queue_ == 0 ? ForeignQueue::kPresent : ForeignQueue::kAbsent;
+}
+
 void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_delay_s,
                                      const PathModel& model) {
   // A starved flow has a high target, which would hide the competitor.
@@ -60,7 +71,10 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
                                   .jitter_s = model.jitter_s};
   // Flows that take each other for competitors must not overload the link for long.
   const bool has_residual =
-      residual_delay_s > unstarved_model.get_target_delay_s() && model.get_unexpected_loss() < kSupportedLoss;
+      residual_delay_s > unstarved_model.get_target_delay_s() && model.get_unexpected_loss() < kMaxRandomLoss;
+
+  const bool has_foreign_queue = residual_delay_s > 2 * unstarved_model.get_target_delay_s();
+  periods_since_foreign_queue_ = has_foreign_queue ? 0 : periods_since_foreign_queue_ + 1;
 
   // The pause shortens the queue in proportion to the share of the flows that take part.
   const double delay_after_s =
@@ -76,12 +90,12 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
       own_fraction * std::min(estimate_tcp_rate_pps(model), kCompetingShare * model.link_rate_pps);
   if (has_competitor_) {
     // A sawtooth that has just emptied the queue says nothing about the share.
-    const double share_error =
-        has_residual ? std::log(kCompetingShare / share) : std::min(0.0, evidence_ - (kEntryEvidence / 2));
+    const double share_error = has_residual ? std::log((1 - kReservedShare) / share)
+                                            : std::min(0.0, evidence_ - (kEntryEvidence / 2));
     rate_pps_ *=
         std::exp(kCompetingGain *
                  std::clamp(std::min(share_error, std::log(max_rate_pps / rate_pps_)), -1.0, kMaxRateError));
-    if (model.get_unexpected_loss() >= kSupportedLoss) rate_pps_ *= kEvidenceMemory;
+    if (model.get_unexpected_loss() >= kMaxRandomLoss) rate_pps_ *= kEvidenceMemory;
   } else {
     // Until the competitor is certain, the delay law yields to it.
     rate_pps_ = std::max(kCompetingShare * model.rate_pps,

@@ -7,8 +7,8 @@
 namespace rankcast {
 
 /// A queue that outlasts the pauses shows a competitor. The flow then keeps the rate of one TCP flow, which
-/// follows from how fast the queue grows between losses. All probing flows together keep at most about half
-/// of the link, so that they can tell when the competitor has left.
+/// follows from how fast the queue grows between losses. All probing flows together leave a part of
+/// the link, so that they can tell when the competitor has stopped.
 class CompetitionEstimator {
  public:
   void add_sample(const PathSample& sample, const PathModel& model);
@@ -19,12 +19,15 @@ class CompetitionEstimator {
   /// Is 0 without a competitor.
   [[nodiscard]] double get_min_rate_pps() const { return has_competitor_ ? rate_pps_ : 0; }
 
+  [[nodiscard]] ForeignQueue classify_queue(const PathModel& model) const;
+
  private:
   [[nodiscard]] double estimate_tcp_rate_pps(const PathModel& model) const;
 
   bool has_competitor_ = false;
   double evidence_ = 0;  ///< The fraction of the recent probes that showed a competitor.
   double rate_pps_ = 0;
+  double periods_since_foreign_queue_ = INFINITY;
 
   // The delay is averaged over intervals of one round trip.
   double interval_s_ = 0;

@@ -26,13 +26,13 @@ constexpr double kMaxInitialRatePps = 3000;
 
 // The growth of the rate per round trip in start-up, on an idle path and on a busy one.
 constexpr double kMaxStartupGain = 5.8;
-constexpr double kBusyStartupGain = 1.8;
+constexpr double kBusyStartupGain = 1.9;
 
 // How far the pacing rate may exceed the link rate, with a queue and without one.
 constexpr double kLinkRateMargin = 0.01;
 constexpr double kIdleLinkRateMargin = 0.1;
 
-constexpr double kHintDelaySeconds = 0.19;
+constexpr double kHintDelaySeconds = 0.15;
 constexpr double kRttIncreaseSmoothing = 0.03;
 
 /// A buffer that holds this much more than the target gives the delay law an early signal.
@@ -90,7 +90,8 @@ class ProbingController final : public CongestionController {
         .signature = share_.compute_signature(model_),
         .goodput_pps = model_.sample_duration_s > 0
                            ? static_cast<uint32_t>(std::ceil(model_.get_reported_goodput_pps()))
-                           : 0};
+                           : 0,
+        .foreign_queue = competition_.classify_queue(model_)};
     allowance_ = compute_send_allowance(model_, pacing_rate_pps_);
     allowance_.report = report;
     return allowance_;

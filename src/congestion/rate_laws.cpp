@@ -17,14 +17,14 @@ constexpr double kMaxLossStep = 0.31;
 constexpr double kMaxLinkRateGain = 3;
 
 /// The time per doubling of the loss law's boost.
-constexpr double kLossBoostWindows = 3.5;
+constexpr double kLossBoostWindows = 2;
 
 /// In standard errors. Noise alone must not lower the rate for long.
 constexpr double kNoiseAllowance = 0.25;
 
 // The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
-constexpr double kHintIncreaseGain = 0.6;
-constexpr double kHintDecreaseGain = 3;
+constexpr double kHintIncreaseGain = 0.45;
+constexpr double kHintDecreaseGain = 2.3;
 constexpr double kDecreaseMargin = 0.6;
 constexpr double kPairDivisor = 2;
 constexpr double kHintWindows = 36;

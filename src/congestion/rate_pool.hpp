@@ -16,6 +16,8 @@ class RatePool {
   /// Returns a goodput in packets per second for the face whose last report is `report`, or 0.
   [[nodiscard]] uint32_t compute_hint_pps(const CongestionReport& report) const;
 
+  [[nodiscard]] ForeignQueueRates get_foreign_queue_rates() const;
+
  private:
   struct RateSum {
     double face_count = 0;
@@ -31,6 +33,8 @@ class RatePool {
   TimePoint update_time_;
   double private_face_count_ = 0;
   RateSum shared_faces_;
+  RateSum foreign_queue_faces_;
+  RateSum drained_queue_faces_;
   std::unordered_map<int, RateSum> shared_faces_by_signature_;
 };
 

@@ -15,13 +15,13 @@ constexpr double kMaxProbeError = 1.6;
 // a higher gain would make their queue oscillate. The errors of the hints add up to 0.
 constexpr double kProbeGain = 0.14;
 constexpr double kUngroupedProbeGain = 0.45;
-constexpr double kHintGain = 1.4;
+constexpr double kHintGain = 1.25;
 
 constexpr double kErrorMemory = 0.53;
 constexpr double kCorrectionMemory = 0.91;
 constexpr double kCorrectionGain = 0.21;
 
-constexpr double kSignatureUnitSeconds = 0.0014;
+constexpr double kSignatureUnitSeconds = 0.0015;
 
 uint8_t quantize_delay(double delay_s) {
   constexpr double kZeroValue = 64;

@@ -46,10 +46,22 @@ struct TcpFieldWriter {
   }
   void operator()(const TcpPong& pong) {
     writer.write_varint(pong.timestamp);
-    if (pong.rate_hint_pps > 0) writer.write_varint(pong.rate_hint_pps);
+    const ForeignQueueRates& rates = pong.foreign_queue_rates;
+    if (pong.rate_hint_pps == 0 && rates.present_pps == 0 && rates.drained_pps == 0) return;
+    writer.write_varint(pong.rate_hint_pps);
+    writer.write_varint(rates.present_pps);
+    writer.write_varint(rates.drained_pps);
   }
   void operator()(const TcpData& /*data*/) { RANKCAST_ASSERT(false); }
 };
+
+TcpPong read_tcp_pong(ByteReader& reader) {
+  const auto timestamp = reader.read_varint<uint32_t>(kTruncatedMask);
+  if (reader.get_remaining_size() == 0) return {timestamp};
+  return {timestamp,
+          reader.read_varint<uint32_t>(),
+          {reader.read_varint<uint32_t>(), reader.read_varint<uint32_t>()}};
+}
 
 TcpHello read_tcp_hello(ByteReader& reader) {
   const auto version = reader.read_integer<uint8_t>();
@@ -84,8 +96,7 @@ TcpPacket read_tcp_fields(TcpPacketType type, ByteReader& reader) {
     case TcpPacketType::kPing:
       return read_tcp_ping(reader);
     case TcpPacketType::kPong:
-      return TcpPong{reader.read_varint<uint32_t>(kTruncatedMask),
-                     reader.get_remaining_size() > 0 ? reader.read_varint<uint32_t>() : 0};
+      return read_tcp_pong(reader);
     case TcpPacketType::kPadding:
       break;
   }

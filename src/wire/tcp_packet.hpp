@@ -51,6 +51,7 @@ struct TcpPing {
 struct TcpPong {
   uint32_t timestamp = 0;
   uint32_t rate_hint_pps = 0;
+  ForeignQueueRates foreign_queue_rates;
 };
 
 struct TcpData {

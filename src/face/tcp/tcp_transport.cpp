@@ -78,7 +78,7 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
   const Duration rtt = std::max(get_timestamp_age(now, pong.timestamp), kTimestampUnit);
   if (!info_->is_outgoing || now - rtt < liveness_.get_resume_time()) return true;
   rtt_.add_sample(rtt);
-  controller_.handle_rate_hint(pong.rate_hint_pps);
+  controller_.handle_rate_hint(pong.rate_hint_pps, pong.foreign_queue_rates);
   info_->min_rtt = rtt_.get_minimum();
   info_->smoothed_rtt = limit_queue_delay(rtt_.get_smoothed(), info_->min_rtt);
   return true;
