@@ -22,6 +22,10 @@ constexpr double kSafeBurstPackets = 4;  ///< Half of the smallest supported que
 constexpr double kSlowBurstPackets = 3;
 constexpr double kMaxSlowBurstIntervalSeconds = 0.04;
 
+// The same for a member of a group whose buffer holds a standing queue without loss.
+constexpr double kGroupBurstPackets = 5;
+constexpr double kMaxGroupBurstIntervalSeconds = 0.05;
+
 constexpr double kFullBufferLoss = 0.02;
 constexpr double kMinPeakLinkShare = 0.9;  ///< Of a flow that has its slowest link for itself.
 
@@ -62,10 +66,12 @@ double compute_burst_packets(const PathModel& model) {
 }
 
 double compute_min_burst_packets(const PathModel& model) {
-  if (model.is_in_startup || model.congestion_loss > kFullBufferLoss ||
-      model.peak_rate_pps < kMinPeakLinkShare * model.link_rate_pps)
-    return 1;
-  return std::min(kSlowBurstPackets, kMaxSlowBurstIntervalSeconds * model.rate_pps);
+  if (model.is_in_startup || model.congestion_loss > kFullBufferLoss) return 1;
+  if (model.peak_rate_pps >= kMinPeakLinkShare * model.link_rate_pps)
+    return std::min(kSlowBurstPackets, kMaxSlowBurstIntervalSeconds * model.rate_pps);
+  const bool has_group_queue = model.hint_pps > 0 && !model.is_loss_limited &&
+                               model.mean_queue_delay_s > model.get_target_delay_s() / 2;
+  return has_group_queue ? std::min(kGroupBurstPackets, kMaxGroupBurstIntervalSeconds * model.rate_pps) : 1;
 }
 
 double compute_window_packets(const PathModel& model, double pacing_rate_pps) {

@@ -34,7 +34,9 @@ class Pacer {
     // A burst grows by at most half, which a shallow buffer must hold, and still fits one system call.
     const size_t growth_packets = std::min((burst_packets_ + 1) / 2, kMaxBurstDatagrams - burst_packets_);
     slack_ = std::min(from_seconds(static_cast<double>(growth_packets) / rate_pps_), kMaxSlack);
-    if (report.link_use != LinkUse::kPrivate) slack_ /= kSharedLinkSlackDivisor;
+    const bool has_slow_bursts = burst_packets_ > 2 && static_cast<double>(burst_packets_) >
+                                                           rate_pps_ * to_seconds(kSlowBurstInterval);
+    if (report.link_use != LinkUse::kPrivate && !has_slow_bursts) slack_ /= kSharedLinkSlackDivisor;
     if (report.signature[0] == kLossSignatureRow) slack_ = {};
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
@@ -83,6 +85,9 @@ class Pacer {
 
   // Bursts that leave together can meet in the buffer of a shared link. A policer would drop the later ones.
   static constexpr int kSharedLinkSlackDivisor = 4;
+
+  // A receiver asks for more than a pair at this interval only if it has seen a queue without loss.
+  static constexpr Duration kSlowBurstInterval = 20ms;
 
   [[nodiscard]] Duration to_probe_clock(TimePoint time) const {
     return time.time_since_epoch() + clock_offset_;
