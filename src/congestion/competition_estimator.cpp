@@ -14,6 +14,9 @@ constexpr double kCompetingShare = 0.65;
 /// The fraction of the error in the logarithm of the rate that one period removes.
 constexpr double kCompetingGain = 0.6;
 
+/// BBR flows can cause this much loss above kSupportedLoss.
+constexpr double kMaxOverloadLoss = 0.15;
+
 constexpr double kMaxRateError = 1.5;
 
 constexpr double kEvidenceMemory = 0.7;
@@ -70,8 +73,8 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
   const PathModel unstarved_model{.rate_pps = std::max(model.get_goodput_pps(), rate_pps_),
                                   .jitter_s = model.jitter_s};
   // Flows that take each other for competitors must not overload the link for long.
-  const bool has_residual =
-      residual_delay_s > unstarved_model.get_target_delay_s() && model.get_unexpected_loss() < kMaxRandomLoss;
+  const bool has_residual = residual_delay_s > unstarved_model.get_target_delay_s() &&
+                            model.get_unexpected_loss() < kMaxOverloadLoss;
 
   const bool has_foreign_queue = residual_delay_s > 2 * unstarved_model.get_target_delay_s();
   periods_since_foreign_queue_ = has_foreign_queue ? 0 : periods_since_foreign_queue_ + 1;
@@ -95,7 +98,7 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
     rate_pps_ *=
         std::exp(kCompetingGain *
                  std::clamp(std::min(share_error, std::log(max_rate_pps / rate_pps_)), -1.0, kMaxRateError));
-    if (model.get_unexpected_loss() >= kMaxRandomLoss) rate_pps_ *= kEvidenceMemory;
+    if (model.get_unexpected_loss() >= kMaxOverloadLoss) rate_pps_ *= kEvidenceMemory;
   } else {
     // Until the competitor is certain, the delay law yields to it.
     rate_pps_ = std::max(kCompetingShare * model.rate_pps,

@@ -25,6 +25,7 @@ constexpr double kMaxSlowBurstIntervalSeconds = 0.04;
 // The same for a member of a group whose buffer holds a standing queue without loss.
 constexpr double kGroupBurstPackets = 5;
 constexpr double kMaxGroupBurstIntervalSeconds = 0.05;
+constexpr double kGroupJitterSeconds = 0.0006;
 
 constexpr double kFullBufferLoss = 0.02;
 constexpr double kMinPeakLinkShare = 0.9;  ///< Of a flow that has its slowest link for itself.
@@ -71,7 +72,10 @@ double compute_min_burst_packets(const PathModel& model) {
     return std::min(kSlowBurstPackets, kMaxSlowBurstIntervalSeconds * model.rate_pps);
   const bool has_group_queue = model.hint_pps > 0 && !model.is_loss_limited &&
                                model.mean_queue_delay_s > model.get_target_delay_s() / 2;
-  return has_group_queue ? std::min(kGroupBurstPackets, kMaxGroupBurstIntervalSeconds * model.rate_pps) : 1;
+  if (!has_group_queue) return 1;
+  // On a slow link, the jitter of long bursts would hide the base delay.
+  return std::min(kGroupBurstPackets * std::clamp(2 - (model.jitter_s / kGroupJitterSeconds), 0.0, 1.0),
+                  kMaxGroupBurstIntervalSeconds * model.rate_pps);
 }
 
 double compute_window_packets(const PathModel& model, double pacing_rate_pps) {
