@@ -68,5 +68,29 @@ The goal was 300 MB of the version per CPU second. The whole process counts, so 
 | With chains, the read-back and the logged commit | 306 to 344 | 281 to 413 | 279 to 303 | 172 to 185 | 155 to 349 |
 
 So nothing was gained, and many small files became slower. In the profile of widelands, the kernel takes 55%, and 20% of the total is in calls for a file's status;
-SHA-256 takes 18%, and zstd 2%. Warzone also receives 150 MB from the network. Two changes remain untried: paths relative to a directory's
-descriptor, and hashing two pieces at once, as routers do.
+SHA-256 takes 18%, and zstd 2%. Warzone also receives 150 MB from the network.
+
+### Second attempt
+
+Two changes followed, measured in CPU seconds as 3 alternating runs at load averages of 30 to 44:
+
+| | widelands | ScummVM | FreeOrion |
+|---|---|---|---|
+| Before | 2.93 to 3.06 | 0.96 to 1.06 | 1.04 to 1.08 |
+| The scan checks each ancestor directory once; that saves 94,000 of 256,000 status calls | 2.87 to 2.97 | 1.03 to 1.08 | 1.01 to 1.04 |
+| ... and any two pieces hash together: 2.33 instead of 1.48 GB/s | 2.71 to 2.82 | 0.91 to 1.02 | 0.94 to 0.98 |
+
+The guess that the status calls explained the loss on widelands was wrong: those of cached directories are cheap. The roofline below counts only the files that
+change, and omits the network, zstd and the read-back. Its parts were measured under a similar load.
+
+| | widelands | ScummVM | FreeOrion |
+|---|---|---|---|
+| `cat` of the old files; `cp` of the changed ones; SHA-256 of both, in CPU s | 0.68; 0.83; 0.24 | 0.04; 0.13; 0.14 | 0.13; 0.19; 0.11 |
+| Roofline in MB/s | 290 | 610 | 460 |
+| Release `3e2d03f`, 3 runs | 199 to 223 | 148 to 169 | 192 to 204 |
+| With both changes, 6 runs | 164 to 190 | 187 to 224 | 166 to 220 |
+
+So the goal is missed on a loaded machine. The roofline prevents it only for widelands, which is also still slower than in `3e2d03f`. No part dominates. In widelands,
+status calls take 16%, opens 11%, hashing 14%, renames and unlinks 12%, and `std::filesystem::path` 7%. In ScummVM, whose delta is half of the version, hashing takes 25%, zstd 18% and
+page faults 12%. Keeping freed memory, with `MALLOC_MMAP_THRESHOLD_` and `MALLOC_TRIM_THRESHOLD_`, saved 14% there and nothing measurable elsewhere; a library cannot set those for its
+launcher. Paths relative to a directory's descriptor remain untried, because they change the platform interface. An idle machine was not measured.

@@ -102,6 +102,7 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
       "  interface=auto  use every wired interface; all: also those that can be metered\n"
       "  source=IP       use only this local address\n"
       "  budget=SIZE     transfer at most this much, such as 500MB\n"
+      "  label=TEXT      name the path in messages and reports\n"
       "  cache=FILE      remember referred routers here (default: ~/.cache/rankcast/routers)\n"
       "  pinned          ignore referrals to other routers\n"
       "  backup          use the path only while no other path works\n");

@@ -74,7 +74,7 @@ struct Path {
 };
 
 /// Parses the syntax of --via:
-/// ADDRESS[,ADDRESS]...[,interface=NAME][,source=IP][,budget=SIZE][,backup][,pinned][,cache=FILE]
+/// ADDRESS[,ADDRESS]...[,interface=NAME][,source=IP][,budget=SIZE][,backup][,pinned][,cache=FILE][,label=TEXT]
 Path parse_path(std::string_view text);
 
 struct TrustedKey {

@@ -32,10 +32,12 @@ void parse_path_field(std::string_view field, Path& path) {
     path.budget_bytes = unwrap_result(parse_size(value));
   } else if (key == "cache" && path.router_cache_path.empty()) {
     path.router_cache_path = value;
+  } else if (key == "label" && path.label.empty()) {
+    path.label = value;
   } else {
     check_argument(false,
                    "the path option '{}' is unknown or repeated; the options are interface=NAME, source=IP, "
-                   "budget=SIZE, cache=FILE, backup and pinned",
+                   "budget=SIZE, cache=FILE, label=TEXT, backup and pinned",
                    key);
   }
 }
@@ -43,10 +45,11 @@ void parse_path_field(std::string_view field, Path& path) {
 }  // namespace
 
 Path parse_path(std::string_view text) {
-  Path path{.label = std::string(trim_text(text))};
+  Path path;
   for (const auto field : std::views::split(text, ',')) {
     parse_path_field(trim_text({field.begin(), field.end()}), path);
   }
+  if (path.label.empty()) path.label = trim_text(text);
   validate_path(path);
   return path;
 }

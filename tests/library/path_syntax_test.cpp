@@ -13,6 +13,8 @@ TEST(PathSyntaxTest, ParsesEveryOptionAndIgnoresWhitespace) {
   EXPECT_EQ(path.source_address, "::1");
   EXPECT_EQ(path.budget_bytes, 2 << 20);
   EXPECT_TRUE(path.is_backup);
+  EXPECT_EQ(parse_path("[::1]:1, label = fibre").label, "fibre");
+  EXPECT_EQ(parse_path(" [::1]:1,backup ").label, "[::1]:1,backup");
 }
 
 TEST(PathSyntaxTest, NamesTheCauseOfEachError) {
