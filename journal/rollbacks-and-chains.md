@@ -52,6 +52,10 @@ ordinary download was the alternative, but the estimate and the progress would h
 A copied installation is found by the hashes of its files at the target's paths. Anyone can compute those for a build that only adds files, so a build under
 embargo has no such record.
 
+The promise check found that a rollback failed during an outage of the origins although the router had the whole version: a fetch gave a delta up only while
+its router confirmed that it reached them. It now gives up in both cases. It waits longer for a delta that has begun, so that a short outage does not send
+every console to the frames. Each further lookup also waited 5 s for a single restarted origin, up to 20 s in all; they now wait 1 s after the first.
+
 ## The roofline of applying a delta
 
 The goal was 300 MB of the version per CPU second. The whole process counts, so the delta's own decoding is a small part.

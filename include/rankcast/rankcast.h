@@ -216,7 +216,7 @@ const char* rankcast_get_displaced_path(const rankcast_fetch* fetch, size_t inde
 /* The same for Outcome::damaged_paths. */
 const char* rankcast_get_damaged_path(const rankcast_fetch* fetch, size_t index);
 
-/* The same for the files that the calling thread's last recovery has displaced. */
+/* The same for the files that the calling thread's last recovery or commit has displaced. */
 const char* rankcast_get_last_displaced_path(size_t index);
 
 rankcast_status rankcast_get_statistics(const rankcast_fetch* fetch, rankcast_statistics* statistics);

@@ -91,7 +91,7 @@ void FetchJob::handle_generation(TimePoint now, const GenerationKey& key,
   if (result_) return;
   last_progress_time_ = now;
   --requested_count_;
-  optional_requests_.erase(key);
+  if (optional_requests_.erase(key) > 0 && generation) started_optional_contents_.insert(key.content_id);
   if (generation && key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
   output_->handle_generation(now, key, std::move(generation));
   apply_back_pressure();
@@ -127,10 +127,15 @@ TimePoint FetchJob::check_optional_requests(TimePoint now) {
     const std::optional<NackReason> reason = consumer_->get_next_hop_status(face_id).last_nack_reason;
     return reason == NackReason::kNoRoute || reason == NackReason::kUnavailable;
   };
-  const TimePoint end_time = std::max(last_progress_time_, consumer_->get_last_progress_time()) +
-                             std::min<Duration>(kOptionalRequestTimeout, timeout_ / 2);
-  if (now >= end_time && resolver_->has_current_path() &&
-      std::ranges::any_of(paths_->list_faces(), has_rejected)) {
+  // An outage of the origins is likely to end before the download that would replace a started delta does.
+  const bool is_interrupted = !resolver_->has_current_path() &&
+                              std::ranges::any_of(optional_requests_, [this](const GenerationKey& key) {
+                                return started_optional_contents_.contains(key.content_id);
+                              });
+  const TimePoint end_time =
+      std::max(last_progress_time_, consumer_->get_last_progress_time()) +
+      (is_interrupted ? timeout_ / 2 : std::min<Duration>(kOptionalRequestTimeout, timeout_ / 2));
+  if (now >= end_time && std::ranges::any_of(paths_->list_faces(), has_rejected)) {
     for (const GenerationKey& key : optional_requests_) unavailable_contents_.insert(key.content_id);
   }
   std::vector<GenerationKey> failed_keys;

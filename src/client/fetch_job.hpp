@@ -88,7 +88,8 @@ class FetchJob final : private FetchOutputListener {
   size_t requested_count_ = 0;  ///< Generations that the output has requested and not received.
   std::set<ContentId> requested_contents_;
   std::set<GenerationKey> optional_requests_;
-  std::set<ContentId> unavailable_contents_;  ///< Their optional requests fail at once.
+  std::set<ContentId> started_optional_contents_;  ///< A generation of each has arrived.
+  std::set<ContentId> unavailable_contents_;       ///< Their optional requests fail at once.
   FetchProgress progress_;
   Phase phase_ = Phase::kTransferring;
   std::optional<Error> output_error_;

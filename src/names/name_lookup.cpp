@@ -8,6 +8,9 @@ namespace {
 /// Bounds the delay of a fetch whose routers cannot reach the origins.
 constexpr Duration kLookupTimeout = 5s;
 
+/// After an unanswered lookup. A router still sends a record that it has at once.
+constexpr Duration kRepeatedLookupTimeout = 1s;
+
 }  // namespace
 
 void NameLookup::look_up_name(const std::string& name, RecordHandler handler) {
@@ -35,7 +38,7 @@ Result<> NameLookup::accept_rows(const DirectoryReply& reply) {
 }
 
 TimePoint NameLookup::report_result(TimePoint now) {
-  end_time_ = std::min(end_time_, now + kLookupTimeout);
+  end_time_ = std::min(end_time_, now + (has_timed_out_ ? kRepeatedLookupTimeout : kLookupTimeout));
   const auto has_final_reply = [](const auto& item) { return item.second.has_final_reply; };
   const bool has_answer =
       (!get_paths().empty() && std::ranges::all_of(get_paths(), has_final_reply)) ||
@@ -45,6 +48,7 @@ TimePoint NameLookup::report_result(TimePoint now) {
         return path.has_final_reply && (path.result || path.result.error().code != ErrorCode::kUnavailable);
       });
   if (!has_answer && now < end_time_) return end_time_;
+  has_timed_out_ |= !has_answer;
   end_request();
   std::exchange(handler_, nullptr)(now, RecordPointer(record_));
   return now;

@@ -29,6 +29,7 @@ class NameLookup final : public DirectoryClient {
   RecordHandler handler_;
   RecordPointer record_;
   TimePoint end_time_ = kNoDeadline;
+  bool has_timed_out_ = false;
 };
 
 }  // namespace rankcast

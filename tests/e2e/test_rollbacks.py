@@ -115,9 +115,32 @@ def test_plain_file_replaces_a_file_that_no_delta_starts_from(studio):
 @pytest.mark.parametrize("kind", ["directory", "plain"])
 def test_console_on_a_withdrawn_build_reaches_its_sibling_by_deltas(studio, kind):
     first, withdrawn = publish_history(studio, kind, 2)
-    studio.install_version(withdrawn)
+    sibling = derive_version(studio, first, "/game/2")
+    # The siblings share no large file, so only the channel shows that they are one product.
+    studio.change_name("channel", "set", "/game/live", withdrawn.name)
+    studio.install_version(Content("/game/live", withdrawn.path))
+    studio.change_name("channel", "set", "/game/live", sibling.name)
     unpublish_version(studio, withdrawn)
-    assert studio.install_version(derive_version(studio, first, "/game/2")) < MAX_DELTA_BYTES
+    assert studio.install_version(Content("/game/live", sibling.path)) < MAX_DELTA_BYTES
+
+
+@pytest.mark.parametrize("kind", ["directory", "plain"])
+@pytest.mark.parametrize("target_index", [0, 1])
+def test_router_without_origins_serves_its_cached_version_instead_of_a_delta(studio, kind, target_index):
+    """The router lacks the rollback delta to version 0, and the record of the bases of version 1."""
+    versions = publish_history(studio, kind, 2)
+    sibling = derive_version(studio, versions[0], "/game/2")
+    for version in (*versions, sibling):
+        shutil.rmtree(studio.output_path.parent, ignore_errors=True)
+        studio.output_path.parent.mkdir()
+        studio.change_name("channel", "set", "/game/live", version.name)
+        studio.install_version(Content("/game/live", version.path))
+    target = versions[target_index]
+    studio.change_name("channel", "set", "/game/live", target.name)
+    run_rankcast("info", "/game/live", "--via", studio.router.address)
+    for origin in studio.network.origins:
+        origin.kill()
+    studio.install_version(Content("/game/live", target.path))
 
 
 def test_similar_sibling_costs_its_chunks_and_not_two_large_deltas(studio):
