@@ -66,10 +66,24 @@ The others moved at once, and each cancellation lost its turn there. Generations
 
 On 472 other `degraded` seeds with corruption, no outcome changed, and 166 of 2,097 fetches changed their time, by -0.2 s on average.
 
+## Expedited misses were not in order of arrival
+
+In 9305249, five consoles with ten faces share an uplink of one generation per second, and the console with one face timed out. We first took it for plain overload. The trace
+showed two causes. Consoles that move requests between their faces got another miss expedited with each move. And expedited generations were in order of arrival only within
+a content, so one waited 10 s while six later ones of a heavier content passed it.
+
+| Change | Failed timings |
+|---|---|
+| None | 6 of 12; 21 of 48 with the retuned controller |
+| A face waits for one expedited miss at a time | 5 of 48 |
+| One order across all contents | 6 of 96 |
+| **Both** | 0 of 96 |
+
 ## Others
 
 | Seed | Finding |
 |---|---|
 | 8004382, `degraded`: a slow fetch | Not reproduced in 600 timings at `dabc540`, or in 160 later. The late console takes 3.4 to 10.5 s. In the slowest of 400 timings its router kept four windows of requests at a 2 Mbit/s owner, beside a faster detour |
 | 9220044, `degraded`: 17 s for an ideal time of 1.6 s, in every timing | A fault of the checker. The only origin with a fast link had missed the upload, and replicated it over the same slow link as the console. The time limit now leaves out an origin that still replicates; the fetch must still succeed |
-| 9203341, `udp-blocked`: 13.6 s for a fair time of 2.0 s, in 4 of 32 timings | UDP faces got 20 packets/s beside six TCP faces of the same router, on an egress link with CoDel and ECN |
+| 9203341, `udp-blocked`: 13.6 s for a fair time of 2.0 s, in 4 of 32 timings | UDP faces got 20 packets/s beside six TCP faces of the same router, on an egress link with CoDel and ECN. With the retuned controller, 96 of 96 timings pass |
+| 9306417, `shared`: 22 s for a fair time of 3.7 s, in 2 of 12 timings | Not traced. With the retuned controller, 48 of 48 timings pass |

@@ -155,7 +155,8 @@ struct GenerationFetch {
   GenerationKey key;
   Stage stage = Stage::kPending;
   std::multimap<uint64_t, GenerationFetch*>::iterator pending_position;
-  uint64_t round = 0;  ///< Its key in the queue, which it keeps if it returns there.
+  uint64_t round = 0;                      ///< Its key in the queue, which it keeps if it returns there.
+  uint64_t expedited_number = UINT64_MAX;  ///< Orders the expedited fetches of all contents.
   StripeCounts full_ranks{};
   StripeCounts target_ranks{};
   StripeCounts outstanding_counts{};

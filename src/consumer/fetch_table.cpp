@@ -164,6 +164,7 @@ void FetchTable::requeue_fetch(GenerationFetch& fetch) {
 
 void FetchTable::mark_expedited(GenerationFetch& fetch) {
   fetch.is_expedited = true;
+  fetch.expedited_number = expedited_count_++;
   advance_to_round(fetch, 0);
   queue_update(fetch);
 }

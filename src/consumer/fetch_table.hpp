@@ -63,6 +63,7 @@ class FetchTable {
   std::function<void(GenerationFetch&)> release_fetch_;
   std::map<ContentId, ContentFetch> contents_;
   size_t active_count_ = 0;  // Data generations only.
+  uint64_t expedited_count_ = 0;
   std::deque<GenerationKey> update_queue_;
   std::map<GenerationKey, std::shared_ptr<const Generation>> pages_;
   std::deque<GenerationKey> page_order_;

@@ -13,15 +13,22 @@ bool is_rejecting_content(const NextHop* hop) {
   return hop->last_nack_reason && covers_content(*hop->last_nack_reason);
 }
 
+// Returns UINT64_MAX unless the content's next generation is expedited.
+uint64_t get_expedited_number(const ContentFetch& content) {
+  return content.pending.empty() ? UINT64_MAX : content.pending.begin()->second->expedited_number;
+}
+
+// Expedited generations start in order of arrival, whatever the weights of their contents are.
 bool has_later_turn(const ContentFetch* left, const ContentFetch* right) {
-  return left->virtual_time > right->virtual_time;
+  return std::pair(get_expedited_number(*left), left->virtual_time) >
+         std::pair(get_expedited_number(*right), right->virtual_time);
 }
 
 // The ordinary windows can be full of requests that wait for their turns upstream.
 bool can_start_expedited_generation(const ContentFetch& content, HopSpan hops) {
-  return !content.pending.empty() && content.pending.begin()->second->is_expedited &&
-         std::ranges::any_of(hops,
-                             [](const NextHop* hop) { return hop->expedited_slices < hop->window_slices; });
+  return get_expedited_number(content) != UINT64_MAX && std::ranges::any_of(hops, [](const NextHop* hop) {
+           return hop->expedited_slices < hop->window_slices;
+         });
 }
 
 }  // namespace

@@ -18,7 +18,10 @@ std::vector<GenerationKey> StallDetector::find_stalled_misses(TimePoint now) {
     const auto previous = previous_counts.find(demand->id);
     const size_t period_count = previous == previous_counts.end() ? 0 : previous->second + 1;
     period_counts_[demand->id] = period_count;
-    if (period_count >= pit_->get_face_count(*demand->client_address)) keys.push_back(demand->interest.key);
+    // A console that moves requests between its faces would otherwise gain a further priority with each move.
+    if (period_count >= pit_->get_face_count(*demand->client_address) &&
+        !pit_->has_expedited_demand(demand->id.face))
+      keys.push_back(demand->interest.key);
   }
   return keys;
 }

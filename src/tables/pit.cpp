@@ -105,6 +105,11 @@ std::vector<const Demand*> Pit::list_oldest_demands() const {
   return oldest_demands;
 }
 
+bool Pit::has_expedited_demand(const WorkerFaceId& face) const {
+  return std::ranges::any_of(face_demands_.at(face),
+                             [](const auto& item) { return item.second->second.is_expedited(); });
+}
+
 DemandId Pit::find_heaviest_demand() const {
   return face_demands_.at(faces_by_load_.rbegin()->second).rbegin()->first;
 }

@@ -148,6 +148,9 @@ class Pit {
   /// Returns the oldest demand of each face.
   [[nodiscard]] std::vector<const Demand*> list_oldest_demands() const;
 
+  /// Returns whether `face`, which must have a demand, waits for an expedited entry.
+  [[nodiscard]] bool has_expedited_demand(const WorkerFaceId& face) const;
+
   /// Returns the newest demand of the face that has the most. The table must have a demand.
   [[nodiscard]] DemandId find_heaviest_demand() const;
 

@@ -64,6 +64,14 @@ TEST_P(TimingVariantTest, CorruptingRouterDoesNotTakeTheRequestsOfAnIntactOne) {
     ADD_FAILURE() << violation.message;
 }
 
+// Five consoles with ten faces fetch two contents over one link of 2 Mbit/s.
+TEST_P(TimingVariantTest, ConsoleWithOneFaceGetsItsTurnAmongExpeditedMisses) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const Violation& violation :
+       check_fault_scenario(9305249, NetworkKind::kDegraded, make_timing_variant(GetParam())).violations)
+    ADD_FAILURE() << violation.message;
+}
+
 INSTANTIATE_TEST_SUITE_P(Timings, TimingVariantTest, testing::Range<size_t>(0, 24));
 
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
