@@ -66,6 +66,9 @@ The others moved at once, and each cancellation lost its turn there. Generations
 
 On 472 other `degraded` seeds with corruption, no outcome changed, and 166 of 2,097 fetches changed their time, by -0.2 s on average.
 
+In 9300348 both routers were quarantined, and the slower one had stopped corrupting. The rule exempted quarantined hops, so each attempt moved to the corrupting router
+at once. The hop with the older wrong slice now counts as intact: 0 instead of 8 failures in 64 timings.
+
 ## Expedited misses were not in order of arrival
 
 In 9305249, five consoles with ten faces share an uplink of one generation per second, and the console with one face timed out. We first took it for plain overload. The trace

@@ -153,8 +153,8 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
     return;
   }
   const Duration wait = request.get_wait(now);
-  if (!request.hop->is_quarantined(now) &&
-      wait < move.target->quarantine.get_min_wait_before_move(now, fetch.failure_count))
+  if (wait <
+      move.target->quarantine.get_min_wait_before_move(now, request.hop->quarantine, fetch.failure_count))
     return;
   if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
     send_reservation(now, fetch, *request.hop);

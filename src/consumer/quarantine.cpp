@@ -34,8 +34,14 @@ bool Quarantine::is_healthy(TimePoint now, Duration upstream_wait) const {
   return !is_active(now) && upstream_wait < kMaxHealthyWait;
 }
 
-Duration Quarantine::get_min_wait_before_move(TimePoint now, uint32_t failure_count) const {
-  return is_active(now) ? apply_doublings(kMinWaitBeforeQuarantinedHop, failure_count, 3) : Duration{};
+Duration Quarantine::get_min_wait_before_move(TimePoint now, const Quarantine& source,
+                                              uint32_t failure_count) const {
+  // Of two quarantined neighbors, the one with the older wrong slice may be intact again.
+  const bool is_source_preferred =
+      !source.is_active(now) || source.verified_only_end_time_ < verified_only_end_time_;
+  return is_active(now) && is_source_preferred
+             ? apply_doublings(kMinWaitBeforeQuarantinedHop, failure_count, 3)
+             : Duration{};
 }
 
 }  // namespace rankcast

@@ -31,8 +31,9 @@ class Quarantine {
   /// Returns whether a hop at which requests wait for `upstream_wait` makes the quarantined ones unnecessary.
   [[nodiscard]] bool is_healthy(TimePoint now, Duration upstream_wait) const;
 
-  /// Returns how long a request at an intact hop must have waited before it moves to this neighbor.
-  [[nodiscard]] Duration get_min_wait_before_move(TimePoint now, uint32_t failure_count) const;
+  /// Returns how long a request must have waited at the neighbor of `source` before it moves to this one.
+  [[nodiscard]] Duration get_min_wait_before_move(TimePoint now, const Quarantine& source,
+                                                  uint32_t failure_count) const;
 
  private:
   TimePoint end_time_;

@@ -72,6 +72,14 @@ TEST_P(TimingVariantTest, ConsoleWithOneFaceGetsItsTurnAmongExpeditedMisses) {
     ADD_FAILURE() << violation.message;
 }
 
+// Both routers of a console are quarantined, and the slower one has stopped corrupting.
+TEST_P(TimingVariantTest, RouterThatIsIntactAgainKeepsItsRequests) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const Violation& violation :
+       check_fault_scenario(9300348, NetworkKind::kUdpBlocked, make_timing_variant(GetParam())).violations)
+    ADD_FAILURE() << violation.message;
+}
+
 INSTANTIATE_TEST_SUITE_P(Timings, TimingVariantTest, testing::Range<size_t>(0, 24));
 
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
