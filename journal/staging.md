@@ -88,6 +88,20 @@ the two builds also differ in protocol and controller). The goal is 0.55. Of the
 The profile also gives 5% to one `memcmp` of seven ranks per slice. Comparing their sums instead changed nothing (0.64-0.81 cores against 0.67-0.72), so
 it probably only waits for the stores of the payload before it.
 
+## Reading back after the last write
+
+Reading each batch back during the transfer missed a bit that changed later. Comparing the file's times between writes cannot replace the
+read, because the fetch's own writes change them every few milliseconds. The read-back now follows the last write, on three threads.
+Measured for 6 GB on ext4 at load averages of 40 to 65, from the end of the last sync to the exit:
+
+| Pages | Seconds |
+|---|---|
+| Cached | 0.56, 0.48, 0.74, 0.50, 0.60, 0.51 |
+| Evicted every 0.3 s | 2.17, 2.72 |
+
+The fetch therefore no longer releases its pages, although the next section found that useful on one virtual machine.
+The first attempt to backdate the modification time had no effect on exfat-fuse: libfuse 2 ignores a call that omits the access time.
+
 ## The page cache
 
 On ext4, one core filled only half of a 2.5 Gbit/s link, and 44% of its profile was the kernel clearing new pages. That virtual
@@ -98,7 +112,7 @@ percent of capacity in 3 alternating runs:
 |---|---|---|
 | Keep all pages | 48-52 | 90.8-94.5, on 0.78-0.89 cores |
 | Release them after each sync | 74-82 | |
-| **Release all but the last 64 MiB** | 87-93 | 94.0-94.4, on 0.80-0.88 cores |
+| Release all but the last 64 MiB | 87-93 | 94.0-94.4, on 0.80-0.88 cores |
 
 So it gains nothing where new pages are cheap. It also keeps a 6 GB fetch from evicting other programs' pages, at the price
 that the first reader of the output reads from disk.

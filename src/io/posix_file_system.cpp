@@ -46,6 +46,21 @@ bool is_known_file_system(int descriptor) {
          std::ranges::count(kKnownFileSystemTypes, static_cast<uint32_t>(volume.f_type)) > 0;
 }
 
+/// FUSE caches each spelling of a name separately, and keeps its pages after a write through another one.
+void evict_fuse_pages(int descriptor) {
+  // A driver can scan its allocation table for each fstatfs().
+  thread_local std::optional<dev_t> last_device;
+  thread_local bool is_fuse = false;
+  struct stat status = {};
+  if (::fstat(descriptor, &status) != 0) return;
+  if (last_device != status.st_dev) {
+    struct statfs volume = {};
+    is_fuse = ::fstatfs(descriptor, &volume) == 0 && volume.f_type == FUSE_SUPER_MAGIC;
+    last_device = status.st_dev;
+  }
+  if (is_fuse) posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+}
+
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
   if (result < 0) return make_file_error(operation, path);
   return {};
@@ -213,6 +228,7 @@ Result<std::shared_ptr<File>> open_posix_file(const Path& path, OpenMode mode, S
   if (!descriptor.is_valid() && errno == EWOULDBLOCK)
     descriptor = FileDescriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags, permissions)));
   if (!descriptor.is_valid()) return make_file_error("open", path);
+  if (mode == OpenMode::kRead) evict_fuse_pages(descriptor.get());
   auto file = std::make_shared<PosixFile>(std::move(descriptor), path, sync_support);
   if (mode == OpenMode::kReadUncached) file->bypass_page_cache();
   return file;

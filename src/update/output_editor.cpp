@@ -6,7 +6,7 @@ namespace rankcast {
 namespace {
 
 /// Bounds the time between the check of a backup and its deletion.
-constexpr size_t kBackupsPerDeletion = 512;
+constexpr size_t kBackupsPerDeletion = 4096;
 
 /// Precedes a rename, after which the change time no longer reveals a writer that has restored the other
 /// time.

@@ -298,6 +298,20 @@ def test_write_before_the_rename_of_a_single_file_leaves_the_old_one(network, ro
     assert (visible_path / "patch").read_bytes() == b"old"
 
 
+def test_edit_under_another_spelling_is_seen(network, router, windows_volume):
+    _, mount_path, command_prefix = windows_volume
+    output_path = mount_path / "game"
+    visible_path = Path(f"/proc/{command_prefix[2]}/root{output_path}")
+    first = publish_files(network, "/game/1", {"bin/game": b"1", "profile.sav": bytes(len(SAVE))})
+    second = publish_files(network, "/game/2", {"bin/game": b"2"}, "--base", first.name)
+    for _ in range(2):  # The second fetch reads the file into the page cache.
+        run_fetch(network, first, router, output_path, command_prefix=command_prefix)
+    with (visible_path / "Profile.sav").open("r+b") as file:
+        file.write(SAVE)
+    run_fetch(network, second, router, output_path, command_prefix=command_prefix)
+    assert read_files(visible_path) == {"bin/game": b"2", "profile.sav": SAVE}
+
+
 def test_small_edit_of_a_large_file_is_displaced(network, router, tmp_path):
     world = os.urandom(4 << 20)
     first = publish_files(network, "/game/1", {"bin/game": b"1", "world.sav": world})
