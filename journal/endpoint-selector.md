@@ -92,9 +92,43 @@ The wrong fallback itself still occurs. The simulated figures in this entry pred
 10 to 100 consoles without UDP, behind 2 to 10 ms of buffer, with the simulator's model of TCP: all fetches of five runs completed. In the worst run, the six slowest
 consoles were active in every second. The queue dropped 23 to 31%, and the highest `fair_stretch` was 5.6, for an early console with a fair time of 4 s. On real processes, 30 consoles behind 30 Mbit/s and 5 ms all completed, with 31% drops and a `fair_stretch` of up to 4.7.
 
+## From 51 constants to 33
+
+Most of the removed constants were one concept with several values, such as three delays of 1.5 to 2 s. Four are now a double or a half of another one. No mechanism
+could be deleted without a loss. Tail is the mean `fair_stretch` of each seed's slowest tenth, with at most 60 consoles and 150 Mbit/s. Its noise is about 0.02.
+Each row changes the first by itself, on seeds below 100.
+
+| Variant | Tail of `mixed` | Tail on full ports | Shares | Drops |
+|---|---|---|---|---|
+| 51 constants | 1.231 | 1.201 | 1.22 | 3.9% |
+| No comparison of the probe's queue | 1.226 | 1.209 | 1.22 | 8.9% |
+| No `kMaxDetourTime` | 1.231 | 1.201 | 1.22 | 3.2% |
+| Up to 32 s between cycles, unless the first router is missing | 1.234 | 1.225 | 1.24 | 1.8% |
+| Probes also while the goodput rises | 1.250 | 1.203 | 1.15 | 2.2% |
+| At least 20 packets/s per face | 1.233 | 1.225 | 1.20 | 5.2% |
+| Two coupled faces on a full link too | 1.221 | 1.214 | 1.23 | 3.9% |
+
+Removing `kMaxDetourTime` was a wrong guess from 14 seeds. With 42, and the shared constants, it raised Drops from 5.0 to 6.3%: the probe of a slowed port sees the standing queue as
+its lowest round trip. Keeping one face instead of two on a link that is not full raised the tail of Release from 1.19 to 1.43. Keeping three or four gained nothing.
+
+A console with a full link has no reason to leave a full port, so it slows the consoles that list no other router. Two coupled faces improved the slowest of those from 1.46 to 1.14 in one
+seed, from 1.51 to 1.39 in another, and not in a third. That would double the faces of every router, so it was not kept.
+
+On the seeds from 5001, with the controller of `97c8f73`:
+
+| Constants | `mixed`, 24 seeds: p50; p95; p99 | Tail on full ports; of Spread; of Release | Shares, 80 seeds (misses) | Drops, 70 seeds |
+|---|---|---|---|---|
+| 51 | 1.068; 1.194; 1.420 | 1.170; 1.141; 1.206 | 1.11 (16%) | 4.2% |
+| 33 | 1.068; 1.206; 1.336 | 1.178; 1.156; 1.205 | 1.13 (25%) | 3.8% |
+
+## Faults that one seed had hidden
+
+- **A probe delayed the failover.** A router's failure first looks like a slowdown, which starts a probe at 8% of almost no goodput. Its few slices counted as progress.
+  For 12 of 43 failure times, no generation completed for 1 to 1.5 s. A probe now has no limit while no other endpoint delivers, which leaves one time with 1.004 s.
+- **A TCP probe hid the policer** that had caused it, because its burst built a queue. The next probe came a minute later. A policer now counts for 2 s, and its
+  burst no longer ends the use of TCP. The seeds that fail `FallsBackDuringAFetchAndReturns` with a policer fell from 8 to 2 of 20.
+
 ## Sensitivity
 
-`endpoint*`, `round_meter` and `path_set` have 48 named constants. Seven of them are for byte budgets, rate limits, error messages and table sizes. About five more factors are
-literals. The goal that no test fails if one constant changes by 20% is missed: 13 of the 96 changes failed a test of selection, paths, TCP fallback or discovery. These tests
-run one seed, and the failing set changes with unrelated edits. Two causes are structural. A shaper at 7 of 20 Mbit/s leaves little margin for a `kFallbackGain` above 2.2, and
-with a `kProbeGain` of 1.2, a probe grows too slowly to reach that gain.
+With `measure_sensitivity.py --group-size 4`, 2 of 68 changes failed a test. One showed the delayed failover. The other raised `kFallbackGain` to 2.64, close to the gain
+of 2.86 that a shaper at 7 of 20 Mbit/s allows; it now follows from the tolerance.
