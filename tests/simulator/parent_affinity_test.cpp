@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "testbed/simulator/simulated_run.hpp"
+#include "tests/seeded_test.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 /// Two edge routers share two parents. Each console can receive 50 Mbit/s.
 SimulatedRun simulate_two_parents(int backbone_mbps) {
   return simulate_text(fmt::format(R"(schema_version = 1
+seed = {1}
 link_classes.backbone = {{downlink_mbps = {0}, uplink_mbps = {0}, rtt_ms = 20}}
 link_classes.access = {{downlink_mbps = 50, uplink_mbps = 10, rtt_ms = 20}}
 node_groups = [{{name = "origin", role = "origin", count = 2}}, {{name = "core", role = "router", count = 2}},
@@ -17,15 +19,15 @@ links = [{{downstream = "core", upstream = "origin", link_class = "backbone"}},
 content = [{{name = "patch", size_bytes = 50_000_000}}]
 client_groups = [{{name = "console", count = 6, content = "patch", interfaces = [
   {{link_class = "access", router_group = "edge"}}]}}])",
-                                   backbone_mbps),
+                                   backbone_mbps, get_test_seed()),
                        {.payload_mode = PayloadMode::kOmitted});
 }
 
-TEST(ParentAffinityTest, ParentsWithSpareCapacityFetchDifferentGenerations) {
+SEEDED_TEST(ParentAffinityTest, ParentsWithSpareCapacityFetchDifferentGenerations) {
   EXPECT_LT(simulate_two_parents(1000).get_metric("origin_amplification"), 1.4);
 }
 
-TEST(ParentAffinityTest, SaturatedParentsAddUp) {
+SEEDED_TEST(ParentAffinityTest, SaturatedParentsAddUp) {
   EXPECT_LT(simulate_two_parents(20).get_metric("stretch"), 1.2);
 }
 
