@@ -25,8 +25,9 @@ constexpr double kBurstLossVariance = 1.8;
 constexpr double kLossRateHistoryPackets = 3000;
 constexpr double kMaxSharedRandomLoss = 0.1;
 
-/// Some broken paths mark every packet. An AQM that marks this many has a long queue, which suffices.
+/// Some broken paths mark every packet. So does an AQM, but only while its queue exceeds CoDel's target.
 constexpr double kMaxMarkRate = 0.9;
+constexpr double kMinAqmDelaySeconds = 0.005;
 
 double get_gap_rate(const PacketCounts& counts) {
   return std::max(counts.gaps, 0.0) / std::max(counts.received, 1.0);
@@ -122,7 +123,8 @@ double LossEstimator::compute_certain_loss(const PathModel& model) const {
   const double link_overload =
       can_measure_overload ? std::min(model.recent_loss, 1 - (model.max_link_rate_pps / model.rate_pps)) : 0;
   const double mark_rate = recent_.marked / std::max(recent_.received, 1.0);
-  return std::max({loss, link_overload, mark_rate < kMaxMarkRate ? std::min(mark_rate, kSupportedLoss) : 0});
+  const bool are_marks_valid = mark_rate < kMaxMarkRate || model.mean_queue_delay_s > kMinAqmDelaySeconds;
+  return std::max({loss, link_overload, are_marks_valid ? std::min(mark_rate, kSupportedLoss) : 0});
 }
 
 double LossEstimator::get_loss_rate() const {

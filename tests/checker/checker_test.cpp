@@ -54,6 +54,10 @@ INSTANTIATE_TEST_SUITE_P(RepeatedMoves, NetworkKindSeedTest,
 INSTANTIATE_TEST_SUITE_P(ReplicatingOrigin, NetworkKindSeedTest,
                          testing::Values(std::tuple(uint64_t{9220044}, NetworkKind::kDegraded)));
 
+// PIE marks every UDP packet, and drops a new TCP connection's packets until the UDP faces slow down.
+INSTANTIATE_TEST_SUITE_P(SaturatedAqm, NetworkKindSeedTest,
+                         testing::Values(std::tuple(uint64_t{9403007}, NetworkKind::kUdpBlocked)));
+
 class TimingVariantTest : public testing::TestWithParam<size_t> {};
 
 // A console has a corrupting router, and an intact one that has little memory and a saturated uplink.
