@@ -29,7 +29,8 @@ void ArrivalMeter::count_slice(TimePoint now, Duration min_rtt) {
     busy_time_ += std::min(pause, round);
     is_in_startup_ = is_in_startup_ && busy_time_ < kStartupRoundCount * round;
     const double round_count = to_seconds(pause) / to_seconds(round);
-    const double decay = std::exp(-round_count / (is_in_startup_ ? 2 : kAveragedRoundCount));
+    // One pause must not erase the history, because a face with a low estimate may get no further request.
+    const double decay = std::exp(-std::min(round_count, 1.0) / (is_in_startup_ ? 2 : kAveragedRoundCount));
     slice_count_ *= decay;
     duration_s_ = (duration_s_ * decay) + to_seconds(pause);
     longest_pause_s_ = std::max(longest_pause_s_ * std::exp(-round_count / kPauseMemoryRoundCount),

@@ -40,6 +40,8 @@ void TcpTransport::handle_datagram(TimePoint now, ByteSpan datagram) {
   const auto packet = parse_tcp_packet(datagram, context_->options.hooks.payload_mode);
   if (!packet || !std::visit([&](const auto& fields) { return this->handle_packet(now, fields); }, *packet))
     end_with_error(FaceDropReason::kProtocolViolation);
+  // A Nack can end the last request too. The idle time after it must not lower the measured rate.
+  is_receiving_ = is_receiving_ && listener_->has_open_requests();
 }
 
 void TcpTransport::handle_event(ConnectionEvent::Kind kind) {
@@ -90,7 +92,6 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
   if (data.has_timestamp)
     controller_.handle_data(now, timestamps_.expand_timestamp(now, data.header.timestamp));
   listener_->handle_slice(now, data.header.request_id, data.slice);
-  is_receiving_ = is_receiving_ && listener_->has_open_requests();
   return true;
 }
 
