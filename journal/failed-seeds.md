@@ -82,6 +82,20 @@ a content, so one waited 10 s while six later ones of a heavier content passed i
 | One order across all contents | 6 of 96 |
 | **Both** | 0 of 96 |
 
+## TCP consoles
+
+In 9403007, 24 UDP faces of 50 packets/s held 20 ms of queue at a PIE with ECN, whose probability therefore stayed at 1. The faces ignored marks above 90% as those of a broken path,
+and the queue dropped every packet without ECN, so a TCP console never connected. Such marks now count while the queue exceeds 5 ms: all 32 timings pass, instead of 0 of 8.
+
+In 9402919 and 9407703 one router waits forever for a corrupting parent, and the intact path is TCP over burst loss. Its rate estimate fell to about 10 packets/s, so requests stayed at the waiting router.
+
+| Failures in 32 timings | 9402919 | 9407703 |
+|---|---|---|
+| The idle time after a Nack no longer counts as a pause | 26 | 14 |
+| One pause also ages the meter by at most one round | 3 | 6 |
+
+Both are still open. A request moves only after it has waited as long as the target's estimated transfer, and a face without requests cannot correct its estimate.
+
 ## Others
 
 | Seed | Finding |
