@@ -30,7 +30,7 @@ enum class RemovalReason : uint8_t {
 struct Removal {
   std::string path;
   RemovalReason reason = RemovalReason::kObsolete;
-  bool is_foreign = false;  ///< No installed version lists the path, so a rollback does not depend on it.
+  bool is_foreign = false;  ///< It is no part of an installed version, so a rollback does not need it.
   LocationIndex location_index = 0;
   EntryContent content;
   std::optional<FileTimes> verified_times;

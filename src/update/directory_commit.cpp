@@ -137,6 +137,8 @@ Result<bool> DirectoryCommit::update_removals(Verification verification) {
     is_cancelled[index] = removal.reason == RemovalReason::kObsolete;
     if (is_cancelled[index]) continue;
     removal.reason = RemovalReason::kDisplaced;
+    // It can be a new file, if the commit has moved the old one under another spelling.
+    removal.is_foreign |= verification == Verification::kAfterRecovery;
     removal.content = read_entry_content(*file_system_, path, **status).value_or(EntryContent());
     removal.verified_times = get_file_times(**status);
   }

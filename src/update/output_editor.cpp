@@ -181,7 +181,7 @@ Result<> OutputEditor::restore_backup(Removal& removal) {
   const std::filesystem::path backup_path = get_backup_path(removal);
   const auto status = file_system_->get_link_status(backup_path);
   RANKCAST_RETURN_IF_ERROR(status);
-  return *status ? move_to_path(backup_path, removal.path) : Result<>();
+  return *status ? move_to_path(backup_path, removal.path, removal.content) : Result<>();
 }
 
 Result<> OutputEditor::delete_backup(Removal& removal) {
@@ -246,21 +246,7 @@ Result<> OutputEditor::install_entry(const TreeEntry& entry, EntryPlan& entry_pl
   // The verification of the output decides whether a missing file is installed or lost.
   if (!*status) return {};
   discard_changed_times(**status, entry_plan.verified_times);
-  const std::string path = entry.get_path();
-  if (inspector_->is_directory(entry.directory).value_or(false)) {
-    const Result<bool> is_renamed =
-        file_system_->rename_without_replacing(staged_path, plan_->root.path / path);
-    if (is_renamed != false) return is_renamed.map([](bool /*is_renamed*/) {});
-    // Another program has created one of the two entries.
-    entry_plan.verified_times.reset();
-    if (const std::optional<FileStatus> occupant = inspector_->get_status(path).value_or(std::nullopt);
-        occupant && check_entry_content(*file_system_, plan_->root.path / path, *occupant,
-                                        get_listed_content(*files_, entry), entry_plan.verified_times,
-                                        TimeComparison::kBothTimes) == true) {
-      return {};
-    }
-  }
-  return move_to_path(staged_path, path);
+  return move_to_path(staged_path, entry.get_path(), get_listed_content(*files_, entry));
 }
 
 // The entry is checked after it has left the output, under a name that no sweep deletes.
@@ -291,7 +277,8 @@ Result<> OutputEditor::uninstall_entry(const TreeEntry& entry, EntryPlan& entry_
   return stage_or_displace();
 }
 
-Result<> OutputEditor::move_to_path(const std::filesystem::path& source, const std::string& path) {
+Result<> OutputEditor::move_to_path(const std::filesystem::path& source, const std::string& path,
+                                    const EntryContent& content) {
   // Another program can have removed the parent, and so can the removal of another spelling of it.
   if (!inspector_->is_directory(get_parent_path(path)).value_or(false)) {
     RANKCAST_RETURN_IF_ERROR(create_directory(get_parent_path(path)));
@@ -305,6 +292,9 @@ Result<> OutputEditor::move_to_path(const std::filesystem::path& source, const s
     const Result<bool> is_renamed = file_system_->rename_without_replacing(source, destination);
     RANKCAST_RETURN_IF_ERROR(is_renamed);
     if (*is_renamed) return {};
+    // Another program has created one of the two entries.
+    const std::optional<FileStatus> occupant = inspector_->get_status(path).value_or(std::nullopt);
+    if (occupant && read_entry_content(*file_system_, destination, *occupant) == content) return {};
     RANKCAST_RETURN_IF_ERROR(displace_occupant(path));
   }
 }

@@ -50,8 +50,9 @@ class OutputEditor {
   Result<> install_entry(const TreeEntry& entry, EntryPlan& entry_plan);
   Result<> uninstall_entry(const TreeEntry& entry, EntryPlan& entry_plan);
 
-  /// Both displace an entry that another program has created at `path`.
-  Result<> move_to_path(const std::filesystem::path& source, const std::string& path);
+  /// Both displace an entry that another program has created at `path`. One that has `content` stays.
+  Result<> move_to_path(const std::filesystem::path& source, const std::string& path,
+                        const EntryContent& content);
   Result<> create_directory(std::string_view path);
 
   Result<> displace_occupant(std::string_view path);

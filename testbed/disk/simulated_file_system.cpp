@@ -12,13 +12,20 @@ Path normalize_path(const Path& path) {
   return normal.has_filename() ? normal : normal.parent_path();
 }
 
-FileStatus get_inode_status(const SimulatedInode& inode) {
+/// Only a power loss that keeps one of two renames gives an inode a second name.
+uint32_t count_links(const SimulatedDisk& disk, const SimulatedInode& inode) {
+  if (disk.boot_count == 0) return 1;
+  return std::ranges::count_if(disk.entries, [&](const auto& entry) { return entry.second.get() == &inode; });
+}
+
+FileStatus get_inode_status(const SimulatedDisk& disk, const SimulatedInode& inode) {
   return {.size_bytes = inode.current.size_bytes,
           .is_regular_file = !inode.is_directory && !inode.link_target,
           .is_directory = inode.is_directory,
           .is_symbolic_link = inode.link_target.has_value(),
           .is_executable = inode.current.is_executable,
           .file_id = {0, inode.number},
+          .link_count = count_links(disk, inode),
           .modification_time_ns = inode.modification_time_ns};
 }
 
@@ -60,7 +67,7 @@ class SimulatedFile final : public File {
     });
   }
 
-  Result<FileStatus> get_status() override { return get_inode_status(*inode_); }
+  Result<FileStatus> get_status() override { return get_inode_status(*disk_, *inode_); }
 
   Result<> set_executable(bool is_executable) override {
     if (boot_count_ != disk_->boot_count) return make_disk_error(path_, std::errc::io_error);
@@ -145,7 +152,7 @@ Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const Path& path, O
 Result<std::optional<FileStatus>> SimulatedFileSystem::get_status(const Path& path) {
   const auto inode = disk_->find_inode(normalize_path(path));
   if (!inode) return std::nullopt;
-  return get_inode_status(*inode);
+  return get_inode_status(*disk_, *inode);
 }
 
 Result<std::optional<FileStatus>> SimulatedFileSystem::get_link_status(const Path& path) {

@@ -135,6 +135,17 @@ TEST_F(RecoveryTest, FileAtAStagedPathDoesNotReplaceTheInstalledOne) {
   });
 }
 
+TEST_F(RecoveryTest, FileAtABackupPathDoesNotReplaceTheOldOne) {
+  create_default_scenario();
+  file_system.hook = [&](const Path& source, const Path& destination) -> Result<> {
+    if (source != "/games/output/game" || source == destination) return {};
+    EXPECT_TRUE(disk.write_file(destination, as_byte_span("foreign")));
+    return make_error(ErrorCode::kIo, "injected fault");
+  };
+  EXPECT_FALSE(fetch_new_version());
+  EXPECT_EQ(read_snapshot(disk), old_tree);
+}
+
 TEST_F(RecoveryTest, FirstInstallationRollsBackIfAnotherProgramCreatesTheOutput) {
   new_version = publish_tree(make_directory_snapshot({{"game", make_file("1")}}));
   file_system.hook = [&](const Path& source, const Path& destination) {
