@@ -38,7 +38,50 @@ An evolution strategy tuned the constants.
 |---|---|
 | The UDP controller | 1.7 to 7.1 shares: retransmission delays look like jitter |
 | Follow the hint until a plateau has no queue | 10 of 30 seeds outside 0.8 to 1.2 shares. Measured among 29 others: 91 of 129 Mbit/s, because the limit never returned |
-| ... and test again when the hint falls (kept) | 7 of 30 seeds. Measured: 5 of 142 Mbit/s in five valid runs, and 32 of 132 with 14% drops in a sixth |
+| ... and test again when the hint falls | 7 of 30 seeds. Measured: 5 of 142 Mbit/s in five valid runs, and 32 of 132 with 14% drops in a sixth |
+
+Traces showed why that design failed. A TCP face that has starved its link leaves it underloaded for a period when its limit starts, so the first plateau is
+always empty, and the face concludes that its link is private. On a router with several groups, the hint also changes by itself, and private faces tested needlessly.
+Every variant trades one error for the other. *Shares* counts the misses in 30 even seeds of `minority`. *Tail* is the share of fetches above 1.25 in
+32 mixtures of two shared links and three private TCP consoles.
+
+| Variant | Shares | Tail |
+|---|---|---|
+| The design above | 10 | 1.4% |
+| No reaction to the hint; a test after 12 s | 23 | 0.6% |
+| Three periods per test | 4 | 3.0% |
+| Other faces report a foreign queue, and that it has drained | 8 | 2.2% |
+| ... and a TCP face sends no pulse, which its kernel would queue | 13 | 1.8% |
+| ... and packets that may have waited for a retransmission do not count | 13 | 2.0% |
+| ... and the first test takes two periods | 7 | 3.1% |
+
+The last variant was then tuned and compared with the first on equal seeds, by a cost that adds stretch, unequal shares and waste.
+
+| Cost | Seeds | First design | Foreign queue reports (kept) |
+|---|---|---|---|
+| `minority` | 156 | 0.051 | 0.026 |
+| `mixed` | 218 | 0.141 | 0.140 |
+| Two links and private TCP consoles | 286 | 0.109 | 0.116 |
+
+The limit is information: at 500 packets/s and 4% loss, most plateaus have no packet that is free of head-of-line blocking. A second, nearly idle
+connection would give clean delays, and is untried.
+
+## Beside foreign TCP
+
+The consoles' share of a link was capped at 59%, so 53 consoles beside one CUBIC flow got 0.58 shares each. The cap exists so that the queue drains when the competitor
+stops. Cells are from 24 seeds per algorithm: the root mean square of the logarithm of a console's share, and the seeds below 0.5 and above 2.
+
+| Variant | CUBIC | BBR |
+|---|---|---|
+| Cap 59% | 0.60; 0, 5 | 1.03; 5, 2 |
+| Cap 80% | 0.61; 0, 5 | 1.03; 5, 2 |
+| ... and yield only above 50% loss instead of 20% | 0.61; 0, 6 | 0.61; 1, 4 |
+| Cap 85%, and lower growth constants | 0.52; 0, 4 | 0.57; 2, 2 |
+| ... yield above 40%, and keep the base delay while a competitor is present | 0.56; 0, 3 | 0.67; 3, 2 |
+
+The cap is now 85%, which raises the 53 consoles to about 0.8 shares. A high loss limit lets unconnected routers take each other for TCP: the slowest face fell
+to 0.16 of the mean, so the limit is 25%, and consoles still yield to BBR flows that cause more. Keeping the base delay did not help, because a face that
+joins many CUBIC flows never sees an empty queue.
 
 ## Policers
 
@@ -58,12 +101,26 @@ Cells are the mean over seeds of the worst `fair_stretch`, and the waste, at 3 M
 The per-period law halves the waste of private policers. But it recovers slowly from a false cut, starves one of two flows on an 8-packet queue, and failed 15
 tests. The loss target was lowered after the last row was taken.
 
+A third design classified a policer as shared if its delivery rate varied while it dropped packets, and then followed the hint downwards. It took
+private policers for shared ones (p95 1.13 to 1.32), and gained 0.01 on shared ones. Even an unconditional pull gains only 0.02 there. The cause is the start-up of a new
+face, which sees no queue and reaches 4 to 9 shares for some seconds.
+
+## Sensitivity
+
+71 constants were varied together by factors of 1.4 to 1.6, in 36,000 pairs of runs over ten suites, and the cost was regressed on them. The guess was that constants chosen to pass
+tests left much to gain. But only about eight had a clear effect, and none but the TCP face's reaction to the hint changed the cost by 2%. The target delay
+rose by half, the loss target now falls with the square root of the rate, and the loss law recovers faster. A loss target of 1.5% was fairer (p95 of shared policers
+1.24 against 1.30), but dropped 6 to 8% at policers and short buffers, so it is 1%.
+
+Bursts of five packets for group members leave the mixtures unchanged (p99 1.40 without and 1.36 with, 200 seeds from 5001). On a 30 Mbit/s link their jitter hid the base delay, and the slowest of 20
+faces got 0.23 of the mean. They are therefore used only while the jitter is below about 1 ms.
+
 ## Open problems
 
 - One pooled rate, as in `3e2d03f`, is fairer where a router has only one bottleneck: p99 1.07 to 1.08 against 1.10 to 1.17 on a shared link.
 - Policers give no signature. Grouping by rate separates the starved flows of one policer from the fast ones. Addresses are untried.
 - A full port with a short buffer can stay overloaded: some faces take the others for TCP, and most get no hint. Lengthening the pause while the
   base delay falls did not help (6 of 16 seeds with host stalls above 5% drops, with and without).
-- Beside TCP, consoles miss a factor of 2 in 11 of 40 seeds, and the TCP flows in 15. The cap of 59% explains the cases with many consoles.
-- The tests use single seeds, and the last loss constants and the start-up gain were chosen among nearly equal sets so that they pass.
-  Only 3 of 3,338 sampled sets of seven constants passed them all.
+- Beside TCP, consoles miss a factor of 2 in 15 of 60 seeds from 5001, and the TCP flows in 24. A few flows beside many consoles keep the reserved 15%.
+- Among full ports, consoles whose own link is full stay on a loaded router, and a console that needs that port waits longer.
+- A port that falls to a few packets per second and face keeps dropping, because probes and minimum rates exceed it.
