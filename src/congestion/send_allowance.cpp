@@ -39,7 +39,7 @@ constexpr double kMaxWindowMarginSeconds = 2;
 constexpr double kPauseMargin = 0.25;
 
 /// With congestion loss, the pause and the depth each withhold this many times the overload.
-constexpr double kDepthPerLoss = 1.7;
+constexpr double kDepthPerLoss = 2;
 
 /// This much of the loss of a loss-limited flow may be overload that the baselines have not shown.
 constexpr double kSuspectedLossFraction = 0.44;

@@ -13,12 +13,12 @@ constexpr double kRateMargin = 0.03;
 
 // A period adds 1 to the sharing score if it shows a shared queue, and otherwise subtracts one of these.
 constexpr double kEmptyPlateauWeight = 1.5;
-constexpr double kUnknownPlateauWeight = 0.125;
+constexpr double kUnknownPlateauWeight = 0.06;
 
 // The first test follows the start of the face, when its link may not be full yet.
 constexpr double kMaxScore = 4.75;
 constexpr double kFirstScore = kMaxScore / 2;
-constexpr double kRetestScore = kEmptyPlateauWeight / 2;
+constexpr double kRetestScore = kEmptyPlateauWeight - kUnknownPlateauWeight;
 
 /// The plateau of a shared link differs from the pulse of its rate by less than this factor.
 constexpr double kPlateauTolerance = 4;
@@ -29,7 +29,7 @@ constexpr int kRefillPeriods = 2;
 // Each test costs a face on a private link about one period, so each proof lasts longer than the last.
 constexpr double kFirstProofPeriods = 20;
 constexpr double kMaxProofPeriods = 60;
-constexpr double kProofGrowth = 4;
+constexpr double kProofGrowth = 2;
 
 /// A long pulse would wait for the kernel's pacing, and look like a shared queue.
 constexpr double kPulseFraction = 0.3;
@@ -86,6 +86,8 @@ void StreamController::update_sharing_score(double plateau_queue_s) {
   const bool has_pulses = kPlateauTolerance * pulse_ratio > 1 && pulse_ratio < kPlateauTolerance;
   if (has_pulses || (has_queue_drained_ && period_count_ < kRefillPeriods)) {
     sharing_score_ = std::min(sharing_score_ + 1, kMaxScore);
+    // After a shared link, a proof is more likely false.
+    if (sharing_score_ == kMaxScore) early_test_count_ = std::min(early_test_count_, 1);
     return;
   }
   sharing_score_ -=
