@@ -293,8 +293,15 @@ Result<> OutputEditor::move_to_path(const std::filesystem::path& source, const s
     RANKCAST_RETURN_IF_ERROR(is_renamed);
     if (*is_renamed) return {};
     // Another program has created one of the two entries.
-    const std::optional<FileStatus> occupant = inspector_->get_status(path).value_or(std::nullopt);
-    if (occupant && read_entry_content(*file_system_, destination, *occupant) == content) return {};
+    const Result<bool> is_in_place =
+        inspector_->get_status(path).and_then([&](const auto& status) -> Result<bool> {
+          std::optional<FileTimes> times;
+          return status ? check_entry_content(*file_system_, destination, *status, content, times,
+                                              TimeComparison::kBothTimes)
+                        : false;
+        });
+    RANKCAST_RETURN_IF_ERROR(is_in_place);
+    if (*is_in_place) return {};
     RANKCAST_RETURN_IF_ERROR(displace_occupant(path));
   }
 }

@@ -1,6 +1,8 @@
 // Interrupts one update at each call of the file system, and recovers it without the network.
 #include "update/recovery.hpp"
 
+#include <utility>
+
 #include "testbed/disk/restricted_file_system.hpp"
 #include "tests/update/tree_fixture.hpp"
 #include "update/output.hpp"
@@ -130,8 +132,17 @@ TEST_F(RecoveryTest, FileAtAStagedPathDoesNotReplaceTheInstalledOne) {
     const std::string staged_name =
         get_staged_name({.name = "game", .range = {0, new_tree.at("game").bytes.size()}});
     ASSERT_TRUE(disk.write_file("/games/output.rankcast/staging/" + staged_name, as_byte_span("damaged!")));
+    // A failed lookup must not count as other content.
+    file_system.hook = [&, has_failed = false](const Path& source, const Path& /*destination*/) mutable {
+      return source != "/games/output/game" || std::exchange(has_failed, true)
+                 ? Result<>()
+                 : make_error(ErrorCode::kIo, "injected fault");
+    };
+    std::ignore = recover_output(file_system, kOutputPath);
     EXPECT_TRUE(recover_output(file_system, kOutputPath));
-    EXPECT_EQ(read_snapshot(disk), new_tree);
+    EXPECT_TRUE(read_snapshot(disk) == old_tree || read_snapshot(disk) == new_tree);
+    EXPECT_FALSE(has_path("/games/output.rankcast/displaced/game.1"));
+    file_system.hook = {};
   });
 }
 
