@@ -96,6 +96,29 @@ In 9402919 and 9407703 one router waits forever for a corrupting parent, and the
 
 Both are still open. A request moves only after it has waited as long as the target's estimated transfer, and a face without requests cannot correct its estimate.
 
+## Waits for owners blocked routers with small caches
+
+In 9404770 and 9400003 (`degraded`), late consoles took 11 to 17 s for ideal times of 1.4 to 2.6 s. We guessed slow detours or repeated fetches. A trace of all requests
+showed waits for the owners in a peer group. A router with 2 MiB of cache admits four misses at once. In 9404770, a router with a next hop of 2,800 packets/s
+requested generations from an owner with an uplink of 210. The owner's only detour was that router, which already waited for them. Each such miss kept one of the four
+admissions for 2.6 s, and then arrived from the idle next hop in 0.2 s. The limit of that wait, the time for 32 generations, assumed that other misses proceed meanwhile.
+In 9400003, an origin's failure leaves three such routers with uplinks of 220, 280 and 1,230 packets/s, and their waits for owners reached 4 s.
+With 64 MiB caches and no other change, the late consoles of both seeds take 1.5 to 2.1 s.
+
+Times are medians of 8 timings for the console `late`.
+
+| Option | 9404770 | Failed timings | 9400003 | Failed timings |
+|---|---|---|---|---|
+| Before | 11.5 s | 9 of 12 | 16.6 s | 10 of 12 |
+| The wait is the next hops' time for the admitted misses, at most 32 | 4.1 s | 0 of 12 | 10.9 s | 3 of 12 |
+| The same, and at most half of the admitted misses wait at one neighbor | 2.9 s | 0 of 24 | 9.5 s | 1 of 24 |
+| Routers with less than 16 MiB ignore owners; two tests of peer groups fail | 1.8 s | 0 of 12 | 6.7 s | 0 of 12 |
+| **The wait is at most 125 ms times the limit of admitted misses** | 2.6 s | 0 of 48 | 7.4 s | 0 of 48 |
+
+The cost is more copies: origin amplification in 9404770 rose from 2.6 to 3.2. On 200 other `degraded` seeds it rose from 4.50 to 4.53, and the mean time of 825 fetches
+fell from 3.97 to 3.93 s. Nine became at least 1.5 times faster, and one that much slower. The trace of `scenarios/peered-small-caches.toml`, with 100 MiB caches, is unchanged.
+9400003 still takes three to four times its ideal time; that remainder is not traced.
+
 ## Others
 
 | Seed | Finding |

@@ -48,6 +48,9 @@ class ForwardingContext {
   [[nodiscard]] virtual std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                                   FaceId face_id) const = 0;
 
+  /// Returns the most data generations that the router's memory lets it fetch at once.
+  [[nodiscard]] virtual size_t get_max_fetch_count() const = 0;
+
   /// Returns the number of consoles that wait for the content.
   [[nodiscard]] virtual uint16_t get_weight(const ContentId& content_id) const = 0;
 

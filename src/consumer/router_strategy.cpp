@@ -18,6 +18,10 @@ constexpr int kMaxOwnerSlowdown = 4;
 constexpr size_t kOwnerWaitGenerations = 32;
 constexpr Duration kMaxOwnerWait = 4s;
 
+// A generation that waits for an owner counts against the router's limit of concurrent fetches. With a small
+// limit, such waits block all other misses and idle the next hops (journal/failed-seeds.md).
+constexpr Duration kMaxOwnerWaitPerFetch = kMaxOwnerWait / kOwnerWaitGenerations;
+
 // Smaller differences between two estimates are noise.
 constexpr Duration kEstimateMargin = 50ms;
 
@@ -62,13 +66,15 @@ Duration estimate_link_backlog(const NextHop& hop) {
 // A wait at the owner means that the generation has not entered the group yet. Bypassing the owner would add
 // a copy to the group's uplinks, and the owner can itself take a detour.
 bool is_holder_usable(TimePoint now, const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops,
-                      Duration direct_time) {
+                      Duration direct_time, size_t max_fetch_count) {
   constexpr size_t kSliceCount = kGenerationSize * kStripeCount;
   const Duration max_time = kMaxOwnerSlowdown * (direct_time + kEstimateMargin);
   const Duration max_wait = std::min(kMaxOwnerWait, estimate_delivery_time(next_hops, kOwnerWaitGenerations));
   // While the hop delivers, the long wait of one generation says little about the others.
   const Duration wait = std::max(fetch.has_outstanding_demand() ? now - fetch.last_interest_time : Duration{},
                                  std::min(hop->get_upstream_wait(), now - hop->last_slice_time));
+  if (!fetch.is_held_by(*hop) && wait > kMaxOwnerWaitPerFetch * static_cast<Duration::rep>(max_fetch_count))
+    return false;
   return estimate_detour_time(fetch, hop) < max_time ||
          (hop->waiting_count > 0 && hop->answer_delay == Duration{} && wait < max_wait &&
           estimate_link_backlog(*hop) + hop->get_transfer_time(kSliceCount) < max_time);
@@ -94,7 +100,7 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
       // An owner that always waited for its successor would leave its own uplinks idle.
       if (holder->starts_at_owner && !fetch.has_outstanding_demand())
         return estimate_detour_time(fetch, hop) < direct_time + kPeerQueueMargin;
-      return is_holder_usable(now, fetch, hop, hops, direct_time);
+      return is_holder_usable(now, fetch, hop, hops, direct_time, context_->get_max_fetch_count());
     });
     if (!holder_hops.empty()) return holder_hops;
   }

@@ -35,7 +35,7 @@ MissPipeline::MissPipeline(const RouterOptions& options, FaceTable& faces, Routi
       store_(&store),
       disk_cache_(disk_cache),
       admission_(pit_, store, *this),
-      context_(routing, pit_, store, disk_cache),
+      context_(routing, pit_, admission_, store, disk_cache),
       consumer_(
           faces, *this,
           {.max_active_generations = admission_.get_max_admitted_count() + AdmissionQueue::kMaxAdmittedPages,

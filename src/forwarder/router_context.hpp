@@ -4,6 +4,7 @@
 #include "consumer/forwarding_context.hpp"
 #include "control_plane/routing_agent.hpp"
 #include "forwarder/disk_cache.hpp"
+#include "tables/admission_queue.hpp"
 #include "tables/pit.hpp"
 
 namespace rankcast {
@@ -11,14 +12,16 @@ namespace rankcast {
 class RouterContext final : public ForwardingContext {
  public:
   /// `disk_cache` is nullptr if the router has none.
-  RouterContext(RoutingAgent& routing, const Pit& pit, const ContentStore& store, const DiskCache* disk_cache)
-      : routing_(&routing), pit_(&pit), store_(&store), disk_cache_(disk_cache) {}
+  RouterContext(RoutingAgent& routing, const Pit& pit, const AdmissionQueue& admission,
+                const ContentStore& store, const DiskCache* disk_cache)
+      : routing_(&routing), pit_(&pit), admission_(&admission), store_(&store), disk_cache_(disk_cache) {}
 
   [[nodiscard]] std::span<const FaceId> get_detour_faces() const override;
   [[nodiscard]] std::optional<HolderPath> find_holder(const GenerationKey& key) const override;
   [[nodiscard]] bool is_peer(FaceId face_id) const override;
   [[nodiscard]] std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                           FaceId face_id) const override;
+  [[nodiscard]] size_t get_max_fetch_count() const override { return admission_->get_max_admitted_count(); }
   [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const override {
     return pit_->get_weights().get_weight(content_id);
   }
@@ -46,6 +49,7 @@ class RouterContext final : public ForwardingContext {
  private:
   RoutingAgent* routing_;
   const Pit* pit_;
+  const AdmissionQueue* admission_;
   const ContentStore* store_;
   const DiskCache* disk_cache_;
 };

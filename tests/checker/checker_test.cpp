@@ -84,6 +84,16 @@ TEST_P(TimingVariantTest, RouterThatIsIntactAgainKeepsItsRequests) {
     ADD_FAILURE() << violation.message;
 }
 
+// Routers with 2 MiB of cache fetch four generations at once, and the owners of some have slow uplinks.
+TEST_P(TimingVariantTest, WaitsForSlowOwnersDoNotBlockARouterWithASmallCache) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const uint64_t seed : {9400003, 9404770}) {
+    for (const Violation& violation :
+         check_fault_scenario(seed, NetworkKind::kDegraded, make_timing_variant(GetParam())).violations)
+      ADD_FAILURE() << "seed " << seed << ": " << violation.message;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Timings, TimingVariantTest, testing::Range<size_t>(0, 24));
 
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
