@@ -118,6 +118,13 @@ rose by half, the loss target now falls with the square root of the rate, and th
 Bursts of five packets for group members leave the mixtures unchanged (p99 1.40 without and 1.36 with, 200 seeds from 5001). On a 30 Mbit/s link their jitter hid the base delay, and the slowest of 20
 faces got 0.23 of the mean. They are therefore used only while the jitter is below about 1 ms.
 
+## The release on ten machines
+
+`release-contended.toml` ran once, before the longer bursts and the more frequent tests of TCP faces. The emulator lagged, partly from steal time, so the run is invalid.
+The ports were 95% busy, with 1.5% drops. UDP consoles had a `fair_stretch` of 1.14 at the median and 1.29 at p95, and TCP consoles 0.49 at the median.
+The probable cause is that at 2,500 packets/s no plateau of a TCP face is free of retransmissions, so each test ends without evidence. The sweeps have lower rates, and hid that.
+Routers sent 1.20 bytes per content byte; half of the traffic crossed policers.
+
 ## Open problems
 
 - One pooled rate, as in `3e2d03f`, is fairer where a router has only one bottleneck: p99 1.07 to 1.08 against 1.10 to 1.17 on a shared link.

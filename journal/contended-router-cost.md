@@ -139,6 +139,9 @@ With pairs, free user code would give 1.5 times the present rate. One uplink pac
 `b633aab` gives a member of a group bursts of 5 packets, at most one per 50 ms, and the full slack, while it sees a standing queue and no congestion loss.
 Its p95 queueing delay under `shared-700` was 14.9 ms, beside 11.3 ms for pairs and 12.3 ms for `3e2d03f`. That breaks the goal's condition, so `9f18056` removes it.
 
+It was then restored for faces whose jitter is below about 1 ms, because [without that limit](bottleneck-probes.md#sensitivity) it starves faces on slow links.
+The limit leaves 2.4 slices per message under `shared-700`: 2.09 (1.99-2.18) beside 1.57 (1.51-1.64) for `3e2d03f`, with p95 queueing delays of 12.3 and 12.9 ms.
+
 | Simulated, median over the seeds | Pairs | 4 packets | 5 packets |
 |---|---|---|---|
 | `sweep_sharing.py`, `mixed`, 100 seeds: p99 stretch | 1.184 | 1.183 | 1.173 |
