@@ -127,3 +127,11 @@ fell from 3.97 to 3.93 s. Nine became at least 1.5 times faster, and one that mu
 | 9220044, `degraded`: 17 s for an ideal time of 1.6 s, in every timing | A fault of the checker. The only origin with a fast link had missed the upload, and replicated it over the same slow link as the console. The time limit now leaves out an origin that still replicates; the fetch must still succeed |
 | 9203341, `udp-blocked`: 13.6 s for a fair time of 2.0 s, in 4 of 32 timings | UDP faces got 20 packets/s beside six TCP faces of the same router, on an egress link with CoDel and ECN. With the retuned controller, 96 of 96 timings pass |
 | 9306417, `shared`: 22 s for a fair time of 3.7 s, in 2 of 12 timings | Not traced. With the retuned controller, 48 of 48 timings pass |
+
+At `cb29d52`, 3 of 10,008 fresh seeds from 9500001 failed. None is fixed.
+
+| Seed | Finding |
+|---|---|
+| 9513043, `shared`: two fetches unfinished at 120 s | The only router corrupts at least a quarter of its payloads for the whole run. The faces keep their shares, so the consoles probably make just enough progress to reset their timeouts |
+| 9504104, `shared`: 17.7 s for a fair time of 2.7 s | Not traced |
+| 9510247, `udp-blocked`: 5.3 s for an ideal time of 0 s | Not traced |
