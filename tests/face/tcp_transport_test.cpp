@@ -138,6 +138,16 @@ TEST_F(TcpTransportTest, DetectsSilenceInTimeAfterDelayedPongs) {
   EXPECT_TRUE(network_.run_until([&] { return initiator_->get_info().state == FaceState::kSilent; }, 1s));
 }
 
+TEST_F(TcpTransportTest, OutlastsALossBurstOnTheUplinkWithoutANewSession) {
+  ASSERT_TRUE(connect_client());
+  network_.set_packet_filter([this, packet_count = 0](const testbed::SentPacket& packet) mutable {
+    return packet.destination == initiator_host_ || ++packet_count > 30;
+  });
+  request_generations(1);
+  EXPECT_TRUE(wait_for_generations(1, 900ms));
+  EXPECT_EQ(initiator_->down_count, 0);
+}
+
 TEST_F(TcpTransportTest, ReconnectsDuringALongLossBurst) {
   ASSERT_TRUE(connect_client());
   network_.set_packet_filter([this, packet_count = 0](const testbed::SentPacket& packet) mutable {

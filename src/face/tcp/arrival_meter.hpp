@@ -9,16 +9,25 @@ namespace rankcast {
 
 class ArrivalMeter {
  public:
-  explicit ArrivalMeter(Duration rtt);
+  explicit ArrivalMeter(Duration min_rtt);
+
+  /// Until the first slice, it also determines the rate. A loss in the handshake inflates the first value.
+  void set_min_rtt(Duration min_rtt);
 
   /// Reports that no slice was expected until `now`.
   void skip_idle_time(TimePoint now) { arrival_time_ = std::max(arrival_time_, now); }
-  void count_slice(TimePoint now, Duration min_rtt);
+
+  /// Reports that the next slice, which arrives at `now`, was the first after an empty queue at the sender.
+  /// `send_time` is on the sender's clock.
+  void skip_sender_idle_time(TimePoint now, Duration send_time);
+  void count_slice(TimePoint now);
 
   [[nodiscard]] LinkEstimate get_estimate() const;
 
  private:
+  Duration round_{};
   TimePoint arrival_time_;
+  Duration min_delay_ = Duration::max();  ///< One-way, with the offset between the clocks.
   Duration busy_time_{};
   bool is_in_startup_ = true;
 

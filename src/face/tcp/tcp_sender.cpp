@@ -73,7 +73,8 @@ void TcpSender::send_slices(TimePoint now, DatagramSink& sink, size_t max_count)
     const DataHeader header{.timestamp = pacer_ ? pacer_->make_data_timestamp(now) : 0,
                             .request_id = batch.run.request_id,
                             .stripe = batch.run.stripe,
-                            .has_explicit_coefficients = batch.has_explicit_coefficients};
+                            .has_explicit_coefficients = batch.has_explicit_coefficients,
+                            .is_application_limited = pacer_ && batch.follows_empty_queue};
     batch.write_slices(&packets[header_bytes], size_bytes, [&](size_t index) {
       write_tcp_data_header(header, pacer_.has_value(), &packets[index * size_bytes]);
     });

@@ -3,10 +3,14 @@
 namespace rankcast {
 namespace {
 
+/// A loss burst lasts for a number of packets, so the probes are as frequent as over UDP.
 /// Silence outlasts two retransmission timeouts. After an outage, a new connection is faster than the
 /// exponential backoff of the old one, so the expiry is short.
 LivenessPolicy make_tcp_liveness(Duration idle_timeout) {
-  return {make_client_liveness(idle_timeout).idle_interval, 100ms, 100ms, 5, 2s};
+  LivenessPolicy policy = make_client_liveness(idle_timeout);
+  policy.probe_count = static_cast<int>(500ms / policy.probe_interval);
+  policy.expiry = 2s;
+  return policy;
 }
 
 /// While slices arrive, pings carry feedback, and let the kernel detect a lost request without a
@@ -82,15 +86,19 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
   rtt_.add_sample(rtt);
   controller_.handle_rate_hint(pong.rate_hint_pps, pong.foreign_queue_rates);
   info_->min_rtt = rtt_.get_minimum();
+  arrival_meter_.set_min_rtt(info_->min_rtt);
   info_->smoothed_rtt = limit_queue_delay(rtt_.get_smoothed(), info_->min_rtt);
   return true;
 }
 
 bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
   if (!info_->is_outgoing) return false;
-  arrival_meter_.count_slice(now, info_->min_rtt);
-  if (data.has_timestamp)
-    controller_.handle_data(now, timestamps_.expand_timestamp(now, data.header.timestamp));
+  if (data.has_timestamp) {
+    const Duration send_time = timestamps_.expand_timestamp(now, data.header.timestamp);
+    controller_.handle_data(now, send_time);
+    if (data.header.is_application_limited) arrival_meter_.skip_sender_idle_time(now, send_time);
+  }
+  arrival_meter_.count_slice(now);
   listener_->handle_slice(now, data.header.request_id, data.slice);
   return true;
 }
