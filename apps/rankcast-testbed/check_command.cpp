@@ -25,6 +25,7 @@ struct CheckArguments {
   size_t seed_count = 100;
   size_t timing_count = 1;
   size_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
+  std::string selected_scenario;  ///< Empty selects all.
   std::string printed_scenario;
 };
 
@@ -43,16 +44,19 @@ void print_crash_message(int signal_number) {
   std::raise(signal_number);
 }
 
-SeedResult check_all_scenarios(uint64_t seed, size_t timing_index) {
+SeedResult check_scenarios(const CheckArguments& arguments, uint64_t seed, size_t timing_index) {
+  const auto is_selected = [&](std::string_view name) {
+    return arguments.selected_scenario.empty() || arguments.selected_scenario == name;
+  };
   const SimulationOptions options = make_timing_variant(timing_index);
-  SeedResult result = check_seed(seed, options);
+  SeedResult result;
+  if (is_selected("loss")) result.violations = check_loss_scenario(seed, options);
   for (const auto& [name, kind] : kFaultScenarios) {
-    if (kind == NetworkKind::kPrivate) continue;
-    const SeedResult other_result = check_fault_scenario(seed, kind, options);
-    for (const Violation& violation : other_result.violations)
-      result.violations.push_back(
-          {violation.property, fmt::format("with {} links, {}", name, violation.message)});
-    for (const auto& [description, count] : other_result.event_counts)
+    if (!is_selected(name)) continue;
+    const SeedResult scenario_result = check_fault_scenario(seed, kind, options);
+    for (const Violation& violation : scenario_result.violations)
+      result.violations.push_back({violation.property, fmt::format("in `{}`, {}", name, violation.message)});
+    for (const auto& [description, count] : scenario_result.event_counts)
       result.event_counts[description] += count;
   }
   return result;
@@ -87,7 +91,7 @@ int check_seeds(const CheckArguments& arguments) {
                                                     : fmt::format("seed {}, timing {}", seed, timing_index);
         const std::string message = label + " crashed\n";
         crash_message = message;
-        const SeedResult result = check_all_scenarios(seed, timing_index);
+        const SeedResult result = check_scenarios(arguments, seed, timing_index);
         crash_message = {};
         const std::scoped_lock lock(totals_mutex);
         add_seed_result(label, result, totals);
@@ -134,6 +138,9 @@ void add_check_command(CLI::App& app, int& exit_code) {
   command.add_option("--threads", arguments->thread_count, "Seeds to check at once; default: the core count")
       ->check(CLI::Range(1, 256))
       ->type_name("N");
+  command.add_option("--scenario", arguments->selected_scenario, "Check only this scenario of each seed")
+      ->check(CLI::IsMember({"faults", "shared", "degraded", "udp-blocked", "loss"}))
+      ->type_name("SCENARIO");
   command.add_option("--print", arguments->printed_scenario, "Only print this scenario of the first seed")
       ->check(CLI::IsMember({"faults", "shared", "degraded", "udp-blocked", "loss", "loss-free"}))
       ->type_name("SCENARIO");

@@ -38,11 +38,14 @@ SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, SimulationOptio
   return {check_fault_run(observation), count_events(observation)};
 }
 
+std::vector<Violation> check_loss_scenario(uint64_t seed, const SimulationOptions& options) {
+  return check_loss_runs(simulate_loss_scenario(seed, PacketLoss::kNone, options),
+                         simulate_loss_scenario(seed, PacketLoss::kUpToTenPercent, options));
+}
+
 SeedResult check_seed(uint64_t seed, const SimulationOptions& options) {
   SeedResult result = check_fault_scenario(seed, NetworkKind::kPrivate, options);
-  std::ranges::copy(check_loss_runs(simulate_loss_scenario(seed, PacketLoss::kNone, options),
-                                    simulate_loss_scenario(seed, PacketLoss::kUpToTenPercent, options)),
-                    std::back_inserter(result.violations));
+  std::ranges::copy(check_loss_scenario(seed, options), std::back_inserter(result.violations));
   return result;
 }
 

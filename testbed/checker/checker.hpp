@@ -19,6 +19,9 @@ SeedResult check_seed(uint64_t seed, const SimulationOptions& options = {});
 /// Checks only the seed's fault scenario. check_seed() includes that with private links.
 SeedResult check_fault_scenario(uint64_t seed, NetworkKind kind, SimulationOptions options = {});
 
+/// Checks only the seed's pair of runs with and without loss, which check_seed() includes.
+std::vector<Violation> check_loss_scenario(uint64_t seed, const SimulationOptions& options = {});
+
 /// Returns options with which a scenario keeps its links and faults, but has another trace. Index 0 is the
 /// default.
 SimulationOptions make_timing_variant(size_t timing_index);
