@@ -106,15 +106,13 @@ class FaultRunChecker {
                                   publish->end_s <= to_seconds(get_plan(client).arrival_time));
   }
 
-  /// Returns the ideal time without the origins that still replicate the client's content at its arrival.
+  /// Returns the ideal time without the origins that lack the client's object at its arrival.
   [[nodiscard]] double compute_holder_time_s(size_t record_index) const {
     const ClientRecord& client = observation_->record.clients[record_index];
-    if (find_publish(client) == nullptr) return 0;
+    const auto origins = observation_->origins_without_copy.find(client.client_index);
+    if (origins == observation_->origins_without_copy.end()) return 0;
     Scenario scenario = keep_permanent_faults(*scenario_);
-    for (const auto& [index, time_s] : observation_->last_backlog_times_s) {
-      if (time_s > to_seconds(get_plan(client).arrival_time))
-        scenario.faults.push_back({.action = FaultAction::kCrash, .host_indices = {index}});
-    }
+    scenario.faults.push_back({.action = FaultAction::kCrash, .host_indices = origins->second});
     return compute_ideal_fetches(scenario, observation_->record)[record_index].ideal_time_s;
   }
 

@@ -1,5 +1,6 @@
 #include "testbed/checker/observation.hpp"
 
+#include "testbed/checker/random_scenarios.hpp"
 #include "testbed/simulator/origin_disks.hpp"
 #include "testbed/simulator/simulation.hpp"
 
@@ -41,25 +42,35 @@ void collect_quarantines(Simulation& simulation, Observation& observation) {
   }
 }
 
-void collect_backlogs(Simulation& simulation, Observation& observation, double time_s) {
-  for (const ContentGroup& content : observation.scenario.contents) {
-    if (!content.timed_publish) continue;
-    for (const size_t index : content.origin_host_indices) {
-      if (has_replication_backlog(simulation.get_daemon(index).get_metrics()))
-        observation.last_backlog_times_s[index] = time_s;
-    }
+/// Returns the origins whose disks do not have the bytes of the object.
+std::vector<size_t> list_origins_without_object(Simulation& simulation, const Scenario& scenario,
+                                                const ContentObject& object) {
+  const std::filesystem::path path = compute_payload_path(object);
+  std::vector<size_t> host_indices = scenario.contents[object.content_index].origin_host_indices;
+  std::erase_if(host_indices, [&](size_t index) {
+    const Result<Bytes> bytes = simulation.get_daemon(index).get_disk()->read_file(path);
+    return bytes && bytes->size() == object.size_bytes && matches_object_bytes(object, 0, *bytes);
+  });
+  return host_indices;
+}
+
+void collect_missing_copies(Simulation& simulation, Observation& observation, double time_s) {
+  const Scenario& scenario = observation.scenario;
+  for (size_t index = 0; index < scenario.hosts.size(); ++index) {
+    const FetchPlan& plan = scenario.hosts[index].fetch;
+    const double arrival_s = to_seconds(plan.arrival_time);
+    if (arrival_s <= kFaultsEndS || time_s < arrival_s || observation.origins_without_copy.contains(index))
+      continue;
+    const ContentObject& object = scenario.objects[plan.object_index];
+    if (scenario.contents[object.content_index].timed_publish)
+      observation.origins_without_copy[index] = list_origins_without_object(simulation, scenario, object);
   }
 }
 
 size_t count_durable_copies(Simulation& simulation, const Scenario& scenario, const ContentObject& object) {
-  const std::filesystem::path path = compute_payload_path(object);
-  return std::ranges::count_if(
-      scenario.contents[object.content_index].origin_host_indices, [&](size_t index) {
-        SimulatedFileSystem& disk = *simulation.get_daemon(index).get_disk();
-        disk.cut_power();
-        const Result<Bytes> bytes = disk.read_file(path);
-        return bytes && bytes->size() == object.size_bytes && matches_object_bytes(object, 0, *bytes);
-      });
+  const std::vector<size_t>& host_indices = scenario.contents[object.content_index].origin_host_indices;
+  for (const size_t index : host_indices) simulation.get_daemon(index).get_disk()->cut_power();
+  return host_indices.size() - list_origins_without_object(simulation, scenario, object).size();
 }
 
 void run_simulation(Observation& observation, SimulationOptions options) {
@@ -70,7 +81,7 @@ void run_simulation(Observation& observation, SimulationOptions options) {
   options.has_torn_writes = random.sample_below(2) == 0;
   options.disk_latency = 20us * (1U << random.sample_below(9));
   options.handle_progress = [&](const RunProgress& progress) {
-    collect_backlogs(*simulation, observation, progress.time_s);
+    collect_missing_copies(*simulation, observation, progress.time_s);
     collect_quarantines(*simulation, observation);
     if (replayer) replayer->replay_packets();
   };

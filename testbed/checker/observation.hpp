@@ -22,8 +22,10 @@ struct Observation {
   std::vector<size_t>
       durable_copy_counts;  ///< By object: the origins with correct bytes after a final power loss.
   std::vector<MetricList> final_metrics;  ///< By origin or router, 10 s after the last fetch.
-  std::map<size_t, double>
-      last_backlog_times_s;  ///< By origin: the last sample at which it lacked a content.
+
+  /// By client that arrives after the faults, for an object that is published during the run: the origins
+  /// whose disks lack the object at the first sample after that arrival.
+  std::map<size_t, std::vector<size_t>> origins_without_copy;
   uint64_t busy_loop_count = 0;
 };
 
