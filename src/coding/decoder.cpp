@@ -50,6 +50,23 @@ bool Decoder::add_slice(StripeIndex stripe, const Coefficients& coefficients, By
   return true;
 }
 
+void Decoder::remove_source(uint16_t source_tag) {
+  assert(mode_ == PayloadMode::kIncluded);
+  // Any completion of the received subspace reproduces the received slices.
+  constexpr std::array<uint8_t, kSliceBytes> kZeroPayload{};
+  for (StripeIndex stripe = 0; stripe < kStripeCount; ++stripe) {
+    for (CoefficientSeed segment = 0; segment < kGenerationSize; ++segment)
+      add_slice(stripe, segment, kZeroPayload, source_tag);
+  }
+  const std::vector<StoredSlice> slices = list_slices(*finish_generation());
+  *this = Decoder(size_bytes_);
+  for (const StoredSlice& slice : slices) {
+    if (slice.source_tag == source_tag) continue;
+    add_slice(slice.stripe, slice.coefficients, slice.payload,
+              static_cast<uint16_t>(slice.source_tag - (slice.source_tag > source_tag ? 1 : 0)));
+  }
+}
+
 std::shared_ptr<const Generation> Decoder::finish_generation() {
   assert(is_complete());
   if (buffer_.get_bytes().size() > size_bytes_) {

@@ -31,6 +31,10 @@ class Decoder {
   bool add_slice(StripeIndex stripe, CoefficientSeed seed, ByteSpan payload, uint16_t source_tag);
   bool add_slice(StripeIndex stripe, const Coefficients& coefficients, ByteSpan payload, uint16_t source_tag);
 
+  /// Removes the slices with `source_tag`, and decrements all higher tags. Payloads must be included. Call it
+  /// before finish_generation().
+  void remove_source(uint16_t source_tag);
+
   [[nodiscard]] StripeCounts get_ranks() const { return ranks_; }
   [[nodiscard]] bool is_complete() const { return missing_slice_count_ == 0; }
 

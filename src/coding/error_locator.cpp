@@ -1,7 +1,5 @@
 #include "coding/error_locator.hpp"
 
-#include <bitset>
-
 #include "base/serialization.hpp"
 #include "coding/galois_field.hpp"
 #include "coding/kernel.hpp"
@@ -44,10 +42,16 @@ struct AugmentedRow {
   std::array<uint8_t, kWidthBytes + kKernelOverreadBytes> bytes{};
 };
 
-/// Returns the slices that are part of a linear dependency, by Gaussian elimination.
-std::vector<StoredSlice> list_dependent_slices(std::span<const StoredSlice> slices, Rank full_rank) {
+/// The slices that are part of a linear dependency.
+struct DependentSlices {
+  std::vector<StoredSlice> slices;
+  std::vector<Bytes> factors;  ///< By slice, its factor in each dependency, divided by the first nonzero one.
+  size_t rank = 0;             ///< Of coefficients and payloads. Only wrong slices raise it above full rank.
+};
+
+DependentSlices find_dependent_slices(std::span<const StoredSlice> slices, Rank full_rank) {
   std::vector<AugmentedRow> basis;
-  std::bitset<kMaxStripeSlices> is_dependent;
+  std::vector<Bytes> factors(slices.size());
   for (size_t row_index = 0; row_index < slices.size(); ++row_index) {
     AugmentedRow row(slices[row_index], row_index, full_rank);
     for (const AugmentedRow& basis_row : basis) row.eliminate_pivot(basis_row);
@@ -55,16 +59,32 @@ std::vector<StoredSlice> list_dependent_slices(std::span<const StoredSlice> slic
       basis.push_back(row);
       continue;
     }
-    for (size_t index = 0; index <= row_index; ++index) {
-      if (row.bytes[AugmentedRow::kFactorOffset + index] != 0) is_dependent.set(index);
-    }
+    for (size_t index = 0; index < slices.size(); ++index)
+      factors[index].push_back(row.bytes[AugmentedRow::kFactorOffset + index]);
   }
-  std::vector<StoredSlice> dependent_slices;
-  dependent_slices.reserve(is_dependent.count());
+  DependentSlices dependent{.rank = basis.size()};
   for (size_t index = 0; index < slices.size(); ++index) {
-    if (is_dependent[index]) dependent_slices.push_back(slices[index]);
+    const auto first_factor = std::ranges::find_if(factors[index], [](uint8_t byte) { return byte != 0; });
+    if (first_factor == factors[index].end()) {
+      --dependent.rank;
+      continue;
+    }
+    const uint8_t inverse = invert_element(*first_factor);
+    for (uint8_t& factor : factors[index]) factor = multiply_elements(factor, inverse);
+    dependent.slices.push_back(slices[index]);
+    dependent.factors.push_back(std::move(factors[index]));
   }
-  return dependent_slices;
+  return dependent;
+}
+
+/// Two errors at the same offset cancel in every dependency, so the factors of their slices are proportional.
+std::vector<StoredSlice> remove_cancelling_pairs(const DependentSlices& dependent) {
+  std::vector<StoredSlice> slices;
+  for (size_t index = 0; index < dependent.slices.size(); ++index) {
+    if (std::ranges::count(dependent.factors, dependent.factors[index]) == 1)
+      slices.push_back(dependent.slices[index]);
+  }
+  return slices;
 }
 
 void add_slices(Decoder& decoder, std::span<const StoredSlice> slices) {
@@ -77,7 +97,7 @@ void add_slices(Decoder& decoder, std::span<const StoredSlice> slices) {
 ErrorLocator::ErrorLocator(size_t size_bytes, std::span<const StoredSlice> slices)
     : size_bytes_(size_bytes), full_ranks_(get_full_ranks(size_bytes)), ranks_(full_ranks_) {
   for (const StoredSlice& slice : slices) stripes_[slice.stripe].push_back(slice);
-  for (StripeIndex stripe = 0; stripe < kStripeCount; ++stripe) start_round(stripe);
+  start_rounds();
 }
 
 bool ErrorLocator::add_slice(StripeIndex stripe, const Coefficients& coefficients, ByteSpan payload,
@@ -86,7 +106,10 @@ bool ErrorLocator::add_slice(StripeIndex stripe, const Coefficients& coefficient
     return false;
   stripes_[stripe].push_back(
       {stripe, source_tag, coefficients, ByteReader(payload).read_array<kSliceBytes>()});
-  if (++ranks_[stripe] == full_ranks_[stripe] && !remove_wrong_slices(stripe)) start_round(stripe);
+  if (++ranks_[stripe] == full_ranks_[stripe]) {
+    corrected_stripes_[stripe] = remove_wrong_slices(stripe);
+    start_rounds();
+  }
   return true;
 }
 
@@ -96,21 +119,28 @@ Decoder ErrorLocator::make_decoder() const {
   return decoder;
 }
 
-void ErrorLocator::start_round(StripeIndex stripe) {
-  std::vector<StoredSlice>& slices = stripes_[stripe];
-  const size_t full_rank = full_ranks_[stripe];
-  const size_t slice_count =
-      std::min({kCheckSlicesPerRound, full_rank, full_rank + kMaxCheckSlices - slices.size()});
-  ranks_[stripe] = static_cast<Rank>(full_rank - slice_count);
-  slices.reserve(slices.size() + slice_count);
+void ErrorLocator::start_rounds() {
+  const size_t max_check_slices = corrected_stripes_.any() ? kMaxCheckSlices : kMaxInitialCheckSlices;
+  for (StripeIndex stripe = 0; stripe < kStripeCount; ++stripe) {
+    const size_t full_rank = full_ranks_[stripe];
+    if (corrected_stripes_[stripe] || ranks_[stripe] < full_rank) continue;
+    std::vector<StoredSlice>& slices = stripes_[stripe];
+    const size_t slice_count =
+        std::min({kCheckSlicesPerRound, full_rank, full_rank + max_check_slices - slices.size()});
+    ranks_[stripe] = static_cast<Rank>(full_rank - slice_count);
+    slices.reserve(slices.size() + slice_count);
+  }
 }
 
 // Returns false, and removes nothing, if the correct slices that are known do not have full rank.
 bool ErrorLocator::remove_wrong_slices(StripeIndex stripe) {
-  std::vector<StoredSlice> correct_slices = list_dependent_slices(stripes_[stripe], full_ranks_[stripe]);
-  StripeTableau tableau(full_ranks_[stripe]);
-  for (const StoredSlice& slice : correct_slices) tableau.add_combination(slice.coefficients);
-  if (tableau.is_complete()) stripes_[stripe] = std::move(correct_slices);
+  const Rank full_rank = full_ranks_[stripe];
+  DependentSlices dependent = find_dependent_slices(stripes_[stripe], full_rank);
+  if (dependent.rank > full_rank)
+    dependent = find_dependent_slices(remove_cancelling_pairs(dependent), full_rank);
+  StripeTableau tableau(full_rank);
+  for (const StoredSlice& slice : dependent.slices) tableau.add_combination(slice.coefficients);
+  if (tableau.is_complete()) stripes_[stripe] = std::move(dependent.slices);
   return tableau.is_complete();
 }
 

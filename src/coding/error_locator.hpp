@@ -1,6 +1,8 @@
 // Finds the wrong slices of a generation that has failed verification, from a few additional slices.
 #pragma once
 
+#include <bitset>
+
 #include "coding/decoder.hpp"
 
 namespace rankcast {
@@ -10,8 +12,11 @@ namespace rankcast {
 /// check slice per wrong slice, plus one. The result must be verified like any other.
 class ErrorLocator {
  public:
-  /// Per stripe. It bounds the memory, and suffices if up to a fifth of all slices are wrong.
-  static constexpr size_t kMaxCheckSlices = 16;
+  /// Per stripe. It bounds the memory, and suffices if up to 30% of all slices are wrong.
+  static constexpr size_t kMaxCheckSlices = 32;
+
+  /// The limit until one stripe is corrected. If none is, the others are unlikely to be corrected either.
+  static constexpr size_t kMaxInitialCheckSlices = kMaxCheckSlices / 2;
 
   /// `slices` is the result of Decoder::list_slices() for a generation of `size_bytes`.
   ErrorLocator(size_t size_bytes, std::span<const StoredSlice> slices);
@@ -26,12 +31,13 @@ class ErrorLocator {
   [[nodiscard]] Decoder make_decoder() const;
 
  private:
-  void start_round(StripeIndex stripe);
+  void start_rounds();
   bool remove_wrong_slices(StripeIndex stripe);
 
   size_t size_bytes_;
   StripeCounts full_ranks_;
   StripeCounts ranks_;
+  std::bitset<kStripeCount> corrected_stripes_;
   std::array<std::vector<StoredSlice>, kStripeCount> stripes_;
 };
 

@@ -9,9 +9,8 @@ class ClientStrategy final : public ForwardingStrategy {
  public:
   explicit ClientStrategy(NextHopTable& hops) : hops_(&hops) {}
 
-  HopList select_hops(TimePoint now, const GenerationFetch& fetch) override {
-    return hops_->list_usable_hops(now, fetch);
-  }
+  HopList select_hops(TimePoint now, const GenerationFetch& fetch) override;
+  NextHop* find_retry_hop(TimePoint now, ContentFetch& content, HopSpan hops) override;
   HopList select_initial_hops(const GenerationFetch& /*fetch*/, HopList hops) override { return hops; }
   HopList select_sources(const GenerationFetch& /*fetch*/, HopList hops) override { return hops; }
   std::optional<WaitLevel> find_wait_level(const GenerationFetch& fetch, FaceId /*face_id*/) override {
@@ -37,6 +36,9 @@ class ClientStrategy final : public ForwardingStrategy {
   void update_estimates() override {}
 
  private:
+  /// Returns the quarantined hops that are not in `hops`, are due for a retry and have an open window.
+  HopList list_retry_hops(TimePoint now, ContentFetch& content, HopSpan hops);
+
   NextHopTable* hops_;
 };
 

@@ -46,6 +46,7 @@ class Consumer::Implementation {
   void run_periodic_check(TimePoint now);
   void update_fetch(TimePoint now, GenerationFetch& fetch);
   void verify_fetch(TimePoint now, GenerationFetch& fetch);
+  void remove_slices(ContentFetch& content, const NextHop& hop);
   void deliver_generation(TimePoint now, GenerationFetch& fetch,
                           std::shared_ptr<const Generation> generation);
 
@@ -158,11 +159,30 @@ void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetc
     for (const NextHop* hop : outcome.blamed_hops) receiver_.record_mismatch(now, *hop);
     tables_.fetches.queue_update(fetch);
   }
-  for (const NextHop* hop : outcome.quarantined_hops) {
+  for (const auto& [hop, change] : outcome.quarantined_hops) {
+    for (auto& [content_id, content] : tables_.fetches.get_contents()) {
+      // Repeated removals would undo the progress of a hop that stays in use.
+      if (change == Quarantine::Change::kStarted ||
+          std::ranges::count(tables_.hops.list_usable_hops(now, content), hop) == 0)
+        remove_slices(content, *hop);
+    }
     for (const auto& [tag, request] : tables_.requests.get_requests()) {
       if (request.hop == hop) tables_.requests.cancel_request(tag);
     }
     delegate_->handle_quarantine(now, hop->face_id, hop->quarantine.get_end_time());
+  }
+}
+
+// Other hops would otherwise complete each generation that has a wrong slice, and then supply it again.
+void Consumer::Implementation::remove_slices(ContentFetch& content, const NextHop& hop) {
+  tables_.abandon_requests([&](const OutstandingRequest& request) {
+    return request.hop == &hop && request.fetch->content == &content;
+  });
+  for (auto& [index, fetch] : content.generations) {
+    if (!fetch.is_in_progress() || !fetch.is_held_by(hop) || fetch.attempt->locator || fetch.attempt->decoded)
+      continue;
+    fetch.attempt->remove_slices(hop.face_id);
+    tables_.fetches.queue_update(fetch);
   }
 }
 

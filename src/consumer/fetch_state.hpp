@@ -134,11 +134,21 @@ struct DecodeAttempt {
     return locator ? locator->get_ranks() : decoder.get_ranks();
   }
 
+  /// Removes the slices that the face has sent. The attempt must be below full rank, without a locator.
+  void remove_slices(FaceId face_id) {
+    for (auto tag = static_cast<uint16_t>(sources.size()); tag-- > 0;) {
+      if (sources[tag].face_id != face_id) continue;
+      decoder.remove_source(tag);
+      sources.erase(sources.begin() + tag);
+    }
+  }
+
   Decoder decoder;
   std::unique_ptr<ErrorLocator> locator;      ///< If set, `decoder` has failed, and slices go here instead.
   std::vector<Source> sources;                ///< Indexed by the decoder's source tags.
   std::shared_ptr<const Generation> decoded;  ///< Set at full rank, before verification.
   std::optional<Digest> hash;                 ///< Of `decoded`, until its verification.
+  TimePoint mismatch_time;
 };
 
 struct ContentFetch;
@@ -235,11 +245,14 @@ struct ContentFetch {
     return !pending.empty() || (!ranges.empty() && !is_paused);
   }
 
-  /// Returns the number of slices in the generations of the ranges that have not started.
-  [[nodiscard]] size_t count_unstarted_slices() const {
+  /// Returns the number of generations of the ranges that have not started.
+  [[nodiscard]] size_t count_range_generations() const {
     size_t generation_count = 0;
     for (const Range& range : ranges) generation_count += range.end - range.begin;
-    return generation_count * sum_counts(get_full_ranks(layout.get_generation_size(0)));
+    return generation_count;
+  }
+  [[nodiscard]] size_t count_unstarted_slices() const {
+    return count_range_generations() * sum_counts(get_full_ranks(layout.get_generation_size(0)));
   }
 
   std::shared_ptr<const Manifest> manifest;

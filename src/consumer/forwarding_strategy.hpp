@@ -13,6 +13,10 @@ class ForwardingStrategy {
   /// Returns the neighbors that may supply the generation now.
   virtual HopList select_hops(TimePoint now, const GenerationFetch& fetch) = 0;
 
+  /// Returns a quarantined hop that should supply the next generation of the content instead of `hops`, or
+  /// nullptr. It supplies all slices, so a wrong one wastes none of another hop.
+  virtual NextHop* find_retry_hop(TimePoint now, ContentFetch& content, HopSpan hops) = 0;
+
   /// Returns the subset of `hops` that shares a generation from its start.
   virtual HopList select_initial_hops(const GenerationFetch& fetch, HopList hops) = 0;
 

@@ -82,7 +82,9 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
   if (!fetches.can_start_generation(content)) return 0;
   HopList hops = content.pending.empty() ? tables_->hops.list_usable_hops(now, content)
                                          : strategy_->select_hops(now, *content.pending.begin()->second);
-  if (!can_start_expedited_generation(content, hops) && strategy_->needs_window(content, hops)) {
+  if (NextHop* retry_hop = strategy_->find_retry_hop(now, content, hops)) {
+    hops = {retry_hop};
+  } else if (!can_start_expedited_generation(content, hops) && strategy_->needs_window(content, hops)) {
     if (content.pending.empty() && content.ranges.size() == 1)
       remove_late_hops(hops, content.count_unstarted_slices());
     hops = select_hops_for_new_generation(std::move(hops), fetches.get_max_active_generations());

@@ -10,9 +10,10 @@ namespace {
 // Each kept attempt holds a generation's memory, and one is enough to identify a face.
 constexpr size_t kMaxFailedAttempts = 16;
 
-// It is reached if over a third of the corrections fail, and suspends them. Rare successes would otherwise
+// It is reached if over a fifth of the corrections fail, and suspends them. Rare successes would otherwise
 // keep a fetch from timing out while it downloads many times the content's size.
 constexpr int kMaxCorrectionPenalty = 16;
+constexpr int kFailedCorrectionPenalty = 4;
 
 // The first retries try other faces at once. Later ones slow down, because every face is evidently faulty.
 Duration get_retry_delay(uint32_t failure_count) {
@@ -40,9 +41,10 @@ GenerationVerifier::Outcome GenerationVerifier::verify_generation(TimePoint now,
     handle_match(now, fetch, outcome);
     return outcome;
   }
+  attempt.mismatch_time = now;
   report_mismatch(now, fetch, outcome);
   if (is_correction) {
-    correction_penalty_ = std::min(correction_penalty_ + 2, kMaxCorrectionPenalty);
+    correction_penalty_ = std::min(correction_penalty_ + kFailedCorrectionPenalty, kMaxCorrectionPenalty);
     correction_retry_time_ = now + Quarantine::kInitialDuration;
   } else {
     fetch.retry_time = now + get_retry_delay(++fetch.failure_count);
@@ -62,7 +64,7 @@ void GenerationVerifier::handle_match(TimePoint now, const GenerationFetch& fetc
   if (failed == nullptr) return;
   for (const uint16_t source_tag :
        failed->decoder.find_corrupt_slices(*failed->decoded, *fetch.attempt->decoded))
-    blame_source(now, failed->sources[source_tag], outcome);
+    blame_source(now, *failed, source_tag, outcome);
 }
 
 void GenerationVerifier::report_mismatch(TimePoint now, const GenerationFetch& fetch, Outcome& outcome) {
@@ -71,7 +73,7 @@ void GenerationVerifier::report_mismatch(TimePoint now, const GenerationFetch& f
   for (const DecodeAttempt::Source& source : sources) {
     faces_->send_message(source.face_id, MessageChannel::kIntegrity, encode_key_message(fetch.key));
   }
-  if (sources.size() == 1) blame_source(now, sources.front(), outcome);
+  if (sources.size() == 1) blame_source(now, *fetch.attempt, 0, outcome);
 }
 
 // A quarantined hop is usable only if no other works. If 1% of its slices are wrong, so are 9 of 10 attempts.
@@ -89,13 +91,16 @@ void GenerationVerifier::discard_attempt(GenerationFetch& fetch) {
   }
 }
 
-void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt::Source& source, Outcome& outcome) {
+void GenerationVerifier::blame_source(TimePoint now, const DecodeAttempt& attempt, uint16_t source_tag,
+                                      Outcome& outcome) {
+  const DecodeAttempt::Source& source = attempt.sources[source_tag];
   ++counters_->slices_corrupt;
   NextHop* hop = hops_->find_or_add_hop(source.face_id);
   if (hop == nullptr) return;
   outcome.blamed_hops.push_back(hop);
-  const Quarantine::Change change = hop->quarantine.record_wrong_slice(now, source.is_verified);
-  if (change != Quarantine::Change::kNone) outcome.quarantined_hops.push_back(hop);
+  const Quarantine::Change change =
+      hop->quarantine.record_wrong_slice(now, attempt.mismatch_time, source.is_verified);
+  if (change != Quarantine::Change::kNone) outcome.quarantined_hops.emplace_back(hop, change);
   if (change == Quarantine::Change::kStarted) ++counters_->quarantines;
 }
 

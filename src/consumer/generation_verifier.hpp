@@ -11,7 +11,7 @@ class GenerationVerifier {
   struct Outcome {
     bool is_correct = false;
     std::vector<const NextHop*> blamed_hops;  ///< They have sent wrong slices.
-    std::vector<const NextHop*> quarantined_hops;
+    std::vector<std::pair<const NextHop*, Quarantine::Change>> quarantined_hops;
   };
 
   GenerationVerifier(FaceTable& faces, NextHopTable& hops, ConsumerCounters& counters)
@@ -29,13 +29,13 @@ class GenerationVerifier {
   void report_mismatch(TimePoint now, const GenerationFetch& fetch, Outcome& outcome);
   bool should_correct_attempt(TimePoint now, const GenerationFetch& fetch);
   void discard_attempt(GenerationFetch& fetch);
-  void blame_source(TimePoint now, const DecodeAttempt::Source& source, Outcome& outcome);
+  void blame_source(TimePoint now, const DecodeAttempt& attempt, uint16_t source_tag, Outcome& outcome);
 
   FaceTable* faces_;
   NextHopTable* hops_;
   ConsumerCounters* counters_;
   size_t failed_attempt_count_ = 0;
-  int correction_penalty_ = 0;  ///< 2 per failed correction, -1 per verified generation.
+  int correction_penalty_ = 0;  ///< Each verified generation subtracts 1.
   TimePoint correction_retry_time_;
 };
 

@@ -80,6 +80,19 @@ size_t compute_request_window(const NextHop& hop) {
   return std::max(kMinWindowSlices, static_cast<size_t>(hop.get_rate_pps() * to_seconds(covered_time)));
 }
 
+Duration estimate_delivery_time(HopSpan hops, size_t generation_count) {
+  Duration start_time = Duration::max();
+  double total_rate_pps = 0;
+  for (const NextHop* hop : hops) {
+    // In start-up the estimated rate is only a lower bound.
+    if (hop->link.is_in_startup) return hop->get_latency();
+    start_time = std::min(start_time, hop->estimate_start_time());
+    total_rate_pps += hop->get_rate_pps();
+  }
+  return start_time + from_seconds(static_cast<double>(generation_count * kGenerationSize * kStripeCount) /
+                                   total_rate_pps);
+}
+
 void remove_late_hops(HopList& hops, size_t unstarted_slices) {
   const auto get_start_time_s = [](const NextHop* hop) { return to_seconds(hop->estimate_start_time()); };
   while (hops.size() > 1) {

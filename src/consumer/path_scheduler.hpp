@@ -18,6 +18,9 @@ size_t compute_request_window(const NextHop& hop);
 bool has_waiting_request(const RequestTable::Requests& requests, const GenerationFetch& fetch,
                          const NextHop* hop);
 
+/// Returns when `hops` would together have delivered `generation_count` more generations.
+Duration estimate_delivery_time(HopSpan hops, size_t generation_count);
+
 /// Removes the hops whose next piece would arrive after the others have delivered all `unstarted_slices`.
 void remove_late_hops(HopList& hops, size_t unstarted_slices);
 

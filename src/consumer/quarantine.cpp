@@ -8,7 +8,7 @@ constexpr Duration kCorruptionReportInterval = 1s;
 
 // A short fault must not idle a fast link for a whole quarantine. It doubles with each report, so a lasting
 // fault costs a number of attempts that is logarithmic in its duration.
-constexpr Duration kQuarantinedDetourDelay = 2s;
+constexpr Duration kRetryDelay = 2s;
 
 // A hop whose requests wait this long may have no working upstream, so quarantined hops become usable.
 constexpr Duration kMaxHealthyWait = 4s;
@@ -19,12 +19,14 @@ constexpr Duration kMinWaitBeforeQuarantinedHop = 1500ms;
 
 }  // namespace
 
-Quarantine::Change Quarantine::record_wrong_slice(TimePoint now, bool is_verified) {
+Quarantine::Change Quarantine::record_wrong_slice(TimePoint now, TimePoint mismatch_time, bool is_verified) {
+  // The slice is identified only after its generation has been fetched again, which can take seconds.
+  if (is_active(now) && mismatch_time < std::min(now, next_report_time_)) return Change::kNone;
   // An honest router can recode a wrong slice that it has had no way to check.
   verified_only_end_time_ = now + kInitialDuration;
   if (!is_verified || now < next_report_time_) return Change::kNone;
   next_report_time_ = now + kCorruptionReportInterval;
-  detour_retry_time_ = now + apply_doublings(kQuarantinedDetourDelay, report_count_++, 8);
+  retry_time_ = now + apply_doublings(kRetryDelay, report_count_++, 8);
   if (is_active(now)) return Change::kConfirmed;
   end_time_ = now + apply_doublings(kInitialDuration, start_count_++, 4);
   return Change::kStarted;

@@ -13,9 +13,10 @@ class Quarantine {
 
   enum class Change : uint8_t { kNone, kStarted, kConfirmed };
 
-  /// `is_verified` is whether the neighbor marked the slice as verified. Only such a slice is evidence
-  /// against it. Returns kNone if routes need no update.
-  Change record_wrong_slice(TimePoint now, bool is_verified);
+  /// `mismatch_time` is when the slice's generation failed verification. `is_verified` is whether the
+  /// neighbor marked the slice as verified. Only such a slice is evidence against it. Returns kNone if routes
+  /// need no update.
+  Change record_wrong_slice(TimePoint now, TimePoint mismatch_time, bool is_verified);
 
   [[nodiscard]] bool is_active(TimePoint now) const { return now < end_time_; }
   [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
@@ -23,9 +24,12 @@ class Quarantine {
   /// Returns whether the neighbor must not answer from partial results.
   [[nodiscard]] bool requires_verified_source(TimePoint now) const { return now < verified_only_end_time_; }
 
+  /// Returns whether the neighbor is used again beside intact ones, although it is still quarantined.
+  [[nodiscard]] bool is_retry_due(TimePoint now) const { return now >= retry_time_; }
+
   /// Returns whether the neighbor may be a faster detour for a generation with `failure_count` mismatches.
   [[nodiscard]] bool allows_detour(TimePoint now, uint32_t failure_count) const {
-    return !is_active(now) || (now >= detour_retry_time_ && failure_count == 0);
+    return !is_active(now) || (is_retry_due(now) && failure_count == 0);
   }
 
   /// Returns whether a hop at which requests wait for `upstream_wait` makes the quarantined ones unnecessary.
@@ -39,7 +43,7 @@ class Quarantine {
   TimePoint end_time_;
   TimePoint verified_only_end_time_;
   TimePoint next_report_time_;
-  TimePoint detour_retry_time_;
+  TimePoint retry_time_;
   int start_count_ = 0;
   int report_count_ = 0;
 };

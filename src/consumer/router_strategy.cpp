@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "consumer/parent_affinity.hpp"
+#include "consumer/path_scheduler.hpp"
 
 namespace rankcast {
 namespace {
@@ -36,20 +37,6 @@ constexpr Duration kMaxDetourBacklog = 500ms;
 // The latency of small contents and hash pages matters more than their copies.
 bool is_shared_by_peers(const GenerationFetch& fetch) {
   return !fetch.content->is_small() && !fetch.content->layout.is_hash_page(fetch.key.index);
-}
-
-// Returns when `hops` would together have delivered `generation_count` more generations.
-Duration estimate_delivery_time(HopSpan hops, size_t generation_count) {
-  Duration start_time = Duration::max();
-  double total_rate_pps = 0;
-  for (const NextHop* hop : hops) {
-    // In start-up the estimated rate is only a lower bound.
-    if (hop->link.is_in_startup) return hop->get_latency();
-    start_time = std::min(start_time, hop->estimate_start_time());
-    total_rate_pps += hop->get_rate_pps();
-  }
-  return start_time + from_seconds(static_cast<double>(generation_count * kGenerationSize * kStripeCount) /
-                                   total_rate_pps);
 }
 
 Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {

@@ -11,6 +11,11 @@ class RouterStrategy final : public ForwardingStrategy {
   RouterStrategy(NextHopTable& hops, const ForwardingContext& context) : hops_(&hops), context_(&context) {}
 
   HopList select_hops(TimePoint now, const GenerationFetch& fetch) override;
+
+  /// A quarantined neighbor is no next hop, and select_hops() retries it as a detour.
+  NextHop* find_retry_hop(TimePoint /*now*/, ContentFetch& /*content*/, HopSpan /*hops*/) override {
+    return nullptr;
+  }
   HopList select_initial_hops(const GenerationFetch& fetch, HopList hops) override;
   HopList select_sources(const GenerationFetch& fetch, HopList hops) override;
   std::optional<WaitLevel> find_wait_level(const GenerationFetch& fetch, FaceId face_id) override;

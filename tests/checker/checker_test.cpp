@@ -58,40 +58,44 @@ INSTANTIATE_TEST_SUITE_P(ReplicatingOrigin, NetworkKindSeedTest,
 INSTANTIATE_TEST_SUITE_P(SaturatedAqm, NetworkKindSeedTest,
                          testing::Values(std::tuple(uint64_t{9403007}, NetworkKind::kUdpBlocked)));
 
-class TimingVariantTest : public testing::TestWithParam<size_t> {};
+class TimingVariantTest : public testing::TestWithParam<size_t> {
+ protected:
+  static void expect_no_violation(uint64_t seed, NetworkKind kind) {
+    spdlog::set_level(spdlog::level::critical);
+    for (const Violation& violation :
+         check_fault_scenario(seed, kind, make_timing_variant(GetParam())).violations)
+      ADD_FAILURE() << "seed " << seed << ": " << violation.message;
+  }
+};
 
 // A console has a corrupting router, and an intact one that has little memory and a saturated uplink.
 TEST_P(TimingVariantTest, CorruptingRouterDoesNotTakeTheRequestsOfAnIntactOne) {
-  spdlog::set_level(spdlog::level::critical);
-  for (const Violation& violation :
-       check_fault_scenario(8004632, NetworkKind::kDegraded, make_timing_variant(GetParam())).violations)
-    ADD_FAILURE() << violation.message;
+  expect_no_violation(8004632, NetworkKind::kDegraded);
 }
 
 // Five consoles with ten faces fetch two contents over one link of 2 Mbit/s.
 TEST_P(TimingVariantTest, ConsoleWithOneFaceGetsItsTurnAmongExpeditedMisses) {
-  spdlog::set_level(spdlog::level::critical);
-  for (const Violation& violation :
-       check_fault_scenario(9305249, NetworkKind::kDegraded, make_timing_variant(GetParam())).violations)
-    ADD_FAILURE() << violation.message;
+  expect_no_violation(9305249, NetworkKind::kDegraded);
 }
 
 // Both routers of a console are quarantined, and the slower one has stopped corrupting.
 TEST_P(TimingVariantTest, RouterThatIsIntactAgainKeepsItsRequests) {
-  spdlog::set_level(spdlog::level::critical);
-  for (const Violation& violation :
-       check_fault_scenario(9300348, NetworkKind::kUdpBlocked, make_timing_variant(GetParam())).violations)
-    ADD_FAILURE() << violation.message;
+  expect_no_violation(9300348, NetworkKind::kUdpBlocked);
 }
 
 // Routers with 2 MiB of cache fetch four generations at once, and the owners of some have slow uplinks.
 TEST_P(TimingVariantTest, WaitsForSlowOwnersDoNotBlockARouterWithASmallCache) {
-  spdlog::set_level(spdlog::level::critical);
-  for (const uint64_t seed : {9400003, 9404770}) {
-    for (const Violation& violation :
-         check_fault_scenario(seed, NetworkKind::kDegraded, make_timing_variant(GetParam())).violations)
-      ADD_FAILURE() << "seed " << seed << ": " << violation.message;
-  }
+  for (const uint64_t seed : {9400003, 9404770}) expect_no_violation(seed, NetworkKind::kDegraded);
+}
+
+// After 3 s of corruption, the only other router of seven consoles has a saturated egress link.
+TEST_P(TimingVariantTest, ConsolesReturnToARouterAfterAShortCorruption) {
+  expect_no_violation(9504104, NetworkKind::kShared);
+}
+
+// The only router of eight consoles corrupts 23% of its slices, and has a saturated egress link.
+TEST_P(TimingVariantTest, FetchesEndBehindARouterThatCorruptsAQuarterOfItsSlices) {
+  expect_no_violation(9513043, NetworkKind::kShared);
 }
 
 INSTANTIATE_TEST_SUITE_P(Timings, TimingVariantTest, testing::Range<size_t>(0, 24));

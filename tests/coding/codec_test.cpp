@@ -174,6 +174,26 @@ TEST_P(CodecTest, ErrorLocatorRemovesWrongSlicesAndWrongCheckSlices) {
   }
 }
 
+TEST_P(CodecTest, RemovingASourceKeepsOnlyTheSlicesOfTheOthers) {
+  const size_t full_rank = sum_counts(get_full_ranks(content_.size()));
+  for (const size_t slice_count : {full_rank / 3, full_rank - 1, 2 * full_rank}) {
+    Decoder decoder(content_.size());
+    size_t correct_count = 0;
+    for (size_t index = 0; index < slice_count; ++index) {
+      const auto tag = static_cast<uint16_t>(index % 3);
+      Slice slice = sample_slice(0.5);
+      if (tag == 1) slice.payload = reference::make_random_bytes(kSliceBytes, random_);
+      if (add_slice(decoder, slice, tag) && tag != 1) ++correct_count;
+    }
+    decoder.remove_source(1);
+    EXPECT_EQ(sum_counts(decoder.get_ranks()), correct_count);
+    while (!decoder.is_complete()) add_slice(decoder, sample_slice(0.5));
+    const auto decoded = decoder.finish_generation();
+    EXPECT_TRUE(std::ranges::equal(decoded->get_bytes(), content_));
+    for (const StoredSlice& slice : decoder.list_slices(*decoded)) EXPECT_LE(slice.source_tag, 1);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sizes, CodecTest,
                          testing::Values(1, 31, 1170, 1171, 1172, 7027, 8191, 8192, 8193, 20'000, 100'001,
                                          253'953, 262'143, 262'144));
@@ -195,7 +215,7 @@ TEST(ErrorLocatorTest, AcceptsALimitedNumberOfWellFormedSlices) {
   EXPECT_FALSE(locator.add_slice(kStripeCount, {1}, Bytes(kSliceBytes), 0));
   size_t slice_count = 0;
   while (locator.add_slice(0, {1}, reference::make_random_bytes(kSliceBytes, random), 0)) ++slice_count;
-  EXPECT_EQ(slice_count, ErrorLocator::kMaxCheckSlices);
+  EXPECT_EQ(slice_count, ErrorLocator::kMaxInitialCheckSlices);
   EXPECT_TRUE(locator.make_decoder().is_complete());
 }
 

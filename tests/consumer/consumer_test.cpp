@@ -183,14 +183,19 @@ TEST_P(CorruptionTest, QuarantinesOnlyTheCorruptFace) {
   corrupt_server.corruption.probability = GetParam();
   request_content(kContentBytes);
   ASSERT_TRUE(wait_for_content(10s));
-  EXPECT_EQ(quarantined_faces_, std::vector{corrupt_server.client_face_id});
+  // The retries after 2 and 6 s confirm the quarantine.
+  EXPECT_LE(quarantined_faces_.size(), 3);
+  EXPECT_EQ(quarantined_faces_, std::vector(quarantined_faces_.size(), corrupt_server.client_face_id));
+  EXPECT_FALSE(quarantined_faces_.empty());
+  EXPECT_EQ(consumer_.get_counters().quarantines, 1);
   EXPECT_GT(consumer_.get_counters().slices_corrupt, 0);
 }
 
 /// The parameters are the fraction of wrong slices, and the limit of received bytes per content byte.
 class CorrectionTest : public ConsumerTest, public testing::WithParamInterface<std::pair<double, double>> {};
 INSTANTIATE_TEST_SUITE_P(Rates, CorrectionTest,
-                         testing::Values(std::pair(0.001, 1.1), std::pair(0.011, 1.25), std::pair(0.1, 1.6)));
+                         testing::Values(std::pair(0.001, 1.1), std::pair(0.011, 1.25), std::pair(0.1, 1.6),
+                                         std::pair(0.23, 1.6), std::pair(0.3, 1.8)));
 
 TEST_P(CorrectionTest, CompletesOverTheOnlyPathWithFewAdditionalSlices) {
   const auto [probability, max_overhead] = GetParam();
@@ -203,7 +208,7 @@ TEST_P(CorrectionTest, CompletesOverTheOnlyPathWithFewAdditionalSlices) {
 
 TEST_F(ConsumerTest, SuspendsCorrectionsIfMostFail) {
   MemoryServer& server = add_server(50, 20ms);
-  server.corruption.probability = 0.26;
+  server.corruption.probability = 0.45;
   request_content(32 * kGenerationBytes);
   network_.run_for(5s);
   const size_t delivered_count = delivered_indexes_.size();
@@ -211,6 +216,29 @@ TEST_F(ConsumerTest, SuspendsCorrectionsIfMostFail) {
   EXPECT_EQ(delivered_indexes_.size(), delivered_count);
   server.corruption.probability = 0.05;
   EXPECT_TRUE(wait_for_content(35s));
+}
+
+TEST_F(ConsumerTest, FastFaceIsUsedAgainAfterAShortCorruption) {
+  add_server(2, 20ms);
+  MemoryServer& fast_server = add_server(100, 20ms);
+  fast_server.corruption.probability = 1;
+  request_content(kContentBytes);
+  network_.run_for(1s);
+  ASSERT_FALSE(quarantined_faces_.empty());
+  fast_server.corruption.probability = 0;
+  EXPECT_TRUE(wait_for_content(10s));
+}
+
+TEST_F(ConsumerTest, QuarantineRemovesTheSlicesOfIncompleteGenerations) {
+  MemoryServer& intact_server = add_server(20, 20ms);
+  intact_server.behavior = MemoryServer::Behavior::kWait;
+  add_server(20, 20ms).corruption.probability = 1;
+  request_content(12 * kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return !quarantined_faces_.empty(); }, 5s));
+  const uint64_t failure_count = consumer_.get_counters().verification_failures;
+  add_server(100, 20ms);
+  EXPECT_TRUE(wait_for_content(1800ms));
+  EXPECT_EQ(consumer_.get_counters().verification_failures, failure_count);
 }
 
 TEST_F(ConsumerTest, UsesQuarantinedFaceIfTheOtherNeverAnswers) {
