@@ -14,6 +14,8 @@ from tests.promises.checker import Checker
 from tests.promises.history import (DaemonExit, Fault, History, Operation, StoreSnapshot, read_history,
                                     write_history)
 from tests.promises.linearizability import Event, find_unordered_event
+from tests.promises.release_checker import ReleaseChecker
+from tests.promises.trees import get_secret
 
 ORIGINS = ["origin0", "origin1"]
 FAILURE = {"message": "error: reason", "sha256": None, "observed_sha256s": []}
@@ -158,6 +160,47 @@ def test_checker_requires_a_publish_to_succeed_with_a_majority(faults, has_major
     assert violated_promises == ({"publish_progress"} if has_majority else set())
 
 
+OLD_FILES = {"game": "old", "dropped": "old"}
+NEW_FILES = {"game": "new", f"secrets/{get_secret('/new')}": "new"}
+
+
+def make_console_command(kind, start_s, **changes):
+    operation = Operation(kind, "/live", ["edge0"], start_s=start_s, end_s=start_s + 1, output="game",
+                          files=OLD_FILES, message="error: reason")
+    return dataclasses.replace(operation, **changes)
+
+
+@pytest.mark.parametrize("expected_promise, kind, start_s, changes", [
+    ("", "fetch", 30, {"report": {"name": "/new", "channel_version": 2}, "files": NEW_FILES}),
+    ("installation", "fetch", 30, {"report": {"name": "/new"}}),
+    ("installation", "fetch", 30, {"report": {"name": "/new"}, "files": OLD_FILES | NEW_FILES}),
+    ("installation", "commit", 30, {}),
+    ("whole_version", "recover", 30, {"files": OLD_FILES | {"game": "new"}}),
+    ("whole_version", "fetch", 30, {"command": ["--stage"], "files": NEW_FILES}),
+    ("user_files", "recover", 30, {"lost_paths": ["save"]}),
+    ("verification", "verify", 30, {"report": {"name": "/new"}}),
+    ("embargo", "fetch", 15, {"command": ["--preload"], "readable_names": ["/new"]}),
+    ("embargo", "list", 15, {"report": {"publications": [{"name": "/new"}]}}),
+    ("channel", "info", 15, {"report": {"name": "/new", "channel_version": 2}}),
+    ("channel", "fetch", 30,
+     {"report": {"name": "/old", "channel_version": 1, "confirmed_by_origins": True}}),
+    ("explicit_error", "fetch", 30, {"exit_code": 4}),
+    ("explicit_error", "fetch", 30, {"exit_code": 6}),
+    ("explicit_error", "recover", 30, {"exit_code": 7}),
+    ("progress", "fetch", 30, {"exit_code": 3, "end_s": 90})])
+def test_release_checker_judges_a_command(expected_promise, kind, start_s, changes):
+    records = [make_publish(name="/old", files=OLD_FILES),
+               make_publish(name="/new", files=NEW_FILES, command=["--embargo"]),
+               Operation("release", "/new", ORIGINS, start_s=3, end_s=4, release_s=20),
+               make_console_command("fetch", 10, report={"name": "/old", "channel_version": 1}),
+               make_console_command(kind, start_s, **changes)]
+    records += [Operation("channel set", "/live", ORIGINS, command=[name], start_s=time_s, end_s=time_s + 1,
+                          report={"name": name, "channel_version": version})
+                for version, name, time_s in [(1, "/old", 5), (2, "/new", 12)]]
+    violations = ReleaseChecker(make_history(records), 3).find_violations()
+    assert {violation.promise for violation in violations} == set(expected_promise.split())
+
+
 def is_valid_order(events):
     state = None
     for event in events:
@@ -186,7 +229,7 @@ def test_linearizability_search_agrees_with_exhaustive_search():
     assert 100 < sum(results) < 900
 
 
-@pytest.mark.parametrize("profile", ["transfers", "names"])
+@pytest.mark.parametrize("profile", ["transfers", "names", "releases"])
 def test_promises_hold_under_random_faults(profile, tmp_path):
     # This stall limit detects only hangs, so that the result does not depend on the machine's speed.
     command = [sys.executable, "-m", "tests.promises", "--program", RANKCAST, "--profile", profile,

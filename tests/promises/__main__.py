@@ -14,15 +14,20 @@ from .checker import Checker
 from .deployment import Deployment
 from .history import History, read_history, write_history
 from .name_workload import NameWorkload
+from .release_checker import ReleaseChecker
+from .release_workload import ReleaseWorkload
 from .workload import Workload
+
+WORKLOADS = {"transfers": Workload, "names": NameWorkload, "releases": ReleaseWorkload}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=1, help="for the topology, workload and faults")
-    parser.add_argument("--profile", choices=["transfers", "names"], default="transfers",
-                        help="transfers: many names of many sizes; names: a few contended names")
+    parser.add_argument("--profile", choices=list(WORKLOADS), default="transfers",
+                        help="transfers: many names of many sizes; names: a few contended names; "
+                        "releases: directories, deltas, channels and embargoes")
     parser.add_argument("--full-disks", action="store_true",
                         help="with --profile names, also fill the origins' disks; "
                         "it mounts file systems, so run it as root under `unshare --mount`")
@@ -46,7 +51,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> History:
         if arguments.full_disks:
             deployment.mount_origin_disks()
         deployment.start_processes()
-        workload = NameWorkload(deployment) if is_contended else Workload(deployment)
+        workload = WORKLOADS[arguments.profile](deployment)
         workload.run_fault_phase(arguments.duration, arguments.concurrent_faults)
         workload.run_recovery_phase()
         for origin in deployment.origins:
@@ -58,7 +63,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> History:
 
 def check_history(history: History, stall_limit_s: float) -> int:
     """Prints the violations and a summary, and returns the exit code."""
-    checker = Checker(history, stall_limit_s)
+    checker = (ReleaseChecker if history.find_operations("channel set") else Checker)(history, stall_limit_s)
     violations = checker.find_violations()
     for violation in violations:
         print(f"VIOLATION {violation.promise}: {violation.description}")

@@ -8,6 +8,8 @@ from .name_events import check_linearizability, is_confirmed
 from .reachability import (can_commit, count_confirming_origins, count_majority, find_damaged_nodes,
                            find_faults, find_holders, measure_stall)
 
+Check = Callable[[Operation], Iterator[str]]
+
 
 @dataclass
 class Violation:
@@ -27,25 +29,15 @@ class Checker:
         self._stall_limit_s = stall_limit_s
 
     def find_violations(self) -> list[Violation]:
-        checks_by_kind: dict[str, list[Callable[[Operation], Iterator[str]]]] = {
-            "fetch": [self.check_integrity, self.check_atomic_output, self.check_not_found,
-                      self.check_progress, self.check_time_limits, self.check_resume, self.check_unpublish],
-            "publish": [self.check_two_copies, self.check_immutability, self.check_publish_progress],
-            "unpublish": [self.check_publish_progress],
-            "purge": [],
-            "info": [self.check_query_progress],
-            "list": [self.check_query_progress],
-        }
         violations = [
             Violation(check.__name__.removeprefix("check_"),
                       f"operation {index} ({operation.kind} {operation.name}, phase {operation.phase}, exit "
                       f"code {operation.exit_code}): {description}; stderr: {operation.message!r}")
             for index, operation in enumerate(self._history.operations)
-            for check in [self.check_explicit_error, *checks_by_kind[operation.kind]]
+            for check in [self.check_explicit_error, *self._list_checks(operation.kind)]
             for description in check(operation)]
         violations += [Violation("replication", text) for text in self.check_replication()]
-        violations += [Violation("linearizability", text)
-                       for text in check_linearizability(self._history, self._stall_limit_s)]
+        violations += self._check_name_history()
         violations += [Violation("erasure", f"{path} keeps withdrawn content")
                        for path in self._history.unerased_paths]
         return violations + [Violation("daemon_exit", text) for text in self.check_daemon_exits()]
@@ -62,6 +54,25 @@ class Checker:
                        for holder in find_holders(self._history, publish, fetch)}
             stalls_s.append(measure_stall(self._history, fetch, holders))
         return min(stalls_s, default=0)
+
+    def _list_checks(self, kind: str) -> list[Check]:
+        checks_by_kind: dict[str, list[Check]] = {
+            "fetch": [self.check_integrity, self.check_atomic_output, self.check_not_found,
+                      self.check_progress, self.check_time_limits, self.check_resume, self.check_unpublish],
+            "publish": [self.check_two_copies, self.check_immutability, self.check_publish_progress],
+            "unpublish": [self.check_publish_progress],
+            "purge": [],
+            "info": [self.check_query_progress],
+            "list": [self.check_query_progress],
+        }
+        return checks_by_kind[kind]
+
+    def _check_name_history(self) -> list[Violation]:
+        return [Violation("linearizability", text)
+                for text in check_linearizability(self._history, self._stall_limit_s)]
+
+    def _list_exit_codes(self, operation: Operation) -> set[int]:
+        return {0, EXIT_UNAVAILABLE, EXIT_CONFLICT if operation.kind == "publish" else EXIT_NOT_FOUND}
 
     def _find_possible_publishes(self, operation: Operation) -> list[Operation]:
         return [publish for publish in self._history.find_operations("publish", operation.name)
@@ -92,8 +103,7 @@ class Checker:
         return "rotate_key" in kinds or (operation.has_secondary_key and "distrust" in kinds)
 
     def check_explicit_error(self, operation: Operation) -> Iterator[str]:
-        expected_codes = {0, EXIT_UNAVAILABLE}
-        expected_codes.add(EXIT_CONFLICT if operation.kind == "publish" else EXIT_NOT_FOUND)
+        expected_codes = self._list_exit_codes(operation)
         if not operation.is_key_trusted:
             expected_codes = expected_codes - {0} | {EXIT_UNTRUSTED}
         if self._can_be_untrusted(operation):

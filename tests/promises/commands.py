@@ -84,7 +84,7 @@ def interrupt_process(process: subprocess.Popen[bytes], operation: Operation,
 
 def run_command(operation: Operation, interruption: Interruption | None,
                 poll_files: Callable[[], None] = lambda: None) -> None:
-    operation.command += ["--json", "--timeout", str(operation.timeout_s)]
+    operation.command += ["--json", *([f"--timeout={operation.timeout_s}"] if operation.targets else [])]
     with tempfile.TemporaryFile("w+") as stdout, tempfile.TemporaryFile("w+") as stderr:
         operation.start_s = time.monotonic()
         process = subprocess.Popen(operation.command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr)

@@ -9,12 +9,15 @@ from typing import Any
 EXIT_UNAVAILABLE = 3
 EXIT_NOT_FOUND = 4
 EXIT_UNTRUSTED = 5
+EXIT_LOCAL_ERROR = 6
 EXIT_CONFLICT = 7
+
+TreeState = dict[str, str]  # The type and the SHA-256 or link target of each relative path.
 
 
 @dataclass
 class Operation:
-    """One run of `rankcast publish`, `unpublish`, `purge`, `fetch`, `info` or `list`."""
+    """One run of the `rankcast` command `kind`."""
 
     kind: str
     name: str  # The prefix for list and purge.
@@ -50,6 +53,14 @@ class Operation:
     staged_bytes: int = 0  # The size of the correct generations in the staging file at the start.
     reusable_bytes: int = 0  # The same for the previous output.
     other_files: list[str] = field(default_factory=list)  # Beside the output after the exit.
+
+    # Only in the releases profile.
+    output: str = ""
+    release_s: float = 0  # The time of `release --at`.
+    files: TreeState = field(default_factory=dict)  # Of the source, or of the output after the exit.
+    changed_paths: list[str] = field(default_factory=list)  # By the player, while the command ran.
+    lost_paths: list[str] = field(default_factory=list)  # The player's files that no longer exist.
+    readable_names: list[str] = field(default_factory=list)  # Versions with plaintext on the console's disk.
 
 
 @dataclass
@@ -87,6 +98,7 @@ class History:
     store_snapshots: list[StoreSnapshot] = field(default_factory=list)
     unerased_paths: list[str] = field(default_factory=list)  # Files of daemons that keep withdrawn content.
     lagging_origins: list[str] = field(default_factory=list)  # They did not catch up without faults.
+    missed_switches: list[str] = field(default_factory=list)  # Released, but their channel did not follow.
 
     def find_operations(self, kind: str, name: str | None = None) -> list[Operation]:
         return [operation for operation in self.operations
@@ -104,4 +116,4 @@ def read_history(path: Path) -> History:
                    [Fault(**row) for row in fields["faults"]],
                    [DaemonExit(**row) for row in fields["daemon_exits"]],
                    [StoreSnapshot(**row) for row in fields["store_snapshots"]],
-                   fields["unerased_paths"], fields["lagging_origins"])
+                   fields["unerased_paths"], fields["lagging_origins"], fields["missed_switches"])

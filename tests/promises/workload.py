@@ -87,12 +87,15 @@ class Workload:
             shutil.rmtree(deployment.daemons[router].data_directory, ignore_errors=True)
         for node in [*deployment.routers, origin]:
             deployment.daemons[node].start_process()
-        references = {(publish.name, content_id) for publish in self._find_live_publishes()
-                      for content_id in ("", publish.report["content_id"]) if origin in publish.confirmed_by}
-        self._fetch_references(sorted(references), "single_origin")
+        self._fetch_from_single_origin(origin)
         for fault in faults:
             deployment.daemons[fault.target].start_process()
             fault.end_s = time.monotonic()
+
+    def _fetch_from_single_origin(self, origin: str) -> None:
+        references = {(publish.name, content_id) for publish in self._find_live_publishes()
+                      for content_id in ("", publish.report["content_id"]) if origin in publish.confirmed_by}
+        self._fetch_references(sorted(references), "single_origin")
 
     def _list_tasks(self, concurrent_fault_count: int) -> list[Task]:
         injector = FaultInjector(self._deployment, self._stop_event)
