@@ -214,6 +214,15 @@ TimePoint DirectoryClient::send_requests(TimePoint now) {
   return deadline;
 }
 
+bool DirectoryClient::have_connected_paths_answered() const {
+  bool has_answer = false;
+  for (const auto& [face_id, path] : paths_) {
+    if (!path.has_final_reply && faces_->find_face(face_id)->state == FaceState::kUp) return false;
+    has_answer |= path.has_final_reply;
+  }
+  return has_answer;
+}
+
 TimePoint DirectoryClient::get_answer_deadline() const {
   TimePoint deadline = TimePoint::min();
   for (const auto& [face_id, path] : paths_) {

@@ -87,6 +87,9 @@ class DirectoryClient : public FaceListener {
   /// Adds the subject of the request to the kNotFound or kUntrusted error of a path.
   [[nodiscard]] Error describe_error(const Error& error) const;
 
+  /// Returns whether there is a final reply, and no path with a session lacks one.
+  [[nodiscard]] bool have_connected_paths_answered() const;
+
   /// Returns the time until which a path may still show a newer record than the others have.
   [[nodiscard]] TimePoint get_answer_deadline() const;
 

@@ -39,10 +39,8 @@ Result<> NameLookup::accept_rows(const DirectoryReply& reply) {
 
 TimePoint NameLookup::report_result(TimePoint now) {
   end_time_ = std::min(end_time_, now + (has_timed_out_ ? kRepeatedLookupTimeout : kLookupTimeout));
-  const auto has_final_reply = [](const auto& item) { return item.second.has_final_reply; };
   const bool has_answer =
-      (!get_paths().empty() && std::ranges::all_of(get_paths(), has_final_reply)) ||
-      (record_ && record_->get_manifest() != nullptr) ||
+      have_connected_paths_answered() || (record_ && record_->get_manifest() != nullptr) ||
       std::ranges::any_of(get_paths(), [](const auto& item) {
         const Path& path = item.second;
         return path.has_final_reply && (path.result || path.result.error().code != ErrorCode::kUnavailable);

@@ -14,7 +14,8 @@ class NameLookup final : public DirectoryClient {
 
   explicit NameLookup(FaceTable& faces) : DirectoryClient(faces, {}, kFirstRequestId) {}
 
-  /// Ends at the first manifest, at the first final reply, or after a few seconds.
+  /// Ends at the first manifest, at the first definite reply, when all connected paths have answered, or
+  /// after a few seconds.
   void look_up_name(const std::string& name, RecordHandler handler);
   void cancel_lookup();
   [[nodiscard]] bool is_running() const { return handler_ != nullptr; }

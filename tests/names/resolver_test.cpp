@@ -5,6 +5,7 @@
 #include "names/directory_messages.hpp"
 #include "names/directory_service.hpp"
 #include "names/name_lister.hpp"
+#include "names/name_lookup.hpp"
 #include "testbed/routing_network/routing_network.hpp"
 
 namespace rankcast::testbed {
@@ -20,12 +21,13 @@ struct ResolverNode final : Node {
     faces.handle_datagram(now, path, datagram);
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override {
-    return std::min({resolver.poll(now), lister.poll(now), faces.poll(now, sink)});
+    return std::min({resolver.poll(now), lister.poll(now), lookup.poll(now), faces.poll(now, sink)});
   }
 
   FaceTable faces;
   Resolver resolver;
   NameLister lister;
+  NameLookup lookup{faces};
 };
 
 /// Answers every request with `reply`.
@@ -130,6 +132,17 @@ TEST_F(ResolverTest, UnknownNameIsUnavailableWhileAnOriginIsDown) {
   EXPECT_EQ(resolve_name("/game/typo").error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(client.resolver.get_path_status(face_id), "no route to an origin");
   EXPECT_TRUE(resolve_name("/game/patch"));
+}
+
+TEST_F(ResolverTest, LookupWithoutAMajorityDoesNotWaitForADeadPath) {
+  stop_node(origins[1]);
+  open_path(edge);
+  open_path(origins[1]);
+  run_for(15s);
+  bool has_ended = false;
+  client.lookup.look_up_name("/game/absent",
+                             [&](TimePoint, const RecordPointer& record) { has_ended = !record; });
+  EXPECT_TRUE(run_until([&] { return has_ended; }, 200ms));
 }
 
 TEST_F(ResolverTest, UnknownNameIsUnavailableWithoutOriginCount) {
