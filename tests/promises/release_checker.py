@@ -26,8 +26,8 @@ def find_differences(files: TreeState, expected_files: TreeState) -> set[str]:
 class ReleaseChecker(Checker):
     def measure_stall(self, fetch: Operation) -> float:
         """Returns how long, within the timeout that ended `fetch`, each origin had a live path to it."""
-        if fetch.exit_code != EXIT_UNAVAILABLE or "--wait" in fetch.command:
-            return 0
+        if fetch.exit_code != EXIT_UNAVAILABLE or EXIT_NOT_FOUND in self._list_exit_codes(fetch):
+            return 0  # Only a public name must be available without a quorum.
         last_part = dataclasses.replace(fetch, start_s=fetch.end_s - fetch.timeout_s)
         origins = list_origins(self._history)
         return min(measure_stall(self._history, last_part, {origin}) for origin in origins)

@@ -81,12 +81,18 @@ class Studio:
     def _announce_version(self, base_name: str) -> str:
         name = self._next_name = self._publish_version(base_name, "--embargo")
         self._run_change("channel set", self.preload_channel, [self.preload_channel, name])
+        self._schedule_switch(name)
+        return name
+
+    def _schedule_switch(self, name: str) -> None:
         self._run_change("channel set", self.live_channel, [self.live_channel, name, "--at-release"])
         self._stop_event.wait(self._random.uniform(0, 2))
-        return name
 
     def _release_embargoed_update(self) -> None:
         name = self._announce_version(self.public_names[-1])
+        if self._random.random() < 0.3:  # A hotfix, which cancels the switch.
+            self.publish_update()
+            self._schedule_switch(name)
         while self._random.random() < 0.35:
             cancelled_name, name = name, self._announce_version(name)
             self._run_change("unpublish", cancelled_name, [cancelled_name])
