@@ -38,10 +38,11 @@ void check_footer(ByteSpan bytes) {
 }
 
 void check_ancestors(ByteSpan bytes) {
-  Result<std::vector<Ancestor>> ancestors = parse_ancestor_list(bytes);
+  PreloadPlan plan{.deltas = {BaseDelta()}};
+  Result<std::vector<Ancestor>> ancestors = parse_ancestor_list(bytes, plan);
   if (!ancestors) return;
-  const Bytes encoded = encode_ancestor_list(*ancestors);
-  RANKCAST_ASSERT(parse_ancestor_list(encoded).map(encode_ancestor_list) == encoded);
+  const Bytes encoded = encode_ancestor_list(*ancestors, plan);
+  RANKCAST_ASSERT(encode_ancestor_list(parse_ancestor_list(encoded, plan).value(), plan) == encoded);
   std::ignore = parse_ancestor_keys(bytes.last(std::min(bytes.size(), kDigestBytes + 1)), *ancestors);
 }
 

@@ -1,9 +1,11 @@
 #include "packer/tree_packer.hpp"
 
+#include <bit>
 #include <map>
 
 #include "packer/delta_writer.hpp"
 #include "packer/pack_plan.hpp"
+#include "update/entry_content.hpp"
 
 namespace rankcast {
 namespace {
@@ -126,13 +128,27 @@ std::vector<Ancestor> list_ancestors(const FileTable& files, std::vector<const B
   return ancestors;
 }
 
+/// Returns the disk space of the files that `base_files` lacks. It is readable under embargo, so it is
+/// rounded up until it identifies no set of files.
+uint64_t estimate_changed_bytes(const FileTable& files, const FileTable& base_files) {
+  constexpr uint64_t kStepsPerDoubling = 8;
+  uint64_t size_bytes = 0;
+  for (const TreeEntry& entry : files.get_entries()) {
+    const std::optional<size_t> base_index = base_files.find_entry(entry.get_path());
+    if (!base_index || get_listed_content(files, entry) !=
+                           get_listed_content(base_files, base_files.get_entries()[*base_index]))
+      size_bytes += get_allocated_bytes(entry);
+  }
+  const uint64_t step_bytes = std::max(std::bit_floor(size_bytes) / kStepsPerDoubling, kAllocationUnitBytes);
+  return (size_bytes + step_bytes - 1) / step_bytes * step_bytes;
+}
+
 Result<> write_plan(const PreloadPlan& plan, const std::vector<Ancestor>& ancestors, ContentWriter& writer,
                     TreeFooter& footer) {
   const Result<ByteRange> preload_frame = writer.write_unencrypted_frame(encode_preload_plan(plan));
   RANKCAST_RETURN_IF_ERROR(preload_frame);
   footer.preload_frame = *preload_frame;
-  if (ancestors.empty()) return {};
-  const Result<ByteRange> list_frame = writer.write_unencrypted_frame(encode_ancestor_list(ancestors));
+  const Result<ByteRange> list_frame = writer.write_unencrypted_frame(encode_ancestor_list(ancestors, plan));
   RANKCAST_RETURN_IF_ERROR(list_frame);
   return writer.write_frame(encode_ancestor_keys(ancestors)).map([&](ByteRange key_frame) {
     footer.ancestor_frames = {*list_frame, key_frame};
@@ -165,15 +181,18 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
   if (!delta_bases.empty() && writer.get_size() > kGenerationBytes / 2)
     RANKCAST_RETURN_IF_ERROR(writer.pad_to_generation());
   footer.update_offset = writer.get_size();
-  PreloadPlan preload_plan{plan.referenced_ranges};
+  PreloadPlan preload_plan{.referenced_ranges = plan.referenced_ranges,
+                           .total_bytes = estimate_changed_bytes(source.files, {})};
   for (const BaseVersion* base : delta_bases) {
     const uint64_t offset = writer.get_size();
     RANKCAST_RETURN_IF_ERROR(write_delta(make_delta_version(source), make_delta_version(*base), index, writer,
                                          options.thread_count, progress));
-    preload_plan.deltas.push_back({identify_version(base->index).hash, {offset, writer.get_size() - offset}});
+    preload_plan.deltas.push_back({identify_version(base->index).hash,
+                                   {offset, writer.get_size() - offset},
+                                   estimate_changed_bytes(source.files, base->index.files)});
   }
   RANKCAST_RETURN_IF_ERROR(write_index(index, delta_bases, writer, footer));
-  if (!bases.empty())
+  if (!bases.empty() || options.key)
     RANKCAST_RETURN_IF_ERROR(
         write_plan(preload_plan, list_ancestors(source.files, delta_bases), writer, footer));
   return writer.write_footer(footer);

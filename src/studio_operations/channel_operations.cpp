@@ -1,9 +1,14 @@
 #include "studio_operations/channel_operations.hpp"
 
+#include <future>
+
 #include "io/system.hpp"
 
 namespace rankcast {
 namespace {
+
+/// A warning must not hold up a rollback. An origin of release 3e2d03f never sends a history.
+constexpr Duration kSwitchQueryTimeout = 3s;
 
 ChannelOutcome schedule_switch(const PublisherContext& context, const std::string& channel_name,
                                const ContentReference& target, const RecordSet& target_records) {
@@ -47,9 +52,12 @@ bool is_target_published(const PublisherContext& context, const NameRecord& reco
 
 ChannelOutcome set_channel(const PublisherContext& context, const std::string& channel_name,
                            const ContentReference& target, SwitchTime switch_time) {
+  auto switch_query = std::async(std::launch::async, find_scheduled_target, context, channel_name);
   const RecordSet target_records =
       run_name_change(context, make_target_lookup_request(target, context.private_key)).records;
   const auto manifest = target_records.find_manifest(target);
+  if (const auto scheduled_name = switch_query.get(); scheduled_name.value_or(target.name) != target.name)
+    warn_of_cancelled_switch(context, channel_name, *scheduled_name);
   if (manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease)
     return schedule_switch(context, channel_name, target, target_records);
   const auto [records, origins] = run_name_change(
@@ -98,6 +106,23 @@ std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
   if (changes.empty())
     throw CommandError({ErrorCode::kNotFound, fmt::format("{} has never been a channel", channel_name)});
   return changes;
+}
+
+std::optional<std::string> find_scheduled_target(const PublisherContext& context,
+                                                 const std::string& channel_name) try {
+  PublisherContext query_context = context.copy_without_handlers();
+  query_context.timeout = std::min(context.timeout, kSwitchQueryTimeout);
+  const ChannelChange change = list_channel_history(query_context, channel_name).back();
+  return change.is_scheduled ? std::optional(change.target->name) : std::nullopt;
+} catch (const CommandError& /*error*/) {
+  return std::nullopt;
+}
+
+void warn_of_cancelled_switch(const PublisherContext& context, const std::string& channel_name,
+                              const std::string& target_name) {
+  context.handle_warning(fmt::format(
+      "this cancels the switch of {} to {}; run `rankcast channel set --at-release` for the next release",
+      channel_name, target_name));
 }
 
 }  // namespace rankcast

@@ -29,4 +29,10 @@ struct ChannelChange {
 std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
                                                 const std::string& channel_name);
 
+/// Returns the name to which the channel will switch. It ignores errors, because it only serves a warning.
+std::optional<std::string> find_scheduled_target(const PublisherContext& context,
+                                                 const std::string& channel_name);
+void warn_of_cancelled_switch(const PublisherContext& context, const std::string& channel_name,
+                              const std::string& target_name);
+
 }  // namespace rankcast

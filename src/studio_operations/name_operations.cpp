@@ -8,6 +8,7 @@
 #include "studio_operations/content_aliases.hpp"
 #include "studio_operations/embargo_dependencies.hpp"
 #include "studio_operations/version_graph.hpp"
+#include "studio_operations/version_publish.hpp"
 
 namespace rankcast {
 namespace {
@@ -31,17 +32,32 @@ void collect_aliases(const PublisherContext& context, const std::string& unpubli
   remove_unused_aliases(context, manifests);
 }
 
+/// Only the newest versions get deltas, because a cleanup of old names would otherwise compress for hours.
+void repair_chain(const PublisherContext& context, const VersionGraph& graph, const Manifest& base,
+                  const Manifest& successor) {
+  std::string cause;
+  if (!graph.has_public_successor(successor) && !base.is_embargoed() &&
+      context.origins.size() >= kRequiredStoreCount) {
+    try {
+      connect_versions(context, base, successor);
+      return;
+    } catch (const std::exception& error) {
+      cause = fmt::format(" ({})", error.what());
+    }
+  }
+  context.handle_warning(fmt::format(
+      "no delta connects {0} and {1} any more{2}; if consoles need one, publish the files of {1} again "
+      "under that name with --base {0}",
+      base.name, successor.name, cause));
+}
+
 /// No console has a version that was never released, so its rollback deltas are useless. A released one can
 /// have been the only connection between its bases and its successors.
 void disconnect_version(const PublisherContext& context, const VersionGraph& graph, const Manifest& version) {
   if (version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp())
     remove_internal_names(context, graph.list_outgoing_contents(version));
-  for (const auto& [base, successor] : graph.list_broken_chains(version)) {
-    context.handle_warning(fmt::format(
-        "no delta connects {0} and {1} any more; if consoles need one, publish the files of {1} again "
-        "under that name with --base {0}",
-        base->name, successor->name));
-  }
+  for (const auto& [base, successor] : graph.list_broken_chains(version))
+    repair_chain(context, graph, *base, *successor);
 }
 
 /// The outcome of the unpublish is already decided, so a failure here must not replace it.
@@ -71,27 +87,16 @@ bool does_channel_resolve_to(const PublisherContext& context, const std::string&
   }
 }
 
-void warn_of_cancelled_switch(const PublisherContext& context, const std::string& channel_name,
-                              const std::string& target_name) {
-  try {
-    const ChannelChange change = list_channel_history(context.copy_without_handlers(), channel_name).back();
-    if (!change.is_scheduled || change.target->name != target_name) return;
-  } catch (const CommandError& /*error*/) {
-    return;  // A missing warning must not prevent the withdrawal.
-  }
-  context.handle_warning(
-      fmt::format("this cancels the switch of {}; run `rankcast channel set --at-release` for the next build",
-                  channel_name));
-}
-
 /// A channel is live if its target is public. Breaking any other one only needs a warning.
 void check_broken_channels(const PublisherContext& context, const ContentReference& reference,
                            const RecordSet& records, std::set<std::string> channel_names,
                            LiveChannelPolicy policy) {
   const auto manifest = records.find_manifest(reference);
   if (manifest && manifest->is_embargoed()) {
-    for (const std::string& channel_name : channel_names)
-      warn_of_cancelled_switch(context, channel_name, reference.name);
+    for (const std::string& channel_name : channel_names) {
+      if (find_scheduled_target(context, channel_name) == reference.name)
+        warn_of_cancelled_switch(context, channel_name, reference.name);
+    }
   }
   std::erase_if(channel_names, [&](const std::string& channel_name) {
     return !does_channel_resolve_to(context, channel_name, reference, records);

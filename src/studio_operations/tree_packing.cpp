@@ -102,6 +102,14 @@ class RollbackPacker {
          source_timestamp});
   }
 
+  /// Adds the delta from the published `version` back to `base`, and the reverse unless `version` has it.
+  void add_missing_deltas(const DeltaVersion& files, const BaseVersion& version, const BaseVersion& base) {
+    add_delta(files, version.index, base);
+    if (std::ranges::count(version.plan.deltas, identify_version(base.index).hash, &BaseDelta::base_hash) ==
+        0)
+      add_delta(make_delta_version(base), base.index, version, base.get_manifest().timestamp);
+  }
+
   std::vector<PackedRollback> take_deltas() { return std::move(rollbacks_); }
 
  private:
@@ -209,10 +217,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
     if (!base_options || base_options->pack.content->is_embargoed()) continue;
     const BaseVersion& base = bases.emplace_back(
         fetch_version(file_system, temporary_directory, progress, *base_options, bases.size() + 1));
-    rollbacks.add_delta(make_delta_version(source), index, base);
-    if (std::ranges::count(version.plan.deltas, identify_version(base.index).hash, &BaseDelta::base_hash) ==
-        0)
-      rollbacks.add_delta(make_delta_version(base), base.index, version, base.get_manifest().timestamp);
+    rollbacks.add_missing_deltas(make_delta_version(source), version, base);
   }
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
@@ -258,6 +263,25 @@ std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
   });
   if (!warning.empty()) context.handle_warning(warning);
   return tree;
+}
+
+PackedSource pack_missing_deltas(const ContentReference& base_reference,
+                                 const std::filesystem::path& temporary_directory,
+                                 const PublisherContext& context, const PublisherOptions& options) {
+  return run_with_pack_progress(context, [&](PackProgress& progress) {
+    const OutputFetcher fetcher = make_base_fetcher({}, options, progress);
+    PosixFileSystem file_system(SyncSupport::kOptional);
+    const auto fetch_name = [&](const std::string& name, size_t index) {
+      return fetch_version(file_system, temporary_directory, progress,
+                           get_or_throw(resolve_base(fetcher, name, options.private_key)), index);
+    };
+    const BaseVersion version = fetch_name(options.name, 0);
+    const BaseVersion base = fetch_name(to_string(base_reference), 1);
+    RollbackPacker rollbacks(file_system, temporary_directory, progress);
+    rollbacks.add_missing_deltas(make_delta_version(version), version, base);
+    return PackedSource{.rollbacks = rollbacks.take_deltas(),
+                        .lineage = describe_lineage(version.index, version.get_pack().key, {&base, 1})};
+  });
 }
 
 }  // namespace rankcast

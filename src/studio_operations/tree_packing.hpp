@@ -46,4 +46,10 @@ std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
                                                  const std::filesystem::path& temporary_directory,
                                                  const PublisherContext& context, PublisherOptions& options);
 
+/// Packs the deltas between the published version `options.name` and a public one, which it reads from the
+/// origins. The result has only its rollbacks and its lineage.
+PackedSource pack_missing_deltas(const ContentReference& base_reference,
+                                 const std::filesystem::path& temporary_directory,
+                                 const PublisherContext& context, const PublisherOptions& options);
+
 }  // namespace rankcast

@@ -54,6 +54,16 @@ std::set<ContentReference> VersionGraph::list_bases(const Manifest& version) con
   return entry == bases_by_timestamp_.end() ? std::set<ContentReference>() : entry->second;
 }
 
+bool VersionGraph::is_successor(const Manifest& version, const Manifest& base) const {
+  return version.timestamp > base.timestamp && list_bases(version).contains(get_reference(base));
+}
+
+bool VersionGraph::has_public_successor(const Manifest& version) const {
+  return std::ranges::any_of(versions_, [&](const Manifest& other) {
+    return !other.is_embargoed() && is_successor(other, version);
+  });
+}
+
 std::vector<Manifest> VersionGraph::list_outgoing_contents(const Manifest& version) const {
   // A later name with the same single file has found its deltas published, and so has none of its own.
   const auto can_share_deltas = [&](const Manifest& other) {
@@ -73,14 +83,10 @@ std::vector<Manifest> VersionGraph::list_outgoing_contents(const Manifest& versi
 std::vector<std::pair<const Manifest*, const Manifest*>> VersionGraph::list_broken_chains(
     const Manifest& version) const {
   std::vector<std::pair<const Manifest*, const Manifest*>> chains;
-  const std::set<ContentReference> bases = list_bases(version);
   for (const Manifest& successor : versions_) {
-    const std::set<ContentReference> successor_bases = list_bases(successor);
-    if (successor.timestamp <= version.timestamp || !successor_bases.contains(get_reference(version)))
-      continue;
+    if (!is_successor(successor, version)) continue;
     for (const Manifest& base : versions_) {
-      if (base.timestamp < version.timestamp && bases.contains(get_reference(base)) &&
-          !successor_bases.contains(get_reference(base)))
+      if (is_successor(version, base) && !is_successor(successor, base))
         chains.emplace_back(&base, &successor);
     }
   }

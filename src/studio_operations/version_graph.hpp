@@ -26,11 +26,14 @@ class VersionGraph {
   [[nodiscard]] std::vector<std::pair<const Manifest*, const Manifest*>> list_broken_chains(
       const Manifest& version) const;
 
+  [[nodiscard]] bool has_public_successor(const Manifest& version) const;
+
  private:
   using NameFunction = std::function<std::string(const Manifest& target)>;
 
   [[nodiscard]] std::vector<const Manifest*> list_targets(std::span<const NameFunction> name_functions) const;
   [[nodiscard]] std::set<ContentReference> list_bases(const Manifest& version) const;
+  [[nodiscard]] bool is_successor(const Manifest& version, const Manifest& base) const;
 
   std::vector<Manifest> versions_;                     ///< The newest first.
   std::map<std::string, Manifest> internal_contents_;  ///< By their names, without the aliases.

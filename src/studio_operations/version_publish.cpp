@@ -145,13 +145,13 @@ void upload_waypoint_records(const PublisherContext& context, const PublisherOpt
 
 /// The version is already published, so a failure is only a warning. VersionGraph relies on the timestamps.
 void upload_rollbacks(const PublisherContext& context, PublisherOptions options,
-                      const PublishOutcome& outcome, const std::filesystem::path& temporary_directory) {
+                      const PublishOutcome& outcome, const std::filesystem::path& temporary_directory,
+                      std::string_view remedy) {
   const auto run_or_warn = [&](const std::string& subject, const std::function<void()>& upload) {
     try {
       upload();
     } catch (const CommandError& error) {
-      context.handle_warning(
-          fmt::format("{} has no delta until the same command runs again: {}", subject, error.what()));
+      context.handle_warning(fmt::format("{} has no delta until {}: {}", subject, remedy, error.what()));
     }
   };
   for (const PackedRollback& rollback : outcome.tree->rollbacks) {
@@ -170,7 +170,7 @@ PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments
   const auto upload_version = [&](const PublisherOptions& tree_options, const PackedSource& tree,
                                   const TemporaryDirectory& directory) {
     PublishOutcome outcome = upload_tree(context, tree_options, tree);
-    upload_rollbacks(context, options, outcome, directory.get_path());
+    upload_rollbacks(context, options, outcome, directory.get_path(), "the same command runs again");
     return outcome;
   };
   try {
@@ -198,16 +198,31 @@ PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments
   }
 }
 
+PublisherOptions make_publisher_options(const PublisherContext& context, const std::string& name,
+                                        const std::filesystem::path& source_path) {
+  return {.faces = make_face_options(Role::kPublisher, context.identity),
+          .origins = context.origins,
+          .source_path = source_path,
+          .name = name,
+          .timestamp = get_unix_timestamp(),
+          .private_key = context.private_key,
+          .timeout = context.timeout};
+}
+
 }  // namespace
 
+void connect_versions(const PublisherContext& context, const Manifest& base, const Manifest& version) {
+  const TemporaryDirectory directory;
+  const PublisherOptions options = make_publisher_options(context, to_string(get_reference(version)), {});
+  const PublishOutcome outcome{
+      version, pack_missing_deltas(get_reference(base), directory.get_path(), context, options)};
+  upload_rollbacks(context, options, outcome, directory.get_path(),
+                   fmt::format("{} is published again with --base {}", version.name, base.name));
+}
+
 PublishOutcome publish_version(const PublisherContext& context, const PublishRequest& request) {
-  const PublisherOptions options{.faces = make_face_options(Role::kPublisher, context.identity),
-                                 .origins = context.origins,
-                                 .source_path = request.source_path,
-                                 .name = get_or_throw(parse_name(request.name)),
-                                 .timestamp = get_unix_timestamp(),
-                                 .private_key = context.private_key,
-                                 .timeout = context.timeout};
+  const PublisherOptions options =
+      make_publisher_options(context, get_or_throw(parse_name(request.name)), request.source_path);
   if (!needs_packing(request.tree, options.source_path))
     return VersionUpload(context, options, {}).run_upload();
   PublishOutcome outcome = publish_tree(context, request.tree, options);

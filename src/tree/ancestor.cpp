@@ -6,8 +6,14 @@
 #include "base/message_fields.hpp"
 
 namespace rankcast {
+namespace {
 
-Bytes encode_ancestor_list(const std::vector<Ancestor>& ancestors) {
+/// The sum over a chain does not overflow.
+constexpr uint64_t kMaxDiskBytes = uint64_t{1} << 56;
+
+}  // namespace
+
+Bytes encode_ancestor_list(const std::vector<Ancestor>& ancestors, const PreloadPlan& plan) {
   Bytes bytes;
   ByteWriter writer(bytes);
   write_list(writer, ancestors, [](ByteWriter& output, const Ancestor& ancestor) {
@@ -16,6 +22,10 @@ Bytes encode_ancestor_list(const std::vector<Ancestor>& ancestors) {
     write_byte_range(output, ancestor.index_frame);
     write_base_deltas(output, ancestor.deltas);
   });
+  writer.write_varint(plan.total_bytes);
+  const auto write_size = [&](const BaseDelta& delta) { writer.write_varint(delta.changed_bytes); };
+  std::ranges::for_each(plan.deltas, write_size);
+  for (const Ancestor& ancestor : ancestors) std::ranges::for_each(ancestor.deltas, write_size);
   return bytes;
 }
 
@@ -26,7 +36,7 @@ Bytes encode_ancestor_keys(std::span<const Ancestor> ancestors) {
   return bytes;
 }
 
-Result<std::vector<Ancestor>> parse_ancestor_list(ByteSpan bytes) {
+Result<std::vector<Ancestor>> parse_ancestor_list(ByteSpan bytes, PreloadPlan& plan) {
   ByteReader reader(bytes);
   std::vector<Ancestor> ancestors = read_list(reader, kMaxAncestorCount, [](ByteReader& input) {
     Ancestor ancestor{
@@ -37,6 +47,10 @@ Result<std::vector<Ancestor>> parse_ancestor_list(ByteSpan bytes) {
     if (ancestor.index_frame.get_end() > ancestor.pack.content->size_bytes) input.set_invalid();
     return ancestor;
   });
+  plan.total_bytes = reader.read_varint(kMaxDiskBytes);
+  const auto read_size = [&](BaseDelta& delta) { delta.changed_bytes = reader.read_varint(kMaxDiskBytes); };
+  std::ranges::for_each(plan.deltas, read_size);
+  for (Ancestor& ancestor : ancestors) std::ranges::for_each(ancestor.deltas, read_size);
   return accept_tree_part(reader, std::move(ancestors), "list of ancestors");
 }
 
@@ -56,7 +70,7 @@ std::vector<ChainStep> find_cheapest_chain(const ShortHash& installed_hash,
   const auto add_chains = [&](const Ancestor* ancestor, uint64_t cost,
                               const std::vector<ChainStep>& later_steps) {
     for (const BaseDelta& delta : ancestor != nullptr ? std::span(ancestor->deltas) : own_deltas) {
-      std::vector<ChainStep> steps{{ancestor, delta.range}};
+      std::vector<ChainStep> steps{{ancestor, delta}};
       std::ranges::copy(later_steps, std::back_inserter(steps));
       queue.emplace(cost + get_cost(ancestor, delta.range), std::pair(delta.base_hash, std::move(steps)));
     }

@@ -15,17 +15,18 @@ struct Ancestor {
   std::vector<BaseDelta> deltas;
 };
 
-Bytes encode_ancestor_list(const std::vector<Ancestor>& ancestors);
+/// The list also has the disk space figures of `plan`.
+Bytes encode_ancestor_list(const std::vector<Ancestor>& ancestors, const PreloadPlan& plan);
 Bytes encode_ancestor_keys(std::span<const Ancestor> ancestors);
 
 /// The packs of the result have no keys, which parse_ancestor_keys() adds.
-Result<std::vector<Ancestor>> parse_ancestor_list(ByteSpan bytes);
+Result<std::vector<Ancestor>> parse_ancestor_list(ByteSpan bytes, PreloadPlan& plan);
 Result<> parse_ancestor_keys(ByteSpan bytes, std::span<Ancestor> ancestors);
 
 /// One delta of a chain.
 struct ChainStep {
   const Ancestor* ancestor = nullptr;  ///< Null for a delta of the version itself.
-  ByteRange range;
+  BaseDelta delta;
 };
 
 /// Returns the bytes to download for a range of the ancestor, or of the version if that is null.

@@ -7,8 +7,9 @@
 namespace rankcast {
 
 struct BaseDelta {
-  ShortHash base_hash{};  ///< See VersionIdentity.
-  ByteRange range;        ///< Of the delta segments from that version.
+  ShortHash base_hash{};       ///< See VersionIdentity.
+  ByteRange range;             ///< Of the delta segments from that version.
+  uint64_t changed_bytes = 0;  ///< The disk space of the files that differ from that version.
 };
 
 /// Sorted ranges for each of TreeFooter::referenced_contents.
@@ -18,6 +19,10 @@ struct PreloadPlan {
   /// They include what a first installation reads. Under embargo, they depend only on the first base.
   ReferencedRanges referenced_ranges;
   std::vector<BaseDelta> deltas;
+
+  /// The disk space of all files. This and BaseDelta::changed_bytes are rounded up. They are stored with the
+  /// ancestors, and are 0 in a content without those.
+  uint64_t total_bytes = 0;
 };
 
 /// Identifies a version by what its installation holds. The digest is a secret until the release, and does

@@ -25,9 +25,7 @@ RecordLocation locate_route_record(const Pack& target, const VersionIdentity& so
   return locate_private_record(target, "route", source);
 }
 
-RecordLocation locate_bases_record(const Pack& target) {
-  return {get_record_name(target, "bases"), target.key};
-}
+RecordLocation locate_bases_record(const Pack& target) { return {get_record_name(target, "bases")}; }
 
 RecordLocation locate_fingerprint_record(const Pack& target, const VersionIdentity& fingerprint) {
   return locate_private_record(target, "files", fingerprint);

@@ -71,7 +71,7 @@ void DeltaPlanner::try_own_deltas() {
       installed_ ? try_cheapest_chain() : try_fingerprint();
     };
     remote_->is_plain_file() ? handle_identity(remote_->get_installed_file())
-                             : identify_installed_version(*tasks_, local_->get_file_system(),
+                             : identify_installed_version(*tasks_, *remote_, local_->get_file_system(),
                                                           local_->get_root_path(), handle_identity);
   });
 }
@@ -152,9 +152,9 @@ void DeltaPlanner::try_route(const RollbackRoute& route) {
                       .is_intermediate = route.base || delta != route.deltas.back()});
   }
   const FileTable* base_files = &inputs.back().index->files;
-  for (const auto& [base_hash, range] : remote_->get_plan().deltas) {
-    if (route.base && route.base->hash == base_hash)
-      inputs.push_back({&remote_->get_pack(), &remote_->get_index(), range, base_files});
+  for (const BaseDelta& delta : remote_->get_plan().deltas) {
+    if (route.base && route.base->hash == delta.base_hash)
+      inputs.push_back({&remote_->get_pack(), &remote_->get_index(), delta.range, base_files});
   }
   added_paths_ = {.retired_files = list_other_paths(*inputs.front().index, remote_->get_index())};
   const auto evaluate = [this, inputs] {
@@ -171,7 +171,7 @@ void DeltaPlanner::try_longer_chain(std::vector<ChainStep> chain) {
         ancestor != nullptr ? ancestor->deltas : remote_->get_plan().deltas;
     return deltas.empty() ? BaseDelta() : deltas.front();
   };
-  if (chain.empty()) chain.push_back({nullptr, get_first_delta(nullptr).range});
+  if (chain.empty()) chain.push_back({nullptr, get_first_delta(nullptr)});
   const std::vector<Ancestor>& ancestors = remote_->get_ancestors();
   const auto base = std::ranges::find(ancestors, get_first_delta(chain.front().ancestor).base_hash,
                                       &Ancestor::version_hash);
@@ -182,7 +182,7 @@ void DeltaPlanner::try_longer_chain(std::vector<ChainStep> chain) {
     completion_();
     return;
   }
-  chain.insert(chain.begin(), {&*base, get_first_delta(&*base).range});
+  chain.insert(chain.begin(), {&*base, get_first_delta(&*base)});
   try_chain(chain,
             [this, chain](bool is_available) { is_available ? try_longer_chain(chain) : completion_(); });
 }
@@ -191,7 +191,7 @@ void DeltaPlanner::try_chain(const std::vector<ChainStep>& chain,
                              const std::function<void(bool)>& next_step) {
   std::vector<FrameRequest> requests;
   std::vector<std::optional<TreeIndex>*> indexes;
-  for (const auto& [ancestor, range] : chain) {
+  for (const auto& [ancestor, delta] : chain) {
     if (ancestor == nullptr || ancestor_indexes_[ancestor]) continue;
     requests.push_back({&ancestor->pack, ancestor->index_frame});
     indexes.push_back(&ancestor_indexes_[ancestor]);
@@ -202,11 +202,11 @@ void DeltaPlanner::try_chain(const std::vector<ChainStep>& chain,
   const auto evaluate = [this, chain] {
     std::vector<DeltaInput> inputs;
     inputs.reserve(chain.size());
-    for (const auto& [ancestor, range] : chain) {
+    for (const auto& [ancestor, delta] : chain) {
       inputs.push_back(
           {.pack = ancestor != nullptr ? &ancestor->pack : &remote_->get_pack(),
            .index = ancestor != nullptr ? &*ancestor_indexes_.at(ancestor) : &remote_->get_index(),
-           .range = range,
+           .range = delta.range,
            .base_files = inputs.empty() ? nullptr : &inputs.back().index->files,
            .is_intermediate = ancestor != nullptr});
     }

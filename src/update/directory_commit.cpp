@@ -241,7 +241,6 @@ Result<> DirectoryCommit::finish_commit() {
   RANKCAST_RETURN_IF_ERROR(editor_.delete_backups());
   RANKCAST_RETURN_IF_ERROR(remove_marker());
   RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->product_keys, *index_));
-  state_->write_installed_index(*index_);
   std::ignore = locations_->remove_all_entries();
   return log_.remove_plan();
 }

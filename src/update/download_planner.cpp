@@ -50,32 +50,87 @@ void DownloadPlanner::plan_frames() {
 
 void DownloadPlanner::plan_from_footer(RangeHandler handler) {
   handler_ = std::move(handler);
-  const auto select_in_background = [this](const std::optional<VersionIdentity>& installed) {
-    tasks_->run_task(
-        DiskQueue::kScanAndCommit, [=, this] { return Result<>().map([&] { select_ranges(installed); }); },
-        [this](TimePoint /*now*/) { handler_(std::exchange(requests_, {})); });
+  const auto handle_identity = [this](const std::optional<VersionIdentity>& installed) {
+    installed_ = installed;
+    installed_ ? find_chain() : select_ranges({}, {});
   };
   remote_->fetch_plan([=, this](TimePoint /*now*/) {
-    remote_->get_plan().deltas.empty()
-        ? select_in_background(std::nullopt)
-        : identify_installed_version(*tasks_, *file_system_, output_path_, select_in_background);
+    identify_installed_version(*tasks_, *remote_, *file_system_, output_path_, handle_identity);
   });
 }
 
-void DownloadPlanner::select_ranges(const std::optional<VersionIdentity>& installed) {
+void DownloadPlanner::find_chain() {
+  const auto chain = std::make_shared<std::vector<ChainStep>>();
+  const auto search = [=, this] {
+    *chain = find_cheapest_chain(*remote_, *installed_);
+    return Result<>();
+  };
+  tasks_->run_task(DiskQueue::kScanAndCommit, search, [=, this](TimePoint /*now*/) {
+    chain->empty() ? find_route() : select_ranges({}, *chain);
+  });
+}
+
+// The installation tries the same two in this order: a delta that a later command has added, and a route to a
+// base.
+void DownloadPlanner::find_route() {
+  const auto handle_route = [this](const std::optional<RollbackRoute>& route) {
+    const std::vector<BaseDelta>& deltas = remote_->get_plan().deltas;
+    const auto delta =
+        route ? std::ranges::find(deltas, route->base->hash, &BaseDelta::base_hash) : deltas.end();
+    delta == deltas.end() ? select_ranges({}, {}) : select_ranges(route->deltas, {{nullptr, *delta}});
+  };
+  remote_->get_rollback().find_delta(*installed_, [=, this](const RollbackDelta* delta) {
+    delta != nullptr ? select_ranges({delta}, {})
+                     : remote_->get_rollback().find_route_to_base(*installed_, handle_route);
+  });
+}
+
+void DownloadPlanner::select_ranges(const std::vector<const RollbackDelta*>& deltas,
+                                    const std::vector<ChainStep>& chain) {
+  const auto add_ranges = [=, this] {
+    add_update_ranges(deltas, chain);
+    add_table_ranges();
+    return Result<>();
+  };
+  tasks_->run_task(DiskQueue::kScanAndCommit, add_ranges,
+                   [this](TimePoint /*now*/) { handler_(std::exchange(requests_, {})); });
+}
+
+void DownloadPlanner::add_update_ranges(std::span<const RollbackDelta* const> deltas,
+                                        std::span<const ChainStep> chain) {
+  const PreloadPlan& plan = remote_->get_plan();
+  // An added delta changes about the same files as the delta from the first base does.
+  uint64_t changed_bytes = chain.empty() && !plan.deltas.empty() ? plan.deltas.front().changed_bytes : 0;
+  for (const RollbackDelta* delta : deltas)
+    requests_.push_back({&delta->pack, {0, delta->pack.content->size_bytes}});
+  for (const auto& [ancestor, delta] : chain) {
+    requests_.push_back({ancestor != nullptr ? &ancestor->pack : &remote_->get_pack(), delta.range});
+    if (ancestor != nullptr) requests_.push_back({&ancestor->pack, ancestor->index_frame});
+    changed_bytes += delta.changed_bytes;
+  }
+  uint64_t download_bytes = 0;
+  bool is_available = !requests_.empty();
+  for (const FrameRequest& request : requests_) {
+    download_bytes += count_download_bytes(*remote_, request);
+    is_available &= !remote_->get_fetcher().is_unavailable(*request.pack);
+  }
+  if (!is_available || (requests_.size() > 1 && download_bytes > estimate_installation_bytes(*remote_))) {
+    requests_ = remote_->list_installation_ranges();
+    changed_bytes = plan.total_bytes;
+  }
+  // A content without the sizes of its files needs at least about the space of their compressed data.
+  uint64_t compressed_bytes = 0;
+  for (const FrameRequest& request : requests_) compressed_bytes += request.range.size_bytes;
+  estimated_changed_bytes_ = plan.total_bytes == 0
+                                 ? compressed_bytes
+                                 : std::min(std::max(changed_bytes, compressed_bytes), plan.total_bytes);
+}
+
+void DownloadPlanner::add_table_ranges() {
   const Pack& pack = remote_->get_pack();
   const TreeFooter& footer = remote_->get_footer();
-  const std::vector<ChainStep> chain =
-      installed ? find_cheapest_chain(*remote_, *installed) : std::vector<ChainStep>();
-  for (const auto& [ancestor, range] : chain) {
-    requests_.push_back({ancestor != nullptr ? &ancestor->pack : &pack, range});
-    if (ancestor != nullptr) requests_.push_back({&ancestor->pack, ancestor->index_frame});
-  }
-  uint64_t chain_bytes = 0;
-  for (const FrameRequest& request : requests_) chain_bytes += count_download_bytes(*remote_, request);
-  if (chain.empty() || (chain.size() > 1 && chain_bytes > estimate_installation_bytes(*remote_)))
-    requests_ = remote_->list_installation_ranges();
-  const std::optional<ByteRange> patch = installed ? footer.find_index_patch(installed->hash) : std::nullopt;
+  const std::optional<ByteRange> patch =
+      installed_ ? footer.find_index_patch(installed_->hash) : std::nullopt;
   requests_.push_back({&pack, patch.value_or(footer.index_frame)});
   const uint64_t plan_offset = footer.preload_frame.value_or(footer.index_frame).offset;
   requests_.push_back(

@@ -19,16 +19,25 @@ class DownloadPlanner {
   void plan_from_index(RangeHandler handler);
 
   /// For a version under embargo, of which `remote` has the footer. It selects the cheapest chain from the
-  /// installed version, or else what a first installation reads.
+  /// installed version, else the deltas that do not need the release key, else what a first installation
+  /// reads.
   void plan_from_footer(RangeHandler handler);
 
-  /// It is valid once plan_from_index() has called its handler.
-  [[nodiscard]] uint64_t count_changed_bytes() const { return local_->count_changed_bytes(); }
+  /// Returns the disk space of the installation. It is valid once a plan has called its handler.
+  [[nodiscard]] uint64_t get_changed_bytes() const {
+    return local_ ? local_->count_changed_bytes() : estimated_changed_bytes_;
+  }
 
  private:
   void plan_deltas();
   void plan_frames();
-  void select_ranges(const std::optional<VersionIdentity>& installed);
+  void find_chain();
+  void find_route();
+
+  /// Selects `deltas` followed by `chain`, unless they are empty or cost more than a first installation.
+  void select_ranges(const std::vector<const RollbackDelta*>& deltas, const std::vector<ChainStep>& chain);
+  void add_update_ranges(std::span<const RollbackDelta* const> deltas, std::span<const ChainStep> chain);
+  void add_table_ranges();
 
   DiskTasks* tasks_;
   RemoteTree* remote_;
@@ -39,6 +48,10 @@ class DownloadPlanner {
   std::optional<StagedPieces> pieces_;  ///< It only tells which pieces are missing.
   std::optional<DeltaPlanner> delta_planner_;
   std::vector<FrameRequest> requests_;
+
+  // Only for plan_from_footer().
+  std::optional<VersionIdentity> installed_;
+  uint64_t estimated_changed_bytes_ = 0;
 };
 
 }  // namespace rankcast

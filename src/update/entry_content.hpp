@@ -14,6 +14,10 @@ constexpr uint64_t round_to_allocation_units(uint64_t size_bytes) {
   return (size_bytes + kAllocationUnitBytes - 1) / kAllocationUnitBytes * kAllocationUnitBytes;
 }
 
+inline uint64_t get_allocated_bytes(const TreeEntry& entry) {
+  return round_to_allocation_units(is_file_type(entry.type) ? entry.range.size_bytes : 1);
+}
+
 struct EntryContent {
   EntryType type = EntryType::kFile;  ///< kFile also stands for an executable.
   uint64_t size_bytes = 0;

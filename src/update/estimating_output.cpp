@@ -23,8 +23,8 @@ class TreeEstimator final : public TreeOutput {
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override { return progress_; }
 
  private:
-  Bytes read_installed_index() override {
-    return StateDirectory::read_installed_index(*file_system_, output_path_);
+  Bytes read_installed_index(const IndexRating& rate_index) override {
+    return read_cached_index(*file_system_, output_path_, rate_index);
   }
 
   void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) override {
@@ -40,8 +40,7 @@ class TreeEstimator final : public TreeOutput {
       tasks.run_task(DiskQueue::kScanAndCommit, count_bytes, [=, this, &tree](TimePoint now) {
         progress_.download_bytes = download_bytes_;
         // Under embargo, this is what a preload checks.
-        progress_.disk_bytes =
-            tree.lacks_key() ? download_bytes_ + total_bytes_ : planner_->count_changed_bytes();
+        progress_.disk_bytes = planner_->get_changed_bytes() + (tree.lacks_key() ? download_bytes_ : 0);
         if (tree.lacks_key()) progress_.size_bytes = total_bytes_;
         completion(now);
       });

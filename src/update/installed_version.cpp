@@ -1,7 +1,5 @@
 #include "update/installed_version.hpp"
 
-#include "update/state_directory.hpp"
-
 namespace rankcast {
 namespace {
 
@@ -39,17 +37,19 @@ void continue_identity_search(DiskTasks& tasks, const std::shared_ptr<IdentitySe
 
 }  // namespace
 
-void identify_installed_version(DiskTasks& tasks, FileSystem& file_system,
+void identify_installed_version(DiskTasks& tasks, const RemoteTree& target, FileSystem& file_system,
                                 const std::filesystem::path& output_path, IdentityHandler handler) {
   const auto search = std::make_shared<IdentitySearch>();
   search->handler = std::move(handler);
-  const auto inspect_output = [&file_system, output_path, search] {
+  const auto inspect_output = [&target, &file_system, output_path, search] {
     const FileStatus status =
         file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus());
     if (status.is_regular_file)
       search->file = file_system.open_file(output_path, OpenMode::kRead).value_or(nullptr);
-    const Bytes index =
-        status.is_directory ? StateDirectory::read_installed_index(file_system, output_path) : Bytes();
+    const Bytes index = status.is_directory
+                            ? read_cached_index(file_system, output_path,
+                                                std::bind_front(&RemoteTree::rate_installed_index, &target))
+                            : Bytes();
     if (!index.empty()) search->identity = identify_directory_version(index);
     return Result<>();
   };

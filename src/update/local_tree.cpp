@@ -141,7 +141,7 @@ uint64_t LocalTree::count_changed_bytes() const {
   uint64_t size_bytes = 0;
   for (const TreeEntry& entry : index_->files.get_entries()) {
     if (!entries_[index_->files.get_entry_index(entry)].has_same_content)
-      size_bytes += round_to_allocation_units(is_file_type(entry.type) ? entry.range.size_bytes : 1);
+      size_bytes += get_allocated_bytes(entry);
   }
   return size_bytes;
 }

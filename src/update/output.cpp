@@ -50,8 +50,8 @@ class TreeInstaller final : public TreeOutput {
   }
 
  private:
-  Bytes read_installed_index() override {
-    return StateDirectory::read_installed_index(*file_system_, output_path_);
+  Bytes read_installed_index(const IndexRating& rate_index) override {
+    return read_cached_index(*file_system_, output_path_, rate_index);
   }
 
   [[nodiscard]] bool needs_whole_tree() const override { return is_first_installation_; }

@@ -85,7 +85,7 @@ class PreloadOutput final : public FileOutput {
     if (pack_.content->is_embargoed()) {
       tree_->fetch_footer([=, this](TimePoint /*now*/) { planner_->plan_from_footer(handle_ranges); });
     } else {
-      tree_->fetch_index([this] { return StateDirectory::read_installed_index(*file_system_, output_path_); },
+      tree_->fetch_index(std::bind_front(read_cached_index, std::ref(*file_system_), output_path_),
                          [=, this](TimePoint /*now*/) { planner_->plan_from_index(handle_ranges); });
     }
   }
@@ -138,9 +138,8 @@ class PreloadOutput final : public FileOutput {
 
   void prepare_store() {
     std::erase_if(generations_, [](const FrameRequest& request) { return request.pack == nullptr; });
-    // An embargo hides the sizes of the files, whose sum is at least about that of their compressed data.
-    const bool has_index = pack_.content->format == ContentFormat::kTree && !pack_.content->is_embargoed();
-    const uint64_t installation_bytes = has_index ? planner_->count_changed_bytes() : *progress_.size_bytes;
+    const uint64_t installation_bytes =
+        pack_.content->format == ContentFormat::kTree ? planner_->get_changed_bytes() : *progress_.size_bytes;
     const uint64_t missing_bytes = *progress_.size_bytes - found_bytes_;
     progress_.download_bytes = missing_bytes;
     progress_.disk_bytes = installation_bytes;

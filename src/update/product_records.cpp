@@ -4,6 +4,7 @@
 
 #include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
+#include "update/index_cache.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
@@ -42,7 +43,7 @@ Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
   const auto path_list = file_system.get_link_status(directory / kFormat1PathListName);
   RANKCAST_RETURN_IF_ERROR(path_list);
   if (!*path_list) return records;
-  const Result<Bytes> index_bytes = read_whole_file(file_system, directory / "index");
+  const Result<Bytes> index_bytes = read_whole_file(file_system, directory / kLatestIndexName);
   RANKCAST_RETURN_IF_ERROR(index_bytes);
   if (Result<TreeIndex> index = parse_tree_index(*index_bytes)) {
     // The earlier release has run last, so its index replaces an existing record of the product.
@@ -142,10 +143,13 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
   RANKCAST_RETURN_IF_ERROR(records);
   const auto is_replaced = [&](const ProductRecord& record) { return has_common_key(keys, record.keys); };
   const auto previous_record = std::ranges::find_if(*records, is_replaced);
+  const ProductKeys archived_keys =
+      previous_record == records->begin() ? ProductKeys() : records->front().keys;
   ProductRecord own_record =
       previous_record == records->end() ? ProductRecord() : std::move(*previous_record);
   if (previous_record != records->end()) records->erase(previous_record);
   std::erase_if(*records, is_replaced);
+  if (!own_record.keys.empty()) remove_archived_index(state, *own_record.keys.begin());
   own_record.keys = keys;
   own_record.keys.erase(kUnknownProductKey);
   update_retired_paths(own_record, index);
@@ -163,12 +167,17 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
   };
   RANKCAST_RETURN_IF_ERROR(write_state_file(file_system, state.get_path() / kProductsName, write_fields));
   RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state.get_path() / kFormat1PathListName));
-  return file_system.sync_directory(state.get_path());
+  RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(state.get_path()));
+  if (!archived_keys.empty()) archive_latest_index(state, *archived_keys.begin());
+  write_latest_index(state, index);
+  return {};
 }
 
 Result<> remove_product_records(const StateDirectory& state) {
   RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kProductsName));
-  return state.get_file_system().remove_file(state.get_path() / kFormat1PathListName);
+  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kFormat1PathListName));
+  remove_cached_indexes(state);
+  return {};
 }
 
 }  // namespace rankcast

@@ -31,7 +31,8 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
 LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& output_path,
                           const TreeIndex& index);
 
-/// Durably replaces the records that have one of `keys`. A repeated call has no further effect.
+/// Durably replaces the records that have one of `keys`, and caches `index`. A repeated call has no further
+/// effect.
 Result<> write_product_record(const StateDirectory& state, const ProductKeys& keys, const TreeIndex& index);
 
 /// Removes all records, for an output that does not exist.

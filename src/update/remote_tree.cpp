@@ -40,12 +40,12 @@ void RemoteTree::fetch_footer(Completion completion) {
               std::bind_front(&RemoteTree::parse_footer, this), std::move(completion));
 }
 
-void RemoteTree::fetch_index(const std::function<Bytes()>& read_installed_index,
+void RemoteTree::fetch_index(const std::function<Bytes(const IndexRating&)>& read_installed_index,
                              const Completion& completion) {
   const auto read_footer = [=, this](ByteSpan bytes) {
     return parse_footer(bytes).map([&] {
       if (footer_.index_frame.size_bytes < kMinPatchedIndexBytes) return;
-      Bytes index = read_installed_index();
+      Bytes index = read_installed_index(std::bind_front(&RemoteTree::rate_installed_index, this));
       const VersionIdentity identity = identify_directory_version(index);
       if (!index.empty()) installed_index_ = {std::move(index), identity};
     });
@@ -60,6 +60,21 @@ void RemoteTree::fetch_index(const std::function<Bytes()>& read_installed_index,
   };
   fetch_frame(raw_pack_, get_footer_range(pack_.content->size_bytes), read_footer, [=, this](TimePoint now) {
     installed_index_ ? fetch_index_patch(pack_, footer_, find_rollback) : fetch_whole(now);
+  });
+}
+
+uint64_t RemoteTree::rate_installed_index(ByteSpan encoded_index) const {
+  const ShortHash hash = identify_directory_version(encoded_index).hash;
+  const auto has_delta = [&](const std::vector<BaseDelta>& deltas) {
+    return std::ranges::count(deltas, hash, &BaseDelta::base_hash) > 0;
+  };
+  if (footer_.find_index_patch(hash) || has_delta(plan_.deltas) ||
+      std::ranges::any_of(ancestors_, has_delta, &Ancestor::deltas))
+    return UINT64_MAX;
+  if (index_.get_path_count() == 0) return encoded_index.size();
+  const TreeIndex installed = parse_tree_index(encoded_index).value_or(TreeIndex());
+  return std::ranges::count_if(installed.files.get_entries(), [this](const TreeEntry& entry) {
+    return index_.find_path(entry.get_path()).has_value();
   });
 }
 
@@ -106,7 +121,8 @@ void RemoteTree::fetch_plan(const Completion& completion) {
   const Completion fetch_ancestors = [=, this](TimePoint /*now*/) {
     fetch_frame(
         unencrypted_pack_, footer_.ancestor_frames->list_frame,
-        [this](ByteSpan bytes) { return assign_result(ancestors_, parse_ancestor_list(bytes)); }, fetch_keys);
+        [this](ByteSpan bytes) { return assign_result(ancestors_, parse_ancestor_list(bytes, plan_)); },
+        fetch_keys);
   };
   fetch_frame(
       unencrypted_pack_, footer_.preload_frame,

@@ -3,6 +3,7 @@
 
 #include "tree/ancestor.hpp"
 #include "tree/chunk.hpp"
+#include "update/index_cache.hpp"
 #include "update/remote_rollback.hpp"
 
 namespace rankcast {
@@ -23,7 +24,8 @@ class RemoteTree {
   /// `read_installed_index` returns any bytes, and saves most of the download if they are the encoded index
   /// of a base or of a successor.
   void fetch_footer(Completion completion);
-  void fetch_index(const std::function<Bytes()>& read_installed_index, const Completion& completion);
+  void fetch_index(const std::function<Bytes(const IndexRating&)>& read_installed_index,
+                   const Completion& completion);
 
   /// Presents a plain file as a tree, with the index of a rollback delta from `installed`. `handler` receives
   /// false if there is none.
@@ -46,6 +48,10 @@ class RemoteTree {
 
   /// Returns the ranges that a first installation can read, without the index. It needs the plan.
   [[nodiscard]] std::vector<FrameRequest> list_installation_ranges() const;
+
+  /// The rating is highest for a base or an ancestor, and otherwise counts the paths in common with this
+  /// version. Before its index is known, it prefers a large index, whose patch saves most.
+  [[nodiscard]] uint64_t rate_installed_index(ByteSpan encoded_index) const;
 
   /// Returns the SHA-256 of a single file, or of the content of a directory.
   [[nodiscard]] Digest get_version_hash() const {

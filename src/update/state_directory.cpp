@@ -1,14 +1,11 @@
 #include "update/state_directory.hpp"
 
-#include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
-#include "update/state_file.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr std::string_view kLockName = "lock";
-constexpr std::string_view kIndexName = "index";
 
 }  // namespace
 
@@ -52,16 +49,6 @@ Result<StateDirectory> StateDirectory::open(FileSystem& file_system,
     return make_busy_output_error(output_path);
   }
   return StateDirectory(file_system, output_path, path, *file);
-}
-
-Bytes StateDirectory::read_installed_index(FileSystem& file_system,
-                                           const std::filesystem::path& output_path) {
-  return read_whole_file(file_system, find_path(file_system, output_path) / kIndexName).value_or(Bytes());
-}
-
-void StateDirectory::write_installed_index(const TreeIndex& index) const {
-  std::ignore = write_block_file(*file_system_, path_ / kIndexName,
-                                 std::bind_front(write_tree_index, std::cref(index)));
 }
 
 std::filesystem::path StateDirectory::get_preload_directory(FileSystem& file_system,

@@ -28,10 +28,6 @@ class StateDirectory {
   /// A first installation is built here, and then renamed to the output.
   [[nodiscard]] std::filesystem::path get_provisional_root() const { return path_ / "root"; }
 
-  /// The encoded index of the installed version is only a cache. Reading it needs no lock.
-  static Bytes read_installed_index(FileSystem& file_system, const std::filesystem::path& output_path);
-  void write_installed_index(const TreeIndex& index) const;
-
   /// These need no lock, and also serve an output that is a single file. Outputs with one parent directory
   /// share the second.
   static std::filesystem::path get_preload_directory(FileSystem& file_system,

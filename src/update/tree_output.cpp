@@ -36,8 +36,9 @@ void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> ma
                                FetchOutputListener& listener) {
   open_tree(now, std::move(manifest), listener, [this] {
     const DiskTasks::Completion completion = [this](TimePoint /*now*/) { handle_index(); };
-    tree_->lacks_key() ? tree_->fetch_footer(completion)
-                       : tree_->fetch_index([this] { return read_installed_index(); }, completion);
+    tree_->lacks_key()
+        ? tree_->fetch_footer(completion)
+        : tree_->fetch_index(std::bind_front(&TreeOutput::read_installed_index, this), completion);
     const Pack& pack = tree_->get_pack();
     if (needs_whole_tree() && !tree_->lacks_key())
       fetcher_->prefetch_range(pack, {0, std::min(pack.content->size_bytes, kPrefetchBytes)});
@@ -60,7 +61,8 @@ void TreeOutput::begin_plain_rollback(FileSystem& file_system, const std::filesy
         : finish_search(false);
   };
   const auto identify_output = [=, this, &file_system](const std::shared_ptr<const Manifest>& marker) {
-    marker ? identify_installed_version(tasks_, file_system, output_path, find_delta) : finish_search(false);
+    marker ? identify_installed_version(tasks_, *tree_, file_system, output_path, find_delta)
+           : finish_search(false);
   };
   open_tree(now, std::move(manifest), listener, [this, identify_output] {
     tree_->get_rollback().look_up_content(locate_successor_marker(tree_->get_pack()).name, identify_output);

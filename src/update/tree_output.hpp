@@ -28,7 +28,7 @@ class TreeOutput : public FetchOutput {
 
  protected:
   /// Runs in the background. See RemoteTree::fetch_index().
-  virtual Bytes read_installed_index() { return {}; }
+  virtual Bytes read_installed_index(const IndexRating& /*rate_index*/) { return {}; }
 
   /// Returns whether no part of any version is local, so that the start of the content is certainly needed.
   [[nodiscard]] virtual bool needs_whole_tree() const { return false; }

@@ -85,8 +85,10 @@ def test_preload_never_blocks_an_installation_that_fits(network, router, tmp_pat
     command_prefix, volume_path = create_mount_namespace(network), tmp_path / "volume"
     volume_path.mkdir()
     run_command(*command_prefix, "mount", "-t", "tmpfs", "-o", "size=7500k", "none", volume_path)
-    run_fetch(network, content, router, volume_path / "game", "--preload", command_prefix=command_prefix,
-              expected_code=0 if is_compressible else 6)
+    for expected_code, next_size in [(6, "14000k"), (0, "7500k")]:
+        run_fetch(network, content, router, volume_path / "game", "--preload", command_prefix=command_prefix,
+                  expected_code=expected_code)
+        run_command(*command_prefix, "mount", "-o", f"remount,size={next_size}", volume_path)
     origin_options = [text for origin in network.origins for text in ("--origin", origin.address)]
     run_rankcast("release", content.name, *origin_options, "--key", network.keys.private_key,
                  "--network-key", network.keys.network_key)

@@ -10,6 +10,7 @@ import pytest
 from harness import RANKCAST, Content, run_rankcast, wait_until
 from harness.network import Keys, repeat_option
 from harness.studio import Studio
+from test_installation import publish_files
 
 CHANNEL = "/game/stable"
 
@@ -166,7 +167,8 @@ def test_each_publication_of_a_name_has_its_own_release_key(studio):
 
 
 def test_chain_and_rollback_need_only_deltas_until_those_are_unpublished(studio):
-    first, second, third = studio.publish_edited_versions(3)
+    """The unpublish adds no delta to `third`, because that is not the newest version."""
+    first, second, third, _ = studio.publish_edited_versions(4)
     studio.install_version(first)
     assert studio.install_version(third) < 1_000_000
     listing = run_rankcast("list", f"{second.name}/.rankcast", "--via", studio.router.address, "--json")
@@ -311,3 +313,32 @@ def test_unpublish_names_the_switch_that_it_cancels(studio):
     warnings = studio.network.run_unpublish(second).stderr
     assert f"cancels the switch of {CHANNEL}" in warnings and "switch of /game/next" not in warnings
     assert list_channel_history(studio)[-1] == (2, first.name, False)
+
+
+@pytest.mark.parametrize("arguments", [["/game/1"], ["/game/3", "--at-release"]])
+def test_channel_change_names_the_switch_that_it_cancels(studio, arguments):
+    first, second = studio.publish_two_trees("--embargo")
+    studio.network.start_publish(Content("/game/3", first.path), "--embargo").wait_for_exit()
+    for name in (first.name, second.name, second.name):
+        assert "cancels" not in studio.change_name("channel", "set", "/live", name, "--at-release").stderr
+    warning = studio.change_name("channel", "set", "/live", *arguments).stderr
+    assert f"cancels the switch of /live to {second.name}" in warning
+
+
+def test_estimate_under_embargo_has_the_space_of_the_changed_files(studio):
+    """The estimate exceeds the rounded sizes by at most an eighth, and by the preload."""
+    def assert_space(expected_bytes):
+        estimate = studio.run_fetch("/game/2", "--estimate")
+        assert expected_bytes <= estimate["disk_bytes"] - estimate["download_bytes"] < 1.14 * expected_bytes
+
+    files = {"bin/game": bytes(4_000_000), "maps": b"m" * 8_000_000, "music": b"s" * 16_000_000}
+    first = publish_files(studio.network, "/game/0", files)
+    files["maps"] += b"1"
+    second = publish_files(studio.network, "/game/1", files, "--base", first.name)
+    files["bin/game"] += b"2"
+    publish_files(studio.network, "/game/2", files, "--base", second.name, "--embargo")
+    assert_space(28_000_000)
+    studio.install_version(first)
+    assert_space(12_000_000)
+    studio.install_version(second)
+    assert_space(4_000_000)

@@ -6,6 +6,8 @@ import pytest
 
 from harness import Content, run_rankcast, wait_until
 from harness.studio import Studio
+from test_installation import publish_files, read_files
+from test_trees import count_received_bytes
 
 # Each version edits every piece of 6 MB, so only deltas stay below this.
 MAX_DELTA_BYTES = 1_000_000
@@ -155,8 +157,24 @@ def test_similar_sibling_costs_its_chunks_and_not_two_large_deltas(studio):
 
 
 @pytest.mark.parametrize("kind", ["directory", "compressed", "plain"])
+@pytest.mark.parametrize("is_embargoed", [False, True])
+def test_unpublish_bridges_the_base_of_the_newest_version(studio, kind, is_embargoed):
+    first, withdrawn = publish_history(studio, kind, 2)
+    last = derive_version(studio, withdrawn, "/game/2", *(["--embargo"] if is_embargoed else []))
+    studio.install_version(first)
+    assert "no delta" not in unpublish_version(studio, withdrawn)
+    assert count_received_bytes(studio.run_fetch(last.name, "--preload")) < MAX_DELTA_BYTES
+    if is_embargoed:
+        assert studio.list_names() == [first.name]
+        studio.change_name("release", last.name)
+    assert studio.install_version(last) < MAX_DELTA_BYTES
+    assert studio.install_version(first) < MAX_DELTA_BYTES
+    assert studio.install_version(derive_version(studio, last, "/game/3")) < MAX_DELTA_BYTES
+
+
+@pytest.mark.parametrize("kind", ["directory", "compressed", "plain"])
 def test_repeated_publish_bridges_a_withdrawn_version(studio, kind):
-    first, withdrawn, last = publish_history(studio, kind, 3)
+    first, withdrawn, last, _ = publish_history(studio, kind, 4)
     studio.install_version(first)
     assert f"no delta connects {first.name} and {last.name}" in unpublish_version(studio, withdrawn)
     publish_version(studio, last, "--base", first.name)
@@ -165,7 +183,7 @@ def test_repeated_publish_bridges_a_withdrawn_version(studio, kind):
 
 
 def test_rollback_through_a_withdrawn_version_uses_frames(studio):
-    first, withdrawn, last = publish_history(studio, "directory", 3)
+    first, withdrawn, last, _ = publish_history(studio, "directory", 4)
     studio.install_version(last)
     unpublish_version(studio, withdrawn)
     assert studio.install_version(first) > 6_000_000
@@ -219,3 +237,40 @@ def test_fix_of_a_cancelled_build_with_other_paths_has_deltas_from_and_to_the_pu
     studio.change_name("release", fixed.name)
     assert studio.install_version(fixed) < MAX_DELTA_BYTES
     assert studio.install_version(first) < MAX_DELTA_BYTES
+
+
+def install_by_channel(studio, version):
+    studio.change_name("channel", "set", "/game/live", version.name)
+    return studio.install_version(Content("/game/live", version.path))
+
+
+@pytest.mark.parametrize("kind", ["directory", "compressed", "plain"])
+@pytest.mark.parametrize("has_direct_delta", [False, True])
+def test_preload_after_a_hotfix_needs_only_deltas(studio, kind, has_direct_delta):
+    [first] = publish_history(studio, kind, 1)
+    embargoed = derive_version(studio, first, "/game/2", "--embargo")
+    hotfix = derive_version(studio, first, "/game/1")
+    install_by_channel(studio, hotfix)
+    if has_direct_delta:
+        publish_version(studio, embargoed, "--base", hotfix.name, "--embargo")
+        unpublish_version(studio, first)
+    assert count_received_bytes(studio.run_fetch(embargoed.name, "--preload")) < MAX_DELTA_BYTES
+    studio.change_name("release", embargoed.name)
+    assert install_by_channel(studio, embargoed) < MAX_DELTA_BYTES
+
+
+def test_expansion_in_the_same_directory_does_not_hide_the_deltas_of_the_game(studio):
+    def fetch_name(name, *arguments):
+        return count_received_bytes(studio.run_fetch(name, *arguments))
+
+    first, second = studio.publish_edited_versions(2, "--embargo")
+    expansion = publish_files(studio.network, "/expansion", {"maps": os.urandom(7_000_000)})
+    studio.install_version(first)
+    fetch_name(expansion.name)
+    assert fetch_name(second.name, "--preload") < MAX_DELTA_BYTES
+    studio.change_name("release", second.name)
+    for version in (second, first):
+        assert fetch_name(version.name, "--wait") < MAX_DELTA_BYTES
+        fetch_name(expansion.name)
+        assert read_files(studio.output_path) == read_files(version.path) | read_files(expansion.path)
+    assert len(list(studio.output_path.with_suffix(".rankcast").glob("index*"))) == 2

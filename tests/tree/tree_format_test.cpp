@@ -121,7 +121,7 @@ TEST(AncestorTest, ChainIsTheCheapestAndNotTheShortest) {
     for (const ChainStep& step :
          find_cheapest_chain({installed}, own_deltas, ancestors,
                              [](const Ancestor* /*ancestor*/, ByteRange range) { return range.size_bytes; }))
-      sizes.push_back(step.range.size_bytes);
+      sizes.push_back(step.delta.range.size_bytes);
     return sizes;
   };
   EXPECT_EQ(list_sizes(1, {&third, &second}), (std::vector<uint64_t>{20, 15}));
