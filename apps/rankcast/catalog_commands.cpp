@@ -154,10 +154,7 @@ Verification verify_file(File& file, const Manifest& manifest) {
   return result;
 }
 
-void run_verify(const CatalogArguments& arguments) {
-  const ContentReference reference = get_or_throw(parse_content_reference(arguments.name));
-  const auto file = get_or_throw(PosixFileSystem().open_file(arguments.file_path, OpenMode::kRead));
-  const Manifest manifest = run_query(arguments, reference).at(0).manifest;
+Verification verify_version(const CatalogArguments& arguments, File& file, const Manifest& manifest) {
   if (manifest.is_embargoed())
     throw CommandError(
         {ErrorCode::kUntrusted, fmt::format("{} is {}", manifest.name, describe_embargo(*manifest.embargo))});
@@ -167,11 +164,31 @@ void run_verify(const CatalogArguments& arguments) {
         std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications))),
         arguments.timeout};
   };
-  const auto [report, differences] =
-      manifest.format == ContentFormat::kTree
-          ? verify_tree(make_fetcher(), manifest,
-                        std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.file_path)))
-          : verify_file(*file, manifest);
+  return manifest.format == ContentFormat::kTree
+             ? verify_tree(make_fetcher(), manifest,
+                           std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.file_path)))
+             : verify_file(file, manifest);
+}
+
+/// Returns the version that was compared. If that is withdrawn meanwhile, a channel can have a new target.
+std::pair<Manifest, Verification> verify_current_version(const CatalogArguments& arguments) {
+  const ContentReference reference = get_or_throw(parse_content_reference(arguments.name));
+  const auto file = get_or_throw(PosixFileSystem().open_file(arguments.file_path, OpenMode::kRead));
+  std::optional<ContentReference> withdrawn_version;
+  while (true) {
+    const Manifest manifest = run_query(arguments, reference).at(0).manifest;
+    try {
+      return {manifest, verify_version(arguments, *file, manifest)};
+    } catch (const CommandError& error) {
+      if (error.get_code() != ErrorCode::kNotFound || withdrawn_version == get_reference(manifest)) throw;
+      withdrawn_version = get_reference(manifest);
+    }
+  }
+}
+
+void run_verify(const CatalogArguments& arguments) {
+  const auto [manifest, verification] = verify_current_version(arguments);
+  const auto& [report, differences] = verification;
   if (!differences.empty()) {
     throw CommandError({ErrorCode::kConflict,
                         fmt::format("{} differs from {}{}", arguments.file_path, manifest.name, differences)},

@@ -1,8 +1,10 @@
 """Channels, embargoes and preloads, as a studio and its launcher use them."""
 import datetime
+import fcntl
 import json
 import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -342,3 +344,20 @@ def test_estimate_under_embargo_has_the_space_of_the_changed_files(studio):
     assert_space(12_000_000)
     studio.install_version(second)
     assert_space(4_000_000)
+
+
+def test_verify_follows_a_channel_whose_target_is_withdrawn_meanwhile(studio):
+    first, second = studio.publish_two_trees()
+    studio.install_version(second)
+    studio.change_name("channel", "set", "/live", second.name)
+    with (studio.output_path / "data").open() as file:  # The lease blocks the hashing until this is closed.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        verify = studio.network.start_process(RANKCAST, "verify", studio.output_path, "/live", "--via",
+                                              studio.router.address, "--trust",
+                                              studio.network.keys.public_key)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the hashing to start")
+        studio.change_name("channel", "set", "/live", first.name)
+        studio.change_name("unpublish", second.name)
+    verify.wait_for_exit()
+    assert f"matches {first.name}" in verify.read_stdout()
