@@ -42,3 +42,20 @@ fetch time out. Simulated: the three scenarios above with 20 seeds each, and 540
 
 A slow fetch thus remains possible near 23%. Random scenarios with the rate forced amplified the fault poorly: 1 of 600 failed before the change
 and none after it, and none of 600 between 12% and 33%, with the limit or without it.
+
+## Cancelling errors
+
+Seed 9513043 then hit that rate. We first blamed the limit of 16 check slices, but that is only half of the cause. With 11 wrong slices in a stripe, each with one wrong byte,
+two share an offset in 28% of the generations (computed). Such a pair has proportional factors in all dependencies, and raises the rank of the dependent slices above 32, so it is now
+found and removed. A stripe may use 32 check slices. Until one stripe is corrected the limit stays at 16; without that rule, a router that corrupts everything delayed a timeout by 0.6 s more.
+Corrections stop once a fifth of them fail.
+
+Simulated: that scenario with four seeds, 32 fetches per cell. The entries are successful fetches, and the end of the last fetch.
+
+| Wrong slices | 19% | 23% | 26% | 30% | 35% | 37% | 40% | 45% |
+|---|---|---|---|---|---|---|---|---|
+| Before | 31, 76 s | 5, over 120 s | 0, 86 s | 0, 52 s | 0, 47 s | 0, 48 s | 0, 36 s | 0, 37 s |
+| **Now** | 32, 67 s | 31, 67 s | 31, 70 s | 32, 75 s | 31, 78 s | 19, 118 s | 2, 83 s | 0, 42 s |
+
+The slow range has moved to about 37%, and has not disappeared: a fetch that still verifies generations continues. On a link this loaded, it can exceed the checker's 120 s.
+Keeping corrections suspended despite later successes did not help (9 successes at 37%, and one fetch over 120 s).

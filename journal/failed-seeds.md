@@ -119,19 +119,39 @@ The cost is more copies: origin amplification in 9404770 rose from 2.6 to 3.2. O
 fell from 3.97 to 3.93 s. Nine became at least 1.5 times faster, and one that much slower. The trace of `scenarios/peered-small-caches.toml`, with 100 MiB caches, is unchanged.
 9400003 still takes three to four times its ideal time; that remainder is not traced.
 
+## A short corruption cost a console its fast path and a second download
+
+In 9504104 (`shared`) the late console took 17.7 s for a fair time of 2.7 s. We suspected its controller, but it got exactly its eighth of a saturated egress link.
+The seven earlier consoles should have left by then. Their other router had corrupted for 2.7 s, and the trace showed three causes:
+- A console never retried a quarantined router while another one worked. Only routers did.
+- Most incomplete generations already had wrong slices. The slow path completed each, and then supplied it again.
+- Such a slice was identified up to 10 s after its arrival, and counted as new evidence.
+
+The sum is over the times of all nine fetches that must succeed. Each row has 12 timings.
+
+| Step, each on top of the previous | Failed timings | Sum | Worst time over the limit |
+|---|---|---|---|
+| Before | 5 of 8 | | 1.13 |
+| After the retry delay, the router gets new generations | 3 | 141 to 185 s | 1.06 |
+| Requests also move to it, unless they have slices of another hop | 0 | 127 to 157 s | 0.97 |
+| **A quarantine removes the router's slices, and old mismatches do not delay the retry** | 0 | 61 to 86 s | 0.71; 0.79 in 96 timings |
+
+The second step alone would have passed. On 257 other `shared` and `degraded` scenarios with corruption, the sum fell by 1% on average; it fell by over 20% in four, and rose by at most 17%.
+We did not build a shorter quarantine: the router would get a share of every generation, so each retry of a lasting fault would waste the slices of the intact paths.
+
+## A router that corrupts a quarter of its slices
+
+In 9513043 two fetches were still verifying generations at 120 s. Their only router corrupts 23% of its slices, where half of all corrections failed.
+[error-location.md](error-location.md#cancelling-errors) has the fix. In 96 timings the last fetch now ends by 64 s.
+
 ## Others
 
 | Seed | Finding |
 |---|---|
-| 8004382, `degraded`: a slow fetch | Not reproduced in 600 timings at `dabc540`, or in 160 later. The late console takes 3.4 to 10.5 s. In the slowest of 400 timings its router kept four windows of requests at a 2 Mbit/s owner, beside a faster detour |
-| 9220044, `degraded`: 17 s for an ideal time of 1.6 s, in every timing | A fault of the checker. The only origin with a fast link had missed the upload, and replicated it over the same slow link as the console. The time limit now leaves out an origin that still replicates; the fetch must still succeed |
+| 8004382, `degraded`: a slow fetch | Not reproduced in 600 timings at `dabc540`, or in 160 later. The late console takes 3.4 to 10.5 s. In the slowest of 400 timings its router kept four windows of requests at a 2 Mbit/s owner, beside a faster detour. That is the wait for owners above. With its limit, the slowest of 400 timings takes 37% of the allowed time |
+| 550176, `degraded`: timeout | Starvation in admission queues; see [detours.md](detours.md#ending-the-starvation). None of 176 timings fails |
+| 9220044, `degraded`: 17 s for an ideal time of 1.6 s, in every timing | A fault of the checker. The only origin with a fast link had missed the upload, and replicated it over the same slow link as the console. The time limit now leaves out an origin whose disk lacks the content when the fetch starts; the fetch must still succeed |
 | 9203341, `udp-blocked`: 13.6 s for a fair time of 2.0 s, in 4 of 32 timings | UDP faces got 20 packets/s beside six TCP faces of the same router, on an egress link with CoDel and ECN. With the retuned controller, 96 of 96 timings pass |
 | 9306417, `shared`: 22 s for a fair time of 3.7 s, in 2 of 12 timings | Not traced. With the retuned controller, 48 of 48 timings pass |
 
-At `cb29d52`, 3 of 10,008 fresh seeds from 9500001 failed. None is fixed.
-
-| Seed | Finding |
-|---|---|
-| 9513043, `shared`: two fetches unfinished at 120 s | The only router corrupts at least a quarter of its payloads for the whole run. The faces keep their shares, so the consoles probably make just enough progress to reset their timeouts |
-| 9504104, `shared`: 17.7 s for a fair time of 2.7 s | Not traced |
-| 9510247, `udp-blocked`: 5.3 s for an ideal time of 0 s | Not traced |
+At `cb29d52`, 3 of 10,008 fresh seeds from 9500001 failed: 9504104, 9510247 and 9513043.
