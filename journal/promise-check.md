@@ -170,6 +170,70 @@ On `012db1a`, 78 of 79 directed experiments passed; the other is the open defect
 passed, with a longest stall of 2.08 s. Seed 6004 failed `explicit_error` once, because a stopped publish died of SIGHUP. As with seeds 7005 and 7006,
 the run was in the background of a shell; the sender of the signal was not identified.
 
+## Check of updates, channels and embargoes
+
+    /usr/bin/python3 -m tests.promises --profile releases --seed 1 --duration 45 --concurrent-faults 3
+
+The first two profiles publish only plain files. In `releases`, two studios publish random directories with `--base`, release them at once or by schedule, add hotfixes,
+replace builds under embargo, roll back and unpublish. Six consoles keep one installation each, and fetch, preload, stage, commit, discard, verify and list. A third of their
+commands are scheduled for a signal, and `recover` follows each failure. During half of them, another program writes saves, replaces or removes listed files, and damages staged or preloaded ones.
+A model that wrote none of the product wrote the profile from the manual; it later wrote the fixes below.
+
+| Promise | Check |
+|---|---|
+| Exit 0 of a fetch or commit means the version's bytes, types and modes, and no obsolete file, by any delta, chain, rollback or preload | `installation` |
+| Any other exit leaves the old or a whole version after an offline recovery. No other command changes the output | `whole_version` |
+| A player's file stays in the output, or is displaced | `user_files` |
+| `verify` passes only on the version, and always after an undisturbed fetch | `verification`, `explicit_error` |
+| Before its release, no console has a readable byte or file name of a version, or lists it. What only a cancelled build has stays secret | `embargo` |
+| A channel never goes back on a console, a confirmed fetch sees the last acknowledged change, and a switch happens at its release | `channel` |
+| A live channel has no gap. Exit 6 needs another program's change | `explicit_error` |
+| A timeout needs a fault. Each origin alone serves each public version, whichever bases are unpublished | `progress`, `explicit_error` |
+
+| Build | Profile and seeds | Commands | Faults | Violations |
+|---|---|---|---|---|
+| `cce8dda` | `transfers`, 8001 to 8010 | 3,893 | 1,085 | 0; longest stall 2.91 s at a load average of about 60 |
+| `cce8dda` | `names`, 8101 to 8110 | 12,118 | 568 | 0 |
+| `cce8dda` | `releases` without hotfixes, 1 to 16 | 13,818 | 1,150 | 2 |
+| With the fixes | `releases`, 6, 13 and 21 to 38 | 19,760 | 788 | 0 |
+| With the fixes | The same without links and modes, on exFAT, NTFS and bindfs, 41 to 45 | 4,110 | 123 | 0 |
+
+Seed 13 found the defect in `verify` below. In seed 6, a fetch of a name under embargo exited 3 instead of 5 while all of its paths kept failing. The manual promises progress only
+for public names, so `progress` now exempts others, as it does in the first profile.
+
+About 45 directed experiments found no wrong byte, lost file or early release either. They did find large downloads. Each version has 6 MB, of which every 20,000th byte changes; one run each:
+
+| Defect | Before | After the fix |
+|---|---|---|
+| An output kept one index, so the fetch of an expansion hid the game's version: the next preload under embargo; a rollback | 6.1 MB; 6.1 MB | 3 kB; 256 kB |
+| A preload under embargo after a hotfix; the same with a direct delta from the hotfix | 6.1 MB; 6.1 MB | 261 kB and 286 kB at the release; 6 and 8 kB |
+| After the unpublish of the newest version's base: the update from the version before; the rollback | 5.1 MB; 6.1 MB | 8 kB; 256 kB. The unpublish takes 2.2 instead of 0.7 s |
+| The space that a preload under embargo requires for a change of one byte in 20 MB | 73 kB | 21.0 MB |
+| An update between siblings with a dead path and one of 2 origins; one of 3 or 4 | 6.3 s; 8.6 s | 0.2 s; 2.6 s, of which the wait for a confirmation is 2 s |
+| `channel set` of a hotfix cancels a scheduled switch | No message | A warning |
+| `verify` of a channel that moves, and whose old target is withdrawn during the hashing | Exit 4 | It verifies the new target |
+
+[An earlier decision](rollbacks-and-chains.md) rejected deltas in `unpublish`, because a cleanup of old names would compress for hours. They are now limited to successors without a public
+successor. The first guess about the slow update was that one origin suffices to cause it; without a dead path it took at most 2.2 s.
+
+These limits remain, and the manual states them:
+- A copied directory without its state downloads frames for a preload under embargo, and for a rollback if it is also modified: 6.1 MB. Its forward update takes 272 kB, and any fetch restores the state.
+- An output has one preload and one staged version, also with several products.
+- A scheduled switch is lost once the disks of all origins that stored it are replaced.
+
+### Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| `2459a66`: the time limit ignores origins that replicate | Weaker: a backlog of any content at any later time excused an origin, by the product's own metric. `ef75547` reads the disks for the one object, and is as strict as the promise |
+| `45fde7c`: the planted write follows the last check | As strict |
+| `4519b2f`, `03f8768`: random updates fetch by channel | Weaker only where the versions share no program. That follows the documented change of product identity |
+| `5bb9339`: the simulated disk counts links | As strict; a real file system reports the same |
+| `09c893d`: exit 7 of a recovery needs a destroyed file of each version | Stricter |
+| `157bc0b`: `SEEDED_TEST` | Weaker: ten limits or durations were relaxed, and a test without a fatal assertion accepts a collapse in a minority of seeds |
+| `4a13345`: the replacement of `IsLimitedAgainWhenTheHintFalls` | Weaker: for the same input it allows 30 periods instead of 5 |
+| `a8873b0`: repeated quarantine reports, and 45% instead of 26% of corruption | As strict; new cases cover 23% and 30% |
+
 ## Second client
 
 `tests/e2e/second_client` was written from `docs/protocol.md` and `docs/content-format.md` before reading `src/`, and
