@@ -109,7 +109,29 @@ void Emulator::post_to_workers(const std::function<void(Worker&, TimePoint)>& ta
   for (Worker& worker : workers_) worker.get_reactor().post_task(std::bind_front(task, std::ref(worker)));
 }
 
+void Emulator::add_gateway(size_t host_index) {
+  const Scenario& scenario = *options_.scenario;
+  const auto has_local_end = [&](size_t link_index) {
+    const ScenarioLink& link = scenario.links[link_index];
+    return scenario.hosts[link.downstream_host_index].role != HostRole::kClient &&
+           (is_local_host(link.downstream_host_index) || is_local_host(link.upstream_host_index));
+  };
+  // A neighbor validates the public address, so the neighbor's shard needs a gateway too.
+  if (!is_local_host(host_index) &&
+      std::ranges::none_of(scenario.hosts[host_index].link_indices, has_local_end))
+    return;
+  Worker& worker = workers_[host_index % workers_.size()];
+  Port& router_port = worker.add_gateway_port(host_index);
+  Result<UdpSocket> socket =
+      UdpSocket::open({.local_address = get_gateway_address(options_.get_node_address(host_index))});
+  // Shards on one machine share the gateway of the first one that binds its address.
+  if (!socket && options_.tunnel.shard_addresses.size() > 1) return;
+  if (!socket) throw std::runtime_error(socket.error().message);
+  gateways_.try_emplace(host_index, worker.get_reactor(), std::move(*socket), router_port);
+}
+
 void Emulator::add_host(size_t host_index) {
+  if (options_.scenario->hosts[host_index].service_area_index) add_gateway(host_index);
   if (!is_local_host(host_index)) return;
   const ScenarioHost& host = options_.scenario->hosts[host_index];
   const bool is_process = host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile;
@@ -124,12 +146,6 @@ void Emulator::add_host(size_t host_index) {
       address = get_gateway_address(options_.get_node_address(link.upstream_host_index));
     }
     link_addresses_[host_index].push_back(address);
-  }
-  if (host.service_area_index) {
-    if (options_.tunnel.shard_addresses.size() > 1)
-      throw std::runtime_error("a scenario with discovery cannot run on several shards");
-    gateways_.try_emplace(host_index, workers_[host_index % workers_.size()].get_reactor(),
-                          options_.get_node_address(host_index));
   }
   if (host.role == HostRole::kClient) get_link_worker(host.link_indices.front()).add_client(host_index);
 }

@@ -13,10 +13,10 @@ constexpr Duration kSortingDelay = 4 * kMinTick;
 
 }  // namespace
 
-Bytes encode_link_packet(const LinkPacket& packet, Duration clock_offset) {
+Bytes encode_link_packet(const LinkPacket& packet, TimePoint send_time) {
   Bytes bytes;
   ByteWriter writer(bytes);
-  writer.write_integer(static_cast<uint64_t>((packet.time.time_since_epoch() + clock_offset).count()));
+  writer.write_integer(static_cast<uint64_t>((packet.time - send_time).count()));
   writer.write_integer(static_cast<uint32_t>(packet.queue_delay / 1us));
   writer.write_integer(packet.flow_id);
   writer.write_integer(static_cast<uint16_t>(packet.ip_size_bytes));
@@ -25,26 +25,24 @@ Bytes encode_link_packet(const LinkPacket& packet, Duration clock_offset) {
   return bytes;
 }
 
-std::optional<LinkPacket> parse_link_packet(ByteSpan bytes, EcnCodepoint ecn, Duration clock_offset) {
+std::optional<LinkPacket> parse_link_packet(ByteSpan bytes, EcnCodepoint ecn, TimePoint receive_time) {
   ByteReader reader(bytes);
-  const auto time_ns = reader.read_integer<uint64_t>();
+  const Duration time_offset(static_cast<int64_t>(reader.read_integer<uint64_t>()));
   LinkPacket packet{.ecn = ecn, .queue_delay = reader.read_integer<uint32_t>() * 1us};
   packet.flow_id = reader.read_integer<uint32_t>();
   packet.ip_size_bytes = reader.read_integer<uint16_t>();
   packet.hop_count = reader.read_integer<uint8_t>();
   const ByteSpan datagram = reader.read_sized_bytes();
-  if (!reader.is_complete() || time_ns > INT64_MAX / 2 || datagram.size() > kMaxQueuedDatagramBytes)
+  if (!reader.is_complete() || time_offset < -24h || time_offset > 24h ||
+      datagram.size() > kMaxQueuedDatagramBytes)
     return std::nullopt;
-  packet.time = TimePoint(Duration(time_ns) - clock_offset);
+  packet.time = receive_time + time_offset;
   packet.datagram.assign(datagram.begin(), datagram.end());
   return packet;
 }
 
 HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
-    : reactor_(&reactor),
-      options_(std::move(options)),
-      clock_offset_(std::chrono::system_clock::now().time_since_epoch() -
-                    get_current_time().time_since_epoch()) {
+    : reactor_(&reactor), options_(std::move(options)) {
   const HopPlan& plan = *options_.plan;
   if (plan.hops.empty()) return;
   const std::vector<HopPosition> positions = plan.compute_positions();
@@ -63,9 +61,7 @@ HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
   reactor.set_tick_handler([this] { post_outboxes(); });
   if (options_.tunnel != nullptr) {
     options_.tunnel->set_receiver(plan.routes.size(),
-                                  [this](TimePoint /*receive_time*/, ByteSpan bytes, EcnCodepoint ecn) {
-                                    receive_from_tunnel(bytes, ecn);
-                                  });
+                                  std::bind_front(&HopForwarder::receive_from_tunnel, this));
   }
 }
 
@@ -73,7 +69,7 @@ void HopForwarder::forward_packet(LinkPacket packet) {
   const Location location = locate_packet(packet);
   if (location.shard_index != options_.location.shard_index) {
     options_.tunnel->send_datagram(location.shard_index, options_.plan->routes.size(),
-                                   encode_link_packet(packet, clock_offset_), packet.ecn);
+                                   encode_link_packet(packet, get_current_time()), packet.ecn);
   } else if (location.thread_index != options_.location.thread_index) {
     outboxes_[location.thread_index].push_back(std::move(packet));
   } else if (const std::optional<uint32_t> index = options_.plan->find_next_hop(packet)) {
@@ -120,8 +116,8 @@ void HopForwarder::schedule_hop(LocalHop& hop) {
   if (time != kNoDeadline) reactor_->schedule_timer(hop.timer, time - hop.time_offset);
 }
 
-void HopForwarder::receive_from_tunnel(ByteSpan bytes, EcnCodepoint ecn) {
-  std::optional<LinkPacket> packet = parse_link_packet(bytes, ecn, clock_offset_);
+void HopForwarder::receive_from_tunnel(TimePoint receive_time, ByteSpan bytes, EcnCodepoint ecn) {
+  std::optional<LinkPacket> packet = parse_link_packet(bytes, ecn, receive_time);
   if (packet && options_.plan->has_route(packet->flow_id / 2) &&
       locate_packet(*packet).shard_index == options_.location.shard_index) {
     forward_packet(std::move(*packet));

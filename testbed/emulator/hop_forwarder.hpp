@@ -20,9 +20,10 @@ struct HopForwarderOptions {
   std::function<void(const LinkPacket&)> deliver_packet;
 };
 
-/// The form in which a packet crosses between shards. Its time is sent as `packet.time` + `clock_offset`.
-Bytes encode_link_packet(const LinkPacket& packet, Duration clock_offset);
-std::optional<LinkPacket> parse_link_packet(ByteSpan bytes, EcnCodepoint ecn, Duration clock_offset);
+/// The form in which a packet crosses between shards. Its time is relative to `send_time` and then to
+/// `receive_time`, so the clocks of the machines need not agree.
+Bytes encode_link_packet(const LinkPacket& packet, TimePoint send_time);
+std::optional<LinkPacket> parse_link_packet(ByteSpan bytes, EcnCodepoint ecn, TimePoint receive_time);
 
 class HopForwarder {
  public:
@@ -50,12 +51,11 @@ class HopForwarder {
 
   [[nodiscard]] Location locate_packet(const LinkPacket& packet) const;
   void schedule_hop(LocalHop& hop);
-  void receive_from_tunnel(ByteSpan bytes, EcnCodepoint ecn);
+  void receive_from_tunnel(TimePoint receive_time, ByteSpan bytes, EcnCodepoint ecn);
   void post_outboxes();
 
   Reactor* reactor_;
   HopForwarderOptions options_;
-  Duration clock_offset_;                               ///< From the monotonic clock to the system clock.
   std::unordered_map<uint32_t, LocalHop> hops_;         ///< By directed index.
   std::map<size_t, std::vector<LinkPacket>> outboxes_;  ///< By thread.
 };

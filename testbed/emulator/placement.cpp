@@ -35,7 +35,7 @@ bool receives_timed_publish(const Scenario& scenario, size_t host_index) {
 std::vector<PlacementUnit> group_hosts(const Scenario& scenario) {
   // A publisher has links only to the origins of its own shard.
   const size_t publisher_unit_index = scenario.region_count;
-  std::vector<PlacementUnit> units(publisher_unit_index + 1);
+  std::vector<PlacementUnit> units(publisher_unit_index + 1 + scenario.service_area_count);
   std::vector<size_t> node_unit_indices;
   for (size_t host_index = 0; host_index < scenario.hosts.size(); ++host_index) {
     const ScenarioHost& host = scenario.hosts[host_index];
@@ -48,8 +48,9 @@ std::vector<PlacementUnit> group_hosts(const Scenario& scenario) {
       node_unit_indices.push_back(publisher_unit_index);
       units[publisher_unit_index].host_indices.push_back(host_index);
     } else if (host.region_index && has_clients(scenario, host)) {
-      node_unit_indices.push_back(*host.region_index);
-      units[*host.region_index].host_indices.push_back(host_index);
+      node_unit_indices.push_back(
+          host.service_area_index ? publisher_unit_index + 1 + *host.service_area_index : *host.region_index);
+      units[node_unit_indices.back()].host_indices.push_back(host_index);
     } else {
       node_unit_indices.push_back(units.size());
       units.push_back({.host_indices = {host_index}});

@@ -34,6 +34,10 @@ Reactor::Reactor()
 uint16_t Reactor::open_socket(const SocketAddress& local_address, DatagramReceiver receiver) {
   Result<UdpSocket> socket = UdpSocket::open({.local_address = local_address});
   if (!socket) throw std::runtime_error(socket.error().message);
+  return add_socket(std::move(*socket), std::move(receiver));
+}
+
+uint16_t Reactor::add_socket(UdpSocket socket, DatagramReceiver receiver) {
   if (free_socket_indices_.empty()) {
     if (sockets_.size() > UINT16_MAX)
       throw std::runtime_error("an emulator thread has 65536 sockets; raise --threads");
@@ -42,11 +46,11 @@ uint16_t Reactor::open_socket(const SocketAddress& local_address, DatagramReceiv
   }
   const uint16_t index = free_socket_indices_.back();
   free_socket_indices_.pop_back();
-  const int descriptor = socket->get_descriptor();
+  const int descriptor = socket.get_descriptor();
   watch_descriptor(epoll_descriptor_.get(), descriptor, index);
   send_batch_.set_socket(index, descriptor);
   sockets_[index] =
-      std::make_unique<Socket>(Socket{.socket = std::move(*socket), .receiver = std::move(receiver)});
+      std::make_unique<Socket>(Socket{.socket = std::move(socket), .receiver = std::move(receiver)});
   return index;
 }
 

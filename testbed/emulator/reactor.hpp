@@ -36,6 +36,7 @@ class Reactor {
 
   /// Returns the socket's index. Throws std::runtime_error if the socket cannot be opened.
   uint16_t open_socket(const SocketAddress& local_address, DatagramReceiver receiver);
+  uint16_t add_socket(UdpSocket socket, DatagramReceiver receiver);
 
   /// A receiver must not close its own socket.
   void close_socket(uint16_t socket_index);

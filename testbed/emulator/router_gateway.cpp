@@ -31,20 +31,21 @@ IpAddress get_service_area_address(size_t service_area_index, size_t host_number
       static_cast<uint32_t>((service_area_index * kServiceAreaSize) + (host_number % kServiceAreaSize)));
 }
 
-RouterGateway::RouterGateway(Reactor& reactor, const SocketAddress& node_address)
+RouterGateway::RouterGateway(Reactor& reactor, UdpSocket socket, Port& router_port)
     : reactor_(&reactor),
-      node_address_(node_address),
-      socket_index_(reactor.open_socket(get_gateway_address(node_address),
-                                        std::bind_front(&RouterGateway::relay_datagram, this))) {}
+      router_port_(&router_port),
+      socket_index_(
+          reactor.add_socket(std::move(socket), std::bind_front(&RouterGateway::relay_datagram, this))) {}
 
 void RouterGateway::relay_datagram(TimePoint /*now*/, const SocketAddress& source, ByteSpan datagram,
                                    EcnCodepoint ecn) {
-  SocketAddress destination = node_address_;
-  if (const auto entry = destinations_.find(source.ip); entry != destinations_.end()) {
-    destination = entry->second;
-    destinations_[destination.ip] = source;
+  const auto entry = destinations_.find(source.ip);
+  if (entry == destinations_.end()) {
+    router_port_->send_datagram(datagram, ecn);
+    return;
   }
-  reactor_->send_datagram(socket_index_, destination, datagram, ecn);
+  destinations_[entry->second.ip] = source;
+  reactor_->send_datagram(socket_index_, entry->second, datagram, ecn);
 }
 
 }  // namespace rankcast::testbed

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "discovery/ip_prefix.hpp"
-#include "testbed/emulator/reactor.hpp"
+#include "testbed/emulator/port.hpp"
 
 namespace rankcast::testbed {
 
@@ -22,7 +22,8 @@ IpAddress get_service_area_address(size_t service_area_index, size_t host_number
 /// Relays UDP between client processes and their links to the router. Any other datagram goes to the router.
 class RouterGateway {
  public:
-  RouterGateway(Reactor& reactor, const SocketAddress& node_address);
+  /// `socket` has the public address, and `router_port` leads to the router or to its shard.
+  RouterGateway(Reactor& reactor, UdpSocket socket, Port& router_port);
   RouterGateway(const RouterGateway&) = delete;
   RouterGateway& operator=(const RouterGateway&) = delete;
 
@@ -34,7 +35,7 @@ class RouterGateway {
   void relay_datagram(TimePoint now, const SocketAddress& source, ByteSpan datagram, EcnCodepoint ecn);
 
   Reactor* reactor_;
-  SocketAddress node_address_;
+  Port* router_port_;
   uint16_t socket_index_;
   std::map<IpAddress, SocketAddress> destinations_;  ///< By source, for both directions.
 };

@@ -2,7 +2,8 @@
 //
 // Format: version (1 byte), run ID (8), sender's shard index (2), number of datagrams that the sender has
 // sent to this shard before (8). Then, per datagram: link index (varint), ECN codepoint (1), size (varint),
-// bytes. The index after the last link carries the packets between hops.
+// bytes. The index after the last link carries the packets between hops, and the indices after that
+// carry the datagrams for the public address of each host.
 #pragma once
 
 #include <unordered_map>

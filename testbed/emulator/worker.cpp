@@ -6,6 +6,9 @@ namespace {
 /// A finished client keeps its sockets for this long, so that its closing packets arrive.
 constexpr Duration kCloseDelay = 3s;
 
+/// Limits the descriptors of a shard with a bootstrap router. It exceeds the keepalive interval of a fetch.
+constexpr Duration kRemoteRouterIdleTimeout = 3s;
+
 constexpr Duration kSampleInterval = from_seconds(kSeriesIntervalS);
 
 /// Counters are sampled shortly before each interval ends, so that their increase is attributed to it.
@@ -59,16 +62,30 @@ SocketAddress Worker::add_process_link(size_t link_index) {
 
 void Worker::add_remote_link(size_t link_index) {
   const ScenarioLink& scenario_link = scenario_->links[link_index];
-  RemoteLink& link = remote_links_[link_index];
-  link.node_port =
-      get_node_port_factory(scenario_link)([&link](TimePoint /*now*/, ByteSpan datagram, EcnCodepoint ecn) {
-        link.tunnel_port->send_datagram(datagram, ecn);
-      });
-  link.tunnel_port =
-      tunnel_->open_port(options_->placement.host_shard_indices[scenario_link.downstream_host_index],
-                         link_index, [&link](TimePoint /*now*/, ByteSpan datagram, EcnCodepoint ecn) {
-                           link.node_port->send_datagram(datagram, ecn);
-                         });
+  const size_t host_index = scenario_link.downstream_host_index;
+  remote_links_.try_emplace(
+      link_index, context_.reactor,
+      std::bind_front(&Tunnel::open_port, tunnel_.get(), options_->placement.host_shard_indices[host_index],
+                      link_index),
+      get_node_port_factory(scenario_link),
+      scenario_link.remote_rtt ? std::optional(kRemoteRouterIdleTimeout) : std::nullopt);
+}
+
+Port& Worker::add_gateway_port(size_t host_index) {
+  const size_t tunnel_index = scenario_->links.size() + 1 + host_index;
+  const auto discard_datagram = [](TimePoint /*now*/, ByteSpan /*datagram*/, EcnCodepoint /*ecn*/) {};
+  if (!options_->is_local_host(host_index)) {
+    return *gateway_ports_.emplace_back(tunnel_->open_port(options_->placement.host_shard_indices[host_index],
+                                                           tunnel_index, discard_datagram));
+  }
+  Port& port = *gateway_ports_.emplace_back(
+      get_node_port_factory({.upstream_host_index = host_index})(discard_datagram));
+  if (tunnel_) {
+    tunnel_->set_receiver(tunnel_index, [&port](TimePoint /*now*/, ByteSpan datagram, EcnCodepoint ecn) {
+      port.send_datagram(datagram, ecn);
+    });
+  }
+  return port;
 }
 
 SocketAddress Worker::add_publisher_link(size_t origin_index) {
@@ -204,8 +221,7 @@ PortFactory Worker::get_node_port_factory(const ScenarioLink& link) {
   std::optional<IpAddress> shared_ip;
   if (scenario_->has_shared_address(link)) shared_ip = get_public_address(*link.shared_link_index);
   if (link.service_area_index)
-    shared_ip = get_service_area_address(*link.service_area_index,
-                                         shared_ip ? *link.shared_link_index : link.downstream_host_index);
+    shared_ip = get_service_area_address(*link.service_area_index, link.address_index);
   return [this, host_index = link.upstream_host_index, shared_ip](PortReceiver receiver) {
     return std::make_unique<SocketPort>(context_.reactor, &context_.tcp_proxy,
                                         options_->get_node_address(host_index), std::move(receiver),
@@ -229,7 +245,7 @@ void Worker::apply_link_faults(const Fault& fault, bool is_revert) {
       link->second->apply_fault(fault, direction, is_revert);
     if (fault.action != FaultAction::kNatRebind || is_revert) continue;
     if (const auto link = remote_links_.find(link_index); link != remote_links_.end())
-      link->second.node_port->rebind_address();
+      link->second.rebind_address();
   }
   if (fault.action != FaultAction::kPartition) return;
   for (const auto& [origin_index, link] : publisher_links_) {

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "testbed/emulator/hop_forwarder.hpp"
+#include "testbed/emulator/remote_link.hpp"
 #include "testbed/emulator/router_gateway.hpp"
 #include "testbed/emulator/sink_client.hpp"
 
@@ -46,6 +47,9 @@ class Worker {
   /// Adds the upstream end of a link that another shard emulates.
   void add_remote_link(size_t link_index);
 
+  /// Returns the port through which a gateway reaches its router, which may be in another shard.
+  Port& add_gateway_port(size_t host_index);
+
   /// Adds an unimpaired link to an origin, which only a partition of the origin blocks.
   SocketAddress add_publisher_link(size_t origin_index);
 
@@ -78,11 +82,6 @@ class Worker {
     Timer close_timer;
   };
 
-  struct RemoteLink {
-    std::unique_ptr<Port> tunnel_port;
-    std::unique_ptr<Port> node_port;
-  };
-
   void post_packets(std::vector<LinkPacket> packets);
   void register_link(size_t link_index, EmulatedLink& link);
   PortFactory get_port_factory(size_t link_index);
@@ -101,6 +100,7 @@ class Worker {
   std::unordered_map<size_t, Client> clients_;
   std::unordered_map<size_t, EmulatedLink*> links_;
   std::unordered_map<size_t, RemoteLink> remote_links_;
+  std::vector<std::unique_ptr<Port>> gateway_ports_;
   std::vector<std::pair<size_t, EmulatedLink*>> publisher_links_;  ///< With their origins.
   std::map<size_t, NodeRecord> nodes_;
   std::vector<SharedLinkRecord> shared_links_;

@@ -102,6 +102,7 @@ class Harness {
       record_.notes.push_back(
           fmt::format("The hypervisor withheld {:.1f} CPU s (steal time), which causes lag.", steal_s));
     record_.emulators.front().cpu_s = cpu_s;
+    record_.emulators.front().steal_s = steal_s;
     record_.emulators.front().core_count = count_available_cores();
     record_.emulators.front().convergence_s = convergence_s_;
     return std::move(record_);
@@ -368,6 +369,13 @@ Result<> check_run_options(const Scenario& scenario, const RunOptions& options) 
     if (address.port > 0 && address.port + options.thread_count - 1 <= UINT16_MAX) continue;
     return make_error(kCode, "--hosts: {} must start a range of {} ports (--threads)", address.to_string(),
                       options.thread_count);
+  }
+  for (const ScenarioLink& link : scenario.links) {
+    const ScenarioHost& client = scenario.hosts[link.downstream_host_index];
+    if (!link.service_area_index || client.fetch.output != OutputKind::kFile) continue;
+    return make_error(kCode,
+                      R"(client group "{}": discovery with output = "file" is not supported with --hosts)",
+                      scenario.groups[client.group_index].name);
   }
   for (const Fault& fault : scenario.faults) {
     if (!fault.after_publish_content_index) continue;

@@ -54,8 +54,10 @@ RunContext::RunContext(const Scenario& scenario, const RunOptions& options)
 }
 
 SocketAddress RunContext::get_node_address(size_t host_index) const {
-  return {IpAddress::from_ipv4(kBaseAddress + 1 + static_cast<uint32_t>(host_index)),
-          port_reservation_.get_local_address().port};
+  // Referrals carry addresses between shards, so all shards must choose the same port.
+  return {
+      IpAddress::from_ipv4(kBaseAddress + 1 + static_cast<uint32_t>(host_index)),
+      options_->shard ? options_->shard->addresses.front().port : port_reservation_.get_local_address().port};
 }
 
 SocketAddress RunContext::get_admin_address(size_t host_index) const {

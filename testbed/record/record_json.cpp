@@ -57,7 +57,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedLinkRecord, link_index, packets_offered
                                    dropped_counts, tcp_flow_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishRecord, object_index, outcome, error_message, end_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRecord, shard_index, packet_count, unintended_drop_count,
-                                   tunnel_drop_count, lags, cpu_s, core_count, convergence_s)
+                                   tunnel_drop_count, lags, cpu_s, steal_s, core_count, convergence_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, back_end, seed, end_s, wall_time_s, clients, nodes,
                                    shared_links, publishes, unscheduled_exits, series, emulators, notes)
 // NOLINTEND

@@ -51,6 +51,7 @@ EmulatorRecord sum_emulators(const std::vector<EmulatorRecord>& emulators) {
     total.tunnel_drop_count += emulator.tunnel_drop_count;
     total.lags.add_histogram(emulator.lags);
     total.cpu_s += emulator.cpu_s;
+    total.steal_s += emulator.steal_s;
   }
   return total;
 }

@@ -121,7 +121,8 @@ struct EmulatorRecord {
   uint64_t unintended_drop_count = 0;
   uint64_t tunnel_drop_count = 0;  ///< The unintended drops that happened between machines.
   DurationHistogram lags;
-  double cpu_s = 0;  ///< Of the harness: link emulation and the hash_sink clients.
+  double cpu_s = 0;    ///< Of the harness: link emulation and the hash_sink clients.
+  double steal_s = 0;  ///< The CPU time that the hypervisor withheld from the machine.
   size_t core_count = 0;
   std::optional<double> convergence_s;  ///< From the last node's start until every router had routes.
 

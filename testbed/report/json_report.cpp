@@ -57,6 +57,7 @@ void annotate_client(json& object, const Scenario& scenario, const ClientRecord&
   const ScenarioHost& host = scenario.hosts[client.client_index];
   object["name"] = scenario.get_host_name(client.client_index);
   object["object"] = scenario.objects[host.fetch.object_index].name;
+  object["size_bytes"] = scenario.objects[host.fetch.object_index].size_bytes;
   object["arrival_s"] = to_seconds(host.fetch.arrival_time);
   object["completion_time_s"] = encode_number(get_completion_time_s(scenario, client));
   object["ideal_time_s"] = encode_number(ideal.ideal_time_s);
@@ -66,6 +67,8 @@ void annotate_client(json& object, const Scenario& scenario, const ClientRecord&
   for (size_t index = 0; index < client.interfaces.size(); ++index) {
     const ScenarioLink& link = scenario.links[host.link_indices[index]];
     object["interfaces"][index]["link_class"] = scenario.link_class_names[link.class_index];
+    object["interfaces"][index]["capacity_mbps"] = link.parameters.downlink.get_capacity_bps(0s, 1) / 1e6;
+    if (link.shared_link_index) object["interfaces"][index]["shared_link_index"] = *link.shared_link_index;
     object["interfaces"][index]["loss_rate"] = compute_path_loss_rate(scenario, link);
     object["interfaces"][index]["router"] = scenario.get_host_name(link.upstream_host_index);
   }

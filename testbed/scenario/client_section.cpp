@@ -25,6 +25,8 @@ struct InterfacePlan {
   bool is_in_same_region = false;
   size_t router_count = 1;             ///< The most routers to which one client has links.
   std::optional<Duration> remote_rtt;  ///< Set with `discovery`.
+  size_t bootstrap_group_index = 0;
+  size_t remote_router_count = 0;  ///< Every client reaches this many of the first routers of that group.
   bool is_backup = false;
   std::optional<uint64_t> budget_bytes;
   std::optional<size_t> shared_class_index;
@@ -60,6 +62,16 @@ void assign_service_areas(TableReader& table, ExpansionState& state, size_t grou
     table.throw_error("discovery", fmt::format("supports at most {} regions", kMaxServiceAreaCount));
 }
 
+/// Leaves the links to the client's region and to the bootstrap routers.
+void limit_remote_routers(const ExpansionState& state, InterfacePlan& plan) {
+  const std::vector<HostGroup>& groups = state.scenario.groups;
+  const size_t region_size =
+      find_region_members(state, plan.router_group_index, groups[plan.router_group_index].first_host_index)
+          .end;
+  plan.remote_router_count = std::min(groups[plan.bootstrap_group_index].count, kBootstrapRouterCount);
+  plan.router_count = region_size + plan.remote_router_count;
+}
+
 void read_router_choice_keys(TableReader& table, ExpansionState& state, InterfacePlan& plan) {
   const HostGroup& group = state.scenario.groups[plan.router_group_index];
   if (!table.get_flag("discovery")) {
@@ -72,10 +84,18 @@ void read_router_choice_keys(TableReader& table, ExpansionState& state, Interfac
   }
   assign_service_areas(table, state, plan.router_group_index);
   plan.remote_rtt = from_seconds(table.get_number("remote_rtt_ms", {0, 60'000}, 60) / 1000);
-  plan.router_count = group.count;
+  if (table.has_key("bootstrap_group")) {
+    plan.bootstrap_group_index =
+        table.get_choice<size_t>("bootstrap_group", list_names(state.scenario.groups));
+    assign_service_areas(table, state, plan.bootstrap_group_index);
+    limit_remote_routers(state, plan);
+    return;
+  }
+  plan.bootstrap_group_index = plan.router_group_index;
+  plan.router_count = plan.remote_router_count = group.count;
   if (group.count * state.scenario.groups.back().count <= kMaxDiscoveryLinkCount) return;
-  const size_t region_size = find_region_members(state, plan.router_group_index, group.first_host_index).end;
-  plan.router_count = std::min(group.count, region_size + kBootstrapRouterCount);
+  limit_remote_routers(state, plan);
+  plan.router_count = std::min(group.count, plan.router_count);
   if (plan.router_count < group.count) {
     table.add_warning("discovery", fmt::format("reaches only the client's region and the bootstrap routers, "
                                                "because clients times routers exceeds {}",
@@ -106,8 +126,8 @@ std::vector<InterfacePlan> read_interfaces(TableReader& group_table, ExpansionSt
   for (TableReader& table : group_table.get_tables("interfaces")) {
     table.reject_unknown_keys({"link_class", "router_group", "zipf_exponent", "same_region", "router_count",
                                "shared_link_class", "clients_per_shared_link", "shared_across_routers",
-                               "shared_across_groups", "backup", "budget_bytes", "discovery",
-                               "remote_rtt_ms"});
+                               "shared_across_groups", "backup", "budget_bytes", "discovery", "remote_rtt_ms",
+                               "bootstrap_group"});
     const auto group_index = table.get_choice<size_t>("router_group", list_names(scenario.groups));
     const HostGroup& group = scenario.groups[group_index];
     if (group.role == HostRole::kClient) table.throw_error("router_group", "must name a node group");
@@ -152,10 +172,13 @@ void join_shared_link(ExpansionState& state, InterfacePlan& plan, ScenarioLink& 
     open_link.link_index = add_shared_link(
         state, {.router_index = link.upstream_host_index, .class_index = *plan.shared_class_index});
     open_link.free_slot_count = plan.clients_per_shared_link;
+    open_link.address_index = link.address_index;
   }
   --open_link.free_slot_count;
   link.shared_link_index = open_link.link_index;
-  if (state.link_classes[*plan.shared_class_index].has_nat) link.parameters.has_nat = true;
+  if (!state.link_classes[*plan.shared_class_index].has_nat) return;
+  link.parameters.has_nat = true;
+  link.address_index = open_link.address_index;
 }
 
 /// Returns the host indices of the other routers of an interface that has sampled `router_index`.
@@ -167,12 +190,20 @@ std::vector<size_t> list_alternates(const ExpansionState& state, const Interface
   std::vector<size_t> alternates;
   for (size_t step = 1; step < std::min(plan.router_count, end - begin); ++step)
     alternates.push_back(first_index + ((router_index - first_index + step) % (end - begin)));
-  if (!plan.remote_rtt) return alternates;
-  for (size_t index = 0; index < (plan.router_count == group.count ? group.count : kBootstrapRouterCount);
-       ++index) {
-    if (index < begin || index >= end) alternates.push_back(group.first_host_index + index);
+  for (size_t index = 0; index < plan.remote_router_count; ++index) {
+    const size_t host_index = state.scenario.groups[plan.bootstrap_group_index].first_host_index + index;
+    if (host_index < first_index || host_index >= group.first_host_index + end)
+      alternates.push_back(host_index);
   }
   return alternates;
+}
+
+std::optional<size_t> find_bootstrap_index(const Scenario& scenario, const InterfacePlan& plan,
+                                           size_t router_index) {
+  if (!plan.remote_rtt || scenario.hosts[router_index].group_index != plan.bootstrap_group_index)
+    return std::nullopt;
+  const size_t index = router_index - scenario.groups[plan.bootstrap_group_index].first_host_index;
+  return index < kBootstrapRouterCount ? std::optional(index) : std::nullopt;
 }
 
 /// Adds the link to the sampled router, and then those to its alternates.
@@ -184,7 +215,11 @@ void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index
   primary.egress_link_index = scenario.hosts[router_index].egress_link_index;
   primary.is_backup = plan.is_backup;
   primary.budget_bytes = plan.budget_bytes;
-  if (plan.remote_rtt) primary.service_area_index = scenario.hosts[router_index].service_area_index;
+  if (plan.remote_rtt) {
+    primary.service_area_index = scenario.hosts[router_index].service_area_index;
+    primary.bootstrap_index = find_bootstrap_index(scenario, plan, router_index);
+    primary.address_index = state.address_counts[*primary.service_area_index]++;
+  }
   join_shared_link(state, plan, primary);
 
   ScenarioLink alternate = primary;
@@ -195,6 +230,7 @@ void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index
     const ScenarioHost& router = scenario.hosts[alternate_index];
     alternate.upstream_host_index = alternate_index;
     alternate.egress_link_index = router.egress_link_index;
+    alternate.bootstrap_index = find_bootstrap_index(scenario, plan, alternate_index);
     alternate.remote_rtt =
         router.service_area_index == alternate.service_area_index ? std::nullopt : plan.remote_rtt;
     scenario.links.push_back(alternate);

@@ -62,9 +62,13 @@ void add_partition_directions(TableReader& table, const Scenario& scenario, Faul
       table.get_choice<Selection>("direction", {"both", "outbound", "inbound"}, Selection::kBoth);
   const std::vector<bool> regions = read_regions(table, scenario);
   std::set<size_t> members(fault.host_indices.begin(), fault.host_indices.end());
-  for (size_t index = 0; index < scenario.hosts.size() && !regions.empty(); ++index) {
+  const bool includes_clients = table.get_flag("with_clients");
+  for (size_t index = 0; index < scenario.hosts.size() && (includes_clients || !regions.empty()); ++index) {
     const ScenarioHost& host = scenario.hosts[index];
-    if (host.role == HostRole::kClient && is_in_regions(host, regions)) members.insert(index);
+    if (host.role != HostRole::kClient) continue;
+    const size_t router_index = scenario.links[host.link_indices.front()].upstream_host_index;
+    if (is_in_regions(host, regions) || (includes_clients && members.contains(router_index)))
+      members.insert(index);
   }
   for (const size_t host_index : members) {
     for (const size_t link_index : scenario.list_host_links(host_index)) {
@@ -181,7 +185,8 @@ std::string_view to_string(FaultAction action) { return kActionNames[static_cast
 void expand_fault(TableReader& table, ExpansionState& state) {
   table.reject_unknown_keys({"action", "at_s", "after_publish", "duration_s", "interval_s", "group",
                              "indices", "fraction", "regions", "direction", "interface_index", "mtu_bytes",
-                             "probability", "content", "byte_count", "rate_multiplier", "egress", "step_ms"});
+                             "probability", "content", "byte_count", "rate_multiplier", "egress", "step_ms",
+                             "with_clients"});
   Scenario& scenario = state.scenario;
   Fault prototype{.action = table.get_choice<FaultAction>("action", kActionNames)};
   read_schedule(table, scenario, prototype);

@@ -52,7 +52,7 @@ struct HostGroup {
   size_t count = 0;
 };
 
-/// An interface with `discovery` lists this many of the first routers of its group.
+/// An interface with `discovery` lists this many of the first routers of its bootstrap group.
 inline constexpr size_t kBootstrapRouterCount = 2;
 
 /// The address plans of both back ends have this many client prefixes.
@@ -114,7 +114,9 @@ struct ScenarioLink {
 
   /// Set with `discovery`. A service area is one region of one router group, and has one client prefix.
   std::optional<size_t> service_area_index;
-  std::optional<Duration> remote_rtt;  ///< The extra RTT, if the router is outside that service area.
+  std::optional<Duration> remote_rtt;     ///< The extra RTT, if the router is outside that service area.
+  std::optional<size_t> bootstrap_index;  ///< The router's index in the path, if the path lists it.
+  size_t address_index = 0;  ///< Numbers the public IP addresses of the clients in that service area.
 
   /// Returns those of `egress_link_index` and `shared_link_index` that are set, in that order.
   [[nodiscard]] std::vector<size_t> list_shared_links() const;

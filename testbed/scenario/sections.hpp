@@ -18,6 +18,7 @@ inline constexpr Interval kClockOffsetLimitsMs{-1e12, 1e12};
 struct OpenSharedLink {
   size_t link_index = 0;
   size_t free_slot_count = 0;
+  size_t address_index = 0;  ///< That of its first client.
 };
 
 /// By router, or only at SIZE_MAX for links that are shared across routers.
@@ -29,6 +30,7 @@ struct ExpansionState {
   std::vector<size_t> region_counts;                    ///< Per node group; 0 without regions.
   std::map<size_t, uint64_t> warm_bytes;                ///< Per router, by group.
   std::map<size_t, OpenSharedLinks> open_shared_links;  ///< With `shared_across_groups`, by link class.
+  std::map<size_t, size_t> address_counts;              ///< Of clients, by service area.
 
   /// Reseeded for each table, so that changing one table does not resample the others.
   Random random{0};

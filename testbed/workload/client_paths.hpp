@@ -17,16 +17,14 @@ std::vector<PathOptions> make_client_paths(const Scenario& scenario, const Scena
     path.label = scenario.get_host_name(link.upstream_host_index);
     path.is_backup = link.is_backup;
     path.budget_bytes = link.budget_bytes;
-    const HostGroup& group = scenario.groups[scenario.hosts[link.upstream_host_index].group_index];
-    if (link.service_area_index) path.routers.resize(std::min(group.count, kBootstrapRouterCount));
     path.is_pinned = !link.service_area_index && scenario.service_area_count > 0;
     for (const size_t link_index : scenario.list_interface_links(primary_index)) {
       const NetworkPath router = get_router_path(link_index);
-      const size_t index_in_group = scenario.links[link_index].upstream_host_index - group.first_host_index;
       if (!link.service_area_index) {
         path.routers.push_back(router);
-      } else if (index_in_group < path.routers.size()) {
-        path.routers[index_in_group] = router;
+      } else if (const std::optional<size_t> index = scenario.links[link_index].bootstrap_index) {
+        path.routers.resize(std::max(path.routers.size(), *index + 1));
+        path.routers[*index] = router;
       }
     }
   }
