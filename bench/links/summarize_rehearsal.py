@@ -9,8 +9,8 @@ from collections import defaultdict
 from pathlib import Path
 
 from fetch_case import Report
-from sharing_figures import (TCP_HEADER_FACTOR, UDP_HEADER_FACTOR, Record, compute_drop_ratio,
-                             compute_required_bytes, get_group_name, get_percentile)
+from sharing_figures import (MIN_FAIR_TIME_S, TCP_HEADER_FACTOR, UDP_HEADER_FACTOR, Record,
+                             compute_drop_ratio, compute_required_bytes, get_group_name, get_percentile)
 
 
 def compute_excess_ratio(clients: list[Record]) -> float:
@@ -28,12 +28,12 @@ def print_clients(report: Report) -> None:
     classes = defaultdict(list, all=report["clients"])
     for index, client in itertools.product((1, 0), report["clients"]):
         classes[get_group_name(client).split(".")[index]].append(client)
-    print("| Consoles | Count | Failed | Least fair time, s | `fair_stretch` p1 | p50 | p99 | Worst "
+    print("| Consoles | Count | Failed | Fair time < 20 s | `fair_stretch` p1 | p50 | p99 | Worst "
           "| Excess bytes |\n" + "|---" * 9 + "|")
     for name, clients in classes.items():
         stretches = [float(client["fair_stretch"]) for client in clients]
         cells = [name, len(clients), sum(client["outcome"] != "success" for client in clients),
-                 f"{min(float(client['fair_time_s']) for client in clients):.0f}",
+                 sum(float(client["fair_time_s"]) < MIN_FAIR_TIME_S for client in clients),
                  *(f"{get_percentile(stretches, fraction):.3f}" for fraction in (0.01, 0.5, 0.99, 1)),
                  f"{compute_excess_ratio(clients):.1%}"]
         print("|", " | ".join(map(str, cells)), "|")

@@ -12,16 +12,16 @@ Table = dict[str, Any]
 
 # Rates and sizes are those of the real release. --rate-factor multiplies both, and TIME_FACTOR the sizes.
 PATCH_BYTES = 6e9
-TIME_FACTOR = 0.1  # The fastest console then needs just over 20 s.
+TIME_FACTOR = 0.055  # A console with 100 and 30 Mbit/s then needs just over 20 s.
 TITLE_COUNT = 20
-ARRIVAL_DURATION_S = 150
-FAULT_TIME_S = 135
-TIMEOUT_S = 330
+ARRIVAL_DURATION_S = 300
+FAULT_TIME_S = 280
+TIMEOUT_S = 430
 
 # With these capacities, the access links of the active consoles add up to twice the capacity at the peak.
-PORT_MBPS_PER_CONSOLE = 28
-AGGREGATION_MBPS = 550
-CONSOLES_PER_AGGREGATION_LINK = 20
+PORT_MBPS_PER_CONSOLE = 9.3
+AGGREGATION_MBPS = 275
+CONSOLES_PER_AGGREGATION_LINK = 24
 
 BOOTSTRAP_PORT_MBPS = 5000
 
@@ -54,10 +54,13 @@ class ConsoleKind:
     percent: int  # Of the consoles that fetch the patch.
     link_classes: tuple[str, ...]
     content: str = "patch"
+    first_arrival_s: float = 0
 
 
 CABLE = ConsoleKind("cable", 25, ("cable",))
-CONSOLE_KINDS = [ConsoleKind("dual", 57, ("fibre", "hotspot")),
+CONSOLE_KINDS = [ConsoleKind("dual", 52, ("fibre", "hotspot")),
+                 # While the ports are not yet full, these would need less than 20 s.
+                 ConsoleKind("fast", 5, ("fast_fibre",), first_arrival_s=ARRIVAL_DURATION_S / 2),
                  ConsoleKind("policed", 5, ("fibre", "policed_hotspot")),
                  CABLE,
                  ConsoleKind("dsl", 10, ("dsl",)),
@@ -67,7 +70,7 @@ CONSOLE_KINDS = [ConsoleKind("dual", 57, ("fibre", "hotspot")),
 
 def make_link_classes(rate_factor: float) -> dict[str, Link]:
     access = {"rtt_ms": [10, 40], "loss_rate": [0.01, 0.08], "nat": True}
-    fibre = {"downlink_mbps": [50, 200], "uplink_mbps": 20, **access}
+    fibre = {"downlink_mbps": [50, 100], "uplink_mbps": 20, **access}
     hotspot = {"downlink_mbps": [10, 30], "uplink_mbps": 5, **access, "rtt_ms": [40, 90], "jitter_ms": 5,
                "buffer_ms": 200, "loss_model": "gilbert", "mean_burst_packets": 4, "mtu_bytes": 1280}
     backbone = {"rtt_ms": 20, "loss_rate": 0.001}
@@ -78,9 +81,10 @@ def make_link_classes(rate_factor: float) -> dict[str, Link]:
         "bootstrap_port": make_bottleneck(BOOTSTRAP_PORT_MBPS),
         "aggregation": make_bottleneck(AGGREGATION_MBPS),
         "fibre": fibre,
+        "fast_fibre": {**fibre, "downlink_mbps": [130, 300]},
         "fibre_without_udp": {**fibre, "udp": "blocked"},
-        "cable": {"downlink_mbps": [50, 150], "uplink_mbps": 10, **access},
-        "dsl": {"downlink_mbps": [40, 60], "uplink_mbps": 10, **access},
+        "cable": {"downlink_mbps": [40, 130], "uplink_mbps": 10, **access},
+        "dsl": {"downlink_mbps": [30, 50], "uplink_mbps": 10, **access},
         "hotspot": hotspot,
         "policed_hotspot": {**hotspot, "downlink_mbps": 100, "policer_mbps": [10, 30]}}
     return {name: {key: scale_rate(value, rate_factor) if key.endswith("_mbps") else value
@@ -148,7 +152,7 @@ class Rehearsal:
                               "clients_per_shared_link": CONSOLES_PER_AGGREGATION_LINK}
             self.client_groups.append({
                 "name": f"{kind.name}.{console.name}", "count": count, "content": console.content,
-                "arrival": {"end_s": ARRIVAL_DURATION_S},
+                "arrival": {"start_s": console.first_arrival_s, "end_s": ARRIVAL_DURATION_S},
                 "interfaces": [{"link_class": name, **interface} for name in console.link_classes]})
 
     def list_faults(self, seed: int) -> list[Table]:

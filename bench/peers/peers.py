@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from topology import (BUILD_DIRECTORY, SERVER_ADDRESS, Command, Namespace, Process, Topology,
+from topology import (BUILD_DIRECTORY, SERVER_ADDRESS, Command, Host, Namespace, Process, Topology,
                       get_client_address, read_line)
 
 RANKCAST = Path(os.environ.get("RANKCAST", BUILD_DIRECTORY / "bin/rankcast"))
@@ -17,6 +17,11 @@ CONTENT_NAME = "/bench/patch"
 URL = f"http://{SERVER_ADDRESS}:8080/patch.bin"
 ROUTER_ADDRESS = f"{SERVER_ADDRESS}:6363"
 ORIGIN_ADDRESSES = ["127.0.0.1:7001", "127.0.0.1:7002"]
+
+
+def write_random_file(path: Path, size_bytes: int) -> None:
+    subprocess.run(["dd", "if=/dev/urandom", f"of={path}", "bs=1M", f"count={size_bytes}B", "status=none"],
+                   check=True)
 
 
 class Content:
@@ -34,8 +39,7 @@ class Content:
         if marker_path.exists():
             return
         directory.mkdir()
-        subprocess.run(["dd", "if=/dev/urandom", f"of={self.path}", "bs=1M", f"count={size_bytes}B",
-                        "status=none"], check=True)
+        write_random_file(self.path, size_bytes)
         subprocess.run([binary_path, "keygen", directory], check=True, stdout=subprocess.DEVNULL)
         with contextlib.ExitStack() as cleanup:
             namespace = Namespace(cleanup, log_path)
@@ -105,6 +109,28 @@ class Rankcast(Peer):
                 *(f"--via={ROUTER_ADDRESS},source={address}" for address in source_addresses)]
 
 
+def start_nginx(host: Host, directory: Path, root_directory: Path, listen_address: str = "8080",
+                command_prefix: tuple[str, ...] = ()) -> Process:
+    """Writes the configuration to `directory`, and waits until nginx is ready."""
+    pid_path = directory / "nginx.pid"
+    pid_path.unlink(missing_ok=True)
+    temporary_paths = "".join(f"{module}_temp_path {directory}/{module};"
+                              for module in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+    configuration_path = directory / "nginx.conf"
+    configuration_path.write_text(f"""
+        daemon off; master_process off; pid {pid_path}; events {{ worker_connections 1000; }}
+        http {{
+          access_log off; sendfile on; tcp_nopush on; {temporary_paths}
+          server {{ listen {listen_address}; root {root_directory}; }}
+        }}""")
+    server = host.start_process([*command_prefix, "nginx", "-e", "stderr", "-c", configuration_path])
+    while not pid_path.exists():
+        if server.poll() is not None:
+            raise RuntimeError(f"nginx has exited with code {server.returncode}")
+        time.sleep(0.01)
+    return server
+
+
 class HttpPeer(Peer):
     command_prefix: tuple[str, ...] = ()
 
@@ -113,24 +139,8 @@ class HttpPeer(Peer):
         return self.start_nginx()
 
     def start_nginx(self) -> Process:
-        pid_path = self.directory / "nginx.pid"
-        pid_path.unlink(missing_ok=True)
-        temporary_paths = "".join(f"{module}_temp_path {self.directory}/{module};"
-                                  for module in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-        configuration_path = self.directory / "nginx.conf"
-        configuration_path.write_text(f"""
-            daemon off; master_process off; pid {pid_path}; events {{}}
-            http {{
-              access_log off; sendfile on; tcp_nopush on; {temporary_paths}
-              server {{ listen 8080; root {self.content.directory}; }}
-            }}""")
-        server = self.topology.server.start_process(
-            [*self.command_prefix, "nginx", "-e", "stderr", "-c", configuration_path])
-        while not pid_path.exists():
-            if server.poll() is not None:
-                raise RuntimeError(f"nginx has exited with code {server.returncode}")
-            time.sleep(0.01)
-        return server
+        return start_nginx(self.topology.server, self.directory, self.content.directory,
+                           command_prefix=self.command_prefix)
 
 
 class Aria2(HttpPeer):

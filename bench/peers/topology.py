@@ -49,13 +49,26 @@ def read_line(process: Process) -> str:
     return line
 
 
-class Namespace:
+class Host:
+    """Starts processes that end with `cleanup`."""
+
+    def __init__(self, cleanup: contextlib.ExitStack, log_path: Path) -> None:
+        self._cleanup = cleanup
+        self._log = cleanup.enter_context(log_path.open("a"))
+
+    def start_process(self, command: Command) -> Process:
+        process = self._cleanup.enter_context(subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=self._log, text=True, start_new_session=True))
+        self._cleanup.callback(kill_process_group, process)
+        return process
+
+
+class Namespace(Host):
     """A network namespace. It and its processes end with `cleanup`."""
 
     def __init__(self, cleanup: contextlib.ExitStack, log_path: Path) -> None:
+        super().__init__(cleanup, log_path)
         self.name = f"rankcast-bench-{uuid.uuid4().hex[:12]}"
-        self._cleanup = cleanup
-        self._log = cleanup.enter_context(log_path.open("a"))
         subprocess.run(["ip", "netns", "add", self.name], check=True)
         cleanup.callback(subprocess.call, ["ip", "netns", "delete", self.name])
         self.start_process(["sysctl", "-q", "net.ipv6.conf.default.disable_ipv6=1",
@@ -67,11 +80,7 @@ class Namespace:
                        check=True)
 
     def start_process(self, command: Command) -> Process:
-        process = self._cleanup.enter_context(subprocess.Popen(
-            ["ip", "netns", "exec", self.name, *command],
-            stdout=subprocess.PIPE, stderr=self._log, text=True, start_new_session=True))
-        self._cleanup.callback(kill_process_group, process)
-        return process
+        return super().start_process(["ip", "netns", "exec", self.name, *command])
 
 
 class Topology:

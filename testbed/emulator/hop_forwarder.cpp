@@ -9,7 +9,21 @@ namespace {
 
 /// A hop stays this far behind, plus a tick per earlier hop, so that the packets of all sockets and threads
 /// have reached it and enter its queue in the order of their timestamps.
-constexpr Duration kSortingDelay = 4 * kMinTick;
+constexpr Duration kSortingDelay = 1ms;
+
+/// The delay of a route covers kSortingDelay and a tick per hop twice.
+constexpr int kMinTicksPerRoute = 10;
+
+/// All threads compute the same result.
+Duration choose_tick(const HopPlan& plan) {
+  Duration tick = kSortingDelay / 2;
+  for (const std::vector<uint32_t>& route : plan.routes) {
+    Duration delay{};
+    for (const uint32_t index : route) delay += plan.hops[index].parameters.downlink.get_min_delay();
+    if (!route.empty()) tick = std::min(tick, delay / kMinTicksPerRoute);
+  }
+  return std::max(tick, kMinTick);
+}
 
 }  // namespace
 
@@ -45,19 +59,20 @@ HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
     : reactor_(&reactor), options_(std::move(options)) {
   const HopPlan& plan = *options_.plan;
   if (plan.hops.empty()) return;
+  const Duration tick = choose_tick(plan);
   const std::vector<HopPosition> positions = plan.compute_positions();
   for (uint32_t index = 0; index < positions.size(); ++index) {
     if (options_.placement->hop_locations[index / 2] != options_.location) continue;
     LocalHop& hop = hops_.try_emplace(index, plan.get_parameters(index), plan.get_seed(index)).first->second;
     hop.time_offset =
-        positions[index].lookahead - kSortingDelay - (static_cast<int>(positions[index].depth) * kMinTick);
+        positions[index].lookahead - kSortingDelay - (static_cast<int>(positions[index].depth) * tick);
     hop.timer.callback = [this, &hop](TimePoint now) {
       hop.link.run_until(now + hop.time_offset + 1ns,
                          [this](LinkPacket packet) { forward_packet(std::move(packet)); });
       schedule_hop(hop);
     };
   }
-  reactor.limit_tick(kMinTick);
+  reactor.limit_tick(tick);
   reactor.set_tick_handler([this] { post_outboxes(); });
   if (options_.tunnel != nullptr) {
     options_.tunnel->set_receiver(plan.routes.size(),

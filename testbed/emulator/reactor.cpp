@@ -82,8 +82,10 @@ void Reactor::add_watch(int descriptor, std::function<void(TimePoint)> task) {
 }
 
 void Reactor::post_task(std::function<void(TimePoint)> task) {
-  const std::scoped_lock lock(task_mutex_);
+  std::unique_lock lock(task_mutex_);
   tasks_.push_back(std::move(task));
+  if (tasks_.size() > 1) return;
+  lock.unlock();
   ::eventfd_write(task_event_.get(), 1);
 }
 
@@ -146,9 +148,9 @@ void Reactor::drain_socket(uint16_t socket_index, Duration clock_offset) {
 }
 
 void Reactor::run_tasks() {
-  std::unique_lock lock(task_mutex_);
   eventfd_t count = 0;
   ::eventfd_read(task_event_.get(), &count);
+  std::unique_lock lock(task_mutex_);
   const auto tasks = std::exchange(tasks_, {});
   lock.unlock();
   for (const auto& task : tasks) task(get_current_time());

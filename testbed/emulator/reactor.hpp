@@ -57,6 +57,7 @@ class Reactor {
 
   /// Shortens the tick to `max_tick`, but not below kMinTick.
   void limit_tick(Duration max_tick) { tick_ = std::clamp(max_tick, kMinTick, tick_); }
+  [[nodiscard]] Duration get_tick() const { return tick_; }
 
   /// `handler` runs after the timers of each tick.
   void set_tick_handler(std::function<void()> handler) { tick_handler_ = std::move(handler); }

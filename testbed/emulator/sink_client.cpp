@@ -12,6 +12,9 @@ namespace {
 /// Bounds the time for which one client delays the others on its thread.
 constexpr int kMaxPollsPerTick = 4;
 
+/// A fault reaches a client at most this late.
+constexpr Duration kMaxLookahead = 8ms;
+
 /// What a socket buffer of 8 MiB holds.
 constexpr size_t kMaxPausedDatagrams = 4096;
 
@@ -35,7 +38,8 @@ SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
     : context_(&context),
       options_(std::move(options)),
       host_(&options_.scenario->hosts[options_.record->client_index]),
-      timer_{.callback = std::bind_front(&SinkClient::handle_timer, this)} {
+      timer_{.callback = std::bind_front(&SinkClient::handle_timer, this)},
+      lookahead_(kMaxLookahead) {
   const Scenario& scenario = *options_.scenario;
   paths_ = make_client_paths(scenario, *host_, [&](size_t link_index) {
     const NetworkPath path{.remote = get_gateway_address(
@@ -46,13 +50,15 @@ SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
         [this, path](TimePoint arrival_time, ByteSpan datagram, EcnCodepoint ecn) {
           receive_datagram(arrival_time, path.copy_with_ecn(ecn), datagram);
         }));
+    lookahead_ = std::min(lookahead_, scenario.links[link_index].parameters.downlink.get_min_delay() / 2);
     path_links_[path] = links_.back().get();
     return path;
   });
 }
 
 void SinkClient::schedule_arrival() {
-  context_->reactor.schedule_timer(timer_, context_->time_zero + host_->fetch.arrival_time);
+  poll_time_ = context_->time_zero + host_->fetch.arrival_time;
+  context_->reactor.schedule_timer(timer_, poll_time_);
 }
 
 void SinkClient::apply_fault(TimePoint now, const Fault& fault, bool is_active) {
@@ -99,23 +105,35 @@ void SinkClient::send_outgoing_burst() {
 }
 
 void SinkClient::handle_timer(TimePoint now) {
-  deliver_downlinks(now);
-  if (!is_finished_ && !state_.is_crashed && !state_.is_paused) {
-    if (!process_) start_process();
-    poll_process(now);
+  if (get_next_event_time() <= now) {
+    for (TimePoint time = std::max(now, node_time_); time <= now + lookahead_;
+         time = std::max(get_next_event_time(), time + context_->reactor.get_tick())) {
+      handle_events(time);
+    }
   }
+  context_->reactor.schedule_timer(timer_, poll_time_);
   for (const auto& link : links_) {
     link->deliver_uplink(now);
     link->schedule_delivery();
   }
 }
 
-void SinkClient::deliver_downlinks(TimePoint now) {
-  while (true) {
-    EmulatedLink& link = **std::ranges::min_element(links_, {}, &EmulatedLink::get_next_downlink_time);
-    if (link.get_next_downlink_time() > now) return;
-    link.deliver_downlink(now, link.get_next_downlink_time());
-  }
+EmulatedLink& SinkClient::find_next_link() const {
+  return **std::ranges::min_element(links_, {}, &EmulatedLink::get_next_downlink_time);
+}
+
+TimePoint SinkClient::get_next_event_time() const {
+  return std::min(poll_time_, find_next_link().get_next_downlink_time());
+}
+
+void SinkClient::handle_events(TimePoint time) {
+  for (EmulatedLink* link = &find_next_link(); link->get_next_downlink_time() <= time;
+       link = &find_next_link())
+    link->deliver_downlink(time, link->get_next_downlink_time());
+  poll_time_ = kNoDeadline;
+  if (is_finished_ || state_.is_crashed || state_.is_paused) return;
+  if (!process_) start_process();
+  poll_process(time);
 }
 
 void SinkClient::receive_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram) {
@@ -155,7 +173,7 @@ void SinkClient::poll_process(TimePoint now) {
     process_->network_stack.handle_datagram(now, path, datagram);
   }
   if (state_.is_cancelled) node.cancel_fetch();
-  context_->reactor.schedule_timer(timer_, poll_node(now));
+  poll_time_ = poll_node(now);
   send_outgoing_burst();
   if (const std::optional<Result<>>& result = node.get_result()) finish_fetch(now, *result);
 }

@@ -63,8 +63,13 @@ class SinkClient final : private DatagramSink {
 
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
   void send_outgoing_burst();
+
+  /// Once an event is due, also handles those of the next `lookahead_`, each at its modelled time, while the
+  /// client's state is in the CPU cache. See journal/link-emulator.md.
   void handle_timer(TimePoint now);
-  void deliver_downlinks(TimePoint now);
+  [[nodiscard]] EmulatedLink& find_next_link() const;
+  [[nodiscard]] TimePoint get_next_event_time() const;
+  void handle_events(TimePoint time);
   void receive_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram);
   void start_process();
   TimePoint poll_node(TimePoint now);
@@ -75,6 +80,8 @@ class SinkClient final : private DatagramSink {
   SinkClientOptions options_;
   const ScenarioHost* host_;
   Timer timer_;
+  Duration lookahead_;
+  TimePoint poll_time_ = kNoDeadline;
   std::vector<std::unique_ptr<EmulatedLink>> links_;
   std::map<NetworkPath, EmulatedLink*> path_links_;
   std::vector<PathOptions> paths_;

@@ -258,32 +258,58 @@ def test_invalid_scenario_names_the_key(start_run):
     assert "timeout" in run.read_stderr()
 
 
+def run_shards(start_run, directory, scenario):
+    """Runs three shards, and returns the paths of their reports."""
+    run_rankcast("keygen", directory / "keys")
+    # Loopback addresses that contain the process ID make the tunnels safe in concurrent test runs. The nodes
+    # of all runs have the same addresses, and the port of shard 0.
+    prefix = f"127.{2 + os.getpid() // 256 % 14}.{os.getpid() % 256}"
+    port = 10_000 + os.getpid() % 5000 * 2
+    (directory / "hosts").write_text("".join(f"{prefix}.{index}:{port}\n" for index in (1, 2, 3)))
+    options = ["--hosts", directory / "hosts", "--keys", directory / "keys", "--threads", 2,
+               "--start-time", int(time.time()) + 10]
+    shards = [start_run(scenario, *options, "--shard-index", index) for index in range(3)]
+    for shard in shards:
+        shard.wait_for_exit()
+    return [shard.report_path for shard in shards]
+
+
+def merge_reports(directory, paths):
+    merge = subprocess.run([TESTBED, "merge", *paths, "--report", directory / "merged.json"],
+                           timeout=TIMEOUT_S)
+    assert merge.returncode in (0, INVALID_RUN)
+    return json.loads((directory / "merged.json").read_text())
+
+
+def test_bootstrap_router_of_another_shard_refers_clients_to_their_region(start_run, tmp_path):
+    scenario = make_scenario(make_clients("hash_sink"), run="timeout_s = 15")
+    scenario = re.sub(r'router_group = "\w+"',
+                      'router_group = "edge", discovery = true, bootstrap_group = "spare"', scenario)
+    # The only neighbor that can validate the public address of the edge router is on another shard.
+    scenario = scenario.replace('role = "origin", count = 2', 'role = "origin", count = 1')
+    paths = run_shards(start_run, tmp_path, scenario.replace("degree = 2", "degree = 1"))
+    for path in paths:
+        assert sum(node["cpu_s"] is not None for node in json.loads(path.read_text())["record"]["nodes"]) == 1
+    report = merge_reports(tmp_path, paths)
+    assert all(entry["passed"] for entry in report["criteria"])
+    assert report["nodes"][2]["counters"]["rankcast_redirects_sent_total"] > 0
+    assert report["metrics"]["remote_byte_ratio"]["max"] < 0.5
+
+
 @pytest.mark.parametrize("variant", ["plain", "timed_publish", "shared_links"])
 def test_shards_merge_into_one_report(start_run, tmp_path, variant):
     has_timed_publish = variant == "timed_publish"
-    run_rankcast("keygen", tmp_path / "keys")
-    # Loopback addresses that contain the process ID make fixed ports safe in concurrent test runs.
-    prefix = f"127.{2 + os.getpid() // 256 % 60}.{os.getpid() % 256}"
-    (tmp_path / "hosts").write_text("".join(f"{prefix}.{index}:7000\n" for index in (1, 2, 3)))
     scenario = make_scenario(*(make_clients(output, name=output) for output in OUTPUTS),
                              make_fault("crash", "edge", at_s=0.5), run="timeout_s = 15")
     if has_timed_publish:
         scenario += '[[content]]\nname = "update"\nsize_bytes = 100_000\npublish_at_s = 1\n'
     if variant == "shared_links":
         scenario = add_shared_links(scenario).replace("timeout_s = 15", "timeout_s = 25")
-    options = ["--hosts", tmp_path / "hosts", "--keys", tmp_path / "keys", "--threads", 2,
-               "--start-time", int(time.time()) + 10]
-    shards = [start_run(scenario, *options, "--shard-index", index) for index in range(3)]
-    for shard in shards:
-        shard.wait_for_exit()
-    paths = [shard.report_path for shard in shards]
+    paths = run_shards(start_run, tmp_path, scenario)
 
     assert "shard 1 of 3 is missing" in run_command(TESTBED, "merge", *paths[::2], expected_code=2).stderr
     assert "given twice" in run_command(TESTBED, "merge", *paths, paths[0], expected_code=2).stderr
-    merge = subprocess.run([TESTBED, "merge", *paths, "--report", tmp_path / "merged.json"],
-                           timeout=TIMEOUT_S)
-    assert merge.returncode in (0, INVALID_RUN)
-    report = json.loads((tmp_path / "merged.json").read_text())
+    report = merge_reports(tmp_path, paths)
     assert [client["outcome"] for client in report["clients"]] == ["success"] * 2
     assert all(entry["passed"] for entry in report["criteria"])
     assert [publish["outcome"] for publish in report["publishes"]] == ["success"] * has_timed_publish

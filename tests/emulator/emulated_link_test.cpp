@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "testbed/emulator/hop_forwarder.hpp"
+
 namespace rankcast::testbed {
 namespace {
 
@@ -55,6 +57,14 @@ TEST(EmulatedLink, DeliversAfterTheDelayAndMeasuresItsLag) {
   fixture.deliver_packets(kStartTime + 17ms);
   EXPECT_THAT(fixture.upstream_datagrams, testing::ElementsAre(Bytes{1, 2}));
   EXPECT_NEAR(*fixture.context.reactor.take_counters().lags.get_percentile_ms(0.99), 7, 0.25);
+}
+
+TEST(HopForwarder, PacketKeepsItsRemainingDelayBetweenShardsWithDifferentClocks) {
+  for (const Duration remaining_delay : {-3ms, 20ms}) {
+    const Bytes bytes = encode_link_packet({.time = kStartTime + remaining_delay}, kStartTime);
+    EXPECT_EQ(parse_link_packet(bytes, EcnCodepoint::kNotEct, kStartTime + 1h).value().time,
+              kStartTime + 1h + remaining_delay);
+  }
 }
 
 TEST(EmulatedLink, NatPassesPacketsOnlyAfterARecentOutboundPacket) {

@@ -59,6 +59,52 @@ size_t get_upstream(const Scenario& scenario, const ScenarioHost& host, size_t i
   return scenario.links[host.link_indices[interface_index]].upstream_host_index;
 }
 
+constexpr std::string_view kDiscoveryText = R"(schema_version = 1
+link_classes.lan = {downlink_mbps = 10, uplink_mbps = 5, rtt_ms = 20}
+node_groups = [{name = "edge", role = "router", count = 4, region_count = 2},
+               {name = "bootstrap", role = "router", count = 3},
+               {name = "origin", role = "origin", count = 1}]
+content = [{name = "patch", size_bytes = 1}]
+faults = [{at_s = 1, action = "partition", group = "edge", indices = [0, 1], with_clients = true}]
+[[client_groups]]
+name = "console"
+count = 50
+content = "patch"
+interfaces = [{link_class = "lan", router_group = "edge", discovery = true, bootstrap_group = "bootstrap"}]
+)";
+
+TEST(ScenarioTest, ClientReachesItsRegionAndListsOnlyTheBootstrapRouters) {
+  const Scenario scenario = parse_scenario(kDiscoveryText).value();
+  std::set<std::pair<size_t, size_t>> addresses;
+  for (size_t host_index = scenario.groups.back().first_host_index; host_index < scenario.hosts.size();
+       ++host_index) {
+    std::set<size_t> listed_routers;
+    std::set<size_t> other_routers;
+    for (const size_t link_index : scenario.list_host_links(host_index)) {
+      const ScenarioLink& link = scenario.links[link_index];
+      (link.bootstrap_index ? listed_routers : other_routers).insert(link.upstream_host_index);
+      EXPECT_EQ(link.remote_rtt.has_value(), link.bootstrap_index.has_value());
+      addresses.emplace(link.service_area_index.value(), link.address_index);
+    }
+    const size_t first_router_index = 2 * scenario.hosts[host_index].region_index.value();
+    EXPECT_THAT(listed_routers, ElementsAre(4, 5));
+    EXPECT_THAT(other_routers, ElementsAre(first_router_index, first_router_index + 1));
+  }
+  EXPECT_EQ(addresses.size(), 50);
+}
+
+TEST(ScenarioTest, PartitionWithClientsBlocksOnlyTheLinksThatLeaveTheRegion) {
+  const Scenario scenario = parse_scenario(kDiscoveryText).value();
+  std::vector<LinkDirection> expected_directions;
+  for (size_t index = 0; index < scenario.links.size(); ++index) {
+    const ScenarioLink& link = scenario.links[index];
+    if (!link.bootstrap_index || scenario.hosts[link.downstream_host_index].region_index != 0) continue;
+    for (const Direction direction : kDirections) expected_directions.push_back({index, direction});
+  }
+  ASSERT_FALSE(expected_directions.empty());
+  EXPECT_THAT(scenario.faults[0].link_directions, testing::UnorderedElementsAreArray(expected_directions));
+}
+
 TEST(ScenarioTest, ShippedScenariosLoadWithoutWarnings) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(RANKCAST_SCENARIO_DIRECTORY)) {
     if (entry.path().extension() != ".toml") continue;
