@@ -96,7 +96,8 @@ using ReadPositionHandler = std::function<void(GenerationIndex)>;
 
 class Consumer {
  public:
-  static constexpr GenerationIndex kMinRotatedRange = 512;
+  /// A shorter range gains little from wrapping around, because its first window is requested in order.
+  static constexpr GenerationIndex kMinRotatedRange = 256;
 
   /// Registers itself with `faces` as a listener and as the slice handler.
   Consumer(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerOptions& options);

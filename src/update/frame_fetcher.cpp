@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coding/generation.hpp"
+#include "consumer/consumer.hpp"
 
 namespace rankcast {
 namespace {
@@ -13,9 +14,6 @@ constexpr size_t kMaxInitialSlotCount = 64;
 
 /// Beyond this count, a generation that two distant frames share is fetched twice.
 constexpr size_t kMaxIdleSlotCount = 48;
-
-/// A shorter batch gains little from wrapping around.
-constexpr uint64_t kMinRotatedBytes = 4 * kMaxInitialSlotCount * kGenerationBytes;
 
 bool is_valid_request(const FrameRequest& request) {
   return request.range.size_bytes > 0 && request.range.size_bytes <= kMaxFrameBytes &&
@@ -69,7 +67,7 @@ void FrameFetcher::request_read_position() {
   for (const auto& [pack, range] : requests_) content_bytes[pack->content->content_id] += range.size_bytes;
   const auto largest =
       *std::ranges::max_element(content_bytes, {}, [](const auto& entry) { return entry.second; });
-  if (largest.second < kMinRotatedBytes) return;
+  if (largest.second < uint64_t{Consumer::kMinRotatedRange} * kGenerationBytes) return;
   listener_->request_read_position(
       {largest.first, 0}, [position = read_position_, content_id = largest.first](GenerationIndex index) {
         *position = {content_id, index};

@@ -1,5 +1,4 @@
 // Longer paths, peers and scheduling by demand, with real clients in virtual time.
-#include "consumer/consumer.hpp"
 #include "tests/forwarder/router_network.hpp"
 
 namespace rankcast {
@@ -289,10 +288,10 @@ TEST_F(RouterNetworkTest, ASmallObjectPassesTheBacklogOfBothTiers) {
   EXPECT_EQ(request.verified_slice_count, kGenerationSize * kStripeCount);
 }
 
-TEST_F(RouterNetworkTest, ALateReaderJoinsThePassOfAnEarlierOne) {
-  const testbed::LinkParameters link = make_symmetric_link(200, 10ms);
-  const TestRouter& router = add_router({{add_origin(Consumer::kMinRotatedRange)}},
-                                        {.worker_count = 2, .cache_size_bytes = 32 << 20});
+TEST_F(RouterNetworkTest, ALateReaderOf64MiBJoinsThePassOfAnEarlierOne) {
+  const testbed::LinkParameters link = make_symmetric_link(100, 10ms);
+  const TestRouter& router =
+      add_router({{add_origin(256)}}, {.worker_count = 2, .cache_size_bytes = 16 << 20});
   add_client({{router.host, link}});
   network.run_for(2500ms);  // 45% of its fetch.
   add_client({{router.host, link}});
