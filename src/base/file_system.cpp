@@ -38,6 +38,14 @@ Result<> FileSystem::remove_empty_directory(const std::filesystem::path& path) {
       [&](const std::vector<std::string>& names) { return names.empty() ? remove_file(path) : Result<>(); });
 }
 
+Result<> FileSystem::run_concurrently(std::span<const Operation> operations) {
+  Result<> first_result;
+  for (const Operation& operation : operations) {
+    if (Result<> result = operation(); first_result) first_result = std::move(result);
+  }
+  return first_result;
+}
+
 std::vector<Result<>> FileSystem::remove_files(std::span<const std::filesystem::path> paths) {
   std::vector<Result<>> results;
   for (const std::filesystem::path& path : paths) results.push_back(remove_file(path));

@@ -107,6 +107,7 @@ inline constexpr size_t kMaxTextFileBytes = size_t{1} << 20;
 class FileSystem {
  public:
   using PathGetter = std::function<std::filesystem::path(size_t index)>;
+  using Operation = std::function<Result<>()>;
 
   virtual ~FileSystem() = default;
 
@@ -166,6 +167,9 @@ class FileSystem {
 
   /// Removes a file or an empty directory. A missing `path` is not an error.
   virtual Result<> remove_file(const std::filesystem::path& path) = 0;
+
+  /// Runs all of `operations`, in any order or concurrently, and returns the error of the first that failed.
+  virtual Result<> run_concurrently(std::span<const Operation> operations);
 
   /// Returns the result of remove_file() for each of `paths`. The removals can run concurrently.
   virtual std::vector<Result<>> remove_files(std::span<const std::filesystem::path> paths);

@@ -60,6 +60,22 @@ class X509Identity final : public Identity {
   TlsContextHandle tls_context_;
 };
 
+Result<IdentityPointer> make_identity(X509& leaf, X509& root, const PrivateKey& private_key) {
+  auto tls_context = make_tls_context(root, compute_hmac(private_key.bytes, as_byte_span("TLS context")));
+  Bytes der = encode_certificate(leaf);
+  const std::optional<NodeCertificate> certificate = verify_der_certificate(*tls_context, der);
+  if (!certificate || certificate->public_key != derive_public_key(private_key)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the identity is damaged: its certificate does not match its {}",
+                      certificate ? "private key" : "root certificate");
+  }
+  set_tls_certificate(*tls_context, leaf, private_key);
+  // No message carries the root certificate, and the public key does not reveal its signature.
+  const Digest handshake_key = compute_sha256(encode_certificate(root));
+  return std::make_shared<X509Identity>(private_key, *certificate, std::move(der), handshake_key,
+                                        std::move(tls_context));
+}
+
 }  // namespace
 
 std::unique_ptr<RootOfTrust> make_root_of_trust(const PublicKey& root_key) {
@@ -76,20 +92,7 @@ Result<IdentityPointer> parse_identity(std::string_view text) {
         "found {} certificates and {} private key",
         chain.size(), private_key ? "a" : "no usable");
   }
-  auto tls_context =
-      make_tls_context(*chain.back(), compute_hmac(private_key->bytes, as_byte_span("TLS context")));
-  Bytes der = encode_certificate(*chain.front());
-  const std::optional<NodeCertificate> certificate = verify_der_certificate(*tls_context, der);
-  if (!certificate || certificate->public_key != derive_public_key(*private_key)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the identity is damaged: its certificate does not match its {}",
-                      certificate ? "private key" : "root certificate");
-  }
-  set_tls_certificate(*tls_context, *chain.front(), *private_key);
-  // No message carries the root certificate, and the public key does not reveal its signature.
-  const Digest handshake_key = compute_sha256(encode_certificate(*chain.back()));
-  return std::make_shared<X509Identity>(*private_key, *certificate, std::move(der), handshake_key,
-                                        std::move(tls_context));
+  return make_identity(*chain.front(), *chain.back(), *private_key);
 }
 
 std::string enroll_node(const NetworkKey& network_key, std::string_view name, Role role,
@@ -104,7 +107,10 @@ IdentityPointer enroll_self(const NetworkKey& network_key, Role role) {
   if (role == Role::kClient) return nullptr;
   const PrivateKey private_key{
       compute_hmac(network_key.bytes, as_byte_span(fmt::format("rankcast {} key", to_string(role))))};
-  return parse_identity(enroll_node(network_key, kSelfEnrolledName, role, private_key)).value();
+  const PrivateKey root_key = derive_root_key(network_key);
+  const X509Handle leaf =
+      issue_node_certificate(root_key, kSelfEnrolledName, role, derive_public_key(private_key));
+  return make_identity(*leaf, *issue_root_certificate(root_key), private_key).value();
 }
 
 }  // namespace rankcast

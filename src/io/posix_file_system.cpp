@@ -357,6 +357,15 @@ Result<> PosixFileSystem::remove_file(const Path& path) {
   return {};
 }
 
+Result<> PosixFileSystem::run_concurrently(std::span<const Operation> operations) {
+  if (operations.size() < 2) return FileSystem::run_concurrently(operations);
+  std::future<Result<>> other_operations =
+      std::async([&] { return run_concurrently(operations.subspan(1)); });
+  const Result<> first_result = operations.front()();
+  const Result<> other_result = other_operations.get();
+  return first_result ? other_result : first_result;
+}
+
 std::vector<Result<>> PosixFileSystem::remove_files(std::span<const Path> paths) {
   std::vector<Result<>> results(paths.size());
   std::atomic<size_t> next_index = 0;

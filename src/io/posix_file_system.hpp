@@ -34,6 +34,7 @@ class PosixFileSystem final : public FileSystem {
                                         const std::filesystem::path& destination) override;
   Result<> remove_empty_directory(const std::filesystem::path& path) override;
   Result<> remove_file(const std::filesystem::path& path) override;
+  Result<> run_concurrently(std::span<const Operation> operations) override;
   std::vector<Result<>> remove_files(std::span<const std::filesystem::path> paths) override;
   Result<> sync_directory(const std::filesystem::path& path) override;
   Result<> sync_paths(size_t path_count, const PathGetter& get_path) override;

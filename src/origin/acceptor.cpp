@@ -55,15 +55,23 @@ void Acceptor::handle_request(const std::string& name, const VoteRequest& reques
     grant.channel_names = delegate_->list_channels(name);
     grant.channel_names.resize(std::min(grant.channel_names.size(), kMaxReportedChannels));
   }
+  const auto* commit = std::get_if<CommitRequest>(&request);
+  const bool may_withdraw = commit != nullptr && commit->record.get_manifest() == nullptr;
+  if (!may_withdraw && writer_->has_only_pending_uploads() && (*decision)()) {
+    send_result(grant);
+    return;
+  }
   // The wait also makes the answer to a prepare show every vote that was accepted before it.
-  writer_->run_after_writes([this, is_durable = *decision, grant, send_result] {
+  writer_->run_after_writes([this, is_durable = *decision, grant, send_result, may_withdraw] {
     if (!is_durable()) {
       send_result({VoteOutcome::kUnavailable,
                    fmt::format("cannot store the vote: {}", writer_->get_last_error_message())});
-      return;
+    } else if (may_withdraw) {
+      // A durable record has started the removal of the content that it withdraws.
+      writer_->run_after_writes([grant, send_result] { send_result(grant); });
+    } else {
+      send_result(grant);
     }
-    // A durable record has started the removal of the content that it withdraws.
-    writer_->run_after_writes([grant, send_result] { send_result(grant); });
   });
 }
 

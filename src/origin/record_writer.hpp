@@ -27,6 +27,9 @@ class RecordWriter {
   /// Returns whether the last write_record() with this file name has succeeded.
   [[nodiscard]] bool is_durable(const Record& record) const;
   [[nodiscard]] bool has_pending_writes() const { return !pending_writes_.empty(); }
+
+  /// Returns whether every record other than an UploadRecord is durable.
+  [[nodiscard]] bool has_only_pending_uploads() const;
   [[nodiscard]] bool has_untried_writes() const { return tried_write_count_ < write_count_; }
   [[nodiscard]] const std::string& get_last_error_message() const { return last_error_message_; }
 

@@ -132,10 +132,10 @@ void Proposer::finish_call(TimePoint now) {
   if (phase_ == Phase::kPreparing) {
     prepared_origin_count_ = call_->get_origin_count();
     choose_proposal(now);
-  } else if (phase_ == Phase::kAcceptingOnHolders) {
+  } else if (phase_ == Phase::kAcceptingOnHolders && !are_all_origins_holders()) {
     have_holders_accepted_ = true;
     start_accept(proposal_);
-  } else if (phase_ == Phase::kAccepting) {
+  } else if (phase_ != Phase::kCommitting) {
     progress_time_ = now;
     start_commit();
   } else if (!is_own_proposal(proposal_)) {
@@ -248,10 +248,18 @@ bool Proposer::requires_all_origins() const {
                                      std::ranges::none_of(call_->list_answers(), is_refusal));
 }
 
+bool Proposer::are_all_origins_holders() const {
+  const auto is_grant = [](const QuorumCall::Answer& answer) {
+    return answer.result.outcome == VoteOutcome::kGranted;
+  };
+  return holder_ids_.size() >= get_origin_count() && std::ranges::all_of(call_->list_answers(), is_grant);
+}
+
 size_t Proposer::get_quorum_size() const {
   if (requires_all_origins()) return call_->get_origin_count();
-  if (phase_ == Phase::kAcceptingOnHolders) return options_.required_holder_count;
-  return get_majority(std::max(prepared_origin_count_, call_->get_origin_count()));
+  const size_t majority = get_majority(get_origin_count());
+  if (phase_ != Phase::kAcceptingOnHolders) return majority;
+  return std::max(options_.required_holder_count, are_all_origins_holders() ? majority : 0);
 }
 
 bool Proposer::is_own_proposal(const NameRecord& record) const {
@@ -278,7 +286,7 @@ std::string Proposer::describe_wait() const {
   if (phase_ == Phase::kAcceptingOnHolders)
     return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(),
                        grant_count, refusals);
-  size_t origin_count = std::max(prepared_origin_count_, call_->get_origin_count());
+  size_t origin_count = get_origin_count();
   if (requires_all_origins()) {
     return fmt::format(
         "an interrupted publish has left a vote on content that no responding origin has; all {} origins "

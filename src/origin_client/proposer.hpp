@@ -93,6 +93,12 @@ class Proposer final : private RoutingDelegate {
 
   /// Only the promises of all origins prove that such a vote is not committed, and never will be.
   [[nodiscard]] bool requires_all_origins() const;
+
+  /// If so, a majority of the holders decides the vote, and a second round of accepts would add nothing.
+  [[nodiscard]] bool are_all_origins_holders() const;
+  [[nodiscard]] size_t get_origin_count() const {
+    return std::max(prepared_origin_count_, call_->get_origin_count());
+  }
   [[nodiscard]] size_t get_quorum_size() const;
   [[nodiscard]] bool is_own_proposal(const NameRecord& record) const;
 

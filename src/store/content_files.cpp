@@ -106,9 +106,12 @@ void ContentFiles::start_writeback(GenerationIndex begin, GenerationIndex end) c
 }
 
 Result<> ContentFiles::sync_files() const {
-  RANKCAST_RETURN_IF_ERROR(payload_file_->sync_data());
-  RANKCAST_RETURN_IF_ERROR(pages_file_->sync_data());
-  return file_system_->sync_directory(get_content_directory(store_directory_));
+  const auto sync_directory = [this] {
+    return file_system_->sync_directory(get_content_directory(store_directory_));
+  };
+  return file_system_->run_concurrently(
+      std::to_array<FileSystem::Operation>({std::bind_front(&File::sync_data, payload_file_),
+                                            std::bind_front(&File::sync_data, pages_file_), sync_directory}));
 }
 
 Result<GenerationIndex> ContentFiles::count_allocated_generations() const {

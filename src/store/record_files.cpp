@@ -1,5 +1,6 @@
 #include "store/record_files.hpp"
 
+#include <mutex>
 #include <set>
 
 #include "store/store_paths.hpp"
@@ -82,7 +83,7 @@ Result<StoreRecords> RecordFiles::load_records() const {
     const Result<Record> primary = read_record(primary_directory / file_name);
     const Result<Record> mirror = read_record(mirror_directory / file_name);
     if (primary || mirror) {
-      // The primary copy is written first, so it is never the older one.
+      // Valid copies differ only after a write that was never confirmed, so either one is correct.
       loaded.records.push_back({primary ? *primary : *mirror, primary && mirror && *primary == *mirror});
     } else if (!is_missing(primary_directory / file_name)) {
       loaded.lost_files.emplace_back(file_name, primary.error());
@@ -98,8 +99,10 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
   const std::string file_name = get_record_file_name(record);
   const bool is_new = !has_record(file_name);
   const size_t spare_count = spare_use == SpareUse::kAllowed ? count_usable_spare_files(record) : 0;
+  std::vector<FileSystem::Operation> writes;
   for (const Path& directory : list_copy_directories())
-    RANKCAST_RETURN_IF_ERROR(replace_file(directory / file_name, bytes, spare_count));
+    writes.emplace_back([&, directory] { return replace_file(directory / file_name, bytes, spare_count); });
+  RANKCAST_RETURN_IF_ERROR(file_system_->run_concurrently(writes));
   return restore_detector_.replace_marker(is_new ? 1 : 0);
 }
 
@@ -170,6 +173,8 @@ Result<> RecordFiles::replace_file(const Path& path, ByteSpan bytes, size_t usab
   };
   Result<> result = write_and_rename();
   if (!result) {
+    static std::mutex spare_mutex;  // The two copies of a record are written concurrently.
+    const std::scoped_lock lock(spare_mutex);
     for (size_t index = 0; !result && index < usable_spare_count; ++index) {
       const Path spare_path = get_spare_path(index);
       if (!is_missing(spare_path) && file_system_->remove_file(spare_path)) result = write_and_rename();

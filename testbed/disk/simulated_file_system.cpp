@@ -235,6 +235,12 @@ Result<> SimulatedFileSystem::sync_directory(const Path& path) {
   });
 }
 
+Result<> SimulatedFileSystem::run_concurrently(std::span<const Operation> operations) {
+  is_order_reversed_ = !is_order_reversed_;
+  const std::vector reversed_operations(operations.rbegin(), operations.rend());
+  return FileSystem::run_concurrently(is_order_reversed_ ? reversed_operations : operations);
+}
+
 void SimulatedFileSystem::cut_power(std::optional<uint64_t> seed) {
   Random random(seed.value_or(0));
   disk_->cut_power(seed ? &random : nullptr);

@@ -57,6 +57,9 @@ class SimulatedFileSystem final : public FileSystem {
   Result<> remove_file(const std::filesystem::path& path) override;
   Result<> sync_directory(const std::filesystem::path& path) override;
 
+  /// Every other call reverses the order of `operations`.
+  Result<> run_concurrently(std::span<const Operation> operations) override;
+
   /// Without `seed`, discards every unsynced change. With it, each unsynced 4 KiB block, file size and
   /// directory operation survives with probability 1/2. Open files fail afterwards, and lose their locks.
   void cut_power(std::optional<uint64_t> seed = std::nullopt);
@@ -80,6 +83,7 @@ class SimulatedFileSystem final : public FileSystem {
 
  private:
   std::shared_ptr<SimulatedDisk> disk_;
+  bool is_order_reversed_ = false;
 };
 
 }  // namespace rankcast::testbed

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
+
 #include "io/temporary_directory.hpp"
 
 namespace rankcast {
@@ -69,6 +71,19 @@ TEST_F(PosixFileSystemTest, ErrorsNameTheOperationAndThePath) {
   ASSERT_FALSE(file);
   EXPECT_EQ(file.error().code, ErrorCode::kIo);
   EXPECT_EQ(file.error().message, "cannot open " + path.native() + ": No such file or directory");
+}
+
+TEST_F(PosixFileSystemTest, ConcurrentOperationsOverlapAndReportTheFirstError) {
+  std::latch latch(3);
+  const auto make_operation = [&](const Result<>& result) -> FileSystem::Operation {
+    return [&latch, result] {
+      latch.arrive_and_wait();
+      return result;
+    };
+  };
+  const std::array operations{make_operation({}), make_operation(make_error(ErrorCode::kIo, "first")),
+                              make_operation(make_error(ErrorCode::kIo, "second"))};
+  EXPECT_EQ(file_system.run_concurrently(operations).error().message, "first");
 }
 
 TEST_F(PosixFileSystemTest, TextFilesAreNeverOverwrittenAndHaveASizeLimit) {

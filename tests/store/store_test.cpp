@@ -87,6 +87,21 @@ TEST_F(StoreTest, RecordSurvivesACorruptByteAnywhereInOneCopy) {
   }
 }
 
+TEST_F(StoreTest, WriteFailsUnlessBothCopiesAreDurable) {
+  const Store store = open_store().value();
+  const RecordFiles& files = store.get_record_files();
+  const Manifest manifest = sign_manifest({.name = "/a"}, kPrivateKey);
+  for (const auto& directory : {get_record_directory(kDirectory), get_mirror_directory(kDirectory)}) {
+    ASSERT_TRUE(files.write_record(UploadRecord{manifest, false}, SpareUse::kAllowed));
+    disk.set_fault_injector([&](testbed::DiskOperation /*operation*/, const std::filesystem::path& path) {
+      return path.parent_path() == directory ? testbed::DiskFault::kIoError : testbed::DiskFault::kNone;
+    });
+    EXPECT_FALSE(files.write_record(UploadRecord{manifest, true}, SpareUse::kAllowed));
+    disk.set_fault_injector({});
+    EXPECT_FALSE(files.load_records()->records.at(0).has_both_copies);
+  }
+}
+
 TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestoreOrADeletedRecord) {
   uint8_t run_index = 0;
   const auto load_fingerprint = [&] { return open_store(++run_index)->get_record_files().get_fingerprint(); };
