@@ -60,13 +60,6 @@ double CompetitionEstimator::estimate_tcp_rate_pps(const PathModel& model) const
          rtt_s;
 }
 
-ForeignQueue CompetitionEstimator::classify_queue(const PathModel& model) const {
-  if (periods_since_foreign_queue_ > 1) return ForeignQueue::kAbsent;
-  if (model.mean_queue_delay_s < kEmptyQueueFraction * model.get_target_delay_s())
-    return ForeignQueue::kDrained;
-  return periods_since_foreign_queue_ == 0 ? ForeignQueue::kPresent : ForeignQueue::kAbsent;
-}
-
 void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_delay_s,
                                      const PathModel& model) {
   // A starved flow has a high target, which would hide the competitor.
@@ -75,9 +68,6 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
   // Flows that take each other for competitors must not overload the link for long.
   const bool has_residual = residual_delay_s > unstarved_model.get_target_delay_s() &&
                             model.get_unexpected_loss() < kMaxOverloadLoss;
-
-  const bool has_foreign_queue = residual_delay_s > 2 * unstarved_model.get_target_delay_s();
-  periods_since_foreign_queue_ = has_foreign_queue ? 0 : periods_since_foreign_queue_ + 1;
 
   // The pause shortens the queue in proportion to the share of the flows that take part.
   const double delay_after_s =

@@ -19,15 +19,12 @@ class CompetitionEstimator {
   /// Is 0 without a competitor.
   [[nodiscard]] double get_min_rate_pps() const { return has_competitor_ ? rate_pps_ : 0; }
 
-  [[nodiscard]] ForeignQueue classify_queue(const PathModel& model) const;
-
  private:
   [[nodiscard]] double estimate_tcp_rate_pps(const PathModel& model) const;
 
   bool has_competitor_ = false;
   double evidence_ = 0;  ///< The fraction of the recent probes that showed a competitor.
   double rate_pps_ = 0;
-  double periods_since_foreign_queue_ = INFINITY;
 
   // The delay is averaged over intervals of one round trip.
   double interval_s_ = 0;

@@ -90,8 +90,7 @@ class ProbingController final : public CongestionController {
         .signature = share_.compute_signature(model_),
         .goodput_pps = model_.sample_duration_s > 0
                            ? static_cast<uint32_t>(std::ceil(model_.get_reported_goodput_pps()))
-                           : 0,
-        .foreign_queue = competition_.classify_queue(model_)};
+                           : 0};
     allowance_ = compute_send_allowance(model_, pacing_rate_pps_);
     allowance_.report = report;
     return allowance_;

@@ -28,6 +28,9 @@ struct DataArrival {
   bool is_application_limited =
       false;  ///< The sender had nothing to send at some time since the previous packet.
   bool is_congestion_marked = false;  ///< By ECN.
+
+  /// If it is not 0, this is a delay sample of a stream, which has sent that many packets since the last one.
+  uint32_t stream_packet_count = 0;
 };
 
 /// What the receiver tells the sender. All Data packets count as equal, about 1,220 IP bytes.

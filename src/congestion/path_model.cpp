@@ -47,7 +47,9 @@ bool PathModel::is_dispersion_regular() const {
 }
 
 double PathModel::get_link_jitter_s() const {
-  return is_dispersion_regular() ? std::min(jitter_s, kMinTargetDelaySeconds / 2) : jitter_s;
+  // Without any dispersion, as over TCP, the jitter is more likely that of a queue.
+  return is_dispersion_regular() || std::isinf(link_rate_pps) ? std::min(jitter_s, kMinTargetDelaySeconds / 2)
+                                                              : jitter_s;
 }
 
 double PathModel::get_loop_delay_s() const {

@@ -70,6 +70,15 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
   const DataArrival previous = newest_arrival_.value_or(arrival);
   const double arrival_spacing_s = to_seconds(now - newest_arrival_time_);
   const double send_spacing_s = to_seconds(arrival.send_time - previous.send_time);
+  sample_.duration_s += arrival_spacing_s;
+  sample_.send_duration_s += send_spacing_s;
+  if (const double count = arrival.stream_packet_count; count > 0) {
+    link_rate_.add_pair(0);  // A stream hides the dispersion.
+    sample_.counts.add_counts({.sent = count, .received = count});
+    sample_.active_duration_s += std::min(
+        arrival_spacing_s, arrival.is_application_limited ? count / allowance.pacing_rate_pps : INFINITY);
+    return;
+  }
   uint64_t gap = arrival.sequence_number - previous.sequence_number - 1;
   if (gap == 0 && send_spacing_s == 0) link_rate_.add_pair(arrival_spacing_s);
   gap = std::exchange(is_next_gap_ignored_, false) ? 0 : std::min(gap, kMaxGapPackets);
@@ -88,8 +97,6 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
       arrival.is_application_limited || send_spacing_s > kMaxSendSpacingRatio * paced_spacing_s;
   sample_.active_duration_s +=
       was_sender_idle ? std::min(arrival_spacing_s, paced_spacing_s) : arrival_spacing_s;
-  sample_.duration_s += arrival_spacing_s;
-  sample_.send_duration_s += send_spacing_s;
 }
 
 void PathSampler::add_burst(double delay_s, double send_spacing_s) {

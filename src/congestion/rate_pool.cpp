@@ -47,7 +47,7 @@ void RatePool::advance_time(TimePoint now) {
   const double decay = std::exp(-to_seconds(now - update_time_) / to_seconds(kReportLifetime));
   update_time_ = now;
   private_face_count_ *= decay;
-  for (RateSum* sum : {&shared_faces_, &foreign_queue_faces_, &drained_queue_faces_}) sum->scale_sum(decay);
+  shared_faces_.scale_sum(decay);
   for (auto& [key, sum] : shared_faces_by_signature_) sum.scale_sum(decay);
   std::erase_if(shared_faces_by_signature_,
                 [](const auto& entry) { return entry.second.face_count < kNegligibleFaceCount; });
@@ -59,19 +59,7 @@ void RatePool::add_report(TimePoint now, const CongestionReport& report, Duratio
   if (report.link_use == LinkUse::kPrivate) private_face_count_ += weight;
   if (report.link_use != LinkUse::kShared) return;
   shared_faces_.add_face(weight, report.goodput_pps);
-  if (report.foreign_queue == ForeignQueue::kPresent)
-    foreign_queue_faces_.add_face(weight, report.goodput_pps);
-  if (report.foreign_queue == ForeignQueue::kDrained)
-    drained_queue_faces_.add_face(weight, report.goodput_pps);
   shared_faces_by_signature_[get_key(report.signature)].add_face(weight, report.goodput_pps);
-}
-
-ForeignQueueRates RatePool::get_foreign_queue_rates() const {
-  // One face that still reports adds up to about 1.
-  const auto get_mean_pps = [](const RateSum& sum) {
-    return 2 * sum.face_count > 1 ? sum.get_mean_pps() : 0;
-  };
-  return {get_mean_pps(foreign_queue_faces_), get_mean_pps(drained_queue_faces_)};
 }
 
 uint32_t RatePool::compute_hint_pps(const CongestionReport& report) const {

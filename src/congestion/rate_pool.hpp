@@ -16,7 +16,8 @@ class RatePool {
   /// Returns a goodput in packets per second for the face whose last report is `report`, or 0.
   [[nodiscard]] uint32_t compute_hint_pps(const CongestionReport& report) const;
 
-  [[nodiscard]] ForeignQueueRates get_foreign_queue_rates() const;
+  /// One face that still reports adds up to about 1.
+  [[nodiscard]] bool has_shared_faces() const { return 2 * shared_faces_.face_count > 1; }
 
  private:
   struct RateSum {
@@ -33,8 +34,6 @@ class RatePool {
   TimePoint update_time_;
   double private_face_count_ = 0;
   RateSum shared_faces_;
-  RateSum foreign_queue_faces_;
-  RateSum drained_queue_faces_;
   std::unordered_map<int, RateSum> shared_faces_by_signature_;
 };
 

@@ -1,58 +1,51 @@
 // Congestion control of a face whose kernel has a controller of its own, and delivers in order.
 #pragma once
 
-#include <array>
 #include <cmath>
 
-#include "congestion/congestion_controller.hpp"
+#include "congestion/stream_sampler.hpp"
+#include "wire/tcp_packet.hpp"
 
 namespace rankcast {
 
 /// The kernel finds the capacity, but fills the queue, and so takes many shares from faces that keep it
-/// short. The face therefore follows the sender's hint until a plateau without a queue proves that it shares
-/// no full link with the others. A lost segment delays the later ones too, so only the lowest delay of a
-/// phase says anything. The proof expires, and does so early if other faces report a foreign queue.
+/// short. While the path's bottleneck is full, the controller of the UDP faces therefore paces the slices.
+/// A plateau without a queue shows spare capacity. The kernel alone then decides, because noisy delays do not
+/// slow it.
 class StreamController {
  public:
-  StreamController();
+  explicit StreamController(Duration handshake_rtt);
 
-  /// `send_time` is on the sender's clock.
-  void handle_data(TimePoint now, Duration send_time);
-  void handle_rate_hint(double goodput_pps, const ForeignQueueRates& foreign_queue_rates);
+  /// These return true to send feedback immediately. `send_time` is on the sender's clock.
+  bool handle_data(TimePoint now, const DataArrival& arrival);
+  bool handle_delay_probe(TimePoint now, Duration send_time);
 
-  /// `own_goodput_pps` is the rate at which slices arrive.
-  [[nodiscard]] SendAllowance compute_allowance(double own_goodput_pps, double coupled_goodput_pps) const;
+  void handle_pong(TimePoint now, Duration rtt, const TcpPong& pong);
+  void set_coupled_rate(double goodput_pps) { controller_->set_coupled_rate(goodput_pps); }
+  void set_delay_source(DelaySource source) { sampler_.set_delay_source(source); }
+  SendAllowance update_allowance(TimePoint now);
+
+  /// Without it, the face is not paced and needs no delay probes.
+  [[nodiscard]] bool may_share_link() const { return last_pong_.has_shared_faces; }
 
  private:
-  static constexpr size_t kBaseDelayPeriods = 4;
+  bool handle_samples();
+  void measure_plateau(const StreamSample& sample);
+  void update_mode(bool has_spare_capacity);
 
-  void finish_period();
-  void update_sharing_score(double plateau_queue_s);
-  void expire_proof();
-  [[nodiscard]] bool is_limited() const { return sharing_score_ >= 0; }
-  [[nodiscard]] double get_min_delay_s(ProbePhase phase) const {
-    return min_delays_s_[static_cast<size_t>(phase)];
-  }
+  StreamSampler sampler_;
+  std::unique_ptr<CongestionController> controller_;
+  uint64_t sample_count_ = 0;                ///< That `controller_` has received.
+  uint32_t withheld_packet_count_ = 0;       ///< Of the samples that it has not received.
+  TimePoint sample_deadline_ = kNoDeadline;  ///< Slices have arrived for too long without a sample.
 
-  std::optional<ProbePhase> phase_;
-  std::array<double, kProbePhaseCount> min_delays_s_{};
-  std::array<double, kBaseDelayPeriods> base_delays_s_{};  ///< Newest first.
-  Duration previous_send_time_{};
-  TimePoint previous_arrival_time_;
-  BottleneckSignature signature_{};
-  double hint_pps_ = 0;
-  double foreign_queue_goodput_pps_ = 0;
-
-  // In this period.
-  bool has_recent_hint_ = false;
-  bool has_queue_drained_ = false;
-
-  int period_count_ = 0;  ///< Since the limit started or ended.
-  int periodic_test_count_ = 0;
-  int early_test_count_ = 0;  ///< Of the tests that a foreign queue has caused.
-
-  /// Rises with each period that shows a shared queue. Below 0, the kernel alone decides.
-  double sharing_score_ = -1;
+  std::optional<double> plateau_delay_s_;  ///< The lowest of the current plateau.
+  double base_delay_s_ = INFINITY;
+  TcpPong last_pong_;
+  bool is_paced_ = false;
+  int spare_period_count_ = 0;  ///< Consecutive, while paced.
+  int unpaced_period_count_ = 0;
+  int min_unpaced_periods_ = 0;
 };
 
 }  // namespace rankcast

@@ -204,7 +204,9 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   }
   table.tcp_endpoint.finish_poll(sink);
   if (table.context.has_notified_listeners) return now;
-  return is_blocked() ? kNoDeadline : table.registry.get_wake_time(now, kMaxFacesPerPoll);
+  return is_blocked() ? kNoDeadline
+                      : std::min(table.registry.get_wake_time(now, kMaxFacesPerPoll),
+                                 table.tcp_endpoint.get_deadline());
 }
 
 Duration FaceTable::get_max_input_delay() const { return Pacer::kMaxSlack; }

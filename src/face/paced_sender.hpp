@@ -18,7 +18,7 @@ class PacedSender {
 
   /// Returns 0 if there is none, or if the receiver sends no reports.
   [[nodiscard]] uint32_t get_rate_hint_pps() const { return hint_pps_; }
-  [[nodiscard]] ForeignQueueRates get_foreign_queue_rates() const { return pool_->get_foreign_queue_rates(); }
+  [[nodiscard]] bool has_shared_faces() const { return pool_->has_shared_faces(); }
 
   /// See Pacer. Both require feedback.
   [[nodiscard]] TimePoint get_send_time(size_t queued_count) const {

@@ -9,8 +9,6 @@ constexpr Duration kProbeTimeUnit = 256us;
 constexpr double kProbeDepthUnit = 1.0 / 512;
 constexpr uint8_t kLinkUseMask = 0x03;
 constexpr uint8_t kReturnPauseFlag = 0x04;
-constexpr uint8_t kForeignQueueMask = 0x18;
-constexpr int kForeignQueueShift = 3;
 
 /// The one reserved byte of a report or a hint that is not 0. Earlier releases divide by it.
 constexpr uint8_t kReservedWeight = 32;
@@ -35,8 +33,7 @@ void write_congestion_report(ByteWriter& writer, const CongestionReport& report)
   write_probe_time(writer, report.probe_plan.pulse);
   writer.write_integer(report.signature[0]);
   writer.write_integer<uint8_t>(static_cast<uint8_t>(report.link_use) |
-                                (report.probe_plan.has_return_pause ? kReturnPauseFlag : 0) |
-                                (static_cast<int>(report.foreign_queue) << kForeignQueueShift));
+                                (report.probe_plan.has_return_pause ? kReturnPauseFlag : 0));
   writer.write_integer(report.signature[1]);
   writer.write_integer(kReservedWeight);
   writer.write_varint(report.goodput_pps);
@@ -50,8 +47,6 @@ CongestionReport read_congestion_report(ByteReader& reader) {
   const auto flags = reader.read_integer<uint8_t>();
   report.link_use = std::min(static_cast<LinkUse>(flags & kLinkUseMask), LinkUse::kShared);
   report.probe_plan.has_return_pause = (flags & kReturnPauseFlag) != 0;
-  report.foreign_queue = std::min(
-      static_cast<ForeignQueue>((flags & kForeignQueueMask) >> kForeignQueueShift), ForeignQueue::kDrained);
   report.signature[1] = reader.read_integer<uint8_t>();
   reader.read_integer<uint8_t>();
   report.goodput_pps = reader.read_varint<uint32_t>();

@@ -11,13 +11,6 @@ enum class LinkUse : uint8_t {
   kShared,   ///< Other traffic or a policer limits the face.
 };
 
-/// Whether traffic that ignores the probes, such as TCP, holds a queue at the face's bottleneck.
-enum class ForeignQueue : uint8_t {
-  kAbsent,
-  kPresent,
-  kDrained,  ///< It was present in a recent period, and the link now has spare capacity.
-};
-
 /// Faces whose signatures differ by at most 1 in each byte probably have the same bottleneck.
 using BottleneckSignature = std::array<uint8_t, 2>;
 inline constexpr BottleneckSignature kNoSignature{};
@@ -32,15 +25,8 @@ struct CongestionReport {
   BottleneckSignature signature{};
   uint32_t goodput_pps =
       0;  ///< Includes the receiver's other faces on the same link. 0 before the first Data.
-  ForeignQueue foreign_queue = ForeignQueue::kAbsent;
 
   bool operator==(const CongestionReport&) const = default;
-};
-
-/// The mean goodputs of the sender's faces that report ForeignQueue::kPresent and kDrained, or 0 without any.
-struct ForeignQueueRates {
-  uint32_t present_pps = 0;
-  uint32_t drained_pps = 0;
 };
 
 void write_congestion_report(ByteWriter& writer, const CongestionReport& report);

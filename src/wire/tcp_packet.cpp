@@ -17,7 +17,8 @@ enum class TcpPacketType : uint8_t {
   kMessage,
   kMessagePart,
   kPing,
-  kPong
+  kPong,
+  kDelayProbe
 };
 
 struct TcpFieldWriter {
@@ -46,21 +47,16 @@ struct TcpFieldWriter {
   }
   void operator()(const TcpPong& pong) {
     writer.write_varint(pong.timestamp);
-    const ForeignQueueRates& rates = pong.foreign_queue_rates;
-    if (pong.rate_hint_pps == 0 && rates.present_pps == 0 && rates.drained_pps == 0) return;
-    writer.write_varint(pong.rate_hint_pps);
-    writer.write_varint(rates.present_pps);
-    writer.write_varint(rates.drained_pps);
+    if (pong.has_shared_faces) writer.write_varint(pong.rate_hint_pps);
   }
+  void operator()(const TcpDelayProbe& probe) { writer.write_varint(probe.timestamp); }
   void operator()(const TcpData& /*data*/) { RANKCAST_ASSERT(false); }
 };
 
 TcpPong read_tcp_pong(ByteReader& reader) {
   const auto timestamp = reader.read_varint<uint32_t>(kTruncatedMask);
   if (reader.get_remaining_size() == 0) return {timestamp};
-  return {timestamp,
-          reader.read_varint<uint32_t>(),
-          {reader.read_varint<uint32_t>(), reader.read_varint<uint32_t>()}};
+  return {.timestamp = timestamp, .rate_hint_pps = reader.read_varint<uint32_t>(), .has_shared_faces = true};
 }
 
 TcpHello read_tcp_hello(ByteReader& reader) {
@@ -97,6 +93,8 @@ TcpPacket read_tcp_fields(TcpPacketType type, ByteReader& reader) {
       return read_tcp_ping(reader);
     case TcpPacketType::kPong:
       return read_tcp_pong(reader);
+    case TcpPacketType::kDelayProbe:
+      return TcpDelayProbe{reader.read_varint<uint32_t>(kTruncatedMask)};
     case TcpPacketType::kPadding:
       break;
   }

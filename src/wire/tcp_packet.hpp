@@ -51,7 +51,12 @@ struct TcpPing {
 struct TcpPong {
   uint32_t timestamp = 0;
   uint32_t rate_hint_pps = 0;
-  ForeignQueueRates foreign_queue_rates;
+  bool has_shared_faces = false;  ///< Any face of the sender reports LinkUse::kShared.
+};
+
+/// As the first packet of a client, it asks for such packets instead of a session.
+struct TcpDelayProbe {
+  uint32_t timestamp = 0;
 };
 
 struct TcpData {
@@ -62,7 +67,7 @@ struct TcpData {
 
 /// The index of an alternative is its type byte, except for TcpData.
 using TcpPacket = std::variant<TcpPadding, TcpHello, TcpRefusal, TcpFrame, TcpMessage, TcpMessagePart,
-                               TcpPing, TcpPong, TcpData>;
+                               TcpPing, TcpPong, TcpDelayProbe, TcpData>;
 
 /// The slice follows this header.
 constexpr size_t get_tcp_data_header_bytes(bool has_timestamp) {

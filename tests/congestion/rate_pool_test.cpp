@@ -7,12 +7,8 @@
 namespace rankcast {
 namespace {
 
-CongestionReport make_shared_report(BottleneckSignature signature, uint32_t goodput_pps,
-                                    ForeignQueue foreign_queue = ForeignQueue::kAbsent) {
-  return {.link_use = LinkUse::kShared,
-          .signature = signature,
-          .goodput_pps = goodput_pps,
-          .foreign_queue = foreign_queue};
+CongestionReport make_shared_report(BottleneckSignature signature, uint32_t goodput_pps) {
+  return {.link_use = LinkUse::kShared, .signature = signature, .goodput_pps = goodput_pps};
 }
 
 class RatePoolTest : public testing::Test {
@@ -43,16 +39,11 @@ TEST_F(RatePoolTest, AveragesOnlyFacesWithSimilarSignatures) {
   EXPECT_EQ(get_pool().compute_hint_pps({.link_use = LinkUse::kPrivate}), 0);
 }
 
-TEST_F(RatePoolTest, ReportsForeignQueuesUntilTheyEnd) {
-  repeat_reports({make_shared_report({70, 67}, 100, ForeignQueue::kPresent),
-                  make_shared_report({64, 64}, 300, ForeignQueue::kDrained),
-                  make_shared_report({80, 67}, 900)});
-  EXPECT_NEAR(get_pool().get_foreign_queue_rates().present_pps, 100, 1);
-  EXPECT_NEAR(get_pool().get_foreign_queue_rates().drained_pps, 300, 1);
-
-  repeat_reports({make_shared_report({80, 67}, 900)});
-  EXPECT_EQ(get_pool().get_foreign_queue_rates().present_pps, 0);
-  EXPECT_EQ(get_pool().get_foreign_queue_rates().drained_pps, 0);
+TEST_F(RatePoolTest, HasSharedFacesWhileOneReports) {
+  repeat_reports({make_shared_report({70, 67}, 100), {.link_use = LinkUse::kPrivate}});
+  EXPECT_TRUE(get_pool().has_shared_faces());
+  repeat_reports({{.link_use = LinkUse::kPrivate}});
+  EXPECT_FALSE(get_pool().has_shared_faces());
 }
 
 }  // namespace

@@ -7,53 +7,58 @@ namespace {
 
 class StreamControllerTest : public testing::Test {
  protected:
-  /// Returns the pacing rate after `period_count` periods whose plateaus have a queue of `plateau_delay`.
-  double run_periods(int period_count, double hint_pps, Duration plateau_delay,
-                     const ForeignQueueRates& foreign_queue_rates = {}) {
-    for (const Duration end_time = time_ + (period_count * kProbePeriod); time_ < end_time; time_ += 10ms) {
-      controller_.handle_rate_hint(hint_pps, foreign_queue_rates);
-      const Duration delay = get_probe_phase(time_) == ProbePhase::kPlateau ? plateau_delay : Duration{};
-      controller_.handle_data(TimePoint{time_ + 20ms + delay}, time_);
+  /// Returns whether the face is paced after `period_count` periods whose plateaus have `plateau_delay`.
+  bool run_periods(int period_count, Duration plateau_delay) {
+    for (const Duration end_time = time_ + (period_count * kProbePeriod); time_ < end_time;
+         time_ += kProbePeriod / 64) {
+      const TimePoint now{time_ + 20ms +
+                          (get_probe_phase(time_) == ProbePhase::kPlateau ? plateau_delay : Duration{})};
+      controller_.handle_pong(now, 40ms, pong_);
+      controller_.handle_data(now, {.send_time = time_});
+      if (has_probes_) controller_.handle_delay_probe(now, time_);
     }
-    return controller_.compute_allowance(hint_pps, 0).pacing_rate_pps;
+    return std::isfinite(controller_.update_allowance(TimePoint{time_ + 20ms}).pacing_rate_pps);
   }
 
+  TcpPong pong_{.rate_hint_pps = 500, .has_shared_faces = true};
+  bool has_probes_ = true;
+
  private:
-  StreamController controller_;
+  StreamController controller_{40ms};
   Duration time_{};
 };
 
-TEST_F(StreamControllerTest, FollowsTheHintOnASharedLink) {
-  EXPECT_NEAR(run_periods(10, 500, 8ms), 500, 150);
+TEST_F(StreamControllerTest, IsPacedOnlyOnceTheRouterHasSharedFaces) {
+  pong_ = {};
+  EXPECT_FALSE(run_periods(5, 8ms));
+  pong_ = {.has_shared_faces = true};
+  EXPECT_TRUE(run_periods(1, 8ms));
 }
 
-TEST_F(StreamControllerTest, IgnoresTheHintOnAPrivateLink) {
-  EXPECT_TRUE(std::isinf(run_periods(3, 500, 0ms)));
+TEST_F(StreamControllerTest, IsPacedWhileTheLinkIsFull) {
+  EXPECT_TRUE(run_periods(10, 8ms));
+  EXPECT_TRUE(run_periods(1, 0ms));
+  EXPECT_FALSE(run_periods(3, 0ms));
+  EXPECT_TRUE(run_periods(1, 8ms));
 }
 
-TEST_F(StreamControllerTest, IgnoresAChangedHintWithoutAForeignQueue) {
-  ASSERT_TRUE(std::isinf(run_periods(5, 2000, 0ms)));
-  EXPECT_TRUE(std::isinf(run_periods(5, 500, 8ms)));
+TEST_F(StreamControllerTest, IsRarelyPacedIfOnlyTheKernelFillsTheLink) {
+  bool is_paced = true;
+  int paced_period_count = 0;
+  for (int index = 0; index < 300; ++index) {
+    is_paced = run_periods(1, is_paced ? 0ms : 8ms);
+    paced_period_count += is_paced ? 1 : 0;
+  }
+  EXPECT_GT(paced_period_count, 10);
+  EXPECT_LT(paced_period_count, 45);
 }
 
-TEST_F(StreamControllerTest, StaysLimitedWhileTheDisplacedFacesRefillTheLink) {
-  ASSERT_TRUE(std::isinf(run_periods(7, 2000, 0ms)));
-  EXPECT_NEAR(run_periods(1, 2000, 0ms, {.present_pps = 200}), 200, 60);
-  EXPECT_NEAR(run_periods(1, 2000, 0ms, {.drained_pps = 300}), 300, 90);
-  EXPECT_NEAR(run_periods(5, 500, 8ms), 500, 150);
-}
-
-TEST_F(StreamControllerTest, RarelyTestsBesideTheForeignQueueOfAnotherLink) {
-  int limited_period_count = 0;
-  for (int index = 0; index < 300; ++index)
-    limited_period_count += std::isfinite(run_periods(1, 500, 0ms, {.present_pps = 200})) ? 1 : 0;
-  EXPECT_GT(limited_period_count, 3);
-  EXPECT_LT(limited_period_count, 20);
-}
-
-TEST_F(StreamControllerTest, FindsASharedLinkWhenTheProofExpires) {
-  ASSERT_TRUE(std::isinf(run_periods(5, 500, 0ms)));
-  EXPECT_NEAR(run_periods(30, 500, 8ms), 500, 150);
+TEST_F(StreamControllerTest, IsNotPacedWithoutDelaySamples) {
+  ASSERT_TRUE(run_periods(5, 8ms));
+  has_probes_ = false;
+  EXPECT_FALSE(run_periods(2, 8ms));
+  has_probes_ = true;
+  EXPECT_TRUE(run_periods(1, 8ms));
 }
 
 }  // namespace

@@ -36,18 +36,20 @@ TcpHello make_tcp_hello(const FaceTableOptions& options) {
 
 void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) {
   const auto entry = connections_.find(path.connection_id);
-  const auto [face, transport] = entry == connections_.end() ? Connection{} : entry->second;
-  if (transport != nullptr) {
-    transport->handle_datagram(now, datagram);
-    registry_->advance_deadline(now, *face, transport->get_deadline());
+  const Connection connection = entry == connections_.end() ? Connection{} : entry->second;
+  if (connection.transport != nullptr) {
+    handle_session_datagram(now, connection, datagram);
     return;
   }
+  Face* face = connection.face;
   if (discarded_ids_.contains(path.connection_id)) return;
   const TcpPacket packet =
       parse_tcp_packet(datagram, context_->options.hooks.payload_mode).value_or(TcpPadding{});
   const auto* hello = std::get_if<TcpHello>(&packet);
   if (face == nullptr && hello != nullptr) {
     accept_face(now, path, *hello);
+  } else if (face == nullptr && std::holds_alternative<TcpDelayProbe>(packet)) {
+    accept_probe_connection(path);
   } else if (face == nullptr) {
     context_->counters.count_drop(FaceDropReason::kMalformed);
     discard_connection(path.connection_id);
@@ -60,6 +62,39 @@ void TcpEndpoint::handle_datagram(TimePoint now, const NetworkPath& path, ByteSp
     Attempts& attempts = attempts_.at(face->id);
     attempts.backoff_end_interval = attempts.interval_count + kIntervalsPerCycle;
   }
+}
+
+void TcpEndpoint::handle_session_datagram(TimePoint now, Connection connection, ByteSpan datagram) {
+  const auto [face, transport, is_probe_connection] = connection;
+  if (is_probe_connection) {
+    transport->handle_probe_datagram(now, datagram);
+    if (!transport->get_probe_policy().is_connection_needed(now)) discard_probe_connection(face->id);
+  } else {
+    transport->handle_datagram(now, datagram);
+    if (transport->get_probe_policy().take_open_request(now))
+      probe_requester_ids_.push_back(face->info.path.connection_id);
+  }
+  registry_->advance_deadline(now, *face, transport->get_deadline());
+}
+
+void TcpEndpoint::open_probe_connection(Connection session, DatagramSink& sink) {
+  discard_probe_connection(session.face->id);
+  NetworkPath path = session.face->info.path;
+  path.connection_id = sink.get_connections()->open_connection(path, SegmentSize::kMinimum);
+  sink.send_datagram(path, encode_tcp_packet(TcpDelayProbe{}));
+  connections_[path.connection_id] = {
+      .face = session.face, .transport = session.transport, .is_probe_connection = true};
+  probe_connection_ids_[session.face->id] = path.connection_id;
+}
+
+void TcpEndpoint::discard_probe_connection(FaceId face_id) {
+  if (const auto entry = probe_connection_ids_.extract(face_id)) discard_connection(entry.mapped());
+}
+
+void TcpEndpoint::accept_probe_connection(const NetworkPath& path) {
+  if (is_accepting_ && probe_sender_.add_connection(path)) return;
+  context_->counters.count_drop(FaceDropReason::kFaceLimit);
+  discard_connection(path.connection_id);
 }
 
 void TcpEndpoint::accept_face(TimePoint now, const NetworkPath& path, const TcpHello& hello) {
@@ -103,13 +138,19 @@ void TcpEndpoint::begin_poll(TimePoint now, DatagramSink& sink) {
   for (const auto& [path, packet] : std::exchange(replies_, {}))
     sink.send_datagram(path, encode_tcp_packet(packet));
   for (const ConnectionEvent& event : driver->take_events()) {
+    if (event.kind == ConnectionEvent::Kind::kClosed) probe_sender_.remove_connection(event.connection_id);
     const auto entry = connections_.find(event.connection_id);
     if (entry == connections_.end()) continue;
-    const auto [face, transport] = entry->second;
-    if (transport == nullptr) continue;
+    const auto [face, transport, is_probe_connection] = entry->second;
+    if (transport == nullptr || is_probe_connection) continue;
     transport->handle_event(event.kind);
     registry_->advance_deadline(now, *face, now);
   }
+  for (const ConnectionId connection_id : std::exchange(probe_requester_ids_, {})) {
+    if (const auto entry = connections_.find(connection_id); entry != connections_.end())
+      open_probe_connection(entry->second, sink);
+  }
+  probe_sender_.send_probes(now, context_->options.probe_clock, sink);
 }
 
 void TcpEndpoint::finish_poll(DatagramSink& sink) {
@@ -157,6 +198,7 @@ void TcpEndpoint::evict_attempts(TimePoint now, Attempts& attempts) {
 void TcpEndpoint::release_face(const Face& face) {
   if (!face.info.path.is_tcp()) return;
   discard_attempts(face.id);
+  discard_probe_connection(face.id);
   if (face.session) discard_connection(face.info.path.connection_id);
 }
 
@@ -169,6 +211,7 @@ void TcpEndpoint::discard_attempts(FaceId face_id) {
 
 void TcpEndpoint::discard_connection(ConnectionId connection_id) {
   connections_.erase(connection_id);
+  probe_sender_.remove_connection(connection_id);
   discarded_ids_.insert(connection_id);
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "face/face_registry.hpp"
+#include "face/tcp/delay_probe_sender.hpp"
 #include "face/tcp/tcp_transport.hpp"
 
 namespace rankcast {
@@ -20,6 +21,8 @@ class TcpEndpoint {
 
   /// Closes the connections that no face needs. Call it after the faces are polled.
   void finish_poll(DatagramSink& sink);
+
+  [[nodiscard]] TimePoint get_deadline() const { return probe_sender_.get_deadline(); }
 
   /// Connects an outgoing face that has no session. Returns its next deadline.
   TimePoint poll_face(TimePoint now, Face& face, DatagramSink& sink);
@@ -44,8 +47,13 @@ class TcpEndpoint {
   struct Connection {
     Face* face = nullptr;
     TcpTransport* transport = nullptr;  ///< Null for an attempt.
+    bool is_probe_connection = false;
   };
 
+  void handle_session_datagram(TimePoint now, Connection connection, ByteSpan datagram);
+  void open_probe_connection(Connection session, DatagramSink& sink);
+  void discard_probe_connection(FaceId face_id);
+  void accept_probe_connection(const NetworkPath& path);
   void accept_face(TimePoint now, const NetworkPath& path, const TcpHello& hello);
   void finish_attempts(TimePoint now, Face& face, ConnectionId connection_id, const TcpHello& hello);
   void start_session(TimePoint now, Face& face, const TcpHello& hello, Duration rtt);
@@ -60,6 +68,9 @@ class TcpEndpoint {
   std::map<FaceId, Attempts> attempts_;
   std::vector<std::pair<NetworkPath, TcpPacket>> replies_;
   std::set<ConnectionId> discarded_ids_;
+  DelayProbeSender probe_sender_;
+  std::map<FaceId, ConnectionId> probe_connection_ids_;
+  std::vector<ConnectionId> probe_requester_ids_;  ///< Of the sessions that need a new probe connection.
 };
 
 }  // namespace rankcast

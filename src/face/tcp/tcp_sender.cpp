@@ -22,9 +22,8 @@ void TcpSender::handle_ping(TimePoint now, const TcpPing& ping) {
     if (!pacer_) pacer_.emplace(*context_, info_->remote_role);
     pacer_->handle_feedback(now, *ping.feedback);
   }
-  queue_packet(pacer_
-                   ? TcpPong{ping.timestamp, pacer_->get_rate_hint_pps(), pacer_->get_foreign_queue_rates()}
-                   : TcpPong{ping.timestamp});
+  queue_packet(TcpPong{ping.timestamp, pacer_ ? pacer_->get_rate_hint_pps() : 0,
+                       pacer_ && pacer_->has_shared_faces()});
 }
 
 TimePoint TcpSender::get_slice_time() const {

@@ -34,7 +34,8 @@ TcpTransport::TcpTransport(TimePoint now, FaceContext& context, FaceId face_id, 
       listener_(&listener),
       sender_(context, info, listener),
       liveness_(now, make_tcp_liveness(info.remote_parameters.idle_timeout)),
-      arrival_meter_(info.min_rtt) {}
+      arrival_meter_(info.min_rtt),
+      controller_(info.min_rtt) {}
 
 void TcpTransport::handle_datagram(TimePoint now, ByteSpan datagram) {
   if (has_ended_) return;
@@ -46,6 +47,15 @@ void TcpTransport::handle_datagram(TimePoint now, ByteSpan datagram) {
     end_with_error(FaceDropReason::kProtocolViolation);
   // A Nack can end the last request too. The idle time after it must not lower the measured rate.
   is_receiving_ = is_receiving_ && listener_->has_open_requests();
+}
+
+void TcpTransport::handle_probe_datagram(TimePoint now, ByteSpan datagram) {
+  const TcpPacket packet =
+      parse_tcp_packet(datagram, context_->options.hooks.payload_mode).value_or(TcpPadding{});
+  const auto* probe = std::get_if<TcpDelayProbe>(&packet);
+  if (probe == nullptr) return;
+  probe_policy_.handle_probe(now);
+  is_feedback_urgent_ |= controller_.handle_delay_probe(now, probe->timestamp * kTimestampUnit);
 }
 
 void TcpTransport::handle_event(ConnectionEvent::Kind kind) {
@@ -84,7 +94,7 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpPong& pong) {
   const Duration rtt = std::max(get_timestamp_age(now, pong.timestamp), kTimestampUnit);
   if (!info_->is_outgoing || now - rtt < liveness_.get_resume_time()) return true;
   rtt_.add_sample(rtt);
-  controller_.handle_rate_hint(pong.rate_hint_pps, pong.foreign_queue_rates);
+  controller_.handle_pong(now, rtt, pong);
   info_->min_rtt = rtt_.get_minimum();
   arrival_meter_.set_min_rtt(info_->min_rtt);
   info_->smoothed_rtt = limit_queue_delay(rtt_.get_smoothed(), info_->min_rtt);
@@ -95,7 +105,12 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
   if (!info_->is_outgoing) return false;
   if (data.has_timestamp) {
     const Duration send_time = timestamps_.expand_timestamp(now, data.header.timestamp);
-    controller_.handle_data(now, send_time);
+    if (controller_.may_share_link())
+      probe_policy_.handle_slice(now, arrival_meter_.get_estimate().delivery_rate_pps);
+    controller_.set_delay_source(probe_policy_.expects_probes(now) ? DelaySource::kProbes
+                                                                   : DelaySource::kSlices);
+    is_feedback_urgent_ |= controller_.handle_data(
+        now, {.send_time = send_time, .is_application_limited = data.header.is_application_limited});
     if (data.header.is_application_limited) arrival_meter_.skip_sender_idle_time(now, send_time);
   }
   arrival_meter_.count_slice(now);
@@ -138,6 +153,7 @@ size_t TcpTransport::get_memory_bytes() const {
 }
 
 TimePoint TcpTransport::get_ping_time() const {
+  if (is_feedback_urgent_) return last_ping_time_;
   const bool has_pinged = last_ping_time_ != TimePoint{};
   const bool is_due = !has_pinged || (is_receiving_ && liveness_.get_receive_time() > last_ping_time_);
   return is_due ? last_ping_time_ + kTcpPingInterval : kNoDeadline;
@@ -181,11 +197,11 @@ void TcpTransport::poll_liveness(TimePoint now) {
 
 void TcpTransport::send_ping(TimePoint now) {
   last_ping_time_ = now;
+  is_feedback_urgent_ = false;
   TcpPing ping{make_timestamp(now)};
   if (const double limit_pps = feedback_writer_.get_rate_limit_pps(); std::isfinite(limit_pps))
     ping.rate_limit_pps = static_cast<uint32_t>(std::lround(std::clamp(limit_pps, 1.0, 1e9)));
-  ping.feedback = feedback_writer_.make_feedback(
-      controller_.compute_allowance(arrival_meter_.get_estimate().delivery_rate_pps, coupled_goodput_pps_));
+  ping.feedback = feedback_writer_.make_feedback(controller_.update_allowance(now));
   // A probe of TCP must not follow the hint of UDP faces that a shaper limits.
   if (feedback_writer_.is_rate_limited()) ping.feedback->congestion_report->link_use = LinkUse::kPrivate;
   sender_.queue_packet(ping);

@@ -1,5 +1,5 @@
 // A session between a client and a router over one TCP connection. The kernel retransmits, so every slice
-// that is written counts as delivered. On a shared link, StreamController limits it to one share. See
+// that is written counts as delivered. On a full link, StreamController limits it to one share. See
 // journal/tcp-transport.md.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include "face/liveness_monitor.hpp"
 #include "face/rtt_estimator.hpp"
 #include "face/tcp/arrival_meter.hpp"
+#include "face/tcp/probe_connection_policy.hpp"
 #include "face/tcp/tcp_sender.hpp"
 
 namespace rankcast {
@@ -22,12 +23,16 @@ class TcpTransport final : public Transport {
   void handle_datagram(TimePoint now, ByteSpan datagram);
   void handle_event(ConnectionEvent::Kind kind);
 
+  // TcpEndpoint owns the probe connection.
+  ProbeConnectionPolicy& get_probe_policy() { return probe_policy_; }
+  void handle_probe_datagram(TimePoint now, ByteSpan datagram);
+
   void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) override;
   void send_message(TimePoint now, MessageChannel channel, ByteSpan message) override;
   void set_receive_rate_limit(std::optional<double> rate_pps) override {
     feedback_writer_.set_rate_limit(rate_pps);
   }
-  void set_coupled_rate(double goodput_pps) override { coupled_goodput_pps_ = goodput_pps; }
+  void set_coupled_rate(double goodput_pps) override { controller_.set_coupled_rate(goodput_pps); }
   LinkEstimate get_link_estimate() override;
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;
@@ -66,9 +71,10 @@ class TcpTransport final : public Transport {
   StreamController controller_;
   FeedbackWriter feedback_writer_;
   TimestampExpander timestamps_;
-  double coupled_goodput_pps_ = 0;
+  ProbeConnectionPolicy probe_policy_;
   TimePoint last_ping_time_;
   bool is_receiving_ = false;  ///< A request was open at the last frame or slice.
+  bool is_feedback_urgent_ = false;
   bool has_ended_ = false;
 };
 
