@@ -132,10 +132,12 @@ TEST(LossScenarioTest, BothVariantsHaveTheSameLinks) {
   }
 }
 
-/// Uses the seeds that FixedSeedTest shows to pass without a planted bug.
-bool is_violation_found(Property property, const SimulationOptions& options) {
+/// Uses the seeds that FixedSeedTest shows to pass without a planted bug. `first_seed` only shortens the
+/// search for a bug that few of them expose.
+bool is_violation_found(Property property, const SimulationOptions& options, uint64_t first_seed = 0) {
   spdlog::set_level(spdlog::level::critical);
-  for (uint64_t seed = 0; seed < kFixedSeedCount; ++seed) {
+  for (uint64_t index = 0; index < kFixedSeedCount; ++index) {
+    const uint64_t seed = (first_seed + index) % kFixedSeedCount;
     const auto result = property == Property::kLossTolerance
                             ? check_seed(seed, options)
                             : check_fault_scenario(seed, NetworkKind::kPrivate, options);
@@ -197,7 +199,7 @@ TEST(PlantedBugTest, DurabilityFailsIfOriginsDoNotSyncContent) {
 
 TEST(PlantedBugTest, DurabilityFailsIfOriginsDoNotSyncTheRecordDirectory) {
   EXPECT_TRUE(is_violation_found(Property::kDurability,
-                                 skip_disk_operation(DiskOperation::kSyncDirectory, "records|mirror")));
+                                 skip_disk_operation(DiskOperation::kSyncDirectory, "records|mirror"), 69));
 }
 
 TEST(PlantedBugTest, FaultToleranceFailsIfTheClientTimesOutEarly) {
