@@ -144,6 +144,13 @@ We did not build a shorter quarantine: the router would get a share of every gen
 In 9513043 two fetches were still verifying generations at 120 s. Their only router corrupts 23% of its slices, where half of all corrections failed.
 [error-location.md](error-location.md#cancelling-errors) has the fix. In 96 timings the last fetch now ends by 64 s.
 
+## A refetch alternated between two slow faces
+
+With 3 failures in 10,000 seeds, a sweep finds little. We therefore also ranked all runs by how close they came to each limit, and traced the closest.
+In 10004859 (`shared`) a console used 79% of its allowed time. After a mismatch one face supplies a generation. Its requests were moved because a fast face was idle, but then went to
+the face with the lowest latency, which was as slow as the first. Each was cancelled again within a round trip, so the console received 10 slices per second for 7 s.
+A move now goes to its target. The worst of 24 timings fell from 90% to 25% of the allowed time.
+
 ## Others
 
 | Seed | Finding |

@@ -185,8 +185,8 @@ struct GenerationFetch {
   TimePoint last_interest_time;
   uint32_t non_innovative_count = 0;
   uint32_t move_count = 0;
-  std::optional<FaceId> moved_from;  ///< The face that the next assignment avoids.
-  bool is_moving = false;            ///< A move has found a hop with room for the next assignment.
+  std::optional<FaceId> moved_from;   ///< The face that the next assignment avoids.
+  std::optional<FaceId> move_target;  ///< A move has found room there for the next assignment.
   RejectionList rejections;
 
   std::shared_ptr<const Generation> cached_page;  ///< Set if this hash page is already verified.

@@ -26,6 +26,9 @@ bool is_short_fetch_in_startup(const GenerationFetch& fetch, HopSpan hops) {
 
 // After a mismatch one face supplies a whole attempt, and each failure selects the next face.
 NextHop* select_single_hop(const GenerationFetch& fetch, HopSpan hops) {
+  // Any other choice could move the demand back and forth between two slow faces, beside an idle fast one.
+  if (const auto target = std::ranges::find(hops, fetch.move_target, &NextHop::face_id); target != hops.end())
+    return *target;
   if (fetch.attempt && !fetch.attempt->sources.empty()) {
     const auto current = std::ranges::find(hops, fetch.attempt->sources.back().face_id, &NextHop::face_id);
     if (current != hops.end()) return *current;
@@ -106,7 +109,7 @@ void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch)
     std::erase_if(hops, [&](const NextHop* hop) { return hop->face_id == fetch.moved_from; });
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
   fetch.moved_from.reset();
-  fetch.is_moving = false;
+  fetch.move_target.reset();
   send_interests(now, fetch, hops, RequestPriority::kUrgent);
 }
 
@@ -128,7 +131,7 @@ std::optional<Nack> InterestSender::find_common_rejection(TimePoint now, const G
 bool InterestSender::must_wait_for_window(const GenerationFetch& fetch, HopSpan hops) {
   ContentFetch& content = *fetch.content;
   return strategy_->has_competing_requesters() && !content.is_small() &&
-         !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.is_moving &&
+         !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.move_target &&
          sum_counts(fetch.get_unassigned_counts()) >= kStripeCount &&
          std::ranges::none_of(hops, &NextHop::has_open_window) && strategy_->needs_window(content, hops);
 }
@@ -159,7 +162,7 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
   if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
     send_reservation(now, fetch, *request.hop);
   ++fetch.move_count;
-  fetch.is_moving = true;
+  fetch.move_target = move.target->face_id;
   tables_->requests.cancel_request(move.tag);
 }
 

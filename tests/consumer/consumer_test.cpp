@@ -275,6 +275,23 @@ TEST_F(ConsumerTest, DoesNotAlternateBetweenFacesThatDropData) {
   EXPECT_TRUE(wait_for_content(3s));
 }
 
+/// The parameter is the index of the fast face. The first face for a refetch depends on their order.
+class RefetchTest : public ConsumerTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Orders, RefetchTest, testing::Range(0, 3));
+
+TEST_P(RefetchTest, MovesFromTwoSlowCloseFacesToAFastDistantOne) {
+  std::vector<MemoryServer*> servers;
+  servers.reserve(3);
+  for (int index = 0; index < 3; ++index) {
+    servers.push_back(index == GetParam() ? &add_server(20, 100ms) : &add_server(0.5, 10ms));
+    servers.back()->corruption.probability = index == GetParam() ? 0 : 1;
+  }
+  request_content(kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return consumer_.get_counters().verification_failures > 0; }, 5s));
+  for (MemoryServer* server : servers) server->corruption.probability = 0;
+  EXPECT_TRUE(wait_for_content(1s));  // A slow face needs 4 s.
+}
+
 TEST_F(ConsumerTest, DoesNotCountWrongSlicesAsProgress) {
   add_server(20, 20ms).corruption.probability = 1;
   request_content(4 * kGenerationBytes);
