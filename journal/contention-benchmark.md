@@ -1,7 +1,7 @@
 # Measuring contention on real processes
 
 **Problem.** The simulator has neither the kernel's TCP nor late timers, and both decide how a congestion controller shares a link.
-[performance.md](../docs/performance.md#shared-links-beside-kernel-tcp) has the current figures.
+[measurement-sweeps.md](measurement-sweeps.md#shared-links-beside-kernel-tcp) has the figures of `3e2d03f`.
 
 ## What the first versions got wrong
 

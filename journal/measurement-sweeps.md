@@ -334,3 +334,68 @@ names, one origin restart sends 5.9 MB to each router, or 36 GB to 6,000 (extrap
 |---|---|
 | Real processes on one loopback at a load average of 130, from the start of `rankcast revoke`, three runs | 0.18, 0.35 and 0.89 s |
 | Simulated by `NodeRevocationTest`, with 40 ms and 8% burst loss per link, one seed | 0.11 s |
+
+## Shared links, beside kernel TCP
+
+This section shows the controller of release `3e2d03f`. Measured with `sudo bench/contention/run --seeds 31 32 33` (to 35 for 120 consoles) on 8-core virtual machines. In the first table, consoles with RTTs of
+10 to 150 ms and 0 to 10% loss arrive within 10 s behind a kernel `tbf`, and fetch 40 s of its rate in total. TCP is nginx with BBR.
+*Excess* is the slowest console's time beyond its fair time, with no allowance for headers or start-up. A `!` marks
+cells in which the machine delivered over 1% of the packets over 5 ms late.
+
+| Consoles x Mbit/s / shared Mbit/s / buffer, ms | Excess, % | TCP's excess, % | Drops, %: rankcast / TCP | Bytes sent per content byte: rankcast / TCP |
+|---|---|---|---|---|
+| 2 x 100 / 100 / 20 | 11 (9-17)! | 32 (11-59) | 0.9 / 3.3 | 1.09 / 1.11 |
+| 2 x 100 / 100 / 200 | 9 (9-9) | 27 (10-27) | 0.0 / 0.0 | 1.08 / 1.07 |
+| 20 x 12 / 200 / 20 | 11 (9-12) | 47 (38-116) | 0.0 / 4.2 | 1.08 / 1.13 |
+| 20 x 12 / 200 / 200 | 9 (8-13) | 47 (32-52) | 0.0 / 0.0 | 1.08 / 1.08 |
+| 20 x 100 / 500 / 20 | 19 (11-24) | 63 (50-76) | 0.0 / 3.2 | 1.10 / 1.12 |
+| 20 x 100 / 500 / 200 | 17 (13-20)! | 52 (46-79)! | 0.0 / 0.2 | 1.08 / 1.08 |
+| 100 x 40 / 100 / 20 | 16 (10-54) | 165 (92-208) | 0.5 / 12.7 | 1.11 / 1.25 |
+| 100 x 40 / 100 / 200 | 50 (10-110) | 146 (61-268) | 0.0 / 8.9 | 1.10 / 1.20 |
+| 120 x 100 / 300 / 20 | 87 (81-188) | 267 (193-313) | 0.1 / 9.7 | 1.10 / 1.21 |
+| 120 x 100 / 300 / 200 | 184 (53-284) | 116 (80-206) | 0.0 / 6.8 | 1.10 / 1.17 |
+
+The median excess is at most half of TCP's in all rows but the last. With 120 consoles, the slowest are the first arrivals on long
+paths, whose fair time is a few seconds. The median console's excess there is 8 to 15%. The excess in those two rows and at 20 x 100 / 500 / 20
+is from seeds 41 to 43, without a record of late packets. All other cells of this section's tables precede the present
+[crowd membership](crowd-membership.md). With it, 54 of 56 runs of the second table gave 29 to 69%. The other two, at 300 Mbit/s, gave 6%
+beside CUBIC in the 200 ms FIFO and 20% beside BBR under CoDel. The 120 fetches of the third table took at most 1.10 (1.02-1.17) times their fair time, with at
+most 1% of repairs.
+
+The second table has rankcast's share, in percent, of a link with a 30 ms RTT on which one TCP flow has started first.
+
+| Fetches | FIFO, 30 ms | FIFO, 200 ms | CoDel | PIE |
+|---|---|---|---|---|
+| 1 beside CUBIC, 10 Mbit/s | 48 (45-50) | 44 (43-44) | 60 (60-61) | 43 (42-44) |
+| 1 beside CUBIC, 30 Mbit/s | 36 (35-42) | 40 (40-43) | 53 (52-54) | 34 (32-35) |
+| 1 beside CUBIC, 100 Mbit/s | 33 (33-40) | 42 (40-44) | 50 (48-54) | 36 (36-43) |
+| 1 beside CUBIC, 300 Mbit/s | 39 (33-43) | 26 (22-29) | 49 (46-54) | 45 (40-45) |
+| 8 beside CUBIC, 100 Mbit/s | 55 (53-60) | 46 (45-46) | 65 (61-67) | 54 (52-58) |
+| 1 beside BBR, 10 Mbit/s | 41 (41-43) | 44 (43-45) | 38 (38-41) | 35 (35-41) |
+| 1 beside BBR, 30 Mbit/s | 43 (42-43) | 43 (42-44) | 38 (35-41) | 36 (34-36) |
+| 1 beside BBR, 100 Mbit/s | 44 (43-46) | 41 (39-44) | 42 (37-42) | 35 (35-40) |
+| 1 beside BBR, 300 Mbit/s | 46 (38-47) | 33 (28-35) | 27 (25-37) | 43 (41-44) |
+| 8 beside BBR, 100 Mbit/s | 50 (48-52) | 43 (42-48) | 48 (45-48) | 44 (43-45) |
+
+Between separate virtual machines, measured on three pairs over a rate-limited tunnel with a 30 ms RTT. The tunnel uses the machines'
+own cores, whose speed varies.
+
+| Case | rankcast | Version 0.1.0 | nginx with BBR |
+|---|---|---|---|
+| 120 fetches of 12.5 MB start within 2 s behind 300 Mbit/s: slices sent per slice needed | 1.010 (1.004-1.011) | 5.6 (5.3-6.1) | |
+| ... the slowest one's time / its fair time | 1.17 (1.16-1.33) | 1.31 (1.23-1.37) | 1.08 (1.08-1.08) |
+| Share of 100 Mbit/s beside BBR, % | 33 (29-40) | 44 (42-52) | |
+| Share of 100 Mbit/s beside CUBIC, % | 31 (29-34) | 54 (37-70) | |
+| Share of 8 fetches beside BBR, % | 45 (42-47) | | |
+| 100 MB alone over 100 Mbit/s, Mbit/s | 93.0 (92.2-93.6) | 92.9 (91.6-93.1) | 94.2 (94.1-94.3) |
+| ... with 8% loss in each direction | 92.2 (91.2-92.8) | 92.6 (92.5-93.3) | 86.0 (72.0-86.5) |
+
+## Slow ports and minorities, after the new endpoint selector
+
+Simulated with seeds from 5001, after `3e2d03f`. `bench/links/sweep_sharing.py --suites slow-port minority` has up to 100 consoles:
+
+| Figure | Goal | Result |
+|---|---|---|
+| Drops of a port that falls to a twentieth, from 2 s later | 5% | A median of 0.6%; 7 of 24 seeds miss the goal, with up to 36% |
+| Time until the restored port carries its share | 10 s | 0.5 to 6 s |
+| Shares of a congested link for a console with four routers | 0.8 to 1.2 | 0.93 to 1.32, with a mean of 1.07; 11 of 12 seeds meet the goal |
