@@ -201,6 +201,9 @@ A model that wrote none of the product wrote the profile from the manual; it lat
 Seed 13 found the defect in `verify` below. In seed 6, a fetch of a name under embargo exited 3 instead of 5 while all of its paths kept failing. The manual promises progress only
 for public names, so `progress` now exempts others, as it does in the first profile.
 
+In a later run of seed 52, a fetch exited 0 after the other program had written to `root/`, in which a first installation is assembled. With delayed renames, such a write gives exit 6 before the
+last check, and exit 0 in the log's sync after it. No order of the steps excludes a write after the last check, so the manual now states that limit. The recorder treats `root/` as the output.
+
 About 45 directed experiments found no wrong byte, lost file or early release either. They did find large downloads. Each version has 6 MB, of which every 20,000th byte changes; one run each:
 
 | Defect | Before | After the fix |

@@ -121,7 +121,8 @@ class Player:
                 self.user_files.pop(os.path.relpath(path, self._output_path), None)
         except OSError:
             return None
-        return os.path.relpath(path, self._output_path)
+        # A first installation has its last check in `root`, so a write there is one to the output.
+        return os.path.relpath(path, self._output_path).removeprefix(f"../{state_path.name}/root/")
 
     def _write_user_file(self, path: Path) -> None:
         temporary_path = self._output_path.with_name("user-file")
