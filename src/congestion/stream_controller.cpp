@@ -19,6 +19,10 @@ constexpr int kMinSparePeriods = 2;
 /// The time without pacing doubles up to this limit, if pacing keeps leaving capacity unused.
 constexpr int kMaxUnpacedPeriods = 30;
 
+/// The rate after pacing first rises by this factor, which each period then squares. The link may have
+/// emptied only briefly.
+constexpr double kReleaseGain = 1.4;
+
 /// A burst is one TLS record, and delays the face's own probes.
 constexpr double kStreamBurstSeconds = 0.002;
 
@@ -90,13 +94,16 @@ SendAllowance StreamController::update_allowance(TimePoint now) {
   SendAllowance allowance = controller_->update_allowance(now);
   const bool lacks_samples = now > sample_deadline_;
   if (!is_paced_ || lacks_samples) {
+    const bool is_released = min_unpaced_periods_ > 0 && !lacks_samples;
+    allowance.pacing_rate_pps = is_released ? controller_->get_delivery_rate_pps() *
+                                                  std::pow(kReleaseGain, std::exp2(unpaced_period_count_))
+                                            : INFINITY;
     // The sender limits the rate of a new face.
     const bool is_new = sample_count_ == 0 && !lacks_samples;
-    return {.pacing_rate_pps = INFINITY,
-            .burst_packets = UINT8_MAX,
-            .report = {.link_use = is_new ? LinkUse::kUnknown : LinkUse::kPrivate}};
+    allowance.report = {.link_use = is_new ? LinkUse::kUnknown : LinkUse::kPrivate};
   }
-  allowance.burst_packets = static_cast<uint32_t>(kStreamBurstSeconds * allowance.pacing_rate_pps);
+  allowance.burst_packets =
+      static_cast<uint32_t>(std::min<double>(kStreamBurstSeconds * allowance.pacing_rate_pps, UINT8_MAX));
   // On a private link, the face's own pulse would give it the signature of some group.
   if (last_pong_.rate_hint_pps == 0) allowance.report.probe_plan.pulse = {};
   return allowance;

@@ -6,7 +6,7 @@ namespace rankcast {
 namespace {
 
 /// Packets whose spacing has shrunk by this factor were released together by a retransmission.
-constexpr int kMaxCompression = 4;
+constexpr int kMaxCompression = 10;
 
 /// Bounds the memory if one of the two connections stalls.
 constexpr size_t kMaxQueueLength = 4096;

@@ -17,10 +17,12 @@ class StreamControllerTest : public testing::Test {
       controller_.handle_data(now, {.send_time = time_});
       if (has_probes_) controller_.handle_delay_probe(now, time_);
     }
-    return std::isfinite(controller_.update_allowance(TimePoint{time_ + 20ms}).pacing_rate_pps);
+    allowance_ = controller_.update_allowance(TimePoint{time_ + 20ms});
+    return allowance_.report.goodput_pps > 0;
   }
 
   TcpPong pong_{.rate_hint_pps = 500, .has_shared_faces = true};
+  SendAllowance allowance_;
   bool has_probes_ = true;
 
  private:
@@ -31,6 +33,7 @@ class StreamControllerTest : public testing::Test {
 TEST_F(StreamControllerTest, IsPacedOnlyOnceTheRouterHasSharedFaces) {
   pong_ = {};
   EXPECT_FALSE(run_periods(5, 8ms));
+  EXPECT_TRUE(std::isinf(allowance_.pacing_rate_pps));
   pong_ = {.has_shared_faces = true};
   EXPECT_TRUE(run_periods(1, 8ms));
 }
@@ -40,6 +43,15 @@ TEST_F(StreamControllerTest, IsPacedWhileTheLinkIsFull) {
   EXPECT_TRUE(run_periods(1, 0ms));
   EXPECT_FALSE(run_periods(3, 0ms));
   EXPECT_TRUE(run_periods(1, 8ms));
+}
+
+TEST_F(StreamControllerTest, ReleasesTheRateInSteps) {
+  ASSERT_TRUE(run_periods(5, 8ms));
+  ASSERT_FALSE(run_periods(3, 0ms));
+  const double first_rate_pps = allowance_.pacing_rate_pps;
+  EXPECT_LT(first_rate_pps, 200);
+  run_periods(4, 0ms);
+  EXPECT_GT(allowance_.pacing_rate_pps, 20 * first_rate_pps);
 }
 
 TEST_F(StreamControllerTest, IsRarelyPacedIfOnlyTheKernelFillsTheLink) {
