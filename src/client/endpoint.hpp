@@ -51,6 +51,10 @@ struct FaceMeasurement {
   // The bursts of a probe build a queue, which hides a policer from `link` for a round.
   TimePoint policed_time = TimePoint::min();  ///< The latest time at which `link` has shown a policer.
   bool is_policed = false;                    ///< That was less than kEndpointConnectTimeout ago.
+
+  // The same for a group, which a noisy probe hides for a period.
+  TimePoint group_time = TimePoint::min();
+  bool is_in_group = false;
 };
 
 struct Endpoint {

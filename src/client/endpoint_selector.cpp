@@ -179,14 +179,18 @@ const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const End
   if ((!is_impaired && demand.remaining_time_s < kMinRemainingRounds * to_seconds(round.duration)) ||
       kFallbackGain * round.goodput_pps > demand.rate_limit_pps)
     return nullptr;
-  const Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
+  Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
     if (endpoint.is_open() || now < endpoint.retry_time || endpoint.get_tier() <= open.back()->get_tier())
       return false;
     // A shaper for UDP looks like a full link, and a draining router may have been restarted.
     if (endpoint.is_tcp() != main.is_tcp())
-      return &endpoint == &table_->get_other_transport(main) && !main.face.link.shares_losses;
+      return &endpoint == &table_->get_other_transport(main) && !main.face.is_in_group;
+    // All clients of the network know the bootstrap routers, and would overload them.
+    if (endpoint.is_listed && endpoint.is_remote) return false;
     return endpoint.is_draining() || kFallbackGain * round.goodput_pps < round.capacity_pps;
   });
+  std::ranges::shuffle(candidates, random_);
+  std::ranges::stable_sort(candidates, {}, &Endpoint::get_tier);
   // A higher tier is probed soon after the start or a collapse, and otherwise rarely.
   for (const Endpoint* endpoint : candidates) {
     const Duration first_delay =
@@ -281,7 +285,7 @@ bool EndpointSelector::shares_bottleneck(const Endpoint& tcp) const {
   // UDP that queues far below the link's rate is on a shared link, or behind a shaper that passes whole
   // bursts.
   const Endpoint& udp = table_->get_other_transport(tcp);
-  if (udp.face.link.shares_losses) return true;
+  if (udp.face.is_in_group) return true;
   if (udp.face.is_policed || udp.face.link.link_rate_pps <= kFallbackGain * step_.reference_pps) return false;
   const FaceInfo& udp_face = table_->get_face(udp);
   return table_->get_face(tcp).smoothed_rtt > (udp_face.min_rtt + udp_face.smoothed_rtt) / 2;
@@ -326,7 +330,7 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
       table_->get_face(*open.front()).smoothed_rtt < table_->get_face(leaving).smoothed_rtt + kDelayMargin;
   // The burst of a policer would look like a return of UDP.
   const bool is_udp_policed =
-      leaving.is_tcp() && (is_lossy || preferred.is_policed) && !preferred.link.shares_losses;
+      leaving.is_tcp() && (is_lossy || preferred.is_policed) && !preferred.is_in_group;
   if (has_timed_out && is_fallback && (leaving.is_draining() || !is_udp_policed))
     required_pps = leaving.is_draining() || is_tcp_unfair ? 0 : step_.reference_pps / kFallbackGain;
   if (other_pps > std::max(required_pps, 0.0)) {

@@ -225,6 +225,8 @@ uint64_t EndpointTable::measure_face(Duration interval, Endpoint& endpoint) {
   face.round_lost_count += lost_count;
   if (face.link.is_policed) face.policed_time = measurement_time_;
   face.is_policed = measurement_time_ < face.policed_time + kEndpointConnectTimeout;
+  if (face.link.is_in_group) face.group_time = measurement_time_;
+  face.is_in_group = measurement_time_ < face.group_time + kEndpointConnectTimeout;
   return lost_count;
 }
 

@@ -14,8 +14,15 @@ constexpr double kCompetingShare = 0.65;
 /// The fraction of the error in the logarithm of the rate that one period removes.
 constexpr double kCompetingGain = 0.6;
 
-/// BBR flows can cause this much loss above kSupportedLoss.
-constexpr double kMaxOverloadLoss = 0.15;
+/// BBR flows cause almost this much loss in a short buffer. It bounds the overload from flows that take each
+/// other for competitors.
+constexpr double kMaxOverloadLoss = 0.4;
+
+/// The oscillation of BBR looks like the growth of very many flows, so at most this many are assumed.
+constexpr double kMaxCompetitorCount = 14;
+
+/// The members of a group detect a competitor at different times. The first must not displace the others.
+constexpr double kMaxHintRatio = 1.5;
 
 constexpr double kMaxRateError = 1.5;
 
@@ -60,35 +67,36 @@ double CompetitionEstimator::estimate_tcp_rate_pps(const PathModel& model) const
          rtt_s;
 }
 
+double CompetitionEstimator::compute_max_rate_pps(double share, const PathModel& model) const {
+  const double tcp_rate_pps =
+      std::max(estimate_tcp_rate_pps(model), (1 - share) * model.link_rate_pps / kMaxCompetitorCount);
+  const double group_rate_pps = model.hint_pps > 0 ? model.hint_pps / (1 - model.recent_loss) : INFINITY;
+  return model.get_own_goodput_pps() / model.get_goodput_pps() *
+         std::min({tcp_rate_pps, kCompetingShare * model.link_rate_pps, kMaxHintRatio * group_rate_pps});
+}
+
 void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_delay_s,
                                      const PathModel& model) {
   // A starved flow has a high target, which would hide the competitor.
   const PathModel unstarved_model{.rate_pps = std::max(model.get_goodput_pps(), rate_pps_),
                                   .jitter_s = model.jitter_s};
-  // Flows that take each other for competitors must not overload the link for long.
-  const bool has_residual = residual_delay_s > unstarved_model.get_target_delay_s() &&
-                            model.get_unexpected_loss() < kMaxOverloadLoss;
+  const bool has_residual = residual_delay_s > unstarved_model.get_target_delay_s();
 
   // The pause shortens the queue in proportion to the share of the flows that take part.
-  const double delay_after_s =
-      std::min(probe.get_delay(ProbePhase::kPause).min_s, probe.get_delay(ProbePhase::kBaseline).min_s);
   const double pause_s = to_seconds(std::max(probe.plan.pause, kTimestampUnit));
   const double share =
-      has_residual ? std::clamp((probe.delay_before_s - delay_after_s) / pause_s, 0.0, 1.0) : 0;
+      has_residual ? std::clamp((probe.delay_before_s - probe.get_delay_after_s()) / pause_s, 0.0, 1.0) : 0;
   evidence_ = std::lerp(has_residual && (has_competitor_ || share < kCompetingShare) ? 1.0 : 0.0, evidence_,
                         kEvidenceMemory);
 
-  const double own_fraction = model.get_own_goodput_pps() / model.get_goodput_pps();
-  const double max_rate_pps =
-      own_fraction * std::min(estimate_tcp_rate_pps(model), kCompetingShare * model.link_rate_pps);
+  const double max_rate_pps = compute_max_rate_pps(share, model);
   if (has_competitor_) {
     // A sawtooth that has just emptied the queue says nothing about the share.
     const double share_error = has_residual ? std::log((1 - kReservedShare) / share)
                                             : std::min(0.0, evidence_ - (kEntryEvidence / 2));
-    rate_pps_ *=
-        std::exp(kCompetingGain *
-                 std::clamp(std::min(share_error, std::log(max_rate_pps / rate_pps_)), -1.0, kMaxRateError));
-    if (model.get_unexpected_loss() >= kMaxOverloadLoss) rate_pps_ *= kEvidenceMemory;
+    const double error = std::min(
+        {share_error, std::log(max_rate_pps / rate_pps_), std::log(kMaxOverloadLoss / model.recent_loss)});
+    rate_pps_ *= std::exp(kCompetingGain * std::clamp(error, -1.0, kMaxRateError));
   } else {
     // Until the competitor is certain, the delay law yields to it.
     rate_pps_ = std::max(kCompetingShare * model.rate_pps,

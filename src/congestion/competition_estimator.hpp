@@ -22,6 +22,9 @@ class CompetitionEstimator {
  private:
   [[nodiscard]] double estimate_tcp_rate_pps(const PathModel& model) const;
 
+  /// `share` is the fraction of the link that all probing flows use.
+  [[nodiscard]] double compute_max_rate_pps(double share, const PathModel& model) const;
+
   bool has_competitor_ = false;
   double evidence_ = 0;  ///< The fraction of the recent probes that showed a competitor.
   double rate_pps_ = 0;

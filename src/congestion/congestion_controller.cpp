@@ -101,10 +101,11 @@ class ProbingController final : public CongestionController {
   }
   [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
   [[nodiscard]] bool is_policed() const override { return model_.is_loss_limited && model_.is_queue_empty(); }
-  [[nodiscard]] bool shares_losses() const override {
+  [[nodiscard]] bool is_in_group() const override {
     // A constant share of a common policer looks like a private one.
-    const bool is_near_hint = 2 * model_.get_goodput_pps() > model_.hint_pps;
-    return model_.is_loss_limited && model_.hint_pps > 0 && (is_near_hint || !policer_.is_private());
+    const bool is_near_hint = std::abs(model_.compute_hint_error(model_.get_goodput_pps())) < std::log(2);
+    return get_link_use() == LinkUse::kShared && model_.hint_pps > 0 &&
+           (is_near_hint || !policer_.is_private());
   }
   [[nodiscard]] bool is_in_startup() const override { return model_.is_in_startup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
@@ -155,6 +156,7 @@ class ProbingController final : public CongestionController {
     if (const auto previous_rate_pps = queue_.detect_route_change(sample, model_)) {
       pacing_rate_pps_ = model_.rate_pps = *previous_rate_pps;
       model_.mean_queue_delay_s = 0;
+      probe_meter_ = {};  // Its delays are from both routes.
       delay_law_.record_congestion(model_);
     }
   }

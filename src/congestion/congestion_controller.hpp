@@ -72,8 +72,8 @@ class CongestionController {
   /// Returns whether loss limits the rate although no queue forms.
   [[nodiscard]] virtual bool is_policed() const { return false; }
 
-  /// Returns whether loss limits the rate at a bottleneck that other flows may use too.
-  [[nodiscard]] virtual bool shares_losses() const { return false; }
+  /// Returns whether other faces of the sender probably have the same bottleneck.
+  [[nodiscard]] virtual bool is_in_group() const { return false; }
 
   /// Returns whether the capacity has not been reached yet, so that the delivery rate is only a lower bound.
   [[nodiscard]] virtual bool is_in_startup() const = 0;

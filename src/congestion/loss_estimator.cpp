@@ -16,14 +16,18 @@ constexpr double kRoomyBufferRatio = 1.3;
 /// So does the first detection.
 constexpr double kFirstMarginFactor = 1.3;
 
-/// The weight of the earlier baselines at each new one.
-constexpr double kBaselineMemory = 0.71;
+// The weight of the earlier baselines at each new one. It halves if the new one differs by this many standard
+// errors, because the random loss has then changed, or an overload has outlasted the pauses.
+constexpr double kBaselineMemory = 0.9;
+constexpr double kBaselineChangeMargin = 2.5;
+
+/// The relative error of the baselines that must not lower the rate.
+constexpr double kBaselineTolerance = 0.08;
 
 /// Per packet, if kSupportedLoss comes in bursts.
-constexpr double kBurstLossVariance = 1.8;
+constexpr double kBurstLossVariance = 1.1;
 
 constexpr double kLossRateHistoryPackets = 3000;
-constexpr double kMaxSharedRandomLoss = 0.1;
 
 /// Some broken paths mark every packet. So does an AQM, but only while its queue exceeds CoDel's target.
 constexpr double kMaxMarkRate = 0.9;
@@ -39,7 +43,7 @@ double get_lost_fraction(const PacketCounts& counts) {
 
 /// On a shared link, more loss in a baseline is probably an overload that the pauses have not ended.
 double get_max_random_loss(const PathModel& model) {
-  return model.is_link_shared() && model.hint_pps > 0 ? kMaxSharedRandomLoss : kMaxRandomLoss;
+  return model.is_link_shared() && model.hint_pps > 0 ? kSupportedLoss : kMaxRandomLoss;
 }
 
 double get_margin(const PathModel& model) {
@@ -84,7 +88,9 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
     recent_.add_counts(sample.counts);
   }
   if (sample.phase == ProbePhase::kNormal && current_baseline_.sent > 0) {
-    baseline_.scale_counts(kBaselineMemory);
+    const double change = (get_gap_rate(current_baseline_) - get_gap_rate(baseline_)) /
+                          (kBaselineChangeMargin * compute_gap_noise(baseline_, current_baseline_));
+    baseline_.scale_counts(kBaselineMemory / (1 + std::pow(change * change, 2)));
     baseline_.add_counts(std::exchange(current_baseline_, {}));
   }
 }
@@ -93,7 +99,7 @@ void LossEstimator::update_model(PathModel& model) const {
   model.random_loss = std::min(get_loss_rate(), kSupportedLoss);
   model.recent_loss = get_lost_fraction(recent_);
   const double baseline_loss =
-      baseline_.received > 0 ? std::min(get_gap_rate(baseline_), get_max_random_loss(model)) : kSupportedLoss;
+      std::min((1 + kBaselineTolerance) * get_gap_rate(baseline_), get_max_random_loss(model));
   model.excess_loss = std::min(get_gap_rate(recent_), 1.0) - baseline_loss;
   model.loss_noise = compute_gap_noise(recent_, baseline_);
 
@@ -122,7 +128,8 @@ double LossEstimator::compute_certain_loss(const PathModel& model) const {
                                     model.queue_delay_s < model.get_target_delay_s();
   const double link_overload =
       can_measure_overload ? std::min(model.recent_loss, 1 - (model.max_link_rate_pps / model.rate_pps)) : 0;
-  const double mark_rate = recent_.marked / std::max(recent_.received, 1.0);
+  // The decayed count alone would never return to 0.
+  const double mark_rate = std::round(recent_.marked) / std::max(recent_.received, 1.0);
   const bool are_marks_valid = mark_rate < kMaxMarkRate || model.mean_queue_delay_s > kMinAqmDelaySeconds;
   return std::max({loss, link_overload, are_marks_valid ? std::min(mark_rate, kSupportedLoss) : 0});
 }

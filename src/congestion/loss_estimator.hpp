@@ -25,7 +25,9 @@ class LossEstimator {
   PacketCounts recent_;
   double longest_gap_packets_ = 0;  ///< Of `recent_`, with the same decay.
   PacketCounts current_baseline_;
-  PacketCounts baseline_;
+
+  /// The prior is one gap at half of kSupportedLoss. A slow flow's first baselines often have none.
+  PacketCounts baseline_{.sent = 2 / kSupportedLoss, .received = (2 / kSupportedLoss) - 1, .gaps = 1};
   PacketCounts total_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 // CoDel's, so that CoDel does not drop the packets of other flows.
 constexpr double kReferenceRatePps = 1000;
 constexpr double kReferenceDelaySeconds = 0.0013;
-constexpr double kReferenceLoss = 0.01;
+constexpr double kReferenceLoss = 0.007;
 
 /// Covers the scheduling delays of the hosts.
 constexpr double kMinTargetDelaySeconds = 0.0015;
@@ -18,8 +18,8 @@ constexpr double kMinTargetDelaySeconds = 0.0015;
 constexpr double kMinPrivateLinkShare = 0.93;
 constexpr double kMaxDispersionError = 0.15;
 
-constexpr double kLossWindowPackets = 230;
-constexpr double kMaxLossWindowSeconds = 0.7;
+constexpr double kLossWindowPackets = 160;
+constexpr double kMaxLossWindowSeconds = 0.65;
 constexpr double kHeavyLoss = 0.16;
 constexpr double kMinSampleSeconds = 0.004;
 

@@ -24,6 +24,10 @@ struct ProbeResult {
   [[nodiscard]] const PhaseDelay& get_delay(ProbePhase phase) const {
     return phases[static_cast<size_t>(phase)];
   }
+  /// A TCP flow refills the queue within a round trip, which can be before the baseline.
+  [[nodiscard]] double get_delay_after_s() const {
+    return std::min(get_delay(ProbePhase::kPause).min_s, get_delay(ProbePhase::kBaseline).min_s);
+  }
   [[nodiscard]] bool has_baseline() const { return get_delay(ProbePhase::kBaseline).burst_count > 0; }
 };
 

@@ -34,7 +34,10 @@ void QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
 
   // The pause of this flow alone would have shortened a queue by twice as much, so none is left.
   const double min_decrease_s = model.get_link_share() * to_seconds(probe.plan.pause) / 2;
-  const bool is_delay_constant = std::abs(probe.delay_before_s - baseline_s) < min_decrease_s;
+  const double noise_s = model.is_dispersion_regular() ? 0 : kBurstJitterMargin * jitter_s_;
+  const bool is_delay_constant =
+      std::abs(probe.delay_before_s - baseline_s) < min_decrease_s &&
+      std::abs(probe.delay_before_s - probe.get_delay_after_s()) < (min_decrease_s / 2) + noise_s;
   if (is_delay_constant && can_control_queue(model) && model.get_unexpected_loss() == 0)
     baseline_delays_s_.fill(baseline_s + jitter_s_);
 }

@@ -16,18 +16,14 @@ constexpr double kMaxLossStep = 0.31;
 /// The limit on one increase towards an earlier share of the link.
 constexpr double kMaxLinkRateGain = 3;
 
-/// The time per doubling of the loss law's boost.
-constexpr double kLossBoostWindows = 2;
-
-/// In standard errors. Noise alone must not lower the rate for long.
-constexpr double kNoiseAllowance = 0.25;
-
 // The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
-constexpr double kHintIncreaseGain = 0.45;
-constexpr double kHintDecreaseGain = 2.3;
-constexpr double kDecreaseMargin = 0.6;
+constexpr double kHintIncreaseGain = 0.4;
+constexpr double kHintDecreaseGain = 3.6;
+constexpr double kDecreaseMargin = 0.8;
 constexpr double kPairDivisor = 2;
-constexpr double kHintWindows = 36;
+
+/// The time in which an increase fades if it does not succeed.
+constexpr double kHintFadeSeconds = 20;
 
 }  // namespace
 
@@ -68,18 +64,15 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
   duration_s_ = (weight * duration_s_) + sample.active_duration_s;
   const double share_step = update_share_step(window_count, model);
 
-  if (model.congestion_loss > model.get_target_loss()) boost_ = 1;
-  if (model.congestion_loss == 0 && model.is_buffer_deep()) boost_ = INFINITY;
+  if (model.congestion_loss > model.get_target_loss()) growth_ = 0;
+  if (model.congestion_loss == 0 && model.is_buffer_deep()) growth_ = INFINITY;
   // The law is linear, so the noise of many flows cancels at their bottleneck.
   const double loss =
       std::max(model.excess_loss, model.congestion_loss > 0 ? model.congestion_loss : -model.loss_noise);
-  const double noise_allowance = kNoiseAllowance * model.loss_noise;
-  const double headroom = std::clamp(1 - (loss / (model.get_target_loss() + noise_allowance)), -1.0, 1.0);
-  boost_ = std::max(1.0, boost_ * std::exp2(headroom * window_count / kLossBoostWindows));
-  const double growth = boost_ * model.get_target_loss();
-  if (growth >= kMaxLossStep) return boost_ = INFINITY;
-  return packet_count_ / duration_s_ *
-         std::max(1 + growth + noise_allowance - loss + share_step, 1 - (2 * kMaxStep));
+  const double headroom = std::clamp(1 - (loss / model.get_target_loss()), -1.0, 1.0);
+  growth_ = std::max(model.get_target_loss(), growth_ * std::exp2(headroom * window_count));
+  if (growth_ >= kMaxLossStep) return growth_ = INFINITY;
+  return packet_count_ / duration_s_ * std::max(1 + growth_ - loss + share_step, 1 - (2 * kMaxStep));
 }
 
 double LossLaw::update_share_step(double window_count, const PathModel& model) {
@@ -92,7 +85,7 @@ double LossLaw::update_share_step(double window_count, const PathModel& model) {
       model.hint_pps > 0 ? model.compute_hint_error(model.get_reported_goodput_pps()) : pair_error;
   mean_excess_loss_ = std::lerp(mean_excess_loss_, model.excess_loss, std::min(1.0, window_count));
   lasting_hint_error_ = std::lerp(lasting_hint_error_, model.is_loss_limited ? std::max(error, 0.0) : 0,
-                                  std::min(1.0, window_count / kHintWindows));
+                                  std::min(1.0, window_count * model.get_loss_window_s() / kHintFadeSeconds));
 
   // The other flows can have policers of their own. So an increase fades unless it succeeds, and only the
   // flow's own loss supports a decrease.

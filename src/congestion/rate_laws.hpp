@@ -32,8 +32,8 @@ class LossLaw {
   /// Returns the part of the step that leads to the rate of the other flows.
   double update_share_step(double window_count, const PathModel& model);
 
-  /// Multiplies the target, and grows exponentially while the loss is below it.
-  double boost_ = INFINITY;
+  /// The step without loss. It starts at the target, and grows exponentially while the loss is below that.
+  double growth_ = INFINITY;
 
   // The mean rate has the same window as the loss, so that a reduction is not repeated.
   double packet_count_ = 0;

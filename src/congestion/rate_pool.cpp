@@ -78,9 +78,8 @@ uint32_t RatePool::compute_hint_pps(const CongestionReport& report) const {
     }
   }
   if (report.signature != kNoSignature && group.face_count > kMinGroupFaceCount) return group.get_mean_pps();
-  // A starved face can be too slow to measure a signature, or far from the rate of its group.
-  const bool may_be_starved = report.signature == kNoSignature || report.signature[0] == kLossSignatureRow;
-  return may_be_starved && shared_faces_.face_count > kMinGroupFaceCount
+  // A starved face can be too slow to measure a signature.
+  return report.signature == kNoSignature && shared_faces_.face_count > kMinGroupFaceCount
              ? std::max(shared_faces_.get_mean_pps(), report.goodput_pps)
              : 0;
 }

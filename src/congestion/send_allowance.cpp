@@ -42,7 +42,7 @@ constexpr double kPauseMargin = 0.25;
 constexpr double kDepthPerLoss = 2;
 
 /// This much of the loss of a loss-limited flow may be overload that the baselines have not shown.
-constexpr double kSuspectedLossFraction = 0.44;
+constexpr double kSuspectedLossFraction = 0.5;
 
 double compute_burst_packets(const PathModel& model) {
   const double max_packets = std::min(kMaxBurstSeconds * model.rate_pps, kMaxBurstPackets);

@@ -25,9 +25,9 @@ constexpr double kSignatureUnitSeconds = 0.0015;
 
 uint8_t quantize_delay(double delay_s) {
   constexpr double kZeroValue = 64;
-  // The lowest and the highest values stay apart from kNoSignature and kLossSignatureRow.
+  // The lowest and the highest values stay apart from kNoSignature and kLossSignature.
   return static_cast<uint8_t>(
-      std::clamp(kZeroValue + (delay_s / kSignatureUnitSeconds), 2.0, kLossSignatureRow - 2.0));
+      std::clamp(kZeroValue + (delay_s / kSignatureUnitSeconds), 2.0, kLossSignature[0] - 2.0));
 }
 
 }  // namespace
@@ -76,9 +76,7 @@ double ShareEstimator::compute_pulse_s(const PathModel& model) const {
 }
 
 BottleneckSignature ShareEstimator::compute_signature(const PathModel& model) const {
-  if (!model.is_buffer_short()) return signature_;
-  // Loss is too noisy for a signature, so the flows with a similar rate stand for the bottleneck.
-  return {kLossSignatureRow, static_cast<uint8_t>(std::log2(1 + model.get_goodput_pps()) / 2)};
+  return model.is_buffer_short() ? kLossSignature : signature_;
 }
 
 }  // namespace rankcast

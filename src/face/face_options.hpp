@@ -88,7 +88,7 @@ struct LinkEstimate {
   uint64_t lost_packet_count = 0;  ///< Data packets of this session.
   double link_rate_pps = 0;        ///< Of the slowest link, or 0 if it is unknown.
   bool is_policed = false;         ///< Loss limits the rate although no queue forms.
-  bool shares_losses = false;      ///< Loss limits the rate at a bottleneck that other flows use too.
+  bool is_in_group = false;        ///< Other faces of the sender probably have the same bottleneck.
   Duration delivery_pause{};       ///< How long an ordered transport delays slices while it repairs a loss.
 };
 

@@ -37,7 +37,7 @@ class Pacer {
     const bool has_slow_bursts = burst_packets_ > 2 && static_cast<double>(burst_packets_) >
                                                            rate_pps_ * to_seconds(kSlowBurstInterval);
     if (report.link_use != LinkUse::kPrivate && !has_slow_bursts) slack_ /= kSharedLinkSlackDivisor;
-    if (report.signature[0] == kLossSignatureRow) slack_ = {};
+    if (report.signature == kLossSignature) slack_ = {};
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
 

@@ -15,8 +15,8 @@ enum class LinkUse : uint8_t {
 using BottleneckSignature = std::array<uint8_t, 2>;
 inline constexpr BottleneckSignature kNoSignature{};
 
-/// The first byte of the signature of a face that loss limits.
-inline constexpr uint8_t kLossSignatureRow = 255;
+/// Of all faces that loss limits. Loss is too noisy to tell their bottlenecks apart.
+inline constexpr BottleneckSignature kLossSignature{255, 0};
 
 /// Encoding rounds the values of the plan and limits their range.
 struct CongestionReport {

@@ -60,7 +60,7 @@ class ContentionTest : public testing::Test {
         .cubic_share = shares.back(),
         .queue_delay_p95 = last_link.get_queue_delays().get_quantile(0.95),
         .has_policed_face = std::ranges::any_of(flows_, [](const FaceFlow& flow) {
-          return flow.get_estimate().is_policed && !flow.get_estimate().shares_losses;
+          return flow.get_estimate().is_policed && !flow.get_estimate().is_in_group;
         })};
   }
 

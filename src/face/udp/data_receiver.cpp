@@ -88,7 +88,7 @@ LinkEstimate DataReceiver::get_link_estimate() const {
           lost_packet_count_,
           controller_->get_link_rate_pps(),
           controller_->is_policed(),
-          controller_->shares_losses()};
+          controller_->is_in_group()};
 }
 
 }  // namespace rankcast
