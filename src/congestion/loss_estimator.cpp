@@ -16,9 +16,9 @@ constexpr double kRoomyBufferRatio = 1.3;
 /// So does the first detection.
 constexpr double kFirstMarginFactor = 1.3;
 
-// The weight of the earlier baselines at each new one. It halves if the new one differs by this many standard
+// The weight of the earlier baselines against a new one. It halves if they differ by this many standard
 // errors, because the random loss has then changed, or an overload has outlasted the pauses.
-constexpr double kBaselineMemory = 0.9;
+constexpr double kBaselineHistoryPeriods = 6;
 constexpr double kBaselineChangeMargin = 2.5;
 
 /// The relative error of the baselines that must not lower the rate.
@@ -90,7 +90,8 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
   if (sample.phase == ProbePhase::kNormal && current_baseline_.sent > 0) {
     const double change = (get_gap_rate(current_baseline_) - get_gap_rate(baseline_)) /
                           (kBaselineChangeMargin * compute_gap_noise(baseline_, current_baseline_));
-    baseline_.scale_counts(kBaselineMemory / (1 + std::pow(change * change, 2)));
+    baseline_.scale_counts(std::min(1.0, kBaselineHistoryPeriods * current_baseline_.sent / baseline_.sent) /
+                           (1 + std::pow(change * change, 2)));
     baseline_.add_counts(std::exchange(current_baseline_, {}));
   }
 }

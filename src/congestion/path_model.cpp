@@ -10,7 +10,7 @@ namespace {
 // CoDel's, so that CoDel does not drop the packets of other flows.
 constexpr double kReferenceRatePps = 1000;
 constexpr double kReferenceDelaySeconds = 0.0013;
-constexpr double kReferenceLoss = 0.007;
+constexpr double kReferenceLoss = 0.009;
 
 /// Covers the scheduling delays of the hosts.
 constexpr double kMinTargetDelaySeconds = 0.0015;
@@ -34,7 +34,7 @@ double PathModel::get_target_delay_s() const {
 }
 
 double PathModel::get_target_loss() const {
-  return kReferenceLoss * std::sqrt(kReferenceRatePps / get_goodput_pps());
+  return kReferenceLoss * std::sqrt(std::sqrt(kReferenceRatePps / get_goodput_pps()));
 }
 
 double PathModel::compute_hint_error(double goodput_pps) const {

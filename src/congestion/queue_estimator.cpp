@@ -10,11 +10,6 @@ namespace {
 constexpr double kSampleJitterMargin = 1.9;
 constexpr double kBurstJitterMargin = 3.6;
 
-/// Returns whether a change of this flow's rate has a visible effect on the queue. A full queue stays full.
-bool can_control_queue(const PathModel& model) {
-  return model.get_link_share() > 0.25 && !model.is_loss_limited;
-}
-
 }  // namespace
 
 void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model) {
@@ -38,7 +33,9 @@ void QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
   const bool is_delay_constant =
       std::abs(probe.delay_before_s - baseline_s) < min_decrease_s &&
       std::abs(probe.delay_before_s - probe.get_delay_after_s()) < (min_decrease_s / 2) + noise_s;
-  if (is_delay_constant && can_control_queue(model) && model.get_unexpected_loss() == 0)
+  // A full queue stays full, and a slow flow has no visible effect.
+  const bool can_control_queue = model.get_link_share() > 0.25 && !model.is_loss_limited;
+  if (is_delay_constant && can_control_queue && model.get_unexpected_loss() == 0)
     baseline_delays_s_.fill(baseline_s + jitter_s_);
 }
 
@@ -49,7 +46,7 @@ std::optional<double> QueueEstimator::detect_route_change(const PathSample& samp
   if (step_ && (queue_delay_s < step_->size_s / 2 || queue_delay_s > step_->size_s + (4 * target_delay_s)))
     step_.reset();
   if (!step_) {
-    if (sample.max_delay_step_s > 3 * noise_s && can_control_queue(model))
+    if (sample.max_delay_step_s > 3 * noise_s && model.congestion_loss == 0)
       step_ = {sample.max_delay_step_s, model.rate_pps, sample.last_delay_s};
     return std::nullopt;
   }

@@ -16,10 +16,12 @@ constexpr double kMaxLossStep = 0.31;
 /// The limit on one increase towards an earlier share of the link.
 constexpr double kMaxLinkRateGain = 3;
 
+/// In standard errors. Noise alone must not stop the growth.
+constexpr double kNoiseAllowance = 0.3;
+
 // The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
-constexpr double kHintIncreaseGain = 0.4;
-constexpr double kHintDecreaseGain = 3.6;
-constexpr double kDecreaseMargin = 0.8;
+constexpr double kHintIncreaseGain = 0.5;
+constexpr double kHintDecreaseGain = 2.5;
 constexpr double kPairDivisor = 2;
 
 /// The time in which an increase fades if it does not succeed.
@@ -69,7 +71,8 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
   // The law is linear, so the noise of many flows cancels at their bottleneck.
   const double loss =
       std::max(model.excess_loss, model.congestion_loss > 0 ? model.congestion_loss : -model.loss_noise);
-  const double headroom = std::clamp(1 - (loss / model.get_target_loss()), -1.0, 1.0);
+  const double headroom =
+      std::clamp(1 - (loss / (model.get_target_loss() + kNoiseAllowance * model.loss_noise)), -1.0, 1.0);
   growth_ = std::max(model.get_target_loss(), growth_ * std::exp2(headroom * window_count));
   if (growth_ >= kMaxLossStep) return growth_ = INFINITY;
   return packet_count_ / duration_s_ * std::max(1 + growth_ - loss + share_step, 1 - (2 * kMaxStep));
@@ -88,10 +91,10 @@ double LossLaw::update_share_step(double window_count, const PathModel& model) {
                                   std::min(1.0, window_count * model.get_loss_window_s() / kHintFadeSeconds));
 
   // The other flows can have policers of their own. So an increase fades unless it succeeds, and only the
-  // flow's own loss supports a decrease.
+  // flow's own loss supports a decrease. The many short windows of an overshoot must not multiply that.
   if (error > 0) return kHintIncreaseGain * std::max(0.0, error - lasting_hint_error_);
-  return error * std::clamp(kHintDecreaseGain * (mean_excess_loss_ - (kDecreaseMargin * model.loss_noise)),
-                            0.0, kHintIncreaseGain);
+  return error * std::clamp(kHintDecreaseGain * mean_excess_loss_, 0.0,
+                            kHintIncreaseGain * model.get_loss_window_s() / to_seconds(kProbePeriod));
 }
 
 }  // namespace rankcast

@@ -1,6 +1,8 @@
 // The congestion controller inside real faces, on modelled links.
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "tests/congestion/flow_meter.hpp"
 #include "tests/congestion/flows.hpp"
 #include "tests/seeded_test.hpp"
@@ -178,6 +180,47 @@ SEEDED_TEST_P(LinkBehaviorTest, LongerRouteIsNotAQueue) {
   parameters.downlink.delay += 40ms;
   network_.set_link_parameters(flow_->get_link(), parameters);
   expect_recovery_within_two_seconds();
+}
+
+SEEDED_TEST_P(LinkBehaviorTest, RouteChangeInAnyProbePhaseDoesNotCollapseTheRate) {
+  LinkParameters longer_route = make_link(0.03);
+  longer_route.downlink.delay += 40ms;
+  start_flow(make_link(0.03));
+  for (int index = 0; index < 16; ++index) {
+    network_.set_link_parameters(flow_->get_link(), longer_route);
+    ASSERT_GT(measure_for(4 * kProbePeriod).utilization, kMinUtilizationWithLoss) << "change " << index;
+    network_.set_link_parameters(flow_->get_link(), make_link(0.03));
+    network_.run_for(kProbePeriod * 33 / 16);
+  }
+}
+
+SEEDED_TEST_P(LinkBehaviorTest, RecoversFromASlowdownWithMarks) {
+  LinkParameters parameters = make_link(0.03);
+  parameters.downlink.queue = QueueKind::kCodel;
+  parameters.downlink.has_ecn = true;
+  start_flow(parameters);
+  LinkParameters slow_link = parameters;
+  slow_link.downlink.rate_bps *= 0.05;
+  network_.set_link_parameters(flow_->get_link(), slow_link);
+  network_.run_for(3s);
+  network_.set_link_parameters(flow_->get_link(), parameters);
+  network_.run_for(3s);
+  expect_recovery_within_two_seconds();
+}
+
+SEEDED_TEST_P(LinkBehaviorTest, SlowerPolicersOfOtherFacesDoNotReduceTheRate) {
+  LinkParameters parameters = make_link(0.03);
+  parameters.downlink.policer_rate_bps = std::exchange(parameters.downlink.rate_bps, 1e9);
+  LinkParameters slower_link = parameters;
+  slower_link.downlink.policer_rate_bps /= 8;
+  std::deque<FaceFlow> other_flows;
+  for (int index = 0; index < 6; ++index)
+    other_flows.emplace_back(network_, slower_link, make_congestion_controller, &sender_);
+  network_.run_for(3s);
+  start_flow(parameters);
+  const double utilization = measure_for(10s).utilization;
+  ASSERT_GT(utilization, kMinUtilizationWithLoss);
+  EXPECT_GT(utilization, 0.95);
 }
 
 SEEDED_TEST_P(LinkBehaviorTest, ClockDriftIsNotAQueue) {

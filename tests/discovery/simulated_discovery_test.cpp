@@ -104,6 +104,16 @@ SEEDED_TEST(SimulatedDiscoveryTest, UsesRemoteRoutersOnlyWhileTheRegionIsDown) {
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0.1), testing::Lt(0.4)));
 }
 
+SEEDED_TEST(SimulatedDiscoveryTest, ConsolesOfAFullRegionDoNotFetchFromTheBootstrapRouters) {
+  // The bootstrap routers are the only ones that run in the first region.
+  const SimulatedRun run =
+      simulate_discovery(make_scenario_text(8, 10,
+                                            "action = 'crash', indices = [2], at_s = 0}, "
+                                            "{group = 'edge', action = 'set_rate', regions = [1], egress = "
+                                            "true, rate_multiplier = 0.05, at_s = 0"));
+  EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
+}
+
 SEEDED_TEST(SimulatedDiscoveryTest, RecoveredRouterCarriesItsShareWithinTenSecondsAndKeepsIt) {
   for (const std::string action : {"'crash'", "'set_rate', egress = true, rate_multiplier = 0.05"}) {
     const Scenario scenario =
