@@ -285,7 +285,6 @@ bool EndpointSelector::shares_bottleneck(const Endpoint& tcp) const {
   // UDP that queues far below the link's rate is on a shared link, or behind a shaper that passes whole
   // bursts.
   const Endpoint& udp = table_->get_other_transport(tcp);
-  if (udp.face.is_in_group) return true;
   if (udp.face.is_policed || udp.face.link.link_rate_pps <= kFallbackGain * step_.reference_pps) return false;
   const FaceInfo& udp_face = table_->get_face(udp);
   return table_->get_face(tcp).smoothed_rtt > (udp_face.min_rtt + udp_face.smoothed_rtt) / 2;
@@ -389,6 +388,8 @@ double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
 }
 
 double EndpointSelector::get_coupled_rate_pps(const Endpoint& endpoint) const {
+  // A probe of TCP looks for capacity that UDP cannot use, and has its own limit.
+  if (endpoint.is_tcp() && endpoint.state == EndpointState::kProbing) return 0;
   // A leaving endpoint yields what the others gain, so they aim at the whole share of the path.
   double goodput_pps = 0;
   for (const Endpoint& other : table_->get_endpoints()) {

@@ -106,11 +106,9 @@ SEEDED_TEST(SimulatedDiscoveryTest, UsesRemoteRoutersOnlyWhileTheRegionIsDown) {
 
 SEEDED_TEST(SimulatedDiscoveryTest, ConsolesOfAFullRegionDoNotFetchFromTheBootstrapRouters) {
   // The bootstrap routers are the only ones that run in the first region.
-  const SimulatedRun run =
-      simulate_discovery(make_scenario_text(8, 10,
-                                            "action = 'crash', indices = [2], at_s = 0}, "
-                                            "{group = 'edge', action = 'set_rate', regions = [1], egress = "
-                                            "true, rate_multiplier = 0.05, at_s = 0"));
+  const std::string faults = R"(action = "crash", indices = [2], at_s = 0},
+    {group = "edge", action = "set_rate", regions = [1], egress = true, rate_multiplier = 0.15, at_s = 0)";
+  const SimulatedRun run = simulate_discovery(make_scenario_text(16, 10, faults));
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
 }
 
