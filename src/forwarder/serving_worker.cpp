@@ -97,7 +97,8 @@ void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId req
 bool ServingWorker::answer_from_cache(TimePoint now, FaceId face_id, RequestId request_id,
                                       const GenerationKey& key) {
   store_->get_readers().record_request(now, key);
-  GenerationPointer generation = store_->find_generation(worker_index_, key);
+  GenerationPointer generation =
+      store_->find_generation(worker_index_, key, faces_.find_face(face_id)->remote_role);
   if (!generation) return false;
   ++hit_count_;
   pin_limiter_.count_answer(face_id);

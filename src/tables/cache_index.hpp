@@ -15,11 +15,17 @@
 #include "base/random.hpp"
 #include "tables/content_set.hpp"
 #include "tables/reader_tracker.hpp"
+#include "wire/protocol.hpp"
 
 namespace rankcast {
 
 /// This router's role for a generation in its peer group.
-enum class RetentionClass : uint8_t { kReplica, kSuccessor, kOwner };
+enum class RetentionClass : uint8_t {
+  kReplica,
+  kSuccessor,
+  kFormerOwner,  ///< The new owner has not requested it yet, so it is still the group's only copy.
+  kOwner,
+};
 using RetentionClassifier = std::function<RetentionClass(const GenerationKey&)>;
 
 /// Several threads may call the const methods at once.
@@ -36,10 +42,11 @@ class CacheIndex {
   }
 
   /// Like find_value(), but counts as a hit.
-  [[nodiscard]] const Value* access_value(const GenerationKey& key) const {
+  [[nodiscard]] const Value* access_value(const GenerationKey& key, Role requester = Role::kRouter) const {
     const auto found = entries_.find(key);
     if (found == entries_.end()) return nullptr;
     found->second.access_count.fetch_add(1, std::memory_order_relaxed);
+    if (requester == Role::kRouter) found->second.is_only_copy.store(false, std::memory_order_relaxed);
     return &found->second.value;
   }
 
@@ -79,7 +86,8 @@ class CacheIndex {
       if (item->first.content_id == least_valuable_key.content_id) update_retention_class(content, *item);
     }
     // A sample of all entries would often miss a few replicas, and evict the group's only copy instead.
-    for (const RetentionClass retention_class : {RetentionClass::kReplica, RetentionClass::kSuccessor}) {
+    for (const RetentionClass retention_class :
+         {RetentionClass::kReplica, RetentionClass::kSuccessor, RetentionClass::kFormerOwner}) {
       for (Item* item : sample_candidates(content.get_items(retention_class).items, is_evictable)) {
         if (update_retention_class(content, *item) <= retention_class) return item->first;
       }
@@ -123,7 +131,8 @@ class CacheIndex {
     Value value{};
     size_t sample_index = 0;
     size_t class_index = 0;
-    RetentionClass retention_class = RetentionClass::kOwner;  ///< When the entry was last sampled.
+    RetentionClass retention_class = RetentionClass::kReplica;  ///< When the entry was last sampled.
+    mutable std::atomic<bool> is_only_copy = false;             ///< See RetentionClass::kFormerOwner.
     uint64_t insertion_number = 0;
     mutable std::atomic<uint64_t> access_count = 1;
   };
@@ -148,7 +157,7 @@ class CacheIndex {
 
   struct Content {
     size_t entry_count = 0;
-    std::array<ItemSet<&Entry::class_index>, 3> items_by_class;
+    std::array<ItemSet<&Entry::class_index>, 4> items_by_class;
 
     auto& get_items(RetentionClass retention_class) {
       return items_by_class[static_cast<size_t>(retention_class)];
@@ -176,7 +185,11 @@ class CacheIndex {
   /// Returns the item's present class.
   RetentionClass update_retention_class(Content& content, Item& item) {
     RetentionClass& retention_class = item.second.retention_class;
-    const RetentionClass new_class = classify_key_ ? classify_key_(item.first) : RetentionClass::kOwner;
+    RetentionClass new_class = classify_key_ ? classify_key_(item.first) : RetentionClass::kOwner;
+    if (new_class != RetentionClass::kOwner) {
+      if (retention_class == RetentionClass::kOwner) item.second.is_only_copy = true;
+      if (item.second.is_only_copy) new_class = RetentionClass::kFormerOwner;
+    }
     if (new_class != retention_class) {
       content.get_items(std::exchange(retention_class, new_class)).remove_entry(item.second);
       content.get_items(new_class).add_item(item);

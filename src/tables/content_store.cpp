@@ -15,9 +15,10 @@ uint64_t get_partial_footprint(const StripeCounts& ranks) {
 ContentStore::ContentStore(uint64_t capacity_bytes, size_t worker_count, uint64_t seed)
     : budget_(capacity_bytes), reader_mutexes_(worker_count), index_(readers_, seed) {}
 
-GenerationPointer ContentStore::find_generation(size_t worker_index, const GenerationKey& key) const {
+GenerationPointer ContentStore::find_generation(size_t worker_index, const GenerationKey& key,
+                                                Role requester) const {
   const std::scoped_lock lock(reader_mutexes_[worker_index]);
-  const Entry* entry = index_.access_value(key);
+  const Entry* entry = index_.access_value(key, requester);
   return entry == nullptr ? nullptr : entry->generation;
 }
 

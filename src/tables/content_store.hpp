@@ -26,7 +26,8 @@ class ContentStore {
   ContentStore(uint64_t capacity_bytes, size_t worker_count, uint64_t seed);
 
   /// Returns nullptr on a miss. The generation is pinned, and cannot be evicted, while the result is held.
-  [[nodiscard]] GenerationPointer find_generation(size_t worker_index, const GenerationKey& key) const;
+  [[nodiscard]] GenerationPointer find_generation(size_t worker_index, const GenerationKey& key,
+                                                  Role requester = Role::kClient) const;
 
   /// Unlike find_generation(), it does not count as a hit.
   [[nodiscard]] bool has_generation(const GenerationKey& key) const {

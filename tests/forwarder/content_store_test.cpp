@@ -75,6 +75,28 @@ TEST_F(ContentStoreTest, EvictionFollowsAChangeOfOwners) {
   EXPECT_FALSE(store.find_generation(0, {.index = 2}));
 }
 
+TEST_F(ContentStoreTest, FormerOwnerKeepsWhatNoRouterHasRequestedSinceTheChange) {
+  constexpr GenerationIndex kCachedCount = 8;
+  store.set_capacity(kCachedCount * footprint_bytes);
+  GenerationIndex first_owned_index = 0;
+  store.set_retention_classifier([&](const GenerationKey& key) {
+    return key.index < first_owned_index ? RetentionClass::kSuccessor : RetentionClass::kOwner;
+  });
+  for (GenerationIndex index = 0; index < kCachedCount; ++index) insert_generation(index);
+  first_owned_index = kCachedCount;
+  for (const GenerationIndex index : {10, 11}) insert_generation(index);
+  std::vector<GenerationKey> keys;
+  for (GenerationIndex index = 0; index < kCachedCount; ++index) {
+    if (store.has_generation({.index = index})) keys.push_back({.index = index});
+  }
+  ASSERT_EQ(keys.size(), 6);
+  for (size_t index = 0; index < keys.size(); ++index)
+    EXPECT_TRUE(store.find_generation(0, keys[index], index < 3 ? Role::kClient : Role::kRouter));
+  for (const GenerationIndex index : {12, 13, 14}) insert_generation(index);
+  for (size_t index = 0; index < keys.size(); ++index)
+    EXPECT_EQ(store.has_generation(keys[index]), index < 3);
+}
+
 TEST_F(ContentStoreTest, ReaderThreadRunsConcurrentlyWithEviction) {
   const std::jthread reader([&](const std::stop_token& stop_token) {
     for (GenerationIndex index = 0; !stop_token.stop_requested(); ++index) {
