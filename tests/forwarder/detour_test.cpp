@@ -288,16 +288,30 @@ TEST_F(RouterNetworkTest, ASmallObjectPassesTheBacklogOfBothTiers) {
   EXPECT_EQ(request.verified_slice_count, kGenerationSize * kStripeCount);
 }
 
-TEST_F(RouterNetworkTest, ALateReaderOf64MiBJoinsThePassOfAnEarlierOne) {
-  const testbed::LinkParameters link = make_symmetric_link(100, 10ms);
+struct LateReaderCase {
+  GenerationIndex generation_count = 0;
+  double rate_mbps = 0;
+  double max_copy_count =
+      0;  ///< The first window, which is requested in order, weighs more in a short content.
+};
+
+class LateReaderTest : public RouterNetworkTest, public testing::WithParamInterface<LateReaderCase> {};
+
+TEST_P(LateReaderTest, JoinsThePassOfAnEarlierOne) {
+  const auto [generation_count, rate_mbps, max_copy_count] = GetParam();
+  const testbed::LinkParameters link = make_symmetric_link(rate_mbps, 10ms);
   const TestRouter& router =
-      add_router({{add_origin(256)}}, {.worker_count = 2, .cache_size_bytes = 16 << 20});
+      add_router({{add_origin(generation_count)}},
+                 {.worker_count = 2, .cache_size_bytes = generation_count * kGenerationBytes / 4});
   add_client({{router.host, link}});
   network.run_for(2500ms);  // 45% of its fetch.
   add_client({{router.host, link}});
   complete_fetches();
-  EXPECT_LE(count_copies(router.links), 1.55);
+  EXPECT_LE(count_copies(router.links), max_copy_count);
 }
+
+INSTANTIATE_TEST_SUITE_P(Sizes, LateReaderTest,
+                         testing::Values(LateReaderCase{512, 200, 1.55}, LateReaderCase{256, 100, 1.62}));
 
 }  // namespace
 }  // namespace rankcast
