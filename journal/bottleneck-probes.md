@@ -66,8 +66,8 @@ The last variant was then tuned and compared with the first on equal seeds, by a
 On real processes, 30 consoles were then displaced three times by a BBR download. In 3 of 9 runs, one that had moved to TCP kept 4 to 7 shares, because its tests had become rare.
 The time between tests now doubles instead of quadrupling, and restarts after a shared link. That passed 8 of 8 runs, and raised the tail with private TCP consoles from 1.5% to 2.0%.
 
-The limit is information: at 500 packets/s and 4% loss, most plateaus have no packet that is free of head-of-line blocking. A second, nearly idle
-connection would give clean delays, and is untried.
+The limit is information: at 500 packets/s and 4% loss, most plateaus have no packet that is free of head-of-line blocking. [A second, nearly idle
+connection](tcp-sharing.md) replaced this design.
 
 ## Beside foreign TCP
 

@@ -126,6 +126,21 @@ A burst that outlasts all of them still ends a fetch whose timeout is that short
 - **3009763.** The client was right. A queue at rate 0 held its manifest, and delivered it over a link that had been down for 2.2 s. Both back ends
   now drop such packets.
 
+## A rate estimate that collapsed
+
+A face with a low estimate gets no requests, and so cannot correct it. Three `udp-blocked` seeds of the checker had these causes:
+
+| Cause | Change |
+|---|---|
+| The first estimate came from the handshake, which a loss had made 37 times too long (9402919) | Until the first slice, each Pong corrects it |
+| The router's waits for its upstream counted as transfer time | Data marks a slice that follows an empty queue, and its timestamp gives the end of the idle time |
+| One outage outweighed all earlier arrivals | A pause counts for no more than the meter's history |
+| A new face stayed near 50 slices per second, probably at the hint of another group (9407703) | [The new controller](tcp-sharing.md) |
+| A loss burst took 32 packets of the uplink, and probes were 100 ms apart (9510247) | They are 15 ms apart, as over UDP. A kernel's congestion window limits that gain, which was only simulated |
+
+Before, 9510247, 9402919 and 9407703 failed in 32, 7 and 12 of 32 timings. Now they fail in 0 of 32, 0 of 96 and 0 of 96. At an intermediate commit, one
+timing of 9402919 took 8.0 s for a limit of 7.5 s, and was not traced.
+
 ## Wrong guesses
 
 - **The TCP port of `--listen` is free.** Our own testbed gave `--admin` the same number, and 23 end-to-end tests failed. Released
