@@ -12,20 +12,23 @@ Table = dict[str, Any]
 
 # Rates and sizes are those of the real release. --rate-factor multiplies both, and TIME_FACTOR the sizes.
 PATCH_BYTES = 6e9
-TIME_FACTOR = 0.055  # A console with 100 and 30 Mbit/s then needs just over 20 s.
+TIME_FACTOR = 0.045  # The shortest fair times are then just over 20 s.
 TITLE_COUNT = 20
-ARRIVAL_DURATION_S = 300
-FAULT_TIME_S = 280
-TIMEOUT_S = 430
+
+# Fair times ignore headers, whose backlog accumulates while a port is full. With arrivals over 100 s, that
+# alone gives a p99 fair_stretch of 1.25 (journal/cluster-runs.md).
+ARRIVAL_DURATION_S = 20
+FAULT_TIME_S = 18
+TIMEOUT_S = 120
 
 # With these capacities, the access links of the active consoles add up to twice the capacity at the peak.
-PORT_MBPS_PER_CONSOLE = 9.3
-AGGREGATION_MBPS = 275
-CONSOLES_PER_AGGREGATION_LINK = 24
+PORT_MBPS_PER_CONSOLE = 37
+AGGREGATION_MBPS = 850
+CONSOLES_PER_AGGREGATION_LINK = 25
 
 BOOTSTRAP_PORT_MBPS = 5000
 
-CONSOLES_PER_MACHINE = 800
+CONSOLES_PER_MACHINE = 400
 CORES_PER_MACHINE = 8
 BOOTSTRAP_ROUTER_COUNT = 2
 EDGES_PER_BACKBONE_ROUTER = 9
@@ -42,10 +45,10 @@ class RegionKind:
     has_thin_uplinks: bool = False
 
 
-REGION_KINDS = [RegionKind("metro", 70, 4, 800),
-                RegionKind("town", 40, 3, 400),
-                RegionKind("small_cache", 20, 3, 320, cached_patch_count=0.5),
-                RegionKind("thin_uplink", 20, 4, 80, has_thin_uplinks=True)]
+REGION_KINDS = [RegionKind("metro", 160, 2, 400),
+                RegionKind("town", 40, 2, 200),
+                RegionKind("small_cache", 20, 3, 360, cached_patch_count=0.5),
+                RegionKind("thin_uplink", 20, 4, 40, has_thin_uplinks=True)]
 
 
 @dataclass(frozen=True)
@@ -176,7 +179,7 @@ class Rehearsal:
     def format_scenario(self, seed: int) -> str:
         console_count = sum(group["count"] for group in self.client_groups if group["content"] == "patch")
         router_count = sum(group["count"] for group in self.router_groups)
-        core_count = CORES_PER_MACHINE * max(round(1.1 * console_count / CONSOLES_PER_MACHINE), 1)
+        core_count = CORES_PER_MACHINE * max(round(1.05 * console_count / CONSOLES_PER_MACHINE), 1)
         return format_document({
             "schema_version": 1,
             "name": f"rehearsal-{console_count}",
@@ -208,7 +211,7 @@ def main() -> None:
     size.add_argument("--percent", type=int, choices=range(10, 101, 10), help="the share of the regions")
     size.add_argument("--regions", nargs="+", choices=[kind.name for kind in REGION_KINDS],
                       help="the kind of each region")
-    parser.add_argument("--rate-factor", type=float, default=0.1, help="multiplies all rates and sizes")
+    parser.add_argument("--rate-factor", type=float, default=0.08, help="multiplies all rates and sizes")
     parser.add_argument("--console-factor", type=float, default=1,
                         help="multiplies the consoles and the shared capacity of each region")
     parser.add_argument("--seed", type=int, default=1, help="also selects the routers that fail")
