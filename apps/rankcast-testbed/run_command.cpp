@@ -148,6 +148,8 @@ void add_run_command(CLI::App& app, int& exit_code) {
       .add_option("--rankcast", arguments->options.rankcast_path,
                   "The rankcast program; default: the one beside this program")
       ->type_name("FILE");
+  command.add_flag("--realtime", arguments->options.has_realtime_priority,
+                   "Give the emulator's threads priority over all processes; needs CAP_SYS_NICE");
   add_shard_options(command, *arguments);
   command.callback(
       [arguments, &exit_code] { exit_code = convert_to_exit_code(run_on_processes(*arguments)); });

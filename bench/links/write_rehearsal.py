@@ -144,9 +144,10 @@ class Rehearsal:
         self.add_routers(kind.name, region_count * kind.router_count, region_count=region_count,
                          cache_mib=round(kind.cached_patch_count * self.patch_bytes / 2**20),
                          egress_link_class=f"{kind.name}_port")
-        self.links += [make_links(kind.name, parent_name, "thin_uplink") if kind.has_thin_uplinks
-                       else make_links(kind.name, parent_name, "backbone", degree=2),
-                       make_links(kind.name, kind.name, "peering", offset=1, same_region=True)]
+        self.links.append(make_links(kind.name, parent_name, "thin_uplink") if kind.has_thin_uplinks
+                          else make_links(kind.name, parent_name, "backbone", degree=2))
+        if kind.has_thin_uplinks or kind.cached_patch_count < 1:
+            self.links.append(make_links(kind.name, kind.name, "peering", offset=1, same_region=True))
         for console in CONSOLE_KINDS:
             count = max(round(region_count * console_count * console.percent / 100), 1)
             interface: Table = {"router_group": kind.name, "discovery": True, "bootstrap_group": "bootstrap"}

@@ -1,7 +1,10 @@
 #include "testbed/emulator/emulator.hpp"
 
+#include <sched.h>
+
 #include <latch>
 
+#include "io/system.hpp"
 #include "testbed/emulator/memory_reserve.hpp"
 
 namespace rankcast::testbed {
@@ -28,6 +31,7 @@ Emulator::Emulator(EmulatorOptions options)
       threads_.push_back(std::async(std::launch::async, &Reactor::run_loop, &worker.get_reactor(),
                                     stop_source_.get_token()));
     reserve_memory();
+    if (options_.has_realtime_priority) raise_thread_priorities();
   } catch (const std::exception&) {
     stop_source_.request_stop();  // The destructor of `threads_` waits for them.
     throw;
@@ -43,6 +47,13 @@ void Emulator::reserve_memory() {
   });
   reserve_coding_buffers(estimate.pool_bytes);
   latch->wait();
+}
+
+void Emulator::raise_thread_priorities() {
+  post_to_workers([](Worker& /*worker*/, TimePoint /*now*/) {
+    const sched_param parameters{.sched_priority = 1};
+    throw_if_failed(::sched_setscheduler(0, SCHED_FIFO, &parameters), "--realtime: sched_setscheduler");
+  });
 }
 
 void Emulator::set_backbone_rate_factor(double rate_factor) {

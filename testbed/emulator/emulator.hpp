@@ -54,6 +54,7 @@ class Emulator {
 
  private:
   void reserve_memory();
+  void raise_thread_priorities();
   void add_gateway(size_t host_index);
   void add_host(size_t host_index);
   Worker& get_link_worker(size_t link_index) {

@@ -14,6 +14,7 @@ namespace rankcast::testbed {
 struct EmulatorOptions {
   const Scenario* scenario = nullptr;
   size_t thread_count = 1;
+  bool has_realtime_priority = false;
   HopPlan hop_plan;
   Placement placement;
 

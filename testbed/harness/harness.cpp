@@ -64,6 +64,7 @@ EmulatorOptions make_emulator_options(const RunContext& context) {
                                     std::max<size_t>(tunnel.shard_addresses.size(), 1), options.thread_count);
   return {.scenario = &context.get_scenario(),
           .thread_count = options.thread_count,
+          .has_realtime_priority = options.has_realtime_priority,
           .hop_plan = std::move(hop_plan),
           .placement = std::move(placement),
           .tunnel = tunnel,
