@@ -19,14 +19,12 @@ TITLE_COUNT = 20
 # alone gives a p99 fair_stretch of 1.25 (journal/cluster-runs.md).
 ARRIVAL_DURATION_S = 20
 FAULT_TIME_S = 18
-TIMEOUT_S = 120
+TIMEOUT_S = 140
 
 # With these capacities, the access links of the active consoles add up to twice the capacity at the peak.
 PORT_MBPS_PER_CONSOLE = 37
 AGGREGATION_MBPS = 850
 CONSOLES_PER_AGGREGATION_LINK = 25
-
-BOOTSTRAP_PORT_MBPS = 5000
 
 CONSOLES_PER_MACHINE = 400
 CORES_PER_MACHINE = 8
@@ -40,15 +38,16 @@ class RegionKind:
     name: str
     count: int  # At full size.
     router_count: int
-    console_count: int
+    console_count: float  # The mean over the regions.
     cached_patch_count: float = 16
     has_thin_uplinks: bool = False
 
 
-REGION_KINDS = [RegionKind("metro", 160, 2, 400),
-                RegionKind("town", 40, 2, 200),
-                RegionKind("small_cache", 20, 3, 360, cached_patch_count=0.5),
-                RegionKind("thin_uplink", 20, 4, 40, has_thin_uplinks=True)]
+REGION_KINDS = [RegionKind("metro", 180, 2, 400),
+                RegionKind("town", 30, 2, 680 / 3),
+                # A router needs its share of the patch, and 1 MiB per console, which does not scale.
+                RegionKind("small_cache", 20, 4, 40, cached_patch_count=0.75),
+                RegionKind("thin_uplink", 10, 4, 40, has_thin_uplinks=True)]
 
 
 @dataclass(frozen=True)
@@ -81,7 +80,6 @@ def make_link_classes(rate_factor: float) -> dict[str, Link]:
         "backbone": {"downlink_mbps": 2000, "uplink_mbps": 2000, **backbone},
         "thin_uplink": {"downlink_mbps": 100, "uplink_mbps": 100, **backbone},
         "peering": {"downlink_mbps": 10_000, "uplink_mbps": 10_000, "rtt_ms": 4},
-        "bootstrap_port": make_bottleneck(BOOTSTRAP_PORT_MBPS),
         "aggregation": make_bottleneck(AGGREGATION_MBPS),
         "fibre": fibre,
         "fast_fibre": {**fibre, "downlink_mbps": [130, 300]},
@@ -131,7 +129,7 @@ class Rehearsal:
             self.add_routers("core", MAX_CORE_ROUTER_COUNT)
             self.add_routers("regional", tier_router_count - MAX_CORE_ROUTER_COUNT)
             self.links.append(make_links("regional", "core", "backbone", degree=2))
-        self.add_routers("bootstrap", BOOTSTRAP_ROUTER_COUNT, egress_link_class="bootstrap_port")
+        self.add_routers("bootstrap", BOOTSTRAP_ROUTER_COUNT, region_count=1)
         self.links += [make_links("core", "origin", "backbone", degree=3),
                        make_links("bootstrap", "core", "backbone", degree=2)]
         return parent_name
@@ -157,22 +155,33 @@ class Rehearsal:
             self.client_groups.append({
                 "name": f"{kind.name}.{console.name}", "count": count, "content": console.content,
                 "arrival": {"start_s": console.first_arrival_s, "end_s": ARRIVAL_DURATION_S},
-                "interfaces": [{"link_class": name, **interface} for name in console.link_classes]})
+                "interfaces": [{"link_class": name, **interface, **({"same_region": True} if index else {})}
+                               for index, name in enumerate(console.link_classes)]})
+
+    def sample_routers(self, seed: int) -> list[tuple[str, int]]:
+        """Returns a fifth of the routers, with at most one of each region.
+
+        The testbed has no links from consoles to the other regions, which would replace a failed one."""
+        routers = [(group, index) for group in self.router_groups for index in range(group["count"])]
+        random.Random(seed).shuffle(routers)
+        targets: dict[tuple[str, int], tuple[str, int]] = {}  # By region.
+        for group, index in routers:
+            region_index = index * group.get("region_count", group["count"]) // group["count"]
+            targets.setdefault((group["name"], region_index), (group["name"], index))
+        return list(targets.values())[:2 * round(len(routers) / 10)]
 
     def list_faults(self, seed: int) -> list[Table]:
-        routers = [(group["name"], index) for group in self.router_groups for index in range(group["count"])]
-        random.Random(seed).shuffle(routers)
-        target_count = round(len(routers) / 10)
+        routers = self.sample_routers(seed)
         faults: list[Table] = [
             {"action": "power_loss", "group": "origin", "indices": [0, 1], "duration_s": 10}]
         for group in self.router_groups:
             crash: Table = {"action": "crash", "duration_s": 10}
             slowdown: Table = {"action": "set_rate", "rate_multiplier": 0.1, "duration_s": 30,
                                "egress": "egress_link_class" in group}
-            for fault, targets in ((crash, routers[:target_count]), (slowdown, routers[-target_count:])):
+            for fault, targets in ((crash, routers[::2]), (slowdown, routers[1::2])):
                 if indices := sorted(index for name, index in targets if name == group["name"]):
                     faults.append({**fault, "group": group["name"], "indices": indices})
-        group = next(group for group in self.router_groups if "region_count" in group)
+        group = next(group for group in self.router_groups if "egress_link_class" in group)
         faults.append({"action": "partition", "group": group["name"], "with_clients": True, "duration_s": 10,
                        "indices": list(range(group["count"] // group["region_count"]))})
         return [{"at_s": FAULT_TIME_S, **fault} for fault in faults]

@@ -57,7 +57,10 @@ std::vector<PlacementUnit> group_hosts(const Scenario& scenario) {
     }
   }
   std::erase_if(units, [](const PlacementUnit& unit) { return unit.host_indices.empty(); });
-  std::ranges::stable_sort(units, std::greater{}, &PlacementUnit::load_bytes);
+  // Of the nodes without clients of their own, a bootstrap router has the most traffic.
+  std::ranges::stable_sort(units, std::greater{}, [&](const PlacementUnit& unit) {
+    return std::pair(unit.load_bytes, scenario.hosts[unit.host_indices.front()].link_indices.size());
+  });
   return units;
 }
 

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kCloseDelay = 3s;
 
 /// Limits the descriptors of a shard with a bootstrap router. It exceeds the keepalive interval of a fetch.
-constexpr Duration kRemoteRouterIdleTimeout = 3s;
+constexpr Duration kRemoteRouterIdleTimeout = 1500ms;
 
 constexpr Duration kSampleInterval = from_seconds(kSeriesIntervalS);
 

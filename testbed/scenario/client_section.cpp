@@ -199,10 +199,14 @@ std::vector<size_t> list_alternates(const ExpansionState& state, const Interface
 }
 
 std::optional<size_t> find_bootstrap_index(const Scenario& scenario, const InterfacePlan& plan,
-                                           size_t router_index) {
-  if (!plan.remote_rtt || scenario.hosts[router_index].group_index != plan.bootstrap_group_index)
+                                           const ScenarioLink& link) {
+  if (!plan.remote_rtt || scenario.hosts[link.upstream_host_index].group_index != plan.bootstrap_group_index)
     return std::nullopt;
-  const size_t index = router_index - scenario.groups[plan.bootstrap_group_index].first_host_index;
+  const size_t index =
+      link.upstream_host_index - scenario.groups[plan.bootstrap_group_index].first_host_index;
+  // The clients of a separate bootstrap group list it in rotating order, as DNS does.
+  if (plan.bootstrap_group_index != plan.router_group_index)
+    return (index + link.downstream_host_index) % plan.remote_router_count;
   return index < kBootstrapRouterCount ? std::optional(index) : std::nullopt;
 }
 
@@ -217,7 +221,7 @@ void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index
   primary.budget_bytes = plan.budget_bytes;
   if (plan.remote_rtt) {
     primary.service_area_index = scenario.hosts[router_index].service_area_index;
-    primary.bootstrap_index = find_bootstrap_index(scenario, plan, router_index);
+    primary.bootstrap_index = find_bootstrap_index(scenario, plan, primary);
     primary.address_index = state.address_counts[*primary.service_area_index]++;
   }
   join_shared_link(state, plan, primary);
@@ -230,7 +234,7 @@ void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index
     const ScenarioHost& router = scenario.hosts[alternate_index];
     alternate.upstream_host_index = alternate_index;
     alternate.egress_link_index = router.egress_link_index;
-    alternate.bootstrap_index = find_bootstrap_index(scenario, plan, alternate_index);
+    alternate.bootstrap_index = find_bootstrap_index(scenario, plan, alternate);
     alternate.remote_rtt =
         router.service_area_index == alternate.service_area_index ? std::nullopt : plan.remote_rtt;
     scenario.links.push_back(alternate);
