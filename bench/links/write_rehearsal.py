@@ -28,7 +28,6 @@ CONSOLES_PER_AGGREGATION_LINK = 25
 
 CONSOLES_PER_MACHINE = 400
 CORES_PER_MACHINE = 8
-BOOTSTRAP_ROUTER_COUNT = 2
 EDGES_PER_BACKBONE_ROUTER = 9
 MAX_CORE_ROUTER_COUNT = 10
 
@@ -120,7 +119,9 @@ class Rehearsal:
 
     def add_backbone(self, router_count: int) -> str:
         """Returns the name of the group to which edge routers connect."""
-        tier_router_count = max(router_count - BOOTSTRAP_ROUTER_COUNT, 2)
+        # The emulator needs a socket for each console that a bootstrap router redirects.
+        bootstrap_router_count = max(router_count // 3, 2)
+        tier_router_count = max(router_count - bootstrap_router_count, 2)
         parent_name = "core"
         if tier_router_count < 2 * MAX_CORE_ROUTER_COUNT:
             self.add_routers("core", tier_router_count)
@@ -129,7 +130,7 @@ class Rehearsal:
             self.add_routers("core", MAX_CORE_ROUTER_COUNT)
             self.add_routers("regional", tier_router_count - MAX_CORE_ROUTER_COUNT)
             self.links.append(make_links("regional", "core", "backbone", degree=2))
-        self.add_routers("bootstrap", BOOTSTRAP_ROUTER_COUNT, region_count=1)
+        self.add_routers("bootstrap", bootstrap_router_count, region_count=1)
         self.links += [make_links("core", "origin", "backbone", degree=3),
                        make_links("bootstrap", "core", "backbone", degree=2)]
         return parent_name

@@ -21,7 +21,8 @@ std::vector<size_t> make_indices(size_t count) {
 
 bool has_clients(const Scenario& scenario, const ScenarioHost& node) {
   return std::ranges::any_of(node.link_indices, [&](size_t index) {
-    return scenario.hosts[scenario.links[index].downstream_host_index].role == HostRole::kClient;
+    const ScenarioLink& link = scenario.links[index];
+    return !link.remote_rtt && scenario.hosts[link.downstream_host_index].role == HostRole::kClient;
   });
 }
 

@@ -181,9 +181,18 @@ void join_shared_link(ExpansionState& state, InterfacePlan& plan, ScenarioLink& 
   link.address_index = open_link.address_index;
 }
 
+/// Returns the host index of a client's remote router `index`. A separate bootstrap group rotates, as DNS
+/// does.
+size_t get_remote_router_index(const Scenario& scenario, const InterfacePlan& plan, size_t client_index,
+                               size_t index) {
+  const HostGroup& group = scenario.groups[plan.bootstrap_group_index];
+  const size_t offset = plan.bootstrap_group_index == plan.router_group_index ? 0 : client_index;
+  return group.first_host_index + ((offset + index) % group.count);
+}
+
 /// Returns the host indices of the other routers of an interface that has sampled `router_index`.
 std::vector<size_t> list_alternates(const ExpansionState& state, const InterfacePlan& plan,
-                                    size_t router_index) {
+                                    size_t client_index, size_t router_index) {
   const HostGroup& group = state.scenario.groups[plan.router_group_index];
   const auto [begin, end] = find_region_members(state, plan.router_group_index, router_index);
   const size_t first_index = group.first_host_index + begin;
@@ -191,7 +200,7 @@ std::vector<size_t> list_alternates(const ExpansionState& state, const Interface
   for (size_t step = 1; step < std::min(plan.router_count, end - begin); ++step)
     alternates.push_back(first_index + ((router_index - first_index + step) % (end - begin)));
   for (size_t index = 0; index < plan.remote_router_count; ++index) {
-    const size_t host_index = state.scenario.groups[plan.bootstrap_group_index].first_host_index + index;
+    const size_t host_index = get_remote_router_index(state.scenario, plan, client_index, index);
     if (host_index < first_index || host_index >= group.first_host_index + end)
       alternates.push_back(host_index);
   }
@@ -200,14 +209,12 @@ std::vector<size_t> list_alternates(const ExpansionState& state, const Interface
 
 std::optional<size_t> find_bootstrap_index(const Scenario& scenario, const InterfacePlan& plan,
                                            const ScenarioLink& link) {
-  if (!plan.remote_rtt || scenario.hosts[link.upstream_host_index].group_index != plan.bootstrap_group_index)
-    return std::nullopt;
-  const size_t index =
-      link.upstream_host_index - scenario.groups[plan.bootstrap_group_index].first_host_index;
-  // The clients of a separate bootstrap group list it in rotating order, as DNS does.
-  if (plan.bootstrap_group_index != plan.router_group_index)
-    return (index + link.downstream_host_index) % plan.remote_router_count;
-  return index < kBootstrapRouterCount ? std::optional(index) : std::nullopt;
+  for (size_t index = 0; index < std::min(plan.remote_router_count, kBootstrapRouterCount); ++index) {
+    if (get_remote_router_index(scenario, plan, link.downstream_host_index, index) ==
+        link.upstream_host_index)
+      return index;
+  }
+  return std::nullopt;
 }
 
 /// Adds the link to the sampled router, and then those to its alternates.
@@ -227,7 +234,7 @@ void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index
   join_shared_link(state, plan, primary);
 
   ScenarioLink alternate = primary;
-  const std::vector<size_t> alternates = list_alternates(state, plan, router_index);
+  const std::vector<size_t> alternates = list_alternates(state, plan, host_index, router_index);
   primary.alternate_count = alternates.size();
   alternate.primary_link_index = primary_index;
   for (const size_t alternate_index : alternates) {

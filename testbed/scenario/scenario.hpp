@@ -52,7 +52,7 @@ struct HostGroup {
   size_t count = 0;
 };
 
-/// An interface with `discovery` lists this many of the first routers of its bootstrap group.
+/// An interface with `discovery` lists this many routers of its bootstrap group.
 inline constexpr size_t kBootstrapRouterCount = 2;
 
 /// The address plans of both back ends have this many client prefixes.

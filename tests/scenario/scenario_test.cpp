@@ -87,7 +87,8 @@ TEST(ScenarioTest, ClientReachesItsRegionAndListsOnlyTheBootstrapRouters) {
       addresses.emplace(link.service_area_index.value(), link.address_index);
     }
     const size_t first_router_index = 2 * scenario.hosts[host_index].region_index.value();
-    EXPECT_THAT(listed_routers, ElementsAre(4, 5));
+    EXPECT_THAT(listed_routers,
+                testing::UnorderedElementsAre(4 + (host_index % 3), 4 + ((host_index + 1) % 3)));
     EXPECT_THAT(other_routers, ElementsAre(first_router_index, first_router_index + 1));
   }
   EXPECT_EQ(addresses.size(), 50);
