@@ -8,6 +8,8 @@ It is not a naive prototype. It already has uncoded first slices, the GFNI kerne
 several workers, because the roofline program showed before any product code existed that they would be needed. The
 entries on those choices measure each one by switching it off.
 
+`bench/peers/compare_versions.py` repeats that job with any versions; see [rehearsal.md](../docs/rehearsal.md#beside-earlier-versions).
+
 ## Against `ec8ccc5`
 
 Measured alternately on an idle 32-core virtual machine with `bench/router/run` and `bench/links/measure_fast_link`, as the median

@@ -47,3 +47,101 @@ stretch of 1.058, but its consoles were much closer to each other's position in 
 
 The committed scenario returns to 6 edge routers, with arrivals over 3,100 s so that the last fetch ends within the hour. That
 is the release's own rate, and the machines kept about half of their CPU time. The run was valid.
+
+## The contended rehearsal
+
+[docs/rehearsal.md](../docs/rehearsal.md) describes the scenario. Unless stated, these figures are measured on real processes, on shared virtual
+machines with 8 cores, whose speeds differ by up to a factor of 2.
+
+### What the testbed lacked
+
+| Gap | Change |
+|---|---|
+| `discovery` needed one shard, because a neighbor validates a router's public address | The neighbor's shard relays that address through the tunnel, and all shards give the nodes one port |
+| A shard opened a socket for every remote link in setup, and a process had 20,000 descriptors | Sockets open on demand. Those to a bootstrap router close after 1.5 s without a packet |
+| Packets between hops carried wall-clock times, which differ by tens of milliseconds between machines | They carry their remaining delay |
+| One shard that redirected about 6,600 paths per second still ran out of descriptors after 3 s | The full size has 20 bootstrap routers, so each has the load that passed at 10% |
+
+### The shape of the arrivals
+
+The first guess was to spread the arrivals over 300 s, so that a machine has only 200 of its 800 consoles at once (`52cfde1`). That run, with 2,520 consoles on
+4 machines, was valid at 3.7 ms, but its `fair_stretch` was 1.13 at the median and 1.71 at p99. Most of that is the metric. Fair times ignore
+headers, and while a port stays full, the missing 4.3% accumulate as a backlog. The table has the fluid model's own times for 4.3% more bytes,
+divided by the fair times, with ports that are offered 2.1 to 2.7 times their capacity.
+
+| Arrivals over | p50 | p99 | Active at the peak, of 840 |
+|---|---|---|---|
+| 300 s | 1.16 | 1.56 | 200 |
+| 150 s | 1.11 | 1.38 | 426 |
+| 100 s | 1.085 | 1.25 | 524 |
+| 60 s | 1.065 | 1.13 | 705 |
+| 20 s (chosen) | 1.045 | 1.056 | 840 |
+
+Against those longer times, the 300 s run had 1.03 and 1.32. With arrivals over 20 s all consoles are active at once, so a machine has only 400.
+
+### Why the emulator lags
+
+A slow, contended console gets two packets per burst, so nearly every packet meets cold state. It costs 18 us in the harness and 9 us in the routers.
+The harness's profile is flat: 40% is the product's client, 19% the kernel and 15% the hops. 400 consoles take 40 to 55% of a machine.
+
+The lag then follows the host. In one run, machines with the same load had a p99 lag of 0.6 ms at 1 to 2 CPU s of steal time, and 29 to 43 ms at over 330 s.
+`release-contended.toml` was not run again. It puts 3.6 Gbit/s on a machine, over three times the largest load here, so its 15 ms probably have the same cause.
+
+| Change | Harness CPU s | p99 lag, ms: median (range) | Runs | Kept |
+|---|---|---|---|---|
+| None; 250 consoles at 1.3 Gbit/s | 110 | 6.4 (2.8-14.9) | 6 | |
+| A client that wakes also handles the events of the next half of its link's delay, each at its modelled time | 106 | 4.0 (2.0-10.2) | 6 | yes |
+| ... and hops tick every 0.5 ms, and a thread is woken once per batch of tasks | 100 | 3.0 (2.2-4.5) | 6 | yes |
+| ... with 5 threads instead of 8 | 93 | 7.3 (1.7-13.4) | 6 | no |
+| 420 consoles that arrive within 5 s; idle cores halt | | 6.3 (0.7-37) | 21 | |
+| ... they poll for 2 ms (`guest_halt_poll_ns`) | | 4.5 (0.8-24) | 21 | as a setting of the machines |
+| The same on other machines | | 5.7 (1.3-86) | 12 | |
+| ... without the client's lookahead | | 9.2 (5.4-84) | 12 | |
+| ... with 2 of 7 threads only for the shared links | | 9.8 (3.7-88) | 12 | no |
+| ... with one poll of a client per 2 ms | | 7.2 (2.0-90) | 12 | no |
+| ... and 6 threads under `SCHED_FIFO` | | 4.7 (2.0-80) | 12 | `--realtime`, without the rarer polls |
+
+The variants alternated, but the steal time differed more between runs than the variants did, so only the CPU times are firm. Most steal time is the
+wake-up of a halted core: threads that slept every 0.25 ms had up to 5.8 s of it in 24 CPU s, and spinning ones at most 2.1 s. One machine paused for 80 ms at a time without steal time.
+
+Replaying a late client at its modelled times would remove its lag by construction. It was not built: the p99 would then hide the late packets to the routers.
+
+### Runs at 10% size
+
+Each has 8,400 fetches on 21 machines. No run had a wrong or partial output.
+
+| Rate factor | Source | Machines | p99 lag, ms | Unfinished | `fair_stretch` p50 / p99 | Excess bytes | Recovery p99, s |
+|---|---|---|---|---|---|---|---|
+| 0.08 | `1b0ca6f`, first scenario | Polling | 12.8 | 263 | 1.16 / infinite | 2.1% | 1.64 |
+| 0.08 | `1b0ca6f` | Halting | 22.0 | 0 | 1.128 / 1.578 | 1.8% | 0.72 |
+| 0.08 | `1b0ca6f` | Polling | 11.0 | 0 | 1.108 / 1.235 | 1.0% | 0.65 |
+| 0.08, seed 2 | `536d2fd` | Polling | 10.2 | 0 | 1.103 / 1.233 | 1.0% | 0.62 |
+| 0.04 | `536d2fd` | Polling | 3.9, the only valid run | 0 | 1.101 / 1.186 | 1.8% | 0.69 |
+
+The first scenario had a mistake, as did the run on 4 machines: a console's hotspot led to a random region of its kind, so its traffic crossed between machines.
+It also had a timeout of 120 s and smaller caches per console, and both of its bootstrap routers had a fault.
+
+At 0.08, the regions on quiet machines had a median of 1.08 to 1.09, and those with 5 to 18 ms of lag 1.08 to 1.17. At 0.04, even quiet machines had 1.09 to 1.10.
+The partitioned region has 0.9, because its caches serve while the fair time assumes no capacity.
+
+### Faults of the product
+
+| Fault | Evidence | State |
+|---|---|---|
+| Every contended console probed the first bootstrap router | Two of them carried 10% of all bytes (simulated, 420 consoles) | Fixed in `34713fc`; they now carry 0.2% |
+| A cache far below 1 MiB per console collapses | 10 MiB for 120 consoles: 1.1 million `pinned_memory` drops per router, ports 60% busy, 13% excess bytes. Simulated with 36 consoles per router: 75% and 11% | Open. The scenario has 8 MiB for 10 consoles |
+| A few consoles keep two to four shares | The p1 `fair_stretch` of TCP consoles is 0.48. Beside aria2c, some UDP fetches took 9 to 16 s at a median of 38 s | Open |
+| Policed hotspots cost 4 to 6% excess bytes of their consoles | Every run | Open |
+
+### Beside aria2c
+
+One run of each round at `52cfde1`, with 300 clients. Traffic crosses tunnels that use the machines' own cores, which dominates the machines' CPU time. No fetch failed.
+
+| Round | Slowest of each site, s | Jain index of each site | Bytes sent per byte | CPU s of the server processes / machines |
+|---|---|---|---|---|
+| rankcast | 41.4, 41.7, 42.3 | 0.92, 0.91, 1.00 | 1.128 | 40 / 151 |
+| `3e2d03f` | 40.7, 41.1, 41.6 | 0.98, 0.83, 0.99 | 1.111 | 35 / 142 |
+| aria2c | 41.3, 42.2, 44.2 | 0.63, 0.47, 0.92 | 1.351 | 3 / 196 |
+| rankcast, faults | 41.1, 47.1, 42.5 | 0.85, 0.98, 0.99 | 1.153 | 37 / 146 |
+| `3e2d03f`, faults | 41.6, 47.1, 42.1 | 0.96, 0.96, 1.00 | 1.169 | 38 / 149 |
+| aria2c, faults | 42.2, 48.1, 47.1 | 0.65, 0.35, 0.94 | 1.412 | 3 / 193 |

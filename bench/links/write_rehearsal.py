@@ -44,7 +44,7 @@ class RegionKind:
 
 REGION_KINDS = [RegionKind("metro", 180, 2, 400),
                 RegionKind("town", 30, 2, 680 / 3),
-                # A router needs its share of the patch, and 1 MiB per console, which does not scale.
+                # A router needs about 1 MiB per console, which does not scale. The regions are small.
                 RegionKind("small_cache", 20, 4, 40, cached_patch_count=0.75),
                 RegionKind("thin_uplink", 10, 4, 40, has_thin_uplinks=True)]
 
@@ -222,7 +222,7 @@ def main() -> None:
     size.add_argument("--percent", type=int, choices=range(10, 101, 10), help="the share of the regions")
     size.add_argument("--regions", nargs="+", choices=[kind.name for kind in REGION_KINDS],
                       help="the kind of each region")
-    parser.add_argument("--rate-factor", type=float, default=0.08, help="multiplies all rates and sizes")
+    parser.add_argument("--rate-factor", type=float, default=0.04, help="multiplies all rates and sizes")
     parser.add_argument("--console-factor", type=float, default=1,
                         help="multiplies the consoles and the shared capacity of each region")
     parser.add_argument("--seed", type=int, default=1, help="also selects the routers that fail")

@@ -65,7 +65,7 @@ class SinkClient final : private DatagramSink {
   void send_outgoing_burst();
 
   /// Once an event is due, also handles those of the next `lookahead_`, each at its modelled time, while the
-  /// client's state is in the CPU cache. See journal/link-emulator.md.
+  /// client's state is in the CPU cache. See journal/cluster-runs.md.
   void handle_timer(TimePoint now);
   [[nodiscard]] EmulatedLink& find_next_link() const;
   [[nodiscard]] TimePoint get_next_event_time() const;

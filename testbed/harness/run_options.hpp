@@ -28,7 +28,7 @@ struct RunOptions {
   size_t thread_count = 1;
   size_t router_thread_count = 0;  ///< 0: by each router's share of the traffic.
 
-  /// Runs the emulator's threads under SCHED_FIFO, which about halves the lag of a busy machine. It is off
+  /// Runs the emulator's threads under SCHED_FIFO, so that they do not wait for a core. It is off
   /// because it needs CAP_SYS_NICE, and starves the nodes unless `thread_count` leaves cores for them. See
   /// journal/cluster-runs.md.
   bool has_realtime_priority = false;
