@@ -23,11 +23,9 @@ constexpr double kSlowBurstPackets = 3;
 constexpr double kMaxSlowBurstIntervalSeconds = 0.04;
 
 // The same for a member of a group whose buffer holds a standing queue without loss.
-constexpr double kGroupBurstPackets = 4;
+constexpr double kGroupBurstPackets = 5;
 constexpr double kMaxGroupBurstIntervalSeconds = 0.05;
-
-/// Above this jitter, the bursts shrink. Full bursts cause nearly as much on a link of 120 Mbit/s.
-constexpr double kGroupJitterSeconds = 0.0009;
+constexpr double kGroupJitterSeconds = 0.0006;
 
 constexpr double kFullBufferLoss = 0.02;
 constexpr double kMinPeakLinkShare = 0.9;  ///< Of a flow that has its slowest link for itself.

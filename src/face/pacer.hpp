@@ -36,8 +36,7 @@ class Pacer {
     slack_ = std::min(from_seconds(static_cast<double>(growth_packets) / rate_pps_), kMaxSlack);
     const bool has_slow_bursts = burst_packets_ > 2 && static_cast<double>(burst_packets_) >
                                                            rate_pps_ * to_seconds(kSlowBurstInterval);
-    if (report.link_use != LinkUse::kPrivate)
-      slack_ /= has_slow_bursts ? kSlowBurstSlackDivisor : kSharedLinkSlackDivisor;
+    if (report.link_use != LinkUse::kPrivate && !has_slow_bursts) slack_ /= kSharedLinkSlackDivisor;
     if (report.signature == kLossSignature) slack_ = {};
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
@@ -89,7 +88,6 @@ class Pacer {
 
   // A receiver asks for more than a pair at this interval only if it has seen a queue without loss.
   static constexpr Duration kSlowBurstInterval = 20ms;
-  static constexpr int kSlowBurstSlackDivisor = 2;
 
   [[nodiscard]] Duration to_probe_clock(TimePoint time) const {
     return time.time_since_epoch() + clock_offset_;

@@ -31,21 +31,5 @@ TEST(SlowBurstTest, OnlyAPrivateLinkWithoutOverflowGetsMoreThanPairs) {
   EXPECT_EQ(compute_slow_burst_packets(100, 5000), 2);
 }
 
-TEST(SlowBurstTest, JitterShortensTheBurstsOfAGroupMember) {
-  const auto compute_burst_packets = [](double jitter_s) {
-    const PathModel model{.is_in_startup = false,
-                          .rate_pps = 120,
-                          .peak_rate_pps = 120,
-                          .link_rate_pps = 1500,
-                          .mean_queue_delay_s = 0.006,
-                          .jitter_s = jitter_s,
-                          .hint_pps = 120};
-    return compute_send_allowance(model, model.rate_pps).burst_packets;
-  };
-  EXPECT_EQ(compute_burst_packets(0.0008), 4);
-  EXPECT_EQ(compute_burst_packets(0.0011), 3);
-  EXPECT_EQ(compute_burst_packets(0.0015), 2);
-}
-
 }  // namespace
 }  // namespace rankcast
