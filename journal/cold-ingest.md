@@ -84,3 +84,16 @@ What remains:
 - The socket still drops 1 to 16% of the slices, against 4 to 7% before, because congestion control has no signal for a saturated receiver but its queue.
 
 The first version deadlocked when it was destroyed: it stopped its threads one by one, and the first waited for a mutex that a later one held.
+
+## The limits of each thread
+
+On an idle 32-core virtual machine without GFNI, 6 runs that alternate in pairs gave 11.4 (3.8-12.1) Gbit/s, beside 7.4 (3.2-8.5) for `3e2d03f`. Both minima are first runs.
+In runs of 13.2 Gbit/s on another such machine, which take 2.4 s, the threads used this much CPU time:
+
+| Thread | CPU s | Its limit in Gbit/s, extrapolated |
+|---|---|---|
+| The sending thread of each of two origins | 1.9 to 2.2 | 16 |
+| Worker 0 | 1.9 to 2.0, or 2.7 to 3.1 in runs of 10 Gbit/s | 16 |
+| Each of two receive threads | 1.4 | 23 |
+
+So 20 Gbit/s needs both a faster origin and a faster worker 0. Either alone would gain at most a fifth. No third design was built.

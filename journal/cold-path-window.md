@@ -35,3 +35,9 @@ its face last delivered a slice, beyond 100 ms. The example, mesh and butterfly 
 and 1 s, and 1.06 with round trips of up to 60 ms and 100 ms (simulated at commit `74b4c8c`, one seed). The tail is round
 trips, not rates: handshake, resolution, the first Interest, start-up and the last repair do not fit the 0.5 s allowance.
 Resolving inside the handshake would save one of them, at the price of a large reply to an unproven address. Not tried.
+
+## A gigabit console on real processes
+
+A console of 1 Gbit/s behind two cold routers had a stretch of 1.09 to 1.65 on a machine that also ran builds, and 1.02 in the simulator. We suspected the start-up or a window.
+A trace of every controller showed delay spikes of 10 to 200 ms, at the same times on several links, and senders that were idle for most samples. The emulator's lag also made
+those runs invalid. On two idle machines, nine runs gave 1.04 to 1.08, with the link full from 0.5 s on in the six whose rates we recorded. Nothing was changed.

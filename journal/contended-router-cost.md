@@ -4,7 +4,7 @@
 
 A console of about 1 Mbit/s gets pairs of packets, and a core then serves 1.6 Gbit/s instead of 8. The goals were twice that, and 1.2 times
 the rate for 250 faster faces, without a worse stretch, queueing delay or wire overhead. **Both goals of 2 are missed, and that of 1.2 is reached
-only within the noise.** [The second round](#second-round) has the present figures.
+only within the noise.** [The third round](#third-round) has the present figures.
 
 The loads are `shared-700`, `slow-2000` and `paced-250` of `bench/router/run`, with 1 or 2 GB of content. `3e2d03f` ran with the same load
 generator, built in its own tree. Figures are Gbit/s per core on real processes, as the median (range) of 3 alternating runs, unless stated.
@@ -166,3 +166,36 @@ machine. Its kernel had no `fq` in the first round, and was not checked again; w
 | 60 | 5.92 (5.83-5.97), at 1.2 Gbit/s | 1.31 (1.30-1.35), at 88% of its CPU | 4.5 |
 
 The first round gave 5.3 and 1.7 for 250 links. Its one run with 60 links, 2.6 and 1.8, was on a busy machine.
+
+## Third round
+
+The jitter limit of 0.6 ms holds `shared-700` at 2.4 slices per message, because the bursts themselves cause that jitter. We looked for a point between that and the rule of
+`b633aab` that costs no queueing delay, and found none. Each set has 3 runs on an idle virtual machine without GFNI, with two variants at once.
+
+| Packets, jitter limit in ms, part of the slack | Gbit/s per core | Slices per message | p95 queueing delay, ms |
+|---|---|---|---|
+| **5, 0.6, all** | 1.97 (1.93-2.13) | 2.4 | 12.3 |
+| 5, 0.6, a half | 2.03 (1.97-2.03) | 2.4 | 12.3 |
+| 5, 0.6, a quarter | 2.14 (2.06-2.22) | 2.5 | 12.3 |
+| 4, 0.9, a half (`3090265`) | 2.79 (2.65-2.84) | 3.8 | 12.9 |
+| 4, none, all | 2.81 (2.68-2.89) | 3.9 | 13.4 |
+| 5, 0.9, a quarter | 2.58 (2.18-2.77) | 4.5 | 13.9 |
+| Second set: **5, 0.6, all** | 1.94 (1.73-1.98) | 2.4 | 12.3 |
+| 4, 0.9, a half, with pairs during the pulse | 2.21 (1.99-2.33) | 3.1 | 12.9 |
+| The same with all of the slack | 2.45 (2.07-2.49) | 3.2 | 12.9 |
+| 5, 1.0, a half, with pairs during the pulse | 2.22 (2.07-2.26) | 3.1 | 13.9 |
+
+We had guessed that the slack caused the jitter; the first three rows refute that. The p95 is about the pulse plus a burst's own transmission time, so the
+last three rows send pairs during the pulse and its plateau, and keep each burst at the mean due time of its packets. That gives up much of the gain and still adds delay.
+
+`3090265` leaves `sweep_sharing.py` unchanged: on 400 `mixed` seeds from 6001, the p99 over all fetches is 1.367, the median p95 queue 53 ms and the send amplification 1.113, with and without it.
+But 100 simulated consoles on 120 Mbit/s have 21.8 instead of 21.1 ms, and real processes agree. Three alternating runs, one load at a time:
+
+| | `shared-700` | `slow-2000` | `paced-250` |
+|---|---|---|---|
+| `3e2d03f` | 1.64 (1.33-1.70) | 1.53 (1.49-1.76) | 6.19 (6.14-7.68) |
+| With `3090265`, which changes only shared links | 2.50 (2.11-2.78) | 2.56 (2.21-2.66) | 9.47 (6.39-9.94) |
+| Ratio | 1.53 | 1.68 | 1.53; 1.23, 1.60 and 1.04 in the three pairs |
+| p95 queueing delay, ms | 11.8 to 13.4 | 29 (28-60) to 33 (30-41) | 17.3 to 15.5 |
+
+That misses the goal and breaks its condition, so `e2ff68b` removes it. Against its predecessor it gave 2.61 (2.11-2.81) beside 1.83 (1.76-1.93) in 5 runs, for 1 ms of delay.

@@ -73,12 +73,41 @@ cache-only query and no warm-up timer. Two details came from failures:
 A member bypassed an owner for all generations once one of them had waited 4 s. A limit per generation changed nothing in the seeds above, and we first
 dropped it. It does matter when the hash overloads one uplink of a saturated ring: 1.07 copies instead of 1.20. Limits that grow along the path gained nothing.
 
-## What remains
+## Results of those changes
 
 On seeds 3001 to 3100, the excess is above 1.2 in 3 rings and at most 1.37, and no p99 stretch is above 1.13. Seeds 1001 to 1100, before the limit per
 generation, had 6 such rings, an excess of up to 1.51 and one stretch of 1.28. In each of the 9 rings, the caches that
 survive a crash hold at most 1.16 copies, of which about 0.2 are the windows of the consoles. Scattered readers then miss at the rate of the
-uplinks for as long as the member is down. Neither the pacer nor the successors can add memory, so we stopped.
+uplinks for as long as the member is down. Neither the pacer nor the successors can add memory, so we first stopped there.
 
 On real processes, four edges with 35% caches and an uplink outage of 10 s take 1.39 and 1.34 copies, with a p99 stretch of 1.06 and 1.05. Alternating with
 them, `3e2d03f` took 5.46 and 5.26 copies, with 2.34 and 2.07. In one more run of each the emulator lagged: 1.91 and 5.16 copies.
+
+## Crashes that leave about one copy
+
+A model with an optimal eviction order showed that memory does not force those misses. With 0, 2 and 4 generations of overhead per console, its excess in
+seed 3054 is 0.97, 1.08 and 1.20. The product had 1.38. In the traces, over 90% of the repeated fetches were of generations that no member held. There were two causes.
+
+**The readers were scattered without need.** A console starts at the position of the other readers if the content exceeds the cache. A tree did so from 64 MiB, but
+a file only from 128 MiB, and the sweep's file has 114 MiB. One constant of 64 MiB now applies to both.
+
+**Successors evicted the only copies.** In seed 3054, about 40% of the repeated fetches came after the member had returned. The survivors had demoted its share, and evicted
+generations that it had not fetched yet as readily as the others. Those now have a retention class of their own, until a router requests them.
+
+| Prototypes, simulated | Excess in seeds 3032, 3054 and 3081 | Mean of 6 hard seeds | Mean / worst of 18 |
+|---|---|---|---|
+| Before | 1.38, 1.38, 1.23 | | |
+| A: an owner always fetches full rank | 1.37, 1.34, 1.23 | 1.30 | |
+| Every member does | 1.37, 1.31, 1.19 | 1.29 | |
+| A, and C: a full cache keeps one idle decoder | 1.34, 1.34, 1.19 | 1.28 | |
+| A, C, the new class, and eviction that ignores the requests behind a reader | 1.28, 1.20, 1.12 | 1.20 | |
+| Wrapping | 1.11, 1.11, 0.96 | 1.09 | 1.05 / 1.17 |
+| ... and A | 1.09, 1.12, 0.94 | | 1.03 / 1.14 |
+| ... and A and C | 1.06, 1.09, 0.94 | | 1.02 / 1.15 |
+| **Wrapping and the new class** | 1.07, 1.05, 0.90 | | 1.00 / 1.13 |
+
+A hard seed has a crash of over 6 s that leaves caches for under 1.16 copies. Our first guess was that partial results and idle decoders, which take 6% of such a
+cache, caused the excess. A and C show that they do not, and C would endanger moved requests.
+
+Wrapping alone passed seeds 3001 to 3100, but seed 1006 had 1.24. With the new class, none of the 100 seeds from each of 1001, 3001 and 7001 exceeds 1.2. The worst have 1.18, 1.15
+and 1.12, and the worst p99 stretch is 1.11. We had not run the last set before; its build also had the bursts of `3090265`.

@@ -37,3 +37,30 @@ alternating runs on an idle virtual machine:
 
 Even both limits together miss 50 ms in half of the runs, so we built neither. An origin writes four records in series, with 24 syncs in all, and the disk
 accounts for 17 to 35 ms. A log with one sync per record would remove most of that, but [origin-store.md](origin-store.md) has the reason against it.
+
+## Fewer steps in series
+
+A trace of one origin showed 28 syncs and 20 file creations in one chain. This design keeps every one of them, and the stored format.
+
+- The two copies of a record are written concurrently, and the content's three syncs are concurrent. The marker still follows the copies.
+- An answer no longer waits for an upload record or for the removal of the vote. With the first change, that leaves 13 syncs in the chain.
+- If every origin is a holder, the holders' round of accepts is also the majority's. Unlike the rule above, this asks the same origins as before.
+- A self-enrolled identity is not encoded as PEM and parsed again.
+
+They were measured only together, because each is smaller than the noise. The cells are the medians of the runs, which alternate within a set. Each set had its own 32-core virtual machine.
+
+| Set | Build | 2 origins | 4 origins |
+|---|---|---|---|
+| 1 | Before | 43, 57, 66 | 57, 70, 80 |
+| | All, but a prepare waits for the upload record | 39, 54, 57 | 49, 70, 69 |
+| 2, on an overloaded host | Before | 84, 61, 92, 60, 90 | 108, 113, 76, 78, 85 |
+| | **All** | 47, 77, 40, 74, 63 | 58, 94, 61, 92, 58 |
+| 3 | **All** | 47, 47, 47 | 51, 52, 55 |
+| 4 | Release `3e2d03f` | 84, 92, 87 | 101, 113, 111 |
+| | **All** | 39, 52, 52 | 49, 66, 65 |
+
+**The goal is reached in 4 of the 6 undisturbed runs with two origins, and in 1 with four.** The gain over the previous build is within that build's range in sets 1 and 2, so it is not established.
+
+Later runs on one machine are often slower. The profiled machine has ext4 without a journal, which skips recently deleted inodes one by one, so that a file creation took 0.8 ms.
+Renaming the markers would halve the creations. We did not build it, because a rename whose change time is lost at a power failure would make the store look restored.
+With four origins, the publisher's CPU is the other limit: OpenSSL's start, four handshakes, and a signature per answer.
