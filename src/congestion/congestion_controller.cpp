@@ -10,7 +10,6 @@
 #include "congestion/competition_estimator.hpp"
 #include "congestion/joining_limit.hpp"
 #include "congestion/loss_estimator.hpp"
-#include "congestion/policer_classifier.hpp"
 #include "congestion/queue_estimator.hpp"
 #include "congestion/rate_laws.hpp"
 #include "congestion/send_allowance.hpp"
@@ -32,7 +31,6 @@ constexpr double kBusyStartupGain = 1.9;
 constexpr double kLinkRateMargin = 0.01;
 constexpr double kIdleLinkRateMargin = 0.1;
 
-constexpr double kHintDelaySeconds = 0.15;
 constexpr double kRttIncreaseSmoothing = 0.03;
 
 /// A buffer that holds this much more than the target gives the delay law an early signal.
@@ -102,10 +100,7 @@ class ProbingController final : public CongestionController {
   [[nodiscard]] double get_link_rate_pps() const override { return model_.link_rate_pps; }
   [[nodiscard]] bool is_policed() const override { return model_.is_loss_limited && model_.is_queue_empty(); }
   [[nodiscard]] bool is_in_group() const override {
-    // A constant share of a common policer looks like a private one.
-    const bool is_near_hint = std::abs(model_.compute_hint_error(model_.get_goodput_pps())) < std::log(2);
-    return get_link_use() == LinkUse::kShared && model_.hint_pps > 0 &&
-           (is_near_hint || !policer_.is_private());
+    return get_link_use() == LinkUse::kShared && model_.hint_pps > 0;
   }
   [[nodiscard]] bool is_in_startup() const override { return model_.is_in_startup; }
   [[nodiscard]] double get_loss_rate() const override { return loss_.get_loss_rate(); }
@@ -146,9 +141,8 @@ class ProbingController final : public CongestionController {
         std::max(queue_.get_queue_delay_s(sample.min_delay_s),
                  model_.peak_queue_delay_s * std::exp(-sample.duration_s / kMemorySeconds));
     if (const auto probe = probe_meter_.add_sample(sample, allowance_.report.probe_plan))
-      handle_probe(*probe, sample);
+      handle_probe(*probe);
     loss_.add_sample(sample, model_);
-    policer_.add_sample(sample, model_);
     competition_.add_sample(sample, model_);
     joining_.add_sample(sample, model_);
     // The overshoot of start-up is a step of the delay too.
@@ -161,13 +155,11 @@ class ProbingController final : public CongestionController {
     }
   }
 
-  void handle_probe(const ProbeResult& probe, const PathSample& sample) {
+  void handle_probe(const ProbeResult& probe) {
     share_.add_probe(probe, model_);
     if (!probe.has_baseline()) return;
     queue_.add_probe(probe, model_);
     model_.has_baseline = true;
-    // The pulses of other flows show a full link.
-    if (model_.is_in_startup && share_.get_response_s() > model_.get_target_delay_s()) finish_startup(sample);
     joining_.finish_joining();
     if (!model_.is_in_startup)
       competition_.add_probe(probe, queue_.get_queue_delay_s(probe.get_delay(ProbePhase::kBaseline).mean_s),
@@ -209,11 +201,6 @@ class ProbingController final : public CongestionController {
                               model_.congestion_loss > model_.get_target_loss() && !model_.is_buffer_deep();
     model_.time_since_overflow_s = has_overflow ? 0 : model_.time_since_overflow_s + sample.duration_s;
     update_arrival_rate(sample, loop_count);
-    model_.pooled_goodput_pps =
-        std::lerp(model_.pooled_goodput_pps, model_.get_reported_goodput_pps(),
-                  get_link_use() != LinkUse::kShared
-                      ? 1
-                      : std::min(1.0, sample.duration_s / (kHintDelaySeconds + model_.base_rtt_s)));
   }
 
   void update_arrival_rate(const PathSample& sample, double loop_count) {
@@ -229,13 +216,10 @@ class ProbingController final : public CongestionController {
   }
 
   [[nodiscard]] bool is_startup_complete() const {
-    // A face that joins faster ones on its link would take the shares of others.
-    if (model_.congestion_loss > model_.get_target_loss() || model_.coupled_goodput_pps > 3 * model_.rate_pps)
-      return true;
+    if (model_.congestion_loss > model_.get_target_loss()) return true;
     if (!sampler_.is_jitter_known()) return false;
     // Jitter that preserves the order turns into a constant delay as the rate rises.
-    return model_.queue_delay_s > model_.get_target_delay_s() + (kTargetDelayPerJitter * max_jitter_s_) ||
-           (is_path_busy() && model_.rate_pps > (1 - (3 * kLinkRateMargin)) * model_.max_link_rate_pps);
+    return model_.queue_delay_s > model_.get_target_delay_s() + (kTargetDelayPerJitter * max_jitter_s_);
   }
 
   void finish_startup(const PathSample& sample) {
@@ -275,7 +259,6 @@ class ProbingController final : public CongestionController {
   ProbeMeter probe_meter_;
   QueueEstimator queue_;
   LossEstimator loss_;
-  PolicerClassifier policer_;
   ShareEstimator share_;
   CompetitionEstimator competition_;
   JoiningLimit joining_;

@@ -22,7 +22,7 @@ constexpr double kBaselineHistoryPeriods = 6;
 constexpr double kBaselineChangeMargin = 2.5;
 
 /// The relative error of the baselines that must not lower the rate.
-constexpr double kBaselineTolerance = 0.08;
+constexpr double kBaselineTolerance = 0.04;
 
 /// Per packet, if kSupportedLoss comes in bursts.
 constexpr double kBurstLossVariance = 1.1;
@@ -86,6 +86,10 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
                  (sample.counts.sent - sample.counts.received) / std::max(1.0, sample.counts.gaps));
     recent_.scale_counts(decay);
     recent_.add_counts(sample.counts);
+    // PIE keeps marking for seconds after its queue has drained.
+    if (model.peak_queue_delay_s > kMinAqmDelaySeconds &&
+        model.mean_queue_delay_s < kEmptyQueueFraction * model.get_target_delay_s())
+      recent_.marked = 0;
   }
   if (sample.phase == ProbePhase::kNormal && current_baseline_.sent > 0) {
     const double change = (get_gap_rate(current_baseline_) - get_gap_rate(baseline_)) /

@@ -37,9 +37,9 @@ double PathModel::get_target_loss() const {
   return kReferenceLoss * std::sqrt(std::sqrt(kReferenceRatePps / get_goodput_pps()));
 }
 
-double PathModel::compute_hint_error(double goodput_pps) const {
+double PathModel::compute_hint_error() const {
   if (hint_pps == 0) return 0;
-  return std::clamp(std::log(hint_pps / (goodput_pps + 1)), -1.0, 1.0);
+  return std::clamp(std::log(hint_pps / (get_reported_goodput_pps() + 1)), -1.0, 1.0);
 }
 
 bool PathModel::is_dispersion_regular() const {

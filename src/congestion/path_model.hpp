@@ -61,8 +61,7 @@ struct PathModel {
   /// together get the share of one flow, and take it from the least congested routers.
   double coupled_goodput_pps = 0;
 
-  double hint_pps = 0;            ///< See RatePool.
-  double pooled_goodput_pps = 0;  ///< This flow's goodput, with the delay that it has in the hint.
+  double hint_pps = 0;  ///< See RatePool.
 
   [[nodiscard]] double get_own_goodput_pps() const { return rate_pps * (1 - random_loss); }
   [[nodiscard]] double get_goodput_pps() const { return get_own_goodput_pps() + coupled_goodput_pps; }
@@ -72,8 +71,8 @@ struct PathModel {
     return get_goodput_pps() * (1 - get_unexpected_loss());
   }
 
-  /// Returns the logarithm of the hint over `goodput_pps`, from -1 to 1, or 0 without a hint.
-  [[nodiscard]] double compute_hint_error(double goodput_pps) const;
+  /// Returns the logarithm of the hint over the reported goodput, from -1 to 1, or 0 without a hint.
+  [[nodiscard]] double compute_hint_error() const;
 
   /// Returns whether the buffer gives the delay law a signal long before it overflows.
   [[nodiscard]] bool is_buffer_deep() const { return time_since_deep_queue_s < 2 * get_loss_window_s(); }

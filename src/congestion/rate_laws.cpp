@@ -16,9 +16,6 @@ constexpr double kMaxLossStep = 0.31;
 /// The limit on one increase towards an earlier share of the link.
 constexpr double kMaxLinkRateGain = 3;
 
-/// In standard errors. Noise alone must not stop the growth.
-constexpr double kNoiseAllowance = 0.3;
-
 // The loss law's step per unit of the hint's error: upwards, and downwards per unit of loss.
 constexpr double kHintIncreaseGain = 0.5;
 constexpr double kHintDecreaseGain = 2.5;
@@ -64,16 +61,24 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
   const double weight = std::exp(-window_count);
   packet_count_ = (weight * packet_count_) + (rate_pps * sample.active_duration_s);
   duration_s_ = (weight * duration_s_) + sample.active_duration_s;
+
+  // The law is linear, so the errors of a group's flows cancel at their bottleneck. Those of a flow that is
+  // alone, or far above its hint, do not, and must not lower its rate.
+  const double independence =
+      model.hint_pps == 0 ? 1 : std::pow(std::min(0.0, model.compute_hint_error()), 2);
+  const double loss =
+      std::max(model.excess_loss, model.congestion_loss > 0 ? model.congestion_loss : -model.loss_noise) -
+      (independence * model.loss_noise);
+  mean_loss_ = std::lerp(mean_loss_, std::min(loss, kSupportedLoss), std::min(1.0, window_count));
   const double share_step = update_share_step(window_count, model);
 
-  if (model.congestion_loss > model.get_target_loss()) growth_ = 0;
+  const double target_loss = model.get_target_loss();
+  if (model.congestion_loss > target_loss) growth_ = 0;
   if (model.congestion_loss == 0 && model.is_buffer_deep()) growth_ = INFINITY;
-  // The law is linear, so the noise of many flows cancels at their bottleneck.
-  const double loss =
-      std::max(model.excess_loss, model.congestion_loss > 0 ? model.congestion_loss : -model.loss_noise);
-  const double headroom =
-      std::clamp(1 - (loss / (model.get_target_loss() + kNoiseAllowance * model.loss_noise)), -1.0, 1.0);
-  growth_ = std::max(model.get_target_loss(), growth_ * std::exp2(headroom * window_count));
+  const double headroom = std::clamp(1 - (loss / target_loss), -1.0, 1.0);
+  const bool has_spare_capacity = model.time_since_overflow_s > to_seconds(kProbePeriod) &&
+                                  (independence == 1 || model.recent_loss < kSupportedLoss / 2);
+  growth_ = std::max(target_loss, growth_ * std::exp2((has_spare_capacity ? 2 : headroom) * window_count));
   if (growth_ >= kMaxLossStep) return growth_ = INFINITY;
   return packet_count_ / duration_s_ * std::max(1 + growth_ - loss + share_step, 1 - (2 * kMaxStep));
 }
@@ -84,16 +89,14 @@ double LossLaw::update_share_step(double window_count, const PathModel& model) {
   const double pair_error = model.is_link_shared() && has_other_traffic
                                 ? std::min(1.0, -std::log(2 * model.get_link_share())) / kPairDivisor
                                 : 0;
-  const double error =
-      model.hint_pps > 0 ? model.compute_hint_error(model.get_reported_goodput_pps()) : pair_error;
-  mean_excess_loss_ = std::lerp(mean_excess_loss_, model.excess_loss, std::min(1.0, window_count));
+  const double error = model.hint_pps > 0 ? model.compute_hint_error() : pair_error;
   lasting_hint_error_ = std::lerp(lasting_hint_error_, model.is_loss_limited ? std::max(error, 0.0) : 0,
                                   std::min(1.0, window_count * model.get_loss_window_s() / kHintFadeSeconds));
 
   // The other flows can have policers of their own. So an increase fades unless it succeeds, and only the
   // flow's own loss supports a decrease. The many short windows of an overshoot must not multiply that.
   if (error > 0) return kHintIncreaseGain * std::max(0.0, error - lasting_hint_error_);
-  return error * std::clamp(kHintDecreaseGain * mean_excess_loss_, 0.0,
+  return error * std::clamp(kHintDecreaseGain * mean_loss_, 0.0,
                             kHintIncreaseGain * model.get_loss_window_s() / to_seconds(kProbePeriod));
 }
 

@@ -39,7 +39,7 @@ class LossLaw {
   double packet_count_ = 0;
   double duration_s_ = 0;
 
-  double mean_excess_loss_ = 0;
+  double mean_loss_ = 0;
   double lasting_hint_error_ = 0;
 };
 

@@ -52,11 +52,9 @@ void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
 
   // The steps up and down add to one and a half pulses, and a constant trend of the queue cancels.
   response_s_ = ((2 * plateau.mean_s) - baseline.mean_s - reference.mean_s) * 2 / 3;
-  const double variance = std::pow(model.jitter_s / kPulseSlopeSeconds, 2) / burst_count;
   // A flow that sends no pulse learns only whether it is too fast.
-  const double error =
-      std::clamp((encode_rate_s(model.get_goodput_pps()) - response_s_) / kPulseSlopeSeconds / (1 + variance),
-                 -kMaxProbeError, probe.plan.has_return_pause ? kMaxProbeError : 0);
+  const double error = std::clamp((encode_rate_s(model.get_goodput_pps()) - response_s_) / kPulseSlopeSeconds,
+                                  -kMaxProbeError, probe.plan.has_return_pause ? kMaxProbeError : 0);
   mean_error_ += (1 - kErrorMemory) * error;
   pulse_correction_s_ =
       (kCorrectionMemory * pulse_correction_s_) + (kCorrectionGain * kPulseSlopeSeconds * error);
@@ -65,7 +63,7 @@ void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
 double ShareEstimator::compute_drift(const PathModel& model) const {
   if (model.hint_pps == 0 || !model.is_link_shared() || model.is_buffer_short())
     return kUngroupedProbeGain * mean_error_;
-  return (kProbeGain * mean_error_) + (kHintGain * model.compute_hint_error(model.pooled_goodput_pps));
+  return (kProbeGain * mean_error_) + (kHintGain * model.compute_hint_error());
 }
 
 double ShareEstimator::compute_pulse_s(const PathModel& model) const {
