@@ -46,7 +46,7 @@ std::optional<double> QueueEstimator::detect_route_change(const PathSample& samp
   if (step_ && (queue_delay_s < step_->size_s / 2 || queue_delay_s > step_->size_s + (4 * target_delay_s)))
     step_.reset();
   if (!step_) {
-    if (sample.max_delay_step_s > 3 * noise_s && model.congestion_loss == 0)
+    if (sample.max_delay_step_s > 3 * noise_s)
       step_ = {sample.max_delay_step_s, model.rate_pps, sample.last_delay_s};
     return std::nullopt;
   }
