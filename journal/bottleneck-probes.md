@@ -86,6 +86,28 @@ The cap is now 85%, which raises the 53 consoles to about 0.8 shares. A high los
 to 0.16 of the mean, so the limit is 25%, and consoles still yield to BBR flows that cause more. Keeping the base delay did not help, because a face that
 joins many CUBIC flows never sees an empty queue.
 
+That limit starved consoles beside BBR in short buffers: 0.05 and 0.07 shares in two seeds. The guess was that the BBR model is too aggressive, but the kernel's BBR
+also caused about 35% loss behind a 20 ms `tbf`. Cells are from 30 seeds per algorithm: the mean absolute logarithm of a console's share, and the seeds outside 0.5 to 2.
+
+| Change, alone unless marked | CUBIC | BBR |
+|---|---|---|
+| None | 0.40; 5 | 0.63; 10 |
+| A: the base delay resets only if the first packets after the pause also show no decrease | 0.32; 4 | 0.63; 10 |
+| Packets of the pause phase lower the base delay | 0.41; 5 | 0.61; 9 |
+| The pause grows with the queue that it leaves | 0.33; 4 | 0.65; 9 |
+| Yield above 50% loss | 0.40; 5 | 0.46; 6 |
+| Cap 95% | 0.40; 5 | 0.61; 10 |
+| B: A, yield above 40%, and assume at most 14 flows | 0.30; 3 | 0.46; 5 |
+| B, and weight large rises of the queue more | 0.34; 3 | 0.56; 6 |
+| B, and at most 1.4 hints, counting lost packets (kept, as 1.5) | 0.30; 4 | 0.49; 5 |
+
+A was a bug: TCP refills the queue before the baseline, so a full queue looked like a longer route. Without the limit by the hint, the slowest face of four
+unconnected routers got 0.07 to 0.24 of the mean.
+
+Measured behind that `tbf` on an overloaded machine, in single runs of variants near B, 6 consoles beside 8 BBR flows rose from 0.31 shares to 0.48 to 0.52,
+and 4 beside 20 from 0.69 to about 1. 30 beside 3 rose only from 0.28 to 0.30 to 0.45. One console beside 20 CUBIC flows took 2.4 to 13 shares in every variant, and one BBR flow
+12 to 18. Longer pauses and a base delay that does not expire changed nothing there.
+
 ## Policers
 
 The model predicted 4 to 8% waste, and whole fetches showed 17%. The model had no endpoint selection: probes of TCP and second faces
@@ -118,6 +140,15 @@ rose by half, the loss target now falls with the square root of the rate, and th
 Bursts of five packets for group members leave the mixtures unchanged (p99 1.40 without and 1.36 with, 200 seeds from 5001). On a 30 Mbit/s link their jitter hid the base delay, and the slowest of 20
 faces got 0.23 of the mean. They are therefore used only while the jitter is below about 1 ms.
 
+28 rules were then switched off in random halves, in 1,280 pairs of runs over eight suites, and singly under the tests. Almost every effect was within the noise.
+Six rules that no test needed are gone: the policer classifier, three ends of start-up, the jitter weight of a probe, and the delay of a face's own goodput.
+Together they moved the mean of the worst `fair_stretch` by at most 0.02 in each of six suites, with 80 seeds each. Most of the others are needed by one rare link each.
+
+## Route changes
+
+A route change of 40 ms left under 2% of the link in 3 of 20 seeds. The step was detected, but the running probe then returned a baseline that mixed both routes. That probe is now
+discarded. A test with 16 changes per seed found two more causes: the detection was off while loss limited the face, and then while any loss was significant. It now has no such condition.
+
 ## The release on ten machines
 
 `release-contended.toml` ran once, before the longer bursts and the more frequent tests of TCP faces. The emulator lagged, partly from steal time, so the run is invalid.
@@ -128,9 +159,9 @@ Routers sent 1.20 bytes per content byte; half of the traffic crossed policers.
 ## Open problems
 
 - One pooled rate, as in `3e2d03f`, is fairer where a router has only one bottleneck: p99 1.07 to 1.08 against 1.10 to 1.17 on a shared link.
-- Policers give no signature. Grouping by rate separates the starved flows of one policer from the fast ones. Addresses are untried.
+- Policers give no signature ([loss-law.md](loss-law.md)). Addresses are untried.
 - A full port with a short buffer can stay overloaded: some faces take the others for TCP, and most get no hint. Lengthening the pause while the
   base delay falls did not help (6 of 16 seeds with host stalls above 5% drops, with and without).
-- Beside TCP, consoles miss a factor of 2 in 15 of 60 seeds from 5001, and the TCP flows in 24. A few flows beside many consoles keep the reserved 15%.
+- A few TCP flows beside many consoles keep the reserved 15%.
 - Among full ports, consoles whose own link is full stay on a loaded router, and a console that needs that port waits longer.
 - A port that falls to a few packets per second and face keeps dropping, because probes and minimum rates exceed it.
