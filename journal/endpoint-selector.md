@@ -127,6 +127,9 @@ On the seeds from 5001, with the controller of `97c8f73`:
   For 12 of 43 failure times, no generation completed for 1 to 1.5 s. A probe now has no limit while no other endpoint delivers, which leaves one time with 1.004 s.
 - **A TCP probe hid the policer** that had caused it, because its burst built a queue. The next probe came a minute later. A policer now counts for 2 s, and its
   burst no longer ends the use of TCP. The seeds that fail `FallsBackDuringAFetchAndReturns` with a policer fell from 8 to 2 of 20.
+- **Every console of a full region probed the same bootstrap router,** which was first in its table. In a simulated release, two such routers carried 10% of all bytes. Remote routers are now
+  probed in random order, and bootstrap routers never. They carried 0.2% in a measured release.
+- **A flash crowd probed TCP while it arrived,** because a falling share looks like throttling. Some consoles stayed on TCP with three shares. A face in a group no longer probes.
 
 ## Sensitivity
 

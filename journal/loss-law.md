@@ -23,7 +23,7 @@ Simulated, with 50 to 60 tuning seeds per suite. Cells are the p99 of `fair_stre
 | A prior of 6% instead of 10% (kept, as 5%) | 1.18, 6.3% | 1.32, 9.4% |
 | Detect loss while the queue is at its target | 1.17, 6.3% | 1.33, 9.9% |
 | A smaller cut under heavy loss | 1.20, 6.8% | 1.34, 10.3% |
-| No probes of TCP (kept, for faces in a group) | 1.17, 6.2% | 1.30, 8.3% |
+| No probes of TCP, in 40 seeds (kept, for faces in a group) | 1.17, 6.2% | 1.30, 8.3% |
 | The final design | 1.15, 6.7% | 1.27, 10.0% |
 
 The guess was that probes of other routers and of TCP cause the waste of private policers. They cause 0.4 of 6.5 points. Traces put about half in the overshoot of start-up, which a long fetch does not notice.
