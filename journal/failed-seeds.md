@@ -51,7 +51,7 @@ On all 4,034 pairs, one instead of 22 now exceeds 1.5. At first both rules appli
 was in progress then, 8 of 96 timings still failed, and none once the longest gap never counted. That left the sweep unchanged (p95 1.201 to 1.202, worst drops 32% to 31%),
 so only the early exception depends on the hint now.
 
-The climb is still slow after a real reduction. In 9220044, an uplink needed 14 s from 26 to 190 packets/s after a series of MTU faults.
+The climb remained [slow](#the-loss-law-did-not-climb) after a real reduction. In 9220044, an uplink needed 14 s from 26 to 190 packets/s after a series of MTU faults.
 
 ## A corrupting router took the requests of an intact one
 
@@ -94,7 +94,8 @@ In 9402919 and 9407703 one router waits forever for a corrupting parent, and the
 | The idle time after a Nack no longer counts as a pause | 26 | 14 |
 | One pause also ages the meter by at most one round | 3 | 6 |
 
-Both are still open. A request moves only after it has waited as long as the target's estimated transfer, and a face without requests cannot correct its estimate.
+That was not enough. A request moves only after it has waited as long as the target's estimated transfer, and a face without requests cannot correct its estimate.
+[tcp-transport.md](tcp-transport.md#a-rate-estimate-that-collapsed) has the fix, also for 9510247.
 
 ## Waits for owners blocked routers with small caches
 
@@ -151,12 +152,36 @@ In 10004859 (`shared`) a console used 79% of its allowed time. After a mismatch 
 the face with the lowest latency, which was as slow as the first. Each was cancelled again within a round trip, so the console received 10 slices per second for 7 s.
 A move now goes to its target. The worst of 24 timings fell from 90% to 25% of the allowed time.
 
+## The loss law did not climb
+
+In 7700137 (`udp-blocked`, but its late console uses UDP), 10007392, 10009263 and 10030021 (`shared`), a console joins a link with an AQM and becomes loss-limited at about 100 packets/s.
+It stayed near that rate for up to 10 s after the others had left. A lone console on 10 Mbit/s with CoDel and ECN, whose link ran at 3% for 3 s, needed 14 s to return. There were four causes:
+1. The step was a multiple of the target loss, which falls as the rate rises.
+2. The decayed count of ECN marks never reached 0, so one mark left the flow congested for good.
+3. PIE kept marking for 4 s after its queue had drained, and each mark reset the step.
+4. A baseline that is too low by one standard error looks like loss above the target. Only a large group averages that error out.
+
+The seeds' entries are the worst time over the limit, in 16 to 32 timings. The lone console's is the worst of 100 seeds, for an ideal time of 10.2 s.
+
+| Fixed causes | 7700137 | 10007392 | 10009263 | Lone console |
+|---|---|---|---|---|
+| None | 1.18 | 1.13 | 1.47 | 22.7 s |
+| 1 and 2, with a retuned baseline | 0.82 | 0.80 | 0.96 | 22.7 s |
+| Also 3, and 4 for flows without a hint | 0.84 | 0.75 | 1.39 | 19.5 s |
+| **Also 4 for flows that lose less than 5%** | | 0.72 | 0.95 | 16.2 s |
+| The same up to 10%; a group on a short buffer drops too much | | 0.75 | 0.94 | 16.2 s |
+
+Ignoring all marks while the queue is empty broke `MarksLowerTheRate`, so they are forgotten only after a queue of over 5 ms has drained.
+10009263 remains close to its limit: at 100 packets/s one loss window lasts 0.7 s, and the step needs several to grow.
+
 ## Others
 
 | Seed | Finding |
 |---|---|
 | 8004382, `degraded`: a slow fetch | Not reproduced in 600 timings at `dabc540`, or in 160 later. The late console takes 3.4 to 10.5 s. In the slowest of 400 timings its router kept four windows of requests at a 2 Mbit/s owner, beside a faster detour. That is the wait for owners above. With its limit, the slowest of 400 timings takes 37% of the allowed time |
 | 550176, `degraded`: timeout | Starvation in admission queues; see [detours.md](detours.md#ending-the-starvation). None of 176 timings fails |
+| 10008773, `udp-blocked`: 8.2 s for an ideal time of 0.4 s | Not traced. Its only intact path is TCP, as in 9402919. With the corrected TCP estimate, the slowest of 12 timings takes 32% of the allowed time |
+| 10050771, `degraded`: timeout in 1 of 16 timings | **Open.** Faults leave a console without a stable route for 7 s of its 12. Its stalled misses then queue behind those of three other consoles, on an uplink of one generation per second. Each Nack and reconnect had restarted the wait after which a miss is expedited |
 | 9220044, `degraded`: 17 s for an ideal time of 1.6 s, in every timing | A fault of the checker. The only origin with a fast link had missed the upload, and replicated it over the same slow link as the console. The time limit now leaves out an origin whose disk lacks the content when the fetch starts; the fetch must still succeed |
 | 9203341, `udp-blocked`: 13.6 s for a fair time of 2.0 s, in 4 of 32 timings | UDP faces got 20 packets/s beside six TCP faces of the same router, on an egress link with CoDel and ECN. With the retuned controller, 96 of 96 timings pass |
 | 9306417, `shared`: 22 s for a fair time of 3.7 s, in 2 of 12 timings | Not traced. With the retuned controller, 48 of 48 timings pass |

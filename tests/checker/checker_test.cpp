@@ -98,6 +98,11 @@ TEST_P(TimingVariantTest, FetchesEndBehindARouterThatCorruptsAQuarterOfItsSlices
   expect_no_violation(9513043, NetworkKind::kShared);
 }
 
+// A console joins a link whose AQM has just marked or dropped packets, and the other consoles then leave.
+TEST_P(TimingVariantTest, LossLimitedConsoleClimbsOnAnIdleLink) {
+  for (const uint64_t seed : {10007392, 10030021}) expect_no_violation(seed, NetworkKind::kShared);
+}
+
 INSTANTIATE_TEST_SUITE_P(Timings, TimingVariantTest, testing::Range<size_t>(0, 24));
 
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
