@@ -197,12 +197,13 @@ A model that wrote none of the product wrote the profile from the manual; it lat
 | `cce8dda` | `releases` without hotfixes, 1 to 16 | 13,818 | 1,150 | 2 |
 | With the fixes | `releases`, 6, 13 and 21 to 38 | 19,760 | 788 | 0 |
 | With the fixes | The same without links and modes, on exFAT, NTFS and bindfs, 41 to 45 | 4,110 | 123 | 0 |
+| With the fixes | `releases`, 51 to 80 | 32,580 | 1,247 | 1 |
 
 Seed 13 found the defect in `verify` below. In seed 6, a fetch of a name under embargo exited 3 instead of 5 while all of its paths kept failing. The manual promises progress only
 for public names, so `progress` now exempts others, as it does in the first profile.
 
-In a later run of seed 52, a fetch exited 0 after the other program had written to `root/`, in which a first installation is assembled. With delayed renames, such a write gives exit 6 before the
-last check, and exit 0 in the log's sync after it. No order of the steps excludes a write after the last check, so the manual now states that limit. The recorder treats `root/` as the output.
+In seed 52, a fetch exited 0 after the other program had written to `root/`, in which a first installation is assembled. With delayed renames, such a write gives exit 6 before the
+last check, and exit 0 in the log's sync after it. The record does not show when that run's write occurred. No order of the steps excludes a write after the last check, so the manual now states that limit. The recorder treats `root/` as the output.
 
 About 45 directed experiments found no wrong byte, lost file or early release either. They did find large downloads. Each version has 6 MB, of which every 20,000th byte changes; one run each:
 
@@ -224,6 +225,20 @@ These limits remain, and the manual states them:
 - An output has one preload and one staged version, also with several products.
 - A scheduled switch is lost once the disks of all origins that stored it are replaced.
 
+### Repeated check
+
+Each seed ran once, for 45 s. The load average was 30 to 45 during the first four rows.
+
+| Build | Profile and seeds | Commands | Faults | Violations |
+|---|---|---|---|---|
+| `536d2fd` | `transfers`, 8201 to 8206 | 1,656 | 613 | 0; longest stall 2.28 s |
+| `536d2fd` | `names`, 8301 to 8306 | 5,065 | 290 | 0 |
+| `536d2fd` | `releases`, 101 to 104 and 106 to 109 | 5,977 | 438 | 0 |
+| `536d2fd` | `releases` on exFAT, NTFS and bindfs, 141 to 143 | 1,714 | 73 | 0 |
+| `4afeda4` | `transfers` 8401 and 8402, `names` 8501, `releases` 201 to 203 | 3,759 | 436 | 0; longest stall 1.78 s |
+
+`releases` does not cover power loss, single files, several products in one output, or the size of a download. Only directed tests do.
+
 ### Review of changed tests
 
 | Change | Verdict |
@@ -235,6 +250,7 @@ These limits remain, and the manual states them:
 | `09c893d`: exit 7 of a recovery needs a destroyed file of each version | Stricter |
 | `157bc0b`: `SEEDED_TEST` | Weaker: ten limits or durations were relaxed, and a test without a fatal assertion accepts a collapse in a minority of seeds |
 | `4a13345`: the replacement of `IsLimitedAgainWhenTheHintFalls` | Weaker: for the same input it allows 30 periods instead of 5 |
+| `00b810e`: the search for a planted bug starts at seed 69 | As strict; it tries the same seeds |
 | `a8873b0`: repeated quarantine reports, and 45% instead of 26% of corruption | As strict; new cases cover 23% and 30% |
 
 ## Second client
