@@ -187,5 +187,5 @@ Ignoring all marks while the queue is empty broke `MarksLowerTheRate`, so they a
 | 9306417, `shared`: 22 s for a fair time of 3.7 s, in 2 of 12 timings | Not traced. With the retuned controller, 48 of 48 timings pass |
 
 At `cb29d52`, 3 of 10,008 fresh seeds from 9500001 failed: 9504104, 9510247 and 9513043.
-During the fixes above, about 22,000 further seeds ran on successive versions, and 10008773 and 10009263 failed.
+During the fixes above, about 19,000 further seeds ran on successive versions, and 10008773 and 10009263 failed.
 At `0737ffa`, none of 2,500 fresh seeds from 11100001 failed.
