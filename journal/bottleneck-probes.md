@@ -149,6 +149,9 @@ Together they moved the mean of the worst `fair_stretch` by at most 0.02 in each
 A route change of 40 ms left under 2% of the link in 3 of 20 seeds. The step was detected, but the running probe then returned a baseline that mixed both routes. That probe is now
 discarded. A test with 16 changes per seed found two more causes: the detection was off while loss limited the face, and then while any loss was significant. It now has no such condition.
 
+That has a cost on full ports whose hosts stall: 8 of 60 seeds from 9001 drop over 5%, against 1 of 60 from 5001 before. Requiring 70% of the link lowered the mean drops of 20 of those seeds from 3.4 to 2.1%,
+and their misses from 5 to 3. That condition has not run against the other suites.
+
 ## The release on ten machines
 
 `release-contended.toml` ran once, before the longer bursts and the more frequent tests of TCP faces. The emulator lagged, partly from steal time, so the run is invalid.
@@ -164,4 +167,6 @@ Routers sent 1.20 bytes per content byte; half of the traffic crossed policers.
   base delay falls did not help (6 of 16 seeds with host stalls above 5% drops, with and without).
 - A few TCP flows beside many consoles keep the reserved 15%.
 - Among full ports, consoles whose own link is full stay on a loaded router, and a console that needs that port waits longer.
+- When one of three 300 Mbit/s ports falls to a twentieth, it drops 5.4% of all that it is offered, all within 1.5 s. At `cce8dda` it dropped 3.8%. The cause is unknown: the probe phase,
+  the detection of competitors, and the constants of the loss law change nothing.
 - A port that falls to a few packets per second and face keeps dropping, because probes and minimum rates exceed it.

@@ -13,7 +13,7 @@ Other seeds failed as often with the unchanged controller, so the tests had sele
 | The median of 7 seeds | At least 4 runs per test; not built |
 | **A sequential test: pass when passed seeds lead by 3, fail when failed ones lead by 5** | Usually 3 runs. Promises are fatal assertions, which hold for every seed |
 
-The seed also sets the phase of the probes, because a link without loss has no other randomness. Eight limits lay near the median, and moved to a goal or a documented limit.
+The seed also sets the phase of the probes, because a link without loss has no other randomness. Ten limits lay near the median, and moved to a goal or a documented limit.
 With the mechanism disabled, these tests still fail:
 
 | Disabled | Failing tests |
@@ -36,4 +36,4 @@ In 20 seeds, with the controller of `3096176`:
 | Two faces behind a queue of eight packets | 3 | One takes over 95% |
 | 100 ms of jitter at 100 Mbit/s | 4 | 35 to 45% of the link from 3 to 13 s |
 
-`RANKCAST_SEED_COUNT=20` lists such seeds.
+`RANKCAST_SEED_COUNT=20` lists such seeds. The first case was a [fault](bottleneck-probes.md#route-changes), which an assertion for every seed now covers.

@@ -60,7 +60,9 @@ def test_faulty_client_is_isolated(network, origin_network, contents, behavior, 
     warm_up_round_count = 256 if session_count == 1 else 64
     with run_faulty_client(network, router, requested_content, source_host, behavior, session_count,
                            warm_up_round_count) as faulty_client:
-        report = network.fetch_content(other_content, [router], "--timeout", 20, "--deadline", 40)
+        # A sanitizer slows the saturated router by an unknown factor. The timeout still detects starvation.
+        deadline = [] if has_sanitizer() else ["--deadline", 40]
+        report = network.fetch_content(other_content, [router], "--timeout", 20, *deadline)
 
     growth_bytes = router.read_peak_memory_bytes() - initial_bytes
     print(f"{behavior.__name__}, {session_count} sessions: fetch {report['elapsed_s']:.2f} s, "
