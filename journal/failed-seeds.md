@@ -188,7 +188,7 @@ Ignoring all marks while the queue is empty broke `MarksLowerTheRate`, so they a
 
 At `cb29d52`, 3 of 10,008 fresh seeds from 9500001 failed: 9504104, 9510247 and 9513043.
 During the fixes above, about 19,000 further seeds ran on successive versions, and 10008773 and 10009263 failed.
-At `0737ffa`, none of 2,500 fresh seeds from 11100001 failed.
+At `0737ffa`, none of 10,000 fresh seeds from 11100001 failed.
 
 `RandomMeshTest/5` once had a gap of 1.17 s, and passes again only because the timing changed. One burst of 14 packets had dropped a restarted router's resets.
 The client's probes were 55 ms apart instead of 15 ms, for an unknown reason.
