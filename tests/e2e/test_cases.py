@@ -1,0 +1,62 @@
+"""Runs the scripts of cases/, each of which aims one fault at the real programs. See docs/development.md."""
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import RANKCAST
+from harness.processes import has_sanitizer
+
+CASES_DIRECTORY = Path(__file__).resolve().parent / "cases"
+EXIT_PASSED, EXIT_FAULT = 0, 1
+REQUIRED_DEVICES = {"/dev/loop-control": r"Volume|mount_xfs|loop", "/dev/fuse": r"exfat|ntfs|bindfs"}
+
+
+class FaultDetected(AssertionError):
+    """Distinguishes the fault of a case from a failure of its setup, which is never expected."""
+
+
+def list_requirements(path):
+    """Returns the environment variables that the case needs."""
+    source = path.read_text()
+    variables = set(re.findall(r"RANKCAST_[0-9A-F]{7}\b", source))
+    if "wine_client" in source:
+        variables.add("RANKCAST_WINDOWS_CASES")
+    if path.parent.name == "transfers":
+        variables.add("RANKCAST_REAL_TIME_CASES")
+    return variables
+
+
+def make_parameter(path):
+    marks = []
+    for variable in sorted(list_requirements(path)):
+        marks.append(pytest.mark.skipif(variable not in os.environ, reason=f"needs {variable}"))
+        marks.append(pytest.mark.has_requirement)
+    for device, pattern in REQUIRED_DEVICES.items():
+        if re.search(pattern, path.read_text()):
+            marks.append(pytest.mark.skipif(not os.path.exists(device), reason=f"needs {device}"))
+    if path.stem in (path.parent / "known_failures.txt").read_text().split():
+        marks.append(pytest.mark.xfail(raises=FaultDetected, reason="see the README's known issues"))
+    return pytest.param(path, id=f"{path.parent.name}-{path.stem}", marks=marks)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def require_namespaces():
+    if subprocess.run(["unshare", "--mount", "--net", "--pid", "--fork", "true"]).returncode != 0:
+        pytest.skip("needs root, for mount, network and PID namespaces")
+    if has_sanitizer():
+        pytest.skip("the cases preload libraries and limit memory, which a sanitizer does not allow")
+
+
+@pytest.mark.parametrize("path", [make_parameter(path) for path in sorted(CASES_DIRECTORY.glob("*/*.py"))
+                                  if path.parent.name != "lib"])
+def test_case(path):
+    result = subprocess.run([sys.executable, "-B", path, RANKCAST], capture_output=True, text=True,
+                            errors="replace", env={**os.environ, "PYTHONPATH": str(CASES_DIRECTORY / "lib")})
+    output = result.stdout + result.stderr
+    if result.returncode == EXIT_FAULT and re.search(r"^FAIL: ", result.stdout, re.MULTILINE):
+        raise FaultDetected(output)
+    assert result.returncode == EXIT_PASSED, output
