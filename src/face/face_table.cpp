@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/log.hpp"
 #include "base/result.hpp"
 #include "face/face_prefetcher.hpp"
 #include "face/secure/handshake_endpoint.hpp"
@@ -275,7 +276,12 @@ void FaceTable::collect_metrics(MetricList& metrics) const {
 }
 
 void FaceTable::send_message(FaceId face_id, MessageChannel channel, ByteSpan message) {
-  RANKCAST_ASSERT(message.size() <= kMaxMessageBytes);
+  // Peers and stored records determine the size of some messages, so an excess must not end the process.
+  if (message.size() > kMaxMessageBytes) {
+    log_message(LogLevel::kWarning, "dropped an outgoing message of {} bytes; the limit is {}",
+                message.size(), kMaxMessageBytes);
+    return;
+  }
   if (Session* session = implementation_->activate_session(face_id))
     session->get_transport().send_message(implementation_->now, channel, message);
 }

@@ -1,6 +1,7 @@
 #include "names/catalog.hpp"
 
 #include "content/migrated_records.hpp"
+#include "names/message_size.hpp"
 
 namespace rankcast {
 namespace {
@@ -184,6 +185,7 @@ CatalogDelta Catalog::make_delta(NodeId origin_id, uint64_t after_version) const
         delta.entries.push_back(stored.entry);
     }
   }
+  if (trim_to_message_size(delta, delta.entries)) delta.checkpoint.reset();
   return delta;
 }
 

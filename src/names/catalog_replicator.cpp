@@ -3,7 +3,10 @@
 namespace rankcast {
 namespace {
 
-/// The pause after a full delta. It leaves most of the thread to forwarding while a catalog loads.
+/// A delta that has reached the size limit of a message has more entries than this.
+constexpr size_t kMinBulkEntryCount = 20;
+
+/// The pause after such a delta. It leaves most of the thread to forwarding while a catalog loads.
 constexpr Duration kBulkTransferInterval = 15ms;
 
 /// Bounds the traffic with a neighbor whose deltas never match their checkpoint.
@@ -46,8 +49,7 @@ void CatalogReplicator::apply_delta(TimePoint now, FaceId face_id, const Catalog
   log.is_synchronized = false;
   stream.is_subscribed = false;
   stream.has_checkpoint = false;
-  if (delta.entries.size() == kMaxEntriesPerMessage)
-    stream.next_subscription_time = now + kBulkTransferInterval;
+  if (delta.entries.size() > kMinBulkEntryCount) stream.next_subscription_time = now + kBulkTransferInterval;
   if (delta.checkpoint) {
     stream.checkpoints.skip_announcement(face_id, delta.checkpoint->version);
     match_checkpoint(now, *delta.checkpoint, log, stream);

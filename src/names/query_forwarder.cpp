@@ -2,6 +2,7 @@
 
 #include "names/answer_signatures.hpp"
 #include "names/catalog_listing.hpp"
+#include "names/message_size.hpp"
 
 namespace rankcast {
 namespace {
@@ -58,6 +59,7 @@ void QueryForwarder::handle_query(FaceId face_id, CatalogQuery query) {
 void QueryForwarder::send_vote_answer(FaceId face_id, CatalogQuery query, const VoteResult& vote_result) {
   CatalogAnswer answer = make_answer(std::move(query));
   answer.vote_result = vote_result;
+  trim_to_message_size(answer, answer.entries);
   queue_answer(face_id, std::move(answer));
   send_queued_answers();
 }
@@ -86,18 +88,19 @@ std::optional<CatalogAnswer> QueryForwarder::make_local_answer(CatalogQuery quer
 CatalogAnswer QueryForwarder::make_answer(CatalogQuery query) const {
   const LogState& log = *catalog_->find_log(query.origin_id);
   std::vector<CatalogEntry> entries = catalog_->find_entries(query.origin_id, query.key);
-  entries.resize(std::min(entries.size(), kMaxEntriesPerMessage));
   const Digest query_digest = compute_query_digest(query);
   const auto* range = std::get_if<NameRange>(&query.key);
   const Digest listing_digest = range != nullptr ? compute_listing_digest(*catalog_, *range) : Digest{};
   query.vote_request.reset();
-  return {.query = std::move(query),
-          .description = log.description,
-          .status = local_status_,
-          .log_version = log.version,
-          .entries = std::move(entries),
-          .listing_digest = listing_digest,
-          .query_digest = query_digest};
+  CatalogAnswer answer{.query = std::move(query),
+                       .description = log.description,
+                       .status = local_status_,
+                       .log_version = log.version,
+                       .entries = std::move(entries),
+                       .listing_digest = listing_digest,
+                       .query_digest = query_digest};
+  trim_to_message_size(answer, answer.entries);
+  return answer;
 }
 
 bool QueryForwarder::handle_answer(CatalogAnswer& answer) {

@@ -1,5 +1,7 @@
 #include "names/record_exchange.hpp"
 
+#include "names/message_size.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -19,6 +21,9 @@ void RecordExchange::handle_request(FaceId face_id, const RecordRequest& request
   RecordPage page{.after_name = request.after_name};
   for (const RecordPointer& record : catalog_->list_records(request.after_name, kMaxEntriesPerMessage))
     page.records.push_back(*record);
+  // The next page starts after the last name, so that name must have all of its records in this one.
+  if (trim_to_message_size(page, page.records))
+    page.records.resize(catalog_->list_records(request.after_name, page.records.size()).size());
   send_message_(face_id, page);
 }
 

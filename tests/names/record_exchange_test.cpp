@@ -42,6 +42,22 @@ TEST_F(RecordExchangeTest, RestartedRoutersCopyEveryNameAndThenSendNothing) {
   EXPECT_EQ(get_busy_loop_count(), 0);
 }
 
+TEST_F(RecordExchangeTest, RestartedRouterCopiesChannelsWithTheLongestNames) {
+  const auto make_name = [](int index) { return fmt::format("/game/{:0{}}", index, kMaxNameBytes - 6); };
+  for (int index = 1; index <= 64; ++index) {
+    const ChannelPointer pointer = sign_channel_pointer(
+        {.name = make_name(index), .target = {make_name(0), ContentId{}}}, kPublisherKey);
+    announce_record(origin, std::make_shared<const NameRecord>(
+                                sign_name_record(1, pointer, RecordStage::kCommitted, kPublisherKey)));
+  }
+  run_for(1s);
+  block_link(origin_link);
+  run_for(2s);
+  restart_node(edge);
+  run_for(3s);
+  EXPECT_EQ(get_agent(edge).get_catalog().get_name_count(), 65);
+}
+
 TEST_F(RecordExchangeTest, AWithdrawalReachesRoutersThatMissedItAndSupersedesAStoredRecord) {
   block_link(core_link);
   announce_record(origin, make_withdrawal("/game/patch"));

@@ -47,6 +47,17 @@ TEST_F(ChannelTest, SwitchesRollsBackAndSurvivesPowerLoss) {
   EXPECT_TRUE(cluster.serves_content({0}, make_content(1000, 1), kChannel));
 }
 
+TEST_F(ChannelTest, LongestNamesReachNewRoutersAndWipedOrigins) {
+  const auto make_name = [](int index) { return fmt::format("/game/{:0{}}", index, kMaxNameBytes - 6); };
+  ASSERT_THAT(cluster.publish_content(make_content(1000, 3), {0, 1}, make_name(0)), is_success());
+  for (int index = 1; index <= 64; ++index)
+    ASSERT_THAT(set_channel(make_name(0), make_name(index)), is_success());
+  cluster.wipe_origin(2);
+  network.run_for(5s);
+  EXPECT_EQ(cluster.get_metric(2, "rankcast_origin_voting"), 1);
+  EXPECT_TRUE(cluster.serves_content({2}, make_content(1000, 3), make_name(64)));
+}
+
 TEST_F(ChannelTest, ChannelsAndPublishedNamesDoNotReplaceEachOther) {
   EXPECT_THAT(set_channel("/game/2", "/game/1"), has_error(ErrorCode::kConflict, "not a channel"));
   EXPECT_THAT(cluster.publish_content(Bytes(7), {0, 1}, kChannel),
