@@ -9,6 +9,12 @@
 namespace rankcast {
 namespace {
 
+/// OpenSSL's exit handler would run before the destructors of the application's globals, which can still own
+/// a running fetch. The priority precedes their constructors.
+[[gnu::constructor(101)]] void disable_openssl_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 // An explicit fetch avoids a provider lookup, under a global lock, for each digest.
 const EVP_MD* get_sha256_algorithm() {
   static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);

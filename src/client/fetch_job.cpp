@@ -68,9 +68,17 @@ TimePoint FetchJob::poll(TimePoint now) {
 }
 
 void FetchJob::cancel_fetch() {
+  is_cancel_requested_ = true;
   if (result_ || is_committing()) return;
   is_cancelled_ = true;
   fail_fetch(ErrorCode::kOther, fmt::format("the fetch of {} is cancelled", name_));
+}
+
+void FetchJob::repeat_name_requests() {
+  if (result_) return;
+  has_probed_routers_ = false;
+  resolver_->restart_request();
+  lookup_->restart_lookup();
 }
 
 std::string FetchJob::describe_path_error(PathIndex index) const {
@@ -161,12 +169,14 @@ void FetchJob::handle_output_progress(TimePoint now, uint64_t resumed_bytes) {
 
 void FetchJob::handle_output_verified(TimePoint /*now*/) { phase_ = Phase::kConfirming; }
 
-void FetchJob::handle_output_result(TimePoint /*now*/, Result<> result) {
+void FetchJob::handle_output_result(TimePoint now, Result<> result) {
   if (result_) return;
   if (!result) result.error().message += "\n  fix the cause, then run the same command to resume";
   if (phase_ == Phase::kCommitting && result && is_preloading_ && manifest_->is_embargoed()) {
     phase_ = Phase::kWaiting;
     resolver_->wait_for_release(manifest_->content_id);
+    if (record_error_) handle_record(now, tl::unexpected(*record_error_));
+    if (is_cancel_requested_) cancel_fetch();
     return;
   }
   if (phase_ == Phase::kCommitting) {
@@ -189,6 +199,7 @@ void FetchJob::resolve_name(ResolveOptions options) {
 }
 
 void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest) {
+  if (phase_ == Phase::kCommitting && !manifest) record_error_ = manifest.error();
   if (result_ || phase_ == Phase::kCommitting) return;
   if (!manifest) {
     // Only a trusted record may cost the verified data, not a router's denial.
@@ -235,7 +246,14 @@ FetchProgress FetchJob::get_progress() const {
   return progress;
 }
 
+TimePoint FetchJob::poll_name_requests(TimePoint now) {
+  if (paths_->is_paused()) return kNoDeadline;
+  const TimePoint lookup_deadline = lookup_->poll(now);
+  return lookup_->is_running() ? lookup_deadline : std::min(lookup_deadline, resolver_->poll(now));
+}
+
 TimePoint FetchJob::poll_transfer(TimePoint now) {
+  if (std::exchange(was_paused_, paths_->is_paused()) && !was_paused_) repeat_name_requests();
   const bool expects_only_record =
       resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
   const bool is_idle =
@@ -253,8 +271,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));
   const TimePoint deadline =
-      std::min({path_deadline, lookup_->poll(now), lookup_->is_running() ? kNoDeadline : resolver_->poll(now),
-                consumer_->poll(now), check_optional_requests(now)});
+      std::min({path_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
   if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
   last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);
   if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {

@@ -20,6 +20,10 @@ class FetchJob final : private FetchOutputListener {
   void reset_timeout(TimePoint now);
   void cancel_fetch();
 
+  /// Discards the paths' answers and the running waits for them, after a time in which the fetch has not
+  /// listened.
+  void repeat_name_requests();
+
   /// Makes the consumer forget every content of this fetch.
   void cancel_requests();
 
@@ -63,6 +67,7 @@ class FetchJob final : private FetchOutputListener {
   /// Runs for the first record of the name, and again for each newer one.
   void handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest);
   TimePoint poll_transfer(TimePoint now);
+  TimePoint poll_name_requests(TimePoint now);
 
   /// Gives up the optional requests once routers that reach the origins have only rejected them for a while.
   TimePoint check_optional_requests(TimePoint now);
@@ -100,6 +105,11 @@ class FetchJob final : private FetchOutputListener {
   bool has_probed_routers_ = false;
   bool is_preloading_ = false;  ///< A commit under embargo does not end the fetch.
   bool is_cancelled_ = false;
+  bool was_paused_ = false;
+
+  // A commit defers these, and they apply if it does not end the fetch.
+  bool is_cancel_requested_ = false;
+  std::optional<Error> record_error_;
 };
 
 }  // namespace rankcast

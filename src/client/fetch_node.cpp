@@ -4,12 +4,6 @@
 #include "rollout/fetch_reporter.hpp"
 
 namespace rankcast {
-namespace {
-
-/// A poll this late means that the process was stopped, which says nothing about the network.
-constexpr Duration kSuspensionThreshold = 1s;
-
-}  // namespace
 
 FetchNode::FetchNode(const FetchOptions& options, FetchOutput& output)
     : connection_(std::make_unique<ClientConnection>(options)) {
@@ -31,13 +25,18 @@ void FetchNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
 }
 
 TimePoint FetchNode::poll(TimePoint now, DatagramSink& sink) {
-  if (now - kSuspensionThreshold > next_poll_time_) job_->reset_timeout(now);
+  if (now - kSuspensionThreshold > next_poll_time_) handle_suspension(now);
   TimePoint deadline = job_->poll(now);
   if (reporter_ && get_manifest()) report_fetch(now);
   if (const auto& result = get_result())
     deadline = poll_idle_connection(now, *result ? keep_alive_time_ : 0s);
   next_poll_time_ = std::max(now, std::min(deadline, connection_->poll_faces(now, sink)));
   return next_poll_time_;
+}
+
+void FetchNode::handle_suspension(TimePoint now) {
+  job_->reset_timeout(now);
+  job_->repeat_name_requests();
 }
 
 uint64_t FetchNode::count_useful_bytes() const {

@@ -13,6 +13,9 @@ class ClientConnection;
 class FetchJob;
 class FetchReporter;
 
+/// A poll this late means that the process was stopped, which says nothing about the network.
+inline constexpr Duration kSuspensionThreshold = 1s;
+
 /// The fetch starts with the first poll(). Without FetchOptions::keep_alive_time, the poll() after which
 /// get_result() has a value has also closed the connection, so the driver may then destroy the node.
 class FetchNode final : public Node {
@@ -44,6 +47,9 @@ class FetchNode final : public Node {
   void pause_fetch();
   void resume_fetch();
 
+  /// Restarts the timeout, and asks the paths for the name again. poll() does it if it is called late.
+  void handle_suspension(TimePoint now);
+
   /// Ends the fetch with ErrorCode::kOther, and is_cancelled() returns true. The staged data stays.
   void cancel_fetch();
 
@@ -59,7 +65,7 @@ class FetchNode final : public Node {
   [[nodiscard]] const std::optional<Result<>>& get_result() const;
   [[nodiscard]] bool is_cancelled() const;
 
-  /// Once it returns true, the content can no longer change, and cancel_fetch() has no effect.
+  /// Once it returns true, the content can no longer change, and cancel_fetch() ends only a later wait.
   [[nodiscard]] bool is_committing() const;
 
   /// Returns nullptr until the name is resolved. A newer record replaces the manifest and resets the

@@ -3,8 +3,6 @@
 #include <netdb.h>
 #include <pthread.h>
 
-#include <csignal>
-
 #include "io/event_loop.hpp"
 #include "io/native_lookup.hpp"
 #include "io/network_interfaces.hpp"
@@ -14,14 +12,6 @@
 
 namespace rankcast {
 namespace {
-
-/// A write above the file size limit then fails, instead of ending the application.
-void block_file_size_signal() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGXFSZ);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
 
 class LinuxPlatform final : public StandardPlatform {
  public:
@@ -34,7 +24,6 @@ class LinuxPlatform final : public StandardPlatform {
   std::unique_ptr<Thread> start_thread(const char* name, std::function<void()> function) override {
     return StandardPlatform::start_thread(name, [name, function = std::move(function)] {
       ::pthread_setname_np(::pthread_self(), name);
-      block_file_size_signal();
       function();
     });
   }

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -17,6 +16,8 @@
 #include "io/file_capacity.hpp"
 #include "io/file_descriptor.hpp"
 #include "io/file_error.hpp"
+#include "io/file_lock.hpp"
+#include "io/file_size_signal.hpp"
 
 namespace rankcast {
 namespace {
@@ -139,8 +140,10 @@ class PosixFile final : public File {
 
   Result<> write_at(uint64_t offset, ByteSpan source) override {
     while (!source.empty()) {
-      const ssize_t size_bytes = TEMP_FAILURE_RETRY(
-          ::pwrite(descriptor_.get(), source.data(), source.size(), static_cast<off_t>(offset)));
+      const ssize_t size_bytes = call_without_file_size_signal([&] {
+        return TEMP_FAILURE_RETRY(
+            ::pwrite(descriptor_.get(), source.data(), source.size(), static_cast<off_t>(offset)));
+      });
       if (size_bytes < 0) return make_file_error("write", path_);
       source = source.subspan(static_cast<size_t>(size_bytes));
       offset += static_cast<uint64_t>(size_bytes);
@@ -149,8 +152,10 @@ class PosixFile final : public File {
   }
 
   Result<> set_size(uint64_t size_bytes) override {
-    return check_system_call(
-        TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes))), "resize", path_);
+    const auto resize_file = [&] {
+      return TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes)));
+    };
+    return check_system_call(call_without_file_size_signal(resize_file), "resize", path_);
   }
 
   Result<FileStatus> get_status() override {
@@ -206,13 +211,14 @@ class PosixFile final : public File {
   }
 
   Result<bool> try_lock() override {
-    if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
-    if (errno == EWOULDBLOCK) return false;
-    return make_file_error("lock", path_);
+    const int error_number = lock_.try_lock();
+    if (error_number == 0 || error_number == EWOULDBLOCK) return error_number == 0;
+    return make_file_error("lock", path_, error_number);
   }
 
  private:
   FileDescriptor descriptor_;
+  FileLock lock_{descriptor_.get()};
   Path path_;
   SyncSupport sync_support_;
   std::atomic<bool> is_direct_ = false;

@@ -1,5 +1,8 @@
 // The C API, as a wrapper of the C++ API. No exception leaves this file.
 #include <cstring>
+#include <map>
+#include <mutex>
+#include <thread>
 
 #include "content/name.hpp"
 #include "library/c_boundary.hpp"
@@ -9,6 +12,17 @@ struct rankcast_client : rankcast::client::Client {};
 
 struct rankcast_fetch : rankcast::client::Fetch {
   using Fetch::Fetch;
+
+  /// Returns nullptr while the fetch runs.
+  const rankcast::client::Outcome* find_outcome() const {
+    const std::scoped_lock lock(mutex_);
+    if (!outcome_) outcome_ = wait_for_outcome(std::chrono::milliseconds(0));
+    return outcome_ ? &*outcome_ : nullptr;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::optional<rankcast::client::Outcome> outcome_;
 };
 
 namespace rankcast::client {
@@ -57,21 +71,47 @@ PathProgress get_path_progress(const rankcast_fetch* fetch, size_t path_index) {
   return paths[path_index];
 }
 
-thread_local std::vector<std::string> last_displaced_paths;
+/// The files that each thread's last recovery or commit has displaced.
+class LastDisplacedPaths {
+ public:
+  static void set_paths(std::vector<std::string> paths) {
+    has_paths = false;
+    const std::scoped_lock lock(get_table().mutex);
+    get_table().paths.erase(std::this_thread::get_id());
+    if (!paths.empty())
+      has_paths = get_table().paths.emplace(std::this_thread::get_id(), std::move(paths)).second;
+  }
 
-/// Has empty fields while the fetch runs.
-Outcome get_current_outcome(const rankcast_fetch* fetch) {
-  return check_pointer(fetch, "fetch")->wait_for_outcome(0ms).value_or(Outcome());
-}
+  static const char* find_path(size_t index) {
+    if (!has_paths) return nullptr;
+    const std::scoped_lock lock(get_table().mutex);
+    const std::vector<std::string>& paths = get_table().paths.at(std::this_thread::get_id());
+    return index < paths.size() ? paths[index].c_str() : nullptr;
+  }
+
+ private:
+  struct Table {
+    std::mutex mutex;
+    std::map<std::thread::id, std::vector<std::string>> paths;
+  };
+
+  /// Is never destroyed; see last_error_message.
+  static Table& get_table() {
+    static auto* const kTable = new Table;
+    return *kTable;
+  }
+
+  /// A new thread can have the ID of one that has ended.
+  static inline thread_local bool has_paths = false;
+};
 
 const char* get_outcome_path(const rankcast_fetch* fetch, auto list, size_t index) {
-  thread_local std::string path;
-  path.clear();
+  const char* path = nullptr;
   catch_errors([&] {
-    if (const Outcome outcome = get_current_outcome(fetch); index < (outcome.*list).size())
-      path = (outcome.*list)[index];
+    const Outcome* outcome = check_pointer(fetch, "fetch")->find_outcome();
+    if (outcome != nullptr && index < (outcome->*list).size()) path = (outcome->*list)[index].c_str();
   });
-  return path.empty() ? nullptr : path.c_str();
+  return path;
 }
 
 Options convert_options(const rankcast_options* given_options) {
@@ -121,7 +161,7 @@ using client::check_pointer;
 
 const char* rankcast_get_version() { return RANKCAST_VERSION; }
 
-const char* rankcast_get_error_message() { return client::last_error_message.c_str(); }
+const char* rankcast_get_error_message() { return client::last_error_message.data(); }
 
 bool rankcast_is_update_in_progress(const char* output_path) {
   bool is_in_progress = false;
@@ -132,18 +172,18 @@ bool rankcast_is_update_in_progress(const char* output_path) {
 
 rankcast_status rankcast_recover_output(const char* output_path, rankcast_recovery_action* action) {
   return catch_errors([&] {
-    client::last_displaced_paths.clear();
+    client::LastDisplacedPaths::set_paths({});
     const client::Recovery recovery = client::recover_output(check_pointer(output_path, "output_path"));
-    client::last_displaced_paths = recovery.displaced_paths;
+    client::LastDisplacedPaths::set_paths(recovery.displaced_paths);
     if (action != nullptr) *action = static_cast<rankcast_recovery_action>(recovery.action);
   });
 }
 
 rankcast_status rankcast_commit_output(const char* output_path) {
   return catch_errors([&] {
-    client::last_displaced_paths.clear();
+    client::LastDisplacedPaths::set_paths({});
     const client::Outcome outcome = client::commit_output(check_pointer(output_path, "output_path"));
-    client::last_displaced_paths = outcome.displaced_paths;
+    client::LastDisplacedPaths::set_paths(outcome.displaced_paths);
     if (outcome.status != client::Status::kOk) throw client::Exception(outcome.status, outcome.message);
   });
 }
@@ -180,7 +220,7 @@ rankcast_status rankcast_wait_for_fetch(const rankcast_fetch* fetch, int timeout
     check_pointer(fetch, "fetch");
     outcome = timeout_ms < 0 ? fetch->wait_for_outcome()
                              : fetch->wait_for_outcome(std::chrono::milliseconds(timeout_ms));
-    if (outcome) client::last_error_message = outcome->message;
+    if (outcome) client::set_last_error_message(outcome->message);
   });
   if (status != RANKCAST_OK) return status;
   return outcome ? static_cast<rankcast_status>(outcome->status) : RANKCAST_RUNNING;
@@ -266,7 +306,7 @@ const char* rankcast_get_damaged_path(const rankcast_fetch* fetch, size_t index)
 }
 
 const char* rankcast_get_last_displaced_path(size_t index) {
-  return index < client::last_displaced_paths.size() ? client::last_displaced_paths[index].c_str() : nullptr;
+  return client::LastDisplacedPaths::find_path(index);
 }
 
 rankcast_status rankcast_get_statistics(const rankcast_fetch* fetch, rankcast_statistics* statistics) {
@@ -291,8 +331,10 @@ rankcast_status rankcast_get_path_details(const rankcast_fetch* fetch, size_t pa
 
 rankcast_status rankcast_get_name_info(const rankcast_fetch* fetch, rankcast_name_info* info) {
   return catch_errors([&] {
-    const std::optional<client::NameInfo> source = client::get_current_outcome(fetch).info;
-    client::check_argument(source.has_value(), "the fetch has not succeeded with RANKCAST_MODE_INSPECT");
+    const client::Outcome* outcome = check_pointer(fetch, "fetch")->find_outcome();
+    client::check_argument(outcome != nullptr && outcome->info,
+                           "the fetch has not succeeded with RANKCAST_MODE_INSPECT");
+    const std::optional<client::NameInfo>& source = outcome->info;
     *check_pointer(info, "info") = {.publish_time_us = source->publish_time_us,
                                     .has_size = source->size_bytes.has_value(),
                                     .size_bytes = source->size_bytes.value_or(0),
@@ -305,10 +347,11 @@ rankcast_status rankcast_get_name_info(const rankcast_fetch* fetch, rankcast_nam
 
 rankcast_status rankcast_get_data(const rankcast_fetch* fetch, const uint8_t** data, size_t* size_bytes) {
   return catch_errors([&] {
-    const auto bytes = client::get_current_outcome(fetch).data;
-    client::check_argument(bytes != nullptr, "the fetch has not succeeded with RANKCAST_MODE_MEMORY");
-    *check_pointer(data, "data") = bytes->data();
-    *check_pointer(size_bytes, "size_bytes") = bytes->size();
+    const client::Outcome* outcome = check_pointer(fetch, "fetch")->find_outcome();
+    client::check_argument(outcome != nullptr && outcome->data,
+                           "the fetch has not succeeded with RANKCAST_MODE_MEMORY");
+    *check_pointer(data, "data") = outcome->data->data();
+    *check_pointer(size_bytes, "size_bytes") = outcome->data->size();
   });
 }
 

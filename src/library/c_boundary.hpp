@@ -1,12 +1,20 @@
 // What the C APIs share. Each shared library has its own copy, and so its own last error.
 #pragma once
 
+#include <array>
+
 #include "library/exception.hpp"
 #include "rankcast/rankcast.h"
 
 namespace rankcast::client {
 
-inline thread_local std::string last_error_message;
+/// A thread_local object of the C APIs has no destructor. MinGW-w64 would run it on freed memory, and exit
+/// handlers can call the APIs after it has run.
+inline thread_local std::array<char, 8192> last_error_message{};
+
+inline void set_last_error_message(std::string_view message) noexcept {
+  last_error_message[message.copy(last_error_message.data(), last_error_message.size() - 1)] = '\0';
+}
 
 template <class Function>
 rankcast_status catch_errors(const Function& function) {
@@ -14,10 +22,10 @@ rankcast_status catch_errors(const Function& function) {
     function();
     return RANKCAST_OK;
   } catch (const Exception& error) {
-    last_error_message = error.what();
+    set_last_error_message(error.what());
     return static_cast<rankcast_status>(error.get_status());
   } catch (const std::exception& error) {
-    last_error_message = error.what();
+    set_last_error_message(error.what());
     return RANKCAST_OTHER_ERROR;
   }
 }

@@ -11,7 +11,8 @@ constexpr Duration kWaitingProgressInterval = 1s;
 }  // namespace
 
 Connection::Connection(std::vector<Path> paths) : paths_(std::move(paths)) {
-  loop_->add_recurring_task(kProgressInterval, [this](TimePoint /*now*/) {
+  loop_->add_recurring_task(kProgressInterval, [this](TimePoint now) {
+    detect_system_sleep(now);
     if (report_progress_) report_progress_();
     return node_->get_resolution().is_waiting ? kWaitingProgressInterval : kProgressInterval;
   });
@@ -19,8 +20,16 @@ Connection::Connection(std::vector<Path> paths) : paths_(std::move(paths)) {
 
 Connection::~Connection() {
   if (!idle_thread_) return;
-  loop_->post_task([this](TimePoint /*now*/) { node_->close_connection(); });
+  is_closing_ = true;
+  loop_->wake_node();
   idle_thread_.reset();
+}
+
+void Connection::detect_system_sleep(TimePoint now) {
+  const Duration offset = std::chrono::microseconds(get_unix_timestamp()) - now.time_since_epoch();
+  if (wall_clock_offset_ && offset > *wall_clock_offset_ + kSuspensionThreshold)
+    node_->handle_suspension(now);
+  wall_clock_offset_ = offset;
 }
 
 void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
@@ -40,9 +49,13 @@ void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
   if (!has_socket) unwrap_result(result);
 }
 
-void Connection::run_fetch(std::function<void()> report_progress) {
+void Connection::run_fetch(const std::atomic<bool>& is_cancel_requested,
+                           std::function<void()> report_progress) {
   report_progress_ = std::move(report_progress);
-  loop_->run_node(*node_, [this] { return node_->get_result().has_value(); });
+  loop_->run_node(*node_, [&] {
+    if (is_cancel_requested) node_->cancel_fetch();
+    return node_->get_result().has_value();
+  });
   report_progress_ = nullptr;
   connector_->remember_routers();
 }
@@ -61,7 +74,10 @@ void Connection::start_idle_thread() {
   is_idle_ = true;
   idle_thread_ = get_platform().start_thread("rankcast-idle", [this] {
     try {
-      loop_->run_node(*node_, [this] { return !is_idle_ || node_->is_connection_closed(); });
+      loop_->run_node(*node_, [this] {
+        if (is_closing_) node_->close_connection();
+        return is_closing_ || !is_idle_ || node_->is_connection_closed();
+      });
     } catch (const std::exception&) {
       is_reusable_ = false;  // The next fetch opens a new connection, and reports the error if it persists.
     }

@@ -22,8 +22,9 @@ class Connection {
   /// Throws Exception if no path has a socket.
   void start_fetch(const FetchOptions& options, FetchOutput& output);
 
-  /// Runs the loop until the fetch has a result, and calls `report_progress` ten times per second.
-  void run_fetch(std::function<void()> report_progress);
+  /// Runs the loop until the fetch has a result, and calls `report_progress` ten times per second. Whoever
+  /// sets `is_cancel_requested` must wake the loop.
+  void run_fetch(const std::atomic<bool>& is_cancel_requested, std::function<void()> report_progress);
 
   void add_path(const Path& path);
   void remove_path(PathIndex index);
@@ -41,11 +42,16 @@ class Connection {
   [[nodiscard]] FetchNode& get_node() const { return *node_; }
 
  private:
+  /// The node's clock stands still while the system sleeps, but the wall clock does not.
+  void detect_system_sleep(TimePoint now);
+
   std::vector<Path> paths_;
   std::unique_ptr<NodeLoop> loop_ = get_platform().make_node_loop();
   std::unique_ptr<FetchNode> node_;
   std::unique_ptr<PathConnector> connector_;
   std::function<void()> report_progress_;
+  std::optional<Duration> wall_clock_offset_;
+  std::atomic<bool> is_closing_ = false;
   std::atomic<bool> is_reusable_ = true;
   std::atomic<bool> is_idle_ = false;
   std::unique_ptr<Thread> idle_thread_;

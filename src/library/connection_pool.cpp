@@ -16,7 +16,7 @@ std::unique_ptr<Connection> ConnectionPool::take_connection(const std::vector<Pa
     std::unique_ptr<Connection> connection = std::move(*entry);
     connections_.erase(entry);
     connection->stop_idle_thread();
-    if (connection->is_reusable()) return connection;
+    if (connection->is_reusable() && !connection->get_node().is_connection_closed()) return connection;
   }
 }
 

@@ -22,6 +22,16 @@ void validate_path_count(size_t path_count) {
   check_argument(path_count <= kMaxPathCount, "a fetch can have at most {} paths", kMaxPathCount);
 }
 
+Outcome convert_exception(const std::exception_ptr& exception) noexcept try {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const std::exception& error) {
+    return {Status::kOtherError, describe_exception(error)};
+  }
+} catch (const std::bad_alloc&) {
+  return {Status::kOtherError, "out of memory"};  // A string this short needs no allocation.
+}
+
 }  // namespace
 
 class Fetch::Implementation {
@@ -52,6 +62,13 @@ class Fetch::Implementation {
     });
   }
 
+  /// Allocates nothing, because the destructor calls it.
+  void request_cancellation() {
+    is_cancel_requested_ = true;
+    const std::scoped_lock lock(connection_mutex_);
+    if (connection_) connection_->get_loop().wake_node();
+  }
+
   size_t add_path(const Path& path) {
     validate_path(path);
     const std::scoped_lock lock(mutex_);
@@ -71,28 +88,29 @@ class Fetch::Implementation {
 
   void run_thread() {
     Outcome outcome;
+    std::exception_ptr exception;
     try {
-      outcome = session_->run_fetch([this] {
+      outcome = session_->run_fetch(is_cancel_requested_, [this] {
         follow_interfaces();
         publish_progress();
       });
       publish_progress();
-    } catch (const std::exception& error) {
-      outcome = {Status::kOtherError, describe_exception(error)};
+    } catch (const std::exception&) {
+      exception = std::current_exception();
     }
     // Whoever sees the outcome may start another fetch with the same output and connection.
-    release_resources(outcome);
-    outcome_promise_.set_value(outcome);
-    if (options_.on_outcome) options_.on_outcome(outcome);
+    release_resources(!exception && outcome.status == Status::kOk);
+    outcome_promise_.set_value(exception ? convert_exception(exception) : std::move(outcome));
+    if (options_.on_outcome) options_.on_outcome(outcome_.get());
   }
 
-  void release_resources(const Outcome& outcome) {
+  void release_resources(bool is_successful) {
     std::unique_lock lock(connection_mutex_);
     std::unique_ptr<Connection> connection = std::move(connection_);
     lock.unlock();
     session_.reset();
     const std::shared_ptr<ConnectionPool> pool = pool_.lock();
-    if (pool && outcome.status == Status::kOk) pool->return_connection(std::move(connection));
+    if (pool && is_successful) pool->return_connection(std::move(connection));
   }
 
   void follow_interfaces() {
@@ -118,6 +136,7 @@ class Fetch::Implementation {
   std::mutex connection_mutex_;
   std::unique_ptr<Connection> connection_;  ///< Null after the fetch has ended.
   std::shared_ptr<FetchSession> session_;
+  std::atomic<bool> is_cancel_requested_ = false;
   std::promise<Outcome> outcome_promise_;
   std::shared_future<Outcome> outcome_ = outcome_promise_.get_future();
 
@@ -163,14 +182,14 @@ void Fetch::resume_transfer() {
   implementation_->post_command([](Connection& connection) { connection.get_node().resume_fetch(); });
 }
 
-void Fetch::cancel_transfer() {
-  implementation_->post_command([](Connection& connection) { connection.get_node().cancel_fetch(); });
-}
+void Fetch::cancel_transfer() { implementation_->request_cancellation(); }
 
 Progress Fetch::get_progress() const {
   const std::scoped_lock lock(implementation_->mutex_);
   Progress progress = implementation_->progress_;
-  progress.paths.resize(implementation_->path_count_);  // A path can be newer than the snapshot.
+  // A path can be newer than the snapshot.
+  if (implementation_->outcome_.wait_for(0s) != std::future_status::ready)
+    progress.paths.resize(implementation_->path_count_);
   return progress;
 }
 

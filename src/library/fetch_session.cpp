@@ -133,7 +133,7 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
   return make_error(ErrorCode::kInvalidArgument, "{} is not a mode", static_cast<int>(options.mode));
 }
 
-FetchSession::~FetchSession() {
+FetchSession::~FetchSession() try {
   executor_.stop_threads();
   if (output_) output_->remove_unused_staging();
   output_.reset();  // It has the locks.
@@ -142,6 +142,8 @@ FetchSession::~FetchSession() {
         remove_partial_fetch(file_system_, changed_output_path_, static_cast<uint64_t>(generate_node_id()),
                              RemovalScope::kStagedVersion);
   }
+} catch (const std::exception&) {
+  return;  // Without memory, the files stay, as they do after a kill.
 }
 
 Result<> FetchSession::update_staged_source(const FetchNode& node) {
@@ -159,8 +161,9 @@ Result<> FetchSession::update_staged_source(const FetchNode& node) {
   return {};
 }
 
-Outcome FetchSession::run_fetch(std::function<void()> report_progress) {
-  connection_->run_fetch(std::move(report_progress));
+Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
+                                std::function<void()> report_progress) {
+  connection_->run_fetch(is_cancel_requested, std::move(report_progress));
   const FetchNode& node = connection_->get_node();
   const Result<> result = update_staged_source(node).and_then([&] { return *node.get_result(); });
   if (!result)

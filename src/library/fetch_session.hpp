@@ -24,7 +24,7 @@ class FetchSession {
   ~FetchSession();
 
   /// Runs the loop until the fetch ends.
-  Outcome run_fetch(std::function<void()> report_progress);
+  Outcome run_fetch(const std::atomic<bool>& is_cancel_requested, std::function<void()> report_progress);
 
   [[nodiscard]] Progress get_progress() const;
 

@@ -84,6 +84,7 @@ void DirectoryClient::start_request(DirectoryRequest request) {
   paths_.clear();
   is_running_ = true;
   confirmed_rows_.reset();
+  pathless_deadline_ = kNoDeadline;
 }
 
 void DirectoryClient::continue_listing(const std::string& after_name) {
@@ -197,6 +198,10 @@ void DirectoryClient::update_paths(TimePoint now) {
   for (const FaceId face_id : face_ids) {
     if (!paths_.contains(face_id)) paths_[face_id].start_time = now;
   }
+  pathless_deadline_ =
+      paths_.empty() ? std::min(pathless_deadline_, now + kPathConnectionTimeout) : kNoDeadline;
+  // A confirmation stays true only while a server would send a newer record.
+  if (request_.operation == DirectoryOperation::kResolve && !has_current_path()) confirmed_rows_.reset();
 }
 
 TimePoint DirectoryClient::send_requests(TimePoint now) {
@@ -224,6 +229,7 @@ bool DirectoryClient::have_connected_paths_answered() const {
 }
 
 TimePoint DirectoryClient::get_answer_deadline() const {
+  if (paths_.empty()) return pathless_deadline_;
   TimePoint deadline = TimePoint::min();
   for (const auto& [face_id, path] : paths_) {
     const bool is_up = faces_->find_face(face_id)->state == FaceState::kUp;

@@ -131,6 +131,7 @@ class DirectoryClient : public FaceListener {
   DirectoryRequest request_;
   std::map<FaceId, Path> paths_;
   bool is_running_ = false;
+  TimePoint pathless_deadline_ = kNoDeadline;  ///< Of the wait for a first face, while there is none.
   std::optional<std::vector<DirectoryRow>> confirmed_rows_;
 };
 

@@ -23,6 +23,12 @@ void NameLookup::look_up_name(const std::string& name, RecordHandler handler) {
 void NameLookup::cancel_lookup() {
   end_request();
   handler_ = nullptr;
+  has_timed_out_ = false;
+}
+
+void NameLookup::restart_lookup() {
+  restart_request();
+  end_time_ = kNoDeadline;
 }
 
 Result<> NameLookup::accept_rows(const DirectoryReply& reply) {

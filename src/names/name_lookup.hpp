@@ -18,6 +18,9 @@ class NameLookup final : public DirectoryClient {
   /// after a few seconds.
   void look_up_name(const std::string& name, RecordHandler handler);
   void cancel_lookup();
+
+  /// Asks every path again, with a new timeout.
+  void restart_lookup();
   [[nodiscard]] bool is_running() const { return handler_ != nullptr; }
 
  private:

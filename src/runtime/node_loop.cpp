@@ -47,6 +47,13 @@ void NodeLoop::post_task(Task task) {
   if (std::exchange(is_sleeping_, false)) interrupt_wait();
 }
 
+void NodeLoop::post_current_exception() noexcept {
+  const std::scoped_lock lock(mutex_);
+  if (!exception_) exception_ = std::current_exception();
+  is_notified_ = true;
+  if (std::exchange(is_sleeping_, false)) interrupt_wait();
+}
+
 Duration NodeLoop::begin_wait(TimePoint deadline) {
   for (const PeriodicTask& periodic : periodic_tasks_) deadline = std::min(deadline, periodic.deadline);
   const TimePoint now = get_current_time();
@@ -60,6 +67,7 @@ std::vector<NodeLoop::Task> NodeLoop::take_tasks() {
   const std::scoped_lock lock(mutex_);
   is_sleeping_ = false;
   is_notified_ = false;
+  if (exception_) std::rethrow_exception(exception_);
   return std::exchange(tasks_, {});
 }
 

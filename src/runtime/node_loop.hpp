@@ -2,6 +2,7 @@
 // may be called from another thread while run_node() is active.
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <list>
 #include <mutex>
@@ -35,7 +36,10 @@ class NodeLoop {
   /// system call only if the loop is sleeping.
   void post_task(Task task);
 
-  /// Thread-safe. Makes the loop poll the node.
+  /// Thread-safe, and allocates nothing. Makes run_node() throw the current exception of the calling thread.
+  void post_current_exception() noexcept;
+
+  /// Thread-safe, and allocates nothing. Makes the loop poll the node.
   void wake_node() { post_task({}); }
 
   /// Runs `task` on the loop's thread once per `interval`.
@@ -82,6 +86,7 @@ class NodeLoop {
 
   std::mutex mutex_;  ///< Guards the members below.
   std::vector<Task> tasks_;
+  std::exception_ptr exception_;
   bool is_sleeping_ = false;
   bool is_notified_ = false;
 };

@@ -64,9 +64,13 @@ void ThreadPoolExecutor::submit_task(size_t queue_index, std::function<void()> w
   };
   worker->push_task(
       [loop = loop_, work = std::move(work), completion = std::move(guarded_completion)]() mutable {
-        // The captures of `work`, such as a locked file, are released before the completion runs.
-        std::exchange(work, {})();
-        loop->post_task(std::move(completion));
+        try {
+          // The captures of `work`, such as a locked file, are released before the completion runs.
+          std::exchange(work, {})();
+          loop->post_task(std::move(completion));
+        } catch (const std::exception&) {
+          loop->post_current_exception();
+        }
       });
 }
 

@@ -71,7 +71,7 @@ uint64_t count_microseconds(std::optional<std::chrono::system_clock::time_point>
 
 }  // namespace
 
-const char* rankcast_get_publisher_error_message() { return rankcast::client::last_error_message.c_str(); }
+const char* rankcast_get_publisher_error_message() { return rankcast::client::last_error_message.data(); }
 
 rankcast_status rankcast_create_publisher(const rankcast_publisher_options* options,
                                           rankcast_publisher** publisher) {

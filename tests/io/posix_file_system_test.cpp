@@ -1,7 +1,9 @@
 #include "io/posix_file_system.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <latch>
 
 #include "io/temporary_directory.hpp"
@@ -91,6 +93,32 @@ TEST_F(PosixFileSystemTest, TextFilesAreNeverOverwrittenAndHaveASizeLimit) {
   EXPECT_FALSE(create_text_file(path, "second", perms::owner_read));
   EXPECT_EQ(read_text_file(path, 5).value(), "first");
   EXPECT_THAT(read_text_file(path, 4).error().message, HasSubstr("exceeds the limit of 4 bytes"));
+}
+
+TEST_F(PosixFileSystemTest, ChildOfADeadProcessDoesNotKeepItsLock) {
+  std::array<int, 2> pipe_descriptors{};
+  ASSERT_EQ(::pipe(pipe_descriptors.data()), 0);
+  const pid_t owner_id = ::fork();
+  if (owner_id == 0) {
+    const std::shared_ptr<File> file = file_system.open_file(path, OpenMode::kReadWriteOrCreate).value();
+    if (!file->try_lock().value()) ::_exit(1);
+    const pid_t child_id = ::fork();
+    if (child_id > 0)
+      ::_exit(::waitpid(child_id, nullptr, WUNTRACED) == child_id &&
+                      ::write(pipe_descriptors[1], &child_id, sizeof child_id) > 0
+                  ? 0
+                  : 1);
+    ::raise(SIGSTOP);
+    ::_exit(0);
+  }
+  int status = -1;
+  ASSERT_EQ(::waitpid(owner_id, &status, 0), owner_id);
+  ASSERT_EQ(status, 0);
+  pid_t child_id = 0;
+  ASSERT_GT(::read(pipe_descriptors[0], &child_id, sizeof child_id), 0);
+  EXPECT_TRUE(file_system.open_file(path, OpenMode::kReadWriteOrCreate).value()->try_lock().value());
+  ::kill(child_id, SIGKILL);
+  std::ranges::for_each(pipe_descriptors, ::close);
 }
 
 }  // namespace

@@ -388,5 +388,13 @@ TEST_F(LibraryTest, CApiHasTheResultsOfEachMode) {
   EXPECT_EQ(rankcast_get_damaged_path(fetch.get(), 1), nullptr);
 }
 
+TEST_F(LibraryTest, PathThatIsAddedAfterTheEndDoesNotChangeTheProgress) {
+  options.paths = {parse_path(address)};
+  Fetch fetch(options);
+  ASSERT_EQ(fetch.wait_for_outcome().message, "");
+  fetch.add_path(parse_path(address));
+  EXPECT_EQ(fetch.get_progress().paths.size(), 1);
+}
+
 }  // namespace
 }  // namespace rankcast::client

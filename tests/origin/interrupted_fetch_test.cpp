@@ -1,0 +1,138 @@
+// Fetches whose name changes while they are paused, stopped, disconnected or committing.
+#include "tests/origin/release_fixture.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+/// Verifies and commits only when the test says so.
+class ManualOutput final : public FetchOutput {
+ public:
+  void begin_content(TimePoint /*now*/, std::shared_ptr<const Manifest> /*manifest*/,
+                     FetchOutputListener& fetch_listener) override {
+    listener = &fetch_listener;
+  }
+  void handle_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
+                         std::shared_ptr<const Generation> /*generation*/) override {}
+  void commit_content(TimePoint /*now*/) override { ++commit_count; }
+  [[nodiscard]] bool has_pending_work() const override { return true; }
+
+  FetchOutputListener* listener = nullptr;
+  size_t commit_count = 0;
+};
+
+class InterruptedFetchTest : public testing::Test, public ReleaseFixture {
+ protected:
+  InterruptedFetchTest() : ReleaseFixture(3) {}
+
+  void start_fetch(ResolveOptions options = {}) {
+    fetch.emplace(FetchOptions{.faces = cluster.make_face_options(Role::kClient),
+                               .name = kTestName,
+                               .trust_store = std::make_shared<TrustStore>(make_trust_store()),
+                               .paths = {path},
+                               .resolve = std::move(options)},
+                  output);
+    network.start_node(host, *fetch);
+    network.run_for(2s);
+    ASSERT_NE(output.listener, nullptr);
+  }
+
+  void start_published_fetch() {
+    ASSERT_THAT(cluster.publish_content(make_content(1000, 1), {0, 1}, kTestName), is_success());
+    start_fetch();
+  }
+
+  void start_preload_commit() {
+    TestPublisher& publisher = cluster.add_publisher(
+        encrypt_frame(derive_release_key(kTestPrivateKey, kTestName, {}), make_content(1000)), {0, 1});
+    publisher.options.embargo_salt = Digest{};
+    ASSERT_THAT(cluster.finish_publish(publisher), is_success());
+    start_fetch({.embargo_policy = EmbargoPolicy::kAcceptAndWait});
+    output.listener->handle_output_verified(network.get_time());
+    ASSERT_TRUE(cluster.wait_until([&] { return fetch->is_committing(); }, 10s));
+  }
+
+  void withdraw_name(Duration later_delay = 30s) {
+    network.run_for(100ms);
+    ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+    network.run_for(later_delay);
+  }
+
+  void expect_withdrawal(size_t expected_commit_count = 0) {
+    EXPECT_EQ(wait_for_manifest(*fetch).error().code, ErrorCode::kNotFound);
+    EXPECT_EQ(output.commit_count, expected_commit_count);
+  }
+
+  HostId router = add_router(all_origins);
+  HostId host = network.add_host();
+  PathOptions path{
+      .routers = {network.get_uplink_path(network.add_link(host, router, make_symmetric_link(50, 20ms)))}};
+  ManualOutput output;
+  std::optional<FetchNode> fetch;
+};
+
+TEST_F(InterruptedFetchTest, ResumedFetchAsksAgainBeforeItsCommit) {
+  start_published_fetch();
+  fetch->pause_fetch();
+  output.listener->handle_output_verified(network.get_time());
+  withdraw_name();
+  fetch->resume_fetch();
+  expect_withdrawal();
+}
+
+TEST_F(InterruptedFetchTest, StoppedFetchAsksAgainBeforeItsCommit) {
+  start_published_fetch();
+  network.pause_node(host);
+  network.set_packet_filter([this](const SentPacket& packet) { return packet.destination != host; });
+  output.listener->handle_output_verified(network.get_time());
+  withdraw_name(3s);  // The session outlasts this.
+  network.set_packet_filter({});
+  network.resume_node(host);
+  expect_withdrawal();
+}
+
+TEST_F(InterruptedFetchTest, FetchWithAReplacedPathAsksAgainBeforeItsCommit) {
+  start_published_fetch();
+  fetch->remove_path(0);
+  withdraw_name();
+  fetch->add_path(path);
+  output.listener->handle_output_verified(network.get_time());
+  expect_withdrawal();
+}
+
+TEST_F(InterruptedFetchTest, FetchWithoutAPathReportsNoConfirmation) {
+  start_published_fetch();
+  fetch->remove_path(0);
+  network.run_for(30s);
+  output.listener->handle_output_verified(network.get_time());
+  ASSERT_TRUE(cluster.wait_until([&] { return fetch->is_committing(); }, 10s));
+  EXPECT_FALSE(fetch->get_progress().is_confirmed_by_origins);
+}
+
+TEST_F(InterruptedFetchTest, PauseStopsTheTimeoutOfALookup) {
+  start_published_fetch();
+  std::optional<RecordPointer> record;
+  fetch->pause_fetch();
+  output.listener->look_up_name(kTestName,
+                                [&](TimePoint /*now*/, const RecordPointer& result) { record = result; });
+  network.run_for(30s);
+  fetch->resume_fetch();
+  ASSERT_TRUE(cluster.wait_until([&] { return record.has_value(); }, 10s));
+  EXPECT_NE(*record, nullptr);
+}
+
+TEST_F(InterruptedFetchTest, CancellationDuringTheCommitOfAPreloadEndsItsWait) {
+  start_preload_commit();
+  fetch->cancel_fetch();
+  output.listener->handle_output_result(network.get_time(), {});
+  EXPECT_TRUE(fetch->is_cancelled());
+}
+
+TEST_F(InterruptedFetchTest, WithdrawalDuringTheCommitOfAPreloadEndsItsWait) {
+  start_preload_commit();
+  withdraw_name();
+  output.listener->handle_output_result(network.get_time(), {});
+  expect_withdrawal(1);
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
