@@ -12,7 +12,7 @@ struct ChannelArguments : NameChangeArguments {
 };
 
 void run_channel_set(const ChannelArguments& arguments) {
-  const std::string channel_name = get_or_throw(parse_name(arguments.channel_name));
+  const std::string channel_name = get_or_throw(parse_publishable_name(arguments.channel_name));
   const ContentReference target = get_or_throw(parse_content_reference(arguments.reference));
   const auto [channel_version, content_id, is_scheduled, origins] =
       set_channel(load_publisher_context(arguments), channel_name, target,

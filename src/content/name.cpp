@@ -37,6 +37,21 @@ std::optional<std::string_view> find_name_error(std::string_view name) {
   return std::nullopt;
 }
 
+/// Returns whether `text` is the CONTENT_ID/COMPONENT of an internal name; see docs/tree-format.md.
+bool is_internal_suffix(std::string_view text) {
+  constexpr size_t kIdDigitCount = 2 * kDigestBytes;
+  constexpr size_t kDeltaDigitCount = 32;
+  constexpr size_t kMaxIndexDigitCount = 6;
+  constexpr std::string_view kHexDigits = "0123456789abcdef";
+  if (text.find_first_not_of(kHexDigits) != kIdDigitCount || text[kIdDigitCount] != '/') return false;
+  text.remove_prefix(kIdDigitCount + 1);
+  if (text == "bases" || text == "successors") return true;
+  if (text.size() <= kMaxIndexDigitCount)
+    return text.find_first_not_of("0123456789") == std::string_view::npos;
+  if (text.starts_with("route-") || text.starts_with("files-")) text.remove_prefix(text.find('-') + 1);
+  return text.size() == kDeltaDigitCount && text.find_first_not_of(kHexDigits) == std::string_view::npos;
+}
+
 }  // namespace
 
 Result<> validate_name(std::string_view name) {
@@ -58,6 +73,14 @@ Result<std::string> parse_name(std::string_view text) {
   text = trim_text(text);
   RANKCAST_RETURN_IF_ERROR(validate_name(text));
   return std::string(text);
+}
+
+Result<std::string> parse_publishable_name(std::string_view text) {
+  Result<std::string> name = parse_name(text);
+  if (name && is_internal_name(*name))
+    return make_error(ErrorCode::kInvalidArgument, "invalid name '{}': the component .rankcast is reserved",
+                      *name);
+  return name;
 }
 
 Result<std::string> parse_name_prefix(std::string_view text) {
@@ -100,7 +123,8 @@ std::string get_alias_prefix(std::string_view name, const ContentId& content_id)
 
 Result<ContentReference> parse_alias_owner(std::string_view alias_name) {
   const size_t offset = alias_name.rfind(kAliasSeparator);
-  if (offset == std::string_view::npos)
+  if (offset == std::string_view::npos ||
+      !is_internal_suffix(alias_name.substr(offset + kAliasSeparator.size())))
     return make_error(ErrorCode::kInvalidArgument, "{} is not the name of an alias", alias_name);
   return parse_content_reference(
       fmt::format("{}@{}", alias_name.substr(0, offset),

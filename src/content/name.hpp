@@ -23,6 +23,9 @@ Result<> validate_name(std::string_view name);
 /// The parse functions take user input: they ignore a byte order mark and surrounding whitespace.
 Result<std::string> parse_name(std::string_view text);
 
+/// Like parse_name(), for a name to publish or a channel to set. It refuses the component .rankcast.
+Result<std::string> parse_publishable_name(std::string_view text);
+
 /// Accepts "/" or a name, with or without a trailing '/'. Returns "/" or a name.
 Result<std::string> parse_name_prefix(std::string_view text);
 Result<ContentId> parse_content_id(std::string_view text);
@@ -34,7 +37,8 @@ bool has_name_prefix(std::string_view name, std::string_view prefix);
 /// Returns NAME/.rankcast/CONTENT_ID, under which a version keeps the earlier contents that it refers to.
 std::string get_alias_prefix(std::string_view name, const ContentId& content_id);
 
-/// Returns the version that has the alias `alias_name`.
+/// Returns the version that has the alias, rollback delta or waypoint record `alias_name`. Fails for a name
+/// of any other form, which an earlier release can have published with the component .rankcast.
 Result<ContentReference> parse_alias_owner(std::string_view alias_name);
 
 /// Returns whether `name` has the component .rankcast. Only a prefix with that component lists such a name.

@@ -52,7 +52,7 @@ PublisherContext load_context(const Options& options) {
 std::uint64_t run_set_channel(const PublisherContext& shared_context, const std::string& channel,
                               const std::string& name, SwitchTime switch_time) {
   return run_operation(shared_context, [&](const PublisherContext& context) {
-    return set_channel(context, get_or_throw(parse_name(channel)),
+    return set_channel(context, get_or_throw(parse_publishable_name(channel)),
                        get_or_throw(parse_content_reference(name)), switch_time)
         .channel_version;
   });

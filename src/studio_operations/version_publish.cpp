@@ -221,8 +221,12 @@ void connect_versions(const PublisherContext& context, const Manifest& base, con
 }
 
 PublishOutcome publish_version(const PublisherContext& context, const PublishRequest& request) {
-  const PublisherOptions options =
-      make_publisher_options(context, get_or_throw(parse_name(request.name)), request.source_path);
+  // The file system reads an empty path as the working directory.
+  if (request.source_path.empty())
+    throw CommandError(
+        {ErrorCode::kInvalidArgument, "the path of the file or directory to publish is empty"});
+  const PublisherOptions options = make_publisher_options(
+      context, get_or_throw(parse_publishable_name(request.name)), request.source_path);
   if (!needs_packing(request.tree, options.source_path))
     return VersionUpload(context, options, {}).run_upload();
   PublishOutcome outcome = publish_tree(context, request.tree, options);

@@ -24,6 +24,23 @@ TEST(Name, RejectsInvalidNames) {
   EXPECT_FALSE(validate_name(std::string_view("/a\0b", 4)));
 }
 
+TEST(Name, ReservesTheInternalComponent) {
+  for (const char* name : {"/.rankcast", "/game/.rankcast", " /game/.rankcast/1 "})
+    EXPECT_FALSE(parse_publishable_name(name)) << name;
+  EXPECT_EQ(parse_publishable_name("/game/.rankcast2/a.rankcast"), "/game/.rankcast2/a.rankcast");
+}
+
+TEST(Name, OnlyTheInternalFormsHaveAnOwner) {
+  const ContentReference owner{"/game/1", ContentId{{7}}};
+  const std::string prefix = get_alias_prefix(owner.name, *owner.content_id);
+  const std::string digits(32, 'a');
+  for (const std::string& suffix : std::vector<std::string>{
+           "/0", "/12", "/bases", "/successors", "/" + digits, "/route-" + digits, "/files-" + digits})
+    EXPECT_EQ(parse_alias_owner(prefix + suffix), owner) << suffix;
+  for (const char* suffix : {"", "0", "x/0", "/notes", "/0/0", "/route-1"})
+    EXPECT_FALSE(parse_alias_owner(prefix + suffix)) << suffix;
+}
+
 TEST(Name, EnforcesTheSizeLimit) {
   std::string name(kMaxNameBytes, 'a');
   name[0] = '/';

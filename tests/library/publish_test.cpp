@@ -178,6 +178,10 @@ TEST_F(PublishLibraryTest, ErrorsHaveTheExitCodesOfTheCommands) {
             Status::kInvalidArgument);
   EXPECT_EQ(get_call_status([&] { publisher.set_channel("/channel", "/missing"); }), Status::kNotFound);
   EXPECT_EQ(get_call_status([&] { publisher.unpublish_name("no slash"); }), Status::kInvalidArgument);
+  EXPECT_EQ(get_publish_status(publisher, {"", "/new", {"/file"}}), Status::kInvalidArgument);
+  EXPECT_EQ(get_publish_status(publisher, {directory / "plain", "/new/.rankcast"}), Status::kInvalidArgument);
+  EXPECT_EQ(get_call_status([&] { publisher.set_channel("/.rankcast/live", "/file"); }),
+            Status::kInvalidArgument);
   options.identity_path = "second credential";
   EXPECT_EQ(get_call_status([&] { const Publisher other(options); }), Status::kInvalidArgument);
 }
