@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "update/entry_content.hpp"
 #include "update/tree_output.hpp"
 
 namespace rankcast {
@@ -50,6 +51,12 @@ Result<bool> is_compressible(const SourceTree& file) {
 
 }  // namespace
 
+bool has_equal_entry(const FileTable& files, const FileTable& entry_table, const TreeEntry& entry) {
+  const std::optional<size_t> index = files.find_entry(entry.get_path());
+  return index &&
+         get_listed_content(files, files.get_entries()[*index]) == get_listed_content(entry_table, entry);
+}
+
 Result<BaseVersion> BaseVersion::fetch(FileSystem& file_system, BaseOptions options, size_t thread_count,
                                        PackProgress& progress) {
   BaseVersion base(file_system, std::move(options));
@@ -59,8 +66,18 @@ Result<BaseVersion> BaseVersion::fetch(FileSystem& file_system, BaseOptions opti
 }
 
 bool BaseVersion::has_other_paths(const FileTable& files) const {
-  return std::ranges::any_of(index.files.get_entries(),
-                             [&](const TreeEntry& entry) { return !files.find_entry(entry.get_path()); });
+  return std::ranges::any_of(index.files.get_entries(), [&](const TreeEntry& entry) {
+    const std::optional<size_t> other_index = files.find_entry(entry.get_path());
+    return !other_index ||
+           get_content_type(files.get_entries()[*other_index].type) != get_content_type(entry.type);
+  });
+}
+
+bool BaseVersion::is_confidential(const FileTable& files) const {
+  return get_manifest().is_embargoed() &&
+         !std::ranges::all_of(index.files.get_entries(), [&](const TreeEntry& entry) {
+           return has_equal_entry(files, index.files, entry);
+         });
 }
 
 Result<> BaseVersion::fetch_tree() {

@@ -19,6 +19,9 @@ struct BaseOptions {
   std::filesystem::path temporary_path;  ///< A file that will hold parts of the stream, at their offsets.
 };
 
+/// Returns whether `files` has the path and the content of `entry`, which belongs to `entry_table`.
+bool has_equal_entry(const FileTable& files, const FileTable& entry_table, const TreeEntry& entry);
+
 class BaseVersion {
  public:
   /// Fetches the index, the layout and the chunk pages of a tree, or all of a plain file.
@@ -32,14 +35,13 @@ class BaseVersion {
   [[nodiscard]] const Manifest& get_manifest() const { return *options_.pack.content; }
   [[nodiscard]] bool is_tree() const { return get_manifest().format == ContentFormat::kTree; }
 
-  /// Returns whether the base has a path that `files` lacks.
+  /// Returns whether the base has a path that `files` lacks, or at which `files` has another type.
   [[nodiscard]] bool has_other_paths(const FileTable& files) const;
 
-  /// Returns whether a version with `files` must contain no key and no name of the base. Such a base has
-  /// unreleased files that the version drops, and they must stay secret if the base is cancelled.
-  [[nodiscard]] bool is_confidential(const FileTable& files) const {
-    return get_manifest().is_embargoed() && has_other_paths(files);
-  }
+  /// Returns whether a version with `files` must contain no key, no name and no other byte of the base. Such
+  /// a base has unreleased files that the version drops or changes, and they must stay secret if the base is
+  /// cancelled.
+  [[nodiscard]] bool is_confidential(const FileTable& files) const;
 
   TreeFooter footer;
   PreloadPlan plan;

@@ -20,6 +20,24 @@ constexpr int kTrialCompressionLevel = 7;
 /// Each thread needs about 100 MiB.
 constexpr size_t kMaxDeltaThreadCount = 32;
 
+/// A shorter copy from a confidential source would cost more than its literals.
+constexpr size_t kMinExactCopyBytes = 12;
+
+/// Encodes `target` without differences, from which anyone who has the target could compute `source`.
+void add_exact_copies(DeltaEncoder& encoder, uint64_t source_offset, ByteSpan source, ByteSpan target) {
+  for (size_t offset = 0; offset < target.size();) {
+    const ByteSpan remainder = target.subspan(offset);
+    size_t size_bytes = std::ranges::mismatch(remainder, source.subspan(offset)).in1 - remainder.begin();
+    if (size_bytes >= kMinExactCopyBytes) {
+      encoder.add_exact_copy({source_offset + offset, size_bytes});
+    } else {
+      size_bytes = std::min(size_bytes + 1, remainder.size());
+      encoder.add_literals(remainder.first(size_bytes));
+    }
+    offset += size_bytes;
+  }
+}
+
 DeltaBase select_listed_files(const DeltaVersion& base, const TreeIndex& index) {
   std::vector<ShortHash> piece_hashes;
   std::vector<Chunk> chunks;
@@ -43,8 +61,8 @@ std::vector<ByteRange> list_unshared_ranges(const ChunkTable& chunks, const Chun
 /// Ranges of a source, concatenated in memory.
 class SourceWindow {
  public:
-  SourceWindow(std::vector<ByteRange> ranges, ByteSpan bytes)
-      : ranges_(std::move(ranges)), bytes_(bytes), finder_(bytes) {
+  SourceWindow(std::vector<ByteRange> ranges, ByteSpan bytes, bool is_confidential = false)
+      : ranges_(std::move(ranges)), bytes_(bytes), finder_(bytes), is_confidential_(is_confidential) {
     for (const ByteRange& range : ranges_) offsets_.push_back(offsets_.back() + range.size_bytes);
   }
 
@@ -69,8 +87,13 @@ class SourceWindow {
     while (!target.empty()) {
       const size_t index = std::ranges::upper_bound(offsets_, offset) - offsets_.begin() - 1;
       const size_t size_bytes = std::min(target.size(), offsets_[index + 1] - offset);
-      encoder.add_approximate_copy(ranges_[index].offset + offset - offsets_[index],
-                                   bytes_.subspan(offset, size_bytes), target.first(size_bytes));
+      const uint64_t source_offset = ranges_[index].offset + offset - offsets_[index];
+      const ByteSpan source = bytes_.subspan(offset, size_bytes);
+      if (is_confidential_) {
+        add_exact_copies(encoder, source_offset, source, target.first(size_bytes));
+      } else {
+        encoder.add_approximate_copy(source_offset, source, target.first(size_bytes));
+      }
       offset += size_bytes;
       target = target.subspan(size_bytes);
     }
@@ -80,6 +103,7 @@ class SourceWindow {
   std::vector<size_t> offsets_{0};
   ByteSpan bytes_;
   MatchFinder finder_;
+  bool is_confidential_;
 };
 
 Result<Bytes> read_stream_ranges(const StreamReader& read_stream, std::span<const ByteRange> ranges) {
@@ -207,7 +231,8 @@ Result<> write_index_patch(const TreeIndex& base, ByteSpan index, uint64_t frame
 DeltaVersion make_delta_version(const SourceTree& source) {
   return {&source.files, &source.chunks, [&source](std::span<const ByteRange> /*ranges*/) -> StreamReader {
             return [&source](uint64_t offset, MutableByteSpan destination) {
-              return source.make_reader().read_stream(source.files, offset, destination);
+              EntryReader reader = source.make_reader();
+              return source.read_verified_stream(reader, offset, destination);
             };
           }};
 }
@@ -243,7 +268,8 @@ Result<> write_delta(const DeltaVersion& target, const DeltaVersion& base, TreeI
     const std::vector<ByteRange> ranges = similarity->select_ranges(*new_runs, kWindowBytes);
     const Result<Bytes> window_bytes = read_stream_ranges(*read_base, ranges);
     RANKCAST_RETURN_IF_ERROR(window_bytes);
-    DeltaEncoder encoder = find_smallest_encoding(plan, *new_runs, SourceWindow(ranges, *window_bytes));
+    DeltaEncoder encoder =
+        find_smallest_encoding(plan, *new_runs, SourceWindow(ranges, *window_bytes, base.is_confidential));
     segments[segment_index].target_pieces = plan.pieces;
     assign_source_pieces(encoder.get_instructions(), *base.files, index, segments[segment_index]);
     RANKCAST_RETURN_IF_ERROR(progress.add_completed_bytes(plan.new_bytes));

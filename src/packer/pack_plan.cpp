@@ -18,21 +18,71 @@ struct ChunkLocation {
 
 using ChunkLocations = std::vector<std::optional<ChunkLocation>>;
 
-/// Returns, for each pack of `base`, the generations with data of the files that `source` has deleted. The
-/// new version refers to none of them, so an unpublish of the base erases those files entirely.
-std::vector<GenerationSet> find_deleted_generations(const SourceTree& source, const BaseVersion& base) {
-  std::vector<GenerationSet> generations(base.layout.packs.size());
-  const FileTable& files = base.index.files;
-  for (const Extent& extent : base.layout.extents) {
-    const auto is_deleted = [&](const Chunk& chunk) {
-      return !source.chunks.find_chunk(chunk.hash) &&
-             !source.files.find_entry(files.get_piece_entry(files.find_piece(chunk.range.offset)).get_path());
-    };
-    const PackFrame& frame = base.layout.frames[extent.frame_index];
-    if (std::ranges::any_of(base.chunks.find_chunks(extent.range), is_deleted))
-      generations[frame.pack_index].add_range(get_generation_range(frame.range));
+/// Returns the files of `base` at whose paths `source` has no file.
+std::vector<const TreeEntry*> list_deleted_files(const SourceTree& source, const BaseVersion& base) {
+  std::vector<const TreeEntry*> entries;
+  for (const TreeEntry& entry : base.index.files.get_entries()) {
+    const std::optional<size_t> index = source.files.find_entry(entry.get_path());
+    if (is_file_type(entry.type) && !(index && is_file_type(source.files.get_entries()[*index].type)))
+      entries.push_back(&entry);
   }
-  return generations;
+  return entries;
+}
+
+/// Returns, for each frame of `base`, whether its stream reads all bytes of the frame, and none of those is
+/// in `deleted_ranges`, which are sorted.
+std::vector<bool> find_clean_frames(const BaseVersion& base, std::span<const ByteRange> deleted_ranges) {
+  std::vector<Extent> extents = base.layout.extents;
+  std::ranges::sort(extents, {}, &Extent::frame_offset);
+  std::vector<uint64_t> used_prefix_bytes(base.layout.frames.size());
+  std::vector<bool> is_clean(base.layout.frames.size(), true);
+  for (const Extent& extent : extents) {
+    uint64_t& prefix_bytes = used_prefix_bytes[extent.frame_index];
+    if (extent.frame_offset > prefix_bytes || !find_overlaps(deleted_ranges, extent.range).empty())
+      is_clean[extent.frame_index] = false;
+    prefix_bytes = std::max(prefix_bytes, extent.frame_offset + extent.range.size_bytes);
+  }
+  for (size_t index = 0; index < is_clean.size(); ++index) {
+    if (used_prefix_bytes[index] < base.layout.frames[index].decoded_bytes) is_clean[index] = false;
+  }
+  return is_clean;
+}
+
+/// Returns, for each frame of `base`, whether its generations can hold bytes of a file that `source` has
+/// deleted. The new version refers to none of them, so an unpublish of the earlier versions erases that file
+/// entirely. Any byte that `base` does not read can belong to an earlier revision of the file.
+std::vector<bool> find_excluded_frames(const SourceTree& source, const BaseVersion& base) {
+  const std::vector<PackFrame>& frames = base.layout.frames;
+  std::vector<bool> is_excluded(frames.size());
+  const std::vector<const TreeEntry*> deleted_files = list_deleted_files(source, base);
+  if (deleted_files.empty()) return is_excluded;
+  std::vector<ByteRange> deleted_ranges;
+  for (const TreeEntry* entry : deleted_files) {
+    if (entry->range.size_bytes == 0) continue;
+    for (const Chunk& chunk : base.chunks.find_chunks(entry->range)) {
+      if (!source.chunks.find_chunk(chunk.hash)) append_range(deleted_ranges, chunk.range);
+    }
+  }
+  const std::vector<bool> is_clean = find_clean_frames(base, deleted_ranges);
+  std::map<std::pair<uint32_t, GenerationIndex>, uint64_t> clean_bytes;
+  const auto visit_generations = [](const PackFrame& frame, const auto& visit) {
+    const GenerationRange range = get_generation_range(frame.range);
+    for (GenerationIndex index = range.begin; index < range.end; ++index)
+      visit(std::pair(frame.pack_index, index),
+            ByteRange{uint64_t{index} * kGenerationBytes, kGenerationBytes});
+  };
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (!is_clean[index]) continue;
+    visit_generations(frames[index], [&](const auto& key, ByteRange generation) {
+      clean_bytes[key] += intersect_ranges(generation, frames[index].range).size_bytes;
+    });
+  }
+  for (size_t index = 0; index < frames.size(); ++index) {
+    visit_generations(frames[index], [&](const auto& key, ByteRange /*generation*/) {
+      if (clean_bytes[key] < kGenerationBytes) is_excluded[index] = true;
+    });
+  }
+  return is_excluded;
 }
 
 /// Returns where `base` holds the first occurrence of each chunk, and which of its frames are kept.
@@ -50,11 +100,9 @@ std::pair<ChunkLocations, std::vector<bool>> locate_base_chunks(const SourceTree
       live_bytes[part.frame_index] += chunk.range.size_bytes;
     }
   }
-  const std::vector<GenerationSet> deleted_generations = find_deleted_generations(source, base);
+  const std::vector<bool> is_excluded = find_excluded_frames(source, base);
   for (size_t index = 0; index < live_bytes.size(); ++index) {
-    const PackFrame& frame = base.layout.frames[index];
-    if (!deleted_generations[frame.pack_index].list_indexes(get_generation_range(frame.range)).empty())
-      live_bytes[index] = 0;
+    if (is_excluded[index]) live_bytes[index] = 0;
   }
   return {std::move(locations), select_kept_frames(base.layout, live_bytes)};
 }
@@ -188,12 +236,15 @@ PackPlan plan_pack(const SourceTree& source, const BaseVersion* base) {
   return assign_chunks(source, base, FrameReuse::kReference, {});
 }
 
-PackPlan plan_embargoed_pack(const SourceTree& source, const BaseVersion* base) {
-  // The aliases must not keep a deleted file after the unpublish of the base.
-  if (base != nullptr && !base->has_other_paths(source.files)) {
-    if (std::optional<PackPlan> plan = reference_whole_base(source, *base)) return std::move(*plan);
+PackPlan plan_embargoed_pack(const SourceTree& source, std::span<const BaseVersion> bases) {
+  for (const BaseVersion& base : bases) {
+    // The aliases must not keep a deleted file after the unpublish of the base.
+    if (base.has_other_paths(source.files)) break;
+    if (base.is_confidential(source.files)) continue;
+    if (std::optional<PackPlan> plan = reference_whole_base(source, base)) return std::move(*plan);
+    break;
   }
-  return assign_chunks(source, base, FrameReuse::kRepack, {});
+  return assign_chunks(source, bases.empty() ? nullptr : &bases.front(), FrameReuse::kRepack, {});
 }
 
 }  // namespace rankcast

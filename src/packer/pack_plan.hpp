@@ -20,7 +20,8 @@ struct PackPlan {
 PackPlan plan_pack(const SourceTree& source, const BaseVersion* base);
 
 /// Like plan_pack(), for a version whose plan and aliases are visible before its release. They list either
-/// all data of `base` or none, and so do not show which frames the version drops.
-PackPlan plan_embargoed_pack(const SourceTree& source, const BaseVersion* base);
+/// all data of one of `bases` or none, and so do not show which frames the version drops. That base is the
+/// first which is not confidential.
+PackPlan plan_embargoed_pack(const SourceTree& source, std::span<const BaseVersion> bases);
 
 }  // namespace rankcast

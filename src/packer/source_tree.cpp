@@ -103,6 +103,23 @@ EntryReader SourceTree::make_reader() const {
       [this](const TreeEntry& entry) { return file_system->open_file(get_path(entry), OpenMode::kRead); });
 }
 
+Result<> SourceTree::read_verified_stream(EntryReader& reader, uint64_t stream_offset,
+                                          MutableByteSpan destination) const {
+  if (destination.empty()) return {};
+  const ByteRange range{stream_offset, destination.size()};
+  for (const Chunk& chunk : chunks.find_chunks(range)) {
+    const TreeEntry& entry = files.get_piece_entry(files.find_piece(chunk.range.offset));
+    const Result<ByteSpan> bytes =
+        reader.read_range(entry, {chunk.range.offset - entry.range.offset, chunk.range.size_bytes});
+    RANKCAST_RETURN_IF_ERROR(bytes);
+    if (compute_short_hash(*bytes) != chunk.hash) return make_entry_change_error(get_path(entry).string());
+    const ByteRange part = intersect_ranges(chunk.range, range);
+    std::ranges::copy(bytes->subspan(part.offset - chunk.range.offset, part.size_bytes),
+                      destination.subspan(part.offset - stream_offset).begin());
+  }
+  return {};
+}
+
 Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesystem::path& root,
                                     size_t thread_count, PackProgress& progress) {
   const auto status = file_system.get_status(root);

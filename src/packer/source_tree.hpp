@@ -40,6 +40,11 @@ struct SourceTree {
     return file_hash ? root : root / entry.get_path();
   }
   [[nodiscard]] EntryReader make_reader() const;
+
+  /// Fills `destination` from `stream_offset`. Fails if a chunk that it overlaps has changed since the
+  /// hashing.
+  Result<> read_verified_stream(EntryReader& reader, uint64_t stream_offset,
+                                MutableByteSpan destination) const;
 };
 
 /// Reads all of `root`. A path that some client could not install is an ErrorCode::kInvalidArgument.

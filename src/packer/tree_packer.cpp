@@ -45,13 +45,9 @@ Result<Bytes> read_frame_chunks(const SourceTree& source, const NewFrame& frame,
   MutableByteSpan remainder = bytes;
   EntryReader reader = source.make_reader();
   for (const Chunk* chunk : frame.chunks) {
-    const MutableByteSpan destination = remainder.first(chunk->range.size_bytes);
-    RANKCAST_RETURN_IF_ERROR(reader.read_stream(source.files, chunk->range.offset, destination));
-    if (compute_short_hash(destination) != chunk->hash) {
-      return make_entry_change_error(
-          source.files.get_piece_entry(source.files.find_piece(chunk->range.offset)).get_path());
-    }
-    remainder = remainder.subspan(destination.size());
+    RANKCAST_RETURN_IF_ERROR(
+        source.read_verified_stream(reader, chunk->range.offset, remainder.first(chunk->range.size_bytes)));
+    remainder = remainder.subspan(chunk->range.size_bytes);
   }
   return bytes;
 }
@@ -134,10 +130,7 @@ uint64_t estimate_changed_bytes(const FileTable& files, const FileTable& base_fi
   constexpr uint64_t kStepsPerDoubling = 8;
   uint64_t size_bytes = 0;
   for (const TreeEntry& entry : files.get_entries()) {
-    const std::optional<size_t> base_index = base_files.find_entry(entry.get_path());
-    if (!base_index || get_listed_content(files, entry) !=
-                           get_listed_content(base_files, base_files.get_entries()[*base_index]))
-      size_bytes += get_allocated_bytes(entry);
+    if (!has_equal_entry(base_files, files, entry)) size_bytes += get_allocated_bytes(entry);
   }
   const uint64_t step_bytes = std::max(std::bit_floor(size_bytes) / kStepsPerDoubling, kAllocationUnitBytes);
   return (size_bytes + step_bytes - 1) / step_bytes * step_bytes;
@@ -185,8 +178,10 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
                            .total_bytes = estimate_changed_bytes(source.files, {})};
   for (const BaseVersion* base : delta_bases) {
     const uint64_t offset = writer.get_size();
-    RANKCAST_RETURN_IF_ERROR(write_delta(make_delta_version(source), make_delta_version(*base), index, writer,
-                                         options.thread_count, progress));
+    DeltaVersion delta_base = make_delta_version(*base);
+    delta_base.is_confidential = base->is_confidential(source.files);
+    RANKCAST_RETURN_IF_ERROR(
+        write_delta(make_delta_version(source), delta_base, index, writer, options.thread_count, progress));
     preload_plan.deltas.push_back({identify_version(base->index).hash,
                                    {offset, writer.get_size() - offset},
                                    estimate_changed_bytes(source.files, base->index.files)});
@@ -203,8 +198,8 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
 Result<PackedTree> pack_tree(const SourceTree& source, std::span<const BaseVersion> bases,
                              const PackOptions& options, File& output, PackProgress& progress) {
   ContentWriter writer(output, options.key);
-  PackPlan plan =
-      (options.key ? plan_embargoed_pack : plan_pack)(source, bases.empty() ? nullptr : &bases.front());
+  PackPlan plan = options.key ? plan_embargoed_pack(source, bases)
+                              : plan_pack(source, bases.empty() ? nullptr : &bases.front());
   RANKCAST_RETURN_IF_ERROR(write_pack(source, plan, options, writer, progress));
   RANKCAST_RETURN_IF_ERROR(
       write_chunk_pages(source.chunks.get_chunks(), plan.layout, options.thread_count, writer));

@@ -101,17 +101,24 @@ TEST_P(DeltaChainTest, PreloadOfARollbackLeavesNothingToDownload) {
   EXPECT_EQ(install_index(0), 0);
 }
 
-TEST_P(DeltaChainTest, FixedBuildReusesThePreloadOfItsWithdrawnBase) {
+TEST_P(DeltaChainTest, FixedBuildReusesThePreloadOfItsWithdrawnBaseUnlessItChangesAFile) {
   publish_versions(1);
   install_index(0);
   data += make_random_text(2'000'000, 2);
   publish_versions(1, true);
   EXPECT_GT(preload_version(hide_key(versions[1])).value(), 2'000'000);
+  Snapshot extended_snapshot = snapshots[1];
+  if (GetParam()) extended_snapshot["added"] = {EntryType::kFile, "fix"};
+  const Version extended = publish_tree(extended_snapshot, {versions[0], hide_key(versions[1])}, make_key(8));
   Snapshot fixed_snapshot = snapshots[1];
   fixed_snapshot.rbegin()->second.bytes.insert(2'000'000, "fix");
   const Version fixed = publish_tree(fixed_snapshot, {versions[0], hide_key(versions[1])}, make_key(9));
   unpublish_version(versions[1]);
-  EXPECT_LT(preload_version(hide_key(fixed)).value(), 2 * kGenerationBytes);
+  EXPECT_LT(preload_version(hide_key(extended)).value(), 2 * kGenerationBytes);
+  EXPECT_EQ(expect_installation(extended, extended_snapshot), 0);
+
+  install_index(0);
+  EXPECT_LT(preload_version(hide_key(fixed)).value(), 2'000'000 + (2 * kGenerationBytes));
   EXPECT_EQ(expect_installation(fixed, fixed_snapshot), 0);
 }
 
