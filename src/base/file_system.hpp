@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <string_view>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
@@ -37,6 +38,11 @@ struct DirectoryTraits {
   bool operator==(const DirectoryTraits&) const = default;
 };
 
+struct VolumeTraits {
+  uint64_t allocation_unit_bytes = 4096;  ///< A file or directory occupies a multiple of it.
+  bool may_lack_modes = false;            ///< Its format, such as FAT or NTFS, has no executable bit.
+};
+
 enum class AttributeCopyMode : uint8_t {
   kExact,
   kWritable,  ///< The file keeps its owner, who can read and write it, and gets no set-ID bits.
@@ -65,6 +71,10 @@ class File {
   /// Moves the modification time back by more than the resolution of any file system, so that the next write
   /// changes it even in the same clock tick. It has no effect if the time cannot be set.
   virtual void backdate_modification_time() {}
+
+  /// Drops the pages that are not dirty from the page cache, so that the next read returns what the device
+  /// holds. After a failed writeback, the cache has other bytes.
+  virtual void evict_cached_pages() {}
 
   /// Hints that this handle's reads and writes should skip the page cache. Their offsets, sizes and buffer
   /// addresses must then be multiples of 4,096.
@@ -146,6 +156,22 @@ class FileSystem {
 
   virtual DirectoryTraits get_directory_traits(const std::filesystem::path& /*directory*/) { return {}; }
 
+  virtual VolumeTraits get_volume_traits(const std::filesystem::path& /*directory*/) { return {}; }
+
+  /// Removes the permissions of `directory` that other users lack for the file or directory `reference`. It
+  /// has no effect if either is missing, or if this process cannot change the mode.
+  virtual void restrict_directory_access(const std::filesystem::path& /*directory*/,
+                                         const std::filesystem::path& /*reference*/) {}
+
+  /// Returns the modification time of a write at this moment, or nullopt if each write gets a distinct one.
+  virtual std::optional<int64_t> get_clock_time_ns() { return std::nullopt; }
+
+  /// Identifies this process on its host, and is valid in a file name. It is empty if that is unsupported.
+  virtual std::string get_process_token() { return {}; }
+
+  /// Returns false if the process with `token` has ended, or is not visible to this one.
+  virtual bool is_process_running(std::string_view /*token*/) { return false; }
+
   /// Returns the bytes that this process can still allocate in `directory`, or nullopt if that is unknown.
   virtual std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) = 0;
 
@@ -161,6 +187,13 @@ class FileSystem {
   /// is not atomic.
   virtual Result<bool> rename_without_replacing(const std::filesystem::path& source,
                                                 const std::filesystem::path& destination);
+
+  /// Like rename_without_replacing(), for a `source` that no other program replaces. Where only a hard link
+  /// makes the check atomic, an interruption can leave both names.
+  virtual Result<bool> move_private_entry(const std::filesystem::path& source,
+                                          const std::filesystem::path& destination) {
+    return rename_without_replacing(source, destination);
+  }
 
   /// Removes `path` if it is an empty directory and not a mount point, and otherwise has no effect.
   virtual Result<> remove_empty_directory(const std::filesystem::path& path);
@@ -179,6 +212,11 @@ class FileSystem {
 
   /// Syncs regular files, with their modes, and directories. The default implementation syncs each in turn.
   virtual Result<> sync_paths(size_t path_count, const PathGetter& get_path);
+
+  /// Like sync_paths(), for files that other programs can have open.
+  virtual Result<> sync_shared_paths(size_t path_count, const PathGetter& get_path) {
+    return sync_paths(path_count, get_path);
+  }
 };
 
 }  // namespace rankcast

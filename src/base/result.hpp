@@ -22,9 +22,19 @@ enum class ErrorCode : uint8_t {
   kConflict = 7,
 };
 
+/// Why a file operation has failed, where that decides what the caller may conclude.
+enum class FileErrorCause : uint8_t {
+  kOther,
+  kTransient,  ///< The process lacks descriptors or memory, or another one has exclusive access to the file.
+  kDamagedData,  ///< The device or the file system cannot return the stored bytes.
+  kAccessDenied,
+  kNoSpace,
+};
+
 struct Error {
   ErrorCode code = ErrorCode::kOther;
   std::string message;
+  FileErrorCause file_cause = FileErrorCause::kOther;
 };
 
 template <class Value = void>

@@ -13,6 +13,7 @@
 #include <array>
 #include <sstream>
 
+#include "io/file_descriptor.hpp"
 #include "io/file_error.hpp"
 
 namespace rankcast {
@@ -46,6 +47,24 @@ void copy_attributes_except_acl(const std::filesystem::path& source, int descrip
       copy_extended_attribute(source, descriptor, name.c_str());
     }
   }
+}
+
+std::string read_access_acl(const std::filesystem::path& path) {
+  std::string value(std::max<ssize_t>(0, ::getxattr(path.c_str(), kAclAttribute, nullptr, 0)), '\0');
+  if (!value.empty()) ::getxattr(path.c_str(), kAclAttribute, value.data(), value.size());
+  return value;
+}
+
+/// Returns the bits that a directory may grant the group and the other users, if it holds data of an entry
+/// with `mode`.
+mode_t get_permitted_directory_bits(mode_t mode) {
+  mode_t permitted_bits = 0;
+  for (const int shift : {0, 3}) {
+    const mode_t bits = mode >> shift;
+    if ((bits & (S_ISDIR(mode) ? S_IXOTH : S_IROTH)) != 0)
+      permitted_bits |= (S_IXOTH | S_IWOTH | (bits & S_IROTH)) << shift;
+  }
+  return permitted_bits;
 }
 
 /// Limits the group and the other users to the permissions that both have.
@@ -108,6 +127,28 @@ Result<> copy_file_attributes(const std::filesystem::path& source, int descripto
   // A file system with fixed modes, such as FAT, refuses every change.
   if (::fchmod(descriptor, mode) == 0 || (status.st_mode & ~mode & (S_IRWXG | S_IRWXO)) == 0) return {};
   return make_file_error("restrict the permissions of", path);
+}
+
+void restrict_directory_permissions(const std::filesystem::path& directory,
+                                    const std::filesystem::path& reference) {
+  const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status{};
+  struct stat reference_status{};
+  if (::fstat(descriptor.get(), &status) != 0 || ::stat(reference.c_str(), &reference_status) != 0) return;
+  // Root must not lock out the user who owns both the reference and the parent of the directory.
+  if (struct stat parent{}; status.st_uid == 0 && reference_status.st_uid != 0 &&
+                            ::fstatat(descriptor.get(), "..", &parent, 0) == 0 &&
+                            parent.st_uid == reference_status.st_uid)
+    std::ignore = ::fchown(descriptor.get(), reference_status.st_uid, kUnchangedId);
+
+  mode_t permitted_bits = get_permitted_directory_bits(reference_status.st_mode);
+  const std::string acl = read_access_acl(reference);
+  if (status.st_gid != reference_status.st_gid || acl != read_access_acl(directory)) {
+    // The two group classes have different members, and an ACL can exclude any user.
+    permitted_bits = acl.empty() ? intersect_group_and_other(permitted_bits) : 0;
+  }
+  const mode_t excess_bits = status.st_mode & (S_IRWXG | S_IRWXO) & ~permitted_bits;
+  if (excess_bits != 0) ::fchmod(descriptor.get(), status.st_mode & ALLPERMS & ~excess_bits);
 }
 
 }  // namespace rankcast

@@ -12,4 +12,8 @@ Result<> copy_file_attributes(const std::filesystem::path& source, int descripto
 /// Returns DirectoryTraits::inherited_attributes of an open directory.
 std::string read_inherited_attributes(int descriptor);
 
+/// See FileSystem::restrict_directory_access().
+void restrict_directory_permissions(const std::filesystem::path& directory,
+                                    const std::filesystem::path& reference);
+
 }  // namespace rankcast

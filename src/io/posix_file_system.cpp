@@ -18,28 +18,35 @@
 #include "io/file_error.hpp"
 #include "io/file_lock.hpp"
 #include "io/file_size_signal.hpp"
+#include "io/process_token.hpp"
 
 namespace rankcast {
 namespace {
 
 using Path = std::filesystem::path;
 
-/// Each fsync() flushes the device. One syncfs() is faster for more paths, although it also writes the dirty
-/// pages of other programs.
+/// Each fsync() flushes the device. One syncfs() is faster for more paths, although it also writes the
+/// dirty pages of other programs.
 constexpr size_t kMaxIndividualSyncCount = 256;
 
 /// FAT rounds a modification time to 2 s, in either direction.
 constexpr time_t kBackdatedSeconds = 4;
 
-/// Freeing the blocks of a file takes no lock of its directory, and can wait for the device to discard them.
+/// Freeing the blocks of a file takes no lock of its directory, and can wait for the device to discard
+/// them.
 constexpr size_t kMaxRemovalThreadCount = 8;
 constexpr size_t kMinRemovalsPerThread = 16;
 
-/// On other file systems, such as FUSE, syncfs() can return 0 without a request to the server or the device,
-/// and a rename can fail for reasons that no attribute shows.
+/// On other file systems, such as FUSE, syncfs() can return 0 without a request to the server or the
+/// device, and a rename can fail for reasons that no attribute shows.
 constexpr std::array<uint32_t, 6> kKnownFileSystemTypes{EXT4_SUPER_MAGIC,  XFS_SUPER_MAGIC,
                                                         BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
                                                         TMPFS_MAGIC,       OVERLAYFS_SUPER_MAGIC};
+
+/// FAT, exFAT, the two NTFS drivers of the kernel, and FUSE, whose drivers for block devices serve these
+/// formats.
+constexpr std::array<uint32_t, 5> kWindowsFileSystemTypes{MSDOS_SUPER_MAGIC, 0x2011BAB0, 0x5346544E,
+                                                          0x7366746E, FUSE_SUPER_MAGIC};
 
 bool is_known_file_system(int descriptor) {
   struct statfs volume = {};
@@ -74,6 +81,17 @@ Result<> check_sync_call(int result, std::string_view operation, const Path& pat
   auto error = make_file_error(operation, path);
   error.value().message += "; its file system cannot make changes durable";
   return error;
+}
+
+/// Follows syncfs(), which reports a write error to only one of the descriptors that are opened after it.
+/// Each file also keeps its own error. Unlike fsync(), this does not flush the device again.
+int check_file_writeback(int descriptor) {
+  // The pages of an overlayfs file belong to the underlying one, which only fsync() reaches.
+  if (struct statfs volume = {};
+      ::fstatfs(descriptor, &volume) != 0 || volume.f_type == OVERLAYFS_SUPER_MAGIC)
+    return ::fsync(descriptor);
+  return ::sync_file_range(descriptor, 0, 0,
+                           SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
 }
 
 /// The parent path of a bare file name is empty, and means the working directory.
@@ -186,6 +204,8 @@ class PosixFile final : public File {
     const std::array times{time, time};  // libfuse 2 ignores a call that omits the access time.
     ::futimens(descriptor_.get(), times.data());
   }
+
+  void evict_cached_pages() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
   void bypass_page_cache() override {
     is_direct_ = ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
@@ -313,6 +333,31 @@ DirectoryTraits PosixFileSystem::get_directory_traits(const Path& directory) {
   return {read_inherited_attributes(descriptor.get()), is_known_file_system(descriptor.get())};
 }
 
+VolumeTraits PosixFileSystem::get_volume_traits(const Path& directory) {
+  struct stat status = {};
+  struct statfs volume = {};
+  // Without a block device, as on NFS and ZFS, the block size is the preferred size of a transfer.
+  if (::stat(directory.c_str(), &status) != 0 || major(status.st_dev) == 0 ||
+      ::statfs(directory.c_str(), &volume) != 0)
+    return {};
+  return {std::max<uint64_t>(volume.f_frsize, VolumeTraits().allocation_unit_bytes),
+          std::ranges::count(kWindowsFileSystemTypes, static_cast<uint32_t>(volume.f_type)) > 0};
+}
+
+void PosixFileSystem::restrict_directory_access(const Path& directory, const Path& reference) {
+  restrict_directory_permissions(directory, reference);
+}
+
+std::optional<int64_t> PosixFileSystem::get_clock_time_ns() {
+  timespec time{};
+  ::clock_gettime(CLOCK_REALTIME, &time);
+  return to_nanoseconds(time);
+}
+
+std::string PosixFileSystem::get_process_token() { return read_process_token(::getpid()); }
+
+bool PosixFileSystem::is_process_running(std::string_view token) { return is_process_token_valid(token); }
+
 std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
   struct statfs volume = {};
   return ::statfs(directory.c_str(), &volume) == 0 ? get_usable_bytes(volume) : std::nullopt;
@@ -349,6 +394,14 @@ Result<bool> PosixFileSystem::rename_without_replacing(const Path& source, const
     return true;
   // NFS and many FUSE file systems refuse the flag, and EEXIST can come from a stale cache. Any other error
   // recurs.
+  return FileSystem::rename_without_replacing(source, destination);
+}
+
+Result<bool> PosixFileSystem::move_private_entry(const Path& source, const Path& destination) {
+  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0)
+    return true;
+  // link() never replaces an entry. It fails on FAT and exFAT, which have no hard links.
+  if (::link(source.c_str(), destination.c_str()) == 0) return remove_file(source).map([] { return true; });
   return FileSystem::rename_without_replacing(source, destination);
 }
 
@@ -399,21 +452,33 @@ Result<> PosixFileSystem::sync_directory(const Path& path) {
 
 Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
   std::map<dev_t, bool> is_volume_synced;
+  Result<> first_result;
   for (size_t index = 0; index < path_count; ++index) {
     const Path path = get_directory_path(get_path(index));
     struct stat status = {};
     if (::stat(path.c_str(), &status) != 0) return make_file_error("stat", path);
     bool& is_synced = is_volume_synced[status.st_dev];
-    if (is_synced) continue;
+    if (is_synced && S_ISDIR(status.st_mode)) continue;
     const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-    if (!descriptor.is_valid() && !S_ISDIR(status.st_mode)) return make_file_error("open", path);
-    is_synced = path_count > kMaxIndividualSyncCount && is_known_file_system(descriptor.get());
-    RANKCAST_RETURN_IF_ERROR(
-        descriptor.is_valid()
-            ? check_sync_call((is_synced ? ::syncfs : ::fsync)(descriptor.get()), "sync", path, sync_support_)
-            : sync_directory(path));
+    if (!descriptor.is_valid()) {
+      if (!S_ISDIR(status.st_mode)) return make_file_error("open", path);
+      RANKCAST_RETURN_IF_ERROR(sync_directory(path));
+      continue;
+    }
+    if (!is_synced && path_count > kMaxIndividualSyncCount && is_known_file_system(descriptor.get())) {
+      is_synced = true;
+      if (Result<> result = check_sync_call(::syncfs(descriptor.get()), "sync", path, sync_support_);
+          first_result)
+        first_result = std::move(result);
+    }
+    Result<> result = check_sync_call((is_synced ? check_file_writeback : ::fsync)(descriptor.get()), "sync",
+                                      path, sync_support_);
+    if (result) continue;
+    // No later sync reports the error, so no later read may return the bytes that were not written.
+    posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+    if (first_result) first_result = std::move(result);
   }
-  return {};
+  return first_result;
 }
 
 Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {

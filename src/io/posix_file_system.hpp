@@ -25,6 +25,12 @@ class PosixFileSystem final : public FileSystem {
   bool is_mount_point(const std::filesystem::path& path) override;
   bool is_directory_writable(const std::filesystem::path& directory) override;
   DirectoryTraits get_directory_traits(const std::filesystem::path& directory) override;
+  VolumeTraits get_volume_traits(const std::filesystem::path& directory) override;
+  void restrict_directory_access(const std::filesystem::path& directory,
+                                 const std::filesystem::path& reference) override;
+  std::optional<int64_t> get_clock_time_ns() override;
+  std::string get_process_token() override;
+  bool is_process_running(std::string_view token) override;
   std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& path) override;
   Result<> create_directories(const std::filesystem::path& path) override;
@@ -32,6 +38,8 @@ class PosixFileSystem final : public FileSystem {
                        const std::filesystem::path& destination) override;
   Result<bool> rename_without_replacing(const std::filesystem::path& source,
                                         const std::filesystem::path& destination) override;
+  Result<bool> move_private_entry(const std::filesystem::path& source,
+                                  const std::filesystem::path& destination) override;
   Result<> remove_empty_directory(const std::filesystem::path& path) override;
   Result<> remove_file(const std::filesystem::path& path) override;
   Result<> run_concurrently(std::span<const Operation> operations) override;

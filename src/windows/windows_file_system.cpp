@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 
 #include "windows/windows_file.hpp"
 #include "windows/windows_path.hpp"
@@ -116,6 +117,23 @@ class WindowsFileSystem final : public FileSystem {
             std::wstring_view(format_name.data()) == L"NTFS"};
   }
 
+  VolumeTraits get_volume_traits(const Path& directory) override {
+    VolumeTraits traits{.may_lack_modes = true};
+    std::array<wchar_t, MAX_PATH + 1> volume_path{};
+    DWORD sector_count = 0;
+    DWORD sector_bytes = 0;
+    DWORD cluster_count = 0;
+    if (::GetVolumePathNameW(to_extended_path(directory).c_str(), volume_path.data(), volume_path.size()) &&
+        ::GetDiskFreeSpaceW(volume_path.data(), &sector_count, &sector_bytes, &cluster_count, &cluster_count))
+      traits.allocation_unit_bytes =
+          std::max(traits.allocation_unit_bytes, uint64_t{sector_count} * sector_bytes);
+    return traits;
+  }
+
+  std::optional<int64_t> get_clock_time_ns() override {
+    return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
+
   std::optional<uint64_t> get_free_space(const Path& directory) override {
     ULARGE_INTEGER free_bytes{};
     // The root of a network share needs the trailing separator.
@@ -196,6 +214,10 @@ class WindowsFileSystem final : public FileSystem {
         error_code == ERROR_NOT_SUPPORTED)
       return {};
     return make_path_error("sync directory", path);
+  }
+
+  Result<> sync_shared_paths(size_t path_count, const PathGetter& get_path) override {
+    return FileSystem::sync_paths(path_count, get_path);
   }
 
   /// The default implementation would skip a file that another program has open without sharing writes.

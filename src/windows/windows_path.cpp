@@ -58,6 +58,30 @@ std::wstring get_full_path(const std::filesystem::path& path) {
   });
 }
 
+FileErrorCause classify_windows_error(DWORD error_code) {
+  switch (error_code) {
+    case ERROR_SHARING_VIOLATION:
+    case ERROR_LOCK_VIOLATION:
+    case ERROR_TOO_MANY_OPEN_FILES:
+    case ERROR_NOT_ENOUGH_MEMORY:
+    case ERROR_OUTOFMEMORY:
+    case ERROR_NO_SYSTEM_RESOURCES:
+      return FileErrorCause::kTransient;
+    case ERROR_CRC:
+    case ERROR_FILE_CORRUPT:
+    case ERROR_IO_DEVICE:
+    case ERROR_READ_FAULT:
+      return FileErrorCause::kDamagedData;
+    case ERROR_ACCESS_DENIED:
+      return FileErrorCause::kAccessDenied;
+    case ERROR_DISK_FULL:
+    case ERROR_HANDLE_DISK_FULL:
+      return FileErrorCause::kNoSpace;
+    default:
+      return FileErrorCause::kOther;
+  }
+}
+
 }  // namespace
 
 std::wstring to_extended_path(const std::filesystem::path& path) {
@@ -101,8 +125,10 @@ Result<std::filesystem::path> resolve_windows_path(const std::filesystem::path& 
 
 tl::unexpected<Error> make_path_error(std::string_view operation, const std::filesystem::path& path,
                                       DWORD error_code) {
-  return make_error(ErrorCode::kIo, "cannot {} {}: {}", operation, convert_to_utf8(path.native()),
-                    describe_windows_error(error_code));
+  auto error = make_error(ErrorCode::kIo, "cannot {} {}: {}", operation, convert_to_utf8(path.native()),
+                          describe_windows_error(error_code));
+  error.value().file_cause = classify_windows_error(error_code);
+  return error;
 }
 
 }  // namespace rankcast

@@ -33,6 +33,7 @@ class RestrictedFileSystem::RestrictedFile final : public File {
     return run_hook().and_then([&] { return base_->sync_data(); });
   }
   void start_writeback(uint64_t /*offset*/, uint64_t /*size_bytes*/) override {}
+  void evict_cached_pages() override { base_->evict_cached_pages(); }
   Result<> set_executable(bool is_executable) override {
     return run_hook().and_then([&] { return base_->set_executable(is_executable); });
   }

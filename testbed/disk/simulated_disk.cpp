@@ -21,7 +21,9 @@ void apply_changes(const SimulatedDisk::Entries& changes, SimulatedDisk::Entries
 }  // namespace
 
 tl::unexpected<Error> make_disk_error(const std::filesystem::path& path, std::errc code) {
-  return make_error(ErrorCode::kIo, "{}: {}", path.string(), std::make_error_code(code).message());
+  auto error = make_error(ErrorCode::kIo, "{}: {}", path.string(), std::make_error_code(code).message());
+  if (code == std::errc::no_space_on_device) error.value().file_cause = FileErrorCause::kNoSpace;
+  return error;
 }
 
 void SimulatedInode::read_bytes(uint64_t offset, MutableByteSpan destination, DiskLayer layer) const {
@@ -92,12 +94,23 @@ void SimulatedInode::fail_writeback() {
   std::erase_if(dirty_blocks, [this](uint64_t block_index) { return current.blocks.contains(block_index); });
 }
 
+void SimulatedInode::evict_clean_blocks() {
+  std::erase_if(current.blocks, [this](const auto& block) { return !dirty_blocks.contains(block.first); });
+  for (const auto& [block_index, block] : durable.blocks) {
+    if (!dirty_blocks.contains(block_index)) current.blocks[block_index] = block;
+  }
+}
+
 Result<bool> SimulatedDisk::inject_fault(DiskOperation operation, const std::filesystem::path& path,
                                          SimulatedInode* inode) const {
   const uint64_t initial_boot_count = boot_count;
   const DiskFault fault = fault_injector ? fault_injector(operation, path) : DiskFault::kNone;
   if (fault == DiskFault::kNoSpace) return make_disk_error(path, std::errc::no_space_on_device);
   if (fault == DiskFault::kWritebackError && operation == DiskOperation::kSyncData) inode->fail_writeback();
+  if (fault == DiskFault::kUnreportedWritebackError && boot_count == initial_boot_count) {
+    if (operation == DiskOperation::kSyncData) inode->fail_writeback();
+    return true;
+  }
   if (fault == DiskFault::kIoError || fault == DiskFault::kWritebackError ||
       boot_count != initial_boot_count) {
     return make_disk_error(path, std::errc::io_error);

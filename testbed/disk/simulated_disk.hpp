@@ -34,6 +34,9 @@ struct SimulatedInode {
   /// Marks the written blocks as clean without making them durable.
   void fail_writeback();
 
+  /// Replaces the blocks that are not dirty with those of the device.
+  void evict_clean_blocks();
+
   /// Returns a number that no other inode has had. Only the equality of such numbers is deterministic.
   static uint64_t allocate_number();
 

@@ -82,6 +82,7 @@ class SimulatedFile final : public File {
   }
 
   void start_writeback(uint64_t /*offset*/, uint64_t /*size_bytes*/) override {}
+  void evict_cached_pages() override { inode_->evict_clean_blocks(); }
 
   Result<bool> try_lock() override {
     if (!inode_->is_locked) holds_lock_ = inode_->is_locked = true;

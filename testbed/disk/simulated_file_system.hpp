@@ -24,6 +24,9 @@ enum class DiskFault : uint8_t {
   /// Like kIoError, but a sync also marks the file's dirty blocks as clean, as Linux does. They stay readable
   /// in the page cache, and no later sync writes them.
   kWritebackError,
+
+  /// Like kWritebackError, but the sync succeeds, as it does if another process has received the error.
+  kUnreportedWritebackError,
   kNoSpace,
   kSkip,  ///< The operation reports success and has no effect.
 };
