@@ -45,6 +45,14 @@ void run_revoke(const RevokeArguments& arguments) {
   const auto report = std::make_shared<nlohmann::json>(
       nlohmann::json{{"node_name", name}, {"origins", describe_origins(origins)}});
   if (const Result<>& result = *node.get_result(); !result) throw CommandError(result.error(), report);
+  if (origins.size() < arguments.origin_addresses.size()) {
+    throw CommandError(
+        {ErrorCode::kUnavailable,
+         fmt::format("the revocation is in effect, but only {} of {} origins have stored it, because the "
+                     "names of the others do not resolve\n{}",
+                     origins.size(), arguments.origin_addresses.size(), format_origins(origins))},
+        report);
+  }
   arguments.prints_json ? print_json(*report)
                         : print_line(fmt::format("revoked {}\n{}", name, format_origins(origins)));
 }

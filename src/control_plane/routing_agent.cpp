@@ -49,7 +49,7 @@ class RoutingAgent::Implementation final : public FaceListener {
 
   void handle_face_up(TimePoint /*now*/, FaceId face_id) override {
     if (!neighbors_.add_face(face_id)) return;
-    trust_.send_revocations(face_id);
+    trust_.send_trust_state(face_id);
     invalidate_neighbors();
   }
 
@@ -120,6 +120,8 @@ class RoutingAgent::Implementation final : public FaceListener {
       origins_.add_proof(*proof);
     } else if (const auto* revocation = std::get_if<NodeRevocation>(&message)) {
       trust_.handle_revocation(*revocation);
+    } else if (const auto* change = std::get_if<IdentityChange>(&message)) {
+      trust_.handle_neighbor_identity(face_id, *change);
     } else if (std::holds_alternative<RootChange>(message)) {
       trust_.handle_root_change(face_id);
     } else if (const auto* summary = std::get_if<RecordSummary>(&message)) {
@@ -218,7 +220,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   }
 
   TimePoint poll(TimePoint now) {
-    trust_.detect_identity_change();
+    if (trust_.detect_identity_change()) schedule_poll();
     if (now < deadline_) return deadline_;
     if (!std::exchange(has_started_, true)) directory_.start_discovery(now);
     if (now >= neighbor_deadline_) {
@@ -263,17 +265,17 @@ class RoutingAgent::Implementation final : public FaceListener {
   }
 
   void collect_metrics(MetricList& metrics) const {
-    metrics.add_gauge("rankcast_routing_neighbors",
-                      "Faces with a session to a router, an origin or a publisher.",
-                      neighbors_.get_neighbors().size());
+    metrics.add_gauge("rankcast_routing_neighbors", "Faces with a session to a router or an origin.",
+                      std::ranges::count_if(neighbors_.get_neighbors(), [](const auto& item) {
+                        return item.second.role != Role::kPublisher;
+                      }));
     metrics.add_gauge("rankcast_routing_reachable_origins", "Other origins to which this node has a route.",
                       routes_.list_remote_origins().size());
     metrics.add_gauge("rankcast_routing_group_peers",
                       "Other routers that share their uplinks and caches with this one.",
                       peer_group_.get_members().size());
-    metrics.add_gauge(
-        "rankcast_revoked_nodes", "Names that the current network key has revoked.",
-        faces_->get_revocations().list_revocations(faces_->get_options().identity->get_root_key()).size());
+    metrics.add_gauge("rankcast_revoked_nodes", "Names that this node refuses.",
+                      faces_->get_revocations().list_revoked_names().size());
     metrics.add_counter("rankcast_routing_sent_messages_total", "Routing messages sent.",
                         sent_message_count_);
     metrics.add_counter("rankcast_routing_sent_bytes_total", "Bytes of routing messages sent.",

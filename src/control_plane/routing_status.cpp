@@ -114,11 +114,8 @@ json make_routing_status(const FaceTable& faces, const NeighborTable& neighbors,
     if (content_ids.size() > 1) conflicts.push_back({{"name", name}, {"content_ids", content_ids}});
   }
   const NodeCertificate& certificate = faces.get_options().identity->get_certificate();
-  json revoked_names = json::array();
-  for (const NodeRevocation& revocation : faces.get_revocations().list_revocations(certificate.root_key))
-    revoked_names.push_back(revocation.name);
   return {{"identity", certificate.name},
-          {"revoked_nodes", revoked_names},
+          {"revoked_nodes", faces.get_revocations().list_revoked_names()},
           {"neighbors", describe_neighbors(faces, neighbors)},
           {"routes", describe_routes(faces, routes, catalog)},
           {"catalog",

@@ -6,6 +6,7 @@
 #include "config/key_files.hpp"
 #include "config/units.hpp"
 #include "content/name.hpp"
+#include "daemon/default_state_directory.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "forwarder/router.hpp"
 #include "runtime/address_resolution.hpp"
@@ -199,6 +200,17 @@ void read_tcp_settings(SettingsReader& reader, DaemonConfig& config) {
   });
 }
 
+void read_state_directory(SettingsReader& reader, RouterOptions& options) {
+  const std::string key = reader.has_key("state-directory") ? "state-directory" : "disk-cache";
+  if (reader.has_key(key)) {
+    reader.read_path(key, options.state_directory.emplace().directory);
+  } else if (const auto directory = find_default_state_directory()) {
+    options.state_directory.emplace().directory = *directory;
+  } else if (reader.has_key("identity")) {
+    reader.require_keys({"state-directory"});  // A restart would forget the revocations.
+  }
+}
+
 void read_router_settings(SettingsReader& reader, RouterOptions& options) {
   reader.read_value("cache-size", options.cache_size_bytes,
                     make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
@@ -212,8 +224,7 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
                         kMaxClientPrefixes);
     return parse_ip_prefix(value.text).map([&](const IpPrefix& prefix) { prefixes.push_back(prefix); });
   });
-  const std::string state_key = reader.has_key("state-directory") ? "state-directory" : "disk-cache";
-  if (reader.has_key(state_key)) reader.read_path(state_key, options.state_directory.emplace().directory);
+  read_state_directory(reader, options);
   if (!reader.has_key("disk-cache") && !reader.has_key("disk-cache-size")) return;
   reader.require_keys({"disk-cache", "disk-cache-size"});
   DiskCacheOptions& disk_cache = options.disk_cache.emplace();

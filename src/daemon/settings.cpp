@@ -106,7 +106,9 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
       {"threads", "N", "Worker threads (default: 1)"},
       {"disk-cache", "DIRECTORY", "Second cache tier, which persists across restarts (default: off)"},
       {"disk-cache-size", "SIZE", "Capacity of the disk cache (required with --disk-cache)"},
-      {"state-directory", "DIRECTORY", "Keeps revocations across restarts (default: that of --disk-cache)"},
+      {"state-directory", "DIRECTORY",
+       "Keeps revocations across restarts (default: that of --disk-cache, or "
+       "~/.local/state/rankcast-router)"},
       {"egress-limit", "RATE", "Most traffic to all clients together, such as 10Gbit/s (default: none)"},
       {"max-tcp-connections", "N", "Most clients over TCP; 0 disables TCP (default: 20000)"},
       {"tls-certificate", "FILE", "PEM certificate chain and key for TCP (default: a self-signed one)"},

@@ -35,7 +35,8 @@ void AddressValidator::handle_proof(TimePoint now, FaceId face_id, const Address
 void AddressValidator::confirm_claim(TimePoint now, FaceId face_id, const AddressClaim& claim) {
   const IdentityPointer& identity = faces_->get_options().identity;
   const auto announcement = std::make_shared<const CheckedAnnouncement>(
-      Announcement{claim, countersign_claim(claim, *identity), kAnnouncementLifetime}, identity);
+      Announcement{claim, countersign_claim(claim, *identity), kAnnouncementLifetime},
+      faces_->get_trusted_roots());
   if (!announcement->is_valid()) return;
   log_->add_announcement(now, announcement, std::nullopt);
   withdrawals_[face_id] = {claim.get_announcer_id(), claim.sequence_number};

@@ -45,16 +45,18 @@ CertifiedSignature countersign_claim(const AddressClaim& claim, const Identity& 
           identity.sign_message(get_signed_claim_bytes(kValidatorLabel, claim))};
 }
 
-bool verify_announcement(const Announcement& announcement, const Identity& identity) {
+std::vector<std::string> verify_announcement(const Announcement& announcement, const RootOfTrust& root) {
   const AddressClaim& claim = announcement.claim;
   const auto router =
-      verify_certified_signature(claim.signer, get_signed_claim_bytes(kClaimLabel, claim), identity);
-  if (!router || router->role != Role::kRouter) return false;
+      verify_certified_signature(claim.signer, get_signed_claim_bytes(kClaimLabel, claim), root);
+  if (!router || router->role != Role::kRouter) return {};
   const auto validator = verify_certified_signature(announcement.validator,
-                                                    get_signed_claim_bytes(kValidatorLabel, claim), identity);
+                                                    get_signed_claim_bytes(kValidatorLabel, claim), root);
   // Self-enrolled nodes share one name, and each of them has the root key.
-  return validator && validator->role != Role::kPublisher &&
-         (validator->name != router->name || router->name == kSelfEnrolledName);
+  if (!validator || validator->role == Role::kPublisher ||
+      (validator->name == router->name && router->name != kSelfEnrolledName))
+    return {};
+  return {router->name, validator->name};
 }
 
 void write_socket_address(ByteWriter& writer, const SocketAddress& address) {

@@ -36,8 +36,9 @@ struct Announcement {
 void sign_claim(AddressClaim& claim, const Identity& identity);
 CertifiedSignature countersign_claim(const AddressClaim& claim, const Identity& identity);
 
-/// Returns whether a router and another router or origin of the network of `identity` have signed it.
-bool verify_announcement(const Announcement& announcement, const Identity& identity);
+/// Returns the names of its signers, if they are a router and another router or origin that `root` has
+/// enrolled.
+std::vector<std::string> verify_announcement(const Announcement& announcement, const RootOfTrust& root);
 
 void write_socket_address(ByteWriter& writer, const SocketAddress& address);
 SocketAddress read_socket_address(ByteReader& reader);

@@ -29,7 +29,7 @@ void AnnouncementLog::add_announcement(TimePoint now, const AnnouncementPointer&
   }
   const bool needs_verification = previous != nullptr || entries_.size() >= kMaxUnverifiedAnnouncements;
   if ((previous == nullptr && entries_.size() >= kMaxAnnouncements) ||
-      (needs_verification && !announcement->is_valid())) {
+      (needs_verification && !announcement->is_valid()) || has_revoked_signer(*announcement)) {
     ++drop_count_;
     return;
   }
@@ -51,6 +51,27 @@ void AnnouncementLog::add_withdrawal(TimePoint now, const Withdrawal& withdrawal
   record_change(withdrawal.announcer_id, entry);
   entry.expiry_time = std::min(entry.expiry_time, now + kWithdrawalLifetime);
   entry.source_face_id = source_face_id;
+}
+
+void AnnouncementLog::set_trust(TimePoint now, const RootPointer& root, std::set<std::string> revoked_names) {
+  revoked_names_ = std::move(revoked_names);
+  for (auto& [announcer_id, entry] : entries_) {
+    if (entry.is_withdrawn()) continue;
+    if (entry.announcement->get_root() != root) {
+      stop_referrals(entry);
+      entry.announcement =
+          std::make_shared<const CheckedAnnouncement>(entry.announcement->get_announcement(), root);
+      if (table_ != nullptr) table_->add_router(entry.announcement);
+    }
+    if (has_revoked_signer(*entry.announcement))
+      add_withdrawal(now, {announcer_id, entry.announcement->get_claim().sequence_number}, std::nullopt);
+  }
+}
+
+bool AnnouncementLog::has_revoked_signer(const CheckedAnnouncement& announcement) const {
+  return !revoked_names_.empty() &&
+         std::ranges::any_of(announcement.get_signer_names(),
+                             [this](const std::string& name) { return revoked_names_.contains(name); });
 }
 
 void AnnouncementLog::mark_busy(AnnouncerId announcer_id, TimePoint end_time) {

@@ -1,6 +1,8 @@
 // The newest announcement of every router in the network, in the order in which this node has learned them.
 #pragma once
 
+#include <set>
+
 #include "discovery/discovery_messages.hpp"
 #include "discovery/referral_table.hpp"
 
@@ -26,6 +28,10 @@ class AnnouncementLog {
   void add_withdrawal(TimePoint now, const Withdrawal& withdrawal, std::optional<FaceId> source_face_id);
   void mark_busy(AnnouncerId announcer_id, TimePoint end_time);
 
+  /// Checks all announcements against `root`, and withdraws those with a signer in `revoked_names`. Later
+  /// ones of such a signer are dropped.
+  void set_trust(TimePoint now, const RootPointer& root, std::set<std::string> revoked_names);
+
   /// Returns when to call it again.
   TimePoint remove_expired_entries(TimePoint now);
 
@@ -40,10 +46,12 @@ class AnnouncementLog {
  private:
   void record_change(AnnouncerId announcer_id, Entry& entry);
   void stop_referrals(const Entry& entry);
+  [[nodiscard]] bool has_revoked_signer(const CheckedAnnouncement& announcement) const;
 
   ReferralTable* table_;
   std::map<AnnouncerId, Entry> entries_;
   std::map<uint64_t, AnnouncerId> changes_;  ///< By Entry::version.
+  std::set<std::string> revoked_names_;
   uint64_t version_ = 0;
   uint64_t drop_count_ = 0;
   TimePoint expiry_check_time_;

@@ -28,6 +28,9 @@ bool DiscoveryAgent::handle_challenge(ByteSpan datagram) {
 }
 
 TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
+  const RevocationList& revocations = faces_->get_revocations();
+  if (std::exchange(trust_revision_, revocations.get_revision()) != revocations.get_revision())
+    log_.set_trust(now, faces_->get_trusted_roots(), revocations.list_revoked_names());
   if (announcer_ && now >= announcement_time_) {
     announcement_time_ = now + kAnnouncementCheckInterval;
     announcer_->update_announcement(now, list_responding_neighbors());
@@ -88,7 +91,7 @@ void DiscoveryAgent::handle_message(TimePoint now, FaceId face_id, MessageChanne
   if (auto* announcement = std::get_if<Announcement>(&*message)) {
     log_.add_announcement(
         now,
-        std::make_shared<const CheckedAnnouncement>(std::move(*announcement), faces_->get_options().identity),
+        std::make_shared<const CheckedAnnouncement>(std::move(*announcement), faces_->get_trusted_roots()),
         face_id);
   } else if (const auto* withdrawal = std::get_if<Withdrawal>(&*message)) {
     log_.add_withdrawal(now, *withdrawal, face_id);

@@ -42,6 +42,7 @@ class DiscoveryAgent final : private FaceListener {
   std::optional<Announcer> announcer_;
   std::map<FaceId, uint64_t> sent_versions_;  ///< Of the log, for each face to a router or an origin.
   uint64_t flooded_version_ = 0;
+  size_t trust_revision_ = 0;
   TimePoint flood_time_ = kNoDeadline;
   TimePoint announcement_time_ = kNoDeadline;
 };

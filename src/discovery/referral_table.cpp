@@ -10,9 +10,9 @@ size_t get_family_index(const IpAddress& address) { return address.is_ipv4() ? 1
 
 }  // namespace
 
-bool CheckedAnnouncement::is_valid() const {
-  std::call_once(verification_flag_, [this] { is_valid_ = verify_announcement(announcement_, *identity_); });
-  return is_valid_;
+const std::vector<std::string>& CheckedAnnouncement::get_signer_names() const {
+  std::call_once(verification_flag_, [this] { signer_names_ = verify_announcement(announcement_, *root_); });
+  return signer_names_;
 }
 
 void ReferralTable::add_router(const AnnouncementPointer& announcement) {

@@ -15,18 +15,22 @@ namespace rankcast {
 /// to most others. Thread-safe.
 class CheckedAnnouncement {
  public:
-  CheckedAnnouncement(Announcement announcement, IdentityPointer identity)
-      : announcement_(std::move(announcement)), identity_(std::move(identity)) {}
+  CheckedAnnouncement(Announcement announcement, RootPointer root)
+      : announcement_(std::move(announcement)), root_(std::move(root)) {}
 
   [[nodiscard]] const Announcement& get_announcement() const { return announcement_; }
   [[nodiscard]] const AddressClaim& get_claim() const { return announcement_.claim; }
-  [[nodiscard]] bool is_valid() const;
+  [[nodiscard]] const RootPointer& get_root() const { return root_; }
+  [[nodiscard]] bool is_valid() const { return !get_signer_names().empty(); }
+
+  /// Is empty unless the announcement is valid.
+  [[nodiscard]] const std::vector<std::string>& get_signer_names() const;
 
  private:
   Announcement announcement_;
-  IdentityPointer identity_;
+  RootPointer root_;
   mutable std::once_flag verification_flag_;
-  mutable bool is_valid_ = false;
+  mutable std::vector<std::string> signer_names_;
 };
 
 using AnnouncementPointer = std::shared_ptr<const CheckedAnnouncement>;

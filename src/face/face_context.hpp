@@ -17,7 +17,9 @@ struct FaceContext {
   explicit FaceContext(FaceTableOptions table_options)
       : options(std::move(table_options)),
         secure_random(options.random_seed),
-        random(secure_random.generate_integer()) {}
+        random(secure_random.generate_integer()) {
+    if (options.identity) revocations.add_trusted_root(options.identity->get_root_key());
+  }
 
   template <class Method, class... Arguments>
   void notify_listeners(Method method, const Arguments&... arguments) {
@@ -77,6 +79,7 @@ struct FaceContext {
 
   FaceTableOptions options;
   RevocationList revocations;
+  RootPointer trusted_roots = options.identity;
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
   SecureRandom secure_random;
   Random random;

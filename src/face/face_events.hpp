@@ -27,6 +27,9 @@ class FaceListener {
   /// keeps its FaceId and reconnects; any other face no longer exists.
   virtual void handle_face_down(TimePoint /*now*/, FaceId /*face_id*/) {}
 
+  /// The neighbor has reloaded its identity, and FaceInfo::remote_certificate has changed.
+  virtual void handle_certificate_change(FaceId /*face_id*/) {}
+
   /// The face has changed between kUp and kSilent.
   virtual void handle_face_liveness(TimePoint /*now*/, FaceId /*face_id*/, FaceState /*state*/) {}
 

@@ -27,6 +27,8 @@ struct Face {
   IpAddress admitted_address;  ///< The address whose quota an incoming client face uses.
   std::optional<double> receive_rate_limit_pps;
   size_t charged_bytes = 0;
+  std::shared_ptr<const NodeCertificate>
+      handshake_certificate;  ///< Stays if the neighbor reloads its identity.
   bool is_closing = false;
   bool is_revoked = false;  ///< The next poll ends the session. An outgoing face then tries to reconnect.
   FaceInput new_input;

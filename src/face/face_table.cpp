@@ -43,6 +43,16 @@ class FaceTable::Implementation {
     return face->is_revoked ? nullptr : face->session.get();
   }
 
+  void end_revoked_sessions() {
+    for (Face* face : registry.list_node_faces()) {
+      if (!context.revocations.is_revoked(*face->info.remote_certificate) &&
+          !context.revocations.is_revoked(*face->handshake_certificate))
+        continue;
+      face->is_revoked = true;
+      activate_session(face->id);
+    }
+  }
+
   void prefetch_due_faces() {
     registry.visit_due_faces(now, kMaxFacesPerPoll, [this](const Face& face) { prefetcher.add_face(face); });
     prefetcher.prefetch_sessions();
@@ -235,17 +245,26 @@ void FaceTable::close_all_faces() {
 }
 
 void FaceTable::set_identity(const IdentityPointer& identity) {
-  implementation_->context.options.identity = identity;
+  FaceContext& context = implementation_->context;
+  context.options.identity = identity;
+  if (!context.revocations.add_trusted_root(identity->get_root_key())) return;
+  context.trusted_roots = combine_roots(identity, context.trusted_roots);
+  implementation_->end_revoked_sessions();
+}
+
+const RootPointer& FaceTable::get_trusted_roots() const { return implementation_->context.trusted_roots; }
+
+void FaceTable::set_remote_certificate(FaceId face_id, const NodeCertificate& certificate) {
+  Face* face = implementation_->registry.find_face(face_id);
+  if (face == nullptr || !face->info.remote_certificate) return;
+  face->info.remote_certificate = std::make_shared<const NodeCertificate>(certificate);
+  implementation_->end_revoked_sessions();
+  implementation_->context.notify_listeners(&FaceListener::handle_certificate_change, face_id);
 }
 
 void FaceTable::add_revocation(const NodeRevocation& revocation) {
   implementation_->context.revocations.add_revocation(revocation);
-  for (Face* face : implementation_->registry.list_node_faces()) {
-    // A session that has outlived a rotation has a certificate of the previous root, so only the name counts.
-    if (face->info.remote_certificate->name != revocation.name) continue;
-    face->is_revoked = true;
-    implementation_->activate_session(face->id);
-  }
+  implementation_->end_revoked_sessions();
 }
 
 const RevocationList& FaceTable::get_revocations() const { return implementation_->context.revocations; }

@@ -55,7 +55,14 @@ class FaceTable final : public Node {
   /// Applies to later handshakes. Established sessions keep their keys.
   void set_identity(const IdentityPointer& identity);
 
-  /// The next poll() ends the sessions of the revoked node, and it gets no new one. It checks no signature.
+  /// Accepts the certificates of each root that the table has had. The pointer changes with a new root.
+  [[nodiscard]] const RootPointer& get_trusted_roots() const;
+
+  /// Records the verified certificate that a node has got since the handshake.
+  void set_remote_certificate(FaceId face_id, const NodeCertificate& certificate);
+
+  /// The next poll() ends the sessions of the revoked node, and it gets no new one, once the table has had
+  /// the revocation's root. It checks no signature.
   void add_revocation(const NodeRevocation& revocation);
   [[nodiscard]] const RevocationList& get_revocations() const;
 

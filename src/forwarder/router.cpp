@@ -78,8 +78,11 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
   if (options.state_directory) {
     const auto revocations = load_revoked_nodes(*options.state_directory);
     RANKCAST_RETURN_IF_ERROR(revocations);
-    for (const NodeRevocation& revocation : *revocations)
-      state->forwarder->get_routing_agent().add_revocation(revocation);
+    // The routers of several networks can share the default directory.
+    for (const NodeRevocation& revocation : *revocations) {
+      if (revocation.root_key == options.faces.identity->get_root_key())
+        state->forwarder->get_routing_agent().add_revocation(revocation);
+    }
   }
   return std::unique_ptr<Router>(new Router(std::move(state)));
 }

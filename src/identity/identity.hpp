@@ -37,6 +37,11 @@ class RootOfTrust {
 /// Returns the root of a process that has only the network's public key.
 std::unique_ptr<RootOfTrust> make_root_of_trust(const PublicKey& root_key);
 
+using RootPointer = std::shared_ptr<const RootOfTrust>;
+
+/// Returns a root that accepts the certificates of both.
+RootPointer combine_roots(RootPointer current, RootPointer previous);
+
 /// All public-key cryptography between nodes goes through this interface, so that a simulation can omit its
 /// cost. An identity never changes, so threads can share it.
 class Identity : public RootOfTrust {

@@ -1,5 +1,8 @@
 #include "identity/revocation.hpp"
 
+#include <algorithm>
+#include <ranges>
+
 namespace rankcast {
 namespace {
 
@@ -30,12 +33,27 @@ NodeRevocation read_node_revocation(ByteReader& reader) {
   return revocation;
 }
 
-std::vector<NodeRevocation> RevocationList::list_revocations(const PublicKey& root_key) const {
-  std::vector<NodeRevocation> revocations;
+bool RevocationList::is_name_revoked(const std::string& name) const {
+  return std::ranges::any_of(trusted_root_keys_,
+                             [&](const PublicKey& root_key) { return has_revocation(root_key, name); });
+}
+
+std::vector<NodeRevocation> RevocationList::list_revocations() const {
+  const auto revocations = std::views::values(revocations_);
+  return {revocations.begin(), revocations.end()};
+}
+
+size_t RevocationList::count_untrusted_revocations() const {
+  return std::ranges::count_if(revocations_,
+                               [this](const auto& item) { return !is_root_trusted(item.second.root_key); });
+}
+
+std::set<std::string> RevocationList::list_revoked_names() const {
+  std::set<std::string> names;
   for (const auto& [key, revocation] : revocations_) {
-    if (revocation.root_key == root_key) revocations.push_back(revocation);
+    if (is_root_trusted(revocation.root_key)) names.insert(revocation.name);
   }
-  return revocations;
+  return names;
 }
 
 }  // namespace rankcast

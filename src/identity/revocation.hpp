@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/serialization.hpp"
 #include "identity/node_certificate.hpp"
@@ -30,18 +31,35 @@ class RevocationList {
   void add_revocation(const NodeRevocation& revocation) {
     revocations_.try_emplace({revocation.root_key, revocation.name}, revocation);
   }
+
+  /// Returns false if the root is already trusted. A node trusts each root that it has had in this run, as
+  /// its sessions outlive a rotation.
+  bool add_trusted_root(const PublicKey& root_key) { return trusted_root_keys_.insert(root_key).second; }
+  [[nodiscard]] bool is_root_trusted(const PublicKey& root_key) const {
+    return trusted_root_keys_.contains(root_key);
+  }
+
   [[nodiscard]] bool has_revocation(const PublicKey& root_key, const std::string& name) const {
     return revocations_.contains({root_key, name});
   }
+
+  /// Returns whether a trusted root has revoked the name.
+  [[nodiscard]] bool is_name_revoked(const std::string& name) const;
   [[nodiscard]] bool is_revoked(const NodeCertificate& certificate) const {
-    return has_revocation(certificate.root_key, certificate.name);
+    return has_revocation(certificate.root_key, certificate.name) || is_name_revoked(certificate.name);
   }
 
-  /// Returns the revocations of one root, ordered by name.
-  [[nodiscard]] std::vector<NodeRevocation> list_revocations(const PublicKey& root_key) const;
+  /// Includes those of roots that are not trusted.
+  [[nodiscard]] std::vector<NodeRevocation> list_revocations() const;
+  [[nodiscard]] size_t count_untrusted_revocations() const;
+  [[nodiscard]] std::set<std::string> list_revoked_names() const;
+
+  /// Grows with each change.
+  [[nodiscard]] size_t get_revision() const { return revocations_.size() + trusted_root_keys_.size(); }
 
  private:
   std::map<std::pair<PublicKey, std::string>, NodeRevocation> revocations_;
+  std::set<PublicKey> trusted_root_keys_;
 };
 
 }  // namespace rankcast

@@ -152,6 +152,9 @@ void write_body(ByteWriter& /*writer*/, const RootChange& /*change*/) {}
 void write_body(ByteWriter& writer, const NodeRevocation& revocation) {
   write_node_revocation(writer, revocation);
 }
+void write_body(ByteWriter& writer, const IdentityChange& change) {
+  write_certified_signature(writer, change.signer);
+}
 
 constexpr auto kWriteBody = [](ByteWriter& writer, const auto& body) { write_body(writer, body); };
 
@@ -187,6 +190,8 @@ std::optional<RoutingMessage> read_message(ByteReader& reader) {
       return RootChange{};
     case 14:
       return read_node_revocation(reader);
+    case 15:
+      return IdentityChange{read_certified_signature(reader)};
     default:
       return std::nullopt;
   }

@@ -112,7 +112,7 @@ struct RecordPage {
 using RoutingMessage =
     std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery, CatalogAnswer, NameRecord,
                  PeerAnnouncement, RecordSummary, RecordRequest, RecordPage, OriginCredential, SequenceProof,
-                 LogCheckpoint, RootChange, NodeRevocation>;
+                 LogCheckpoint, RootChange, NodeRevocation, IdentityChange>;
 using RoutingMessageSender = std::function<void(FaceId, const RoutingMessage&)>;
 
 /// Each returns what the message's signature covers.

@@ -21,6 +21,11 @@ void KnownNeighbors::handle_face_up(TimePoint /*now*/, FaceId face_id) {
                 [label = node.get_label()](const LostNode& lost) { return lost.node.get_label() == label; });
 }
 
+void KnownNeighbors::handle_certificate_change(FaceId face_id) {
+  if (const auto entry = connected_nodes_.find(face_id); entry != connected_nodes_.end())
+    entry->second.name = faces_->find_face(face_id)->remote_certificate->name;
+}
+
 void KnownNeighbors::handle_face_down(TimePoint now, FaceId face_id) {
   const auto entry = connected_nodes_.extract(face_id);
   if (entry.empty()) return;
@@ -31,8 +36,7 @@ void KnownNeighbors::handle_face_down(TimePoint now, FaceId face_id) {
 std::vector<NodeDescription> KnownNeighbors::list_unconnected_nodes(TimePoint now) const {
   std::vector<NodeDescription> nodes;
   for (const auto& [node, loss_time] : lost_nodes_) {
-    if (now < loss_time + kLostNodeRetention &&
-        !faces_->get_revocations().has_revocation(faces_->get_options().identity->get_root_key(), node.name))
+    if (now < loss_time + kLostNodeRetention && !faces_->get_revocations().is_name_revoked(node.name))
       nodes.push_back(node);
   }
   for (const FaceId face_id : faces_->list_faces()) {

@@ -23,6 +23,7 @@ class KnownNeighbors final : private FaceListener {
 
  private:
   void handle_face_up(TimePoint now, FaceId face_id) override;
+  void handle_certificate_change(FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
 
   struct LostNode {

@@ -21,6 +21,12 @@ void OriginRegistry::start_origin(const OriginDescription& description) {
 
 void OriginRegistry::handle_identity_changed() {
   if (is_origin_) issue_credential(origins_.at(faces_->get_options().node_id).credentials.back());
+  // An origin that has rotated first can have another name under the new root.
+  for (auto& [origin_id, origin] : origins_) {
+    origin.certificate =
+        verify_credential_identity(origin.credentials.back(), *faces_->get_options().identity)
+            .value_or(origin.certificate);
+  }
 }
 
 void OriginRegistry::append_credential(const OriginCredential& credential,
@@ -66,10 +72,11 @@ bool OriginRegistry::add_credential(const OriginCredential& credential) {
   return true;
 }
 
-std::vector<NodeId> OriginRegistry::remove_origins(const std::string& name) {
+std::vector<NodeId> OriginRegistry::remove_revoked_origins() {
   std::vector<NodeId> origin_ids;
   for (const auto& [origin_id, origin] : origins_) {
-    if (origin_id != faces_->get_options().node_id && origin.certificate.name == name)
+    if (origin_id != faces_->get_options().node_id &&
+        faces_->get_revocations().is_revoked(origin.certificate))
       origin_ids.push_back(origin_id);
   }
   for (const NodeId origin_id : origin_ids) origins_.erase(origin_id);

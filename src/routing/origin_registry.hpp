@@ -27,8 +27,8 @@ class OriginRegistry {
   bool add_credential(const OriginCredential& credential);
   void add_proof(const SequenceProof& proof);
 
-  /// Removes the other origins whose certificates have this name, and returns them.
-  std::vector<NodeId> remove_origins(const std::string& name);
+  /// Removes the other origins whose certificates are revoked, and returns them.
+  std::vector<NodeId> remove_revoked_origins();
 
   /// Bounds the table. It keeps every origin for which `is_in_use` returns true.
   void evict_origins(const std::function<bool(NodeId)>& is_in_use);

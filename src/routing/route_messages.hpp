@@ -52,8 +52,14 @@ struct RootChange {
   bool operator==(const RootChange&) const = default;
 };
 
-using RouteMessage =
-    std::variant<RouteUpdate, PeerAnnouncement, OriginCredential, SequenceProof, RootChange, NodeRevocation>;
+/// The sender has got another certificate since its handshake. The signature covers the IDs of both nodes.
+struct IdentityChange {
+  CertifiedSignature signer;
+  bool operator==(const IdentityChange&) const = default;
+};
+
+using RouteMessage = std::variant<RouteUpdate, PeerAnnouncement, OriginCredential, SequenceProof, RootChange,
+                                  NodeRevocation, IdentityChange>;
 using RouteMessageSender = std::function<void(FaceId, const RouteMessage&)>;
 
 void write_route_update(ByteWriter& writer, const RouteUpdate& update);

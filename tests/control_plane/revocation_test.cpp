@@ -112,5 +112,49 @@ TEST_F(NodeRevocationTest, NodesThatStartDuringARotationGetRoutesWhenItEnds) {
   EXPECT_EQ(count_origins(old_edge), 2U);
 }
 
+TEST_F(NodeRevocationTest, RevocationOfTheNextRootCrossesARouterThatLacksIt) {
+  const HostId core = add_child(origin);
+  const HostId edge = add_child(core);
+  const HostId stolen = add_child(edge);
+  run_for(1s);
+  for (const HostId host : {origin, edge}) rotate_network_key(host);
+  revoke_node(stolen, kNewNetworkKey);
+  run_for(1s);
+  EXPECT_EQ(count_origins(stolen), 0U);
+}
+
+/// The steps, in every order: the origin, the parent and the stolen router rotate, the last one with another
+/// name, and the operator revokes the name that it then has, with the key that the origin then has.
+TEST(NodeRevocationOrderTest, RevokedRouterIsCutOffInEveryOrder) {
+  std::array steps{0, 1, 2, 3};
+  do {
+    RoutingNetwork network;
+    const std::array hosts{network.add_origin(), network.add_router(), network.add_router()};
+    network.connect_nodes(hosts[1], hosts[0]);
+    network.connect_nodes(hosts[2], hosts[1]);
+    NetworkKey origin_key = RoutingNetwork::kNetworkKey;
+    std::string stolen_name = network.get_node_name(hosts[2]);
+    bool is_revoked = false;
+    for (const int step : steps) {
+      network.run_for(1s);
+      if (step == 3) {
+        network.get_agent(hosts[0]).add_revocation(make_node_revocation(origin_key, stolen_name));
+        is_revoked = true;
+        continue;
+      }
+      if (step == 0) origin_key = NetworkKey{{7}};
+      if (step == 2 && !is_revoked) stolen_name = "renamed";
+      FaceTable& faces = network.get_node(hosts.at(step)).faces;
+      faces.set_identity(
+          make_simulated_identity(NetworkKey{{7}}, faces.get_options().role,
+                                  step == 2 ? stolen_name : network.get_node_name(hosts.at(step))));
+    }
+    network.run_for(5s);
+    EXPECT_THAT(network.get_agent(hosts[2]).list_remote_origins(), testing::IsEmpty())
+        << testing::PrintToString(steps);
+    EXPECT_EQ(network.get_agent(hosts[1]).list_remote_origins().size(), 1U) << testing::PrintToString(steps);
+  } while (std::ranges::next_permutation(steps).found);
+}
+
 }  // namespace
 }  // namespace rankcast::testbed

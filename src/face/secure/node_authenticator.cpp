@@ -136,7 +136,8 @@ bool NodeAuthenticator::accept_flight(TlsExchange& exchange, const TlsFlight& fl
 }
 
 void NodeAuthenticator::start_session(TimePoint now, Face& face, std::unique_ptr<TlsExchange> exchange) {
-  face.info.remote_certificate = std::make_shared<const NodeCertificate>(*exchange->get_peer_certificate());
+  face.info.remote_certificate = face.handshake_certificate =
+      std::make_shared<const NodeCertificate>(*exchange->get_peer_certificate());
   registry_->start_udp_session(now, face, exchange->make_channel(), exchange->get_rtt());
   face.udp_transport->set_uplink_estimator(exchange->get_uplink_estimator());
 }
