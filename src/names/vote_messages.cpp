@@ -20,7 +20,9 @@ std::optional<PublicKey> get_requester_key(const VoteRequest& request) {
   if (const auto* prepare = std::get_if<PrepareRequest>(&request)) return prepare->publisher_key;
   if (const auto* accept = std::get_if<AcceptRequest>(&request))
     return accept->vote.proposal.get_ordering_key();
-  if (const auto* commit = std::get_if<CommitRequest>(&request)) return commit->record.get_ordering_key();
+  if (const auto* commit = std::get_if<CommitRequest>(&request);
+      commit != nullptr && !commit->is_scheduled_switch())
+    return commit->record.get_ordering_key();
   return std::nullopt;
 }
 
@@ -83,7 +85,8 @@ void write_vote_result(ByteWriter& writer, const VoteResult& result) {
       result.channel_names.empty()
           ? result.reason
           : fmt::to_string(fmt::join(result.channel_names, std::string(1, kChannelNameSeparator))));
-  writer.write_varint(result.promised_round);
+  writer.write_varint(result.outcome == VoteOutcome::kGranted ? result.conflicting_number
+                                                              : result.promised_round);
   write_list(writer, result.stored_content_ids,
              [](ByteWriter& output, const ContentId& content_id) { output.write_bytes(content_id.bytes); });
   write_optional(writer, result.sealed_key, std::mem_fn(&ByteWriter::write_bytes));
@@ -96,6 +99,7 @@ VoteResult read_vote_result(ByteReader& reader) {
                               [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; }),
                     read_optional(reader, std::mem_fn(&ByteReader::read_array<kSealedKeyBytes>))};
   if (result.outcome != VoteOutcome::kGranted) return result;
+  result.conflicting_number = std::exchange(result.promised_round, 0);
   const std::string text = std::exchange(result.reason, {});
   for (const auto part : std::views::split(text, kChannelNameSeparator))
     result.channel_names.emplace_back(part.begin(), part.end());

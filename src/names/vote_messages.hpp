@@ -37,7 +37,7 @@ struct VoterStatus {
   bool operator==(const VoterStatus&) const = default;
 };
 
-/// Asks for the promise to accept no lower ballot.
+/// Asks for the promise to accept no lower ballot. Every origin refuses round 0, which therefore only reads.
 struct PrepareRequest {
   Ballot ballot;
   PublicKey publisher_key;
@@ -55,6 +55,11 @@ struct AcceptRequest {
 struct CommitRequest {
   NameRecord record;
   Ballot ballot;
+
+  /// With round 0, an origin passes a scheduled switch to another one, which only keeps it until it is due.
+  [[nodiscard]] bool is_scheduled_switch() const {
+    return ballot.round == 0 && record.get_channel_pointer() != nullptr;
+  }
   bool operator==(const CommitRequest&) const = default;
 };
 
@@ -83,8 +88,13 @@ struct VoteResult {
   std::vector<ContentId> stored_content_ids;
   std::optional<SealedKey> sealed_key;  ///< In the grant of a KeyRequest.
 
-  /// In the grant of a prepare: the known channels that point to the name, or will switch to it.
+  /// In the grant of a prepare or accept: the known channels that point to the name, or have a vote or a
+  /// scheduled switch to it. The name itself is among them if it has a scheduled switch.
   std::vector<std::string> channel_names;
+
+  /// In the grant of a prepare: the sequence number that the origin keeps for a due switch. In the grant of
+  /// an accept: that of a record or vote that withdraws the target of the proposed channel. Otherwise 0.
+  uint64_t conflicting_number = 0;
   bool operator==(const VoteResult&) const = default;
 };
 

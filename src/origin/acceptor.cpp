@@ -48,13 +48,7 @@ void Acceptor::handle_request(const std::string& name, const VoteRequest& reques
     send_result(decision.error());
     return;
   }
-  VoteResult grant;
-  if (std::holds_alternative<PrepareRequest>(request)) {
-    grant.stored_content_ids = delegate_->list_stored_contents(name);
-    grant.stored_content_ids.resize(std::min(grant.stored_content_ids.size(), kMaxStoredContentIds));
-    grant.channel_names = delegate_->list_channels(name);
-    grant.channel_names.resize(std::min(grant.channel_names.size(), kMaxReportedChannels));
-  }
+  const VoteResult grant = make_grant(name, request);
   const auto* commit = std::get_if<CommitRequest>(&request);
   const bool may_withdraw = commit != nullptr && commit->record.get_manifest() == nullptr;
   if (!may_withdraw && writer_->has_only_pending_uploads() && (*decision)()) {
@@ -73,6 +67,50 @@ void Acceptor::handle_request(const std::string& name, const VoteRequest& reques
       send_result(grant);
     }
   });
+}
+
+// A `channel set` and an unpublish of its target each have a majority accept them, so one grant shows the
+// other.
+VoteResult Acceptor::make_grant(const std::string& name, const VoteRequest& request) const {
+  VoteResult grant;
+  if (std::holds_alternative<CommitRequest>(request)) return grant;
+  grant.channel_names = delegate_->list_channels(name);
+  for (const auto& [channel_name, vote] : votes_) {
+    const ChannelPointer* pointer = vote.proposal.get_channel_pointer();
+    if (pointer != nullptr && pointer->target.name == name) grant.channel_names.push_back(channel_name);
+  }
+  grant.channel_names.resize(std::min(grant.channel_names.size(), kMaxReportedChannels));
+  if (const auto* accept = std::get_if<AcceptRequest>(&request)) {
+    if (const ChannelPointer* pointer = accept->vote.proposal.get_channel_pointer())
+      grant.conflicting_number = get_withdrawal_number(*pointer);
+    return grant;
+  }
+  grant.stored_content_ids = delegate_->list_stored_contents(name);
+  grant.stored_content_ids.resize(std::min(grant.stored_content_ids.size(), kMaxStoredContentIds));
+  grant.conflicting_number = get_reserved_number(name);
+  return grant;
+}
+
+uint64_t Acceptor::get_reserved_number(const std::string& name) const {
+  const uint64_t switch_number = delegate_->get_due_switch_number(name);
+  const auto vote = votes_.find(name);
+  const bool has_voted =
+      vote != votes_.end() && is_slot_open(vote->second.proposal.sequence_number, switch_number - 1);
+  return has_voted ? 0 : switch_number;
+}
+
+uint64_t Acceptor::get_withdrawal_number(const ChannelPointer& pointer) const {
+  const RecordSet& records = routing_->get_catalog().get_records(pointer.target.name);
+  const uint64_t current_number = std::max(records.get_sequence_number(), pointer.target_sequence_number);
+  if (current_number > pointer.target_sequence_number &&
+      (!records.find_manifest(pointer.target) || records.is_republished_after(pointer)))
+    return current_number;
+  const auto vote = votes_.find(pointer.target.name);
+  if (vote == votes_.end()) return 0;
+  const NameRecord& proposal = vote->second.proposal;
+  const bool is_withdrawal = is_slot_open(proposal.sequence_number, current_number) &&
+                             !proposal.has_content(*pointer.target.content_id);
+  return is_withdrawal ? proposal.sequence_number : 0;
 }
 
 Acceptor::Decision Acceptor::apply_request(const std::string& name, const PrepareRequest& request) {
@@ -94,8 +132,9 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Accept
     return make_refusal({ErrorCode::kUnavailable, "does not hold the content"});
   const Decision promise = promise_ballot(name, vote.ballot);
   RANKCAST_RETURN_IF_ERROR(promise);
-  if (!is_slot_open(vote.proposal.sequence_number,
-                    routing_->get_catalog().get_records(name).get_sequence_number()) ||
+  const uint64_t last_number =
+      std::max(routing_->get_catalog().get_records(name).get_sequence_number(), get_reserved_number(name));
+  if (!is_slot_open(vote.proposal.sequence_number, last_number) ||
       (votes_.contains(name) && votes_.at(name).takes_precedence_over(vote))) {
     return make_outdated_refusal(vote.ballot.round);
   }

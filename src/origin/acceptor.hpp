@@ -20,6 +20,10 @@ class AcceptorDelegate {
 
   /// See VoteResult::channel_names.
   [[nodiscard]] virtual std::vector<std::string> list_channels(const std::string& target_name) const = 0;
+
+  /// Returns the sequence number of the channel's scheduled switch if its target is released, and otherwise
+  /// 0.
+  [[nodiscard]] virtual uint64_t get_due_switch_number(const std::string& channel_name) const = 0;
 };
 
 class Acceptor {
@@ -38,7 +42,7 @@ class Acceptor {
   /// Stores the pending votes of all origins, which include those that this store may have lost.
   void adopt_pending_votes();
 
-  /// `request` must not be a KeyRequest.
+  /// `request` must be neither a KeyRequest nor a scheduled switch.
   void handle_request(const std::string& name, const VoteRequest& request,
                       const VoteResultSender& send_result);
 
@@ -59,6 +63,13 @@ class Acceptor {
   Decision apply_request(const std::string& name, const CommitRequest& request);
   Decision promise_ballot(const std::string& name, const Ballot& ballot);
   void store_vote(const Vote& vote);
+  [[nodiscard]] VoteResult make_grant(const std::string& name, const VoteRequest& request) const;
+
+  /// Returns the sequence number for which this origin accepts no proposal, or 0. See SwitchScheduler.
+  [[nodiscard]] uint64_t get_reserved_number(const std::string& name) const;
+
+  /// Returns the sequence number of the record or vote that withdraws the target of `pointer`, or 0.
+  [[nodiscard]] uint64_t get_withdrawal_number(const ChannelPointer& pointer) const;
   [[nodiscard]] Result<> verify_record(const std::string& name, const NameRecord& record,
                                        RecordStage stage) const;
 

@@ -49,7 +49,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
         escrow_(options_.faces.node_id, derive_seed(options_, "sealing key"), records, routing_, writer_),
         releases_(options_, store_.get_id(), routing_, inventory_, escrow_),
         history_(records, writer_),
-        switches_(records, routing_.get_catalog(), inventory_, writer_),
+        switches_(options_.faces.node_id, records, routing_, membership_, inventory_, writer_),
         transfers_(faces_, routing_, inventory_, store_, executor),
         replicator_(options_, routing_, inventory_, transfers_),
         scrubber_(get_scrub_options(options_),
@@ -81,6 +81,9 @@ class OriginNode::Implementation final : public RoutingDelegate,
                            const VoteResultSender& send_result) override {
     if (const auto* key_request = std::get_if<KeyRequest>(&request)) {
       send_result(escrow_.answer_request(name, *key_request));
+    } else if (const auto* commit = std::get_if<CommitRequest>(&request);
+               commit != nullptr && commit->is_scheduled_switch()) {
+      switches_.handle_request(commit->record, send_result);
     } else {
       has_new_vote_request_ = true;
       acceptor_.handle_request(name, request, send_result);
@@ -93,7 +96,14 @@ class OriginNode::Implementation final : public RoutingDelegate,
     return names;
   }
 
-  void handle_vote_answer(const CatalogAnswer& answer) override { escrow_.handle_answer(answer); }
+  [[nodiscard]] uint64_t get_due_switch_number(const std::string& channel_name) const override {
+    return switches_.get_due_number(channel_name);
+  }
+
+  void handle_vote_answer(const CatalogAnswer& answer) override {
+    escrow_.handle_answer(answer);
+    switches_.handle_answer(answer);
+  }
 
   void store_record(const RecordPointer& record) override {
     inventory_.add_record(releases_.handle_record(record));
@@ -204,10 +214,9 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   node.poll_time_ = now;
   if (std::exchange(node.has_new_vote_request_, false)) node.last_vote_time_ = now;
   node.transfers_.collect_results();
-  const TimePoint deadline =
-      std::min({node.routing_.poll(now), node.writer_.poll(now),
-                node.membership_.poll(now, node.options_.get_unix_time(now)), node.releases_.poll(now)});
-  node.switches_.announce_due_switches();
+  const TimePoint deadline = std::min({node.routing_.poll(now), node.writer_.poll(now),
+                                       node.membership_.poll(now, node.options_.get_unix_time(now)),
+                                       node.releases_.poll(now), node.switches_.poll(now)});
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
                    node.transfers_.poll(now), node.server_.poll(now), node.discovery_.poll(now, sink),

@@ -59,7 +59,7 @@ void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChanne
   } else if (const auto* revocation = std::get_if<NodeRevocation>(request)) {
     revocations_->revoke_node(*revocation, send_result);
   } else if (const auto* scheduled = std::get_if<ScheduledSwitch>(request)) {
-    switches_->schedule_switch(scheduled->record, send_result);
+    switches_->schedule_switch(now, scheduled->record, send_result);
   } else if (const auto* history = std::get_if<HistoryRequest>(request)) {
     send_history(face_id, history->channel_name);
     send_result({});

@@ -15,12 +15,25 @@ bool has_read_quorum(std::span<const OriginReport> reports) {
   return std::cmp_greater_equal(current_count, get_read_quorum(get_origin_count(reports)));
 }
 
+RecordPointer attach_key(const NameRecord& record, const std::optional<ReleaseKey>& key) {
+  NameRecord released = record;
+  std::get<Manifest>(released.change).embargo->key = key;
+  return std::make_shared<const NameRecord>(std::move(released));
+}
+
 }  // namespace
 
 RecordPointer ReleaseScheduler::handle_record(const RecordPointer& record) {
   if (record->get_manifest() == nullptr || !record->get_manifest()->is_embargoed()) return record;
   embargoed_names_.insert(record->get_name());
   next_scan_time_ = next_read_time_ = TimePoint::min();
+  // A vote can overlap a scheduled release, which its record must not undo.
+  if (const auto entry = inventory_->find_entry(record->get_reference());
+      entry && entry->record &&
+      get_epoch(entry->record->sequence_number) == get_epoch(record->sequence_number)) {
+    const std::optional<ReleaseKey> key = entry->record->get_manifest()->get_release_key();
+    if (key && record->get_manifest()->has_key_digest_of(*key)) return attach_key(*record, key);
+  }
   return attach_key_if_due(record, kImmediateRelease);
 }
 
@@ -33,7 +46,7 @@ TimePoint ReleaseScheduler::poll(TimePoint now) {
       const Manifest& manifest = *record->get_manifest();
       if (!escrow_->find_key(manifest)) escrow_->request_key(manifest);
       inventory_->add_record(attach_key_if_due(record, kImmediateRelease));
-      next_release_time_ = std::min(next_release_time_, manifest.embargo->release_time.value_or(UINT64_MAX));
+      next_release_time_ = std::min(next_release_time_, get_release_time(manifest));
     }
   }
   if (next_release_time_ == UINT64_MAX) return next_scan_time_;
@@ -72,17 +85,24 @@ std::vector<RecordPointer> ReleaseScheduler::list_embargoed_records() const {
   return records;
 }
 
+uint64_t ReleaseScheduler::get_release_time(const Manifest& manifest) const {
+  const uint64_t release_time = manifest.embargo->release_time.value_or(UINT64_MAX);
+  const std::optional<Vote> pending = routing_->get_catalog().find_pending_vote(manifest.name);
+  if (!pending || release_time == kImmediateRelease) return release_time;
+  const Manifest* proposed = pending->proposal.get_manifest();
+  if (proposed == nullptr || !proposed->embargo) return UINT64_MAX;
+  return std::max(release_time, proposed->embargo->release_time.value_or(UINT64_MAX));
+}
+
 RecordPointer ReleaseScheduler::attach_key_if_due(const RecordPointer& record, uint64_t unix_time) const {
   const Manifest& manifest = *record->get_manifest();
   const TrustStore& trust_store = options_->trust_store;
-  if (!manifest.embargo->release_time || *manifest.embargo->release_time > unix_time ||
+  if (get_release_time(manifest) > unix_time ||
       !trust_store.is_key_trusted(manifest.publisher_key, manifest.name) ||
       !trust_store.is_key_trusted(record->get_ordering_key(), manifest.name)) {
     return record;
   }
-  NameRecord released = *record;
-  std::get<Manifest>(released.change).embargo->key = escrow_->find_key(manifest);
-  return std::make_shared<const NameRecord>(std::move(released));
+  return attach_key(*record, escrow_->find_key(manifest));
 }
 
 void ReleaseScheduler::collect_metrics(MetricList& metrics) const {

@@ -14,7 +14,8 @@ class ReleaseScheduler {
                    Inventory& inventory, KeyEscrow& escrow)
       : options_(&options), routing_(&routing), inventory_(&inventory), escrow_(&escrow), clocks_(store_id) {}
 
-  /// Takes a committed record, and returns the one to store: it has the key if the release is immediate.
+  /// Takes a committed record, and returns the one to store: it has the key if the release is immediate, or
+  /// if an earlier record of the publication has it.
   RecordPointer handle_record(const RecordPointer& record);
 
   /// Call it after RoutingAgent::poll(). Returns the next deadline.
@@ -24,6 +25,10 @@ class ReleaseScheduler {
  private:
   [[nodiscard]] RecordPointer find_embargoed_record(const std::string& name) const;
   [[nodiscard]] std::vector<RecordPointer> list_embargoed_records() const;
+
+  /// Returns UINT64_MAX if there is none. An unfinished vote may be chosen already, so a scheduled release
+  /// also waits for the release time of that vote, which an unpublish lacks.
+  [[nodiscard]] uint64_t get_release_time(const Manifest& manifest) const;
 
   /// Returns `record` with its key if trusted keys have set its release time to at most `unix_time`.
   [[nodiscard]] RecordPointer attach_key_if_due(const RecordPointer& record, uint64_t unix_time) const;

@@ -1,18 +1,49 @@
 #include "origin/switch_scheduler.hpp"
 
 namespace rankcast {
+namespace {
 
-SwitchScheduler::SwitchScheduler(const StoreRecords& loaded, const Catalog& catalog, Inventory& inventory,
-                                 RecordWriter& writer)
-    : catalog_(&catalog), inventory_(&inventory), writer_(&writer) {
+/// Bounds the wait of a publisher for an origin that is reachable, but does not store the switch.
+constexpr Duration kSwitchCopyTimeout = 2s;
+
+bool is_release_of_target(const NameRecord& record, const ChannelPointer& pointer) {
+  return record.has_content(*pointer.target.content_id) && !record.get_manifest()->is_embargoed() &&
+         record.sequence_number >= pointer.target_sequence_number &&
+         get_epoch(record.sequence_number) == get_epoch(pointer.target_sequence_number);
+}
+
+}  // namespace
+
+SwitchScheduler::SwitchScheduler(NodeId node_id, const StoreRecords& loaded, RoutingAgent& routing,
+                                 const Membership& membership, Inventory& inventory, RecordWriter& writer)
+    : node_id_(node_id),
+      routing_(&routing),
+      catalog_(&routing.get_catalog()),
+      membership_(&membership),
+      inventory_(&inventory),
+      writer_(&writer) {
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* scheduled = std::get_if<SwitchRecord>(&loaded_record.record))
-      switches_[scheduled->record.get_name()] = std::make_shared<const NameRecord>(scheduled->record);
+      switches_[scheduled->record.get_name()] = {std::make_shared<const NameRecord>(scheduled->record),
+                                                 {node_id_}};
   }
 }
 
-void SwitchScheduler::schedule_switch(const NameRecord& record,
-                                      const std::function<void(const Result<>&)>& handle_result) {
+void SwitchScheduler::schedule_switch(TimePoint now, const NameRecord& record,
+                                      const ResultHandler& handle_result) {
+  store_switch(record, [this, now, name = record.get_name(), handle_result](const Result<>& result) {
+    result ? confirmations_.push_back({name, now + kSwitchCopyTimeout, handle_result})
+           : handle_result(result);
+  });
+}
+
+void SwitchScheduler::handle_request(const NameRecord& record, const VoteResultSender& send_result) {
+  store_switch(record, [send_result](const Result<>& result) {
+    send_result(result ? VoteResult{} : VoteResult{VoteOutcome::kUnavailable, result.error().message});
+  });
+}
+
+void SwitchScheduler::store_switch(const NameRecord& record, const ResultHandler& handle_result) {
   const std::string& name = record.get_name();
   if (const Result<> trust = catalog_->get_trust_store().verify_record(record, RecordStage::kCommitted);
       !trust) {
@@ -21,9 +52,10 @@ void SwitchScheduler::schedule_switch(const NameRecord& record,
   }
   // Otherwise a later command has replaced the switch, or another origin has announced it.
   if (const RecordPointer other = find_switch(name);
-      !catalog_->get_records(name).covers_record(record) && !(other && supersedes(*other, record))) {
-    switches_[name] = std::make_shared<const NameRecord>(record);
+      !catalog_->get_records(name).covers_record(record) && (!other || supersedes(record, *other))) {
+    switches_[name] = {std::make_shared<const NameRecord>(record), {node_id_}};
     checked_revision_.reset();
+    copy_time_ = TimePoint::min();
     writer_->write_record(SwitchRecord{record});
   }
   writer_->run_after_writes([this, record, handle_result] {
@@ -34,6 +66,14 @@ void SwitchScheduler::schedule_switch(const NameRecord& record,
   });
 }
 
+void SwitchScheduler::handle_answer(const CatalogAnswer& answer) {
+  const auto* name = std::get_if<std::string>(&answer.query.key);
+  const auto found = name != nullptr ? switches_.find(*name) : switches_.end();
+  if (found != switches_.end() && answer.query.query_id == found->second.record->sequence_number &&
+      answer.vote_result->outcome == VoteOutcome::kGranted)
+    found->second.holder_ids.insert(answer.query.origin_id);
+}
+
 void SwitchScheduler::handle_durable_record(const NameRecord& record) {
   const RecordPointer scheduled = find_switch(record.get_name());
   if (!scheduled || scheduled->sequence_number > record.sequence_number) return;
@@ -41,36 +81,112 @@ void SwitchScheduler::handle_durable_record(const NameRecord& record) {
   switches_.erase(scheduled->get_name());
 }
 
+TimePoint SwitchScheduler::poll(TimePoint now) {
+  if (switches_.empty() && confirmations_.empty()) return kNoDeadline;
+  if (std::vector<NodeId> origin_ids = routing_->list_remote_origins(); origin_ids != origin_ids_) {
+    origin_ids_ = std::move(origin_ids);
+    copy_time_ = now;
+  }
+  announce_due_switches();
+  return std::min(send_copies(now), send_confirmations(now));
+}
+
+std::vector<NodeId> SwitchScheduler::list_origins_without_copy(const std::string& channel_name) const {
+  const auto found = switches_.find(channel_name);
+  if (found == switches_.end()) return {};
+  std::vector<NodeId> origin_ids = origin_ids_;
+  std::erase_if(origin_ids, [&](NodeId origin_id) { return found->second.holder_ids.contains(origin_id); });
+  return origin_ids;
+}
+
+TimePoint SwitchScheduler::send_copies(TimePoint now) {
+  if (now < copy_time_) return copy_time_;
+  copy_time_ = kNoDeadline;
+  for (const auto& [name, scheduled] : switches_) {
+    for (const NodeId origin_id : list_origins_without_copy(name)) {
+      routing_->send_query({.origin_id = origin_id,
+                            .query_id = scheduled.record->sequence_number,
+                            .key = name,
+                            .vote_request = CommitRequest{.record = *scheduled.record}});
+      copy_time_ = now + kQueryRetryInterval;
+    }
+  }
+  return copy_time_;
+}
+
+TimePoint SwitchScheduler::send_confirmations(TimePoint now) {
+  TimePoint deadline = kNoDeadline;
+  for (PendingConfirmation& confirmation : std::exchange(confirmations_, {})) {
+    if (now >= confirmation.end_time || list_origins_without_copy(confirmation.channel_name).empty()) {
+      confirmation.handle_result({});
+    } else {
+      deadline = std::min(deadline, confirmation.end_time);
+      confirmations_.push_back(std::move(confirmation));
+    }
+  }
+  return deadline;
+}
+
 void SwitchScheduler::announce_due_switches() {
-  if (std::exchange(checked_revision_, catalog_->get_revision()) == catalog_->get_revision()) return;
-  for (const auto& [name, record] : switches_) {
-    if (is_due(record)) inventory_->add_record(record);
+  if (std::exchange(checked_revision_, catalog_->get_revision()) != catalog_->get_revision()) {
+    due_names_.clear();
+    for (const auto& [name, scheduled] : switches_) {
+      if (get_due_number(name) != 0) due_names_.push_back(name);
+    }
+  }
+  if (due_names_.empty()) return;
+  const std::vector<OriginReport> reports =
+      routing_->list_log_reports(membership_->get_status().origin_count);
+  for (const std::string& name : due_names_) {
+    const auto found = switches_.find(name);
+    if (found == switches_.end()) continue;
+    const Switch& scheduled = found->second;
+    const auto reservation_count = std::ranges::count_if(reports, [&](const OriginReport& report) {
+      return scheduled.holder_ids.contains(report.origin_id) &&
+             has_reserved_number(report.origin_id, *scheduled.record);
+    });
+    if (!reports.empty() &&
+        std::cmp_greater_equal(reservation_count, get_read_quorum(get_origin_count(reports))))
+      inventory_->add_record(scheduled.record);
   }
 }
 
-bool SwitchScheduler::is_due(const RecordPointer& record) const {
-  const std::string& name = record->get_name();
-  if (catalog_->get_records(name).covers_record(*record) ||
-      !catalog_->is_key_trusted(record->signer_key, name))
-    return false;
+bool SwitchScheduler::has_reserved_number(NodeId origin_id, const NameRecord& record) const {
+  const ChannelPointer& pointer = *record.get_channel_pointer();
+  // Only up to its checkpoint, the copy of a log has every vote that precedes the release.
+  const auto is_release = [&](const CatalogEntry& entry) {
+    return !entry.ballot && entry.version <= catalog_->find_log(origin_id)->checkpoint.version &&
+           is_release_of_target(*entry.record, pointer);
+  };
+  const auto takes_number = [&](const CatalogEntry& entry) {
+    return is_slot_open(entry.record->sequence_number, record.sequence_number - 1);
+  };
+  return std::ranges::any_of(catalog_->find_entries(origin_id, pointer.target.name), is_release) &&
+         std::ranges::none_of(catalog_->find_entries(origin_id, record.get_name()), takes_number);
+}
+
+uint64_t SwitchScheduler::get_due_number(const std::string& channel_name) const {
+  const RecordPointer record = find_switch(channel_name);
+  if (!record || catalog_->get_records(channel_name).covers_record(*record) ||
+      !catalog_->is_key_trusted(record->signer_key, channel_name))
+    return 0;
   const ChannelPointer& pointer = *record->get_channel_pointer();
-  const RecordSet& target_records = catalog_->get_records(pointer.target.name);
-  const auto manifest = target_records.find_manifest(pointer.target);
-  return manifest && !manifest->is_embargoed() && !target_records.is_republished_after(pointer) &&
-         target_records.get_sequence_number() >= pointer.target_sequence_number;
+  const RecordPointer target_record = catalog_->get_records(pointer.target.name).find_current_record();
+  return target_record && is_release_of_target(*target_record, pointer) ? record->sequence_number : 0;
 }
 
 RecordPointer SwitchScheduler::find_switch(const std::string& channel_name) const {
   const auto found = switches_.find(channel_name);
-  return found == switches_.end() ? nullptr : found->second;
+  return found == switches_.end() ? nullptr : found->second.record;
 }
 
-std::vector<std::string> SwitchScheduler::list_channels(const std::string& target_name) const {
-  std::vector<std::string> names;
-  for (const auto& [name, record] : switches_) {
-    if (record->get_channel_pointer()->target.name == target_name) names.push_back(name);
+std::vector<std::string> SwitchScheduler::list_channels(const std::string& name) const {
+  std::vector<std::string> channel_names;
+  for (const auto& [channel_name, scheduled] : switches_) {
+    if (channel_name == name || scheduled.record->get_channel_pointer()->target.name == name)
+      channel_names.push_back(channel_name);
   }
-  return names;
+  return channel_names;
 }
 
 }  // namespace rankcast

@@ -36,7 +36,9 @@ std::optional<Result<RecordSet>> NameChangeNode::decide_result(TimePoint now) co
   const NameChangeRequest& request = options_.request;
   const std::optional<Result<>>& result = proposer_.get_result();
   if (result && *result)
-    return request.check_result(proposer_.get_records()).map([this] { return proposer_.get_records(); });
+    return request.check_result(proposer_.get_records()).map([this] {
+      return proposer_.get_resulting_records();
+    });
   if (result && result->error().code != ErrorCode::kUnavailable &&
       result->error().code != ErrorCode::kUntrusted)
     return tl::unexpected(result->error());

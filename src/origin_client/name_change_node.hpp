@@ -22,8 +22,10 @@ class NameChangeNode final : public Node {
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
-  /// Empty until the operation has ended. On success, it has the newest records that an origin has shown.
+  /// Empty until the operation has ended. On success, it has the records that the change has led to, or that
+  /// the lookup has found.
   [[nodiscard]] const std::optional<Result<RecordSet>>& get_result() const { return result_; }
+  [[nodiscard]] std::optional<Vote> find_pending_vote() const { return proposer_.find_pending_vote(); }
   [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
 
  private:

@@ -99,12 +99,23 @@ NameChangeRequest make_fence_request(const std::string& name, const PrivateKey& 
            .is_withdrawal = true}};
 }
 
-NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key) {
+NameChangeRequest make_read_request(const std::string& name, const PrivateKey& private_key) {
   return {"look up " + name, {.name = name, .private_key = private_key}};
 }
 
+NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key) {
+  NameChangeRequest request = make_read_request(name, private_key);
+  request.proposer_options.must_complete_vote = [](const NameRecord& /*proposal*/,
+                                                   const RecordSet& /*records*/) { return true; };
+  return request;
+}
+
 NameChangeRequest make_target_lookup_request(const ContentReference& target, const PrivateKey& private_key) {
-  NameChangeRequest request = make_lookup_request(target.name, private_key);
+  NameChangeRequest request = make_read_request(target.name, private_key);
+  request.proposer_options.must_complete_vote = [](const NameRecord& proposal, const RecordSet& records) {
+    return proposal.get_manifest() != nullptr ? !records.find_manifest(proposal.get_reference())
+                                              : records.is_published();
+  };
   request.check_result = [target](const RecordSet& records) -> Result<> {
     RANKCAST_RETURN_IF_ERROR(find_published_manifest(target, records));
     return {};
@@ -122,7 +133,10 @@ NameChangeRequest make_channel_request(const std::string& channel_name, const Co
     return make_not_a_channel_error(pointer.name);
   };
   return {"set the channel " + channel_name,
-          {.name = channel_name, .private_key = private_key, .choose_change = choose_change}};
+          {.name = channel_name,
+           .private_key = private_key,
+           .choose_change = choose_change,
+           .is_channel_set = true}};
 }
 
 NameChangeRequest make_switch_cancellation_request(const std::string& channel_name, uint64_t timestamp,
@@ -131,7 +145,11 @@ NameChangeRequest make_switch_cancellation_request(const std::string& channel_na
     if (records.is_published()) return make_not_a_channel_error(channel_name);
     // A timestamp of its own lets the record supersede a switch that has the same sequence number.
     const ChannelPointer* current = records.find_channel_pointer();
-    if (current == nullptr) return make_tombstone({channel_name, kNoContentId}, timestamp, private_key);
+    if (current == nullptr) {
+      return make_tombstone(was_never_published(records) ? ContentReference{channel_name, kNoContentId}
+                                                         : ContentReference{channel_name},
+                            timestamp, private_key);
+    }
     ChannelPointer pointer = *current;
     pointer.timestamp = timestamp;
     return sign_channel_pointer(std::move(pointer), private_key);

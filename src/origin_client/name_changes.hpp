@@ -27,10 +27,15 @@ NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t tim
 /// whose aliases exist; see PublisherNode::allow_vote().
 NameChangeRequest make_fence_request(const std::string& name, const PrivateKey& private_key);
 
-/// Changes nothing. Its result has the records that a majority of the origins shows.
+/// Changes nothing, and delays no other publisher. Its result has the records that a majority of the origins
+/// shows.
+NameChangeRequest make_read_request(const std::string& name, const PrivateKey& private_key);
+
+/// A read that first completes any unfinished change, for a command that goes on to change the name.
 NameChangeRequest make_lookup_request(const std::string& name, const PrivateKey& private_key);
 
-/// A lookup that fails unless `target` is a published content.
+/// A read that fails unless `target` is a published content. It first completes an unfinished publish or
+/// unpublish.
 NameChangeRequest make_target_lookup_request(const ContentReference& target, const PrivateKey& private_key);
 
 /// `target_records` are the result of the lookup of `target`.

@@ -48,7 +48,15 @@ Proposer::Proposer(FaceTable& faces, ProposerOptions options)
       ballot_{.round = 1, .proposer_id = faces.get_options().node_id} {}
 
 void Proposer::handle_vote_answer(const CatalogAnswer& answer) {
-  if (call_) call_->handle_answer(answer);
+  if (phase_ == Phase::kReading && answer.vote_result->outcome == VoteOutcome::kOutdated) {
+    // Only an origin that has caught up and trusts the key refuses a ballot as outdated.
+    ballot_.round = std::max(ballot_.round, answer.vote_result->promised_round);
+    CatalogAnswer grant = answer;
+    grant.vote_result = VoteResult{};
+    call_->handle_answer(grant);
+  } else if (call_) {
+    call_->handle_answer(answer);
+  }
 }
 
 TimePoint Proposer::poll(TimePoint now) {
@@ -63,7 +71,10 @@ TimePoint Proposer::poll(TimePoint now) {
   if (result_ || (phase_ == Phase::kIdle && !is_enabled_)) return routing_deadline;
   if (phase_ == Phase::kIdle) {
     if (now < next_ballot_time_) return std::min(routing_deadline, next_ballot_time_);
-    start_ballot();
+    options_.choose_change
+        ? start_ballot()
+        : start_call(Phase::kReading,
+                     PrepareRequest{.publisher_key = derive_public_key(options_.private_key)});
   }
   const std::vector<NodeId>& origin_ids =
       phase_ == Phase::kAcceptingOnHolders ? holder_ids_ : reachable_origin_ids_;
@@ -129,7 +140,9 @@ void Proposer::found_network_if_new() {
 }
 
 void Proposer::finish_call(TimePoint now) {
-  if (phase_ == Phase::kPreparing) {
+  if (phase_ == Phase::kReading) {
+    must_complete_vote() ? start_ballot() : finish_read(now, {});
+  } else if (phase_ == Phase::kPreparing) {
     prepared_origin_count_ = call_->get_origin_count();
     choose_proposal(now);
   } else if (phase_ == Phase::kAcceptingOnHolders && !are_all_origins_holders()) {
@@ -137,7 +150,9 @@ void Proposer::finish_call(TimePoint now) {
     start_accept(proposal_);
   } else if (phase_ != Phase::kCommitting) {
     progress_time_ = now;
-    start_commit();
+    const bool is_checked = is_retractable_ && retraction_reason_ && is_own_proposal(proposal_);
+    if (is_checked) retraction_reason_ = check_grants();
+    is_checked && !retraction_reason_ ? start_ballot() : start_commit();
   } else if (!is_own_proposal(proposal_)) {
     start_ballot();
   } else {
@@ -148,27 +163,44 @@ void Proposer::finish_call(TimePoint now) {
 }
 
 void Proposer::choose_proposal(TimePoint now) {
+  if (!discard_outdated_proposal()) return;
+  const uint64_t skipped_number = get_skipped_number();
+  const std::optional<Vote> pending = skipped_number == 0 ? find_pending_vote() : std::nullopt;
+  const bool is_own_vote = pending && is_own_proposal(pending->proposal);
+  if (is_own_vote && pending->ballot.proposer_id != ballot_.proposer_id) {
+    is_retractable_ = false;
+    retraction_reason_ = {};
+  }
+  if (!options_.choose_change && !must_complete_vote()) {
+    finish_read(now, {});
+  } else if (pending && !is_own_vote) {
+    start_accept(requires_all_origins() ? make_cancellation(*pending) : pending->proposal);
+  } else if (own_proposal_ && !retraction_reason_ && skipped_number == 0) {
+    const RecordSet& records = get_records();
+    const NameChange change = make_neutral_change(options_.name, options_.private_key, records);
+    start_accept({records.choose_next_sequence_number(change, get_epoch(ballot_.round)), change});
+  } else {
+    propose_change(now, skipped_number);
+  }
+}
+
+bool Proposer::discard_outdated_proposal() {
   const RecordSet& records = get_records();
   const uint64_t sequence_number = records.get_sequence_number();
-  if (own_proposal_ && !is_slot_open(own_proposal_->sequence_number, sequence_number)) {
-    may_be_superseded_ |= std::is_neq(compare_slots(sequence_number, own_proposal_->sequence_number));
-    if (is_own_proposal(*records.find_current_record())) {
-      proposal_ = *own_proposal_;
-      start_commit();
-      return;
-    }
-    own_proposal_.reset();
+  if (!own_proposal_ || is_slot_open(own_proposal_->sequence_number, sequence_number)) return true;
+  may_be_superseded_ |= std::is_neq(compare_slots(sequence_number, own_proposal_->sequence_number));
+  if (is_own_proposal(*records.find_current_record())) {
+    proposal_ = *own_proposal_;
+    start_commit();
+    return false;
   }
-  const std::optional<Vote> pending = routing_.get_catalog().find_pending_vote(options_.name);
-  if (pending && !is_own_proposal(pending->proposal)) {
-    start_accept(requires_all_origins() ? make_cancellation(*pending) : pending->proposal);
-    return;
-  }
-  if (!options_.choose_change) {
-    finish_read(now, {});
-    return;
-  }
-  Result<NameChange> change = options_.choose_change(records);
+  own_proposal_.reset();
+  return true;
+}
+
+void Proposer::propose_change(TimePoint now, uint64_t skipped_number) {
+  const RecordSet& records = get_records();
+  Result<NameChange> change = retraction_reason_.and_then([&] { return options_.choose_change(records); });
   if (change && options_.check_channels && !has_proposed())
     change = options_.check_channels(records, list_channel_names()).and_then([&] { return change; });
   if (may_be_superseded_ && !(change && is_in_effect(*change, records))) {
@@ -180,11 +212,54 @@ void Proposer::choose_proposal(TimePoint now) {
     abandon_ballot(now);
   } else {
     // An earlier ballot may have chosen the proposal, so its number must not change.
-    own_proposal_ = {own_proposal_ ? own_proposal_->sequence_number
-                                   : records.choose_next_sequence_number(*change, get_epoch(ballot_.round)),
-                     *change};
+    const uint64_t sequence_number =
+        own_proposal_ ? own_proposal_->sequence_number
+                      : records.choose_next_sequence_number(*change, get_epoch(ballot_.round));
+    // A neutral change after a skipped number would revert the switch.
+    is_retractable_ = (is_retractable_ || !own_proposal_) && skipped_number == 0;
+    const uint64_t skip_count =
+        skipped_number != 0 && get_slot(sequence_number) == get_slot(skipped_number) ? 1 : 0;
+    own_proposal_ = {sequence_number + skip_count, *change};
     start_accept(*own_proposal_);
   }
+}
+
+bool Proposer::must_complete_vote() const {
+  const std::optional<Vote> pending = find_pending_vote();
+  return pending && options_.must_complete_vote &&
+         options_.must_complete_vote(pending->proposal, get_records());
+}
+
+uint64_t Proposer::get_skipped_number() const {
+  const std::optional<Vote> pending = find_pending_vote();
+  const uint64_t next_number = get_records().get_sequence_number() + 1;
+  const auto is_reserved = [&](const QuorumCall::Answer& answer) {
+    return answer.result.conflicting_number == next_number;
+  };
+  const bool is_split = options_.is_channel_set && get_records().find_channel_pointer() != nullptr &&
+                        pending && get_slot(pending->proposal.sequence_number) == get_slot(next_number) &&
+                        std::ranges::any_of(call_->list_answers(), is_reserved);
+  return is_split ? next_number : 0;
+}
+
+Result<> Proposer::check_grants() const {
+  const auto has_conflict = [](const QuorumCall::Answer& answer) {
+    return answer.result.conflicting_number != 0;
+  };
+  if (options_.is_channel_set && std::ranges::any_of(call_->list_answers(), has_conflict)) {
+    return make_error(ErrorCode::kNotFound, "another command unpublishes {}",
+                      proposal_.get_channel_pointer()->target.name);
+  }
+  return options_.check_channels ? options_.check_channels(get_records(), list_channel_names()) : Result<>{};
+}
+
+RecordSet Proposer::get_resulting_records() const {
+  if (!own_proposal_ || get_records().get_sequence_number() == own_proposal_->sequence_number)
+    return get_records();
+  RecordSet records;
+  records.add_record(std::make_shared<const NameRecord>(sign_name_record(
+      own_proposal_->sequence_number, own_proposal_->change, RecordStage::kCommitted, options_.private_key)));
+  return records;
 }
 
 std::set<std::string> Proposer::list_channel_names() const {
@@ -216,6 +291,7 @@ void Proposer::start_accept(const NameRecord& record) {
 }
 
 void Proposer::start_commit() {
+  if (is_own_proposal(proposal_)) is_retractable_ = false;
   start_call(Phase::kCommitting,
              CommitRequest{sign_name_record(proposal_.sequence_number, proposal_.change,
                                             RecordStage::kCommitted, options_.private_key),
@@ -223,7 +299,7 @@ void Proposer::start_commit() {
 }
 
 bool Proposer::has_vote_without_content() const {
-  const std::optional<Vote> pending = routing_.get_catalog().find_pending_vote(options_.name);
+  const std::optional<Vote> pending = find_pending_vote();
   const Manifest* manifest = pending ? pending->proposal.get_manifest() : nullptr;
   if (manifest == nullptr || is_own_proposal(pending->proposal) ||
       get_records().find_manifest(get_reference(*manifest))) {

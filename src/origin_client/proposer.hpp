@@ -15,6 +15,10 @@ struct ProposerOptions {
   /// If it is null, the operation only reads those records.
   std::function<Result<NameChange>(const RecordSet&)> choose_change;
 
+  /// Without `choose_change`: returns whether the unfinished `proposal` that follows the records must be
+  /// completed first. Only then the operation runs a ballot, which preempts other publishers.
+  std::function<bool(const NameRecord& proposal, const RecordSet&)> must_complete_vote;
+
   /// The distinct stores among set_holders() that must accept the change before any other origin sees it.
   size_t required_holder_count = 0;
 
@@ -25,8 +29,13 @@ struct ProposerOptions {
   /// unfinished publish.
   bool is_withdrawal = false;
 
-  /// If set, runs before the first proposal, with the channels that some origin shows as pointing to the
-  /// name. Those include every committed one. An error ends the operation.
+  /// The change is a channel pointer that does not depend on the channel's records. It fails with kNotFound
+  /// if an origin has a record or vote that withdraws its target.
+  bool is_channel_set = false;
+
+  /// If set, runs before the first proposal and before its commit, with the channels that some origin shows
+  /// as pointing to the name. Those include every one that a majority has accepted. An error ends the
+  /// operation.
   std::function<Result<>(const RecordSet&, const std::set<std::string>& channel_names)> check_channels;
 };
 
@@ -53,6 +62,13 @@ class Proposer final : private RoutingDelegate {
     return routing_.get_catalog().get_records(options_.name);
   }
 
+  /// After a success, returns the records that the change has led to, although others may have replaced them
+  /// since.
+  [[nodiscard]] RecordSet get_resulting_records() const;
+  [[nodiscard]] std::optional<Vote> find_pending_vote() const {
+    return routing_.get_catalog().find_pending_vote(options_.name);
+  }
+
   /// Returns whether an origin may have accepted the change, so that it can take effect despite a failure.
   [[nodiscard]] bool has_proposed() const { return own_proposal_ || may_be_superseded_; }
   [[nodiscard]] bool has_started() const { return call_.has_value(); }
@@ -65,7 +81,7 @@ class Proposer final : private RoutingDelegate {
   [[nodiscard]] std::string describe_wait() const;
 
  private:
-  enum class Phase : uint8_t { kIdle, kPreparing, kAcceptingOnHolders, kAccepting, kCommitting };
+  enum class Phase : uint8_t { kIdle, kReading, kPreparing, kAcceptingOnHolders, kAccepting, kCommitting };
 
   void handle_vote_answer(const CatalogAnswer& answer) override;
   void start_call(Phase phase, VoteRequest request);
@@ -77,6 +93,19 @@ class Proposer final : private RoutingDelegate {
   void found_network_if_new();
   void finish_call(TimePoint now);
   void choose_proposal(TimePoint now);
+
+  /// Returns false if it has started to commit the own proposal, which another publisher has completed.
+  bool discard_outdated_proposal();
+  void propose_change(TimePoint now, uint64_t skipped_number);
+  [[nodiscard]] bool must_complete_vote() const;
+
+  /// Returns the number of a due switch that a `channel set` leaves out, or 0. While an origin is
+  /// unreachable, the others can be split so that neither the switch nor the pending vote for its number gets
+  /// a quorum.
+  [[nodiscard]] uint64_t get_skipped_number() const;
+
+  /// Returns why the own proposal, which a majority has accepted, must not be committed.
+  [[nodiscard]] Result<> check_grants() const;
   [[nodiscard]] std::set<std::string> list_channel_names() const;
   [[nodiscard]] bool are_records_replicated() const;
 
@@ -115,6 +144,11 @@ class Proposer final : private RoutingDelegate {
   std::vector<NodeId> holder_ids_;
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;
+
+  /// Only the owner of a ballot commits its proposal. Until a commit has started or another ballot has the
+  /// proposal, this publisher can therefore replace it by a neutral change.
+  bool is_retractable_ = false;
+  Result<> retraction_reason_;
   bool may_be_superseded_ = false;      ///< An earlier proposal may have been committed, and replaced since.
   bool have_holders_accepted_ = false;  ///< In the running ballot.
   bool is_enabled_ = true;

@@ -131,7 +131,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       return make_error(ErrorCode::kConflict,
                         "it is a channel; publish under another name, then run `rankcast channel set`");
     const auto published = records.find_manifest({.name = options_.name});
-    if (!published && aliases_ && records.get_sequence_number() > aliases_->sequence_number)
+    const bool is_fenced = aliases_ && records.get_sequence_number() > aliases_->sequence_number;
+    if (!published && (is_fenced || !options_.may_start_publication(records)))
       return make_error(ErrorCode::kUnavailable, "a concurrent unpublish has cancelled it");
     if (!published) return *manifest_;
     if (const auto same = records.find_manifest(get_reference(*manifest_))) {

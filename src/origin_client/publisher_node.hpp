@@ -5,6 +5,7 @@
 
 #include "base/executor.hpp"
 #include "base/file_system.hpp"
+#include "content/name_record.hpp"
 #include "face/face_table.hpp"
 #include "origin_client/origin_endpoint.hpp"
 #include "origin_protocol/generation_server.hpp"
@@ -28,6 +29,12 @@ struct PublisherOptions {
 
   /// Set if the source is encrypted with derive_release_key(private_key, name, *embargo_salt).
   std::optional<Digest> embargo_salt;
+
+  /// The publish fails unless this returns true for the records of the name while it is not published. A
+  /// release key or a copied manifest belongs to one publication, and must not outlive its unpublish.
+  std::function<bool(const RecordSet&)> may_start_publication = [](const RecordSet& /*records*/) {
+    return true;
+  };
 
   /// If set, supplies the size and hashes of the content, and the file at source_path is not hashed.
   std::optional<Manifest> precomputed_manifest;

@@ -44,8 +44,28 @@ ChannelChange describe_change(const NameRecord& record) {
 /// Returns whether the target of the scheduled `record` is still the publication for which it was signed.
 bool is_target_published(const PublisherContext& context, const NameRecord& record) {
   const ChannelPointer& pointer = *record.get_channel_pointer();
-  const RecordSet records = look_up_name(context, pointer.target.name);
+  const RecordSet records = read_name(context, pointer.target.name);
   return records.find_manifest(pointer.target) && !records.is_republished_after(pointer);
+}
+
+RecordSet look_up_target(const PublisherContext& context, const ContentReference& target) {
+  return run_name_change(context, make_target_lookup_request(target, context.private_key)).records;
+}
+
+/// If the vote meets an unpublish of the target, this decides that unpublish, and starts again if the target
+/// remains.
+NameChangeOutcome switch_channel(const PublisherContext& context, const std::string& channel_name,
+                                 const ContentReference& target, RecordSet target_records) {
+  while (true) {
+    try {
+      return run_name_change(context, make_channel_request(channel_name, target, target_records,
+                                                           get_unix_timestamp(), context.private_key));
+    } catch (const CommandError& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+    }
+    run_name_change(context, make_fence_request(target.name, context.private_key));
+    target_records = look_up_target(context, target);
+  }
 }
 
 }  // namespace
@@ -53,16 +73,14 @@ bool is_target_published(const PublisherContext& context, const NameRecord& reco
 ChannelOutcome set_channel(const PublisherContext& context, const std::string& channel_name,
                            const ContentReference& target, SwitchTime switch_time) {
   auto switch_query = std::async(std::launch::async, find_scheduled_target, context, channel_name);
-  const RecordSet target_records =
-      run_name_change(context, make_target_lookup_request(target, context.private_key)).records;
+  const RecordSet target_records = look_up_target(context, target);
   const auto manifest = target_records.find_manifest(target);
   if (const auto scheduled_name = switch_query.get(); scheduled_name.value_or(target.name) != target.name)
     warn_of_cancelled_switch(context, channel_name, *scheduled_name);
   if (manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease)
     return schedule_switch(context, channel_name, target, target_records);
-  const auto [records, origins] = run_name_change(
-      context,
-      make_channel_request(channel_name, target, target_records, get_unix_timestamp(), context.private_key));
+  const NameChangeOutcome outcome =
+      switch_channel(context, channel_name, get_reference(*manifest), target_records);
   if (manifest->is_embargoed()) {
     context.handle_warning(
         fmt::format("{} is under embargo: the channel shows its name, and can only be preloaded until the "
@@ -70,12 +88,12 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
                     "channel needs --at-release",
                     target.name));
   }
-  return {records.get_sequence_number(), manifest->content_id, false, origins};
+  return {outcome.records.get_sequence_number(), manifest->content_id, false, outcome.origins};
 }
 
 std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
                                                 const std::string& channel_name) {
-  const RecordSet current = look_up_name(context, channel_name);
+  const RecordSet current = read_name(context, channel_name);
   std::map<uint64_t, NameRecord> records;
   std::optional<NameRecord> scheduled_switch;
   const auto is_valid = [&](const NameRecord& record) {

@@ -74,13 +74,19 @@ void collect_aliases_or_warn(const PublisherContext& context, const std::string&
   }
 }
 
-/// One origin's report of a channel can be outdated, so this asks a majority.
+/// One origin's report of a channel can be outdated, so this asks a majority. An unfinished `channel set`
+/// counts too.
 bool does_channel_resolve_to(const PublisherContext& context, const std::string& channel_name,
                              const ContentReference& reference, const RecordSet& records) {
+  const auto is_reference = [&](const auto& manifest) { return matches_reference(*manifest, reference); };
   try {
-    return std::ranges::any_of(
-        resolve_reference({channel_name}, look_up_name(context, channel_name), records),
-        [&](const auto& manifest) { return matches_reference(*manifest, reference); });
+    const NameChangeOutcome read =
+        run_name_change(context, make_read_request(channel_name, context.private_key));
+    RecordSet proposed;
+    if (read.pending_vote)
+      proposed.add_record(std::make_shared<const NameRecord>(read.pending_vote->proposal));
+    return std::ranges::any_of(resolve_reference({channel_name}, read.records, records), is_reference) ||
+           std::ranges::any_of(resolve_reference({channel_name}, proposed, records), is_reference);
   } catch (const CommandError& error) {
     if (error.get_code() != ErrorCode::kUntrusted) throw;
     return true;  // The key is not trusted for the channel, so the report cannot be checked.
@@ -92,13 +98,15 @@ void check_broken_channels(const PublisherContext& context, const ContentReferen
                            const RecordSet& records, std::set<std::string> channel_names,
                            LiveChannelPolicy policy) {
   const auto manifest = records.find_manifest(reference);
-  if (manifest && manifest->is_embargoed()) {
-    for (const std::string& channel_name : channel_names) {
-      if (find_scheduled_target(context, channel_name) == reference.name)
-        warn_of_cancelled_switch(context, channel_name, reference.name);
-    }
+  if (channel_names.erase(reference.name) > 0) {
+    if (const auto target_name = find_scheduled_target(context, reference.name))
+      warn_of_cancelled_switch(context, reference.name, *target_name);
   }
   std::erase_if(channel_names, [&](const std::string& channel_name) {
+    if (manifest && manifest->embargo && find_scheduled_target(context, channel_name) == reference.name) {
+      if (!manifest->is_embargoed()) return false;  // The switch is due.
+      warn_of_cancelled_switch(context, channel_name, reference.name);
+    }
     return !does_channel_resolve_to(context, channel_name, reference, records);
   });
   if (channel_names.empty()) return;
@@ -127,6 +135,11 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
                                 std::inserter(unchecked_names, unchecked_names.end()));
     if (unchecked_names.empty()) return {};
     return make_error(ErrorCode::kConflict, "a channel may point to {}", reference.name);
+  };
+  request.check_result = [&, check_result = request.check_result](const RecordSet& records) {
+    // A channel that has only a scheduled switch has no record to withdraw.
+    return checked_names.contains(reference.name) && !reference.content_id ? Result<>{}
+                                                                           : check_result(records);
   };
   while (true) {
     try {
@@ -158,12 +171,21 @@ NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentR
 
 NameChangeOutcome release_name(const PublisherContext& context, const ContentReference& reference,
                                uint64_t release_time) {
-  const auto manifest = look_up_name(context, reference.name).find_manifest(reference);
-  if (manifest && manifest->is_embargoed()) check_dependencies_released(context, *manifest);
-  NameChangeOutcome outcome =
-      run_name_change(context, make_release_request(reference, release_time, context.private_key));
-  if (manifest && manifest->embargo &&
-      manifest->embargo->release_time.value_or(UINT64_MAX) < std::min(release_time, get_unix_timestamp()))
+  const auto manifest = run_name_change(context, make_target_lookup_request(reference, context.private_key))
+                            .records.find_manifest(reference);
+  if (manifest->is_embargoed()) check_dependencies_released(context, *manifest);
+  // The check holds only for this content.
+  NameChangeOutcome outcome = run_name_change(
+      context, make_release_request(get_reference(*manifest), release_time, context.private_key));
+  if (!manifest->embargo) return outcome;
+  const uint64_t previous_time = manifest->embargo->release_time.value_or(UINT64_MAX);
+  if (previous_time < release_time && release_time > get_unix_timestamp() &&
+      !outcome.records.find_manifest(reference)->is_embargoed()) {
+    throw CommandError({ErrorCode::kConflict,
+                        fmt::format("cannot postpone the release of {}: it has become public in the meantime",
+                                    reference.name)});
+  }
+  if (previous_time < std::min(release_time, get_unix_timestamp()))
     context.handle_warning("the previous release time has passed, so consoles may already have the key");
   return outcome;
 }

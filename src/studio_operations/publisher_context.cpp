@@ -55,7 +55,7 @@ NameChangeOutcome run_name_change(const PublisherContext& context, const NameCha
   NameChangeNode node(
       {make_face_options(Role::kPublisher, context.identity), context.origins, request, context.timeout});
   run_origin_node(context, node);
-  return {get_or_throw(*node.get_result()), node.get_origins().get_statuses()};
+  return {get_or_throw(*node.get_result()), node.get_origins().get_statuses(), node.find_pending_vote()};
 }
 
 StoreRequestOutcome run_store_request(const PublisherContext& context, const PublishMessage& request,
@@ -68,6 +68,10 @@ StoreRequestOutcome run_store_request(const PublisherContext& context, const Pub
   for (const OriginSession& session : node.get_origins().get_sessions())
     outcome.replies.push_back(session.replies);
   return outcome;
+}
+
+RecordSet read_name(const PublisherContext& context, const std::string& name) {
+  return run_name_change(context, make_read_request(name, context.private_key)).records;
 }
 
 RecordSet look_up_name(const PublisherContext& context, const std::string& name) {

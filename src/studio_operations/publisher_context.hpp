@@ -36,6 +36,7 @@ struct PublisherContext {
 struct NameChangeOutcome {
   RecordSet records;
   std::vector<OriginStatus> origins;
+  std::optional<Vote> pending_vote;  ///< The unfinished change that a read has found.
 };
 
 NameChangeOutcome run_name_change(const PublisherContext& context, const NameChangeRequest& request);
@@ -49,7 +50,10 @@ struct StoreRequestOutcome {
 StoreRequestOutcome run_store_request(const PublisherContext& context, const PublishMessage& request,
                                       size_t store_count);
 
-/// Returns the records that a majority of the origins shows.
+/// Returns the records that a majority of the origins shows, and changes nothing.
+RecordSet read_name(const PublisherContext& context, const std::string& name);
+
+/// The same after it has completed any unfinished change of the name.
 RecordSet look_up_name(const PublisherContext& context, const std::string& name);
 
 /// Lists as a publisher, so the result includes aliases and names under embargo.

@@ -55,8 +55,7 @@ std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<co
 }
 
 /// Returns the timestamp of the unpublish that precedes the current or next publication of `name`, or 0.
-uint64_t find_withdrawal_time(const PublisherContext& context, const std::string& name) {
-  const RecordSet records = look_up_name(context, name);
+uint64_t find_withdrawal_time(const RecordSet& records) {
   for (const RecordPointer& record : records.get_records()) {
     const Manifest* manifest = record->get_manifest();
     if (manifest != nullptr && manifest->embargo) return get_salt_withdrawal_time(manifest->embargo->salt);
@@ -164,9 +163,13 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
   const std::vector<Manifest> dependencies = list_dependencies(context, bases);
   if (arguments.is_embargoed) {
+    const uint64_t withdrawal_time = find_withdrawal_time(look_up_name(context, options.name));
+    options.may_start_publication = [withdrawal_time](const RecordSet& records) {
+      return find_withdrawal_time(records) == withdrawal_time;
+    };
     options.embargo_salt = make_embargo_salt(
         options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options.compression_level),
-        find_withdrawal_time(context, options.name));
+        withdrawal_time);
     pack_options.key = derive_release_key(options.private_key, options.name, *options.embargo_salt);
   }
   options.format = ContentFormat::kTree;
@@ -221,6 +224,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   }
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
+  options.may_start_publication = [](const RecordSet& /*records*/) { return false; };
   options.is_alias = true;
   options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
   return PackedSource{summarize_tree(index.files, index.file_hash), version.footer.update_offset,
