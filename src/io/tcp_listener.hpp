@@ -27,7 +27,8 @@ class TcpListener {
   TcpListener(FileDescriptor descriptor, const TcpListenerLimits& limits)
       : descriptor_(std::move(descriptor)), limits_(limits) {}
 
-  /// Returns a waiting connection, which then counts as `connection_id` until remove_connection().
+  /// Returns a waiting connection, which then counts as `connection_id` until remove_connection(). It
+  /// discards the connections that their clients have closed in the queue.
   std::optional<AcceptedSocket> accept_connection(TimePoint now, ConnectionId connection_id);
   void finish_handshake(ConnectionId connection_id, const IpAddress& address);
   void remove_connection(ConnectionId connection_id, const IpAddress& address);

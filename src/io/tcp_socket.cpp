@@ -14,6 +14,10 @@ constexpr int kMaxUnsentBytes = 64 << 10;
 /// Clients send only requests.
 constexpr int kListenerReceiveBufferBytes = 32 << 10;
 
+/// TcpListener accepts these in 2 s. In a longer queue, each connection would wait until its client is about
+/// to abandon it, and the attempts that replace them would keep the queue full.
+constexpr int kListenBacklog = 1000;
+
 /// Unacknowledged or unsent bytes end a connection after this time, even one that is closed.
 constexpr unsigned kUserTimeoutMs = 15'000;
 
@@ -52,7 +56,7 @@ Result<std::vector<FileDescriptor>> open_tcp_listeners(const SocketAddress& addr
         set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, is_first ? 0 : 1) &&
         bind_tcp_socket(descriptor, is_first ? address : get_bound_address(listeners.front().get())) &&
         set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, count > 1 ? 1 : 0) &&
-        ::listen(descriptor, SOMAXCONN) == 0;
+        ::listen(descriptor, kListenBacklog) == 0;
     if (!is_listening)
       return make_error(ErrorCode::kIo, "cannot listen on TCP {}: {}", address.to_string(), describe_errno());
   }

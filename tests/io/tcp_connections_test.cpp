@@ -151,6 +151,25 @@ TEST_F(TcpConnectionsTest, LimitsTheNumberAndDurationOfHandshakes) {
   EXPECT_EQ(std::ranges::count(client.closed_ids, path.connection_id), 0);
 }
 
+TEST_F(TcpConnectionsTest, AbandonedConnectionsDoNotCountAgainstTheAcceptRate) {
+  start_server();
+  for (int count = 0; count < 100; ++count) {
+    const FileDescriptor socket = connect_tcp_socket({}, address, SegmentSize::kMinimum);
+    pollfd event{.fd = socket.get(), .events = POLLOUT};
+    ASSERT_EQ(::poll(&event, 1, 60'000), 1);
+    const uint8_t tls_handshake_type = 22;
+    ASSERT_EQ(::send(socket.get(), &tls_handshake_type, count % 2, MSG_NOSIGNAL), count % 2);
+  }
+  client.connections.send_datagram(open_connection(), Bytes{1});
+  // The server's clock stands still, so the rate limit permits only one burst.
+  const TimePoint start_time = get_current_time();
+  while (server.datagrams.empty()) {
+    ASSERT_LT(get_current_time(), start_time + 20s);
+    client.poll(get_current_time());
+    server.poll(start_time);
+  }
+}
+
 TEST_F(TcpConnectionsTest, RejectsPlaintextAndOversizedDatagrams) {
   start_server();
   client.connections.send_datagram(open_connection(), Bytes(kMaxDatagramBytes + 1));
