@@ -1,6 +1,5 @@
 #include "library/path_connector.hpp"
 
-#include <ranges>
 #include <utility>
 
 #include "library/path_syntax.hpp"
@@ -13,6 +12,9 @@ namespace {
 
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kLookupRetryDelay = 2s;
+
+/// A path starts with its first router, so a later address waits this long for the lookups before it.
+constexpr Duration kLookupOrderTime = 250ms;
 constexpr Duration kRouterCacheInterval = 30s;
 
 /// The stall after which a path changes its source port. The delay doubles, because the replies to the old
@@ -25,17 +27,23 @@ bool is_numeric_address(const std::string& router) {
 }
 
 /// Returns the wildcard address unless the path or the routing policy of its interface needs another.
-IpAddress select_source_address(const Path& path, const std::vector<std::vector<SocketAddress>>& routers) {
+IpAddress select_source_address(const Path& path, std::span<const SocketAddress> addresses) {
   if (const Result<IpAddress> address = parse_ip_address(path.source_address)) return *address;
-  auto addresses = std::views::join(routers);
   const bool may_use_ipv4 =
-      addresses.begin() == addresses.end() ||
+      addresses.empty() ||
       std::ranges::any_of(addresses, [](const SocketAddress& address) { return address.ip.is_ipv4(); });
   if (path.interface_name.empty() || !may_use_ipv4) return {};
   return get_platform().find_source_address(path.interface_name).value_or(IpAddress{});
 }
 
 }  // namespace
+
+std::vector<SocketAddress> PathConnector::Connection::list_addresses() const {
+  std::vector<SocketAddress> addresses;
+  for (const RouterLookup& lookup : lookups)
+    std::ranges::copy(lookup.addresses, std::back_inserter(addresses));
+  return addresses;
+}
 
 PathConnector::PathConnector(NodeLoop& loop, FetchNode& node) : loop_(&loop), node_(&node) {
   owner_->connector = this;
@@ -54,7 +62,7 @@ PathConnector::~PathConnector() {
 
 Result<> PathConnector::add_path(const Path& path) {
   connections_.push_back({.path = path});
-  connections_.back().addresses.resize(path.routers.size());
+  connections_.back().lookups.resize(path.routers.size());
   return update_connection(get_current_time(),
                            node_->add_path({.label = path.label.empty() ? path.routers.front() : path.label,
                                             .is_backup = path.is_backup,
@@ -81,8 +89,14 @@ Result<> PathConnector::update_connection(TimePoint now, PathIndex index) {
     }
   }
   update_source_port(now, index);
-  const bool needs_lookup = connection.needs_lookup || node_->get_path_statistics(index).is_stalled;
-  if (needs_lookup && now >= connection.lookup_time) start_lookup(index);
+  const bool is_stalled = node_->get_path_statistics(index).is_stalled;
+  for (size_t router_index = 0; router_index < connection.lookups.size(); ++router_index) {
+    const RouterLookup& lookup = connection.lookups[router_index];
+    const bool needs_lookup =
+        is_stalled || lookup.next_time == TimePoint::min() || !lookup.error_message.empty();
+    if (needs_lookup && now >= lookup.next_time) start_lookup(index, router_index);
+  }
+  update_routers(now, index);
   return {};
 }
 
@@ -103,13 +117,16 @@ void PathConnector::update_source_port(TimePoint now, PathIndex index) {
 
 Result<> PathConnector::open_socket(PathIndex index) {
   Connection& connection = connections_[index];
-  const IpAddress source = select_source_address(connection.path, connection.addresses);
+  const IpAddress source = select_source_address(connection.path, connection.list_addresses());
   const Result<uint16_t> socket_index =
       loop_->open_socket({source, connection.path.interface_name}, connection.socket_index);
   RANKCAST_RETURN_IF_ERROR(socket_index);
   if (!std::exchange(connection.socket_index, *socket_index)) {
-    connection.needs_lookup = true;
-    connection.lookup_time = TimePoint::min();
+    for (RouterLookup& lookup : connection.lookups) {
+      if (lookup.next_time != kNoDeadline) lookup.next_time = TimePoint::min();
+    }
+    connection.has_new_addresses = true;
+    connection.order_deadline = get_current_time() + kLookupOrderTime;
     if (!connection.path.is_pinned) connection.remembered_routers = load_remembered_routers(connection.path);
     node_->set_remembered_routers(index, *connection.socket_index, connection.remembered_routers);
   }
@@ -133,49 +150,63 @@ void PathConnector::remember_routers() {
   }
 }
 
-PathConnector::LookupResult PathConnector::resolve_routers(const std::vector<std::string>& routers) {
-  LookupResult result;
-  std::ranges::transform(routers, std::back_inserter(result), resolve_addresses);
-  return result;
-}
-
-void PathConnector::start_lookup(PathIndex index) {
-  connections_[index].lookup_time = kNoDeadline;
-  const std::vector<std::string>& routers = connections_[index].path.routers;
-  if (std::ranges::all_of(routers, is_numeric_address)) {
-    apply_lookup(index, resolve_routers(routers));
+void PathConnector::start_lookup(PathIndex index, size_t router_index) {
+  const std::string& router = connections_[index].path.routers[router_index];
+  if (is_numeric_address(router)) {
+    record_lookup(index, router_index, resolve_addresses(router));
     return;
   }
-  auto run_lookup = [owner = owner_, index, routers] {
-    const LookupResult result = resolve_routers(routers);
+  connections_[index].lookups[router_index].next_time = kNoDeadline;
+  auto run_lookup = [owner = owner_, index, router_index, router] {
+    const LookupResult result = resolve_addresses(router);
     const std::scoped_lock lock(owner->mutex);
     if (PathConnector* connector = owner->connector) {
-      connector->loop_->post_task(
-          [connector, index, result](TimePoint /*now*/) { connector->apply_lookup(index, result); });
+      connector->loop_->post_task([connector, index, router_index, result](TimePoint now) {
+        connector->record_lookup(index, router_index, result);
+        connector->update_routers(now, index);
+      });
     }
   };
   try {
     get_platform().start_thread("rankcast-dns", std::move(run_lookup))->detach();
   } catch (const std::system_error& error) {
-    apply_lookup(
-        index, {make_error(ErrorCode::kOther, "cannot start a thread for the DNS lookup: {}", error.what())});
+    record_lookup(
+        index, router_index,
+        make_error(ErrorCode::kOther, "cannot start a thread for the DNS lookup: {}", error.what()));
   }
 }
 
-void PathConnector::apply_lookup(PathIndex index, const LookupResult& result) {
+void PathConnector::record_lookup(PathIndex index, size_t router_index, const LookupResult& result) {
   Connection& connection = connections_[index];
-  if (!connection.socket_index) return;
-  connection.lookup_time = get_current_time() + kLookupRetryDelay;
-  connection.needs_lookup = false;
+  RouterLookup& lookup = connection.lookups[router_index];
+  lookup.next_time = get_current_time() + kLookupRetryDelay;
+  lookup.error_message = result ? "" : result.error().message;
+  connection.has_new_addresses = true;
+  if (!result) return;
+  lookup.addresses = *result;
+  for (const SocketAddress& address : *result)
+    loop_->set_server_name(address, connection.path.routers[router_index]);
+}
+
+void PathConnector::update_routers(TimePoint now, PathIndex index) {
+  Connection& connection = connections_[index];
+  if (!connection.socket_index || !connection.has_new_addresses) return;
+  const auto is_unanswered = [](const RouterLookup& lookup) {
+    return lookup.addresses.empty() && lookup.error_message.empty();
+  };
+  const auto first_usable = std::ranges::find_if(
+      connection.lookups, [](const RouterLookup& lookup) { return !lookup.addresses.empty(); });
+  if (now < connection.order_deadline && std::any_of(connection.lookups.begin(), first_usable, is_unanswered))
+    return;
+  connection.has_new_addresses = false;
   std::string error_message = "no router has the IP version of the source address";
-  for (size_t router_index = 0; router_index < result.size(); ++router_index) {
-    if (result[router_index]) {
-      connection.addresses[router_index] = *result[router_index];
-      for (const SocketAddress& address : *result[router_index])
-        loop_->set_server_name(address, connection.path.routers[router_index]);
-    } else {
-      connection.needs_lookup = true;
-      error_message = result[router_index].error().message;
+  for (size_t router_index = 0; router_index < connection.lookups.size(); ++router_index) {
+    const RouterLookup& lookup = connection.lookups[router_index];
+    if (is_unanswered(lookup)) {
+      error_message =
+          fmt::format("the DNS lookup of {} has no answer yet", connection.path.routers[router_index]);
+    } else if (!lookup.error_message.empty()) {
+      error_message = lookup.error_message;
     }
   }
 
@@ -192,7 +223,7 @@ void PathConnector::apply_lookup(PathIndex index, const LookupResult& result) {
   const PathStatistics statistics = node_->get_path_statistics(index);
   if (statistics.state == rankcast::PathState::kActive && !statistics.is_stalled)
     add_router(statistics.router);
-  for (const auto& addresses : connection.addresses) std::ranges::for_each(addresses, add_router);
+  std::ranges::for_each(connection.list_addresses(), add_router);
   node_->set_path_routers(index, routers, std::move(error_message));
 }
 

@@ -25,23 +25,29 @@ class PathConnector {
   void remember_routers();
 
  private:
+  using LookupResult = Result<std::vector<SocketAddress>>;
+
+  /// Each router has its own lookup, so that a name without an answer does not delay the others.
+  struct RouterLookup {
+    std::vector<SocketAddress> addresses;    ///< Of the last successful lookup.
+    std::string error_message;               ///< Of the last lookup, if it has failed.
+    TimePoint next_time = TimePoint::min();  ///< The earliest next lookup. kNoDeadline while one is running.
+  };
+
   struct Connection {
     Path path;
     std::optional<uint16_t> socket_index;
-    unsigned interface_index = 0;  ///< Changes if the interface is created again, as a USB tether is.
-    std::vector<std::vector<SocketAddress>>
-        addresses;                                  ///< The last successful lookup of each of `path.routers`.
+    unsigned interface_index = 0;       ///< Changes if the interface is created again, as a USB tether is.
+    std::vector<RouterLookup> lookups;  ///< One for each of `path.routers`.
     std::vector<SocketAddress> remembered_routers;  ///< As in the file.
-    TimePoint lookup_time =
-        TimePoint::min();  ///< The earliest next lookup. kNoDeadline while one is running.
+    TimePoint order_deadline;  ///< Until then, no router is used before those that precede it are resolved.
+    bool has_new_addresses = false;  ///< The node does not know them yet.
     TimePoint rebind_time = kNoDeadline;
     Duration rebind_delay{};
-    bool needs_lookup = true;  ///< Even if the path is not stalled.
     bool is_removed = false;
-  };
 
-  /// One element per router of a path.
-  using LookupResult = std::vector<Result<std::vector<SocketAddress>>>;
+    [[nodiscard]] std::vector<SocketAddress> list_addresses() const;
+  };
 
   /// A DNS lookup cannot be interrupted, so its thread can outlive the connector.
   struct SharedOwner {
@@ -49,14 +55,13 @@ class PathConnector {
     PathConnector* connector = nullptr;
   };
 
-  static LookupResult resolve_routers(const std::vector<std::string>& routers);
-
   Result<> update_connection(TimePoint now, PathIndex index);
   void update_source_port(TimePoint now, PathIndex index);
   Result<> open_socket(PathIndex index);
   void close_socket(PathIndex index);
-  void start_lookup(PathIndex index);
-  void apply_lookup(PathIndex index, const LookupResult& result);
+  void start_lookup(PathIndex index, size_t router_index);
+  void record_lookup(PathIndex index, size_t router_index, const LookupResult& result);
+  void update_routers(TimePoint now, PathIndex index);
 
   NodeLoop* loop_;
   FetchNode* node_;

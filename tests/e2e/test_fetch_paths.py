@@ -1,5 +1,6 @@
 """rankcast fetch: paths, failover, and recovery from changes of the local network."""
 import json
+import os
 
 import pytest
 
@@ -99,6 +100,17 @@ def test_fetch_survives_a_local_network_change(network, change, path_suffix):
         hosts.console.run_ip_commands("link delete link1")
         hosts.add_interface(1 if path_suffix else 2)
     fetch.wait_for_success()
+
+
+@pytest.mark.parametrize("path", ["127.0.0.3:6363,edge.test:6363", "edge.test:6363,127.0.0.3:6363"])
+def test_unanswered_dns_lookup_does_not_block_a_numeric_router(network, path):
+    namespace, hosts_path = network.create_namespace(), network.make_path("hosts")
+    network.start_origins(namespace=namespace)
+    content = network.publish_content(SIZE_BYTES, namespace=namespace)
+    network.start_router(listen="127.0.0.3:6363", namespace=namespace)
+    os.mkfifo(hosts_path)  # It has no writer, so each lookup blocks.
+    namespace.mount_hosts_file(hosts_path)
+    network.start_fetch(content, [path], namespace=namespace).wait_for_success()
 
 
 def test_stalled_path_follows_a_changed_dns_answer(network):
