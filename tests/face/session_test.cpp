@@ -152,5 +152,15 @@ TEST_F(FaceTest, AnIdleFaceStaysUpUnderBurstLoss) {
   EXPECT_FALSE(network_.run_until([&] { return initiator_->get_info().state != FaceState::kUp; }, 120s));
 }
 
+TEST_F(FaceTest, FaceWhoseLargeChunkIsAlwaysDroppedBecomesSilent) {
+  start_nodes(Role::kRouter);
+  network_.run_for(1s);
+  network_.set_packet_filter([](const testbed::SentPacket& packet) { return packet.datagram.size() < 900; });
+  initiator_->faces.send_message(initiator_->face_id, MessageChannel::kDirectory, Bytes(950));
+  EXPECT_TRUE(network_.run_until([&] { return initiator_->get_info().state == FaceState::kSilent; }, 3s));
+  network_.set_packet_filter({});
+  EXPECT_TRUE(network_.run_until([&] { return !responder_->messages.empty(); }, 1s));
+}
+
 }  // namespace
 }  // namespace rankcast

@@ -9,6 +9,10 @@ namespace {
 constexpr uint32_t kRedundantSendCount = 3;
 constexpr size_t kMaxRedundantChunkBytes = 700;
 
+// After this many attempts, a large chunk travels in every packet too. If the path drops packets of its size,
+// the face then becomes silent. Small probes would keep it up, with a stream that is blocked for good.
+constexpr uint32_t kMaxLargeChunkSendCount = 8;
+
 }  // namespace
 
 TimePoint StreamSender::Chunk::get_retransmission_time(Duration timeout) const {
@@ -55,7 +59,7 @@ std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeo
     const bool is_redundant =
         !chunk.is_acknowledged &&
         (chunk.is_retransmitted || chunk.send_count < kRedundantSendCount || index >= first_extra_index) &&
-        chunk.bytes.size() <= kMaxRedundantChunkBytes;
+        (chunk.bytes.size() <= kMaxRedundantChunkBytes || chunk.send_count >= kMaxLargeChunkSendCount);
     if ((!is_due && !is_redundant) || chunk.get_encoded_size() > budget_bytes) continue;
     budget_bytes -= chunk.get_encoded_size();
     ++chunk.send_count;
