@@ -15,6 +15,13 @@ constexpr Duration kMaxRetryDelay = 400ms;
 /// The face delivers each request, but an overloaded server can drop its reply.
 constexpr Duration kReplyTimeout = 6s;
 
+/// A wait for answers covers the faces that are opened in this time after its start. A path that cannot
+/// confirm its record keeps opening faces, each of which would otherwise prolong the wait.
+constexpr Duration kLateFaceTime = 1s;
+
+/// Bounds a wait for a face whose session keeps restarting.
+constexpr Duration kMaxAnswerWait = kLateFaceTime + kPathConnectionTimeout + kReplyTimeout;
+
 Result<> check_status(const DirectoryRequest& request, const DirectoryReply& reply) {
   const bool is_unknown = reply.rows.empty();
   const std::string_view state = is_unknown ? "the name is unknown" : "the name was unpublished";
@@ -83,6 +90,7 @@ void DirectoryClient::start_request(DirectoryRequest request) {
   if (!list_root_keys().empty()) request_.denial_nonce = nonce_random_.generate_integer() | kProofQueryFlag;
   paths_.clear();
   is_running_ = true;
+  is_waiting_for_answers_ = false;
   confirmed_rows_.reset();
   pathless_deadline_ = kNoDeadline;
 }
@@ -98,8 +106,15 @@ void DirectoryClient::continue_listing(const std::string& after_name) {
 TimePoint DirectoryClient::poll(TimePoint now) {
   if (!is_running_) return kNoDeadline;
   update_paths(now);
+  if (!is_waiting_for_answers_) wait_start_time_ = now;
+  is_waiting_for_answers_ = now < get_answer_deadline();
   const TimePoint deadline = report_result(now);
   return is_running_ ? std::min(deadline, send_requests(now)) : now;
+}
+
+void DirectoryClient::handle_face_up(TimePoint now, FaceId face_id) {
+  if (const auto path = paths_.find(face_id); path != paths_.end())
+    path->second = {.open_time = path->second.open_time, .start_time = now};
 }
 
 void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChannel channel,
@@ -196,7 +211,7 @@ void DirectoryClient::update_paths(TimePoint now) {
   const std::vector<FaceId> face_ids = list_queried_faces(*faces_);
   std::erase_if(paths_, [&](const auto& item) { return std::ranges::count(face_ids, item.first) == 0; });
   for (const FaceId face_id : face_ids) {
-    if (!paths_.contains(face_id)) paths_[face_id].start_time = now;
+    paths_.try_emplace(face_id, Path{.open_time = now, .start_time = now});
   }
   pathless_deadline_ =
       paths_.empty() ? std::min(pathless_deadline_, now + kPathConnectionTimeout) : kNoDeadline;
@@ -232,12 +247,13 @@ TimePoint DirectoryClient::get_answer_deadline() const {
   if (paths_.empty()) return pathless_deadline_;
   TimePoint deadline = TimePoint::min();
   for (const auto& [face_id, path] : paths_) {
+    if (path.open_time > wait_start_time_ + kLateFaceTime) continue;
     const bool is_up = faces_->find_face(face_id)->state == FaceState::kUp;
     // A confirmation is not signed, so it does not replace the answers of the other responding paths.
     if (is_confirmed_by_origins() && !has_denial() ? is_up && !path.reply : !path.has_final_reply)
       deadline = std::max(deadline, path.start_time + (is_up ? kReplyTimeout : kPathConnectionTimeout));
   }
-  return deadline;
+  return std::min(deadline, wait_start_time_ + kMaxAnswerWait);
 }
 
 Result<> DirectoryClient::verify_key(const PublicKey& public_key, const std::string& name) const {

@@ -53,11 +53,12 @@ class DirectoryClient : public FaceListener {
   /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
   [[nodiscard]] bool has_current_path() const;
 
-  void handle_face_up(TimePoint /*now*/, FaceId face_id) override { paths_.erase(face_id); }
+  void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
  protected:
   struct Path {
+    TimePoint open_time;   ///< When the request first found the face.
     TimePoint start_time;  ///< Of the wait for a final reply.
     uint64_t request_id = 0;
     TimePoint request_time = TimePoint::min();  ///< When to send the next request.
@@ -132,6 +133,8 @@ class DirectoryClient : public FaceListener {
   std::map<FaceId, Path> paths_;
   bool is_running_ = false;
   TimePoint pathless_deadline_ = kNoDeadline;  ///< Of the wait for a first face, while there is none.
+  bool is_waiting_for_answers_ = false;
+  TimePoint wait_start_time_;  ///< Of the running wait for answers, or of the last poll().
   std::optional<std::vector<DirectoryRow>> confirmed_rows_;
 };
 

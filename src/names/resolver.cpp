@@ -211,7 +211,8 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
     if (outranking_record_->error.code != ErrorCode::kUnavailable)
       error = describe_error(outranking_record_->error);
     error_delay = kDenialConfirmationTime;
-  } else if (!error && have_paths_answered && is_blocked_by_embargo() && !is_waiting()) {
+  } else if (!error && (have_paths_answered || error_time_ != kNoDeadline) && is_blocked_by_embargo() &&
+             !is_waiting()) {
     error = {ErrorCode::kUntrusted,
              fmt::format("{} is {}\n  use --preload to download it now, or --wait to wait for the release",
                          newest_manifest_->name, describe_embargo(*newest_manifest_->embargo))};
