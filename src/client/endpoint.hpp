@@ -48,6 +48,10 @@ struct FaceMeasurement {
   bool is_losing_all_data = false;  ///< Packets were lost, and none has arrived since.
   TimePoint connecting_time;        ///< The latest time at which the face had no session.
 
+  /// The latest time at which the router has reported that all requests wait for its upstream, or at which it
+  /// had none and another router has.
+  TimePoint waiting_time;
+
   // The bursts of a probe build a queue, which hides a policer from `link` for a round.
   TimePoint policed_time = TimePoint::min();  ///< The latest time at which `link` has shown a policer.
   bool is_policed = false;                    ///< That was less than kEndpointConnectTimeout ago.

@@ -17,15 +17,22 @@ bool is_session_impaired(TimePoint now, const Endpoint& udp) {
       udp.face.goodput_pps >= kMinCertainLossPps || now >= udp.progress_time + kEndpointDeliveryTimeout;
   return (udp.face.is_losing_all_data && is_loss_certain) ||
          (!udp.has_delivered() &&
-          now >= std::max(udp.open_time, udp.face.connecting_time) + kEndpointDeliveryTimeout);
+          now >= std::max({udp.open_time, udp.face.connecting_time, udp.face.waiting_time}) +
+                     kEndpointDeliveryTimeout);
 }
 
 }  // namespace
 
-void EndpointRace::open_next_endpoints(TimePoint now) {
+void EndpointRace::open_next_endpoints(TimePoint now, RaceLimit limit) {
+  const bool is_full = limit == RaceLimit::kPathRouterCount && !make_room(now);
   const bool is_outage = is_outage_likely(now);
-  const std::vector<const Endpoint*> endpoints = table_->list_endpoints(
-      [&](const Endpoint& endpoint) { return may_race(now, endpoint) && !(is_outage && endpoint.is_tcp()); });
+  std::vector<const Endpoint*> endpoints = table_->list_endpoints([&](const Endpoint& endpoint) {
+    return may_race(now, endpoint) && !(is_outage && endpoint.is_tcp()) &&
+           (!is_full || table_->get_other_transport(endpoint).is_open());
+  });
+  // The routers that make_room() has closed follow all others, in the order of their last attempts.
+  std::ranges::stable_sort(endpoints, {},
+                           [this](const Endpoint* endpoint) { return get_attempt_time(*endpoint); });
   // If one more endpoint has not helped, its whole tier may be unreachable.
   const bool opens_each_tier = is_running();
   if (is_outage) connect_during_outage(now);
@@ -36,10 +43,59 @@ void EndpointRace::open_next_endpoints(TimePoint now) {
     if (previous == nullptr || is_first_tcp ||
         (opens_each_tier && endpoint->get_tier() != previous->get_tier()))
       table_->set_state(now, *endpoint, EndpointState::kRacing);
+    if (has_replaced_router_) break;
     previous = endpoint;
   }
   // An outage is more likely than blocked UDP, so TCP does not postpone remote routers and backup paths.
   if (!endpoints.empty() && !endpoints.front()->is_tcp()) open_time_ = now;
+}
+
+TimePoint EndpointRace::get_attempt_time(const Endpoint& endpoint) const {
+  return has_replaced_router_ && endpoint.open_time > table_->get_progress_time() ? endpoint.open_time
+                                                                                  : TimePoint::min();
+}
+
+std::vector<const Endpoint*> EndpointRace::list_responding_routers() const {
+  const auto is_responding = [this](const Endpoint& endpoint) {
+    return endpoint.is_open() && !endpoint.face.status.is_quarantined &&
+           table_->get_face(endpoint).state == FaceState::kUp;
+  };
+  std::vector<const Endpoint*> routers = table_->list_endpoints([&](const Endpoint& endpoint) {
+    return is_responding(endpoint) &&
+           (endpoint.is_tcp() || !is_responding(table_->get_other_transport(endpoint)));
+  });
+  std::ranges::stable_sort(routers, {}, &Endpoint::open_time);
+  return routers;
+}
+
+// Each responding router keeps a session and expedites a miss. The first one stays, and with it the position
+// of the console in the queues upstream.
+bool EndpointRace::make_room(TimePoint now) {
+  std::vector<const Endpoint*> routers = list_responding_routers();
+  if (routers.size() < kMaxPathRouterCount) return true;
+  const std::vector<const Endpoint*> candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
+    return may_open_face(now, endpoint) && !endpoint.is_tcp() &&
+           !table_->get_other_transport(endpoint).is_open();
+  });
+  const bool has_untried_router = std::ranges::any_of(candidates, [this](const Endpoint* endpoint) {
+    return endpoint->open_time <= table_->get_progress_time();
+  });
+  const auto has_had_turn = [&](const Endpoint* router) {
+    return (has_untried_router && router->face.status.last_nack_reason && !router->face.status.is_waiting) ||
+           now >= router->open_time + (kConnectRoundTrips * table_->get_face(*router).smoothed_rtt) +
+                      kEndpointDeliveryTimeout;
+  };
+  const size_t max_count = kMaxPathRouterCount - (candidates.empty() ? 0 : 1);
+  while (routers.size() > max_count) {
+    const auto router = std::find_if(std::next(routers.begin()), routers.end(), has_had_turn);
+    if (router == routers.end()) return false;
+    table_->close_endpoints(now, [remote = (*router)->network_path.remote](const Endpoint& endpoint) {
+      return endpoint.network_path.remote == remote && !endpoint.face.status.is_quarantined;
+    });
+    routers.erase(router);
+    has_replaced_router_ = true;
+  }
+  return routers.size() < kMaxPathRouterCount;
 }
 
 bool EndpointRace::may_race(TimePoint now, const Endpoint& endpoint) const {
@@ -99,6 +155,7 @@ void EndpointRace::replace_endpoint(TimePoint now, const Endpoint& endpoint, con
 
 void EndpointRace::try_to_finish(TimePoint now, Duration max_response_time) {
   if (table_->get_progress_time() <= open_time_) return;
+  has_replaced_router_ = false;
   const std::vector<const Endpoint*> endpoints = table_->list_endpoints(&Endpoint::is_open);
   const Endpoint* winner = std::ranges::max(endpoints, {}, [this](const Endpoint* endpoint) {
     return std::pair(endpoint->progress_time > open_time_, endpoint->face.goodput_pps);

@@ -53,8 +53,8 @@ bool is_clearly_longer(Duration delay, Duration other_delay) {
 
 }  // namespace
 
-void EndpointSelector::fail_over(TimePoint now) {
-  race_.open_next_endpoints(now);
+void EndpointSelector::fail_over(TimePoint now, RaceLimit limit) {
+  race_.open_next_endpoints(now, limit);
   if (race_.is_running()) cancel_cycle(now);
 }
 

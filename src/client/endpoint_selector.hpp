@@ -24,7 +24,7 @@ class EndpointSelector {
   EndpointSelector& operator=(const EndpointSelector&) = delete;
 
   /// Opens more endpoints, because the path has none or makes no progress.
-  void fail_over(TimePoint now);
+  void fail_over(TimePoint now, RaceLimit limit);
 
   /// Returns when a failover last opened a UDP endpoint.
   [[nodiscard]] TimePoint get_failover_time() const { return race_.get_open_time(); }

@@ -201,6 +201,14 @@ uint64_t EndpointTable::measure_faces(TimePoint now) {
     if (!endpoint.is_listed && !face.has_had_session() && now >= endpoint.open_time + kEndpointConnectTimeout)
       set_state(now, endpoint, EndpointState::kClosed);
   }
+  if (std::ranges::any_of(endpoints_,
+                          [](const Endpoint& endpoint) { return endpoint.face.status.is_waiting; })) {
+    for (Endpoint& endpoint : endpoints_) {
+      FaceMeasurement& face = endpoint.face;
+      if (endpoint.is_open() && (face.status.is_waiting || !face.status.has_requests))
+        face.waiting_time = now;
+    }
+  }
   return lost_packet_count;
 }
 

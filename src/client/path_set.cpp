@@ -182,7 +182,8 @@ TimePoint PathSet::poll(TimePoint now) {
   for (Path& path : paths_) {
     if (path.options.is_backup) continue;
     update_path(now, path);
-    if (!needs_failover(now, path)) needs_backup = false;
+    // An open backup path stays open while a stalled path tries further routers.
+    if (!needs_failover(now, path) && !(path.stall && now < backup_end_time_)) needs_backup = false;
   }
   // A flapping path must not restart the backup path's congestion controller repeatedly.
   if (needs_backup) backup_end_time_ = now + kPathProgressTimeout;
@@ -212,10 +213,11 @@ void PathSet::update_path(TimePoint now, Path& path) {
     path.stall.reset();
     return;
   }
-  if (!path.table.has_faces()) path.selector.fail_over(now);
+  const RaceLimit limit = now < probe_end_time_ ? RaceLimit::kNone : RaceLimit::kPathRouterCount;
+  if (!path.table.has_faces()) path.selector.fail_over(now, limit);
   update_stall(now, path, lost_packet_count);
   if (needs_failover(now, path)) {
-    path.selector.fail_over(now);
+    path.selector.fail_over(now, limit);
   } else if (path.stall || now <= last_idle_time_ + kPathUpdateInterval) {
     path.selector.restart_round(now);
   } else {

@@ -42,7 +42,7 @@ class Consumer::Implementation {
   friend class Consumer;
 
   void release_fetch(GenerationFetch& fetch);
-  void refresh_routes();
+  void refresh_routes(TimePoint now);
   void run_periodic_check(TimePoint now);
   void update_fetch(TimePoint now, GenerationFetch& fetch);
   void verify_fetch(TimePoint now, GenerationFetch& fetch);
@@ -78,10 +78,11 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
   const bool is_check_due = now >= tables_.next_check_time || has_stale_routes_;
   if (is_check_due || tables_.needs_scheduling || tables_.fetches.has_update()) {
     tables_.hops.refresh_hops();
-    if (std::exchange(has_stale_routes_, false)) refresh_routes();
+    if (std::exchange(has_stale_routes_, false)) refresh_routes(now);
     if (is_check_due) {
       tables_.next_check_time = now + kCheckInterval;
       sender_.abandon_silent_hops(now);
+      sender_.expire_cancellations(now);
       tables_.hops.update_waits(now, tables_.requests.get_requests());
       strategy_->update_estimates();
       sender_.retry_blocked_fetches();
@@ -98,7 +99,7 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
   return tables_.fetches.get_contents().empty() ? kNoDeadline : tables_.next_check_time;
 }
 
-void Consumer::Implementation::refresh_routes() {
+void Consumer::Implementation::refresh_routes(TimePoint now) {
   for (auto& [content_id, content] : tables_.fetches.get_contents()) {
     const std::optional<Route> previous_route = std::exchange(content.route, std::nullopt);
     if (!previous_route || *previous_route == tables_.hops.get_route(content)) continue;
@@ -110,7 +111,7 @@ void Consumer::Implementation::refresh_routes() {
     ContentFetch& content = *request.fetch->content;
     if (request.level.distance > tables_.hops.get_route(content).distance ||
         (request.level.detour_budget == 0 && !tables_.hops.is_next_hop(content, request.hop->face_id)))
-      tables_.requests.cancel_request(tag);
+      tables_.requests.cancel_request(now, tag);
   }
 }
 
@@ -167,7 +168,7 @@ void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetc
         remove_slices(content, *hop);
     }
     for (const auto& [tag, request] : tables_.requests.get_requests()) {
-      if (request.hop == hop) tables_.requests.cancel_request(tag);
+      if (request.hop == hop) tables_.requests.cancel_request(now, tag);
     }
     delegate_->handle_quarantine(now, hop->face_id, hop->quarantine.get_end_time());
   }
@@ -206,8 +207,8 @@ void Consumer::request_generation(const std::shared_ptr<const Manifest>& manifes
                                                             index, request.queue_position);
   fetch.is_requested = true;
   if (request.is_latency_bound) fetch.has_latency_bound_demand = true;
-  if (request.is_expedited && !fetch.is_expedited) {
-    tables.fetches.mark_expedited(fetch);
+  if (request.stall_time < fetch.stall_time) {
+    tables.fetches.mark_expedited(fetch, request.stall_time);
     tables.needs_scheduling = true;
   }
   const StripeCounts previous_ranks = fetch.target_ranks;
@@ -274,6 +275,18 @@ void Consumer::suspend_generation(const GenerationKey& key) {
   implementation_->tables_.needs_scheduling = true;
 }
 
+void Consumer::demote_generation(TimePoint now, const GenerationKey& key) {
+  ConsumerTables& tables = implementation_->tables_;
+  GenerationFetch* fetch = tables.fetches.find_fetch(key);
+  if (fetch == nullptr) return;
+  FetchTable::clear_expedited(*fetch);
+  for (const uint64_t tag : fetch->request_tags) {
+    const OutstandingRequest& request = tables.requests.get_request(tag);
+    if (request.is_expedited && request.state == OutstandingRequest::State::kWaiting)
+      tables.requests.cancel_request(now, tag);
+  }
+}
+
 void Consumer::cancel_generation(const GenerationKey& key) {
   if (GenerationFetch* fetch = implementation_->tables_.fetches.find_fetch(key)) {
     fetch->is_requested = false;
@@ -313,6 +326,10 @@ bool Consumer::can_wait_for(const GenerationKey& key, WaitLevel level) const {
          });
 }
 
+std::shared_ptr<const Generation> Consumer::find_hash_page(const GenerationKey& key) const {
+  return implementation_->tables_.fetches.find_page(key);
+}
+
 NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
   const NextHop* hop = implementation_->tables_.hops.find_hop(face_id);
   if (hop == nullptr) return {};
@@ -321,6 +338,7 @@ NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
           hop->innovative_slice_count,
           hop->dependent_slice_count,
           hop->last_innovative_slice_time,
+          hop->request_count > 0,
           hop->is_up && hop->request_count > 0 && hop->waiting_count == hop->request_count};
 }
 

@@ -68,7 +68,9 @@ struct GenerationRequest {
   const SliceSource* partial_source = nullptr;
 
   bool is_latency_bound = false;  ///< As in Interest.
-  bool is_expedited = false;      ///< As in Interest.
+
+  /// Any other value expedites the generation. Such generations start first, in the order of their values.
+  TimePoint stall_time = kNoDeadline;
 };
 
 struct ConsumerCounters {
@@ -89,6 +91,7 @@ struct NextHopStatus {
   uint64_t innovative_slice_count = 0;
   uint64_t dependent_slice_count = 0;  ///< Requested slices that added no rank.
   TimePoint last_innovative_slice_time = TimePoint::min();
+  bool has_requests = false;
   bool is_waiting = false;  ///< It has requests, and has reported that each waits for its upstream.
 };
 
@@ -125,6 +128,9 @@ class Consumer {
   /// Stops requesting a generation, but keeps its decoder for the next request_generation().
   void suspend_generation(const GenerationKey& key);
 
+  /// Undoes GenerationRequest::stall_time.
+  void demote_generation(TimePoint now, const GenerationKey& key);
+
   /// Undoes request_generation().
   void cancel_generation(const GenerationKey& key);
 
@@ -146,6 +152,9 @@ class Consumer {
 
   /// Returns whether an Interest with `level` may wait for the unanswered Interests of the generation.
   [[nodiscard]] bool can_wait_for(const GenerationKey& key, WaitLevel level) const;
+
+  /// Returns nullptr unless the consumer has recently verified the hash page, on request or for itself.
+  [[nodiscard]] std::shared_ptr<const Generation> find_hash_page(const GenerationKey& key) const;
 
   /// Returns when the last innovative slice arrived.
   [[nodiscard]] TimePoint get_last_progress_time() const;

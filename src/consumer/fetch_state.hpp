@@ -20,6 +20,17 @@ inline constexpr uint32_t kMaxChanceDependencies = 2;
 /// Pacing and loss bursts explain gaps between slices up to this length.
 inline constexpr Duration kMaxSliceGap = 100ms;
 
+/// A request is overdue once its hop's slices, at this fraction of its estimated rate, leave too much of its
+/// time unexplained. The estimate of a link that has started to pass only a few packets stays high.
+inline constexpr int kMaxRateEstimateError = 4;
+inline constexpr Duration kOverdueMargin = 400ms;
+
+/// Covers the rounds of repairs under heavy loss.
+inline constexpr int kOverdueRoundTrips = 8;
+
+/// The round of an expedited generation is its stall time, which is lower.
+inline constexpr uint64_t kFirstOrdinaryRound = uint64_t{INT64_MAX} + 1;
+
 /// Returns whether a Nack with this reason applies to all generations of the content.
 constexpr bool covers_content(NackReason reason) {
   return reason == NackReason::kNoRoute || reason == NackReason::kNotCloser ||
@@ -62,8 +73,12 @@ struct NextHop {
   Duration mean_wait{};         ///< How long requests have recently waited for the neighbor's upstream.
   Duration oldest_wait{};       ///< The longest get_delay() of its requests.
   Duration answer_delay{};      ///< The same, without the requests that wait for its upstream.
+  Duration upstream_delay{};    ///< The same, for only those requests.
   size_t waiting_count = 0;     ///< Its requests that wait for the neighbor's upstream.
   double split_credit = 0;      ///< Rounding remainder of its shares of generations, in pieces.
+
+  /// An overdue request has left it, and none has completed in time since. It gets one request at a time.
+  bool is_impaired = false;
 
   std::optional<NackReason> last_nack_reason;
   DetourBackoff detour_backoff;
@@ -73,6 +88,13 @@ struct NextHop {
   [[nodiscard]] bool has_open_window() const { return outstanding_slices < window_slices; }
   [[nodiscard]] bool is_quarantined(TimePoint now) const { return quarantine.is_active(now); }
   [[nodiscard]] bool is_lossy() const { return link.loss_rate > kNegligibleLossRate; }
+
+  [[nodiscard]] uint64_t get_slice_count() const { return innovative_slice_count + dependent_slice_count; }
+
+  /// Returns the time that a neighbor with a working link may need for any reply.
+  [[nodiscard]] Duration get_reply_timeout() const {
+    return kOverdueMargin + (kOverdueRoundTrips * smoothed_rtt);
+  }
 
   [[nodiscard]] Duration get_upstream_wait() const { return std::max(mean_wait, oldest_wait); }
 
@@ -165,8 +187,8 @@ struct GenerationFetch {
   GenerationKey key;
   Stage stage = Stage::kPending;
   std::multimap<uint64_t, GenerationFetch*>::iterator pending_position;
-  uint64_t round = 0;                      ///< Its key in the queue, which it keeps if it returns there.
-  uint64_t expedited_number = UINT64_MAX;  ///< Orders the expedited fetches of all contents.
+  uint64_t round = 0;                  ///< Its key in the queue, which it keeps if it returns there.
+  TimePoint stall_time = kNoDeadline;  ///< Orders the expedited fetches of all contents.
   StripeCounts full_ranks{};
   StripeCounts target_ranks{};
   StripeCounts outstanding_counts{};
@@ -185,8 +207,9 @@ struct GenerationFetch {
   TimePoint last_interest_time;
   uint32_t non_innovative_count = 0;
   uint32_t move_count = 0;
-  std::optional<FaceId> moved_from;   ///< The face that the next assignment avoids.
-  std::optional<FaceId> move_target;  ///< A move has found room there for the next assignment.
+  std::optional<FaceId> moved_from;     ///< The face that the next assignment avoids.
+  std::optional<FaceId> move_target;    ///< A move has found room there for the next assignment.
+  std::optional<FaceId> impaired_face;  ///< It has had the generation, and has not delivered it.
   RejectionList rejections;
 
   std::shared_ptr<const Generation> cached_page;  ///< Set if this hash page is already verified.
@@ -212,12 +235,17 @@ struct GenerationFetch {
     return attempt && std::ranges::count(attempt->sources, DecodeAttempt::Source{hop.face_id, true}) > 0;
   }
 
+  /// Returns whether the hop would send the generation without a wait.
+  [[nodiscard]] bool is_ready_at(const NextHop& hop) const {
+    return is_held_by(hop) && impaired_face != hop.face_id;
+  }
+
   /// Returns the time from an Interest to its first slice. A hop that has supplied slices of this generation
   /// does not wait for its upstream again.
   [[nodiscard]] Duration estimate_latency(const NextHop& hop) const {
     const bool has_supplied =
         attempt && std::ranges::count(attempt->sources, hop.face_id, &DecodeAttempt::Source::face_id) > 0;
-    return has_supplied ? hop.smoothed_rtt : hop.get_latency();
+    return has_supplied && impaired_face != hop.face_id ? hop.smoothed_rtt : hop.get_latency();
   }
 
   /// Returns the slices that are neither received nor requested.
@@ -261,7 +289,7 @@ struct ContentFetch {
   RejectionList rejections;
   std::map<GenerationIndex, GenerationFetch> generations;
   std::multimap<uint64_t, GenerationFetch*> pending;  ///< By round, then in the order of their requests.
-  uint64_t current_round = 1;                         ///< The latest that has started. Round 0 is expedited.
+  uint64_t current_round = kFirstOrdinaryRound;       ///< The latest that has started.
   std::deque<Range> ranges;
   size_t active_count = 0;
   uint64_t range_bytes = 0;          ///< Of all ranges so far.
@@ -293,6 +321,8 @@ struct OutstandingRequest {
   size_t remaining_total = 0;
   TimePoint send_time;
   TimePoint answer_time;
+  TimePoint ready_time;            ///< Since when it has not waited for the neighbor's upstream.
+  uint64_t ready_slice_count = 0;  ///< Of the hop, at `ready_time`.
   State state = State::kSent;
   bool is_urgent = false;
   bool is_expedited = false;
@@ -301,6 +331,7 @@ struct OutstandingRequest {
 
   RequestKind kind = RequestKind::kDemand;
   bool is_cancelled = false;  ///< The neighbor has not confirmed the Cancel yet.
+  TimePoint cancel_time;
 
   /// Returns how long the request has been held up by something other than the link's rate: by the neighbor's
   /// upstream, or by a path that passes Control packets but no Data, such as one with too small an MTU.
@@ -308,7 +339,16 @@ struct OutstandingRequest {
     if (state == State::kWaiting) return get_wait(now);
     const TimePoint progress_time =
         std::max({send_time + hop->smoothed_rtt, answer_time, hop->last_slice_time});
-    return std::max(Duration{}, now - progress_time - kMaxSliceGap);
+    return std::max(get_overdue_time(now), now - progress_time - kMaxSliceGap);
+  }
+
+  /// Returns the time that the hop's slices do not explain, or 0 unless the request is overdue.
+  [[nodiscard]] Duration get_overdue_time(TimePoint now) const {
+    if (state == State::kWaiting) return {};
+    const Duration unexplained_time =
+        now - ready_time -
+        (kMaxRateEstimateError * hop->get_transfer_time(hop->get_slice_count() - ready_slice_count));
+    return unexplained_time > hop->get_reply_timeout() ? unexplained_time : Duration{};
   }
 
   /// Returns the time since the Interest was sent, less one round trip.

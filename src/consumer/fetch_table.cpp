@@ -16,12 +16,15 @@ Digest read_hash(const Generation& page, size_t slot_index) {
   return reader.read_array<kDigestBytes>();
 }
 
-void advance_to_round(GenerationFetch& fetch, uint64_t round) {
-  if (round >= fetch.round) return;
+void set_round(GenerationFetch& fetch, uint64_t round) {
   fetch.round = round;
   if (fetch.stage != GenerationFetch::Stage::kPending) return;
   fetch.content->pending.erase(fetch.pending_position);
   fetch.pending_position = fetch.content->pending.emplace(round, &fetch);
+}
+
+void advance_to_round(GenerationFetch& fetch, uint64_t round) {
+  if (round < fetch.round) set_round(fetch, round);
 }
 
 }  // namespace
@@ -162,11 +165,17 @@ void FetchTable::requeue_fetch(GenerationFetch& fetch) {
   fetch.pending_position = fetch.content->pending.emplace(fetch.round, &fetch);
 }
 
-void FetchTable::mark_expedited(GenerationFetch& fetch) {
+void FetchTable::mark_expedited(GenerationFetch& fetch, TimePoint stall_time) {
   fetch.is_expedited = true;
-  fetch.expedited_number = expedited_count_++;
-  advance_to_round(fetch, 0);
+  fetch.stall_time = stall_time;
+  advance_to_round(fetch, static_cast<uint64_t>(stall_time.time_since_epoch().count()));
   queue_update(fetch);
+}
+
+void FetchTable::clear_expedited(GenerationFetch& fetch) {
+  fetch.is_expedited = false;
+  fetch.stall_time = kNoDeadline;
+  set_round(fetch, fetch.content->current_round);
 }
 
 void FetchTable::set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage) {

@@ -42,8 +42,9 @@ class FetchTable {
   /// Makes a data generation pending again, in its earlier round. It keeps its decoder and its requests.
   void requeue_fetch(GenerationFetch& fetch);
 
-  /// Puts the fetch ahead of all turns, behind the fetches that were expedited earlier.
-  void mark_expedited(GenerationFetch& fetch);
+  /// Puts the fetch ahead of all turns, behind the fetches with earlier stall times.
+  void mark_expedited(GenerationFetch& fetch, TimePoint stall_time);
+  static void clear_expedited(GenerationFetch& fetch);
   void set_stage(GenerationFetch& fetch, GenerationFetch::Stage stage);
 
   /// Queues a fetch that is in progress for the consumer's next poll().
@@ -54,8 +55,10 @@ class FetchTable {
   std::map<ContentId, ContentFetch>& get_contents() { return contents_; }
   [[nodiscard]] size_t get_active_count() const { return active_count_; }
 
- private:
+  /// Returns nullptr unless the hash page is among the recently verified ones.
   [[nodiscard]] std::shared_ptr<const Generation> find_page(const GenerationKey& key) const;
+
+ private:
   void request_expected_hash(GenerationFetch& fetch);
   void remove_fetch(GenerationFetch& fetch);
 
@@ -63,7 +66,6 @@ class FetchTable {
   std::function<void(GenerationFetch&)> release_fetch_;
   std::map<ContentId, ContentFetch> contents_;
   size_t active_count_ = 0;  // Data generations only.
-  uint64_t expedited_count_ = 0;
   std::deque<GenerationKey> update_queue_;
   std::map<GenerationKey, std::shared_ptr<const Generation>> pages_;
   std::deque<GenerationKey> page_order_;

@@ -13,20 +13,20 @@ bool is_rejecting_content(const NextHop* hop) {
   return hop->last_nack_reason && covers_content(*hop->last_nack_reason);
 }
 
-// Returns UINT64_MAX unless the content's next generation is expedited.
-uint64_t get_expedited_number(const ContentFetch& content) {
-  return content.pending.empty() ? UINT64_MAX : content.pending.begin()->second->expedited_number;
+// Returns kNoDeadline unless the content's next generation is expedited.
+TimePoint get_next_stall_time(const ContentFetch& content) {
+  return content.pending.empty() ? kNoDeadline : content.pending.begin()->second->stall_time;
 }
 
-// Expedited generations start in order of arrival, whatever the weights of their contents are.
+// Expedited generations start in the order of their stall times, whatever the weights of their contents are.
 bool has_later_turn(const ContentFetch* left, const ContentFetch* right) {
-  return std::pair(get_expedited_number(*left), left->virtual_time) >
-         std::pair(get_expedited_number(*right), right->virtual_time);
+  return std::pair(get_next_stall_time(*left), left->virtual_time) >
+         std::pair(get_next_stall_time(*right), right->virtual_time);
 }
 
 // The ordinary windows can be full of requests that wait for their turns upstream.
 bool can_start_expedited_generation(const ContentFetch& content, HopSpan hops) {
-  return get_expedited_number(content) != UINT64_MAX && std::ranges::any_of(hops, [](const NextHop* hop) {
+  return get_next_stall_time(content) != kNoDeadline && std::ranges::any_of(hops, [](const NextHop* hop) {
            return hop->expedited_slices < hop->window_slices;
          });
 }

@@ -110,7 +110,11 @@ void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch)
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
   fetch.moved_from.reset();
   fetch.move_target.reset();
-  send_interests(now, fetch, hops, RequestPriority::kUrgent);
+  // One repetition identifies a corrupting neighbor. A series of urgent ones would delay small objects.
+  const bool is_backlog = fetch.failure_count > 0 && strategy_->has_competing_requesters() &&
+                          !fetch.content->is_small() &&
+                          hops.front()->urgent_slices >= sum_counts(fetch.full_ranks);
+  send_interests(now, fetch, hops, is_backlog ? RequestPriority::kNormal : RequestPriority::kUrgent);
 }
 
 std::optional<Nack> InterestSender::find_common_rejection(TimePoint now, const GenerationFetch& fetch) {
@@ -130,10 +134,14 @@ std::optional<Nack> InterestSender::find_common_rejection(TimePoint now, const G
 // neighbor, where no turn, weight or small object can pass it. A move has checked the window of its target.
 bool InterestSender::must_wait_for_window(const GenerationFetch& fetch, HopSpan hops) {
   ContentFetch& content = *fetch.content;
+  const auto has_room = [&](const NextHop* hop) {
+    return hop->has_open_window() &&
+           (hop->face_id != fetch.moved_from || tables_->hops.is_next_hop(content, hop->face_id));
+  };
   return strategy_->has_competing_requesters() && !content.is_small() &&
          !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.move_target &&
-         sum_counts(fetch.get_unassigned_counts()) >= kStripeCount &&
-         std::ranges::none_of(hops, &NextHop::has_open_window) && strategy_->needs_window(content, hops);
+         sum_counts(fetch.get_unassigned_counts()) >= kStripeCount && std::ranges::none_of(hops, has_room) &&
+         strategy_->needs_window(content, hops);
 }
 
 bool InterestSender::send_duplicate(TimePoint now, const Duplicate& duplicate) {
@@ -151,7 +159,7 @@ bool InterestSender::send_duplicate(TimePoint now, const Duplicate& duplicate) {
 void InterestSender::move_request(TimePoint now, const Move& move) {
   const OutstandingRequest& request = tables_->requests.get_request(move.tag);
   GenerationFetch& fetch = *request.fetch;
-  if (!tables_->hops.is_next_hop(*fetch.content, move.target->face_id) && !fetch.is_held_by(*move.target)) {
+  if (!tables_->hops.is_next_hop(*fetch.content, move.target->face_id) && !fetch.is_ready_at(*move.target)) {
     send_reservation(now, fetch, *move.target);
     return;
   }
@@ -163,7 +171,7 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
     send_reservation(now, fetch, *request.hop);
   ++fetch.move_count;
   fetch.move_target = move.target->face_id;
-  tables_->requests.cancel_request(move.tag);
+  tables_->requests.cancel_request(now, move.tag);
 }
 
 void InterestSender::expedite_requests(TimePoint now, GenerationFetch& fetch) {
@@ -203,10 +211,27 @@ void InterestSender::abandon_silent_hops(TimePoint now) {
   });
 }
 
-void InterestSender::retry_blocked_fetches() {
-  for (const GenerationKey& key : std::exchange(blocked_keys_, {})) {
-    if (GenerationFetch* fetch = tables_->fetches.find_fetch(key)) tables_->fetches.queue_update(*fetch);
+void InterestSender::expire_cancellations(TimePoint now) {
+  const RequestTable::Requests& requests = tables_->requests.get_requests();
+  for (auto entry = requests.begin(); entry != requests.end();) {
+    const auto& [tag, request] = *entry++;
+    if (!request.is_cancelled) continue;
+    // The confirmation follows the slices in flight, which are worth waiting for while they arrive.
+    const bool is_delivering =
+        request.state != OutstandingRequest::State::kWaiting && request.get_delay(now) == Duration{};
+    if (is_delivering || now < request.cancel_time + request.hop->get_reply_timeout()) continue;
+    tables_->fetches.queue_update(*request.fetch);
+    tables_->requests.finish_cancellation(now, tag);
   }
+}
+
+void InterestSender::retry_blocked_fetches() {
+  std::vector<GenerationFetch*> fetches;
+  for (const GenerationKey& key : std::exchange(blocked_keys_, {})) {
+    if (GenerationFetch* fetch = tables_->fetches.find_fetch(key)) fetches.push_back(fetch);
+  }
+  std::ranges::stable_sort(fetches, {}, &GenerationFetch::stall_time);
+  for (GenerationFetch* fetch : fetches) tables_->fetches.queue_update(*fetch);
 }
 
 // A partial subspace is wasted if it reaches one decoder twice. The counts of the routers on its way prevent

@@ -30,7 +30,10 @@ class InterestSender {
   /// Ends the requests at silent hops, unless the strategy waits for those.
   void abandon_silent_hops(TimePoint now);
 
-  /// Queues the blocked fetches for an update.
+  /// Reassigns the demand of the requests whose Cancels have not been confirmed in time.
+  void expire_cancellations(TimePoint now);
+
+  /// Queues the blocked fetches for an update, the expedited ones first.
   void retry_blocked_fetches();
 
  private:

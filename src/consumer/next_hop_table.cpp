@@ -57,13 +57,14 @@ size_t NextHopTable::estimate_generations_in_flight() const {
 
 void NextHopTable::update_waits(TimePoint now, const std::map<uint64_t, OutstandingRequest>& requests) {
   for (auto& [face_id, hop] : hops_) {
-    hop.oldest_wait = hop.answer_delay = {};
+    hop.oldest_wait = hop.answer_delay = hop.upstream_delay = {};
     hop.waiting_count = 0;
   }
   for (const auto& [tag, request] : requests) {
     request.hop->oldest_wait = std::max(request.hop->oldest_wait, request.get_delay(now));
     if (request.state == OutstandingRequest::State::kWaiting) {
       ++request.hop->waiting_count;
+      request.hop->upstream_delay = std::max(request.hop->upstream_delay, request.get_delay(now));
     } else {
       request.hop->answer_delay = std::max(request.hop->answer_delay, request.get_delay(now));
     }

@@ -18,6 +18,9 @@ constexpr size_t kMinWindowSlices = 2 * kStripeCount;
 constexpr double kSpareUtilization = 0.75;
 constexpr Duration kMinMoveGain = 15ms;
 
+// A window holds less, so a longer queue for a link means that its rate has collapsed.
+constexpr Duration kMaxLinkQueueTime = 4s;
+
 // A longer wait means that the neighbor's upstream has no spare capacity, however idle the link to it is.
 constexpr Duration kMaxWaitForFilling = 300ms;
 
@@ -44,19 +47,20 @@ std::vector<Assignment> assign_pieces(HopSpan hops, const StripeCounts& counts, 
 
 // Returns when `target` would send the first slice of `request`, or nullopt if it cannot take the request.
 std::optional<Duration> estimate_start_after_move(const OutstandingRequest& request, const NextHop& target,
-                                                  size_t moving_slices) {
+                                                  size_t moving_slices, bool is_stuck) {
   const NextHop& source = *request.hop;
   if (request.state == OutstandingRequest::State::kWaiting) {
     // The target has answered a reservation. The requests that fill its window may all be waiting.
-    if (request.fetch->move_count > 0 && request.fetch->is_held_by(target))
+    if (request.fetch->move_count > 0 && request.fetch->is_ready_at(target))
       return source.smoothed_rtt + target.estimate_start_time(RequestPriority::kUrgent, target.smoothed_rtt);
     if (target.node_id == source.node_id) return std::nullopt;
   }
-  if (target.outstanding_slices + moving_slices >= target.window_slices) return std::nullopt;
+  // New generations refill a busy window at once, so a stuck request would never find it open.
+  if (!is_stuck && target.outstanding_slices + moving_slices >= target.window_slices) return std::nullopt;
   // The wait counts twice, because upstream repairs alone can double it, and a move between equally slow
   // hops starts it again.
   const Duration latency =
-      request.fetch->is_held_by(target) ? target.smoothed_rtt : target.get_latency() + target.mean_wait;
+      request.fetch->is_ready_at(target) ? target.smoothed_rtt : target.get_latency() + target.mean_wait;
   return target.estimate_start_time(RequestPriority::kNormal, source.smoothed_rtt + latency);
 }
 
@@ -72,11 +76,13 @@ bool has_waiting_request(const RequestTable::Requests& requests, const Generatio
 }
 
 size_t compute_request_window(const NextHop& hop) {
+  if (hop.is_impaired) return kMinWindowSlices;
   const Duration loss_margin =
       hop.is_lossy() ? std::min(hop.get_transfer_time(kLossMarginSlices), kMaxLossMargin) : Duration{};
-  const Duration covered_time = (hop.smoothed_rtt * (hop.link.is_in_startup ? 8 : 3) / 2) + kWindowMargin +
-                                loss_margin + hop.link.delivery_pause +
-                                std::min(hop.get_upstream_wait() * 3 / 2, kMaxCoveredWait);
+  const Duration covered_time =
+      (hop.smoothed_rtt * (hop.link.is_in_startup ? 8 : 3) / 2) + kWindowMargin + loss_margin +
+      hop.link.delivery_pause +
+      std::min(std::max(hop.mean_wait, hop.upstream_delay) * 3 / 2, kMaxCoveredWait);
   return std::max(kMinWindowSlices, static_cast<size_t>(hop.get_rate_pps() * to_seconds(covered_time)));
 }
 
@@ -208,10 +214,14 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
     const Duration finish_time = estimate_queue_time(source, queued_slices) + request.get_delay(now);
     const Duration min_gain = apply_doublings(kMinMoveGain, request.fetch->move_count, 6);
     if (finish_time < source.smoothed_rtt + min_gain) continue;
+    const bool is_stuck =
+        request.get_overdue_time(now) > Duration{} ||
+        (request.state == OutstandingRequest::State::kAnswered && finish_time > kMaxLinkQueueTime);
 
     for (NextHop* target : list_hops(*request.fetch)) {
       if (target == &source || has_waiting_request(requests, *request.fetch, target)) continue;
-      const std::optional<Duration> start_time = estimate_start_after_move(request, *target, moving_slices);
+      const std::optional<Duration> start_time =
+          estimate_start_after_move(request, *target, moving_slices, is_stuck);
       if (!start_time ||
           *start_time + target->get_transfer_time(moving_slices + request.remaining_total) + min_gain >
               finish_time)

@@ -51,7 +51,8 @@ struct Move {
   NextHop* target = nullptr;
 };
 
-/// Returns the requests that a hop with an unused window would finish clearly earlier.
+/// Returns the requests that another hop would finish clearly earlier. That hop must have an unused window,
+/// unless the request is overdue or the rate of its link has collapsed.
 std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Requests& requests,
                                           const HopLister& list_hops);
 

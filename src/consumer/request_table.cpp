@@ -17,6 +17,8 @@ bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& 
                                             .remaining_counts = interest.counts,
                                             .remaining_total = total,
                                             .send_time = now,
+                                            .ready_time = now,
+                                            .ready_slice_count = hop.get_slice_count(),
                                             .is_urgent = interest.is_urgent,
                                             .is_expedited = interest.is_expedited,
                                             .verified_only = interest.verified_only,
@@ -44,10 +46,28 @@ void RequestTable::count_slice(uint64_t tag, StripeIndex stripe) {
   if (--request.remaining_total == 0) remove_request(tag);
 }
 
-void RequestTable::cancel_request(uint64_t tag) {
+void RequestTable::cancel_request(TimePoint now, uint64_t tag) {
   OutstandingRequest& request = get_request(tag);
-  if (!std::exchange(request.is_cancelled, true))
-    faces_->cancel_request(request.hop->face_id, request.request_id);
+  if (std::exchange(request.is_cancelled, true)) return;
+  request.cancel_time = now;
+  faces_->cancel_request(request.hop->face_id, request.request_id);
+}
+
+void RequestTable::finish_cancellation(TimePoint now, uint64_t tag) {
+  const OutstandingRequest& request = get_request(tag);
+  const Duration delay = request.get_delay(now);
+  request.fetch->moved_from = request.hop->face_id;
+  if (request.state != OutstandingRequest::State::kWaiting && delay > Duration{})
+    request.fetch->impaired_face = request.hop->face_id;
+  if (request.get_overdue_time(now) > Duration{} && !std::exchange(request.hop->is_impaired, true)) {
+    // The slices from before the fault would explain any time once the estimated rate has fallen.
+    for (auto& [other_tag, other] : requests_) {
+      if (other.hop == request.hop) other.ready_slice_count = request.hop->get_slice_count();
+    }
+  }
+  // Otherwise a face without Data keeps a low latency, and demand alternates between two such faces.
+  request.hop->mean_wait = std::max(request.hop->mean_wait, delay);
+  remove_request(tag);
 }
 
 void RequestTable::remove_request(uint64_t tag) {

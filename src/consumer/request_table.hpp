@@ -27,8 +27,11 @@ class RequestTable {
   /// Counts one slice, and removes the request if it was the last.
   void count_slice(uint64_t tag, StripeIndex stripe);
 
-  /// Sends a Cancel. The request stays until the neighbor confirms it.
-  void cancel_request(uint64_t tag);
+  /// Sends a Cancel. The request stays until finish_cancellation().
+  void cancel_request(TimePoint now, uint64_t tag);
+
+  /// Removes a request whose Cancel is confirmed or has timed out.
+  void finish_cancellation(TimePoint now, uint64_t tag);
 
   /// Removes a request, and cancels it at its face unless it has ended there.
   void remove_request(uint64_t tag);

@@ -40,8 +40,9 @@ bool is_shared_by_peers(const GenerationFetch& fetch) {
 }
 
 Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {
-  return fetch.is_held_by(*hop) ? hop->estimate_start_time(RequestPriority::kUrgent, hop->smoothed_rtt)
-                                : estimate_delivery_time({&hop, 1}, 1);
+  if (!fetch.is_ready_at(*hop)) return estimate_delivery_time({&hop, 1}, 1);
+  return hop->estimate_start_time(RequestPriority::kUrgent, hop->smoothed_rtt + hop->answer_delay) +
+         hop->get_transfer_time(sum_counts(fetch.full_ranks) - sum_counts(fetch.get_ranks()));
 }
 
 // Returns the time for the slices that wait only for the link to the hop.
@@ -78,7 +79,8 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
   const Duration direct_time = estimate_delivery_time(
       hops, fetch.content->pending.size() + (fetch.stage == GenerationFetch::Stage::kPending ? 0 : 1));
   const auto has_room = [&](const NextHop* hop) {
-    return fetch.has_sent_interest || estimate_link_backlog(*hop) < kMaxDetourBacklog;
+    return fetch.has_sent_interest ||
+           (hop->is_impaired ? hop->has_open_window() : estimate_link_backlog(*hop) < kMaxDetourBacklog);
   };
   // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.
   if (const std::optional<HolderPath> holder = find_holder(fetch); holder && fetch.move_count == 0) {

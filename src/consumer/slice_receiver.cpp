@@ -16,8 +16,12 @@ constexpr DecodeAttempt::Source kRestoredSource{.face_id = FaceId{UINT64_MAX}};
 // Records the end of a request's wait, which is zero for a cache hit.
 void mark_answered(TimePoint now, OutstandingRequest& request) {
   if (request.state == OutstandingRequest::State::kAnswered) return;
-  const Duration wait =
-      request.state == OutstandingRequest::State::kWaiting ? request.get_wait(now) : Duration{};
+  Duration wait{};
+  if (request.state == OutstandingRequest::State::kWaiting) {
+    wait = request.get_wait(now);
+    request.ready_time = now;
+    request.ready_slice_count = request.hop->get_slice_count();
+  }
   request.state = OutstandingRequest::State::kAnswered;
   request.answer_time = now;
   request.hop->detour_backoff = {};
@@ -121,6 +125,8 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   mark_answered(now, request);
   hop.last_nack_reason.reset();
   hop.last_slice_time = now;
+  if (hop.is_impaired && request.kind == RequestKind::kDemand && request.remaining_total == 1)
+    hop.is_impaired = request.get_overdue_time(now) > Duration{};
   // A neighbor that answers a verified_only Interest states that the slice is verified, in any form.
   const DecodeAttempt::Source source{hop.face_id, slice.coefficients.empty() || request.verified_only};
   tables_->requests.count_slice(tag, slice.stripe);
@@ -178,9 +184,7 @@ void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
   GenerationFetch& fetch = *request.fetch;
   const bool is_detour = request.level.detour_budget > 0;
   if (nack.reason == NackReason::kCancelled && request.is_cancelled) {
-    fetch.moved_from = request.hop->face_id;
-    // Otherwise a face without Data keeps a low latency, and demand alternates between two such faces.
-    request.hop->mean_wait = std::max(request.hop->mean_wait, request.get_delay(now));
+    tables_->requests.finish_cancellation(now, tag);
   } else {
     (covers_content(nack.reason) ? fetch.content->rejections : fetch.rejections)
         .add_rejection(now, request.hop->face_id, nack);
@@ -189,8 +193,8 @@ void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
       fetch.rejections.add_rejection(now, request.hop->face_id, {nack.reason, kMinDetourRetryDelay});
       request.hop->detour_backoff.record_rejection(now);
     }
+    tables_->requests.remove_request(tag);
   }
-  tables_->requests.remove_request(tag);
   tables_->fetches.queue_update(fetch);
 }
 

@@ -10,10 +10,11 @@ namespace rankcast {
 namespace {
 
 constexpr uint64_t kIndexBytesPerSlot = 128;
-
-/// All operations on a slot use one executor queue, so a read never overtakes the write before it.
-constexpr size_t kQueueCount = 16;
 constexpr size_t kRecordsPerRead = 4096;
+
+// A read times out if its queue completes nothing for the first time, and after the second in any case.
+constexpr Duration kDiskProgressTimeout = 2s;
+constexpr Duration kDiskReadTimeout = 10s;
 
 uint64_t get_record_offset(uint64_t slot_index) { return kDiskHeaderBytes + (slot_index * kSlotRecordBytes); }
 
@@ -121,16 +122,18 @@ Result<> DiskCache::load_index() {
   return {};
 }
 
-void DiskCache::read_generation(const GenerationKey& key, size_t size_bytes, const Digest& expected_hash,
-                                ReadHandler handler) {
+void DiskCache::read_generation(TimePoint start_time, const GenerationKey& key, size_t size_bytes,
+                                const Digest& expected_hash, ReadHandler handler) {
   const SlotIndex slot_index = *index_.access_value(key);
+  TaskQueue& queue = queues_[slot_index % kQueueCount];
+  queue.reads.push_back({start_time, std::move(handler)});
   const auto result = std::make_shared<Result<GenerationPointer>>();
   executor_->submit_task(
       slot_index % kQueueCount,
       [result, file = size_bytes == kGenerationBytes ? direct_data_file_ : data_file_, slot_index,
        buffer = Generation::allocate(size_bytes),
        expected_hash]() mutable { *result = read_slot(*file, slot_index, std::move(buffer), expected_hash); },
-      [this, result, key, handler = std::move(handler)](TimePoint now) {
+      [this, result, key, &queue](TimePoint now) {
         GenerationPointer generation = result->value_or(nullptr);
         if (!*result) {
           record_io_error(result->error());
@@ -138,8 +141,46 @@ void DiskCache::read_generation(const GenerationKey& key, size_t size_bytes, con
           ++(generation ? hit_count_ : corrupt_count_);
         }
         if (!generation) remove_generation(key);
-        handler(now, std::move(generation));
+        finish_read(now, queue, std::move(generation));
       });
+}
+
+void DiskCache::finish_read(TimePoint now, TaskQueue& queue, GenerationPointer generation) {
+  queue.completion_time = now;
+  if (queue.expired_read_count > 0) {
+    --queue.expired_read_count;
+    --expired_read_count_;
+    return;
+  }
+  const ReadHandler handler = std::move(queue.reads.front().handler);
+  queue.reads.pop_front();
+  handler(now, std::move(generation));
+}
+
+TimePoint DiskCache::TaskQueue::get_read_deadline() const {
+  if (reads.empty()) return kNoDeadline;
+  const TimePoint start_time = reads.front().start_time;
+  return std::min(std::max(start_time, completion_time) + kDiskProgressTimeout,
+                  start_time + kDiskReadTimeout);
+}
+
+TimePoint DiskCache::get_read_deadline() const {
+  TimePoint deadline = kNoDeadline;
+  for (const TaskQueue& queue : queues_) deadline = std::min(deadline, queue.get_read_deadline());
+  return deadline;
+}
+
+void DiskCache::expire_reads(TimePoint now) {
+  for (TaskQueue& queue : queues_) {
+    while (now >= queue.get_read_deadline()) {
+      if (expired_read_count_++ == 0)
+        record_io_error({ErrorCode::kIo, "a read has timed out; misses bypass the disk until it responds"});
+      ++queue.expired_read_count;
+      const ReadHandler handler = std::move(queue.reads.front().handler);
+      queue.reads.pop_front();
+      handler(now, nullptr);
+    }
+  }
 }
 
 void DiskCache::write_generation(const GenerationKey& key, const GenerationPointer& generation) {
@@ -156,7 +197,9 @@ void DiskCache::write_generation(const GenerationKey& key, const GenerationPoint
       [this, result, key, slot_index, bytes = generation->get_bytes()] {
         *result = write_slot(slot_index, key, bytes);
       },
-      [this, result, key, pin = pending_writes_.insert(pending_writes_.end(), generation)](TimePoint) {
+      [this, result, key, slot_index,
+       pin = pending_writes_.insert(pending_writes_.end(), generation)](TimePoint now) {
+        queues_[slot_index % kQueueCount].completion_time = now;
         pending_writes_.erase(pin);
         if (*result) {
           ++write_count_;

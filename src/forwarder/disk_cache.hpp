@@ -2,6 +2,7 @@
 // Worker 0 calls it; reads, writes and hashing run on the executor.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <nlohmann/json_fwd.hpp>
 
@@ -13,7 +14,7 @@ namespace rankcast {
 
 class DiskCache {
  public:
-  /// The generation is nullptr if it is absent, unreadable or corrupt.
+  /// The generation is nullptr if it is absent, unreadable or corrupt, or if the read has timed out.
   using ReadHandler = std::function<void(TimePoint, GenerationPointer)>;
 
   /// Loads the index of an earlier run, and charges the memory of a full index to `store`. It blocks.
@@ -25,8 +26,15 @@ class DiskCache {
   }
 
   /// Reads a generation that has_generation() reports, and removes it unless it has `expected_hash`.
-  void read_generation(const GenerationKey& key, size_t size_bytes, const Digest& expected_hash,
-                       ReadHandler handler);
+  void read_generation(TimePoint now, const GenerationKey& key, size_t size_bytes,
+                       const Digest& expected_hash, ReadHandler handler);
+
+  /// Calls the handlers of the reads that have timed out. Their generations stay.
+  void expire_reads(TimePoint now);
+  [[nodiscard]] TimePoint get_read_deadline() const;
+
+  /// Returns false from the timeout of a read until the disk has completed it. Start no read in that time.
+  [[nodiscard]] bool is_responding() const { return expired_read_count_ == 0; }
 
   /// Does nothing if the generation is present or get_free_write_count() is 0.
   void write_generation(const GenerationKey& key, const GenerationPointer& generation);
@@ -59,8 +67,25 @@ class DiskCache {
  private:
   using SlotIndex = uint32_t;
 
+  /// All operations on a slot use one executor queue, so a read never overtakes the write before it.
+  static constexpr size_t kQueueCount = 16;
+
+  struct PendingRead {
+    TimePoint start_time;
+    ReadHandler handler;
+  };
+
+  struct TaskQueue {
+    std::deque<PendingRead> reads;
+    size_t expired_read_count = 0;  ///< They precede `reads`.
+    TimePoint completion_time;      ///< Of its last read or write.
+
+    [[nodiscard]] TimePoint get_read_deadline() const;
+  };
+
   DiskCache(const DiskCacheOptions& options, ContentStore& store, uint64_t seed);
 
+  void finish_read(TimePoint now, TaskQueue& queue, GenerationPointer generation);
   Result<> open_files(const DiskCacheOptions& options);
   Result<> load_index();
   SlotIndex allocate_slot();
@@ -86,6 +111,8 @@ class DiskCache {
   std::vector<SlotIndex> free_slots_;
   std::vector<SlotIndex> unerased_slots_;  ///< Unused, but they can still hold bytes of a content.
   bool is_erasing_ = false;
+  std::array<TaskQueue, kQueueCount> queues_;
+  size_t expired_read_count_ = 0;                ///< Of all queues.
   std::list<GenerationPointer> pending_writes_;  ///< Not owned by the tasks, which can outlive the budget.
   uint64_t hit_count_ = 0;
   uint64_t write_count_ = 0;

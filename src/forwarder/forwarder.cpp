@@ -32,7 +32,10 @@ TimePoint Forwarder::poll(TimePoint now) {
   if (!std::exchange(has_started_, true)) misses_.handle_routes_changed(now);
   TimePoint deadline = routing_.poll(now);
   cancel_transfers(now, revocations_.erase_revoked_contents(now));
-  if (disk_cache_ != nullptr) disk_cache_->erase_next_slot();
+  if (disk_cache_ != nullptr) {
+    disk_cache_->expire_reads(now);
+    disk_cache_->erase_next_slot();
+  }
   if (record_file_) deadline = std::min(deadline, record_file_->poll(now));
   if (revoked_node_writer_) deadline = std::min(deadline, revoked_node_writer_->poll(now));
   local_fetcher_.dispatch_replies(now);
@@ -42,6 +45,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   }
   deadline =
       std::min({deadline, misses_.poll(now), local_fetcher_.get_deadline(), revocations_.get_deadline()});
+  if (disk_cache_ != nullptr) deadline = std::min(deadline, disk_cache_->get_read_deadline());
   return local_fetcher_.take_pending_work() ? now : deadline;
 }
 

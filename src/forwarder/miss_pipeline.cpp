@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "coding/partial_generation.hpp"
-#include "content/layout.hpp"
 
 namespace rankcast {
 namespace {
@@ -44,7 +43,8 @@ MissPipeline::MissPipeline(const RouterOptions& options, FaceTable& faces, Routi
       filter_(options.pit_limits, pit_, context_, consumer_) {}
 
 TimePoint MissPipeline::poll(TimePoint now) {
-  for (const GenerationKey& key : stall_detector_.find_stalled_misses(now)) prioritize_entry(key);
+  for (const auto& [key, stall_time] : stall_detector_.find_stalled_misses(now))
+    prioritize_entry(key, stall_time);
   const TimePoint admission_deadline = admission_.poll(now);
   const TimePoint consumer_deadline = consumer_.poll(now);
   return admission_.needs_poll()
@@ -72,6 +72,7 @@ void MissPipeline::cancel_demand(TimePoint now, const DemandCancellation& cancel
   const std::optional<GenerationKey> key = pit_.remove_demand(cancellation.id, DemandOutcome::kWithdrawn);
   if (!key) return;
   const PitEntry& entry = *pit_.find_entry(*key);
+  demote_entry_if_unneeded(now, *key);
   if (cancellation.may_return || entry.get_partial_source()) {
     suspend_entry_if_unused(now, *key);
   } else if (entry.get_demands().empty() && entry.get_stage() != MissStage::kReadingDisk) {
@@ -176,16 +177,31 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
     entry.require_full_rank();
   admission_.add_demand(key, pit_.get_flow(demand));
   request_upstream(key, entry);
-  if (demand.interest.is_expedited && !demand.client_address) prioritize_entry(key);
+  stall_detector_.record_demand(demand);
+  if (demand.interest.is_expedited && !demand.client_address) prioritize_entry(key, now);
 }
 
-void MissPipeline::prioritize_entry(const GenerationKey& key) {
+void MissPipeline::prioritize_entry(const GenerationKey& key, TimePoint stall_time) {
   PitEntry& entry = *pit_.find_entry(key);
-  if (entry.is_expedited()) return;
-  ++counters_.stalled_entries;
-  entry.mark_expedited();
-  admission_.prioritize_entry(key);
+  if (entry.get_stall_time() <= stall_time) return;
+  if (!entry.is_expedited()) ++counters_.stalled_entries;
+  entry.set_stall_time(stall_time);
+  admission_.update_priority(key);
   request_upstream(key, entry);
+}
+
+// A console that moves its requests between routers would otherwise leave an expedited entry at their common
+// parent with each move.
+void MissPipeline::demote_entry_if_unneeded(TimePoint now, const GenerationKey& key) {
+  PitEntry& entry = *pit_.find_entry(key);
+  const auto may_be_stalled = [](const PendingDemand& pending) {
+    return pending.demand.client_address || pending.demand.interest.is_expedited;
+  };
+  if (!entry.is_expedited() || std::ranges::any_of(std::views::values(entry.get_demands()), may_be_stalled))
+    return;
+  entry.clear_stall_time();
+  admission_.update_priority(key);
+  consumer_.demote_generation(now, key);
 }
 
 void MissPipeline::request_upstream(const GenerationKey& key, const PitEntry& entry) {
@@ -193,7 +209,7 @@ void MissPipeline::request_upstream(const GenerationKey& key, const PitEntry& en
   consumer_.request_generation(
       entry.get_manifest(), key.index,
       {entry.get_required_ranks(), entry.get_queue_position(), entry.get_partial_source().get(),
-       entry.is_latency_bound(), entry.is_expedited()});
+       entry.is_latency_bound(), entry.get_stall_time()});
 }
 
 void MissPipeline::start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry) {
@@ -205,7 +221,7 @@ void MissPipeline::start_disk_read(TimePoint start_time, const GenerationKey& ke
           finish_disk_read(now, key, nullptr);
           return;
         }
-        disk_cache_->read_generation(key, size_bytes, *hash,
+        disk_cache_->read_generation(now, key, size_bytes, *hash,
                                      [this, key](TimePoint time, GenerationPointer result) {
                                        finish_disk_read(time, key, std::move(result));
                                      });
@@ -244,13 +260,24 @@ void MissPipeline::answer_demand(const PitEntry& entry, const Demand& demand,
   if (disk_cache_ == nullptr && !context_.fits_cache(*entry.get_manifest()) &&
       !routing_->get_peer_group().get_members().empty())
     reply.paced_content_id = demand.interest.key.content_id;
+  stall_detector_.record_answer(demand);
   pit_.remove_demand(reply.id, DemandOutcome::kAnswered);
   send_reply(std::move(reply));
 }
 
 void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
   send_reply({.id = id, .nack = nack});
-  if (const auto key = pit_.remove_demand(id, DemandOutcome::kWithdrawn)) suspend_entry_if_unused(now, *key);
+  const std::optional<GenerationKey> key = pit_.remove_demand(id, DemandOutcome::kWithdrawn);
+  if (!key) return;
+  // After an outage, the console that retries first would otherwise take the uplink from the stalled ones.
+  const std::optional<Route> route =
+      pit_.find_entry(*key)->is_expedited() ? find_route(key->content_id) : std::nullopt;
+  if (route && route->next_hops.empty()) {
+    retire_entry_if_unused(now, *key);
+  } else {
+    demote_entry_if_unneeded(now, *key);
+    suspend_entry_if_unused(now, *key);
+  }
 }
 
 // An idle entry that kept requesting would renew its parent's entry, so the lifetimes on a path would add up.
@@ -290,11 +317,29 @@ void MissPipeline::handle_generation(TimePoint /*now*/, const GenerationKey& key
   const PitEntry* entry = pit_.find_entry(key);
   if (entry == nullptr || entry->get_stage() == MissStage::kReadingDisk) return;
   admission_.remove_entry(key);
+  if (entry->is_expedited() && entry->get_demands().empty()) stall_detector_.end_waits(key);
   const GenerationPointer cached_generation = store_->insert_generation(key, std::move(generation));
+  cache_hash_pages(ContentLayout(entry->get_manifest()->size_bytes), key);
   if (disk_cache_ != nullptr) disk_cache_->write_generation(key, cached_generation);
   while (!entry->get_demands().empty())
     answer_demand(*entry, entry->get_demands().begin()->second.demand, cached_generation);
   pit_.remove_entry(key);
+}
+
+// Consoles can take a page over their other paths. While no origin is reachable, a later console needs it
+// from this router, and so does every read of the disk tier.
+void MissPipeline::cache_hash_pages(const ContentLayout& layout, GenerationKey key) {
+  while (const auto location = layout.get_hash_location(key.index)) {
+    key.index = location->page_index;
+    const bool is_cached =
+        disk_cache_ != nullptr ? disk_cache_->has_generation(key) : store_->has_generation(key);
+    if (is_cached || pit_.find_entry(key) != nullptr) continue;
+    GenerationPointer page = consumer_.find_hash_page(key);
+    if (!page || !store_->reserve_memory(get_generation_footprint(page->get_size()))) continue;
+    store_->take_partial_result(key);
+    page = store_->insert_generation(key, std::move(page));
+    if (disk_cache_ != nullptr) disk_cache_->write_generation(key, page);
+  }
 }
 
 void MissPipeline::handle_partial_generation(TimePoint now, const GenerationKey& key,

@@ -1,6 +1,7 @@
 // Takes each PIT entry through its stages: merges demands, fetches from disk or upstream, and answers.
 #pragma once
 
+#include "content/layout.hpp"
 #include "forwarder/demand_filter.hpp"
 #include "forwarder/local_fetcher.hpp"
 #include "forwarder/read_positions.hpp"
@@ -55,10 +56,12 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   std::optional<Nack> check_demand(TimePoint now, const Demand& demand, const Manifest* manifest);
   void recheck_entry(TimePoint now, const GenerationKey& key, const std::optional<Route>& route);
   void merge_demand(TimePoint now, const Demand& demand, const std::shared_ptr<const Manifest>& manifest);
-  void prioritize_entry(const GenerationKey& key);
+  void prioritize_entry(const GenerationKey& key, TimePoint stall_time);
+  void demote_entry_if_unneeded(TimePoint now, const GenerationKey& key);
   void request_upstream(const GenerationKey& key, const PitEntry& entry);
   void start_disk_read(TimePoint start_time, const GenerationKey& key, PitEntry& entry);
   void finish_disk_read(TimePoint now, const GenerationKey& key, GenerationPointer generation);
+  void cache_hash_pages(const ContentLayout& layout, GenerationKey key);
 
   void send_reply(DemandReply reply);
   void answer_demand(const PitEntry& entry, const Demand& demand, std::shared_ptr<const SliceSource> source);

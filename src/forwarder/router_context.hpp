@@ -40,7 +40,7 @@ class RouterContext final : public ForwardingContext {
   /// Returns the bytes of the larger tier.
   [[nodiscard]] uint64_t get_cache_size() const;
   [[nodiscard]] bool is_on_disk(const GenerationKey& key) const {
-    return disk_cache_ != nullptr && disk_cache_->has_generation(key);
+    return disk_cache_ != nullptr && disk_cache_->is_responding() && disk_cache_->has_generation(key);
   }
 
   /// Returns whether either cache tier has any generation of the content.

@@ -53,6 +53,16 @@ void AdmissionQueue::prioritize_entry(const GenerationKey& key) {
   if (pit_->find_entry(key)->get_stage() == MissStage::kQueued) queue_entry(key, ++next_priority_round_);
 }
 
+void AdmissionQueue::update_priority(const GenerationKey& key) {
+  if (pit_->find_entry(key)->get_stage() == MissStage::kQueued) queue_entry(key, get_next_round(key));
+}
+
+AdmissionQueue::Round AdmissionQueue::get_next_round(const GenerationKey& key) const {
+  const PitEntry& entry = *pit_->find_entry(key);
+  return entry.is_expedited() ? INT64_MIN + 1 + entry.get_stall_time().time_since_epoch().count()
+                              : current_round_ + 1;
+}
+
 void AdmissionQueue::queue_entry(const GenerationKey& key, Round round) {
   remove_entry(key);
   PitEntry& entry = *pit_->find_entry(key);
@@ -135,7 +145,7 @@ bool AdmissionQueue::claim_memory(const GenerationKey& key) {
 
 void AdmissionQueue::preempt_entry(const GenerationKey& key) {
   // The entry has had its turn in the queue. At the end, it would wait for a greedy requester's backlog.
-  queue_entry(key, pit_->find_entry(key)->is_expedited() ? ++next_priority_round_ : current_round_ + 1);
+  queue_entry(key, get_next_round(key));
   delegate_->handle_preemption(key);
 }
 

@@ -51,6 +51,9 @@ class AdmissionQueue {
   /// Moves a queued entry ahead of all turns, behind the entries of earlier calls.
   void prioritize_entry(const GenerationKey& key);
 
+  /// Call it after the entry's stall time has changed. Expedited entries precede all turns, in that order.
+  void update_priority(const GenerationKey& key);
+
   /// Call it before an admitted entry uses its memory. A full cache evicts only then, so entries that wait
   /// for their upstream displace nothing. Preempts the entry and returns false if all memory is pinned by
   /// now.
@@ -88,6 +91,9 @@ class AdmissionQueue {
   PriorityClass& get_priority_class(const PitEntry& entry) { return entry.is_hash_page() ? pages_ : data_; }
   [[nodiscard]] uint64_t get_footprint(const GenerationKey& key) const;
   [[nodiscard]] size_t get_max_idle_count() const;
+
+  /// Returns the round of an entry that has already waited for its turn.
+  [[nodiscard]] Round get_next_round(const GenerationKey& key) const;
   Round assign_round(const AdmissionFlow& flow);
   void refund_turn(const AdmissionFlow& flow);
   void queue_entry(const GenerationKey& key, Round round);

@@ -98,16 +98,23 @@ size_t Pit::get_face_count(const IpAddress& client_address) const {
 
 std::vector<const Demand*> Pit::list_oldest_demands() const {
   std::vector<const Demand*> oldest_demands;
-  for (const auto& [face, demands] : face_demands_) {
-    const auto& [id, entry] = *demands.begin();
-    oldest_demands.push_back(&entry->second.get_demands().at(id).demand);
-  }
+  oldest_demands.reserve(face_demands_.size());
+  for (const auto& [face, demands] : face_demands_) oldest_demands.push_back(find_oldest_demand(face));
   return oldest_demands;
 }
 
-bool Pit::has_expedited_demand(const WorkerFaceId& face) const {
-  return std::ranges::any_of(face_demands_.at(face),
-                             [](const auto& item) { return item.second->second.is_expedited(); });
+const Demand* Pit::find_oldest_demand(const WorkerFaceId& face) const {
+  const auto demands = face_demands_.find(face);
+  if (demands == face_demands_.end()) return nullptr;
+  const auto& [id, entry] = *demands->second.begin();
+  return &entry->second.get_demands().at(id).demand;
+}
+
+std::optional<GenerationKey> Pit::find_expedited_key(const WorkerFaceId& face) const {
+  for (const auto& [id, entry] : face_demands_.at(face)) {
+    if (entry->second.is_expedited()) return entry->first;
+  }
+  return std::nullopt;
 }
 
 DemandId Pit::find_heaviest_demand() const {

@@ -59,8 +59,13 @@ class PitEntry {
   [[nodiscard]] Admission& get_admission() { return admission_; }
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
 
-  void mark_expedited() { is_expedited_ = true; }
-  [[nodiscard]] bool is_expedited() const { return is_expedited_; }
+  /// Expedites the entry. Such entries are served in the order of their stall times.
+  void set_stall_time(TimePoint stall_time) { stall_time_ = stall_time; }
+  void clear_stall_time() { stall_time_ = kNoDeadline; }
+
+  /// Returns kNoDeadline unless the entry is expedited.
+  [[nodiscard]] TimePoint get_stall_time() const { return stall_time_; }
+  [[nodiscard]] bool is_expedited() const { return stall_time_ != kNoDeadline; }
 
   void require_full_rank() { required_ranks_ = get_full_ranks(size_bytes_); }
   void set_partial_source(std::shared_ptr<const SliceSource> source) { partial_.source = std::move(source); }
@@ -100,7 +105,7 @@ class PitEntry {
   StripeCounts required_ranks_{};
   size_t queue_position_ = SIZE_MAX;
   bool is_latency_bound_ = false;
-  bool is_expedited_ = false;
+  TimePoint stall_time_ = kNoDeadline;
   PartialResult partial_;
   std::map<DemandId, PendingDemand> demands_;
   std::multiset<WaitLevel> detour_levels_;
@@ -148,8 +153,11 @@ class Pit {
   /// Returns the oldest demand of each face.
   [[nodiscard]] std::vector<const Demand*> list_oldest_demands() const;
 
-  /// Returns whether `face`, which must have a demand, waits for an expedited entry.
-  [[nodiscard]] bool has_expedited_demand(const WorkerFaceId& face) const;
+  /// Returns nullptr if `face` has no demand.
+  [[nodiscard]] const Demand* find_oldest_demand(const WorkerFaceId& face) const;
+
+  /// Returns the first expedited entry that `face`, which must have a demand, waits for.
+  [[nodiscard]] std::optional<GenerationKey> find_expedited_key(const WorkerFaceId& face) const;
 
   /// Returns the newest demand of the face that has the most. The table must have a demand.
   [[nodiscard]] DemandId find_heaviest_demand() const;

@@ -60,6 +60,53 @@ TEST_F(DiskCacheTest, RefetchesOnlyCorruptSlot) {
   EXPECT_LT(measure_fetch_copies(), 0.01);
 }
 
+/// Holds all tasks until resume_tasks().
+class BlockedExecutor final : public Executor {
+ public:
+  explicit BlockedExecutor(Executor& executor) : executor_(&executor) {}
+
+  void submit_task(size_t queue_index, std::function<void()> work,
+                   std::function<void(TimePoint)> completion) override {
+    tasks_.emplace_back(queue_index, std::move(work), std::move(completion));
+    if (!is_blocked_) resume_tasks();
+  }
+
+  void resume_tasks() {
+    is_blocked_ = false;
+    for (auto& [queue_index, work, completion] : std::exchange(tasks_, {}))
+      executor_->submit_task(queue_index, std::move(work), std::move(completion));
+  }
+
+ private:
+  Executor* executor_;
+  std::vector<std::tuple<size_t, std::function<void()>, std::function<void(TimePoint)>>> tasks_;
+  bool is_blocked_ = true;
+};
+
+TEST_F(DiskCacheTest, IsBypassedWhileTheDiskDoesNotRespond) {
+  measure_fetch_copies();
+  BlockedExecutor executor(network.get_executor(router.host));
+  router.options.disk_cache->executor = &executor;
+  restart_router(router);
+  const TimePoint start_time = network.get_time();
+  EXPECT_GT(measure_fetch_copies(), 1);
+  EXPECT_LT(to_seconds(network.get_time() - start_time), 5);  // The access link needs 1.8 s.
+  executor.resume_tasks();
+  network.run_for(100ms);
+  EXPECT_LT(measure_fetch_copies(), 0.01);
+}
+
+TEST_F(DiskCacheTest, StoresTheHashPageThatNoConsoleHasRequested) {
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 40; ++index) {
+    probe.send_interest({get_key(index)});
+    network.run_for(50ms);
+  }
+  restart_router(router);
+  EXPECT_LT(measure_fetch_copies(), 0.01);
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_writes_total"), 0);
+}
+
 TEST_F(DiskCacheTest, DetectsSwappedIndexRecords) {
   measure_fetch_copies();
   modify_file(kIndexPath, [](Bytes& contents) {

@@ -97,5 +97,31 @@ TEST_F(RouterNetworkTest, ASearchInAMeshWithoutACopyEndsWithNoRoute) {
   }
 }
 
+TEST_F(RouterNetworkTest, RouterServesTheHashPageThatOnlyItselfHasNeeded) {
+  const testbed::HostId origin = add_origin(8);
+  const TestRouter& router = add_router({{origin}});
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 8; ++index) probe.send_interest({get_key(index)});
+  network.run_for(1s);
+  network.stop_node(origin);
+  add_client({{router.host, kAccessLink}});
+  complete_fetches(7s);
+}
+
+TEST_F(RouterNetworkTest, NewFacesDoNotProlongTheWaitForAConfirmation) {
+  const testbed::HostId origin = add_origin(8);
+  const TestRouter& router = add_router({{origin}});
+  add_client({{router.host, kAccessLink}});
+  complete_fetches();
+  network.stop_node(origin);
+  network.run_for(3s);
+  FetchNode& fetch = *add_client({{router.host, kAccessLink}}).node;
+  for (uint16_t port = 1; port <= 16 && !fetch.get_result(); ++port) {
+    fetch.add_path({.routers = {{.remote = {network.get_address(origin).ip, port}}}});
+    network.run_for(400ms);
+  }
+  complete_fetches(1ms);
+}
+
 }  // namespace
 }  // namespace rankcast

@@ -59,15 +59,22 @@ FaceTableOptions RouterNetworkTest::make_face_options(Role role) {
 }
 
 testbed::HostId RouterNetworkTest::add_origin(size_t generation_count, const std::string& name) {
+  return add_origin(generation_count, std::span(&name, 1));
+}
+
+testbed::HostId RouterNetworkTest::add_origin(size_t generation_count, std::span<const std::string> names) {
   trust_store_->add_key(derive_public_key(private_key_));
   testbed::SimulatedFileSystem& disk = origin_disks_.emplace_back();
-  const ImportRequest request{.name = name,
-                              .size_bytes = generation_count * kGenerationBytes,
-                              .read_content = [](uint64_t offset, MutableByteSpan destination) {
-                                testbed::generate_object_bytes({}, offset, destination);
-                              }};
+  std::vector<ImportRequest> requests;
+  for (const std::string& name : names) {
+    requests.push_back({.name = name,
+                        .size_bytes = (generation_count + requests.size()) * kGenerationBytes,
+                        .read_content = [](uint64_t offset, MutableByteSpan destination) {
+                          testbed::generate_object_bytes({}, offset, destination);
+                        }});
+  }
   const ImportTarget target{&disk, "/store", random_.generate_digest()};
-  manifest = import_contents({&request, 1}, {&target, 1}, private_key_).value().front();
+  manifest = import_contents(requests, {&target, 1}, private_key_).value().front();
   const testbed::HostId host = network.add_host();
   const OriginOptions options{.faces = make_face_options(Role::kOrigin),
                               .trust_store = *trust_store_,
@@ -142,6 +149,21 @@ ProbeNode& RouterNetworkTest::add_probe(const TestRouter& router, Role role) {
   network.start_node(host, probe);
   network.run_for(1s);
   return probe;
+}
+
+std::vector<ProbeNode*> RouterNetworkTest::add_probes_behind_nat(const TestRouter& router, size_t count) {
+  std::vector<ProbeNode*> probes;
+  std::vector<testbed::LinkId> links;
+  while (probes.size() < count) {
+    const testbed::HostId host = network.add_host();
+    links.push_back(network.add_link(host, router.host, kBackboneLink));
+    probes.push_back(
+        &probes_.emplace_back(make_face_options(Role::kClient), network.get_uplink_path(links.back())));
+    network.start_node(host, *probes.back());
+  }
+  network.share_public_address(links);
+  network.run_for(1s);
+  return probes;
 }
 
 RouterOptions RouterNetworkTest::make_corrupting_options() {

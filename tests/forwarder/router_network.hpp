@@ -89,11 +89,17 @@ class RouterNetworkTest : public testing::Test {
  public:
   /// Starts an origin that holds a content of `generation_count` whole generations, and sets `manifest`.
   testbed::HostId add_origin(size_t generation_count, const std::string& name = kContentName);
+
+  /// Starts an origin that holds one content per name, each one generation larger than the previous one.
+  testbed::HostId add_origin(size_t generation_count, std::span<const std::string> names);
   TestRouter& add_router(const std::vector<Uplink>& uplinks, const RouterOptions& options = {});
   TestClient& add_client(const std::vector<Uplink>& uplinks, const std::string& name = kContentName);
 
   /// Runs the network until the probe is connected and the routes have converged.
   ProbeNode& add_probe(const TestRouter& router, Role role = Role::kClient);
+
+  /// Like add_probe(), for `count` clients that have one IP address.
+  std::vector<ProbeNode*> add_probes_behind_nat(const TestRouter& router, size_t count);
   void restart_router(TestRouter& router);
   void restart_router(TestRouter& router, const TrustStore& trust_store);
 

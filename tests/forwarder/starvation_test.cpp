@@ -84,6 +84,108 @@ TEST_F(StarvationTest, ConsoleKeepsItsSessionWhileItsRouterWaits) {
   complete_fetches();
 }
 
+struct SharedAddressCase {
+  GenerationIndex generation_count = 0;  ///< That the consoles of the address request together.
+  uint64_t cache_size_bytes = 0;
+  Duration max_wait;
+};
+
+class SharedAddressTest : public RouterNetworkTest, public testing::WithParamInterface<SharedAddressCase> {};
+
+// The uplink delivers 3.5 generations per second, and the stalled misses of ten other consoles saturate it.
+TEST_P(SharedAddressTest, EachConsoleWaitsForOneGenerationOfEachOther) {
+  const auto [generation_count, cache_size_bytes, max_wait] = GetParam();
+  const TestRouter& router =
+      add_router({{add_origin(200), make_symmetric_link(8, 20ms)}}, {.cache_size_bytes = cache_size_bytes});
+  std::vector<ProbeNode*> other_probes(10);
+  for (ProbeNode*& probe : other_probes) probe = &add_probe(router);
+  const std::vector<ProbeNode*> probes = add_probes_behind_nat(router, 40);
+  for (GenerationIndex index = 40; index < 200; ++index)
+    other_probes[index % other_probes.size()]->send_interest({get_key(index)});
+  network.run_for(4s);
+  std::vector<const ProbeNode::Request*> requests;
+  for (GenerationIndex index = 0; index < probes.size(); ++index)
+    requests.push_back(&probes[index]->send_interest({get_key(index % generation_count)}));
+  network.run_for(max_wait);
+  for (const ProbeNode::Request* request : requests)
+    ASSERT_EQ(request->verified_slice_count, kGenerationSlices);
+}
+
+INSTANTIATE_TEST_SUITE_P(Demands, SharedAddressTest,
+                         testing::Values(SharedAddressCase{1, 64 << 20, 6s},
+                                         SharedAddressCase{40, 64 << 20, 21s},
+                                         SharedAddressCase{40, 4 << 20, 21s}));
+
+class SaturatedUplinkTest : public RouterNetworkTest {
+ public:
+  /// Returns a router that reaches `count` different contents of at least 4 MiB.
+  testbed::HostId add_core(size_t count) {
+    while (names.size() < count) names.push_back("/test/title" + std::to_string(names.size()));
+    return add_router({{add_origin(16, names)}}).host;
+  }
+
+  /// Runs the network, and updates `max_gap`.
+  void measure_gaps(Duration duration) {
+    for (Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 100ms) {
+      network.run_for(100ms);
+      for (const TestClient* client : clients) {
+        if (client->node->get_result() && *client->node->get_result()) continue;
+        const uint64_t verified_bytes = client->node->get_progress().verified_bytes;
+        auto& [last_bytes, gap] = progress_[client];
+        gap = std::exchange(last_bytes, verified_bytes) == verified_bytes ? gap + 100ms : 0s;
+        max_gap = std::max(max_gap, gap);
+      }
+    }
+  }
+
+  std::vector<std::string> names;
+  std::vector<TestClient*> clients;
+  Duration max_gap{};  ///< The longest time in which one of `clients` has verified no generation.
+
+ private:
+  std::map<const TestClient*, std::pair<uint64_t, Duration>> progress_;
+};
+
+TEST_F(SaturatedUplinkTest, ShortOutagesDoNotRestartTheWaitOfAConsole) {
+  const TestRouter& edge = add_router({{add_core(4), make_symmetric_link(2, 30ms)}});
+  while (clients.size() < 4)
+    clients.push_back(&add_client({{edge.host, kAccessLink}}, names[clients.size()]));
+  for (int cycle = 0; cycle < 15; ++cycle) {
+    measure_gaps(2300ms);
+    network.block_link(edge.links[0]);
+    measure_gaps(700ms);
+    network.unblock_link(edge.links[0]);
+  }
+  EXPECT_LT(to_seconds(max_gap), 12);  // The four consoles get a generation every 7 s on average.
+}
+
+TEST_F(SaturatedUplinkTest, WaitingConsoleUsesFourOfItsRouters) {
+  const TestRouter& parent = add_router({{add_core(8), make_symmetric_link(2, 30ms)}});
+  std::vector<const TestRouter*> edges(10);
+  for (const TestRouter*& edge : edges) edge = &add_router({{parent.host}});
+  while (clients.size() < 8) {
+    std::vector<Uplink> uplinks;
+    for (size_t index = 0; index < edges.size(); ++index)
+      uplinks.push_back({edges[(clients.size() + index) % edges.size()]->host, kAccessLink});
+    TestClient& client = *clients.emplace_back(&add_client(uplinks, names[clients.size()]));
+    std::vector<NetworkPath> routers;
+    for (const testbed::LinkId link : client.links) {
+      routers.push_back(network.get_uplink_path(link));
+      if (routers.size() > 1) client.node->remove_path(routers.size() - 1);
+    }
+    client.node->set_path_routers(0, routers);
+  }
+  for (int step = 0; step < 8; ++step) {
+    measure_gaps(5s);
+    double face_count = 0;
+    for (const TestRouter* edge : edges)
+      face_count += edge->get_metric("rankcast_faces", {{"role", "client"}});
+    EXPECT_LE(face_count,
+              4.5 * static_cast<double>(clients.size()));  // A replaced face can still be closing.
+  }
+  EXPECT_LT(to_seconds(max_gap), 16);  // The eight consoles get a generation every 9 s on average.
+}
+
 TEST(DemandWeightsTest, ClientWeightExcludesTheWeightsOfNeighbors) {
   DemandWeights weights;
   weights.add_demand({.id = {{0, FaceId{1}}}, .interest = {.weight = 30}});

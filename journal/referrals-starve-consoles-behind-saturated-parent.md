@@ -1,0 +1,30 @@
+# Waiting consoles opened every router, and starved each other
+
+An independent model tester (routers) found `referrals_starve_consoles_behind_saturated_parent`. Behind a saturated parent, 30 consoles held
+about 500 sessions, and some got nothing for 40 to 90 s.
+
+## Causes and fixes
+
+| Cause | Fix |
+|---|---|
+| A stalled path opened every referred router | It keeps at most four that respond. The first stays, with its position upstream. The others are replaced after 3 s, or at once after a Nack while a router is untried |
+| A UDP session that only waited counted as impaired after 3 s, so TCP was opened beside it | The time counts from the router's last report that all requests wait |
+| An entry stayed expedited as long as anyone requested it. Each edge expedited another generation of the console, and all of them stayed in the parent's queue | An entry loses its priority with its last expedited demand |
+| The parent took detours to its own edges. When they rejected a generation, it went to the uplink as urgent, because the open window of that detour counted as room | That window no longer counts |
+
+The limit of four alone did not help: the case still failed, and a simulation with 8 consoles had gaps of 29 s for a fair share of 9 s. The
+trace of the parent's uplink showed entries that had been expedited 50 s earlier. With all changes the longest gap is 12.4 s, and the trace is a
+round robin. We also tried to restore an entry's old stall time when a neighbor expedites it again, and removed that: old times let new
+demands pass the queue.
+
+A backup path closed whenever the race opened another router. The race can now go on indefinitely, so an open backup path stays open
+until the stall ends.
+
+## Cost
+
+If more than four routers respond and only one has the content, a path finds it after up to 1 s per further router instead of 0.4 s. A waiting
+console starts about one session per second.
+
+## Test
+
+`SaturatedUplinkTest.WaitingConsoleUsesFourOfItsRouters`.
