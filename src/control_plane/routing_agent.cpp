@@ -351,7 +351,12 @@ void RoutingAgent::add_revocation(const NodeRevocation& revocation) {
 
 Route RoutingAgent::get_route(const ContentId& content_id) {
   implementation_->request_content_entries(content_id);
-  return implementation_->routes_.get_anycast_route(implementation_->catalog_.find_holders(content_id));
+  const Implementation& agent = *implementation_;
+  // A holder of only some aliases rejects the other generations, however near it is.
+  Route route = agent.routes_.get_anycast_route(agent.catalog_.find_complete_holders(content_id));
+  if (route.next_hops.empty())
+    route = agent.routes_.get_anycast_route(agent.catalog_.find_holders(content_id));
+  return route;
 }
 
 std::shared_ptr<const Manifest> RoutingAgent::find_manifest(const ContentId& content_id) {
@@ -388,7 +393,9 @@ bool RoutingAgent::has_configured_peer() const {
 size_t RoutingAgent::count_unconnected_peers() const {
   return std::ranges::count_if(implementation_->neighbors_.get_peers(), [this](const auto& peer) {
     const FaceInfo* face = implementation_->faces_->find_face(peer.second);
-    return face == nullptr || face->state == FaceState::kConnecting;
+    return face == nullptr || face->state == FaceState::kConnecting ||
+           (face->remote_role == Role::kOrigin &&
+            !implementation_->routes_.is_reachable(face->remote_node_id));
   });
 }
 

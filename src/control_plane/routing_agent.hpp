@@ -83,7 +83,7 @@ class RoutingAgent {
   /// Returns the reachable origins other than this node.
   [[nodiscard]] std::vector<NodeId> list_remote_origins() const;
 
-  /// Returns the number of configured peers that have no session.
+  /// Returns the number of configured peers that have no session, or that are origins without a route.
   [[nodiscard]] size_t count_unconnected_peers() const;
 
   /// Returns whether set_peers() has named another node than this one.

@@ -113,8 +113,9 @@ class Daemon final : private AdminSource {
     return listen_address_;
   }
 
-  void post_peers(const std::vector<SocketAddress>& peers) {
-    workers_.get_loop(0).post_task([this, peers](TimePoint /*now*/) { service_->set_peers(peers); });
+  void post_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) {
+    workers_.get_loop(0).post_task(
+        [this, peers, unresolved_count](TimePoint /*now*/) { service_->set_peers(peers, unresolved_count); });
   }
 
   Result<MetricList> collect_metrics() override {
@@ -201,8 +202,10 @@ class Daemon final : private AdminSource {
   ThreadPoolExecutor executor_{workers_.get_loop(0), kMaxDiskThreadCount};
   std::unique_ptr<DaemonService> service_;
   std::unique_ptr<AdminServer> admin_server_;
-  PeerResolver peer_resolver_{
-      {.local_ip = listen_address_.ip, .handle_addresses = [this](const auto& peers) { post_peers(peers); }}};
+  PeerResolver peer_resolver_{{.local_ip = listen_address_.ip,
+                               .handle_addresses = [this](const auto& peers, size_t unresolved_count) {
+                                 post_peers(peers, unresolved_count);
+                               }}};
 };
 
 }  // namespace

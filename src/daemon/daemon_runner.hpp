@@ -22,7 +22,7 @@ class DaemonService {
   virtual void set_identity(size_t worker_index, const IdentityPointer& identity) = 0;
   virtual void shut_down(size_t worker_index) = 0;
 
-  virtual void set_peers(const std::vector<SocketAddress>& peers) = 0;
+  virtual void set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) = 0;
   virtual void set_trust_store(const TrustStore& trust_store) = 0;
   virtual nlohmann::json get_status() = 0;
   virtual std::vector<ServiceError> list_service_errors() = 0;

@@ -18,7 +18,9 @@ class OriginService final : public DaemonService {
 
   Node& get_node(size_t /*worker_index*/) override { return *origin_; }
   void shut_down(size_t /*worker_index*/) override { origin_->shut_down(); }
-  void set_peers(const std::vector<SocketAddress>& peers) override { origin_->set_peers(peers); }
+  void set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) override {
+    origin_->set_peers(peers, unresolved_count);
+  }
   void set_trust_store(const TrustStore& trust_store) override { origin_->set_trust_store(trust_store); }
   nlohmann::json get_status() override { return origin_->get_status(); }
   std::vector<ServiceError> list_service_errors() override { return origin_->list_service_errors(); }

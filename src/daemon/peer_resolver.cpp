@@ -32,6 +32,7 @@ void PeerResolver::set_peers(std::vector<std::string> peers) {
 void PeerResolver::run_refresh_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const std::vector<std::string> texts = wait_for_refresh(stop_token);
+    for (const std::string& text : texts) peers_.try_emplace(text);
     // Each result is reported at once, because the next lookup can block for seconds. Removed peers go last,
     // so that a face persists if only the spelling of its address has changed.
     for (const std::string& text : texts) {
@@ -93,12 +94,20 @@ void PeerResolver::select_responding_address(Peer& peer) const {
 
 void PeerResolver::report_addresses() {
   std::set<SocketAddress> addresses;
+  size_t unresolved_count = 0;
   for (const auto& [text, peer] : peers_) {
-    if (peer.address) addresses.insert(*peer.address);
+    if (peer.address) {
+      addresses.insert(*peer.address);
+    } else {
+      ++unresolved_count;
+    }
   }
-  if (std::ranges::equal(addresses, reported_addresses_)) return;
+  if (std::ranges::equal(addresses, reported_addresses_) &&
+      (addresses.empty() || unresolved_count == reported_unresolved_count_))
+    return;
   reported_addresses_.assign(addresses.begin(), addresses.end());
-  options_.handle_addresses(reported_addresses_);
+  reported_unresolved_count_ = unresolved_count;
+  options_.handle_addresses(reported_addresses_, unresolved_count);
 }
 
 }  // namespace rankcast

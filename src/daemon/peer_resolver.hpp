@@ -22,8 +22,9 @@ inline bool is_family_reachable(const IpAddress& local_ip, const IpAddress& remo
 struct PeerResolverOptions {
   IpAddress local_ip;
 
-  /// Runs on the resolver's thread whenever the set of addresses changes.
-  std::function<void(const std::vector<SocketAddress>&)> handle_addresses;
+  /// Runs on the resolver's thread whenever the set of addresses, or the number of peers without one,
+  /// changes.
+  std::function<void(const std::vector<SocketAddress>&, size_t unresolved_count)> handle_addresses;
 
   std::function<Result<std::vector<SocketAddress>>(std::string_view)> resolve_peer = resolve_addresses;
   std::function<std::optional<SocketAddress>(const std::vector<SocketAddress>&, const ProbeOptions&)>
@@ -61,6 +62,7 @@ class PeerResolver {
   // Only the resolver's thread uses these.
   std::map<std::string, Peer> peers_;
   std::vector<SocketAddress> reported_addresses_;
+  size_t reported_unresolved_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any condition_;

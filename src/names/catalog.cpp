@@ -30,16 +30,29 @@ bool Catalog::is_key_trusted(const PublicKey& public_key, std::string_view name)
            stored.entry.record->get_publisher_key() == public_key;
   };
   if (std::ranges::none_of(entries, rejects_key)) return true;
-  std::set<StoreId> store_ids;
-  std::set<StoreId> rejecting_store_ids;
-  size_t origin_count = 0;
+  std::set<NodeId> rejecting_origin_ids;
   for (const StoredEntry& stored : entries) {
-    const OriginDescription& description = logs_.at(stored.origin_id).state.description;
-    origin_count = std::max<size_t>(origin_count, description.origin_count);
-    store_ids.insert(description.store_id);
-    if (rejects_key(stored)) rejecting_store_ids.insert(description.store_id);
+    if (rejects_key(stored)) rejecting_origin_ids.insert(stored.origin_id);
   }
-  return rejecting_store_ids.size() < get_majority(origin_count > 0 ? origin_count : store_ids.size());
+  return !voters_.is_majority(rejecting_origin_ids);
+}
+
+void Catalog::update_voters(const std::function<bool(NodeId)>& is_reachable) {
+  std::vector<VoterSet::Origin> origins;
+  for (const auto& [origin_id, log] : logs_) {
+    origins.push_back({.origin_id = origin_id,
+                       .store_id = log.state.description.store_id,
+                       .origin_count = log.state.description.origin_count,
+                       .is_reachable = is_reachable(origin_id),
+                       .is_current = log.state.checkpoint.is_origin_current});
+  }
+  if (voters_.has_origins(origins)) return;
+  for (auto name = names_.begin(); name != names_.end(); ++name) {
+    if (!has_untrusted_entry(name->second)) continue;
+    note_change(name);
+    ++revision_;
+  }
+  voters_.set_origins(std::move(origins));
 }
 
 LogState& Catalog::open_log(const KnownOrigin& origin) {
@@ -315,6 +328,30 @@ std::vector<NodeId> Catalog::find_holders(const ContentId& content_id) const {
     return holders.size() < logs_.size();
   });
   return holders;
+}
+
+std::vector<NodeId> Catalog::find_complete_holders(const ContentId& content_id) const {
+  std::set<NodeId> holders;
+  std::map<NodeId, size_t> held_alias_counts;
+  size_t alias_count = 0;
+  visit_manifests(content_id, [&](const auto& manifest) {
+    if (!is_trusted(*manifest)) return true;
+    if (manifest->is_alias()) ++alias_count;
+    for (const NodeId origin_id : find_holders(*manifest)) {
+      if (manifest->is_alias()) {
+        ++held_alias_counts[origin_id];
+      } else {
+        holders.insert(origin_id);
+      }
+    }
+    return holders.size() < logs_.size();
+  });
+  if (!holders.empty()) return {holders.begin(), holders.end()};
+  std::vector<NodeId> alias_holders;
+  for (const auto& [origin_id, held_count] : held_alias_counts) {
+    if (held_count == alias_count) alias_holders.push_back(origin_id);
+  }
+  return alias_holders;
 }
 
 std::vector<NodeId> Catalog::find_holders(const Manifest& manifest) const {

@@ -9,6 +9,7 @@
 #include "content/trust_store.hpp"
 #include "names/catalog_messages.hpp"
 #include "names/version_set.hpp"
+#include "names/voter_set.hpp"
 
 namespace rankcast {
 
@@ -40,6 +41,10 @@ class Catalog {
   [[nodiscard]] bool is_trusted(const Manifest& manifest) const {
     return is_key_trusted(manifest.publisher_key, manifest.name);
   }
+
+  /// Selects the logs that count towards that majority. Call it after any change of the logs or the routes.
+  void update_voters(const std::function<bool(NodeId)>& is_reachable);
+  [[nodiscard]] bool is_origin_retired(NodeId origin_id) const { return voters_.is_retired(origin_id); }
 
   /// Creates the log if it does not exist.
   LogState& open_log(const KnownOrigin& origin);
@@ -130,6 +135,9 @@ class Catalog {
   /// Returns the origins that hold the content intact, under any name for which it is current and trusted.
   [[nodiscard]] std::vector<NodeId> find_holders(const ContentId& content_id) const;
 
+  /// Returns those of find_holders() that have the whole content or, if none does, all of its aliases.
+  [[nodiscard]] std::vector<NodeId> find_complete_holders(const ContentId& content_id) const;
+
   /// Returns the origins that hold the content of `manifest` intact, under its name.
   [[nodiscard]] std::vector<NodeId> find_holders(const Manifest& manifest) const;
 
@@ -196,6 +204,7 @@ class Catalog {
   std::set<std::pair<ContentId, std::string_view>> names_by_content_;
   std::set<std::pair<std::string, std::string_view>> channels_by_target_;
   std::map<NodeId, Log> logs_;
+  VoterSet voters_;
   std::set<std::string> changed_names_;
   std::set<ContentId> revocation_candidates_;
   size_t entry_count_ = 0;

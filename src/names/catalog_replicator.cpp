@@ -92,6 +92,7 @@ void CatalogReplicator::remove_neighbor(FaceId face_id) {
 TimePoint CatalogReplicator::poll(TimePoint now) {
   std::erase_if(streams_, [this](const auto& item) { return !routes_->has_destination(item.first); });
   TimePoint deadline = remove_obsolete_logs(now);
+  catalog_->update_voters([this](NodeId origin_id) { return routes_->is_reachable(origin_id); });
   for (const NodeId origin_id : routes_->list_remote_origins()) {
     Stream& stream = streams_[origin_id];
     select_upstream(now, origin_id, stream);

@@ -292,6 +292,7 @@ DirectoryRow NameDirectory::make_row(const NameRecord& record, DirectoryOperatio
 std::vector<HolderInfo> NameDirectory::describe_holders(const Manifest& manifest) const {
   std::vector<HolderInfo> holders;
   for (const NodeId origin_id : catalog_->find_holders(manifest)) {
+    if (catalog_->is_origin_retired(origin_id)) continue;
     const OriginDescription& description = catalog_->find_log(origin_id)->description;
     holders.push_back({.store_id = description.store_id,
                        .label = description.label,

@@ -66,8 +66,9 @@ void OriginLog::mark_repaired(const ContentId& content_id) {
 TimePoint OriginLog::poll(TimePoint now) {
   TimePoint deadline = kNoDeadline;
   for (auto& [content_id, damaged] : damaged_contents_) {
-    const bool has_other_holder =
-        !routes_->get_anycast_route(catalog_->find_holders(content_id)).next_hops.empty();
+    std::vector<NodeId> holders = catalog_->find_complete_holders(content_id);
+    if (holders.empty()) holders = catalog_->find_holders(content_id);
+    const bool has_other_holder = !routes_->get_anycast_route(holders).next_hops.empty();
     const bool has_expired = now >= damaged.state_end_time;
     if (!damaged.is_withdrawn && has_other_holder && has_expired) {
       announce_withdrawal(content_id, {.is_withdrawn = true, .state_end_time = now + kMaxWithdrawalTime});

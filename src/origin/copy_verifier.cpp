@@ -32,8 +32,7 @@ TimePoint CopyVerifier::poll(TimePoint now) {
 
 void CopyVerifier::verify_batch() {
   next_batch_time_ = kNoDeadline;
-  const GenerationSet generations = manifest_->get_generations();
-  const std::vector<GenerationRange>& ranges = generations.get_ranges();
+  const std::vector<GenerationRange>& ranges = generations_.get_ranges();
   const auto range = std::ranges::upper_bound(ranges, next_index_, {}, &GenerationRange::end);
   if (range == ranges.end()) {
     is_verified_ = true;
@@ -43,7 +42,7 @@ void CopyVerifier::verify_batch() {
   const GenerationIndex end = begin + kVerifiedBatchGenerationCount;
   tasks_.submit_task(
       queue_index_,
-      [store = store_, manifest = manifest_, indexes = generations.list_indexes({begin, end}),
+      [store = store_, manifest = manifest_, indexes = generations_.list_indexes({begin, end}),
        is_last_batch = end >= ranges.back().end] {
         return find_damage(*store, *manifest, indexes, is_last_batch);
       },

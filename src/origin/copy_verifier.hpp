@@ -1,4 +1,4 @@
-// Proves that the store has the generations of a manifest intact and durable, for a publish that reuses them.
+// Proves that the store has some generations of a content intact and durable.
 // It reads the device, not the page cache, and waits at a damaged generation until that is repaired.
 #pragma once
 
@@ -15,8 +15,12 @@ class CopyVerifier {
   };
 
   CopyVerifier(const Store& store, Executor& executor, size_t queue_index,
-               std::shared_ptr<const Manifest> manifest)
-      : store_(&store), tasks_(executor), queue_index_(queue_index), manifest_(std::move(manifest)) {}
+               std::shared_ptr<const Manifest> manifest, GenerationSet generations)
+      : store_(&store),
+        tasks_(executor),
+        queue_index_(queue_index),
+        manifest_(std::move(manifest)),
+        generations_(std::move(generations)) {}
 
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
@@ -36,6 +40,7 @@ class CopyVerifier {
   TaskScope tasks_;
   size_t queue_index_;
   std::shared_ptr<const Manifest> manifest_;
+  GenerationSet generations_;
   GenerationIndex next_index_ = 0;
   TimePoint next_batch_time_ = TimePoint::min();  ///< kNoDeadline while a batch runs, and after the last.
   std::optional<Damage> damage_;

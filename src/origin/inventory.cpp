@@ -80,12 +80,17 @@ void Inventory::add_record(const RecordPointer& record) {
 }
 
 void Inventory::mark_complete(const ContentId& content_id, const GenerationSet& generations) {
+  const bool was_damaged = damaged_contents_.contains(content_id);
   mark_repaired(content_id);
   erase_unused_generations(content_id);  // A write can have been queued during a removal.
   for (Entry* entry : list_entries(content_id)) {
-    if (!generations.contains_set(entry->manifest->get_generations())) continue;
-    entry->is_complete = true;
-    entry->record ? write_record(entry->record, true) : write_upload_record(*entry);
+    const bool is_complete = generations.contains_set(entry->manifest->get_generations());
+    // A repair omits the generations that no origin serves, so those may still be damaged.
+    if (!is_complete && !(was_damaged && entry->is_complete)) continue;
+    entry->was_complete |= entry->is_complete && !is_complete;
+    entry->is_complete = is_complete;
+    if (!is_complete) entry->held_record = nullptr;
+    entry->record ? write_record(entry->record, is_complete) : write_upload_record(*entry);
   }
 }
 
@@ -149,9 +154,12 @@ std::vector<Inventory::Entry*> Inventory::list_unsupported_aliases(
 
 void Inventory::discard_incomplete_content(const ContentId& content_id) {
   std::vector<Entry*> entries = list_entries(content_id);
-  const bool has_other_holder = !routing_->get_catalog().find_holders(content_id).empty();
+  const auto has_other_holder = [this](const Manifest& manifest) {
+    const std::vector<NodeId> holders = routing_->get_catalog().find_holders(manifest);
+    return std::ranges::find_first_of(holders, routing_->list_remote_origins()) != holders.end();
+  };
   const auto is_needed = [&](const Entry* entry) {
-    return entry->is_complete || (entry->record && !has_other_holder) ||
+    return entry->is_complete || (entry->record && !has_other_holder(*entry->manifest)) ||
            routing_->get_catalog().find_pending_vote(entry->manifest->name);
   };
   if (std::ranges::any_of(entries, is_needed)) return;
@@ -217,9 +225,8 @@ void Inventory::apply_removals(const std::vector<Removal>& removals,
 }
 
 void Inventory::erase_unused_generations(const ContentId& content_id) {
-  const auto indexed = entries_by_content_.find(content_id);
-  if (indexed == entries_by_content_.end() || !has_files(content_id)) return;
-  const std::shared_ptr<const Manifest>& manifest = indexed->second->manifest;
+  const std::shared_ptr<const Manifest> manifest = find_manifest(content_id);
+  if (!manifest || !has_files(content_id)) return;
   const GenerationSet generations = get_generations(content_id, accept_entry);
   if (generations.count_bytes(manifest->size_bytes) == manifest->size_bytes) return;
   tasks_.submit_task(
@@ -345,6 +352,11 @@ std::vector<ContentId> Inventory::list_served_contents() const {
       content_ids.push_back(content_id);
   }
   return content_ids;
+}
+
+std::shared_ptr<const Manifest> Inventory::find_manifest(const ContentId& content_id) const {
+  const auto indexed = entries_by_content_.find(content_id);
+  return indexed == entries_by_content_.end() ? nullptr : indexed->second->manifest;
 }
 
 InventorySummary Inventory::get_summary() const {

@@ -107,6 +107,9 @@ class Inventory {
   [[nodiscard]] std::shared_ptr<const Manifest> find_served_manifest(
       const ContentId& content_id, std::optional<GenerationIndex> index = std::nullopt) const;
   [[nodiscard]] std::vector<ContentId> list_served_contents() const;
+
+  /// Returns the manifest of any entry of the content, or nullptr.
+  [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id) const;
   [[nodiscard]] InventorySummary get_summary() const;
 
  private:

@@ -47,15 +47,10 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   is_discovering_ = now < discovery_end_time_;
   TimePoint deadline = is_discovering_ ? discovery_end_time_ : kNoDeadline;
   std::vector<NodeId> origin_ids = routing_->list_remote_origins();
-  if (origin_ids != read_origin_ids_ || (phase_ == Phase::kReadingLogs && now >= next_read_time_)) {
+  const auto needs_read = [this] { return phase_ == Phase::kReadingLogs || has_unregistered_origin_; };
+  if (origin_ids != read_origin_ids_ || (needs_read() && now >= next_read_time_)) {
     read_origin_ids_ = std::move(origin_ids);
-    next_read_time_ = now + kCatchUpRetryInterval;
-    routing_->read_logs(
-        now, [this, unix_time](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
-          // Waiting for every reachable origin also covers a rollback that the fingerprint cannot detect.
-          if (is_last) handle_reports(reports, unix_time);
-          return is_last;
-        });
+    start_read(now, unix_time);
     deadline = now;
   }
   // An intact store has all that it has acknowledged, so a full disk must not keep it from the vote that
@@ -79,7 +74,36 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   status.unix_time = unix_time;
   status.replicated_version = replicated_version_;
   routing_->set_voter_status(status);
-  return phase_ == Phase::kReadingLogs ? std::min(deadline, next_read_time_) : deadline;
+  return needs_read() ? std::min(deadline, next_read_time_) : deadline;
+}
+
+void Membership::start_read(TimePoint now, uint64_t unix_time) {
+  next_read_time_ = now + kCatchUpRetryInterval;
+  has_unregistered_origin_ = false;
+  routing_->read_logs(now, [this, unix_time, initial_versions = get_loading_log_versions()](
+                               TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
+    // Waiting for every reachable origin also covers rollbacks that no fingerprint can detect.
+    if (!is_last) return false;
+    const bool has_missing_report = reports.size() <= routing_->list_remote_origins().size();
+    has_unregistered_origin_ |= has_missing_report;
+    // The timeout of a read is for origins that do not respond, and a log can take longer to load.
+    const auto is_arriving = [&](const auto& log) {
+      const auto initial = initial_versions.find(log.first);
+      return log.second > (initial == initial_versions.end() ? 0 : initial->second);
+    };
+    if (!has_missing_report || std::ranges::none_of(get_loading_log_versions(), is_arriving))
+      handle_reports(reports, unix_time);
+    return true;
+  });
+}
+
+std::map<NodeId, uint64_t> Membership::get_loading_log_versions() const {
+  std::map<NodeId, uint64_t> versions;
+  for (const NodeId origin_id : routing_->list_remote_origins()) {
+    const LogState* log = routing_->get_catalog().find_log(origin_id);
+    if (log != nullptr && !log->is_synchronized) versions[origin_id] = log->version;
+  }
+  return versions;
 }
 
 void Membership::advance_replicated_version() {
@@ -100,7 +124,9 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
     // A configured origin does not keep the counts of others, or the count could never be lowered.
     raise_origin_count(record_.configured_count > 0 ? reports.size() : origin_count);
   } else if (routing_->has_configured_peer()) {
-    origin_count = std::max<size_t>(2, origin_count + routing_->count_unconnected_peers());
+    origin_count = std::max(origin_count, routing_->list_remote_origins().size() + 1);
+    origin_count =
+        std::max<size_t>(2, origin_count + routing_->count_unconnected_peers() + unresolved_peer_count_);
   } else {
     // The origins that a publisher or a router shows can be any subset, and another subset could vote too.
     wait_reason_ = "no origin knows the number of origins; restart each one with --origin-count";
@@ -119,12 +145,23 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
         return report.status.state >= VoterState::kIntact &&
                (record_.fingerprint || get_member_id(report) != record_.member_ids.front());
       }));
+  const auto current_count = static_cast<size_t>(std::ranges::count(
+      reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; }));
+  // A store that has not caught up since its start may be a snapshot, which looks intact. Fewer than half of
+  // the stores are.
+  const size_t snapshot_count =
+      std::min(intact_count - std::min(intact_count, current_count), (origin_count - 1) / 2);
+  // The origins that have not restarted yet still count one that the operator has retired.
+  const bool reaches_all_remaining_origins =
+      record_.origin_count < previous_origin_count_ && reports.size() == record_.origin_count;
   // Either a report comes from every majority that has committed something, or no other store is left.
   const bool has_every_commit =
-      intact_count >= get_read_quorum(origin_count) || reports.size() == origin_count;
+      intact_count - (reaches_all_remaining_origins ? 0 : snapshot_count) >= get_read_quorum(origin_count) ||
+      reports.size() == origin_count;
   if (!has_every_commit || reports.size() < get_majority(origin_count)) {
-    wait_reason_ = fmt::format("it reaches {} of {} origins, {} of them with an intact store", reports.size(),
-                               origin_count, intact_count);
+    wait_reason_ =
+        fmt::format("it reaches {} of {} origins, of which {} have an intact store and {} have caught up",
+                    reports.size(), origin_count, intact_count, current_count);
     return;
   }
   for (const OriginReport& report : reports)
@@ -145,7 +182,7 @@ bool Membership::has_history(std::span<const OriginReport> reports) const {
   const Catalog& catalog = routing_->get_catalog();
   return std::ranges::any_of(reports, is_restored) ||
          std::ranges::any_of(catalog.list_names(), [&](const std::string& name) {
-           return catalog.get_records(name).get_sequence_number() > 0;
+           return !catalog.get_records(name).get_records().empty();
          });
 }
 
@@ -154,8 +191,11 @@ void Membership::update_members(std::span<const OriginReport> reports) {
   for (const OriginReport& report : reports) {
     // A replaced store must not become a member before it has learned that it is not intact.
     if (report.status.state != VoterState::kIntact ||
-        std::ranges::count(record_.member_ids, get_member_id(report)) > 0)
+        std::ranges::count(record_.member_ids, get_member_id(report)) > 0) {
       running_ids.insert(get_member_id(report));
+    } else {
+      has_unregistered_origin_ = true;
+    }
   }
   std::vector<MemberId>& member_ids = record_.member_ids;
   running_ids.erase(member_ids.front());

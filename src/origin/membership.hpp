@@ -19,6 +19,9 @@ class Membership {
   /// Skips the catch-up if the state is kEmpty. A publisher has found `founder_count` such origins.
   void found_network(size_t founder_count);
 
+  /// Each configured peer without an address may be an origin.
+  void set_unresolved_peer_count(size_t peer_count) { unresolved_peer_count_ = peer_count; }
+
   [[nodiscard]] VoterStatus get_status() const;
 
   /// Returns why the origin cannot vote, unless it is VoterState::kCurrent.
@@ -39,10 +42,14 @@ class Membership {
     kCurrent,
   };
 
+  void start_read(TimePoint now, uint64_t unix_time);
+
+  /// Returns how far the incomplete log of each reachable origin has been copied.
+  [[nodiscard]] std::map<NodeId, uint64_t> get_loading_log_versions() const;
   void advance_replicated_version();
   void handle_reports(std::span<const OriginReport> reports, uint64_t unix_time);
 
-  /// Returns false if the network is new, or has only the records of store format 1.
+  /// Returns false if the network is new. A store of format 1 can be a backup from before later changes.
   [[nodiscard]] bool has_history(std::span<const OriginReport> reports) const;
 
   void update_members(std::span<const OriginReport> reports);
@@ -62,6 +69,8 @@ class Membership {
   Phase phase_ = Phase::kReadingLogs;
   bool is_new_store_;
   bool is_discovering_ = true;
+  bool has_unregistered_origin_ = false;  ///< A read has not made every reachable origin a member.
+  size_t unresolved_peer_count_ = 0;
   size_t previous_origin_count_ = 0;  ///< Before --origin-count of this run was applied.
   uint64_t initial_round_ = 0;
   uint64_t durable_round_ = 0;

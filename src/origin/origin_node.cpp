@@ -6,7 +6,7 @@
 #include "origin/acceptor.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
-#include "origin/scrubber.hpp"
+#include "origin/startup_verifier.hpp"
 #include "origin_protocol/generation_server.hpp"
 #include "rollout/survey_relay.hpp"
 
@@ -35,7 +35,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
                                          public InventoryDelegate {
  public:
   Implementation(OriginOptions options, Store store, const StoreRecords& records,
-                 std::set<ContentId> content_ids, Executor& executor)
+                 std::set<ContentId> content_ids, std::set<ContentId> unverified_ids, Executor& executor)
       : options_(std::move(options)),
         store_(std::move(store)),
         faces_(options_.faces),
@@ -50,11 +50,12 @@ class OriginNode::Implementation final : public RoutingDelegate,
         releases_(options_, store_.get_id(), routing_, inventory_, escrow_),
         history_(records, writer_),
         switches_(options_.faces.node_id, records, routing_, membership_, inventory_, writer_),
-        transfers_(faces_, routing_, inventory_, store_, executor),
+        transfers_(options_, faces_, routing_, inventory_, store_, executor),
         replicator_(options_, routing_, inventory_, transfers_),
         scrubber_(get_scrub_options(options_),
                   SecureRandom(derive_seed(options_, "scrub order")).generate_integer(), store_, executor,
                   inventory_, replicator_),
+        verifier_(std::move(unverified_ids), store_, executor, inventory_, scrubber_),
         uploads_(options_, store_, executor, faces_, routing_.get_catalog(), inventory_, transfers_,
                  replicator_, escrow_),
         publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_, history_,
@@ -159,6 +160,10 @@ class OriginNode::Implementation final : public RoutingDelegate,
  private:
   friend class OriginNode;
 
+  [[nodiscard]] size_t get_backlog() const {
+    return replicator_.get_job_count() + verifier_.get_remaining_count();
+  }
+
   OriginOptions options_;
   Store store_;
   ContentStore cache_{options_.cache_size_bytes, 1, 0};
@@ -178,6 +183,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   TransferManager transfers_;
   Replicator replicator_;
   Scrubber scrubber_;
+  StartupVerifier verifier_;
   UploadService uploads_;
   PublishService publish_service_;
   GenerationServer server_;
@@ -192,12 +198,16 @@ Result<std::unique_ptr<OriginNode>> OriginNode::open(OriginOptions options, File
   Result<Store> store =
       Store::open(file_system, options.store_directory, make_store_id(derive_seed(options, "store ID")));
   RANKCAST_RETURN_IF_ERROR(store);
-  const Result<StoreRecords> records = store->get_record_files().load_records();
+  Result<StoreRecords> records = store->get_record_files().load_records();
   RANKCAST_RETURN_IF_ERROR(records);
+  std::set<ContentId> unverified_ids;
+  if (options.faces.hooks.payload_mode == PayloadMode::kIncluded)
+    unverified_ids = check_content_files(*store, *records);
   Result<std::set<ContentId>> content_ids = store->list_contents();
   RANKCAST_RETURN_IF_ERROR(content_ids);
-  return std::unique_ptr<OriginNode>(new OriginNode(std::make_unique<Implementation>(
-      std::move(options), std::move(*store), *records, std::move(*content_ids), executor)));
+  return std::unique_ptr<OriginNode>(new OriginNode(
+      std::make_unique<Implementation>(std::move(options), std::move(*store), *records,
+                                       std::move(*content_ids), std::move(unverified_ids), executor)));
 }
 
 OriginNode::OriginNode(std::unique_ptr<Implementation> implementation)
@@ -218,9 +228,9 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
                                        node.membership_.poll(now, node.options_.get_unix_time(now)),
                                        node.releases_.poll(now), node.switches_.poll(now)});
   node.publish_service_.start_pending_purges();
-  return std::min({deadline, node.uploads_.poll(now), node.scrubber_.poll(now), node.replicator_.poll(now),
-                   node.transfers_.poll(now), node.server_.poll(now), node.discovery_.poll(now, sink),
-                   node.surveys_.poll(now), node.faces_.poll(now, sink)});
+  return std::min({deadline, node.uploads_.poll(now), node.verifier_.poll(now), node.scrubber_.poll(now),
+                   node.replicator_.poll(now), node.transfers_.poll(now), node.server_.poll(now),
+                   node.discovery_.poll(now, sink), node.surveys_.poll(now), node.faces_.poll(now, sink)});
 }
 
 Duration OriginNode::get_max_input_delay() const {
@@ -229,7 +239,8 @@ Duration OriginNode::get_max_input_delay() const {
   return node.poll_time_ < request_time + kUnmoderatedPeriod ? Duration{} : node.faces_.get_max_input_delay();
 }
 
-void OriginNode::set_peers(const std::vector<SocketAddress>& peers) {
+void OriginNode::set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) {
+  implementation_->membership_.set_unresolved_peer_count(unresolved_count);
   implementation_->options_.peers = peers;
   implementation_->routing_.set_peers(peers);
 }
@@ -273,7 +284,7 @@ nlohmann::json OriginNode::get_status() const {
                      {"uncertified_upload_count", summary.upload_count},
                      {"tombstone_count", summary.tombstone_count},
                      {"unreadable_record_count", node.writer_.get_lost_file_count()},
-                     {"replication_backlog", node.replicator_.get_job_count()},
+                     {"replication_backlog", node.get_backlog()},
                      {"damaged_contents", damaged_contents}};
   const VoterStatus voter = node.membership_.get_status();
   const Result<> current = node.membership_.check_current();
@@ -311,6 +322,9 @@ void OriginNode::collect_metrics(MetricList& metrics) const {
   node.faces_.collect_metrics(metrics);
   node.routing_.collect_metrics(metrics);
   node.transfers_.collect_metrics(metrics);
+  metrics.add_gauge("rankcast_origin_replication_backlog",
+                    "Replications, repairs and verifications of restored copies that have not succeeded yet.",
+                    node.get_backlog());
   node.replicator_.collect_metrics(metrics);
   node.releases_.collect_metrics(metrics);
   node.scrubber_.collect_metrics(metrics);

@@ -25,7 +25,8 @@ class OriginNode final : public Node {
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] Duration get_max_input_delay() const override;
 
-  void set_peers(const std::vector<SocketAddress>& peers);
+  /// `unresolved_count` is the number of configured peers that have no address yet.
+  void set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count = 0);
 
   /// Publications of a key that is no longer trusted stay on disk, but are not served.
   void set_trust_store(TrustStore trust_store);

@@ -11,6 +11,24 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = 1s;
 
+/// Returns the name whose unpublish would remove `record`, or nullptr.
+const std::string* find_published_name(const Record& record) {
+  if (const auto* upload = std::get_if<UploadRecord>(&record)) return &upload->manifest.name;
+  const auto* committed = std::get_if<CommittedRecord>(&record);
+  return committed == nullptr || std::holds_alternative<Tombstone>(committed->record.change)
+             ? nullptr
+             : &committed->record.get_name();
+}
+
+/// Returns the tombstone that `record` commits or proposes, or nullptr.
+const NameRecord* find_tombstone(const Record& record) {
+  const NameRecord* name_record = nullptr;
+  if (const auto* vote = std::get_if<Vote>(&record)) name_record = &vote->proposal;
+  if (const auto* committed = std::get_if<CommittedRecord>(&record)) name_record = &committed->record;
+  return name_record != nullptr && std::holds_alternative<Tombstone>(name_record->change) ? name_record
+                                                                                          : nullptr;
+}
+
 }  // namespace
 
 void log_store_error(const Result<>& result) {
@@ -26,6 +44,7 @@ RecordWriter::RecordWriter(const Store& store, const StoreRecords& loaded, Execu
   }
   for (const auto& [record, has_both_copies] : loaded.records) {
     records_[get_record_file_name(record)] = record;
+    index_stored_file(get_record_file_name(record));
     if (!has_both_copies) rewrite_record(record);
   }
 }
@@ -42,8 +61,9 @@ void RecordWriter::write_record(const Record& record, Callback handle_durable) {
 void RecordWriter::start_write(const std::string& file_name) {
   tasks_.submit_task(
       kMetadataQueue,
-      [files = files_, record = records_.at(file_name)] {
-        return files->write_record(record, SpareUse::kAllowed);
+      [files = files_, record = records_.at(file_name),
+       spare_use = select_spare_use(records_.at(file_name))] {
+        return files->write_record(record, spare_use);
       },
       [this, file_name, write = pending_writes_.at(file_name)](TimePoint now, const Result<>& result) {
         tried_write_count_ = std::max(tried_write_count_, write.serial_number);
@@ -52,6 +72,7 @@ void RecordWriter::start_write(const std::string& file_name) {
             pending != pending_writes_.end() && pending->second.serial_number == write.serial_number;
         if (result) {
           if (is_latest) pending_writes_.erase(pending);
+          index_stored_file(file_name);
           write.handle_durable();
         } else if (is_latest) {
           pending->second.has_failed = true;
@@ -60,6 +81,21 @@ void RecordWriter::start_write(const std::string& file_name) {
             log_store_error(result);
         }
       });
+}
+
+void RecordWriter::index_stored_file(const std::string& file_name) {
+  const auto stored = records_.find(file_name);
+  if (const std::string* name = stored == records_.end() ? nullptr : find_published_name(stored->second))
+    stored_files_by_name_.emplace(*name, file_name);
+}
+
+SpareUse RecordWriter::select_spare_use(const Record& record) const {
+  const NameRecord* tombstone = find_tombstone(record);
+  if (tombstone == nullptr) return SpareUse::kAllowed;
+  const auto stored = stored_files_by_name_.lower_bound({tombstone->get_name(), {}});
+  return stored != stored_files_by_name_.end() && stored->first == tombstone->get_name()
+             ? SpareUse::kUnlimited
+             : SpareUse::kAllowed;
 }
 
 void RecordWriter::rewrite_record(const Record& record) {
@@ -75,7 +111,10 @@ void RecordWriter::remove_lost_files() {
 }
 
 void RecordWriter::remove_file(const std::string& file_name) {
-  records_.erase(file_name);
+  if (const auto node = records_.extract(file_name)) {
+    if (const std::string* name = find_published_name(node.mapped()))
+      stored_files_by_name_.erase({*name, file_name});
+  }
   pending_writes_.erase(file_name);
   tasks_.submit_task(
       kMetadataQueue, [files = files_, file_name] { return files->remove_record(file_name); },

@@ -53,6 +53,8 @@ class RecordWriter {
   };
 
   void start_write(const std::string& file_name);
+  void index_stored_file(const std::string& file_name);
+  [[nodiscard]] SpareUse select_spare_use(const Record& record) const;
   void rewrite_record(const Record& record);
   void remove_file(const std::string& file_name);
 
@@ -61,6 +63,9 @@ class RecordWriter {
   std::map<std::string, Record> records_;  ///< By file name, as are the next two.
   std::map<std::string, PendingWrite> pending_writes_;
   std::set<std::string> lost_file_names_;
+
+  /// The name and the file name of each record on the disk that an unpublish would remove.
+  std::set<std::pair<std::string, std::string>> stored_files_by_name_;
   std::string last_error_message_;
   TimePoint retry_time_ = kNoDeadline;
   uint64_t write_count_ = 0;

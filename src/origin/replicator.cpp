@@ -81,6 +81,8 @@ void Replicator::start_jobs(TimePoint now) {
     const bool needs_source = now < job.local_retry_time || !inventory_->has_files(content_id);
     if (!manifest || now < job.retry_time || running_jobs_.contains(key) ||
         (needs_source && routing_->get_route(content_id).next_hops.empty())) {
+      // The other holders may lack a generation that this one has, and a failed repair may never succeed.
+      if (job.is_repair && job.retry_delay > Duration{}) routing_->end_withdrawal(now, content_id);
       ++waiting;
       continue;
     }
@@ -129,8 +131,6 @@ void Replicator::retry_job(TimePoint now, Job job, const std::string& reason) {
 }
 
 void Replicator::collect_metrics(MetricList& metrics) const {
-  metrics.add_gauge("rankcast_origin_replication_backlog",
-                    "Replications and repairs that have not succeeded yet.", get_job_count());
   metrics.add_counter("rankcast_origin_replications_total", "Publications copied from other origins.",
                       replication_count_);
   metrics.add_counter("rankcast_origin_repairs_total", "Damaged contents repaired.", repair_count_);

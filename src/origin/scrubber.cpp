@@ -16,14 +16,18 @@ void Scrubber::load_damage_markers() {
   tasks_.submit_task(
       kScrubQueue, [store = store_] { return list_damage_markers(*store); },
       [this](TimePoint /*now*/, const Result<std::vector<ContentId>>& markers) {
-        log_store_error(markers.map([this](const auto& content_ids) { marked_contents_ = content_ids; }));
+        log_store_error(markers.map([this](const auto& content_ids) {
+          for (const ContentId& content_id : content_ids)
+            report_damage(content_id, {ErrorCode::kIo, "a restart interrupted its repair"});
+        }));
       });
 }
 
 void Scrubber::resume_repairs() {
-  std::erase_if(marked_contents_, [this](const ContentId& content_id) {
+  std::erase_if(marked_contents_, [this](const auto& item) {
+    const auto& [content_id, error] = item;
     if (!inventory_->find_served_manifest(content_id)) return false;
-    replicator_->handle_damage({content_id, 0}, {ErrorCode::kIo, "a restart interrupted its repair"});
+    replicator_->handle_damage({content_id, 0}, error);
     return true;
   });
 }

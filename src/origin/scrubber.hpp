@@ -21,6 +21,11 @@ class Scrubber {
     load_damage_markers();
   }
 
+  /// Starts the repair of the content as soon as the inventory serves it.
+  void report_damage(const ContentId& content_id, const Error& error) {
+    marked_contents_.emplace(content_id, error);
+  }
+
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
   void collect_metrics(MetricList& metrics) const;
@@ -38,8 +43,8 @@ class Scrubber {
   Inventory* inventory_;
   Replicator* replicator_;
   TaskScope tasks_;
-  std::vector<ContentId> marked_contents_;     ///< Each is reported once the inventory serves it.
-  std::vector<ContentId> remaining_contents_;  ///< The last one is being verified.
+  std::map<ContentId, Error> marked_contents_;  ///< Each is reported once the inventory serves it.
+  std::vector<ContentId> remaining_contents_;   ///< The last one is being verified.
   GenerationIndex next_index_ = 0;
   TimePoint next_pass_time_ = kNoDeadline;  ///< kNoDeadline until the first poll().
   TimePoint next_batch_time_;               ///< kNoDeadline while a batch runs.

@@ -20,9 +20,10 @@ constexpr auto kIsExpired = [](const auto& pointer) { return pointer.expired(); 
 
 }  // namespace
 
-TransferManager::TransferManager(FaceTable& faces, RoutingAgent& routing, Inventory& inventory,
-                                 const Store& store, Executor& executor)
-    : faces_(&faces),
+TransferManager::TransferManager(const OriginOptions& options, FaceTable& faces, RoutingAgent& routing,
+                                 Inventory& inventory, const Store& store, Executor& executor)
+    : options_(&options),
+      faces_(&faces),
       routing_(&routing),
       inventory_(&inventory),
       consumer_(faces, *this, {}),
@@ -61,7 +62,8 @@ void TransferManager::update_generations(const ContentId& content_id) {
 
 GenerationSet TransferManager::get_required_generations(const ContentId& content_id) const {
   return inventory_->get_generations(content_id, [&](const Inventory::Entry& entry) {
-    return entry.is_complete || (entry.record && routing_->get_catalog().is_trusted(*entry.manifest)) ||
+    const bool is_published = entry.record && routing_->get_catalog().is_trusted(*entry.manifest);
+    return (is_published && (entry.is_complete || accepts_name(*options_, entry.manifest->name))) ||
            std::ranges::any_of(transfers_.at(content_id).entries,
                                [&](const auto& other) { return other.lock().get() == &entry; });
   });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "origin/inventory.hpp"
+#include "origin/origin_options.hpp"
 #include "origin/transfer.hpp"
 
 namespace rankcast {
@@ -14,8 +15,8 @@ struct TransferHandle {
 
 class TransferManager final : public ConsumerDelegate {
  public:
-  TransferManager(FaceTable& faces, RoutingAgent& routing, Inventory& inventory, const Store& store,
-                  Executor& executor);
+  TransferManager(const OriginOptions& options, FaceTable& faces, RoutingAgent& routing, Inventory& inventory,
+                  const Store& store, Executor& executor);
 
   /// Starts a transfer of the content, or joins the one that is running, and records the upload in the
   /// inventory. Generations come from all of its publishers and from the origins that hold it.
@@ -57,7 +58,7 @@ class TransferManager final : public ConsumerDelegate {
 
   using MarkerUpdate = Result<> (*)(const Store& store, const ContentId& content_id);
 
-  /// Omits what only an abandoned upload has, because it may have no source.
+  /// Omits what only an abandoned upload or an untrusted name has, because no origin serves that.
   [[nodiscard]] GenerationSet get_required_generations(const ContentId& content_id) const;
 
   /// Does nothing unless the inventory has the content as damaged.
@@ -68,6 +69,7 @@ class TransferManager final : public ConsumerDelegate {
   /// Ends the withdrawal of a damaged content whose sources are damaged too, so that they can repair first.
   void check_rejections(TimePoint now, const ContentId& content_id, RunningTransfer& running);
 
+  const OriginOptions* options_;
   FaceTable* faces_;
   RoutingAgent* routing_;
   Inventory* inventory_;

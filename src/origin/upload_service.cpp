@@ -94,6 +94,9 @@ std::optional<Result<>> UploadService::poll_session(TimePoint now, FaceId face_i
   };
   if (!entry || (session.is_committed && !entry->record)) return make_removal_error();
   session.is_committed |= has_manifest(entry->record);
+  // No replication copies reused data whose own name is outside --prefix, or is not trusted.
+  if (session.is_alias && !entry->is_complete && (!session.handle || result))
+    session.handle = transfers_->start_transfer(session.manifest, face_id);
   const bool is_complete = session.is_alias
                                ? entry->is_complete && (!session.verifier || session.verifier->is_verified())
                                : result.has_value();
@@ -116,7 +119,8 @@ void UploadService::admit_session(FaceId face_id, Session& session) {
     const size_t group = sessions_.size() % kTransferGroupCount;
     if (options_->faces.hooks.payload_mode == PayloadMode::kIncluded)
       session.verifier = std::make_unique<CopyVerifier>(
-          *store_, *executor_, kFirstTransferQueue + (group * kQueuesPerTransferGroup), session.manifest);
+          *store_, *executor_, kFirstTransferQueue + (group * kQueuesPerTransferGroup), session.manifest,
+          session.manifest->get_generations());
   } else {
     session.handle = transfers_->start_transfer(session.manifest, face_id);
   }
@@ -165,11 +169,10 @@ void UploadService::report_progress(TimePoint now, FaceId face_id, Session& sess
 
 bool UploadService::is_content_in_use(const Manifest& manifest) const {
   return std::ranges::any_of(sessions_, [&](const auto& item) {
-    // An alias has its own entry, and must not keep the rest of its content.
+    // An offer under another name has its own entry, which keeps the generations that it needs.
     const Manifest& offered = *item.second.manifest;
     return !item.second.is_abandoned && !item.second.is_committed &&
-           offered.content_id == manifest.content_id &&
-           (!offered.is_alias() || offered.name == manifest.name);
+           offered.content_id == manifest.content_id && offered.name == manifest.name;
   });
 }
 

@@ -1,6 +1,5 @@
 #include "store/record_files.hpp"
 
-#include <mutex>
 #include <set>
 
 #include "store/store_paths.hpp"
@@ -8,22 +7,22 @@
 namespace rankcast {
 namespace {
 
-/// Each spare file occupies the inode and the block of one copy of a record.
-constexpr size_t kSpareFileCount = 64;
-
 /// It is created as the replacement of an existing file, so only its owner can read the release key.
 constexpr const char* kTemporaryKeyFileName = "key.tmp";
 
-/// A record gets the larger share the more an unpublish depends on it, so that a full disk can be freed.
-size_t count_usable_spare_files(const Record& record) {
-  if (std::holds_alternative<UploadRecord>(record) || std::holds_alternative<HistoryRecord>(record) ||
-      std::holds_alternative<SwitchRecord>(record))
+/// Only a write that leaves no additional file may take the last spare files, so a full disk can be freed.
+size_t count_usable_spare_files(const Record& record, SpareUse spare_use, bool is_new) {
+  if (spare_use == SpareUse::kForbidden || std::holds_alternative<UploadRecord>(record) ||
+      std::holds_alternative<HistoryRecord>(record) || std::holds_alternative<SwitchRecord>(record))
     return 0;
+  if (spare_use == SpareUse::kUnlimited || !is_new || std::holds_alternative<MembershipRecord>(record))
+    return kSpareFileCount;
+  if (std::holds_alternative<NodeRevocation>(record)) return kSpareFileCount * 5 / 8;
   const auto* vote = std::get_if<Vote>(&record);
   if (vote != nullptr && vote->proposal.get_manifest() != nullptr) return kSpareFileCount / 4;
   const auto* committed = std::get_if<CommittedRecord>(&record);
-  if (committed != nullptr && committed->record.get_manifest() != nullptr) return kSpareFileCount * 3 / 4;
-  return kSpareFileCount;
+  if (committed != nullptr && committed->record.get_manifest() != nullptr) return kSpareFileCount * 3 / 8;
+  return kSpareFileCount / 2;
 }
 
 bool is_record_file_name(std::string_view file_name) {
@@ -42,7 +41,8 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(store_directory_ / "reserve"));
   // The current version in the identity stops an earlier release, which would ignore the newer records.
   if (const Bytes bytes = encode_record(*identity); read_file(identity_path) != bytes)
-    RANKCAST_RETURN_IF_ERROR(replace_file(identity_path, bytes, kSpareFileCount));
+    RANKCAST_RETURN_IF_ERROR(
+        run_with_spare_files([&] { return replace_file(identity_path, bytes); }, kSpareFileCount));
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(get_spare_path(0).parent_path()));
   for (const Path& directory : list_copy_directories()) {
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory));
@@ -52,11 +52,30 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
   }
   const auto file_names = list_record_files();
   RANKCAST_RETURN_IF_ERROR(file_names);
-  RANKCAST_RETURN_IF_ERROR(
-      restore_detector_.load_fingerprint(compute_sha256(new_store_id.bytes), file_names->size()));
+  const Result<int64_t> record_count_change =
+      restore_detector_.load_fingerprint(compute_sha256(new_store_id.bytes), file_names->size());
+  RANKCAST_RETURN_IF_ERROR(record_count_change);
+  has_unverified_content_ = !is_missing(get_unverified_marker_path(store_directory_)) ||
+                            (!restore_detector_.is_intact() && !file_names->empty());
+  if (!restore_detector_.is_intact() || *record_count_change != 0) {
+    // Without room for the markers the origin can still serve, and its next start detects the same.
+    std::ignore = run_with_spare_files(
+        [&] {
+          return (has_unverified_content_ ? create_unverified_marker() : Result<>{}).and_then([&] {
+            return restore_detector_.replace_marker(*record_count_change);
+          });
+        },
+        kSpareFileCount);
+  }
   RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(store_directory_));
   restore_spare_files();
   return std::get<StoreId>(*identity);
+}
+
+Result<> RecordFiles::create_unverified_marker() const {
+  RANKCAST_RETURN_IF_ERROR(
+      file_system_->open_file(get_unverified_marker_path(store_directory_), OpenMode::kReadWriteOrCreate));
+  return file_system_->sync_directory(store_directory_);
 }
 
 Result<std::set<std::string>> RecordFiles::list_record_files() const {
@@ -98,32 +117,58 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
   const Bytes bytes = encode_record(record);
   const std::string file_name = get_record_file_name(record);
   const bool is_new = !has_record(file_name);
-  const size_t spare_count = spare_use == SpareUse::kAllowed ? count_usable_spare_files(record) : 0;
   std::vector<FileSystem::Operation> writes;
   for (const Path& directory : list_copy_directories())
-    writes.emplace_back([&, directory] { return replace_file(directory / file_name, bytes, spare_count); });
-  RANKCAST_RETURN_IF_ERROR(file_system_->run_concurrently(writes));
-  return restore_detector_.replace_marker(is_new ? 1 : 0);
+    writes.emplace_back([&, directory] { return replace_file(directory / file_name, bytes); });
+  const auto write_copies = [&] { return file_system_->run_concurrently(writes); };
+  const auto replace_marker = [&] { return restore_detector_.replace_marker(is_new ? 1 : 0); };
+  const Result<> result =
+      run_with_spare_files(write_copies, count_usable_spare_files(record, spare_use, is_new)).and_then([&] {
+        return run_with_spare_files(replace_marker, kSpareFileCount);
+      });
+  restore_deleted_spare_files();
+  return result;
 }
 
 Result<> RecordFiles::remove_record(const std::string& file_name) const {
-  const auto [primary_directory, mirror_directory] = list_copy_directories();
-  if (has_record(file_name)) RANKCAST_RETURN_IF_ERROR(restore_detector_.replace_marker(-1));
-  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(mirror_directory / file_name));
-  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(primary_directory / file_name));
+  const auto replace_marker = [this] { return restore_detector_.replace_marker(-1); };
+  const Result<> result =
+      (has_record(file_name) ? run_with_spare_files(replace_marker, kSpareFileCount) : Result<>{})
+          .and_then(
+              [&] { return file_system_->remove_file(get_mirror_directory(store_directory_) / file_name); })
+          .and_then(
+              [&] { return file_system_->remove_file(get_record_directory(store_directory_) / file_name); });
+  restore_deleted_spare_files();
+  return result;
+}
+
+Result<> RecordFiles::run_with_spare_files(const FileSystem::Operation& operation,
+                                           size_t usable_count) const {
+  Result<> result = operation();
+  for (size_t index = 0; !result && index < usable_count; ++index) {
+    const Path spare_path = get_spare_path(index);
+    if (!is_missing(spare_path) && file_system_->remove_file(spare_path)) result = operation();
+  }
+  return result;
+}
+
+void RecordFiles::restore_deleted_spare_files() const {
   if (is_missing(get_spare_path(0))) restore_spare_files();
-  return {};
 }
 
 void RecordFiles::restore_spare_files() const {
-  const Bytes bytes(kMaxRecordBytes);
+  const Bytes bytes(kSpareFileBytes);
   // File 0 is deleted first and restored last.
   for (size_t index = kSpareFileCount; index-- > 0;) {
     const Path path = get_spare_path(index);
     const auto status = file_system_->get_status(path).value_or(std::nullopt);
-    if ((status && status->size_bytes == bytes.size()) || create_file(path, bytes)) continue;
-    std::ignore = file_system_->remove_file(path);
-    return;
+    if (status && status->size_bytes == bytes.size()) continue;
+    // A file that stays shorter still reserves the space that it has.
+    if (!file_system_->open_file(path, OpenMode::kReadWriteOrCreate)
+             .and_then([&](const std::shared_ptr<File>& file) { return file->write_at(0, bytes); })) {
+      if (!status) std::ignore = file_system_->remove_file(path);
+      return;
+    }
   }
 }
 
@@ -163,25 +208,13 @@ Result<Record> RecordFiles::read_record(const Path& path) const {
                     record ? "the record does not match its file name" : record.error().message);
 }
 
-Result<> RecordFiles::replace_file(const Path& path, ByteSpan bytes, size_t usable_spare_count) const {
+Result<> RecordFiles::replace_file(const Path& path, ByteSpan bytes) const {
   const Path temporary_path =
       path.parent_path() / (path.extension() == ".key" ? kTemporaryKeyFileName : "record.tmp");
-  const auto write_and_rename = [&] {
-    return create_file(temporary_path, bytes)
-        .and_then([](const std::shared_ptr<File>& file) { return file->sync_data(); })
-        .and_then([&] { return file_system_->rename_file(temporary_path, path); });
-  };
-  Result<> result = write_and_rename();
-  if (!result) {
-    static std::mutex spare_mutex;  // The two copies of a record are written concurrently.
-    const std::scoped_lock lock(spare_mutex);
-    for (size_t index = 0; !result && index < usable_spare_count; ++index) {
-      const Path spare_path = get_spare_path(index);
-      if (!is_missing(spare_path) && file_system_->remove_file(spare_path)) result = write_and_rename();
-    }
-    std::ignore = file_system_->remove_file(temporary_path);
-    restore_spare_files();
-  }
+  const Result<> result = create_file(temporary_path, bytes)
+                              .and_then([](const std::shared_ptr<File>& file) { return file->sync_data(); })
+                              .and_then([&] { return file_system_->rename_file(temporary_path, path); });
+  if (!result) std::ignore = file_system_->remove_file(temporary_path);
   return result.and_then([&] { return file_system_->sync_directory(path.parent_path()); });
 }
 

@@ -8,6 +8,12 @@
 
 namespace rankcast {
 
+/// Each spare file occupies the inode of one copy of a record.
+inline constexpr size_t kSpareFileCount = 64;
+
+/// XFS needs about 200 KiB to create a file, and the share of each kind of record must exceed that.
+inline constexpr size_t kSpareFileBytes = size_t{16} * 1024;
+
 struct LoadedRecord {
   Record record;
   bool has_both_copies = false;
@@ -19,7 +25,11 @@ struct StoreRecords {
 };
 
 /// Whether a write that fails may delete spare files and try again.
-enum class SpareUse : uint8_t { kForbidden, kAllowed };
+enum class SpareUse : uint8_t {
+  kForbidden,
+  kAllowed,
+  kUnlimited,  ///< The record withdraws one that the store has, so it returns what it takes.
+};
 
 /// It has no mutable state. Calls that change files must not run concurrently with each other.
 class RecordFiles {
@@ -35,6 +45,9 @@ class RecordFiles {
 
   /// Changes when the store is copied, or restored from a copy of its files.
   [[nodiscard]] const Digest& get_fingerprint() const { return restore_detector_.get_fingerprint(); }
+
+  /// Returns whether the store is a copy whose content files had not been verified when it was opened.
+  [[nodiscard]] bool has_unverified_content() const { return has_unverified_content_; }
 
   /// Reads every record but the identity from the device.
   [[nodiscard]] Result<StoreRecords> load_records() const;
@@ -59,12 +72,19 @@ class RecordFiles {
   [[nodiscard]] bool is_missing(const Path& path) const;
   [[nodiscard]] Result<Bytes> read_file(const Path& path) const;
   [[nodiscard]] Result<Record> read_record(const Path& path) const;
-  [[nodiscard]] Result<> replace_file(const Path& path, ByteSpan bytes, size_t usable_spare_count) const;
+  [[nodiscard]] Result<> replace_file(const Path& path, ByteSpan bytes) const;
+  [[nodiscard]] Result<> create_unverified_marker() const;
+
+  /// Repeats `operation` while it fails, each time without one more of the first `usable_count` spare files.
+  [[nodiscard]] Result<> run_with_spare_files(const FileSystem::Operation& operation,
+                                              size_t usable_count) const;
+  void restore_deleted_spare_files() const;
   [[nodiscard]] Result<std::shared_ptr<File>> create_file(const Path& path, ByteSpan bytes) const;
 
   FileSystem* file_system_;
   Path store_directory_;
   RestoreDetector restore_detector_;
+  bool has_unverified_content_ = false;
 };
 
 }  // namespace rankcast

@@ -28,7 +28,7 @@ Marker find_newest_marker(const std::vector<std::string>& file_names) {
 
 }  // namespace
 
-Result<> RestoreDetector::load_fingerprint(const Digest& new_fingerprint, size_t record_count) {
+Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint, size_t record_count) {
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory_));
   const auto file_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(file_names);
@@ -46,9 +46,9 @@ Result<> RestoreDetector::load_fingerprint(const Digest& new_fingerprint, size_t
   }
   const int64_t record_count_change =
       static_cast<int64_t>(record_count) - find_newest_marker(*file_names).record_count;
-  const bool is_intact = has_original && !has_copy && record_count_change >= 0;
-  if (!is_intact) fingerprint_ = new_fingerprint;
-  return is_intact && record_count_change == 0 ? Result<>{} : replace_marker(record_count_change);
+  is_intact_ = has_original && !has_copy && record_count_change >= 0;
+  if (!is_intact_) fingerprint_ = new_fingerprint;
+  return record_count_change;
 }
 
 Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
@@ -58,10 +58,12 @@ Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
   const std::string marker_name =
       fmt::format("{}-{}-{}", format_hex(fingerprint_), newest.serial_number + 1,
                   std::max<int64_t>(0, newest.record_count + record_count_change));
-  if (create_marker(marker_name)) return remove_files(*old_names);
-  // The disk may have no free inode. A crash before the second attempt only makes the store look restored.
-  RANKCAST_RETURN_IF_ERROR(remove_files(*old_names));
-  return create_marker(marker_name);
+  if (const Result<> result = create_marker(marker_name); !result) {
+    // A repeat must not add `record_count_change` to the count of this marker.
+    std::ignore = file_system_->remove_file(directory_ / marker_name);
+    return result;
+  }
+  return remove_files(*old_names);
 }
 
 Result<std::string> RestoreDetector::get_status_file_name(const std::string& marker_name) const {

@@ -15,9 +15,12 @@ class RestoreDetector {
   RestoreDetector(FileSystem& file_system, const std::filesystem::path& store_directory)
       : file_system_(&file_system), directory_(store_directory / "fingerprint") {}
 
-  /// Keeps the stored fingerprint if every marker is the original and no record is missing, and stores
-  /// `new_fingerprint` otherwise.
-  Result<> load_fingerprint(const Digest& new_fingerprint, size_t record_count);
+  /// Keeps the stored fingerprint if every marker is the original and no record is missing, and takes
+  /// `new_fingerprint` otherwise. Returns the argument for replace_marker() that stores `record_count`.
+  Result<int64_t> load_fingerprint(const Digest& new_fingerprint, size_t record_count);
+
+  /// Returns whether load_fingerprint() has kept the stored fingerprint.
+  [[nodiscard]] bool is_intact() const { return is_intact_; }
   [[nodiscard]] const Digest& get_fingerprint() const { return fingerprint_; }
 
   /// Call it after a record is written and before that is acknowledged, and before a record is removed.
@@ -32,6 +35,7 @@ class RestoreDetector {
   FileSystem* file_system_;
   std::filesystem::path directory_;
   Digest fingerprint_{};
+  bool is_intact_ = false;
 };
 
 }  // namespace rankcast

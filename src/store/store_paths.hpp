@@ -20,6 +20,11 @@ inline std::filesystem::path get_mirror_directory(const std::filesystem::path& s
   return store_directory / "mirror";
 }
 
+/// Exists from the detection of a restore until every content has been verified.
+inline std::filesystem::path get_unverified_marker_path(const std::filesystem::path& store_directory) {
+  return store_directory / "unverified";
+}
+
 /// The file is a plain copy: byte i of the content is at offset i.
 inline std::filesystem::path get_payload_path(const std::filesystem::path& store_directory,
                                               const ContentId& content_id) {

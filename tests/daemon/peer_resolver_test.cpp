@@ -23,7 +23,7 @@ TEST(PeerResolverTest, ChangesTheAddressOnlyWhenDnsNoLongerListsIt) {
   PeerResolver resolver({
       .local_ip = first.ip,
       .handle_addresses =
-          [&](const Addresses& addresses) {
+          [&](const Addresses& addresses, size_t /*unresolved_count*/) {
             reports.push_back(addresses);
             report_signal.release();
           },
@@ -51,7 +51,7 @@ TEST(PeerResolverTest, ChangesToAnAddressThatRespondsAndKeepsIt) {
   std::counting_semaphore<> report_signal(0);
   PeerResolver resolver({
       .handle_addresses =
-          [&](const Addresses& addresses) {
+          [&](const Addresses& addresses, size_t /*unresolved_count*/) {
             reports.emplace_back(probe_count, addresses);
             report_signal.release();
           },

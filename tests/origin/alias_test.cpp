@@ -92,9 +92,9 @@ TEST_F(AliasTest, PublishingTheContentAgainRestoresIt) {
 TEST_F(AliasTest, UnpublishDuringAReplicationNarrowsIt) {
   wipe_origin(2);
   get_network().set_packet_filter([&](const SentPacket& packet) {
-    return packet.source != get_origin(2).host || get_origin(2).disk.get_used_bytes() < 2 * kGenerationBytes;
+    return packet.source != get_origin(2).host || get_stored_bytes(2) < kGenerationBytes;
   });
-  ASSERT_TRUE(wait_until([&] { return get_origin(2).disk.get_used_bytes() >= 2 * kGenerationBytes; }));
+  ASSERT_TRUE(wait_until([&] { return get_stored_bytes(2) >= kGenerationBytes; }));
   ASSERT_THAT(unpublish_name({kTestName}, {0}), is_success());
   ASSERT_EQ(get_metric(2, "rankcast_origin_transfers"), 1);
   get_network().set_packet_filter({});

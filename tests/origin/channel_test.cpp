@@ -269,9 +269,11 @@ class ScheduledSwitchTest : public ChannelTest {
 };
 
 TEST_F(ScheduledSwitchTest, OneHolderSwitchesAtTheReleaseAfterAPowerLoss) {
-  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+  cluster.stop_origin(1);
   cluster.get_origin(1).disk.cut_power();
   cluster.restart_origin(1);
+  ASSERT_TRUE(cluster.wait_until_voting(1));
+  cluster.stop_origin(0);
   network.run_for(1min);
   EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
   const FetchNode& console = start_console(kChannel, {router}, {.after_channel_version = 2});

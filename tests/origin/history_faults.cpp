@@ -136,13 +136,14 @@ void HistoryFaults::expose_disk_bug() {
 
 bool HistoryFaults::can_lose_disk(size_t index, DiskLoss loss) {
   size_t loss_count = 1;
+  size_t snapshot_count = loss == DiskLoss::kSnapshot ? 1 : 0;
   for (size_t other = 0; other < origins_.size(); ++other) {
-    if (origins_[other].loss == DiskLoss::kSnapshot) return false;
-    if (other != index && origins_[other].loss != DiskLoss::kNone) ++loss_count;
+    if (other == index) continue;
+    if (origins_[other].loss == DiskLoss::kSnapshot) ++snapshot_count;
+    if (origins_[other].loss != DiskLoss::kNone) ++loss_count;
   }
-  // Two majorities of an even number of origins share two, so one of those can be wrong without knowing it.
-  if (loss == DiskLoss::kSnapshot) return loss_count == 1 && origins_.size() % 2 == 0;
-  return loss_count < get_majority(origins_.size());
+  return loss_count < get_majority(origins_.size()) &&
+         snapshot_count <= std::max<size_t>(1, (origins_.size() - 1) / 2);
 }
 
 void HistoryFaults::damage_disk(size_t index) {

@@ -119,6 +119,48 @@ TEST_F(MembershipTest, ReplacedStoreThatReturnsDoesNotCountAsIntact) {
   expect_name_is_immutable_and_others_can_be_published({1, 2});
 }
 
+TEST_F(MembershipTest, SnapshotDoesNotVoteWithARunningOriginThatHasMissedThePublish) {
+  stop_origins({0, 1, 2, 3});
+  restart_with_count({0, 1, 2}, 3);
+  SimulatedFileSystem snapshot;
+  snapshot.copy_from(cluster.get_origin(0).disk, CopyKind::kSnapshot);
+  const HostId lagging_host = cluster.get_origin(2).host;
+  cluster.get_network().set_packet_filter([&](const SentPacket& packet) {
+    return packet.source != lagging_host && packet.destination != lagging_host;
+  });
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+  stop_origins({0, 1});
+  cluster.get_network().set_packet_filter({});
+  cluster.get_origin(0).disk.copy_from(snapshot, CopyKind::kSnapshot);
+  cluster.restart_origin(0);
+  expect_no_decision({0, 2});
+  cluster.restart_origin(1);
+  expect_name_is_immutable_and_others_can_be_published({0, 2});
+}
+
+TEST_F(MembershipTest, OneOfThreeOriginsCanBeRetired) {
+  stop_origins({0, 1, 2, 3});
+  restart_with_count({0, 1, 2}, 3);
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+  cluster.stop_origin(2);
+  for (const size_t index : {0, 1}) {
+    restart_with_count({index}, 2);
+    EXPECT_TRUE(is_voting(index));
+  }
+  expect_name_is_immutable_and_others_can_be_published({0, 1});
+}
+
+TEST_F(MembershipTest, OriginsWithoutACountWaitForPeersWithoutAnAddress) {
+  stop_origins({0, 1, 2, 3});
+  for (const size_t index : {0, 1}) {
+    TestOrigin& origin = cluster.get_origin(index);
+    origin.options.origin_count = 0;
+    cluster.wipe_origin(index);
+    origin.node->set_peers({cluster.get_endpoints({1 - index}).front().address}, 2);
+  }
+  expect_no_decision({0, 1});
+}
+
 TEST_F(MembershipTest, MajorityVotesAfterAllOriginsLosePower) {
   ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
   stop_origins({0, 1, 2, 3});

@@ -7,6 +7,7 @@
 
 #include "client/fetch_node.hpp"
 #include "coding/generation.hpp"
+#include "store/record_files.hpp"
 #include "testbed/network/simulated_identity.hpp"
 
 namespace rankcast::testbed {
@@ -121,6 +122,15 @@ double OriginCluster::get_metric(size_t index, const std::string& name,
   }
   ADD_FAILURE() << "no metric " << name << " " << label_value;
   return 0;
+}
+
+uint64_t OriginCluster::get_stored_bytes(size_t index) const {
+  const uint64_t used_bytes = origins_.at(index).disk.get_used_bytes();
+  return used_bytes - std::min(used_bytes, kSpareFileCount * kSpareFileBytes);
+}
+
+bool OriginCluster::wait_until_voting(size_t index) {
+  return wait_until([&] { return get_metric(index, "rankcast_origin_voting") > 0; });
 }
 
 void OriginCluster::corrupt_file(size_t index, const std::filesystem::path& path, uint64_t offset) {

@@ -77,6 +77,10 @@ class OriginCluster {
   TestOrigin& get_origin(size_t index) { return origins_.at(index); }
   [[nodiscard]] double get_metric(size_t index, const std::string& name,
                                   const std::string& label_value = "") const;
+
+  /// Returns the size of all files on the origin's disk other than a full set of spare files.
+  [[nodiscard]] uint64_t get_stored_bytes(size_t index) const;
+  bool wait_until_voting(size_t index);
   void corrupt_file(size_t index, const std::filesystem::path& path, uint64_t offset);
 
   /// Returns a publisher that has not started yet.

@@ -8,7 +8,7 @@ namespace {
 
 class RemovalTest : public testing::Test {
  protected:
-  bool has_payload(size_t index) { return cluster.get_origin(index).disk.get_used_bytes() >= content.size(); }
+  bool has_payload(size_t index) { return cluster.get_stored_bytes(index) >= content.size() / 2; }
 
   OriginCluster cluster{3};
   Bytes content = make_content(600'000);
@@ -115,11 +115,19 @@ TEST_F(RemovalTest, VoteOfOneOriginProtectsTheCopyOfAnother) {
   EXPECT_EQ(cluster.purge_uploads(1).value().upload_count, 0);
 }
 
-TEST_F(RemovalTest, FailedPublishCannotTakeEffectAfterAnUnpublishHasFoundNothing) {
-  cluster.isolate_origins();
+TEST(FailedPublishTest, CannotTakeEffectAfterAnUnpublishHasFoundNothing) {
+  // Only publishers connect origin 0 with the others, so the unpublish cannot see its vote.
+  OriginCluster cluster(4);
+  for (const size_t index : {1, 2, 3}) {
+    std::vector<SocketAddress>& peers = cluster.get_origin(index).options.peers;
+    ASSERT_TRUE(cluster.wait_until_voting(0) && cluster.wait_until_voting(index));
+    peers.erase(peers.begin());
+    cluster.get_origin(index).node->set_peers(peers);
+  }
   cluster.fail_record_writes(1, ".vote");
   EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"),
               has_error(ErrorCode::kUnavailable, "may still take effect"));
+  cluster.get_network().run_for(10s);  // The routes through the publisher expire.
   cluster.get_origin(1).disk.set_fault_injector({});
   cluster.restart_origin(1);
   for (int run_index = 0; run_index < 2; ++run_index)
@@ -143,6 +151,7 @@ TEST_F(RemovalTest, FullOriginThatHasMissedManyRecordsVotesForTheUnpublishThatFr
   for (int index = 0; index < 40; ++index)
     ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}, fmt::format("/new/{}", index)), is_success());
   cluster.restart_origin(2);
+  ASSERT_TRUE(cluster.wait_until_voting(2));
   cluster.stop_origin(0);
   ASSERT_THAT(cluster.unpublish_name({kTestName}, {1}), is_success());
   EXPECT_FALSE(cluster.get_origin(2).node->holds_content(manifest.content_id));

@@ -1,0 +1,24 @@
+# A repair waited for generations that no origin serves
+
+Found by an independent model tester (origins). Case: `repair_requires_untrusted_generations`.
+
+## Symptom
+
+After a key rotation, a truncated base of a live version was not repaired in 60 s, although two intact holders were up.
+
+## Cause
+
+The repair required the generations of every complete entry. No origin serves those that only an untrusted name has, and their requests filled the window.
+
+## Fix
+
+A transfer requires only what trusted names and its own publishers need. A repair marks the entries that it has not covered as incomplete, so that they do not count as
+copies, and are replicated once their key is trusted again.
+
+## Cost
+
+None.
+
+## Tests
+
+The case.

@@ -1,0 +1,73 @@
+// Stores that are restored from a backup of a running origin, whose records can be newer than its content
+// files.
+#include "store/store_paths.hpp"
+#include "tests/origin/origin_cluster.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+class RestoreTest : public testing::Test {
+ protected:
+  /// Stops origin 0, and replaces its files by copies.
+  SimulatedFileSystem& restore_files() {
+    cluster.stop_origin(0);
+    SimulatedFileSystem backup;
+    backup.copy_from(cluster.get_origin(0).disk);
+    cluster.get_origin(0).disk.copy_from(backup);
+    return cluster.get_origin(0).disk;
+  }
+
+  bool is_ready() {
+    return cluster.get_metric(0, "rankcast_origin_voting") > 0 &&
+           cluster.get_metric(0, "rankcast_origin_replication_backlog") == 0;
+  }
+
+  void expect_copy_once_ready() {
+    cluster.restart_origin(0);
+    ASSERT_TRUE(cluster.wait_until([&] { return is_ready(); }));
+    cluster.wipe_origin(1);
+    EXPECT_TRUE(cluster.serves_content({0}, content));
+  }
+
+  OriginCluster cluster{2};
+  Bytes content = make_content(600'000);
+  Manifest manifest = cluster.publish_content(content, {0, 1}).value();
+  std::filesystem::path payload_path = get_payload_path(kStoreDirectory, manifest.content_id);
+};
+
+TEST_F(RestoreTest, MissingContentIsCopiedBeforeTheOriginIsReady) {
+  ASSERT_THAT(restore_files().remove_file(payload_path), is_success());
+  expect_copy_once_ready();
+}
+
+TEST_F(RestoreTest, ContentWithAHoleIsRepairedBeforeTheOriginIsReady) {
+  restore_files();
+  cluster.corrupt_file(0, payload_path, 300'000);
+  expect_copy_once_ready();
+}
+
+TEST_F(RestoreTest, TruncatedContentOfAnIntactStoreIsRepairedBeforeTheOriginIsReady) {
+  cluster.stop_origin(0);
+  ASSERT_THAT(cluster.get_origin(0).disk.write_file(payload_path, ByteSpan(content).first(500'000)),
+              is_success());
+  expect_copy_once_ready();
+}
+
+TEST_F(RestoreTest, RestartDoesNotSkipTheVerification) {
+  restore_files();
+  cluster.corrupt_file(0, payload_path, 300'000);
+  cluster.restart_origin(0);
+  expect_copy_once_ready();
+  EXPECT_FALSE(cluster.get_origin(0).disk.read_file(get_unverified_marker_path(kStoreDirectory)));
+}
+
+TEST_F(RestoreTest, LoneRestoredHolderServesItsContent) {
+  restore_files();
+  cluster.stop_origin(1);
+  cluster.restart_origin(0);
+  EXPECT_TRUE(cluster.serves_content({0}, content));
+  EXPECT_EQ(cluster.get_metric(0, "rankcast_origin_replication_backlog"), 0);
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
