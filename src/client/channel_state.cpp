@@ -1,5 +1,7 @@
 #include "client/channel_state.hpp"
 
+#include "base/whole_files.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -15,15 +17,23 @@ std::string get_file_name(const NameRecord& record) {
                      record.sequence_number);
 }
 
+/// It shows which channel has installed a product of state format 1.
+std::filesystem::path get_first_record_path(const std::filesystem::path& directory, const std::string& name) {
+  return directory / ("first-" + get_file_prefix(name));
+}
+
 Result<> write_record_file(FileSystem& file_system, const std::filesystem::path& directory,
                            const NameRecord& record) {
   Bytes bytes;
   ByteWriter writer(bytes);
   write_name_record(writer, record);
   RANKCAST_RETURN_IF_ERROR(file_system.create_directories(directory));
-  const auto file = file_system.open_file(directory / get_file_name(record), OpenMode::kReadWriteOrCreate);
+  const std::filesystem::path path = directory / get_file_name(record);
+  // The file of another user is not writable.
+  const bool is_written = read_whole_file(file_system, path) == bytes;
+  const auto file = file_system.open_file(path, is_written ? OpenMode::kRead : OpenMode::kReadWriteOrCreate);
   RANKCAST_RETURN_IF_ERROR(file);
-  RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, bytes));
+  if (!is_written) RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, bytes));
   RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
   RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(directory));
   return file_system.sync_directory(directory.parent_path());
@@ -56,6 +66,32 @@ Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
   return records;
 }
 
+Result<std::vector<NameRecord>> load_all_channel_records(FileSystem& file_system,
+                                                         std::span<const std::filesystem::path> directories,
+                                                         const std::string& name) {
+  std::vector<NameRecord> all_records;
+  for (const std::filesystem::path& directory : directories) {
+    const auto records = load_channel_records(file_system, directory, name);
+    // Only the first directory is certainly this user's.
+    if (!records && &directory != directories.data() &&
+        records.error().file_cause == FileErrorCause::kAccessDenied)
+      continue;
+    RANKCAST_RETURN_IF_ERROR(records);
+    all_records.insert(all_records.end(), records->begin(), records->end());
+  }
+  return all_records;
+}
+
+std::optional<ContentReference> load_first_channel_target(FileSystem& file_system,
+                                                          const std::filesystem::path& directory,
+                                                          const std::string& name) {
+  const Bytes bytes = read_whole_file(file_system, get_first_record_path(directory, name)).value_or(Bytes());
+  ByteReader reader(bytes);
+  const NameRecord record = read_name_record(reader);
+  const ChannelPointer* pointer = reader.is_valid() ? record.get_channel_pointer() : nullptr;
+  return pointer != nullptr ? std::optional(pointer->target) : std::nullopt;
+}
+
 Result<> save_channel_record(FileSystem& file_system, const std::filesystem::path& directory,
                              const NameRecord& record) {
   const auto records = write_record_file(file_system, directory, record).and_then([&] {
@@ -66,8 +102,11 @@ Result<> save_channel_record(FileSystem& file_system, const std::filesystem::pat
                       record.get_name(), records.error().message);
   }
   for (const NameRecord& other : *records) {
-    if (other.signer_key == record.signer_key && other.sequence_number < record.sequence_number)
-      std::ignore = file_system.remove_file(directory / get_file_name(other));
+    if (other.signer_key != record.signer_key || other.sequence_number >= record.sequence_number) continue;
+    const std::filesystem::path path = directory / get_file_name(other);
+    if (file_system.rename_without_replacing(path, get_first_record_path(directory, record.get_name())) !=
+        true)
+      std::ignore = file_system.remove_file(path);
   }
   return {};
 }

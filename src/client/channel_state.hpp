@@ -1,5 +1,5 @@
 // Keeps the newest record of a channel between runs, so that no later fetch accepts an older one.
-// Both functions block. Several processes can use one directory at once.
+// The functions block. Several processes can use one directory at once.
 #pragma once
 
 #include "base/file_system.hpp"
@@ -11,6 +11,16 @@ namespace rankcast {
 Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
                                                      const std::filesystem::path& directory,
                                                      const std::string& name);
+
+/// Returns those of all `directories`.
+Result<std::vector<NameRecord>> load_all_channel_records(FileSystem& file_system,
+                                                         std::span<const std::filesystem::path> directories,
+                                                         const std::string& name);
+
+/// Returns the target of the first record of `name` that save_channel_record() has replaced.
+std::optional<ContentReference> load_first_channel_target(FileSystem& file_system,
+                                                          const std::filesystem::path& directory,
+                                                          const std::string& name);
 
 /// Makes `record` durable, and removes the earlier records that the same key has signed. Those of other keys
 /// can belong to another network.

@@ -74,7 +74,9 @@ class StagedFileOutput final : public FileOutput {
     compare_output(tasks_, *existing_output, *manifest_, [this](TimePoint now, bool is_equal) {
       if (is_equal) {
         listener_->handle_output_progress(now, manifest_->size_bytes);
-        finish_verification(now, [this] { return staging_->keep_existing_output(); });
+        finish_verification(now, [this, manifest = manifest_] {
+          return staging_->keep_existing_output(manifest->content_hash);
+        });
       } else {
         begin_staging();
       }

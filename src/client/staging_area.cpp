@@ -1,5 +1,6 @@
 #include "client/staging_area.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/identifiers.hpp"
@@ -75,8 +76,19 @@ Result<StagingArea> StagingArea::open(FileSystem& file_system, const std::filesy
   const auto status = area.data_file_->get_status();
   RANKCAST_RETURN_IF_ERROR(status);
   area.initial_size_bytes_ = status->size_bytes;
+  // Another process can have received the error of a write by an earlier fetch.
+  area.data_file_->evict_cached_pages();
   std::ignore = area.open_existing_output();
   return area;
+}
+
+bool StagingArea::has_data_file(FileSystem& file_system, const std::filesystem::path& output_path) {
+  StagingArea area(file_system, output_path);
+  area.is_private_ = true;
+  area.data_path_ = make_private_path(output_path, 0);
+  return std::ranges::any_of(area.list_other_data_files(), [&](const std::filesystem::path& path) {
+    return file_system.get_link_status(path).value_or(FileStatus()).has_value();
+  });
 }
 
 Result<bool> StagingArea::open_shared_file() {
@@ -151,14 +163,24 @@ Result<> StagingArea::open_existing_output() {
   RANKCAST_RETURN_IF_ERROR(status);
   existing_output_ = *file;
   existing_output_status_ = *status;
+  has_stable_output_times_ = get_stable_times(*file_system_, *status, TimeComparison::kBothTimes).has_value();
   return {};
 }
 
-Result<> StagingArea::keep_existing_output() const {
-  if (existing_output_) RANKCAST_RETURN_IF_ERROR(existing_output_->sync_data());
+Result<> StagingArea::keep_existing_output(const Digest& content_hash) const {
+  Result<bool> has_content = true;
+  if (existing_output_) {
+    if (Result<> result = existing_output_->sync_data(); !result) {
+      existing_output_->evict_cached_pages();  // The next fetch must compare what the disk holds.
+      return result;
+    }
+    if (!has_stable_output_times_)
+      has_content = has_file_hash(*existing_output_, get_existing_size(), content_hash);
+  }
+  RANKCAST_RETURN_IF_ERROR(has_content);
   const auto status = file_system_->get_status(output_path_);
   RANKCAST_RETURN_IF_ERROR(status);
-  if (*status != existing_output_status_) {
+  if (!*has_content || *status != existing_output_status_) {
     return make_error(ErrorCode::kIo, "{} has changed during the fetch", output_path_.string());
   }
   RANKCAST_RETURN_IF_ERROR(remove_staged_data());

@@ -7,8 +7,12 @@
 
 #include "base/digest.hpp"
 #include "base/file_times.hpp"
+#include "base/time.hpp"
 
 namespace rankcast {
+
+/// Bounds the transfer that a power loss discards.
+inline constexpr Duration kStagingSyncInterval = 1s;
 
 /// Appends `suffix` to the file name or, if that would be too long, to its hash.
 std::filesystem::path make_staging_path(const std::filesystem::path& output_path, std::string_view suffix);
@@ -24,6 +28,9 @@ class StagingArea {
   static Result<StagingArea> open(FileSystem& file_system, const std::filesystem::path& output_path,
                                   uint64_t fetch_id);
 
+  /// Returns whether a fetch has left or is writing a data file for the output. It creates none.
+  static bool has_data_file(FileSystem& file_system, const std::filesystem::path& output_path);
+
   /// Returns the size of the data file at the time of open().
   [[nodiscard]] uint64_t get_initial_size() const { return initial_size_bytes_; }
 
@@ -34,8 +41,8 @@ class StagingArea {
   [[nodiscard]] uint64_t get_existing_size() const { return existing_output_status_.size_bytes; }
 
   /// Makes the existing output durable, and removes the staged data. Fails if the output has changed since
-  /// open().
-  Result<> keep_existing_output() const;
+  /// open(). If its times cannot show that, it is compared with the SHA-256 `content_hash`.
+  Result<> keep_existing_output(const Digest& content_hash) const;
 
   /// Does a bounded part of the preparation for content of `size_bytes`. Returns nullopt if another call is
   /// needed, and otherwise the size of the data that is already staged.
@@ -89,6 +96,7 @@ class StagingArea {
   std::shared_ptr<File> data_file_;
   std::shared_ptr<File> existing_output_;
   FileStatus existing_output_status_;
+  bool has_stable_output_times_ = false;  ///< See get_stable_times().
   std::optional<FileStatus> sealed_status_;
   uint64_t initial_size_bytes_ = 0;
   bool is_private_ = false;

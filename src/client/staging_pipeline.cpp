@@ -16,9 +16,6 @@ constexpr size_t kMaxScannedPages = 8;
 /// A larger value saves thread wake-ups and disk requests, but leaves more work after the last packet.
 constexpr size_t kGenerationsPerWriteback = 16;
 
-/// Bounds the transfer that a power loss discards.
-constexpr Duration kSyncInterval = 1s;
-
 constexpr uint64_t get_offset(GenerationIndex index) { return uint64_t{index} * kGenerationBytes; }
 
 }  // namespace
@@ -53,7 +50,7 @@ void StagingPipeline::prepare_staging() {
         const uint64_t local_bytes = std::max(*staged_bytes, staging_->get_existing_size());
         scan_end_ = local_bytes >= manifest_.size_bytes ? count : local_bytes / kGenerationBytes;
         if (scan_end_ < count) missing_ranges_[scan_end_] = count;
-        next_sync_time_ = now + kSyncInterval;
+        next_sync_time_ = now + kStagingSyncInterval;
       });
 }
 
@@ -96,7 +93,7 @@ void StagingPipeline::start_sync() {
   next_sync_time_ = kNoDeadline;
   run_task(
       DiskQueue::kScanAndCommit, [this] { return staging_->sync_data(); },
-      [this](TimePoint now) { next_sync_time_ = now + kSyncInterval; });
+      [this](TimePoint now) { next_sync_time_ = now + kStagingSyncInterval; });
 }
 
 void StagingPipeline::request_hash_pages() {
@@ -132,8 +129,11 @@ Result<bool> StagingPipeline::reuse_generation(GenerationIndex index, ByteSpan e
                                                Bytes& buffer) const {
   const auto has_expected_hash = [&] { return std::ranges::equal(compute_sha256(buffer), expected_hash); };
   File& data_file = staging_->get_data_file();
-  RANKCAST_RETURN_IF_ERROR(read_generation(data_file, index, buffer));
-  if (has_expected_hash()) return true;
+  // A write repairs an unreadable block.
+  const Result<> result = read_generation(data_file, index, buffer);
+  if (!result && result.error().file_cause != FileErrorCause::kDamagedData)
+    return tl::unexpected(result.error());
+  if (result && has_expected_hash()) return true;
   File* output = staging_->get_existing_output();
   if (output == nullptr || !read_generation(*output, index, buffer) || !has_expected_hash()) return false;
   return data_file.write_at(get_offset(index), buffer).map([] { return true; });

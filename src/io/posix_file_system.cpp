@@ -452,7 +452,6 @@ Result<> PosixFileSystem::sync_directory(const Path& path) {
 
 Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_path) {
   std::map<dev_t, bool> is_volume_synced;
-  Result<> first_result;
   for (size_t index = 0; index < path_count; ++index) {
     const Path path = get_directory_path(get_path(index));
     struct stat status = {};
@@ -467,18 +466,12 @@ Result<> PosixFileSystem::sync_paths(size_t path_count, const PathGetter& get_pa
     }
     if (!is_synced && path_count > kMaxIndividualSyncCount && is_known_file_system(descriptor.get())) {
       is_synced = true;
-      if (Result<> result = check_sync_call(::syncfs(descriptor.get()), "sync", path, sync_support_);
-          first_result)
-        first_result = std::move(result);
+      RANKCAST_RETURN_IF_ERROR(check_sync_call(::syncfs(descriptor.get()), "sync", path, sync_support_));
     }
-    Result<> result = check_sync_call((is_synced ? check_file_writeback : ::fsync)(descriptor.get()), "sync",
-                                      path, sync_support_);
-    if (result) continue;
-    // No later sync reports the error, so no later read may return the bytes that were not written.
-    posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
-    if (first_result) first_result = std::move(result);
+    RANKCAST_RETURN_IF_ERROR(check_sync_call((is_synced ? check_file_writeback : ::fsync)(descriptor.get()),
+                                             "sync", path, sync_support_));
   }
-  return first_result;
+  return {};
 }
 
 Result<std::string> read_text_file(const Path& path, size_t max_size_bytes) {

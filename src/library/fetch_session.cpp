@@ -4,6 +4,7 @@
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
 #include "library/local_output.hpp"
+#include "update/displacement_log.hpp"
 #include "update/estimating_output.hpp"
 #include "update/output.hpp"
 #include "update/preload_output.hpp"
@@ -41,11 +42,11 @@ FetchOptions convert_options(const Options& options) {
   return converted;
 }
 
-std::filesystem::path get_channel_directory(FileSystem& file_system, const Options& options) {
-  return options.state_directory.empty()
-             ? StateDirectory::get_channel_directory(
-                   file_system, remove_trailing_separator(resolve_output_path(options.output_path)))
-             : remove_trailing_separator(resolve_output_path(options.state_directory));
+std::vector<std::filesystem::path> list_channel_directories(FileSystem& file_system, const Options& options) {
+  if (!options.state_directory.empty())
+    return {remove_trailing_separator(resolve_output_path(options.state_directory))};
+  return StateDirectory::list_channel_directories(
+      file_system, remove_trailing_separator(resolve_output_path(options.output_path)));
 }
 
 ResolveOptions make_resolve_options(FileSystem& file_system, const Options& options) {
@@ -57,11 +58,12 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
   if (std::ranges::count(kEmbargoModes, options.mode) > 0 && !options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAccept;
   if (options.state_directory.empty() && options.output_path.empty()) return resolve;
-  const std::filesystem::path directory = get_channel_directory(file_system, options);
-  resolve.load_channel_records = std::bind_front(load_channel_records, std::ref(file_system), directory,
+  const std::vector<std::filesystem::path> directories = list_channel_directories(file_system, options);
+  resolve.load_channel_records = std::bind_front(load_all_channel_records, std::ref(file_system), directories,
                                                  unwrap_result(parse_content_reference(options.name)).name);
   if (options.mode != Mode::kVerify && options.mode != Mode::kEstimate)
-    resolve.save_channel_record = std::bind_front(save_channel_record, std::ref(file_system), directory);
+    resolve.save_channel_record =
+        std::bind_front(save_channel_record, std::ref(file_system), directories.front());
   return resolve;
 }
 
@@ -103,25 +105,24 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
   const std::filesystem::path path =
       needs_output_path(options.mode) ? resolve_output_path(options.output_path) : "";
   mode_ = options.mode;
-  if (mode_ == Mode::kInstall || mode_ == Mode::kStage || mode_ == Mode::kPreload) {
+  if (mode_ == Mode::kInstall || mode_ == Mode::kStage || mode_ == Mode::kPreload)
     changed_output_path_ = remove_trailing_separator(path);
-    source_.requested_name = unwrap_result(parse_content_reference(options.name)).name;
-    source_.channel_directory = get_channel_directory(file_system_, options);
-  }
+  const std::string requested_name = unwrap_result(parse_content_reference(options.name)).name;
   switch (options.mode) {
     case Mode::kInstall:
     case Mode::kStage:
       return open_output(file_system_, executor_, path,
                          {.fetch_id = static_cast<uint64_t>(generate_node_id()),
-                          .requested_name = source_.requested_name,
+                          .requested_name = requested_name,
                           .displaced_paths = &displaced_paths_,
-                          .defers_commit = options.mode == Mode::kStage});
+                          .defers_commit = options.mode == Mode::kStage,
+                          .channel_directories = list_channel_directories(file_system_, options)});
     case Mode::kEstimate:
-      return make_estimating_output(file_system_, executor_, path);
+      return make_estimating_output(file_system_, executor_, path, requested_name);
     case Mode::kVerify:
       return make_verifying_output(file_system_, executor_, path, verification_);
     case Mode::kPreload:
-      return make_preload_output(file_system_, executor_, path);
+      return make_preload_output(file_system_, executor_, path, requested_name);
     case Mode::kInspect:
       return make_summary_output(executor_, summary_);
     case Mode::kMemory:
@@ -146,30 +147,32 @@ FetchSession::~FetchSession() try {
   return;  // Without memory, the files stay, as they do after a kill.
 }
 
-Result<> FetchSession::update_staged_source(const FetchNode& node) {
-  if (changed_output_path_.empty()) return {};
+void FetchSession::check_staged_version(const FetchNode& node) {
+  if (changed_output_path_.empty()) return;
   const bool is_successful = node.get_result()->has_value();
-  if (is_successful && mode_ == Mode::kStage) {
-    source_.version = get_reference(*node.get_manifest());
-    return record_staged_source(file_system_, changed_output_path_, source_);
-  }
+  if (is_successful && mode_ == Mode::kStage) return;
   const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
   const std::optional<ContentReference> withdrawn = node.find_withdrawn_reference();
   const bool is_withdrawn = staged && withdrawn && withdrawn->name == staged->name &&
                             (!withdrawn->content_id || withdrawn == staged);
-  is_staged_version_obsolete_ = is_withdrawn || (staged && is_successful && mode_ == Mode::kInstall);
-  return {};
+  const bool is_republished = staged && is_successful && node.get_manifest()->name == staged->name &&
+                              get_reference(*node.get_manifest()) != staged;
+  is_staged_version_obsolete_ =
+      is_withdrawn || is_republished || (staged && is_successful && mode_ == Mode::kInstall);
 }
 
 Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
                                 std::function<void()> report_progress) {
   connection_->run_fetch(is_cancel_requested, std::move(report_progress));
   const FetchNode& node = connection_->get_node();
-  const Result<> result = update_staged_source(node).and_then([&] { return *node.get_result(); });
+  check_staged_version(node);
+  const Result<> result = *node.get_result();
   if (!result)
     return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code),
             result.error().message};
   if (mode_ == Mode::kInspect) return {.info = make_name_info(*node.get_manifest(), summary_)};
+  if (mode_ == Mode::kInstall || mode_ == Mode::kStage)
+    displaced_paths_ = take_displaced_paths(file_system_, changed_output_path_, std::move(displaced_paths_));
   const std::string differences = verification_.describe_differences();
   if (differences.empty()) return {.displaced_paths = displaced_paths_, .data = data_};
   Outcome outcome{Status::kMismatch,

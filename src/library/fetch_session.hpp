@@ -33,8 +33,8 @@ class FetchSession {
 
   Result<std::unique_ptr<FileOutput>> make_output(const Options& options);
 
-  /// Records a version that this fetch has staged, or notes that an earlier one is withdrawn or replaced.
-  Result<> update_staged_source(const FetchNode& node);
+  /// Notes whether the version that an earlier fetch has staged is withdrawn or replaced.
+  void check_staged_version(const FetchNode& node);
 
   TimePoint start_time_ = get_current_time();
   Connection* connection_;
@@ -44,7 +44,7 @@ class FetchSession {
   std::vector<std::string> displaced_paths_;
   Mode mode_ = Mode::kInstall;
   std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.
-  StagedSource source_;
+
   bool is_staged_version_obsolete_ = false;
   std::optional<TreeSummary> summary_;
   std::shared_ptr<Bytes> data_;

@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "content/name.hpp"
+#include "update/staging_locations.hpp"
 
 namespace rankcast {
 namespace {
@@ -54,6 +55,8 @@ std::optional<std::string> find_name_violation(const std::string& name,
   if (folded_name->empty() || *folded_name == "." || *folded_name == "..")
     return "has only periods and code points that a case-folding file system ignores";
   if (is_windows_device_name(*folded_name)) return "has the name of a device on Windows";
+  if (folded_name->starts_with(kOutputStagingPrefix))
+    return fmt::format("starts with {}, as the temporary files of an update do", kOutputStagingPrefix);
   if (is_valid_entry_path(name) && !is_valid_entry_path(*folded_name))
     return fmt::format("starts with {} on a case-folding file system", kReservedPathPrefix);
   return std::nullopt;

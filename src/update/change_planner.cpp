@@ -3,6 +3,12 @@
 namespace rankcast {
 namespace {
 
+/// Paths that differ only in case have the same result. It omits the characters outside ASCII.
+std::string reduce_spelling(std::string path) {
+  std::erase_if(path, [](unsigned char byte) { return byte >= 0x80; });
+  return convert_to_lower_case(std::move(path));
+}
+
 class ChangePlanner {
  public:
   ChangePlanner(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
@@ -40,7 +46,7 @@ class ChangePlanner {
     });
   }
 
-  /// Returns nullopt if `path` is missing. An unreadable file gets a hash that matches nothing.
+  /// Returns nullopt if `path` is missing. A permanently unreadable file gets a hash that matches nothing.
   Result<std::optional<Removal>> describe_entry(const std::string& path) {
     const std::optional<size_t> path_index = local_->get_index().find_path(path);
     if (path_index && is_file_type(local_->get_entry(*path_index).type)) {
@@ -48,16 +54,46 @@ class ChangePlanner {
       return Removal{.path = path,
                      .content = {EntryType::kFile, local.size_bytes,
                                  combine_hashes(local_->get_piece_hashes(*path_index))},
-                     .verified_times = local.times};
+                     .verified_times = local.get_verified_times()};
     }
     const auto status = inspector_.get_status(path);
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status) return std::nullopt;
-    return Removal{
-        .path = path,
-        .content =
-            read_entry_content(*file_system_, plan_->root.path / path, **status).value_or(EntryContent()),
-        .verified_times = get_file_times(**status)};
+    const std::optional<FileTimes> times =
+        (*status)->is_regular_file ? get_stable_times(*file_system_, **status, TimeComparison::kBothTimes)
+                                   : get_file_times(**status);
+    const Result<EntryContent> content = read_entry_content(*file_system_, plan_->root.path / path, **status);
+    if (!content && content.error().file_cause == FileErrorCause::kTransient)
+      return tl::unexpected(content.error());
+    return Removal{.path = path,
+                   .content = content.value_or(EntryContent()),
+                   .verified_times = content ? times : get_file_times(**status)};
+  }
+
+  /// Returns whether another product lists the existing `path` in another spelling, which the file system
+  /// ignores.
+  Result<bool> is_respelled_by_other_product(const std::string& path) {
+    if (!other_paths_) {
+      other_paths_.emplace();
+      for (const ProductRecord& record : products_->other_products) {
+        for (const TreeEntry& entry : record.files.get_entries())
+          other_paths_->emplace(reduce_spelling(entry.get_path()), &entry);
+      }
+    }
+    const auto [begin, end] = other_paths_->equal_range(reduce_spelling(path));
+    for (auto match = begin; match != end; ++match) {
+      const std::string other_path = match->second->get_path();
+      const auto status = inspector_.get_status(other_path);
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (!*status) continue;
+      // A directory lists one spelling of each entry.
+      for (const std::string& spelling : {path, other_path}) {
+        const Result<bool> is_exact = inspector_.has_exact_spelling(spelling);
+        RANKCAST_RETURN_IF_ERROR(is_exact);
+        if (!*is_exact) return true;
+      }
+    }
+    return false;
   }
 
   [[nodiscard]] bool is_mount_point(const Removal& removal) const {
@@ -65,10 +101,8 @@ class ChangePlanner {
            file_system_->is_mount_point(plan_->root.path / removal.path);
   }
 
-  Result<> plan_obsolete_paths() {
-    const FileTable* installed_files = find_installed_files();
-    if (installed_files == nullptr) return {};
-    for (const TreeEntry& entry : installed_files->get_entries()) {
+  Result<> add_obsolete_paths(const FileTable& installed_files) {
+    for (const TreeEntry& entry : installed_files.get_entries()) {
       const std::string path = entry.get_path();
       if (files_->find_entry(path) || is_listed_by_other_product(path) ||
           plan_->root.relocated_directories.contains(path)) {
@@ -76,9 +110,25 @@ class ChangePlanner {
       }
       auto removal = describe_entry(path);
       RANKCAST_RETURN_IF_ERROR(removal);
-      if (*removal && (*removal)->content == get_listed_content(*installed_files, entry) &&
-          !is_mount_point(**removal))
-        plan_->removals.push_back(std::move(**removal));
+      if (!*removal || (*removal)->content != get_listed_content(installed_files, entry) ||
+          is_mount_point(**removal))
+        continue;
+      const Result<bool> is_shared = is_respelled_by_other_product(path);
+      RANKCAST_RETURN_IF_ERROR(is_shared);
+      if (!*is_shared) plan_->removals.push_back(std::move(**removal));
+    }
+    return {};
+  }
+
+  Result<> plan_obsolete_paths() {
+    if (const FileTable* installed_files = find_installed_files())
+      RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(*installed_files));
+    for (const ProductRecord& record : products_->merged_products)
+      RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(record.files));
+    if (!products_->merged_products.empty()) {
+      std::ranges::sort(plan_->removals, {}, &Removal::path);
+      plan_->removals.erase(std::ranges::unique(plan_->removals, {}, &Removal::path).begin(),
+                            plan_->removals.end());
     }
     obsolete_count_ = plan_->removals.size();
     for (const Removal& removal : plan_->removals) obsolete_contents_.insert(removal.content);
@@ -121,7 +171,7 @@ class ChangePlanner {
     if (local.has_same_content) {
       plan_->entries.push_back({.action = has_wrong_mode ? EntryAction::kChangeMode : EntryAction::kKeep,
                                 .has_fixed_mode = local.has_fixed_mode,
-                                .verified_times = local.times});
+                                .verified_times = local.get_verified_times()});
       return {};
     }
     plan_->entries.push_back({EntryAction::kInstall});
@@ -170,6 +220,7 @@ class ChangePlanner {
       return index && removal.content == get_listed_content(table, table.get_entries()[*index]);
     };
     return is_listed(*files_) || (products_->own_product && is_listed(products_->own_product->files)) ||
+           std::ranges::any_of(products_->merged_products, is_listed, &ProductRecord::files) ||
            obsolete_contents_.contains(removal.content);
   }
 
@@ -239,6 +290,7 @@ class ChangePlanner {
   PathInspector inspector_;
   size_t obsolete_count_ = 0;
   std::set<EntryContent> obsolete_contents_;
+  std::optional<std::multimap<std::string, const TreeEntry*>> other_paths_;  ///< By reduce_spelling().
   std::vector<FileTimes>
       respelled_directory_times_;  ///< Of the obsolete ones that are listed in another spelling.
 };

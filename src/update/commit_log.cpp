@@ -8,6 +8,9 @@ namespace {
 constexpr std::array kLogNames{"commit.staged", "commit.restoring", "commit.removing", "commit.installing",
                                "commit.committed"};
 
+/// It exists only while it equals the log.
+constexpr std::string_view kLogCopyName = "commit-copy";
+
 }  // namespace
 
 std::filesystem::path CommitLog::get_path(CommitPhase phase) const {
@@ -25,12 +28,14 @@ Result<std::optional<CommitPhase>> CommitLog::find_phase() const {
 }
 
 Result<std::optional<StoredCommit>> CommitLog::read_plan(CommitPhase phase) const {
-  return read_state_file(*file_system_, get_path(phase)).map(parse_commit_plan);
+  auto commit = read_state_file(*file_system_, get_path(phase)).map(parse_commit_plan);
+  if (!commit || *commit || find_phase() != phase) return commit;
+  return read_state_file(*file_system_, state_path_ / kLogCopyName).map(parse_commit_plan);
 }
 
 Result<> CommitLog::write_plan(CommitPhase phase, const CommitPlan& plan, const TreeIndex& index) const {
-  return write_state_file(*file_system_, get_path(phase),
-                          std::bind_front(write_commit_plan, std::cref(plan), std::cref(index)));
+  return write_copied_state_file(*file_system_, get_path(phase), state_path_ / kLogCopyName,
+                                 std::bind_front(write_commit_plan, std::cref(plan), std::cref(index)));
 }
 
 Result<> CommitLog::set_phase(CommitPhase phase, const CommitPlan& plan, const TreeIndex& index) const {
@@ -46,6 +51,7 @@ Result<> CommitLog::remove_plan() const {
   const auto phase = find_phase();
   RANKCAST_RETURN_IF_ERROR(phase);
   if (!*phase) return {};
+  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(state_path_ / kLogCopyName));
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_path(**phase)));
   return file_system_->sync_directory(state_path_);
 }

@@ -23,7 +23,10 @@ DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& 
       editor_(*file_system_, locations, index.files, plan) {}
 
 Result<> DirectoryCommit::commit_plan() {
+  adopt_new_output();
+  const std::vector<size_t> unsynced_indexes = list_unsynced_entries();
   RANKCAST_RETURN_IF_ERROR(verify_entries(Verification::kBeforeCommit));
+  RANKCAST_RETURN_IF_ERROR(sync_entries(unsynced_indexes, Verification::kBeforeCommit));
   RANKCAST_RETURN_IF_ERROR(update_removals(Verification::kBeforeCommit));
   if (!plan_->has_changes()) return finish_commit();
   // A staged version stays ready for another attempt if this one is interrupted here.
@@ -36,21 +39,57 @@ Result<> DirectoryCommit::commit_plan() {
     return result;
   }
   Result<> result = roll_forward(Verification::kAfterCommit);
-  if (result) return finish_commit();
+  if (result) {
+    RANKCAST_RETURN_IF_ERROR(finish_commit());
+    // A write can have preceded the rename of the root. The output can have the user's files by now, so it
+    // stays.
+    return plan_->is_first_installation ? verify_entries(Verification::kAfterCommit) : Result<>();
+  }
   if (const Result<> rollback = roll_back(); !rollback) {
     result.error().message += fmt::format("\n  the rollback has failed too: {}", rollback.error().message);
   }
   return result;
 }
 
+Result<> DirectoryCommit::commit_staged_plan() {
+  Result<> result = commit_plan();
+  if (!result && phase_ == CommitPhase::kRestoring && !has_deleted_new_files_ &&
+      !log_.find_phase().value_or(phase_))
+    std::ignore = log_.write_plan(CommitPhase::kStaged, *plan_, *index_);
+  return result;
+}
+
+void DirectoryCommit::adopt_new_output() {
+  const std::filesystem::path& output_path = state_->get_output_path();
+  if (!plan_->is_first_installation ||
+      !file_system_->get_link_status(output_path)
+           .value_or(std::nullopt)
+           .value_or(FileStatus())
+           .is_directory ||
+      StateDirectory::find_path(*file_system_, output_path) != state_->get_path())
+    return;
+  plan_->is_first_installation = false;
+  plan_->root.path = output_path;
+}
+
 Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
   phase_ = phase;
+  // Backups and staged files can be on that disk, so neither version is lost yet.
+  for (const std::string& path : plan_->root.relocated_directories) {
+    if (!is_dangling_link(*file_system_, plan_->root.path / path)) continue;
+    return make_error(
+        ErrorCode::kIo,
+        "cannot recover {}: the target of the link {} is missing; attach its disk, or remove the link",
+        state_->get_output_path().string(), path);
+  }
   // The user can have edited an old file since the interruption. If the log cannot record that, only a
   // repeated rollback mistakes the edit for a damaged backup.
   if (phase == CommitPhase::kRemoving && update_removals(Verification::kAfterRecovery) == true)
     std::ignore = log_.write_plan(phase, *plan_, *index_);
   if (phase == CommitPhase::kCommitted) {
     RANKCAST_RETURN_IF_ERROR(set_phase(phase));
+    if (plan_->root.path != state_->get_output_path() && !verify_entries(Verification::kAfterRecovery))
+      return roll_back().map([] { return RecoveryAction::kRolledBack; });
   } else if (!set_phase(phase) || !roll_forward(Verification::kAfterRecovery)) {
     return roll_back().map([] { return RecoveryAction::kRolledBack; });
   }
@@ -191,14 +230,47 @@ Result<> DirectoryCommit::remove_marker() {
   return file_system_->sync_directory(state_->get_output_path());
 }
 
+// Another program can have written a kept entry just before the fetch. The same holds for the staged files of
+// an earlier process, which have no times.
+std::vector<size_t> DirectoryCommit::list_unsynced_entries() const {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < plan_->entries.size(); ++index) {
+    const EntryType type = index_->files.get_entries()[index].type;
+    const EntryPlan& entry_plan = plan_->entries[index];
+    if (entry_plan.action == EntryAction::kInstall ? is_file_type(type) && !entry_plan.verified_times
+                                                   : type != EntryType::kLink)
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+Result<> DirectoryCommit::sync_entries(std::span<const size_t> indexes, Verification verification) {
+  std::vector<std::filesystem::path> directories;
+  if (!plan_->is_first_installation) directories = {plan_->root.path, plan_->root.path.parent_path()};
+  const auto get_path = [&](size_t position) {
+    if (position >= indexes.size()) return directories[position - indexes.size()];
+    const TreeEntry& entry = index_->files.get_entries()[indexes[position]];
+    const EntryPlan& entry_plan = plan_->entries[indexes[position]];
+    return verification == Verification::kBeforeCommit && entry_plan.action == EntryAction::kInstall
+               ? locations_->get_location(*plan_, entry_plan.location_index).get_path(get_staged_name(entry))
+               : plan_->root.path / entry.get_path();
+  };
+  Result<> result = file_system_->sync_shared_paths(indexes.size() + directories.size(), get_path);
+  // No later sync reports the error, so the next fetch must compare what the disk holds.
+  for (size_t position = 0; !result && position < indexes.size(); ++position) {
+    if (const auto file = file_system_->open_file(get_path(position), OpenMode::kRead))
+      (*file)->evict_cached_pages();
+  }
+  return result;
+}
+
 // The commit that has left the marker can have made changes anywhere that are not durable.
 Result<> DirectoryCommit::sync_all_entries() {
-  std::vector<const TreeEntry*> entries;
+  std::vector<size_t> indexes;
   for (const TreeEntry& entry : index_->files.get_entries()) {
-    if (entry.type != EntryType::kLink) entries.push_back(&entry);
+    if (entry.type != EntryType::kLink) indexes.push_back(index_->files.get_entry_index(entry));
   }
-  return file_system_->sync_paths(
-      entries.size(), [&](size_t index) { return plan_->root.path / entries[index]->get_path(); });
+  return sync_entries(indexes, Verification::kAfterCommit);
 }
 
 Result<> DirectoryCommit::roll_forward(Verification verification) {
@@ -214,6 +286,15 @@ Result<> DirectoryCommit::roll_forward(Verification verification) {
 }
 
 Result<> DirectoryCommit::roll_back() {
+  Result<> result = undo_changes();
+  if (result || result.error().file_cause != FileErrorCause::kNoSpace) return result;
+  // Directories need space again. The new version can be fetched again, whereas the output has no whole one.
+  has_deleted_new_files_ = true;
+  std::ignore = editor_.delete_new_files(phase_ >= CommitPhase::kInstalling);
+  return undo_changes();
+}
+
+Result<> DirectoryCommit::undo_changes() {
   if (phase_ >= CommitPhase::kInstalling) {
     RANKCAST_RETURN_IF_ERROR(set_phase(CommitPhase::kInstalling));
     RANKCAST_RETURN_IF_ERROR(editor_.uninstall_entries());
@@ -230,7 +311,7 @@ Result<> DirectoryCommit::finish_commit() {
   if (plan_->root.path != output_path) {
     if (Result<> result = file_system_->rename_file(plan_->root.path, output_path); !result) {
       // Another program can have created the output. The next fetch then updates that.
-      if (file_system_->get_status(output_path).value_or(std::nullopt)) std::ignore = roll_back();
+      if (file_system_->get_link_status(output_path).value_or(std::nullopt)) std::ignore = roll_back();
       return result;
     }
     plan_->root.path = output_path;

@@ -19,6 +19,9 @@ class DirectoryCommit {
   /// the log remains for recover_commit().
   Result<> commit_plan();
 
+  /// Like commit_plan(), for the plan of CommitPhase::kStaged. After a rollback, the version is staged again.
+  Result<> commit_staged_plan();
+
   /// Completes the commit that was interrupted in `phase` or, if that fails, rolls it back. The error is
   /// ErrorCode::kConflict if another program has destroyed files of both versions.
   Result<RecoveryAction> recover_commit(CommitPhase phase);
@@ -36,10 +39,16 @@ class DirectoryCommit {
   /// Runs the phases up to CommitPhase::kCommitted.
   Result<> roll_forward(Verification verification);
   Result<> roll_back();
+  Result<> undo_changes();
   Result<> finish_commit();
   Result<> set_phase(CommitPhase phase);
   Result<> prepare_root();
   Result<> remove_marker();
+  /// Turns a first installation into an update, if another program has created the output since the plan.
+  void adopt_new_output();
+
+  [[nodiscard]] std::vector<size_t> list_unsynced_entries() const;
+  Result<> sync_entries(std::span<const size_t> indexes, Verification verification);
   Result<> sync_all_entries();
 
   const StateDirectory* state_;
@@ -49,6 +58,7 @@ class DirectoryCommit {
   CommitPlan* plan_;
   CommitLog log_;
   OutputEditor editor_;
+  bool has_deleted_new_files_ = false;
   CommitPhase phase_ = CommitPhase::kRemoving;  ///< The latest one that can have changed the output.
 };
 

@@ -1,6 +1,10 @@
+#include <algorithm>
+
+#include "base/log.hpp"
 #include "update/change_planner.hpp"
 #include "update/directory_commit.hpp"
 #include "update/installation.hpp"
+#include "update/staged_source.hpp"
 #include "update/staging_planner.hpp"
 
 namespace rankcast {
@@ -9,16 +13,19 @@ namespace {
 class DirectoryInstallation final : public Installation {
  public:
   DirectoryInstallation(FileSystem& file_system, std::filesystem::path output_path,
-                        std::string requested_name)
+                        std::string requested_name, bool defers_commit)
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
-        requested_name_(std::move(requested_name)) {}
+        requested_name_(std::move(requested_name)),
+        defers_commit_(defers_commit) {}
+
+  void adopt_unnamed_product() override { adopts_unnamed_product_ = true; }
 
   Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) override {
     index_ = &index;
     RANKCAST_RETURN_IF_ERROR(has_output());
     RANKCAST_RETURN_IF_ERROR(open_state());
-    if (has_failed_sync_) RANKCAST_RETURN_IF_ERROR(locations_->remove_all_entries());
+    if (has_failed_sync_) RANKCAST_RETURN_IF_ERROR(remove_own_entries());
     // The previous owner of the lock, or the recovery, can have created the output.
     const Result<bool> exists = has_output();
     RANKCAST_RETURN_IF_ERROR(exists);
@@ -27,10 +34,11 @@ class DirectoryInstallation final : public Installation {
     if (!*exists) RANKCAST_RETURN_IF_ERROR(remove_product_records(*state_));
     const auto marker = file_system_->get_link_status(output_path_ / kUpdateMarkerName);
     RANKCAST_RETURN_IF_ERROR(marker);
-    auto products =
-        read_installed_products(*file_system_, output_path_, std::array{name, requested_name_}, index);
+    auto products = read_installed_products(*file_system_, output_path_,
+                                            {name, requested_name_, adopts_unnamed_product_}, index);
     RANKCAST_RETURN_IF_ERROR(products);
     products_ = std::move(*products);
+    if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_product(*state_, products_, index));
     auto root = *exists ? find_local_root(*file_system_, output_path_, products_, index)
                         : LocalRoot{provisional_root};
     RANKCAST_RETURN_IF_ERROR(root);
@@ -39,24 +47,42 @@ class DirectoryInstallation final : public Installation {
              .is_first_installation = !*exists,
              .has_mixed_versions = marker->has_value(),
              .root = *root};
+    RANKCAST_RETURN_IF_ERROR(check_staged_product());
     return root;
   }
 
   Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
     const FileTable& files = index_->files;
     local.detect_fixed_modes();
-    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, std::exchange(products_, {}), plan_));
+    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
+    similar_product_ = std::exchange(products_, {}).similar_product;
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
     RANKCAST_RETURN_IF_ERROR(choose_locations(*file_system_, *locations_, files, plan_));
-    auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_);
+    RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_version());
+    auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, deferred_names_);
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
-    RANKCAST_RETURN_IF_ERROR(check_free_space(*staged_ranges));
+    RANKCAST_RETURN_IF_ERROR(check_volume_space(
+        *file_system_,
+        count_required_space(*file_system_, *locations_, files, plan_, *staged_ranges).get_volumes()));
     RANKCAST_RETURN_IF_ERROR(allocate_staged_files(*file_system_, *locations_, files, plan_));
     return staged_ranges;
   }
 
   Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& entry) override {
     return file_system_->open_replacement_file(get_staged_path(entry), OpenMode::kReadWriteOrCreate, {});
+  }
+
+  Result<> sync_partial_files(std::span<const TreeEntry* const> entries) override {
+    std::vector<const TreeEntry*> files(entries.begin(), entries.end());
+    // seal_staged_files() reports a removed file.
+    std::erase_if(files, [this](const TreeEntry* entry) {
+      return !file_system_->get_link_status(get_staged_path(*entry)).value_or(FileStatus());
+    });
+    // The download continues, because the next fetch then needs only the pieces that the disk lacks.
+    if (Result<> result = sync_files(files);
+        !result && result.error().file_cause != FileErrorCause::kTransient)
+      partial_sync_result_ = std::move(result);
+    return {};
   }
 
   Result<> seal_staged_files() override {
@@ -76,29 +102,44 @@ class DirectoryInstallation final : public Installation {
       RANKCAST_RETURN_IF_ERROR(status);
       if (!*status)
         return make_error(ErrorCode::kIo, "the staged copy of {} has been removed", entry->get_path());
-      entry_plan.verified_times = get_file_times(**status);
+      entry_plan.verified_times =
+          get_stable_times(*file_system_, **status, TimeComparison::kModificationTime);
     }
     return {};
   }
 
   Result<> sync_staged_files() override {
     const std::vector<const TreeEntry*> files = list_staged_files();
-    const size_t location_count = plan_.staging_directories.size() + 1;
-    Result<> result = file_system_->sync_paths(files.size() + location_count + 1, [&](size_t index) {
-      // The entry of the staging directory must be durable before that of the log.
-      if (index == files.size() + location_count) return state_->get_path();
-      return index < files.size() ? get_staged_path(*files[index])
-                                  : locations_->get_location(plan_, index - files.size()).directory;
-    });
-    if (!result) has_failed_sync_ = true;
-    return result;
+    if (Result<> result = sync_files(files); !result) {
+      has_failed_sync_ = result.error().file_cause != FileErrorCause::kTransient;
+      return result;
+    }
+    // No descriptor has been open since the first write, so another process can have received a write error.
+    for (const TreeEntry* entry : files)
+      RANKCAST_RETURN_IF_ERROR(
+          open_staged_file(*entry).map([](const auto& file) { file->evict_cached_pages(); }));
+    return std::exchange(partial_sync_result_, {});
   }
 
   Result<> commit_update(const LocalTree& /*local*/) override {
-    return DirectoryCommit(*state_, *locations_, *index_, plan_).commit_plan();
+    RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+    RANKCAST_RETURN_IF_ERROR(DirectoryCommit(*state_, *locations_, *index_, plan_).commit_plan());
+    warn_about_similar_product();
+    return {};
   }
 
-  Result<> defer_update(const TreeIndex& index) override {
+  Result<> defer_update(const TreeIndex& index, const SourceRecorder& record_source) override {
+    if (!deferred_names_.empty()) {
+      const PathList old_names = deferred_names_;
+      RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+      RANKCAST_RETURN_IF_ERROR(
+          locations_->remove_unused_entries([&](const StagingLocation& /*location*/, std::string_view name) {
+            return !old_names.contains(name);
+          }));
+    }
+    RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+    RANKCAST_RETURN_IF_ERROR(record_source());
+    warn_about_similar_product();
     return CommitLog(*file_system_, state_->get_path()).write_plan(CommitPhase::kStaged, plan_, index);
   }
 
@@ -107,12 +148,12 @@ class DirectoryInstallation final : public Installation {
   }
 
   void remove_staged_data() override {
-    if (is_idle()) std::ignore = locations_->remove_all_entries();
+    if (is_idle() || deferred_commit_) std::ignore = remove_own_entries();
   }
 
   void remove_empty_staging() override {
-    if (!is_idle()) return;
     if (has_failed_sync_) remove_staged_data();
+    if (!is_idle()) return;
     bool has_data = false;
     const Result<> result =
         locations_->remove_unused_entries([&](const StagingLocation& location, std::string_view name) {
@@ -130,12 +171,15 @@ class DirectoryInstallation final : public Installation {
   [[nodiscard]] Result<bool> has_output() const {
     const auto status = file_system_->get_status(output_path_);
     RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status && is_dangling_link(*file_system_, output_path_))
+      return make_error(ErrorCode::kIo, "cannot write {}: it is a link whose target is missing",
+                        output_path_.string());
     if (!*status || (*status)->is_directory) return status->has_value();
     return make_error(ErrorCode::kIo, "cannot write {}: the release is a directory, but the output is not",
                       output_path_.string());
   }
 
-  /// Locks the state directory, and leaves it without a commit log.
+  /// Locks the state directory, and leaves it without a commit log other than that of `deferred_commit_`.
   Result<> open_state() {
     if (!state_) {
       auto state = StateDirectory::open(*file_system_, output_path_);
@@ -146,8 +190,88 @@ class DirectoryInstallation final : public Installation {
       if (action.error().code != ErrorCode::kConflict) return tl::unexpected(action.error());
       // From here on, only the marker shows that the output is not whole.
       RANKCAST_RETURN_IF_ERROR(create_update_marker(*file_system_, output_path_));
+      if (const auto commit = read_stored_commit(*state_, CommitPhase::kRestoring).value_or(std::nullopt))
+        RANKCAST_RETURN_IF_ERROR(write_mixed_product(*state_, commit->plan.product_keys));
     }
-    return CommitLog(*file_system_, state_->get_path()).remove_plan();
+    auto commit = read_stored_commit(*state_, CommitPhase::kStaged);
+    RANKCAST_RETURN_IF_ERROR(commit);
+    if (!*commit) return drop_staged_version();
+    deferred_commit_ = std::move(*commit);
+    deferred_names_ = list_staged_entry_names(deferred_commit_->index.files, deferred_commit_->plan);
+    return {};
+  }
+
+  /// Its files remain for the next sweep.
+  Result<> drop_staged_version() {
+    RANKCAST_RETURN_IF_ERROR(CommitLog(*file_system_, state_->get_path()).remove_plan());
+    deferred_commit_.reset();
+    deferred_names_.clear();
+    return {};
+  }
+
+  /// An output has one staged version, and only another version of that product may replace it.
+  Result<> check_staged_product() {
+    if (!defers_commit_ || !deferred_commit_) return {};
+    const auto& [plan, index] = *deferred_commit_;
+    const ProductRecord record = make_product_record(plan.product_keys, index);
+    if (has_common_key(plan_.product_keys, record.keys) ||
+        find_replaced_product({&record, 1}, {plan_.name}, *index_) ||
+        is_similar_product(record, plan_.name, *index_))
+      return {};
+    return make_error(ErrorCode::kIo,
+                      "{} is staged for {}, and is another product than {}; commit or discard it first",
+                      plan.name, output_path_.string(), plan_.name);
+  }
+
+  /// A staged version stays until this one is complete, unless this one needs its files or their space.
+  Result<> make_room_beside_staged_version() {
+    if (!deferred_commit_) return {};
+    const FileTable& files = index_->files;
+    const auto resumable_ranges =
+        find_staged_ranges(*file_system_, *locations_, files, plan_, deferred_names_);
+    RANKCAST_RETURN_IF_ERROR(resumable_ranges);
+    SpaceCounter space = count_required_space(*file_system_, *locations_, files, plan_, *resumable_ranges);
+    const bool shares_files =
+        std::ranges::any_of(list_staged_entry_names(files, plan_),
+                            [this](const std::string& name) { return deferred_names_.contains(name); });
+    if (!shares_files && check_volume_space(*file_system_, space.get_volumes())) return {};
+    const auto& [plan, index] = *deferred_commit_;
+    for (const TreeEntry& entry : index.files.get_entries()) {
+      const EntryPlan& entry_plan = plan.entries[index.files.get_entry_index(entry)];
+      if (entry_plan.action == EntryAction::kInstall)
+        space.subtract_file(locations_->get_location(plan, entry_plan.location_index).directory,
+                            entry.range.size_bytes);
+    }
+    RANKCAST_RETURN_IF_ERROR(check_volume_space(*file_system_, space.get_volumes()));
+    return drop_staged_version();
+  }
+
+  Result<> remove_own_entries() {
+    if (!deferred_commit_) return locations_->remove_all_entries();
+    return locations_->remove_unused_entries(
+        [this](const StagingLocation& /*location*/, std::string_view name) {
+          return deferred_names_.contains(name);
+        });
+  }
+
+  void warn_about_similar_product() const {
+    if (!similar_product_) return;
+    log_message(
+        LogLevel::kWarning,
+        "the other files of {} stay in {}, because {} can be a separate product; a version replaces its "
+        "predecessor if both are fetched by one channel",
+        similar_product_->empty() ? "an earlier installation" : *similar_product_, output_path_.string(),
+        plan_.name);
+  }
+
+  Result<> sync_files(std::span<const TreeEntry* const> files) {
+    const size_t location_count = plan_.staging_directories.size() + 1;
+    return file_system_->sync_paths(files.size() + location_count + 1, [&](size_t index) {
+      // The entry of the staging directory must be durable before that of the log.
+      if (index == files.size() + location_count) return state_->get_path();
+      return index < files.size() ? get_staged_path(*files[index])
+                                  : locations_->get_location(plan_, index - files.size()).directory;
+    });
   }
 
   /// Returns whether this fetch has the lock, and no commit needs the temporary entries.
@@ -173,40 +297,34 @@ class DirectoryInstallation final : public Installation {
     return entries;
   }
 
-  Result<> check_free_space(std::span<const LocalRange> staged_ranges) {
-    const auto volumes =
-        compute_required_space(*file_system_, *locations_, index_->files, plan_, staged_ranges);
-    RANKCAST_RETURN_IF_ERROR(volumes);
-    for (const auto& [directory, required_bytes] : *volumes) {
-      const uint64_t free_bytes = file_system_->get_free_space(directory).value_or(required_bytes);
-      if (free_bytes >= required_bytes) continue;
-      return make_error(ErrorCode::kIo,
-                        "cannot reserve {} bytes in {}: No space left on device ({} more bytes must be free)",
-                        required_bytes, directory.string(), required_bytes - free_bytes);
-    }
-    return {};
-  }
-
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   std::string requested_name_;
+  bool defers_commit_;
+  bool adopts_unnamed_product_ = false;
   std::optional<StateDirectory> state_;
   std::optional<StagingLocations> locations_;
   const TreeIndex* index_ = nullptr;
   InstalledProducts products_;
   CommitPlan plan_;
+  std::optional<std::string> similar_product_;  ///< See InstalledProducts.
+
+  /// The version that an earlier fetch has staged, while its log exists, and the names of its files.
+  std::optional<StoredCommit> deferred_commit_;
+  PathList deferred_names_;
 
   /// The page cache can then return bytes that are not on disk, which a resumed fetch would accept.
   bool has_failed_sync_ = false;
+  Result<> partial_sync_result_;
 };
 
 }  // namespace
 
 std::unique_ptr<Installation> make_directory_installation(FileSystem& file_system,
                                                           std::filesystem::path output_path,
-                                                          std::string requested_name) {
+                                                          std::string requested_name, bool defers_commit) {
   return std::make_unique<DirectoryInstallation>(file_system, std::move(output_path),
-                                                 std::move(requested_name));
+                                                 std::move(requested_name), defers_commit);
 }
 
 }  // namespace rankcast

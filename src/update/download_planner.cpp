@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "update/change_planner.hpp"
 #include "update/chunk_reuse.hpp"
 #include "update/download_costs.hpp"
 #include "update/installed_version.hpp"
@@ -18,8 +19,31 @@ void DownloadPlanner::plan_from_index(RangeHandler handler) {
   };
   tasks_->run_task(DiskQueue::kScanAndCommit, open_output, [this](TimePoint /*now*/) {
     const auto ignore_match = [](PieceIndex /*index*/) {};
-    local_->scan_entries(*tasks_, ignore_match, [this](TimePoint /*now*/) { plan_deltas(); });
+    local_->scan_entries(*tasks_, ignore_match, [this](TimePoint /*now*/) {
+      tasks_->run_task(
+          DiskQueue::kScanAndCommit, [this] { return Result<>().map([this] { compute_changed_space(); }); },
+          [this](TimePoint /*now*/) { plan_deltas(); });
+    });
   });
+}
+
+// An update also copies some files that have the right bytes. It reports its own refusals.
+void DownloadPlanner::compute_changed_space() {
+  const TreeIndex& index = remote_->get_index();
+  if (!index.file_hash) {
+    const auto needs_mode_probe = [&](const TreeEntry& entry) {
+      const LocalEntry& local = local_->get_entry(index.files.get_entry_index(entry));
+      return local.has_same_content && local.type != entry.type && !local.can_change_mode;
+    };
+    if (std::ranges::any_of(index.files.get_entries(), needs_mode_probe)) local_->detect_fixed_modes();
+    CommitPlan plan{.root = local_->get_root()};
+    std::ignore = read_installed_products(*file_system_, output_path_,
+                                          {remote_->get_pack().content->name, requested_name_}, index)
+                      .and_then([&](const InstalledProducts& products) {
+                        return plan_changes(*file_system_, *local_, products, plan);
+                      });
+  }
+  changed_space_ = local_->compute_changed_space();
 }
 
 void DownloadPlanner::plan_deltas() {
@@ -121,9 +145,10 @@ void DownloadPlanner::add_update_ranges(std::span<const RollbackDelta* const> de
   // A content without the sizes of its files needs at least about the space of their compressed data.
   uint64_t compressed_bytes = 0;
   for (const FrameRequest& request : requests_) compressed_bytes += request.range.size_bytes;
-  estimated_changed_bytes_ = plan.total_bytes == 0
-                                 ? compressed_bytes
-                                 : std::min(std::max(changed_bytes, compressed_bytes), plan.total_bytes);
+  changed_space_ = {
+      {.required_bytes = plan.total_bytes == 0
+                             ? compressed_bytes
+                             : std::min(std::max(changed_bytes, compressed_bytes), plan.total_bytes)}};
 }
 
 void DownloadPlanner::add_table_ranges() {

@@ -12,8 +12,12 @@ class DownloadPlanner {
   using RangeHandler = std::function<void(std::vector<FrameRequest>)>;
 
   DownloadPlanner(DiskTasks& tasks, RemoteTree& remote, FileSystem& file_system,
-                  std::filesystem::path output_path)
-      : tasks_(&tasks), remote_(&remote), file_system_(&file_system), output_path_(std::move(output_path)) {}
+                  std::filesystem::path output_path, std::string requested_name)
+      : tasks_(&tasks),
+        remote_(&remote),
+        file_system_(&file_system),
+        output_path_(std::move(output_path)),
+        requested_name_(std::move(requested_name)) {}
 
   /// `remote` must have its index. It compares the files of the output with it, as an update does.
   void plan_from_index(RangeHandler handler);
@@ -24,11 +28,10 @@ class DownloadPlanner {
   void plan_from_footer(RangeHandler handler);
 
   /// Returns the disk space of the installation. It is valid once a plan has called its handler.
-  [[nodiscard]] uint64_t get_changed_bytes() const {
-    return local_ ? local_->count_changed_bytes() : estimated_changed_bytes_;
-  }
+  [[nodiscard]] const std::vector<VolumeSpace>& get_changed_space() const { return changed_space_; }
 
  private:
+  void compute_changed_space();
   void plan_deltas();
   void plan_frames();
   void find_chain();
@@ -43,7 +46,9 @@ class DownloadPlanner {
   RemoteTree* remote_;
   FileSystem* file_system_;
   std::filesystem::path output_path_;
+  std::string requested_name_;
   RangeHandler handler_;
+  std::vector<VolumeSpace> changed_space_;
   std::optional<LocalTree> local_;
   std::optional<StagedPieces> pieces_;  ///< It only tells which pieces are missing.
   std::optional<DeltaPlanner> delta_planner_;
@@ -51,7 +56,6 @@ class DownloadPlanner {
 
   // Only for plan_from_footer().
   std::optional<VersionIdentity> installed_;
-  uint64_t estimated_changed_bytes_ = 0;
 };
 
 }  // namespace rankcast

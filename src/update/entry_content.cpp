@@ -40,6 +40,8 @@ Result<bool> check_entry_content(FileSystem& file_system, const std::filesystem:
     if (status.size_bytes != expected.size_bytes) return false;
     if (verified_times && has_file_times(status, *verified_times, comparison)) return true;
   }
+  const std::optional<FileTimes> times =
+      get_stable_times(file_system, status, TimeComparison::kModificationTime);
   const Result<EntryContent> content = read_entry_content(file_system, path, status);
   RANKCAST_RETURN_IF_ERROR(content);
   if (*content != expected) return false;
@@ -51,7 +53,7 @@ Result<bool> check_entry_content(FileSystem& file_system, const std::filesystem:
       (*later_status)->modification_time_ns != status.modification_time_ns) {
     return false;
   }
-  verified_times = get_file_times(status);
+  verified_times = times;
   return true;
 }
 

@@ -14,10 +14,11 @@ namespace {
 class TreeEstimator final : public TreeOutput {
  public:
   TreeEstimator(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
-                std::shared_ptr<PreloadStore> store)
+                std::string requested_name, std::shared_ptr<PreloadStore> store)
       : TreeOutput(executor),
         file_system_(&file_system),
         output_path_(std::move(output_path)),
+        requested_name_(std::move(requested_name)),
         store_(std::move(store)) {}
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override { return progress_; }
@@ -31,7 +32,7 @@ class TreeEstimator final : public TreeOutput {
     progress_ = {.size_bytes = tree.get_index().files.get_stream_size(),
                  .content_hash = tree.get_version_hash(),
                  .phase = OutputPhase::kScanning};
-    planner_.emplace(tasks, tree, *file_system_, output_path_);
+    planner_.emplace(tasks, tree, *file_system_, output_path_, requested_name_);
     const auto handle_requests = [=, this, &tree, &tasks](std::vector<FrameRequest> requests) {
       if (!tree.is_plain_file())
         requests.push_back({&tree.get_pack(), get_footer_range(tree.get_pack().content->size_bytes)});
@@ -40,7 +41,8 @@ class TreeEstimator final : public TreeOutput {
       tasks.run_task(DiskQueue::kScanAndCommit, count_bytes, [=, this, &tree](TimePoint now) {
         progress_.download_bytes = download_bytes_;
         // Under embargo, this is what a preload checks.
-        progress_.disk_bytes = planner_->get_changed_bytes() + (tree.lacks_key() ? download_bytes_ : 0);
+        progress_.disk_bytes =
+            sum_required_bytes(planner_->get_changed_space()) + (tree.lacks_key() ? download_bytes_ : 0);
         if (tree.lacks_key()) progress_.size_bytes = total_bytes_;
         completion(now);
       });
@@ -69,6 +71,7 @@ class TreeEstimator final : public TreeOutput {
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;
+  std::string requested_name_;
   std::shared_ptr<PreloadStore> store_;
   std::optional<DownloadPlanner> planner_;
   uint64_t download_bytes_ = 0;
@@ -79,14 +82,16 @@ class TreeEstimator final : public TreeOutput {
 }  // namespace
 
 std::unique_ptr<FileOutput> make_estimating_output(FileSystem& file_system, Executor& executor,
-                                                   const std::filesystem::path& output_path) {
+                                                   const std::filesystem::path& output_path,
+                                                   std::string requested_name) {
   const std::filesystem::path path = remove_trailing_separator(output_path);
   const auto store =
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
-  store->open_existing_contents();
+
   FormatOutputs outputs{make_plain_file_comparer(file_system, executor, path)};
-  outputs.set_updating_tree(std::make_shared<TreeEstimator>(file_system, executor, path, store), file_system,
-                            path);
+  outputs.set_updating_tree(
+      std::make_shared<TreeEstimator>(file_system, executor, path, std::move(requested_name), store),
+      file_system, path);
   return add_preload_reader(make_format_dispatcher(executor, std::move(outputs)), store,
                             PreloadRole::kEstimate, executor);
 }

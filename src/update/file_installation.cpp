@@ -29,6 +29,10 @@ class FileInstallation final : public Installation {
     return std::shared_ptr<File>(std::shared_ptr<File>(), &staging_->get_data_file());
   }
 
+  Result<> sync_partial_files(std::span<const TreeEntry* const> /*entries*/) override {
+    return staging_->sync_data();
+  }
+
   Result<> seal_staged_files() override {
     return staged_size_bytes_ ? staging_->seal_data_file(*staged_size_bytes_) : Result<>();
   }
@@ -38,12 +42,14 @@ class FileInstallation final : public Installation {
 
   Result<> commit_update(const LocalTree& local) override {
     return staged_size_bytes_ ? staging_->commit_output(*staged_size_bytes_, *local.get_index().file_hash)
-                              : staging_->keep_existing_output();
+                              : staging_->keep_existing_output(*local.get_index().file_hash);
   }
 
-  Result<> defer_update(const TreeIndex& index) override {
+  Result<> defer_update(const TreeIndex& index, const SourceRecorder& record_source) override {
+    // The file can have the bytes of another version.
+    if (!staged_size_bytes_) RANKCAST_RETURN_IF_ERROR(staging_->get_data_file().set_size(0));
     return record_staged_file(*file_system_, output_path_, *staging_, index.files.get_stream_size(),
-                              *index.file_hash);
+                              *index.file_hash, record_source);
   }
 
   void remove_staged_data() override { std::ignore = staging_->remove_staged_data(); }

@@ -38,6 +38,7 @@ class FrameFetcher {
   [[nodiscard]] bool is_unavailable(const Pack& pack) const {
     return unavailable_contents_.contains(pack.content->content_id);
   }
+  [[nodiscard]] size_t get_unavailable_count() const { return unavailable_contents_.size(); }
   [[nodiscard]] FetchOutputListener& get_listener() const { return *listener_; }
 
  private:

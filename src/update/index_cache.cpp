@@ -7,8 +7,15 @@ namespace rankcast {
 namespace {
 
 std::filesystem::path get_archive_path(const StateDirectory& state, std::string_view product_key) {
-  return state.get_path() /
-         fmt::format("{}-{}", kLatestIndexName, format_hex(compute_short_hash(as_byte_span(product_key))));
+  return state.get_path() / get_archived_index_name(product_key);
+}
+
+}  // namespace
+
+std::string get_archived_index_name(std::string_view product_key) {
+  // A record that was rebuilt from an archived index has that file's name as its key.
+  if (product_key.starts_with(kLatestIndexName)) return std::string(product_key);
+  return fmt::format("{}-{}", kLatestIndexName, format_hex(compute_short_hash(as_byte_span(product_key))));
 }
 
 std::vector<std::filesystem::path> list_index_paths(FileSystem& file_system,
@@ -20,8 +27,6 @@ std::vector<std::filesystem::path> list_index_paths(FileSystem& file_system,
   }
   return paths;
 }
-
-}  // namespace
 
 Bytes read_cached_index(FileSystem& file_system, const std::filesystem::path& output_path,
                         const IndexRating& rate_index) {
@@ -37,7 +42,9 @@ Bytes read_cached_index(FileSystem& file_system, const std::filesystem::path& ou
 
 void write_latest_index(const StateDirectory& state, const TreeIndex& index) {
   std::ignore = write_block_file(state.get_file_system(), state.get_path() / kLatestIndexName,
-                                 std::bind_front(write_tree_index, std::cref(index)));
+                                 std::bind_front(write_tree_index, std::cref(index)))
+                    .and_then([](const auto& file) { return file->sync_data(); })
+                    .and_then([&] { return state.get_file_system().sync_directory(state.get_path()); });
 }
 
 void archive_latest_index(const StateDirectory& state, std::string_view product_key) {

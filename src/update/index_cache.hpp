@@ -11,6 +11,12 @@ inline constexpr std::string_view kLatestIndexName = "index";
 
 using IndexRating = std::function<uint64_t(ByteSpan encoded_index)>;
 
+std::string get_archived_index_name(std::string_view product_key);
+
+/// Returns the paths of the indexes in the state directory `directory`, with the latest one first.
+std::vector<std::filesystem::path> list_index_paths(FileSystem& file_system,
+                                                    const std::filesystem::path& directory);
+
 /// Returns the index with the highest rating, or no bytes. It needs no lock.
 Bytes read_cached_index(FileSystem& file_system, const std::filesystem::path& output_path,
                         const IndexRating& rate_index);

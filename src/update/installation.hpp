@@ -3,12 +3,16 @@
 
 #include "client/staging_area.hpp"
 #include "update/local_tree.hpp"
+#include "update/staged_source.hpp"
 
 namespace rankcast {
 
 class Installation {
  public:
   virtual ~Installation() = default;
+
+  /// Precedes open_root() if the requested channel has installed the product that has no name.
+  virtual void adopt_unnamed_product() {}
 
   /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.
   virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;
@@ -20,18 +24,21 @@ class Installation {
   /// Creates the file if it is missing. It is thread-safe.
   virtual Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& entry) = 0;
 
+  /// Makes the bytes that `entries` have so far durable. It may run while they are written.
+  virtual Result<> sync_partial_files(std::span<const TreeEntry* const> entries) = 0;
+
   /// Follows the last write. The caller then reads the staged bytes back, and the commit detects any later
   /// write.
   virtual Result<> seal_staged_files() = 0;
 
-  /// It may run while the staged bytes are read.
+  /// Afterwards, a read of a staged file shows any write that has not reached the disk.
   virtual Result<> sync_staged_files() = 0;
 
   /// Durably replaces what differs in `local`.
   virtual Result<> commit_update(const LocalTree& local) = 0;
 
   /// Instead of commit_update(): makes the update ready for commit_staged_output().
-  virtual Result<> defer_update(const TreeIndex& index) = 0;
+  virtual Result<> defer_update(const TreeIndex& index, const SourceRecorder& record_source) = 0;
 
   /// See StagingLocations::displace_entry().
   [[nodiscard]] virtual std::vector<std::string> get_displaced_paths() const { return {}; }
@@ -45,9 +52,9 @@ std::unique_ptr<Installation> make_file_installation(FileSystem& file_system,
                                                      std::shared_ptr<StagingArea> staging,
                                                      std::filesystem::path output_path);
 
-/// `requested_name` is the channel, if there is one.
+/// `requested_name` is the channel, if there is one. For `defers_commit`, see OutputOptions.
 std::unique_ptr<Installation> make_directory_installation(FileSystem& file_system,
                                                           std::filesystem::path output_path,
-                                                          std::string requested_name);
+                                                          std::string requested_name, bool defers_commit);
 
 }  // namespace rankcast

@@ -14,15 +14,15 @@ std::optional<uint64_t> get_device(FileSystem& file_system, const std::filesyste
   return status ? std::optional(status->file_id.first) : std::nullopt;
 }
 
-/// Probes outside the output if it can. A volume that cannot be probed counts as one with modes.
-bool probe_volume_modes(FileSystem& file_system, const std::filesystem::path& root,
-                        const std::filesystem::path& directory) {
+/// Probes outside the output if it can. Returns nullopt if no directory of the volume is writable.
+std::optional<bool> probe_volume_modes(FileSystem& file_system, const std::filesystem::path& root,
+                                       const std::filesystem::path& directory) {
   for (const auto& candidate : {StateDirectory::find_path(file_system, root), root, directory}) {
     if (get_device(file_system, candidate) != get_device(file_system, directory)) continue;
     if (const Result<bool> has_modes = probe_file_modes(file_system, get_output_location(candidate)))
       return *has_modes;
   }
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -56,6 +56,8 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
     LocalEntry& local = entries_[path.path_index];
     local.type = get_entry_type(**status);
     local.times = get_file_times(**status);
+    local.has_stable_times =
+        !is_file_type(local.type) || get_stable_times(*file_system_, **status, TimeComparison::kBothTimes);
     if (is_file_type(local.type)) {
       local.size_bytes = (*status)->size_bytes;
       local.can_change_mode = (*status)->is_owned && (*status)->link_count <= 1;
@@ -87,8 +89,17 @@ Result<> LocalTree::hash_pieces(const MatchHandler& handle_match, std::span<cons
     for (MutableByteSpan space(buffer.get(), kHashBatchBytes);
          !pieces.empty() && pieces.front().range.size_bytes <= space.size(); pieces = pieces.subspan(1)) {
       const auto& [path_index, range] = pieces.front();
-      if (!reader.read_entry(index_->get_path_entry(path_index), range.offset, space.first(range.size_bytes)))
+      if (Result<> result = reader.read_entry(index_->get_path_entry(path_index), range.offset,
+                                              space.first(range.size_bytes));
+          !result) {
+        const FileErrorCause cause = result.error().file_cause;
+        // A verification ignores retired paths.
+        const bool is_ignored = requires_read_access_ && path_index >= index_->files.get_entries().size();
+        if (!is_ignored && (cause == FileErrorCause::kTransient ||
+                            (cause == FileErrorCause::kAccessDenied && requires_read_access_)))
+          return result;
         continue;
+      }
       read_pieces.push_back(&pieces.front());
       messages.emplace_back(space.first(range.size_bytes));
       space = space.subspan(range.size_bytes);
@@ -132,18 +143,21 @@ void LocalTree::detect_fixed_modes() {
     if (!local.has_same_content || local.type == entry.type) continue;
     const std::filesystem::path directory = root_.path / entry.directory;
     const auto [has_modes, is_new] = has_modes_by_device.try_emplace(get_device(*file_system_, directory));
-    if (is_new) has_modes->second = probe_volume_modes(*file_system_, root_.path, directory);
+    if (is_new) {
+      has_modes->second = probe_volume_modes(*file_system_, root_.path, directory)
+                              .value_or(!file_system_->get_volume_traits(directory).may_lack_modes);
+    }
     local.has_fixed_mode = !has_modes->second;
   }
 }
 
-uint64_t LocalTree::count_changed_bytes() const {
-  uint64_t size_bytes = 0;
+std::vector<VolumeSpace> LocalTree::compute_changed_space() const {
+  SpaceCounter counter(*file_system_);
   for (const TreeEntry& entry : index_->files.get_entries()) {
     if (!entries_[index_->files.get_entry_index(entry)].has_same_content)
-      size_bytes += get_allocated_bytes(entry);
+      counter.add_entry(index_->file_hash ? root_.path.parent_path() : root_.path / entry.directory, entry);
   }
-  return size_bytes;
+  return counter.get_volumes();
 }
 
 EntryReader LocalTree::make_reader() const {

@@ -6,6 +6,7 @@
 #include "update/entry_content.hpp"
 #include "update/path_inspector.hpp"
 #include "update/range_jobs.hpp"
+#include "update/volume_space.hpp"
 
 namespace rankcast {
 
@@ -17,6 +18,11 @@ struct LocalEntry {
   PieceIndex first_piece_index = 0;
   uint64_t size_bytes = 0;  ///< 0 unless it is a file.
   FileTimes times;
+  bool has_stable_times = false;  ///< See get_stable_times().
+
+  [[nodiscard]] std::optional<FileTimes> get_verified_times() const {
+    return has_stable_times ? std::optional(times) : std::nullopt;
+  }
 };
 
 class LocalTree {
@@ -32,15 +38,18 @@ class LocalTree {
         entries_(index.get_path_count()) {}
 
   /// Reads every file, and reports the pieces of TreeIndex::files that are at their positions. An unreadable
-  /// piece counts as damaged.
+  /// piece counts as damaged, unless the cause is transient.
   void scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
+
+  /// Makes the scan fail for a file that this process may not read, which an update would replace.
+  void require_read_access() { requires_read_access_ = true; }
 
   /// Marks each file that differs only in its executable bit, on a volume that cannot store that bit. It
   /// blocks, and creates a temporary file on each volume with such a difference.
   void detect_fixed_modes();
 
-  /// Returns the disk space for a new copy of each entry that differs.
-  [[nodiscard]] uint64_t count_changed_bytes() const;
+  /// Returns the disk space for a new copy of each entry that differs, for each volume. It blocks.
+  [[nodiscard]] std::vector<VolumeSpace> compute_changed_space() const;
 
   /// Makes an update write the entry again.
   void invalidate_entry(size_t path_index) { entries_[path_index].has_same_content = false; }
@@ -51,6 +60,7 @@ class LocalTree {
   }
 
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
+  [[nodiscard]] const LocalRoot& get_root() const { return root_; }
   [[nodiscard]] const std::filesystem::path& get_root_path() const { return root_.path; }
   [[nodiscard]] const TreeIndex& get_index() const { return *index_; }
   [[nodiscard]] const LocalEntry& get_entry(size_t path_index) const { return entries_[path_index]; }
@@ -80,6 +90,7 @@ class LocalTree {
   const TreeIndex* index_;
   std::vector<LocalEntry> entries_;
   std::vector<ShortHash> piece_hashes_;
+  bool requires_read_access_ = false;
 };
 
 }  // namespace rankcast

@@ -1,10 +1,12 @@
 #include "update/output.hpp"
 
+#include "client/channel_state.hpp"
 #include "update/format_dispatcher.hpp"
 #include "update/preload_reader.hpp"
 #include "update/staged_commit.hpp"
 #include "update/tree_output.hpp"
 #include "update/tree_update.hpp"
+#include "update/unnamed_product_check.hpp"
 
 namespace rankcast {
 namespace {
@@ -22,18 +24,26 @@ bool is_first_installation(FileSystem& file_system, const std::filesystem::path&
          (!staging || (*staging)->get_initial_size() == 0);
 }
 
+SourceRecorder make_source_recorder(FileSystem& file_system, const std::filesystem::path& output_path,
+                                    StagedSource source, const Manifest& version) {
+  source.version = get_reference(version);
+  return std::bind_front(record_staged_source, std::ref(file_system), output_path, std::move(source));
+}
+
 class TreeInstaller final : public TreeOutput {
  public:
   TreeInstaller(FileSystem& file_system, Executor& executor, const std::filesystem::path& output_path,
-                const FileStaging& staging, const OutputOptions& options)
+                const FileStaging& staging, const OutputOptions& options, StagedSource source)
       : TreeOutput(executor),
         file_system_(&file_system),
         output_path_(output_path),
         options_(options),
+        source_(std::move(source)),
         is_first_installation_(is_first_installation(file_system, output_path, staging)),
         file_(staging.map(
             [&](const auto& area) { return make_file_installation(file_system, area, output_path); })),
-        directory_(make_directory_installation(file_system, output_path, options.requested_name)) {}
+        directory_(make_directory_installation(file_system, output_path, options.requested_name,
+                                               options.defers_commit)) {}
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
     if (!has_index() || !update_) return FetchProgress();
@@ -60,15 +70,28 @@ class TreeInstaller final : public TreeOutput {
     const std::optional<Digest>& file_hash = tree.get_index().file_hash;
     content_hash_ = tree.get_version_hash();
     update_.reset();
+    record_source_ = make_source_recorder(*file_system_, output_path_, source_, *tree.get_pack().content);
     if (file_hash && !file_) {
       tasks.run_task(DiskQueue::kScanAndCommit, [this] { return tl::unexpected(file_.error()); }, {});
+    } else if (file_hash) {
+      update_.emplace(*file_system_, tasks, tree, **file_, std::move(completion));
     } else {
-      update_.emplace(*file_system_, tasks, tree, file_hash ? **file_ : *directory_, std::move(completion));
+      const auto start_update = [this, &tasks, &tree,
+                                 completion = std::move(completion)](bool is_installed_by_channel) {
+        if (is_installed_by_channel) directory_->adopt_unnamed_product();
+        update_.emplace(*file_system_, tasks, tree, *directory_, completion);
+      };
+      product_check_.emplace(tasks, tree, start_update)
+          .check_channel(*file_system_, output_path_, options_.requested_name, options_.channel_directories);
     }
   }
 
+  void handle_finished_task(TimePoint now) override {
+    if (update_) update_->start_periodic_sync(now);
+  }
+
   Result<> commit_tree() override {
-    if (options_.defers_commit) return update_->defer_update();
+    if (options_.defers_commit) return update_->defer_update(record_source_);
     return update_->commit_update().map([this] {
       if (options_.displaced_paths != nullptr)
         std::ranges::copy(directory_->get_displaced_paths(), std::back_inserter(*options_.displaced_paths));
@@ -78,10 +101,13 @@ class TreeInstaller final : public TreeOutput {
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   OutputOptions options_;
+  StagedSource source_;
   bool is_first_installation_;
   Result<std::unique_ptr<Installation>> file_;
   std::unique_ptr<Installation> directory_;
+  std::optional<UnnamedProductCheck> product_check_;
   std::optional<TreeUpdate> update_;
+  SourceRecorder record_source_;
   Digest content_hash_{};
 };
 
@@ -100,19 +126,27 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
       });
   const auto status = file_system.get_status(output_path).value_or(std::nullopt);
   if (status ? !status->is_directory : output_path.has_filename()) RANKCAST_RETURN_IF_ERROR(staging);
-  const auto installer = std::make_shared<TreeInstaller>(file_system, executor, path, staging, options);
+  StagedSource source;
+  source.requested_name = options.requested_name;
+  source.channel_directories = options.channel_directories;
+  source.initial_records =
+      load_all_channel_records(file_system, options.channel_directories, options.requested_name)
+          .value_or(std::vector<NameRecord>());
+  const auto installer =
+      std::make_shared<TreeInstaller>(file_system, executor, path, staging, options, source);
   FormatOutputs outputs{staging.map([&](const auto& area) { return make_file_output(area, executor); }),
                         nullptr, std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
   outputs.set_updating_tree(installer, file_system, path);
   if (options.defers_commit) {
-    outputs.defer_plain_commit = [&file_system, path, staging](const Manifest& manifest) {
-      return record_staged_file(file_system, path, **staging, manifest.size_bytes, manifest.content_hash);
+    outputs.defer_plain_commit = [&file_system, path, staging, source](const Manifest& manifest) {
+      return record_staged_file(file_system, path, **staging, manifest.size_bytes, manifest.content_hash,
+                                make_source_recorder(file_system, path, source, manifest));
     };
   }
   auto output = make_format_dispatcher(executor, std::move(outputs));
   const auto store =
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
-  if (!store->open_existing_contents()) return output;
+
   return add_preload_reader(std::move(output), store, PreloadRole::kInstall, executor);
 }
 

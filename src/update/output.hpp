@@ -14,6 +14,8 @@ struct OutputOptions {
   std::vector<std::string>* displaced_paths = nullptr;
 
   bool defers_commit = false;  ///< The fetch ends with verified staged data, for commit_staged_output().
+
+  std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().
 };
 
 /// Like open_file_output(), for contents of every format. It first recovers an interrupted commit. Otherwise,

@@ -21,6 +21,12 @@ Result<> OutputEditor::move_entries_to_backups() {
     const std::filesystem::path directory = locations_->get_state_backup_location().directory;
     if (file_system_->read_link(directory)) RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(directory));
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory));
+    std::set<std::string_view> parents;
+    for (const Removal& removal : plan_->removals) {
+      if (removal.location_index == 0 && removal.reason == RemovalReason::kDisplaced &&
+          parents.insert(get_parent_path(removal.path)).second)
+        locations_->restrict_access(directory, removal.path);
+    }
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(directory.parent_path()));
   }
   RANKCAST_RETURN_IF_ERROR(
@@ -44,6 +50,13 @@ Result<> OutputEditor::uninstall_entries() {
   RANKCAST_RETURN_IF_ERROR(
       run_entry_steps(EntryKind::kOther, Order::kParentsLast, &OutputEditor::uninstall_entry));
   return run_entry_steps(EntryKind::kDirectory, Order::kParentsLast, &OutputEditor::remove_new_directory);
+}
+
+Result<> OutputEditor::delete_new_files(bool includes_installed_files) {
+  RANKCAST_RETURN_IF_ERROR(
+      run_entry_steps(EntryKind::kOther, Order::kParentsLast, &OutputEditor::delete_staged_file));
+  if (!includes_installed_files) return {};
+  return run_entry_steps(EntryKind::kOther, Order::kParentsLast, &OutputEditor::delete_installed_file);
 }
 
 Result<> OutputEditor::delete_backups() {
@@ -155,6 +168,15 @@ Result<bool> OutputEditor::check_backup(Removal& removal, const FileStatus& stat
                              removal.verified_times, TimeComparison::kModificationTime);
 }
 
+Result<bool> OutputEditor::has_content(const std::string& path, const EntryContent& content) {
+  return inspector_->get_status(path).and_then([&](const auto& status) -> Result<bool> {
+    std::optional<FileTimes> times;
+    return status ? check_entry_content(*file_system_, plan_->root.path / path, *status, content, times,
+                                        TimeComparison::kBothTimes)
+                  : false;
+  });
+}
+
 Result<> OutputEditor::move_to_backup(Removal& removal) {
   const auto status = inspector_->get_status(removal.path);
   RANKCAST_RETURN_IF_ERROR(status);
@@ -170,8 +192,15 @@ Result<> OutputEditor::move_to_backup(Removal& removal) {
   if (*backup_status) {
     const Result<bool> is_moved = check_backup(removal, **backup_status);
     RANKCAST_RETURN_IF_ERROR(is_moved);
-    if (*is_moved) return {};
-    RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(backup_path, removal.path));
+    if (*is_moved) {
+      // After a power loss, Btrfs can have the file under both names.
+      const Result<bool> is_duplicate = has_content(removal.path, removal.content);
+      RANKCAST_RETURN_IF_ERROR(is_duplicate);
+      if (!*is_duplicate) return {};
+      RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(backup_path));
+    } else {
+      RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(backup_path, removal.path));
+    }
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(backup_path.parent_path()));
   }
   return file_system_->rename_file(source, backup_path);
@@ -181,7 +210,13 @@ Result<> OutputEditor::restore_backup(Removal& removal) {
   const std::filesystem::path backup_path = get_backup_path(removal);
   const auto status = file_system_->get_link_status(backup_path);
   RANKCAST_RETURN_IF_ERROR(status);
-  return *status ? move_to_path(backup_path, removal.path, removal.content) : Result<>();
+  if (!*status) return {};
+  RANKCAST_RETURN_IF_ERROR(move_to_path(backup_path, removal.path, removal.content));
+  // The backup remains if its path already has the content, as after an interrupted move.
+  const auto later_status = file_system_->get_link_status(backup_path);
+  if (!later_status || !*later_status || check_backup(removal, **later_status) != true) return {};
+  RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory((plan_->root.path / removal.path).parent_path()));
+  return file_system_->remove_file(backup_path);
 }
 
 Result<> OutputEditor::delete_backup(Removal& removal) {
@@ -199,7 +234,7 @@ Result<> OutputEditor::delete_backup(Removal& removal) {
   }
   if (is_published == false && removal.reason == RemovalReason::kObsolete &&
       inspector_->is_directory(get_parent_path(removal.path)).value_or(false) &&
-      file_system_->rename_without_replacing(backup_path, plan_->root.path / removal.path).value_or(false)) {
+      file_system_->move_private_entry(backup_path, plan_->root.path / removal.path).value_or(false)) {
     return {};
   }
   // The version is complete in any case, and the next sweep of the location tries again.
@@ -249,6 +284,19 @@ Result<> OutputEditor::install_entry(const TreeEntry& entry, EntryPlan& entry_pl
   return move_to_path(staged_path, entry.get_path(), get_listed_content(*files_, entry));
 }
 
+Result<> OutputEditor::delete_staged_file(const TreeEntry& entry, EntryPlan& entry_plan) {
+  if (entry_plan.action != EntryAction::kInstall) return {};
+  return file_system_->remove_file(
+      locations_->get_location(*plan_, entry_plan.location_index).get_path(get_staged_name(entry)));
+}
+
+Result<> OutputEditor::delete_installed_file(const TreeEntry& entry, EntryPlan& entry_plan) {
+  if (entry_plan.action != EntryAction::kInstall ||
+      has_content(entry.get_path(), get_listed_content(*files_, entry)) != true)
+    return {};
+  return file_system_->remove_file(plan_->root.path / entry.get_path());
+}
+
 // The entry is checked after it has left the output, under a name that no sweep deletes.
 Result<> OutputEditor::uninstall_entry(const TreeEntry& entry, EntryPlan& entry_plan) {
   const std::string path = entry.get_path();
@@ -265,8 +313,11 @@ Result<> OutputEditor::uninstall_entry(const TreeEntry& entry, EntryPlan& entry_
         check_entry_content(*file_system_, checked_path, **status, get_listed_content(*files_, entry),
                             entry_plan.verified_times, TimeComparison::kModificationTime);
     RANKCAST_RETURN_IF_ERROR(is_published);
-    return *is_published ? file_system_->rename_file(checked_path, location.get_path(staged_name))
-                         : locations_->displace_entry(checked_path, path);
+    if (!*is_published) return locations_->displace_entry(checked_path, path);
+    // A rename has no effect if an interrupted move has left the file under both names.
+    if ((*status)->link_count > 1)
+      RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(location.get_path(staged_name)));
+    return file_system_->rename_file(checked_path, location.get_path(staged_name));
   };
   RANKCAST_RETURN_IF_ERROR(stage_or_displace());
   const auto status = inspector_->get_status(path);
@@ -289,17 +340,11 @@ Result<> OutputEditor::move_to_path(const std::filesystem::path& source, const s
   }
   const std::filesystem::path destination = plan_->root.path / path;
   while (true) {
-    const Result<bool> is_renamed = file_system_->rename_without_replacing(source, destination);
+    const Result<bool> is_renamed = file_system_->move_private_entry(source, destination);
     RANKCAST_RETURN_IF_ERROR(is_renamed);
     if (*is_renamed) return {};
     // Another program has created one of the two entries.
-    const Result<bool> is_in_place =
-        inspector_->get_status(path).and_then([&](const auto& status) -> Result<bool> {
-          std::optional<FileTimes> times;
-          return status ? check_entry_content(*file_system_, destination, *status, content, times,
-                                              TimeComparison::kBothTimes)
-                        : false;
-        });
+    const Result<bool> is_in_place = has_content(path, content);
     RANKCAST_RETURN_IF_ERROR(is_in_place);
     if (*is_in_place) return {};
     RANKCAST_RETURN_IF_ERROR(displace_occupant(path));

@@ -1,6 +1,6 @@
 // The steps of a commit, and their inverses. Each step looks at the disk before it changes an entry, so it
 // can be repeated after an interruption, and is durable when it returns. No step overwrites an entry, and
-// only delete_backups() deletes a file. Every method blocks.
+// a file is deleted only if it is staged or has known bytes. Every method blocks.
 #pragma once
 
 #include "update/staging_locations.hpp"
@@ -22,6 +22,10 @@ class OutputEditor {
   Result<> install_entries();
   Result<> uninstall_entries();
 
+  /// Frees space for a rollback. The installed files are those of the new version only in
+  /// CommitPhase::kInstalling.
+  Result<> delete_new_files(bool includes_installed_files);
+
   /// For CommitPhase::kCommitted. A backup that can hold the user's data returns to its path, or is
   /// displaced.
   Result<> delete_backups();
@@ -38,6 +42,7 @@ class OutputEditor {
   Result<> sync_changed_paths();
   Result<> create_missing_directories();
 
+  Result<bool> has_content(const std::string& path, const EntryContent& content);
   Result<bool> check_backup(Removal& removal, const FileStatus& status);
   Result<> move_to_backup(Removal& removal);
   Result<> restore_backup(Removal& removal);
@@ -49,6 +54,8 @@ class OutputEditor {
   Result<> remove_new_directory(const TreeEntry& entry, EntryPlan& entry_plan);
   Result<> install_entry(const TreeEntry& entry, EntryPlan& entry_plan);
   Result<> uninstall_entry(const TreeEntry& entry, EntryPlan& entry_plan);
+  Result<> delete_staged_file(const TreeEntry& entry, EntryPlan& entry_plan);
+  Result<> delete_installed_file(const TreeEntry& entry, EntryPlan& entry_plan);
 
   /// Both displace an entry that another program has created at `path`. One that has `content` stays.
   Result<> move_to_path(const std::filesystem::path& source, const std::string& path,

@@ -10,6 +10,13 @@ namespace rankcast {
 
 using PathList = std::set<std::string, std::less<>>;
 
+inline std::string convert_to_lower_case(std::string path) {
+  for (char& character : path) {
+    if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
+  }
+  return path;
+}
+
 struct LocalRoot {
   std::filesystem::path path;
 

@@ -1,7 +1,9 @@
 #include "update/preload_output.hpp"
 
+#include "content/name_record.hpp"
 #include "update/download_planner.hpp"
 #include "update/preload_reader.hpp"
+#include "update/product_identity.hpp"
 #include "update/state_directory.hpp"
 
 namespace rankcast {
@@ -11,9 +13,10 @@ namespace {
 class PreloadOutput final : public FileOutput {
  public:
   PreloadOutput(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
-                std::shared_ptr<PreloadStore> store)
+                std::string requested_name, std::shared_ptr<PreloadStore> store)
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
+        requested_name_(std::move(requested_name)),
         store_(std::move(store)),
         tasks_(executor, std::bind_front(&PreloadOutput::handle_task_result, this)) {}
 
@@ -27,8 +30,8 @@ class PreloadOutput final : public FileOutput {
       fetcher_.emplace(tasks_, *listener_);
       pack_ = {manifest, manifest->get_release_key()};
       tasks_.run_task(
-          DiskQueue::kScanAndCommit, [this] { return store_->begin_version(*pack_.content); },
-          [this](TimePoint /*now*/) { plan_download(); });
+          DiskQueue::kScanAndCommit, [this] { return open_store(); },
+          [this](TimePoint /*now*/) { check_other_product(); });
     });
   }
 
@@ -67,12 +70,59 @@ class PreloadOutput final : public FileOutput {
     return progress;
   }
 
-  void remove_unused_staging() override {}
+  void remove_unused_staging() override {
+    if (lock_) std::exchange(lock_, nullptr)->remove_files();
+  }
 
  private:
   void handle_task_result(TimePoint now, const Result<>& result) {
     is_reading_ = result.has_value();
     result ? listener_->handle_output_progress(now, 0) : listener_->handle_output_result(now, result);
+  }
+
+  /// Sets `other_product_` if the store has a version that the new one is not meant to replace.
+  Result<> open_store() {
+    if (!lock_) {
+      auto lock = StateDirectory::lock_preload(*file_system_, output_path_);
+      RANKCAST_RETURN_IF_ERROR(lock);
+      lock_ = std::move(*lock);
+    }
+    store_->open_existing_contents();
+    const ContentReference stored = store_->get_version();
+    const std::string& name = pack_.content->name;
+    // Under embargo, only the names are known.
+    const bool is_same_product =
+        stored.name.empty() || stored.content_id == pack_.content->content_id ||
+        get_parent_path(stored.name) == get_parent_path(name) || are_numbered_alike(stored.name, name) ||
+        (!requested_name_.empty() && store_->read_requested_name() == requested_name_);
+    other_product_ = is_same_product ? std::nullopt : std::optional(stored);
+    return {};
+  }
+
+  /// An output has one preload. That of another product stays while it is published.
+  void check_other_product() {
+    if (!other_product_) {
+      begin_version();
+      return;
+    }
+    listener_->look_up_name(other_product_->name, [this, other = *other_product_](
+                                                      TimePoint /*now*/, const RecordPointer& record) {
+      if (record && other.content_id && !record->has_content(*other.content_id)) {
+        begin_version();
+        return;
+      }
+      const auto error =
+          make_error(ErrorCode::kIo,
+                     "{} is preloaded for {}, and is another product than {}; install or discard it first",
+                     other.name, output_path_.string(), pack_.content->name);
+      tasks_.run_task(DiskQueue::kScanAndCommit, [error] { return error; }, {});
+    });
+  }
+
+  void begin_version() {
+    tasks_.run_task(
+        DiskQueue::kScanAndCommit, [this] { return store_->begin_version(*pack_.content, requested_name_); },
+        [this](TimePoint /*now*/) { plan_download(); });
   }
 
   void plan_download() {
@@ -81,7 +131,7 @@ class PreloadOutput final : public FileOutput {
       handle_ranges(std::vector<FrameRequest>{{&pack_, {0, pack_.content->size_bytes}}});
       return;
     }
-    planner_.emplace(tasks_, tree_.emplace(pack_, *fetcher_), *file_system_, output_path_);
+    planner_.emplace(tasks_, tree_.emplace(pack_, *fetcher_), *file_system_, output_path_, requested_name_);
     if (pack_.content->is_embargoed()) {
       tree_->fetch_footer([=, this](TimePoint /*now*/) { planner_->plan_from_footer(handle_ranges); });
     } else {
@@ -91,15 +141,19 @@ class PreloadOutput final : public FileOutput {
   }
 
   /// Replaces `generations_` with one request for each generation of `ranges`.
-  void list_generations(std::span<const FrameRequest> ranges) {
+  void list_generations(std::vector<FrameRequest> ranges) {
     generations_.clear();
     raw_packs_.clear();
     std::set<GenerationKey> keys;
+    // A content can have both required frames and optional deltas, and a generation can have parts of both.
+    std::ranges::stable_partition(ranges,
+                                  [](const FrameRequest& request) { return !request.pack->is_optional; });
     for (const auto& [pack, range] : ranges) {
       const Manifest& content = *pack->content;
-      Pack& raw_pack =
-          raw_packs_.try_emplace(content.content_id, Pack{pack->content, {}, true, true}).first->second;
-      raw_pack.is_optional &= pack->is_optional;
+      const Pack& raw_pack = raw_packs_
+                                 .try_emplace({content.content_id, pack->is_optional},
+                                              Pack{pack->content, {}, true, pack->is_optional})
+                                 .first->second;
       const ByteRange content_range{0, content.size_bytes};
       const auto [begin, end] = get_generation_range(intersect_ranges(range, content_range));
       for (GenerationIndex index = begin; index < end && range.size_bytes > 0; ++index) {
@@ -138,16 +192,18 @@ class PreloadOutput final : public FileOutput {
 
   void prepare_store() {
     std::erase_if(generations_, [](const FrameRequest& request) { return request.pack == nullptr; });
-    const uint64_t installation_bytes =
-        pack_.content->format == ContentFormat::kTree ? planner_->get_changed_bytes() : *progress_.size_bytes;
+    const std::vector<VolumeSpace> installation =
+        pack_.content->format == ContentFormat::kTree
+            ? planner_->get_changed_space()
+            : std::vector<VolumeSpace>{{.required_bytes = *progress_.size_bytes}};
     const uint64_t missing_bytes = *progress_.size_bytes - found_bytes_;
     progress_.download_bytes = missing_bytes;
-    progress_.disk_bytes = installation_bytes;
+    progress_.disk_bytes = sum_required_bytes(installation);
     const auto free_space = [=, this] {
       std::set<ContentId> content_ids;
-      for (const auto& [content_id, pack] : raw_packs_) content_ids.insert(content_id);
+      for (const auto& [key, pack] : raw_packs_) content_ids.insert(key.first);
       return store_->remove_unused_contents(content_ids).and_then([&] {
-        return store_->check_free_space(missing_bytes, installation_bytes);
+        return store_->check_free_space(missing_bytes, installation);
       });
     };
     tasks_.run_task(DiskQueue::kScanAndCommit, free_space,
@@ -168,14 +224,17 @@ class PreloadOutput final : public FileOutput {
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;
+  std::string requested_name_;
   std::shared_ptr<PreloadStore> store_;
+  std::shared_ptr<StateLock> lock_;
+  std::optional<ContentReference> other_product_;
   DiskTasks tasks_;
   FetchOutputListener* listener_ = nullptr;
   std::optional<FrameFetcher> fetcher_;
   Pack pack_;
   std::optional<RemoteTree> tree_;
   std::optional<DownloadPlanner> planner_;
-  std::map<ContentId, Pack> raw_packs_;
+  std::map<std::pair<ContentId, bool>, Pack> raw_packs_;  ///< By content and Pack::is_optional.
   std::vector<FrameRequest> generations_;
   FetchProgress progress_;
   std::atomic<uint64_t> found_bytes_ = 0;
@@ -186,13 +245,14 @@ class PreloadOutput final : public FileOutput {
 }  // namespace
 
 std::unique_ptr<FileOutput> make_preload_output(FileSystem& file_system, Executor& executor,
-                                                const std::filesystem::path& output_path) {
+                                                const std::filesystem::path& output_path,
+                                                std::string requested_name) {
   const std::filesystem::path path = remove_trailing_separator(output_path);
   const auto store =
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
-  store->open_existing_contents();
-  return add_preload_reader(std::make_unique<PreloadOutput>(file_system, executor, path, store), store,
-                            PreloadRole::kPreload, executor);
+  return add_preload_reader(
+      std::make_unique<PreloadOutput>(file_system, executor, path, std::move(requested_name), store), store,
+      PreloadRole::kPreload, executor);
 }
 
 }  // namespace rankcast

@@ -7,6 +7,7 @@ namespace rankcast {
 
 /// It never changes `output_path`, and uses the executor's queues 0 to kFileOutputQueueCount - 1.
 std::unique_ptr<FileOutput> make_preload_output(FileSystem& file_system, Executor& executor,
-                                                const std::filesystem::path& output_path);
+                                                const std::filesystem::path& output_path,
+                                                std::string requested_name = {});
 
 }  // namespace rankcast

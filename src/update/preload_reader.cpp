@@ -1,6 +1,8 @@
 #include "update/preload_reader.hpp"
 
+#include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "base/task_scope.hpp"
 #include "client/disk_tasks.hpp"
@@ -24,6 +26,9 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     listener_ = &listener;
     manifest_ = std::move(manifest);
     has_read_version_ = has_requested_range_ = false;
+    // Another command can have changed the preload while this fetch has waited. A preload opens it under its
+    // lock.
+    if (role_ != PreloadRole::kPreload) store_->open_existing_contents();
     output_->begin_content(now, manifest_, *this);
   }
 
@@ -36,13 +41,12 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void discard_content(TimePoint now) override {
     cancel_reads();
-    is_store_obsolete_ |= store_->get_version().content_id == manifest_->content_id;
+    obsolete_versions_.push_back({"", manifest_->content_id});
     output_->discard_content(now);
   }
 
   void handle_withdrawal(const ContentReference& reference) override {
-    const ContentReference version = store_->get_version();
-    is_store_obsolete_ |= version.name == reference.name && (!reference.content_id || reference == version);
+    obsolete_versions_.push_back(reference);
   }
 
   [[nodiscard]] bool is_backlogged() const override { return output_->is_backlogged(); }
@@ -52,7 +56,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override { return output_->get_progress(); }
 
   void remove_unused_staging() override {
-    if (is_store_obsolete_ && role_ != PreloadRole::kEstimate) store_->remove_files();
+    if (role_ != PreloadRole::kEstimate && is_store_obsolete()) store_->remove_files();
     output_->remove_unused_staging();
   }
 
@@ -63,6 +67,18 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     GenerationIndex end = 0;
     bool is_optional = false;
   };
+
+  /// It reads the store again, because another command can have replaced its version.
+  bool is_store_obsolete() {
+    if (obsolete_versions_.empty()) return false;
+    store_->open_existing_contents();
+    const ContentReference version = store_->get_version();
+    return version.content_id &&
+           std::ranges::any_of(obsolete_versions_, [&](const ContentReference& reference) {
+             return (reference.name.empty() || reference.name == version.name) &&
+                    (!reference.content_id || reference.content_id == version.content_id);
+           });
+  }
 
   void request_range(GenerationIndex begin, GenerationIndex end) override {
     request_content_range(manifest_, begin, end);
@@ -82,6 +98,10 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void request_optional_generation(const std::shared_ptr<const Manifest>& content,
                                    GenerationIndex index) override {
+    if (!store_->has_content(content->content_id)) {
+      listener_->request_optional_generation(content, index);
+      return;
+    }
     pending_ranges_.push_back({content, index, index + 1, true});
     start_reads();
   }
@@ -112,20 +132,22 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
       return;
     }
     listener_->look_up_name(version.name, [this, version](TimePoint time, const RecordPointer& record) {
-      is_store_obsolete_ |= record && !record->has_content(*version.content_id);
+      if (record && !record->has_content(*version.content_id)) obsolete_versions_.push_back(version);
       listener_->handle_output_verified(time);
     });
   }
 
   void handle_output_result(TimePoint now, Result<> result) override {
     cancel_reads();
-    if (!result && is_store_blocking_installation()) {
+    if (!result && is_store_blocking_installation() && !std::exchange(has_made_room_, true)) {
       store_->remove_files();
       begin_content(now, manifest_, *listener_);
       return;
     }
-    is_store_obsolete_ |= role_ == PreloadRole::kInstall && result &&
-                          (has_read_version_ || store_->get_version().content_id == manifest_->content_id);
+    if (role_ == PreloadRole::kInstall && result) {
+      obsolete_versions_.push_back({"", manifest_->content_id});
+      if (has_read_version_) obsolete_versions_.push_back(store_->get_version());
+    }
     listener_->handle_output_result(now, std::move(result));
   }
 
@@ -185,7 +207,10 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   size_t read_count_ = 0;
   bool has_read_version_ = false;  ///< The current content is the preloaded version, or derived from it.
   bool has_requested_range_ = false;
-  bool is_store_obsolete_ = false;
+  bool has_made_room_ = false;
+
+  /// Withdrawn or installed. An empty name or content ID matches any.
+  std::vector<ContentReference> obsolete_versions_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@ constexpr const char* kVersionExtension = ".version";
 
 /// It holds the name of the version.
 constexpr const char* kNameFileName = "name";
+constexpr const char* kRequestedNameFileName = "requested-name";
 
 uint64_t get_slot_offset(GenerationIndex index) {
   return uint64_t{index} * (kDigestBytes + kGenerationBytes);
@@ -51,8 +52,11 @@ std::shared_ptr<File> PreloadStore::find_file(const ContentId& content_id) const
   return file == files_.end() ? nullptr : file->second;
 }
 
-bool PreloadStore::open_existing_contents() {
+void PreloadStore::open_existing_contents() {
   const std::scoped_lock lock(mutex_);
+  version_ = {};
+  files_.clear();
+  earlier_ids_.clear();
   for (const std::filesystem::path& path : list_files()) {
     const Result<ContentId> content_id = parse_content_id(path.stem().string());
     const auto file = file_system_->open_file(path, OpenMode::kRead);
@@ -61,11 +65,15 @@ bool PreloadStore::open_existing_contents() {
     earlier_ids_.insert(*content_id);
     if (path.extension() == kVersionExtension) version_.content_id = *content_id;
   }
-  if (files_.empty()) return false;
+  if (files_.empty()) return;
   const auto reference = parse_content_reference(
       as_string_view(read_whole_file(*file_system_, directory_ / kNameFileName).value_or(Bytes())));
   if (reference && reference->content_id == version_.content_id) version_ = *reference;
-  return true;
+}
+
+std::string PreloadStore::read_requested_name() const {
+  return std::string(
+      as_string_view(read_whole_file(*file_system_, directory_ / kRequestedNameFileName).value_or(Bytes())));
 }
 
 Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
@@ -73,7 +81,7 @@ Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
       .map([&](const std::shared_ptr<File>& file) { files_[content_id] = file; });
 }
 
-Result<> PreloadStore::begin_version(const Manifest& version) {
+Result<> PreloadStore::begin_version(const Manifest& version, const std::string& requested_name) {
   const std::scoped_lock lock(mutex_);
   version_ = get_reference(version);
   files_.clear();
@@ -89,6 +97,8 @@ Result<> PreloadStore::begin_version(const Manifest& version) {
     earlier_ids_.insert(*content_id);
   }
   RANKCAST_RETURN_IF_ERROR(open_for_writing(version.content_id));
+  RANKCAST_RETURN_IF_ERROR(
+      replace_whole_file(*file_system_, directory_ / kRequestedNameFileName, as_byte_span(requested_name)));
   return replace_whole_file(*file_system_, directory_ / kNameFileName, as_byte_span(to_string(version_)));
 }
 
@@ -114,7 +124,18 @@ ContentReference PreloadStore::get_version() const {
   return version_;
 }
 
-Result<> PreloadStore::check_free_space(uint64_t missing_bytes, uint64_t installation_bytes) const {
+Result<> PreloadStore::check_free_space(uint64_t missing_bytes,
+                                        std::span<const VolumeSpace> installation) const {
+  const uint64_t device =
+      file_system_->get_status(directory_).value_or(std::nullopt).value_or(FileStatus()).file_id.first;
+  uint64_t installation_bytes = 0;
+  for (const VolumeSpace& volume : installation) {
+    if (volume.directory.empty() || volume.device == device) {
+      installation_bytes += volume.required_bytes;
+    } else {
+      RANKCAST_RETURN_IF_ERROR(check_volume_space(*file_system_, {&volume, 1}));
+    }
+  }
   const std::optional<uint64_t> free_bytes = file_system_->get_free_space(directory_);
   if (!free_bytes || missing_bytes + installation_bytes <= *free_bytes) return {};
   return make_error(
@@ -125,11 +146,19 @@ Result<> PreloadStore::check_free_space(uint64_t missing_bytes, uint64_t install
 
 bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {
   const uint64_t free_bytes = file_system_->get_free_space(directory_).value_or(required_bytes);
-  uint64_t stored_bytes = 0;  // An upper bound, because the files are sparse.
+  if (required_bytes <= free_bytes) return false;
+  // The files are sparse, except on the formats of Windows.
+  const bool is_sparse = !file_system_->get_volume_traits(directory_).may_lack_modes;
+  uint64_t stored_bytes = 0;
   const std::scoped_lock lock(mutex_);
-  for (const auto& [content_id, file] : files_)
-    stored_bytes += file->get_status().value_or(FileStatus()).size_bytes;
-  return required_bytes > free_bytes && required_bytes <= free_bytes + stored_bytes;
+  for (const auto& [content_id, file] : files_) {
+    const uint64_t size_bytes = file->get_status().value_or(FileStatus()).size_bytes;
+    for (GenerationIndex index = 0; get_slot_offset(index) < size_bytes; ++index) {
+      if (!is_sparse || read_slot_checksum(*file, index) != Digest{})
+        stored_bytes += std::min(get_slot_offset(index + 1), size_bytes) - get_slot_offset(index);
+    }
+  }
+  return required_bytes <= free_bytes + stored_bytes;
 }
 
 bool PreloadStore::has_generation(const GenerationKey& key) const {
@@ -179,8 +208,9 @@ void PreloadStore::remove_files() {
   files_.clear();
   earlier_ids_.clear();
   for (const std::filesystem::path& path : list_files()) std::ignore = file_system_->remove_file(path);
-  if (file_system_->remove_file(directory_))
-    std::ignore = file_system_->remove_file(directory_.parent_path());
+  if (!file_system_->remove_file(directory_)) return;
+  std::ignore = file_system_->sync_directory(directory_.parent_path());
+  std::ignore = file_system_->remove_file(directory_.parent_path());
 }
 
 }  // namespace rankcast

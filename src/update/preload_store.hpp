@@ -10,6 +10,7 @@
 #include "base/file_system.hpp"
 #include "coding/generation.hpp"
 #include "content/manifest.hpp"
+#include "update/volume_space.hpp"
 
 namespace rankcast {
 
@@ -18,13 +19,16 @@ class PreloadStore {
   PreloadStore(FileSystem& file_system, std::filesystem::path directory)
       : file_system_(&file_system), directory_(std::move(directory)) {}
 
-  /// Opens the existing files for reading, and returns whether there are any. The store is only a cache, so
+  /// Forgets what it has read before, and opens the existing files for reading. The store is only a cache, so
   /// it ignores errors.
-  bool open_existing_contents();
+  void open_existing_contents();
 
   /// Makes `version` the preloaded one. The contents of an earlier preload stay until
-  /// remove_unused_contents().
-  Result<> begin_version(const Manifest& version);
+  /// remove_unused_contents(). `requested_name` is its channel, if it has one.
+  Result<> begin_version(const Manifest& version, const std::string& requested_name);
+
+  /// Returns the `requested_name` of the last begin_version(), or an empty string.
+  [[nodiscard]] std::string read_requested_name() const;
 
   /// Keeps `content_ids`, and each content that has been saved to since begin_version().
   Result<> remove_unused_contents(const std::set<ContentId>& content_ids);
@@ -35,11 +39,16 @@ class PreloadStore {
   /// The name is empty if an earlier release has written the preload.
   [[nodiscard]] ContentReference get_version() const;
 
-  /// Fails unless the disk can hold `missing_bytes` more of the preload, and then the installation.
-  [[nodiscard]] Result<> check_free_space(uint64_t missing_bytes, uint64_t installation_bytes) const;
+  /// Fails unless the disks can hold `missing_bytes` more of the preload, and then `installation`.
+  [[nodiscard]] Result<> check_free_space(uint64_t missing_bytes,
+                                          std::span<const VolumeSpace> installation) const;
 
   /// Returns whether `required_bytes` are not free, but can be without the store.
   [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
+
+  [[nodiscard]] bool has_content(const ContentId& content_id) const {
+    return find_file(content_id) != nullptr;
+  }
 
   /// It does not check the bytes of the generation.
   [[nodiscard]] bool has_generation(const GenerationKey& key) const;

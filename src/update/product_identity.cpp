@@ -22,9 +22,44 @@ std::optional<size_t> find_version_number(std::string_view component) {
   return number.find('.') == std::string_view::npos ? std::nullopt : std::optional(offset);
 }
 
-bool has_common_pattern(const ProductKeys& left, const ProductKeys& right) {
-  return std::ranges::any_of(left, [&](const std::string& key) {
-    return std::ranges::count(right, make_name_pattern(key), make_name_pattern) > 0;
+// Only the name of the version is compared. In that of a channel, the last number identifies the product.
+bool has_common_pattern(const std::string& version_name, const ProductKeys& keys) {
+  return !version_name.empty() &&
+         std::ranges::count(keys, make_name_pattern(version_name), make_name_pattern) > 0;
+}
+
+bool has_key_numbered_alike(const std::string& version_name, const ProductKeys& keys) {
+  return std::ranges::any_of(keys,
+                             [&](const std::string& key) { return are_numbered_alike(version_name, key); });
+}
+
+bool lacks_product_name(const ProductKeys& keys) {
+  return std::ranges::any_of(keys, [](const std::string& key) { return !key.starts_with('/'); });
+}
+
+/// Replaces the rest of the last component that has a number, from that number on.
+std::string make_loose_name_pattern(std::string_view name) {
+  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
+    const size_t offset = prefix.find_first_of(kDigits, prefix.rfind('/') + 1);
+    if (offset == std::string_view::npos) continue;
+    // A number that starts a word, as in "4k-textures", is no version number.
+    const size_t end = prefix.find_first_not_of(kDigits, offset);
+    if (end != std::string_view::npos && std::string_view(".-_+").find(prefix[end]) == std::string_view::npos)
+      continue;
+    return fmt::format("{}*{}", name.substr(0, offset), name.substr(prefix.size()));
+  }
+  return std::string(name);
+}
+
+/// Such tables cannot be installed together, at least on a file system that ignores case.
+bool has_file_at_directory_path(const FileTable& files, const FileTable& other_files) {
+  PathList directories;
+  for (const TreeEntry& entry : other_files.get_entries()) {
+    if (entry.type == EntryType::kDirectory) directories.insert(convert_to_lower_case(entry.get_path()));
+  }
+  return std::ranges::any_of(files.get_entries(), [&](const TreeEntry& entry) {
+    return entry.type != EntryType::kDirectory &&
+           directories.contains(convert_to_lower_case(entry.get_path()));
   });
 }
 
@@ -42,36 +77,54 @@ class FileOverlap {
             entry, new_entry,
             get_listed_content(record.files, entry) != get_listed_content(index.files, new_entry));
       } else {
-        has_retired_path_ |= index.retired_files.find_entry(entry.get_path()).has_value();
+        retired_count_ += index.retired_files.find_entry(entry.get_path()) ? 1 : 0;
+        drops_executable_ |= entry.type == EntryType::kExecutable;
       }
     }
     for (const TreeEntry& entry : index.files.get_entries()) {
       if (entry.type == EntryType::kDirectory) continue;
       ++new_count_;
-      has_retired_path_ |= record.retired_files.contains(entry.get_path());
+      restored_count_ += record.retired_files.contains(entry.get_path()) ? 1 : 0;
     }
   }
 
-  /// For names that differ only in a number, which can also identify an expansion.
+  /// For names that differ only in a number, which can also identify an expansion. Expansions overwrite each
+  /// other's files and ship the same tools, so neither suffices.
   [[nodiscard]] bool confirms_similar_name() const {
-    if (has_retired_path_) return true;
-    const bool shares_product_file = has_changed_file_ || has_common_executable_;
-    if (common_count_ == installed_count_ && shares_product_file) return true;
-    return has_substantial_bytes() && (shares_product_file || has_common_majority() ||
-                                       common_count_ == std::min(installed_count_, new_count_));
+    if (has_lineage() || (has_retired_path() && has_common_majority())) return true;
+    if (common_count_ == installed_count_ &&
+        (has_changed_file_ || has_common_executable_ || has_substantial_bytes()))
+      return true;
+    if (!has_substantial_bytes()) return false;
+    if (common_count_ == new_count_ && (has_common_executable_ || 2 * unchanged_bytes_ >= new_bytes_))
+      return true;
+    return (has_common_majority() && has_common_executable_) || has_large_overlap();
+  }
+
+  /// For names that are numbered alike.
+  [[nodiscard]] bool confirms_numbered_name() const {
+    return has_lineage() && (has_common_executable_ || has_common_majority());
   }
 
   /// An expansion can override the program or most files of its game, but not both and most of its bytes too.
+  /// It can have its game as `--base`.
   [[nodiscard]] bool confirms_any_name() const {
-    if (has_retired_path_) return has_common_executable_ || has_common_majority();
+    if (has_lineage() && has_large_overlap() && !drops_executable_) return true;
     return has_common_majority() &&
            (common_count_ == installed_count_ || (has_common_executable_ && has_most_installed_bytes()));
   }
 
   [[nodiscard]] bool confirms_unknown_name() const {
-    return has_retired_path_
-               ? common_count_ > 0
-               : has_most_installed_bytes() && (has_common_executable_ || has_common_majority());
+    return has_lineage() && has_common_majority() && !drops_executable_;
+  }
+
+  [[nodiscard]] bool has_common_path() const { return common_count_ > 0; }
+
+  /// Only `--base` records the files that a version drops. This holds if it explains most of the paths that
+  /// one of the two lacks.
+  [[nodiscard]] bool has_lineage() const {
+    return 2 * retired_count_ > installed_count_ - common_count_ ||
+           2 * restored_count_ > new_count_ - common_count_;
   }
 
  private:
@@ -80,11 +133,17 @@ class FileOverlap {
     common_installed_bytes_ += installed_entry.range.size_bytes;
     common_new_bytes_ += new_entry.range.size_bytes;
     has_changed_file_ |= is_changed;
+    unchanged_bytes_ += is_changed ? 0 : new_entry.range.size_bytes;
     has_common_executable_ |= installed_entry.type == EntryType::kExecutable;
   }
 
   [[nodiscard]] bool has_common_majority() const {
     return 2 * common_count_ > std::max(installed_count_, new_count_);
+  }
+  [[nodiscard]] bool has_retired_path() const { return retired_count_ + restored_count_ > 0; }
+  [[nodiscard]] bool has_large_overlap() const {
+    return 4 * common_count_ > 3 * std::max(installed_count_, new_count_) && has_most_installed_bytes() &&
+           2 * common_new_bytes_ >= new_bytes_;
   }
   [[nodiscard]] bool has_most_installed_bytes() const {
     return 2 * common_installed_bytes_ >= installed_bytes_;
@@ -101,8 +160,11 @@ class FileOverlap {
   size_t installed_count_ = 0;
   size_t new_count_ = 0;
   size_t common_count_ = 0;
-  bool has_retired_path_ =
-      false;  ///< One of the two has dropped a file of the other, which only `--base` records.
+  uint64_t unchanged_bytes_ = 0;
+  size_t retired_count_ = 0;   ///< Installed paths that the version has dropped.
+  size_t restored_count_ = 0;  ///< Paths of the version that the installed one has dropped.
+  bool drops_executable_ = false;
+
   bool has_changed_file_ = false;
   bool has_common_executable_ = false;
 };
@@ -122,17 +184,42 @@ std::string make_name_pattern(std::string_view name) {
   return std::string(name);
 }
 
-std::optional<size_t> find_replaced_product(std::span<const ProductRecord> records, const ProductKeys& keys,
-                                            const TreeIndex& index) {
-  const std::array<std::function<bool(const ProductRecord&)>, 3> rules{
-      [&](const ProductRecord& record) { return has_common_key(keys, record.keys); },
+bool are_numbered_alike(std::string_view left, std::string_view right) {
+  return !left.empty() && make_loose_name_pattern(left) == make_loose_name_pattern(right);
+}
+
+bool is_similar_product(const ProductRecord& record, const std::string& version_name,
+                        const TreeIndex& index) {
+  const FileOverlap overlap(record, index);
+  return overlap.has_lineage() ||
+         (overlap.has_common_path() &&
+          (has_common_pattern(version_name, record.keys) || lacks_product_name(record.keys)));
+}
+
+std::optional<size_t> find_replaced_product(std::span<const ProductRecord> records,
+                                            const ProductRequest& request, const TreeIndex& index) {
+  const std::string& name = request.version_name;
+  const auto has_key = [](const std::string& key, const ProductRecord& record) {
+    return !key.empty() && record.keys.contains(key);
+  };
+  const std::array<std::function<bool(const ProductRecord&)>, 4> rules{
       [&](const ProductRecord& record) {
-        return has_common_pattern(keys, record.keys) && FileOverlap(record, index).confirms_similar_name();
+        return has_key(name, record) || has_key(request.requested_name, record);
+      },
+      [&](const ProductRecord& record) {
+        return request.adopts_unnamed_product && record.keys.contains(kUnknownProductKey);
+      },
+      [&](const ProductRecord& record) {
+        return has_common_pattern(name, record.keys) &&
+               (FileOverlap(record, index).confirms_similar_name() ||
+                has_file_at_directory_path(record.files, index.files) ||
+                has_file_at_directory_path(index.files, record.files));
       },
       [&](const ProductRecord& record) {
         const FileOverlap overlap(record, index);
-        const bool lacks_name = keys.contains(kUnknownProductKey) || record.keys.contains(kUnknownProductKey);
-        return overlap.confirms_any_name() || (lacks_name && overlap.confirms_unknown_name());
+        return overlap.confirms_any_name() ||
+               (has_key_numbered_alike(name, record.keys) && overlap.confirms_numbered_name()) ||
+               ((name.empty() || lacks_product_name(record.keys)) && overlap.confirms_unknown_name());
       }};
   for (const auto& is_replaced : rules) {
     if (const auto record = std::ranges::find_if(records, is_replaced); record != records.end())

@@ -14,6 +14,13 @@ using ProductKeys = std::set<std::string>;
 /// The key of a record from state format 1, which has no name.
 inline constexpr const char* kUnknownProductKey = "";
 
+/// By what a version is fetched.
+struct ProductRequest {
+  std::string version_name;
+  std::string requested_name;           ///< The channel, if there is one.
+  bool adopts_unnamed_product = false;  ///< That channel has installed the record with kUnknownProductKey.
+};
+
 struct ProductRecord {
   ProductKeys keys;
   FileTable files;  ///< Of the installed version.
@@ -30,8 +37,17 @@ bool has_common_key(const ProductKeys& left, const ProductKeys& right);
 /// a period in one.
 std::string make_name_pattern(std::string_view name);
 
-/// Returns the index of the record that the version with `keys` and `index` replaces.
-std::optional<size_t> find_replaced_product(std::span<const ProductRecord> records, const ProductKeys& keys,
-                                            const TreeIndex& index);
+/// Returns whether the names differ only from the start of their last number on, as "build-7" and "build-8"
+/// or "2.0" and "2.0-hotfix" do.
+bool are_numbered_alike(std::string_view left, std::string_view right);
+
+/// Returns the index of the record that the version with `index` replaces. Without a name in `request`, it is
+/// a version that state format 1 has recorded.
+std::optional<size_t> find_replaced_product(std::span<const ProductRecord> records,
+                                            const ProductRequest& request, const TreeIndex& index);
+
+/// Returns whether the version can be meant to replace `record`, which then keeps files that the version
+/// lacks.
+bool is_similar_product(const ProductRecord& record, const std::string& version_name, const TreeIndex& index);
 
 }  // namespace rankcast

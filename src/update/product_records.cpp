@@ -11,6 +11,8 @@ namespace rankcast {
 namespace {
 
 constexpr std::string_view kProductsName = "products";
+constexpr std::string_view kProductsCopyName = "products-copy";
+constexpr std::string_view kMixedProductName = "mixed-product";
 
 /// State format 1 has this list of paths without hashes. Its cached index then serves as the record.
 constexpr std::string_view kFormat1PathListName = "installed";
@@ -36,18 +38,34 @@ bool has_link_target(const FileTable& files, std::string_view target) {
   });
 }
 
+/// Rebuilds the records from the copy or else, without their names, from the cached indexes.
+Result<std::vector<ProductRecord>> rebuild_records(FileSystem& file_system,
+                                                   const std::filesystem::path& directory) {
+  auto records = read_state_file(file_system, directory / kProductsCopyName).map(parse_product_records);
+  if (!records || !records->empty()) return records;
+  for (const std::filesystem::path& path : list_index_paths(file_system, directory)) {
+    const Result<TreeIndex> index = parse_tree_index(read_whole_file(file_system, path).value_or(Bytes()));
+    const std::string name = path.filename().string();
+    if (index)
+      records->push_back(make_product_record({name == kLatestIndexName ? kUnknownProductKey : name}, *index));
+  }
+  return records;
+}
+
 Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
                                                      const std::filesystem::path& directory) {
   auto records = read_state_file(file_system, directory / kProductsName).map(parse_product_records);
   RANKCAST_RETURN_IF_ERROR(records);
   const auto path_list = file_system.get_link_status(directory / kFormat1PathListName);
   RANKCAST_RETURN_IF_ERROR(path_list);
-  if (!*path_list) return records;
+  if (!*path_list) return records->empty() ? rebuild_records(file_system, directory) : records;
   const Result<Bytes> index_bytes = read_whole_file(file_system, directory / kLatestIndexName);
+  if (!index_bytes && index_bytes.error().file_cause == FileErrorCause::kDamagedData) return records;
   RANKCAST_RETURN_IF_ERROR(index_bytes);
   if (Result<TreeIndex> index = parse_tree_index(*index_bytes)) {
     // The earlier release has run last, so its index replaces an existing record of the product.
-    const std::optional<size_t> record_index = find_replaced_product(*records, {kUnknownProductKey}, *index);
+    const std::optional<size_t> record_index =
+        find_replaced_product(*records, {.adopts_unnamed_product = true}, *index);
     ProductRecord& record = record_index ? (*records)[*record_index] : *records->emplace(records->begin());
     record.keys.insert(kUnknownProductKey);
     update_retired_paths(record, *index);
@@ -77,20 +95,47 @@ std::vector<ProductRecord> parse_product_records(ByteSpan fields) {
   return records;
 }
 
+ProductRecord make_product_record(ProductKeys keys, const TreeIndex& index) {
+  ProductRecord record{std::move(keys), index.files};
+  update_retired_paths(record, index);
+  return record;
+}
+
+Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const std::filesystem::path directory = StateDirectory::find_path(file_system, output_path);
+  const bool is_latest =
+      file_system.get_link_status(directory / kFormat1PathListName).value_or(std::nullopt).has_value();
+  return read_whole_file(file_system, is_latest ? directory / kLatestIndexName
+                                                : directory / get_archived_index_name(kUnknownProductKey))
+      .value_or(Bytes());
+}
+
 Result<InstalledProducts> read_installed_products(FileSystem& file_system,
                                                   const std::filesystem::path& output_path,
-                                                  std::span<const std::string> names,
-                                                  const TreeIndex& index) {
+                                                  const ProductRequest& request, const TreeIndex& index) {
   auto records = read_product_records(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(records);
   InstalledProducts products;
-  for (const std::string& name : names) {
+  for (const std::string& name : {request.version_name, request.requested_name}) {
     if (!name.empty()) products.keys.insert(name);
   }
-  if (const std::optional<size_t> own_index = find_replaced_product(*records, products.keys, index)) {
+  if (const std::optional<size_t> own_index = find_replaced_product(*records, request, index)) {
     products.own_product = std::move((*records)[*own_index]);
     products.keys.merge(products.own_product->keys);
     records->erase(records->begin() + static_cast<ptrdiff_t>(*own_index));
+    const auto merged = std::ranges::stable_partition(
+        *records, [&](const ProductRecord& record) { return !has_common_key(products.keys, record.keys); });
+    std::ranges::move(merged, std::back_inserter(products.merged_products));
+    records->erase(merged.begin(), merged.end());
+    for (const ProductRecord& record : products.merged_products)
+      products.keys.insert(record.keys.begin(), record.keys.end());
+  } else if (const auto similar = std::ranges::find_if(*records,
+                                                       [&](const ProductRecord& record) {
+                                                         return is_similar_product(
+                                                             record, request.version_name, index);
+                                                       });
+             similar != records->end()) {
+    products.similar_product = similar->keys.empty() ? "" : *similar->keys.rbegin();
   }
   products.other_products = std::move(*records);
   return products;
@@ -100,6 +145,7 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
                                   const InstalledProducts& products, const TreeIndex& index) {
   std::vector<const ProductRecord*> records;
   if (products.own_product) records.push_back(&*products.own_product);
+  for (const ProductRecord& record : products.merged_products) records.push_back(&record);
   for (const ProductRecord& record : products.other_products) records.push_back(&record);
   PathList directories;
   for (const ProductRecord* record : records) {
@@ -151,7 +197,7 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
   std::erase_if(*records, is_replaced);
   if (!own_record.keys.empty()) remove_archived_index(state, *own_record.keys.begin());
   own_record.keys = keys;
-  own_record.keys.erase(kUnknownProductKey);
+  std::erase_if(own_record.keys, [](const std::string& key) { return !key.starts_with('/'); });
   update_retired_paths(own_record, index);
   const auto write_fields = [&](const BlockHandler& handle_block) {
     BlockWriter blocks(handle_block);
@@ -165,7 +211,9 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
     for (const ProductRecord& record : *records) write_record(record, record.files);
     blocks.flush_block();
   };
-  RANKCAST_RETURN_IF_ERROR(write_state_file(file_system, state.get_path() / kProductsName, write_fields));
+  RANKCAST_RETURN_IF_ERROR(write_copied_state_file(file_system, state.get_path() / kProductsName,
+                                                   state.get_path() / kProductsCopyName, write_fields));
+  RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state.get_path() / kMixedProductName));
   RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state.get_path() / kFormat1PathListName));
   RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(state.get_path()));
   if (!archived_keys.empty()) archive_latest_index(state, *archived_keys.begin());
@@ -173,9 +221,36 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
   return {};
 }
 
+Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys) {
+  return write_state_file(state.get_file_system(), state.get_path() / kMixedProductName,
+                          [&](const BlockHandler& handle_block) {
+                            BlockWriter blocks(handle_block);
+                            write_string_list(blocks, keys);
+                            blocks.flush_block();
+                          });
+}
+
+Result<> check_mixed_product(const StateDirectory& state, const InstalledProducts& products,
+                             const TreeIndex& index) {
+  const Result<Bytes> fields = read_state_file(state.get_file_system(), state.get_path() / kMixedProductName);
+  RANKCAST_RETURN_IF_ERROR(fields);
+  ByteReader reader(*fields);
+  const auto keys = read_string_list<ProductKeys>(reader);
+  const auto is_fetched = [&](const TreeEntry& entry) {
+    return is_file_type(entry.type) && index.find_path(entry.get_path());
+  };
+  for (const ProductRecord& record : products.other_products) {
+    if (!has_common_key(keys, record.keys) || std::ranges::any_of(record.files.get_entries(), is_fetched))
+      continue;
+    return make_error(ErrorCode::kConflict, "{} has parts of two versions of another product; fetch {} first",
+                      state.get_output_path().string(), *keys.rbegin());
+  }
+  return {};
+}
+
 Result<> remove_product_records(const StateDirectory& state) {
-  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kProductsName));
-  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kFormat1PathListName));
+  for (const std::string_view name : {kProductsName, kProductsCopyName, kFormat1PathListName})
+    RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / name));
   remove_cached_indexes(state);
   return {};
 }

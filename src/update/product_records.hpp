@@ -11,16 +11,28 @@ namespace rankcast {
 struct InstalledProducts {
   ProductKeys keys;  ///< For the record of the new version.
   std::optional<ProductRecord> own_product;
+
+  /// They were installed beside `own_product`, and a common name or channel now shows them to be its
+  /// versions.
+  std::vector<ProductRecord> merged_products;
   std::vector<ProductRecord> other_products;
+
+  /// Without `own_product`: a name of another product that the version may have been meant to replace.
+  std::optional<std::string> similar_product;
 };
 
 /// Returns no record if `fields` are malformed.
 std::vector<ProductRecord> parse_product_records(ByteSpan fields);
 
-/// `names` are the name of the version with `index`, and its channel. It needs no lock.
+ProductRecord make_product_record(ProductKeys keys, const TreeIndex& index);
+
+/// Returns the encoded index of the product that state format 1 has recorded without a name, or no bytes.
+Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& output_path);
+
+/// `index` is that of the requested version. It needs no lock.
 Result<InstalledProducts> read_installed_products(FileSystem& file_system,
                                                   const std::filesystem::path& output_path,
-                                                  std::span<const std::string> names, const TreeIndex& index);
+                                                  const ProductRequest& request, const TreeIndex& index);
 
 /// Returns `output_path` with the installed directories that are links now. A retired directory counts if
 /// `index` lists it again.
@@ -34,6 +46,15 @@ LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& 
 /// Durably replaces the records that have one of `keys`, and caches `index`. A repeated call has no further
 /// effect.
 Result<> write_product_record(const StateDirectory& state, const ProductKeys& keys, const TreeIndex& index);
+
+/// Durably notes the product whose interrupted commit neither completes nor rolls back.
+Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys);
+
+/// For an output with the update marker. Fails with ErrorCode::kConflict if the noted product is one of the
+/// other `products` and `index` has none of its files, because the installation would remove the marker
+/// without a repair.
+Result<> check_mixed_product(const StateDirectory& state, const InstalledProducts& products,
+                             const TreeIndex& index);
 
 /// Removes all records, for an output that does not exist.
 Result<> remove_product_records(const StateDirectory& state);

@@ -16,10 +16,10 @@ Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64
   auto staging = StagingArea::open(state.get_file_system(), state.get_output_path(), fetch_id);
   RANKCAST_RETURN_IF_ERROR(staging);
   // A fetch stages nothing if the output already has the content.
-  if (File* output = staging->get_existing_output(); output != nullptr && staging->get_initial_size() == 0 &&
+  if (File* output = staging->get_existing_output(); output != nullptr &&
                                                      staging->get_existing_size() == size_bytes &&
                                                      has_file_hash(*output, size_bytes, file_hash) == true) {
-    return staging->keep_existing_output();
+    return staging->keep_existing_output(file_hash);
   }
   Result<std::optional<uint64_t>> staged_bytes = std::nullopt;
   while (staged_bytes && !*staged_bytes) staged_bytes = staging->prepare_data_file(0);
@@ -36,7 +36,8 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   RANKCAST_RETURN_IF_ERROR(commit);
   if (*commit) {
     RANKCAST_RETURN_IF_ERROR(check_staged_source(state));
-    return DirectoryCommit(state, locations, (*commit)->index, (*commit)->plan).commit_plan();
+    auto& [plan, index] = **commit;
+    return DirectoryCommit(state, locations, index, plan).commit_staged_plan();
   }
   const Result<RecoveryAction> action = recover_directory(state, locations);
   RANKCAST_RETURN_IF_ERROR(action);
@@ -53,11 +54,14 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
 }  // namespace
 
 Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
-                            StagingArea& staging, uint64_t size_bytes, const Digest& file_hash) {
+                            StagingArea& staging, uint64_t size_bytes, const Digest& file_hash,
+                            const SourceRecorder& record_source) {
   RANKCAST_RETURN_IF_ERROR(staging.sync_data());
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state->get_path()).remove_plan());
+  RANKCAST_RETURN_IF_ERROR(remove_staging_records(*state));
+  RANKCAST_RETURN_IF_ERROR(record_source());
   return write_state_file(file_system, state->get_path() / kStagedFileRecordName,
                           [&](const BlockHandler& handle_block) {
                             Bytes fields;
@@ -69,6 +73,8 @@ Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path
 
 Result<> remove_staging_records(const StateDirectory& state) {
   RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kStagedFileRecordName));
+  // Without its source, the record would be committed unchecked.
+  RANKCAST_RETURN_IF_ERROR(state.get_file_system().sync_directory(state.get_path()));
   return remove_staged_source(state);
 }
 

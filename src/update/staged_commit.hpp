@@ -4,14 +4,16 @@
 
 #include "client/staging_area.hpp"
 #include "update/recovery.hpp"
+#include "update/staged_source.hpp"
 
 namespace rankcast {
 
 /// Makes the complete data of `staging` durable, and records its size and SHA-256.
 Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
-                            StagingArea& staging, uint64_t size_bytes, const Digest& file_hash);
+                            StagingArea& staging, uint64_t size_bytes, const Digest& file_hash,
+                            const SourceRecorder& record_source);
 
-/// Removes what record_staged_file() and record_staged_source() have recorded.
+/// Durably removes what record_staged_file() and record_staged_source() have recorded.
 Result<> remove_staging_records(const StateDirectory& state);
 
 /// Hashes the staged files again, and commits them. Returns the displaced paths. The error is

@@ -56,13 +56,21 @@ Result<std::shared_ptr<File>> StagedPieces::write_part(PieceIndex index, uint64_
   return file;
 }
 
-// Any piece can be the last write of its file. Short pieces are left to the final sync, which writes many
+// Any piece can be the last write of its file. Short pieces are left to the next sync, which writes many
 // files in one pass.
-void StagedPieces::finish_piece(File& file, PieceIndex index) const {
+void StagedPieces::finish_piece(File& file, PieceIndex index) {
   file.backdate_modification_time();
   if (const ByteRange range = files_->get_piece_range(index); range.size_bytes == kPieceBytes) {
     file.start_writeback(range.offset - files_->get_piece_entry(index).range.offset, kPieceBytes);
   }
+  const std::scoped_lock lock(written_entries_mutex_);
+  written_entries_.insert(&files_->get_piece_entry(index));
+}
+
+std::vector<const TreeEntry*> StagedPieces::take_written_entries() {
+  const std::scoped_lock lock(written_entries_mutex_);
+  const std::set<const TreeEntry*> entries = std::exchange(written_entries_, {});
+  return {entries.begin(), entries.end()};
 }
 
 Result<> StagedPieces::store_pieces(std::span<const ByteSpan> pieces, DataOrigin origin) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
+#include <set>
 
 #include "client/fetch_output.hpp"
 #include "tree/entry_reader.hpp"
@@ -32,6 +34,9 @@ class StagedPieces {
   /// Fails if a piece is then complete and does not match its hash.
   Result<> store_range(DataOrigin origin, uint64_t stream_offset, ByteSpan bytes);
 
+  /// Returns the files that have got a complete piece since the previous call. It is thread-safe.
+  std::vector<const TreeEntry*> take_written_entries();
+
   /// Returns the pieces of the files that add_file() has added.
   [[nodiscard]] std::vector<LocalRange> list_staged_pieces() const;
 
@@ -58,7 +63,7 @@ class StagedPieces {
   Result<std::shared_ptr<File>> write_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes);
   Result<> store_piece(ByteSpan bytes, const ShortHash& hash, DataOrigin origin);
   Result<> store_part(PieceIndex index, uint64_t stream_offset, ByteSpan bytes);
-  void finish_piece(File& file, PieceIndex index) const;
+  void finish_piece(File& file, PieceIndex index);
   void count_bytes(PieceIndex index, uint64_t size_bytes, DataOrigin origin);
 
   const FileTable* files_;
@@ -68,6 +73,8 @@ class StagedPieces {
   std::vector<PieceIndex> pieces_by_hash_;
   std::atomic<uint64_t> disk_bytes_ = 0;
   std::atomic<uint64_t> network_bytes_ = 0;
+  std::mutex written_entries_mutex_;
+  std::set<const TreeEntry*> written_entries_;
 };
 
 }  // namespace rankcast

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::string_view kStagedSourceName = "staged-source";
 
-/// The fields of the record are strings. The targets that the channel had at the time follow these.
+/// The fields of the record are strings. The channel records that do not replace the version follow these.
 enum SourceField : uint8_t { kVersionField, kRequestedNameField, kChannelDirectoryField, kSourceFieldCount };
 
 std::vector<std::string> read_source_fields(FileSystem& file_system,
@@ -20,34 +20,53 @@ std::vector<std::string> read_source_fields(FileSystem& file_system,
   return fields;
 }
 
-/// There is one for each key that has signed a saved record. An unpublished channel has an empty target.
-Result<std::vector<std::string>> list_channel_targets(FileSystem& file_system,
-                                                      const std::filesystem::path& channel_directory,
-                                                      const std::string& name) {
-  return load_channel_records(file_system, channel_directory, name).map([](const auto& records) {
-    std::vector<std::string> targets;
-    for (const NameRecord& record : records) {
-      const ChannelPointer* pointer = record.get_channel_pointer();
-      targets.push_back(fmt::format("{} {}", format_hex(record.signer_key.bytes),
-                                    pointer != nullptr ? to_string(pointer->target) : ""));
-    }
-    return targets;
-  });
+/// An unpublished channel has an empty target.
+std::string format_channel_target(const NameRecord& record) {
+  const ChannelPointer* pointer = record.get_channel_pointer();
+  return pointer != nullptr ? to_string(pointer->target) : "";
+}
+
+/// Release 968c958 has written the field without the sequence number.
+std::string format_record_field(const NameRecord& record, bool has_sequence_number) {
+  return fmt::format("{} {}{}", format_hex(record.signer_key.bytes), format_channel_target(record),
+                     has_sequence_number ? fmt::format(" {}", record.sequence_number) : "");
+}
+
+/// The default directories move with the output, unlike the recorded path.
+std::vector<std::filesystem::path> list_source_directories(const StateDirectory& state,
+                                                           const std::filesystem::path& recorded_path) {
+  if (!recorded_path.filename().string().ends_with(kChannelDirectorySuffix)) return {recorded_path};
+  auto directories =
+      StateDirectory::list_channel_directories(state.get_file_system(), state.get_output_path());
+  if (std::ranges::count(directories, recorded_path) == 0) directories.push_back(recorded_path);
+  return directories;
 }
 
 }  // namespace
 
 Result<> record_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
                               const StagedSource& source) {
-  auto fields = list_channel_targets(file_system, source.channel_directory, source.requested_name);
-  RANKCAST_RETURN_IF_ERROR(fields);
-  fields->insert(fields->begin(),
-                 {to_string(source.version), source.requested_name, source.channel_directory.string()});
+  const auto records =
+      load_all_channel_records(file_system, source.channel_directories, source.requested_name);
+  RANKCAST_RETURN_IF_ERROR(records);
+  std::vector<std::string> fields{
+      to_string(source.version), source.requested_name,
+      source.channel_directories.empty() ? "" : source.channel_directories.front().string()};
+  // A rollback can have been saved since the fetch has confirmed the version.
+  uint64_t sequence_number = 0;
+  for (const NameRecord& record : *records) {
+    if (format_channel_target(record) == fields[kVersionField])
+      sequence_number = std::max(sequence_number, record.sequence_number);
+  }
+  for (const NameRecord& record : *records) {
+    if (record.sequence_number < sequence_number || std::ranges::count(source.initial_records, record) > 0)
+      fields.push_back(format_record_field(record, true));
+  }
   return write_state_file(file_system,
                           StateDirectory::find_path(file_system, output_path) / kStagedSourceName,
                           [&](const BlockHandler& handle_block) {
                             BlockWriter blocks(handle_block);
-                            write_string_list(blocks, *fields);
+                            write_string_list(blocks, fields);
                             blocks.flush_block();
                           });
 }
@@ -63,11 +82,15 @@ std::optional<ContentReference> read_staged_version(FileSystem& file_system,
 Result<> check_staged_source(const StateDirectory& state) {
   const std::vector<std::string> fields = read_source_fields(state.get_file_system(), state.get_path());
   if (fields.empty()) return {};
-  const auto targets = list_channel_targets(state.get_file_system(), fields[kChannelDirectoryField],
-                                            fields[kRequestedNameField]);
-  RANKCAST_RETURN_IF_ERROR(targets);
-  for (const std::string& target : *targets) {
-    if (target.ends_with(fields[kVersionField]) || std::ranges::count(fields, target) > 0) continue;
+  const auto records = load_all_channel_records(
+      state.get_file_system(), list_source_directories(state, fields[kChannelDirectoryField]),
+      fields[kRequestedNameField]);
+  RANKCAST_RETURN_IF_ERROR(records);
+  for (const NameRecord& record : *records) {
+    if (format_channel_target(record) == fields[kVersionField] ||
+        std::ranges::count(fields, format_record_field(record, true)) > 0 ||
+        std::ranges::count(fields, format_record_field(record, false)) > 0)
+      continue;
     return make_error(
         ErrorCode::kNotFound,
         "the channel {} no longer points to the version that is staged for {}\n  fetch it again",

@@ -2,18 +2,26 @@
 // to be withdrawn or replaced. Every function blocks.
 #pragma once
 
+#include <functional>
+
 #include "content/name.hpp"
+#include "content/name_record.hpp"
 #include "update/state_directory.hpp"
 
 namespace rankcast {
 
 struct StagedSource {
   ContentReference version;
-  std::string requested_name;               ///< It differs from the name of the version if it is a channel.
-  std::filesystem::path channel_directory;  ///< See save_channel_record().
+  std::string requested_name;  ///< It differs from the name of the version if it is a channel.
+  std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().
+
+  /// The channel records that were saved before the fetch. It has found the version despite them.
+  std::vector<NameRecord> initial_records;
 };
 
-/// Call it once the version is staged.
+/// Calls record_staged_source(). It runs under the lock, after the previous version has ceased to be staged
+/// and before the new one is, so no version is ever staged with another one's source.
+using SourceRecorder = std::function<Result<>()>;
 Result<> record_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
                               const StagedSource& source);
 

@@ -1,12 +1,25 @@
 #include "update/staging_locations.hpp"
 
+#include <algorithm>
+
 #include "client/staging_area.hpp"
+#include "update/displacement_log.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr std::string_view kDirectoryListName = "staging-directories";
+
+/// A copied installation displaces thousands of files, so only this many entries get a sync each.
+constexpr size_t kDisplacementsPerSync = 64;
+
+/// A version that an earlier release has published can have other names with the prefix of a location.
+bool is_temporary_name(std::string_view name) {
+  while (name.starts_with(kBackupPrefix)) name.remove_prefix(kBackupPrefix.size());
+  return name.ends_with("probe") || (name.size() == 2 * kShortHashBytes &&
+                                     name.find_first_not_of("0123456789abcdef") == std::string_view::npos);
+}
 
 }  // namespace
 
@@ -73,6 +86,7 @@ Result<> StagingLocations::sweep_location(const StagingLocation& location, const
   for (const std::string_view entry_name : *names) {
     if (!entry_name.starts_with(location.name_prefix)) continue;
     const std::string_view name = entry_name.substr(location.name_prefix.size());
+    if (!location.name_prefix.empty() && !is_temporary_name(name)) continue;
     if (name.starts_with(kBackupPrefix)) {
       RANKCAST_RETURN_IF_ERROR(displace_entry(location.get_path(name), name));
       // The removal of the directory must not become durable first.
@@ -90,18 +104,32 @@ Result<> StagingLocations::remove_all_entries() {
   RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_provisional_root()));
   for (const StagingLocation& location : {get_state_backup_location(), get_state_location()})
     RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(location.directory));
+  // The sweep has skipped a moved directory whose disk is not mounted.
+  const auto directories = read_directory_list();
+  RANKCAST_RETURN_IF_ERROR(directories);
+  for (std::string_view directory : *directories) {
+    for (; !directory.empty(); directory = get_parent_path(directory)) {
+      if (is_dangling_link(file_system, state_->get_output_path() / directory)) return {};
+    }
+  }
   return file_system.remove_file(state_->get_path() / kDirectoryListName);
 }
 
-Result<> StagingLocations::create_durable_directories(const std::filesystem::path& path) {
+Result<> StagingLocations::create_displaced_directory(std::string_view directory) {
   FileSystem& file_system = state_->get_file_system();
-  if (path == state_->get_path()) return {};
-  RANKCAST_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
+  const std::filesystem::path path = remove_trailing_separator(state_->get_path() / "displaced" / directory);
+  if (!directory.empty()) RANKCAST_RETURN_IF_ERROR(create_displaced_directory(get_parent_path(directory)));
   RANKCAST_RETURN_IF_ERROR(file_system.create_directories(path));
-  if (!durable_directories_.contains(path))
-    RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(path.parent_path()));
+  if (durable_directories_.contains(path)) return {};
+  file_system.restrict_directory_access(path, state_->get_output_path() / directory);
+  RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(path.parent_path()));
   durable_directories_.insert(path);
   return {};
+}
+
+void StagingLocations::restrict_access(const std::filesystem::path& directory, std::string_view path) const {
+  while (!(path = get_parent_path(path)).empty())
+    state_->get_file_system().restrict_directory_access(directory, state_->get_output_path() / path);
 }
 
 Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& source,
@@ -109,6 +137,10 @@ Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& so
                                                  std::string_view separator) {
   for (size_t number = 1;; ++number) {
     const std::filesystem::path path = make_staging_path(stem, fmt::format("{}{}", separator, number));
+    if (state_->get_file_system().get_link_status(path).value_or(std::nullopt)) continue;
+    log_displacement(*state_, path,
+                     displaced_paths_.size() < kDisplacementsPerSync ||
+                         displaced_paths_.size() % kDisplacementsPerSync == 0);
     const Result<bool> is_renamed = state_->get_file_system().rename_without_replacing(source, path);
     RANKCAST_RETURN_IF_ERROR(is_renamed);
     if (!*is_renamed) continue;
@@ -119,12 +151,17 @@ Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& so
 
 Result<> StagingLocations::displace_entry(const std::filesystem::path& source, std::string_view path) {
   const std::filesystem::path stem = state_->get_path() / "displaced" / path;
-  Result<> result = create_durable_directories(stem.parent_path()).and_then([&] {
-    return rename_to_unused_path(source, stem, ".");
-  });
-  if (result || source.generic_string().starts_with(state_->get_path().generic_string() + "/")) return result;
-  // The entry is on another volume, or cannot leave its directory.
-  return rename_to_unused_path(source, source.parent_path() / stem.filename(), ".rankcast-displaced-");
+  if (create_displaced_directory(get_parent_path(path)).and_then([&] {
+        return rename_to_unused_path(source, stem, ".");
+      }))
+    return {};
+  // The entry is on another volume or cannot leave its directory, or another user has created `displaced`.
+  std::filesystem::path directory = source.parent_path();
+  if (source.generic_string().starts_with(state_->get_path().generic_string() + "/")) {
+    directory = state_->get_path();
+    restrict_access(directory, path);
+  }
+  return rename_to_unused_path(source, directory / stem.filename(), ".rankcast-displaced-");
 }
 
 }  // namespace rankcast

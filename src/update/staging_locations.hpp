@@ -17,8 +17,10 @@ struct StagingLocation {
   }
 };
 
+inline constexpr std::string_view kOutputStagingPrefix = ".rankcast-staging-";
+
 inline StagingLocation get_output_location(const std::filesystem::path& directory) {
-  return {directory, ".rankcast-staging-"};
+  return {directory, kOutputStagingPrefix};
 }
 
 /// It depends on the entry's path, size and type, so that a later fetch finds the file.
@@ -60,6 +62,9 @@ class StagingLocations {
   /// Moves `source`, which belongs at `path` in the output, to a new name that no update deletes.
   Result<> displace_entry(const std::filesystem::path& source, std::string_view path);
 
+  /// Prepares `directory` for the entry at `path` in the output, whose ancestors can exclude other users.
+  void restrict_access(const std::filesystem::path& directory, std::string_view path) const;
+
   /// Returns the new paths of the displaced entries.
   [[nodiscard]] const std::vector<std::string>& get_displaced_paths() const { return displaced_paths_; }
 
@@ -67,7 +72,8 @@ class StagingLocations {
   /// The result also has the root.
   [[nodiscard]] Result<PathList> read_directory_list() const;
   Result<> sweep_location(const StagingLocation& location, const NameFilter& is_used);
-  Result<> create_durable_directories(const std::filesystem::path& path);
+  /// Creates the durable counterpart of the output's `directory`, with no more access than that has.
+  Result<> create_displaced_directory(std::string_view directory);
   Result<> rename_to_unused_path(const std::filesystem::path& source, const std::filesystem::path& stem,
                                  std::string_view separator);
 

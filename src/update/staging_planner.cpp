@@ -183,11 +183,23 @@ Result<> choose_locations(FileSystem& file_system, StagingLocations& locations, 
   return LocationChooser(file_system, locations, files, plan).choose_locations();
 }
 
+PathList list_staged_entry_names(const FileTable& files, const CommitPlan& plan) {
+  PathList names;
+  for (const TreeEntry& entry : files.get_entries()) {
+    if (plan.entries[files.get_entry_index(entry)].action == EntryAction::kInstall &&
+        entry.type != EntryType::kDirectory)
+      names.insert(get_staged_name(entry));
+  }
+  return names;
+}
+
 Result<std::vector<LocalRange>> find_staged_ranges(FileSystem& file_system, StagingLocations& locations,
-                                                   const FileTable& files, const CommitPlan& plan) {
+                                                   const FileTable& files, const CommitPlan& plan,
+                                                   const PathList& kept_names) {
   std::optional<StagedNames> entry_indexes;  // Most fetches find no temporary entry, and so need none.
   std::vector<LocalRange> ranges;
   const auto adopt_file = [&](const StagingLocation& location, std::string_view name) {
+    if (kept_names.contains(name)) return true;
     if (!entry_indexes) entry_indexes = list_staged_names(files, plan);
     const auto match = entry_indexes->find(name);
     if (match == entry_indexes->end()) return false;
@@ -205,34 +217,24 @@ Result<std::vector<LocalRange>> find_staged_ranges(FileSystem& file_system, Stag
   return ranges;
 }
 
-Result<std::vector<VolumeSpace>> compute_required_space(FileSystem& file_system,
-                                                        const StagingLocations& locations,
-                                                        const FileTable& files, const CommitPlan& plan,
-                                                        std::span<const LocalRange> staged_ranges) {
-  std::map<LocationIndex, uint64_t> location_bytes;
+SpaceCounter count_required_space(FileSystem& file_system, const StagingLocations& locations,
+                                  const FileTable& files, const CommitPlan& plan,
+                                  std::span<const LocalRange> staged_ranges) {
+  std::vector<std::filesystem::path> directories;
+  for (LocationIndex index = 0; index <= plan.staging_directories.size(); ++index)
+    directories.push_back(locations.get_location(plan, index).directory);
+  SpaceCounter counter(file_system);
   for (const TreeEntry& entry : files.get_entries()) {
     const EntryPlan& entry_plan = plan.entries[files.get_entry_index(entry)];
-    if (entry_plan.action != EntryAction::kInstall) continue;
-    location_bytes[entry_plan.location_index] +=
-        round_to_allocation_units(is_file_type(entry.type) ? entry.range.size_bytes : 1);
+    if (entry_plan.action == EntryAction::kInstall)
+      counter.add_entry(directories[entry_plan.location_index], entry);
   }
   for (const auto& [entry_index, range] : staged_ranges) {
     const uint64_t size_bytes = files.get_entries()[entry_index].range.size_bytes;
-    location_bytes[plan.entries[entry_index].location_index] -=
-        round_to_allocation_units(size_bytes >= kMinReservedFileBytes ? size_bytes : range.size_bytes);
+    counter.subtract_file(directories[plan.entries[entry_index].location_index],
+                          size_bytes >= kMinReservedFileBytes ? size_bytes : range.size_bytes);
   }
-  std::map<uint64_t, size_t> volume_indexes;
-  std::vector<VolumeSpace> volumes;
-  for (const auto& [location_index, size_bytes] : location_bytes) {
-    const std::filesystem::path directory = locations.get_location(plan, location_index).directory;
-    const auto status = file_system.get_status(directory);
-    RANKCAST_RETURN_IF_ERROR(status);
-    const auto [volume, is_new] =
-        volume_indexes.emplace(status->value_or(FileStatus()).file_id.first, volumes.size());
-    if (is_new) volumes.push_back({directory});
-    volumes[volume->second].required_bytes += size_bytes;
-  }
-  return volumes;
+  return counter;
 }
 
 Result<> allocate_staged_files(FileSystem& file_system, const StagingLocations& locations,

@@ -3,6 +3,7 @@
 
 #include "update/range_jobs.hpp"
 #include "update/staging_locations.hpp"
+#include "update/volume_space.hpp"
 
 namespace rankcast {
 
@@ -11,20 +12,19 @@ namespace rankcast {
 Result<> choose_locations(FileSystem& file_system, StagingLocations& locations, const FileTable& files,
                           CommitPlan& plan);
 
-/// Removes what earlier fetches have staged for other versions. Returns the ranges of the files that remain.
+/// Returns the names of the files and links that `plan` stages.
+PathList list_staged_entry_names(const FileTable& files, const CommitPlan& plan);
+
+/// Removes what earlier fetches have staged for other versions, except `kept_names`. Returns the ranges of
+/// the files that `plan` can resume.
 Result<std::vector<LocalRange>> find_staged_ranges(FileSystem& file_system, StagingLocations& locations,
-                                                   const FileTable& files, const CommitPlan& plan);
+                                                   const FileTable& files, const CommitPlan& plan,
+                                                   const PathList& kept_names);
 
-/// The space that the staged files and new directories still need on one volume.
-struct VolumeSpace {
-  std::filesystem::path directory;  ///< On the volume.
-  uint64_t required_bytes = 0;
-};
-
-Result<std::vector<VolumeSpace>> compute_required_space(FileSystem& file_system,
-                                                        const StagingLocations& locations,
-                                                        const FileTable& files, const CommitPlan& plan,
-                                                        std::span<const LocalRange> staged_ranges);
+/// Counts the space that the staged files and new directories still need.
+SpaceCounter count_required_space(FileSystem& file_system, const StagingLocations& locations,
+                                  const FileTable& files, const CommitPlan& plan,
+                                  std::span<const LocalRange> staged_ranges);
 
 /// Creates the empty files, and allocates the large files.
 Result<> allocate_staged_files(FileSystem& file_system, const StagingLocations& locations,

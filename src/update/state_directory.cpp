@@ -1,11 +1,23 @@
 #include "update/state_directory.hpp"
 
+#include <algorithm>
+
 #include "client/staging_area.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr std::string_view kLockName = "lock";
+constexpr std::string_view kPreloadLockName = "preload-lock";
+
+/// The directory holds copies of the output's files, so other users get no more access to it.
+Result<> create_state_directory(FileSystem& file_system, const std::filesystem::path& path,
+                                const std::filesystem::path& output_path) {
+  if (file_system.read_link(path)) return make_error(ErrorCode::kIo, "{} is a symbolic link", path.string());
+  RANKCAST_RETURN_IF_ERROR(file_system.create_directories(path));
+  if (path.parent_path() != output_path) file_system.restrict_directory_access(path, output_path);
+  return {};
+}
 
 }  // namespace
 
@@ -20,6 +32,11 @@ Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path
       RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, path / name));
   }
   return file_system.remove_file(path);
+}
+
+bool is_dangling_link(FileSystem& file_system, const std::filesystem::path& path) {
+  return file_system.get_link_status(path).value_or(std::nullopt).value_or(FileStatus()).is_symbolic_link &&
+         !file_system.get_status(path).value_or(std::nullopt);
 }
 
 std::filesystem::path StateDirectory::find_path(FileSystem& file_system,
@@ -37,35 +54,50 @@ std::filesystem::path StateDirectory::find_path(FileSystem& file_system,
 
 Result<StateDirectory> StateDirectory::open(FileSystem& file_system,
                                             const std::filesystem::path& output_path) {
+  return open_path(file_system, output_path, find_path(file_system, output_path));
+}
+
+Result<StateDirectory> StateDirectory::open_path(FileSystem& file_system,
+                                                 const std::filesystem::path& output_path,
+                                                 const std::filesystem::path& path) {
+  RANKCAST_RETURN_IF_ERROR(create_state_directory(file_system, path, output_path));
+  auto lock = StateLock::acquire(file_system, path / kLockName, output_path);
+  RANKCAST_RETURN_IF_ERROR(lock);
+  return StateDirectory(file_system, output_path, path, std::move(*lock));
+}
+
+Result<std::shared_ptr<StateLock>> StateDirectory::lock_preload(FileSystem& file_system,
+                                                                const std::filesystem::path& output_path) {
   const std::filesystem::path path = find_path(file_system, output_path);
-  if (file_system.read_link(path)) return make_error(ErrorCode::kIo, "{} is a symbolic link", path.string());
-  RANKCAST_RETURN_IF_ERROR(file_system.create_directories(path));
-  const auto file = file_system.open_replacement_file(path / kLockName, OpenMode::kReadWriteOrCreate, {});
-  RANKCAST_RETURN_IF_ERROR(file);
-  // The previous owner can have removed the file before it was locked here.
-  if (!(*file)->try_lock().value_or(true) ||
-      file_system.get_status(path / kLockName).value_or(std::nullopt) !=
-          (*file)->get_status().value_or(FileStatus())) {
-    return make_busy_output_error(output_path);
-  }
-  return StateDirectory(file_system, output_path, path, *file);
+  RANKCAST_RETURN_IF_ERROR(create_state_directory(file_system, path, output_path));
+  return StateLock::acquire(file_system, path / kPreloadLockName, output_path);
 }
 
 std::filesystem::path StateDirectory::get_preload_directory(FileSystem& file_system,
                                                             const std::filesystem::path& output_path) {
-  return find_path(file_system, output_path) / "preload";
+  return find_path(file_system, output_path) / kPreloadDirectoryName;
 }
 
-std::filesystem::path StateDirectory::get_channel_directory(FileSystem& file_system,
-                                                            const std::filesystem::path& output_path) {
-  return find_path(file_system, output_path).replace_filename(kReservedPathPrefix).concat("-channels");
+std::vector<std::filesystem::path> StateDirectory::list_channel_directories(
+    FileSystem& file_system, const std::filesystem::path& output_path) {
+  const std::string_view name = kChannelDirectorySuffix;
+  // All outputs of a parent directory share the first, unless another user has created it.
+  std::vector paths{output_path.parent_path() / name, make_staging_path(output_path, name),
+                    output_path / name};
+  if (find_path(file_system, output_path).parent_path() == output_path) {
+    std::swap(paths[0], paths[2]);
+  } else if (file_system.get_status(paths[0]).value_or(std::nullopt) &&
+             !file_system.is_directory_writable(paths[0])) {
+    std::swap(paths[0], paths[1]);
+  }
+  return paths;
 }
 
 void StateDirectory::remove_if_empty() const {
-  if (const auto names = file_system_->list_directory(path_); names && names->size() == 1) {
-    std::ignore = file_system_->remove_file(path_ / kLockName);
-    std::ignore = file_system_->remove_empty_directory(path_);
-  }
+  const auto names = file_system_->list_directory(path_);
+  if (names &&
+      std::ranges::all_of(*names, [this](const std::string& name) { return lock_->owns_entry(name); }))
+    lock_->remove_files();
 }
 
 }  // namespace rankcast

@@ -3,8 +3,12 @@
 #pragma once
 
 #include "tree/tree_index.hpp"
+#include "update/state_lock.hpp"
 
 namespace rankcast {
+
+inline constexpr std::string_view kPreloadDirectoryName = "preload";
+inline constexpr std::string_view kChannelDirectorySuffix = ".rankcast-channels";
 
 inline std::filesystem::path remove_trailing_separator(const std::filesystem::path& path) {
   return path.has_filename() ? path : path.parent_path();
@@ -13,10 +17,21 @@ inline std::filesystem::path remove_trailing_separator(const std::filesystem::pa
 /// Follows no link.
 Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path& path);
 
+/// Returns whether `path` is a link whose target is missing, as it is while its disk is not mounted.
+bool is_dangling_link(FileSystem& file_system, const std::filesystem::path& path);
+
 class StateDirectory {
  public:
   /// Creates and locks the directory.
   static Result<StateDirectory> open(FileSystem& file_system, const std::filesystem::path& output_path);
+
+  /// Like open(), for the directory at `path`.
+  static Result<StateDirectory> open_path(FileSystem& file_system, const std::filesystem::path& output_path,
+                                          const std::filesystem::path& path);
+
+  /// Creates the directory, and takes the lock that a preload holds. It does not exclude an installation.
+  static Result<std::shared_ptr<StateLock>> lock_preload(FileSystem& file_system,
+                                                         const std::filesystem::path& output_path);
 
   /// If the output is a mount point or its parent is not writable, the directory is OUTPUT/.rankcast.
   static std::filesystem::path find_path(FileSystem& file_system, const std::filesystem::path& output_path);
@@ -28,28 +43,29 @@ class StateDirectory {
   /// A first installation is built here, and then renamed to the output.
   [[nodiscard]] std::filesystem::path get_provisional_root() const { return path_ / "root"; }
 
-  /// These need no lock, and also serve an output that is a single file. Outputs with one parent directory
-  /// share the second.
+  /// These need no lock, and also serve an output that is a single file.
   static std::filesystem::path get_preload_directory(FileSystem& file_system,
                                                      const std::filesystem::path& output_path);
-  static std::filesystem::path get_channel_directory(FileSystem& file_system,
-                                                     const std::filesystem::path& output_path);
+
+  /// Returns every directory in which a fetch can have saved channel records. It saves them in the first.
+  static std::vector<std::filesystem::path> list_channel_directories(
+      FileSystem& file_system, const std::filesystem::path& output_path);
 
   /// Removes the directory if it holds only the lock.
   void remove_if_empty() const;
 
  private:
   StateDirectory(FileSystem& file_system, std::filesystem::path output_path, std::filesystem::path path,
-                 std::shared_ptr<File> lock_file)
+                 std::shared_ptr<StateLock> lock)
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
         path_(std::move(path)),
-        lock_file_(std::move(lock_file)) {}
+        lock_(std::move(lock)) {}
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   std::filesystem::path path_;
-  std::shared_ptr<File> lock_file_;
+  std::shared_ptr<StateLock> lock_;
 };
 
 }  // namespace rankcast

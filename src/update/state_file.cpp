@@ -7,6 +7,7 @@ namespace rankcast {
 namespace {
 
 constexpr uint8_t kStateFileVersion = 2;
+constexpr std::string_view kTemporaryFileName = "new";
 
 }  // namespace
 
@@ -27,7 +28,7 @@ Result<std::shared_ptr<File>> write_block_file(FileSystem& file_system, const st
 
 Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
                           const BlockSource& write_fields) {
-  const std::filesystem::path new_path = path.parent_path() / "new";
+  const std::filesystem::path new_path = path.parent_path() / kTemporaryFileName;
   const auto write_container = [&](const BlockHandler& handle_block) {
     Sha256 checksum;
     const BlockHandler add_block = [&](ByteSpan block) {
@@ -47,8 +48,19 @@ Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& 
   return file_system.sync_directory(path.parent_path().parent_path());
 }
 
+Result<> write_copied_state_file(FileSystem& file_system, const std::filesystem::path& path,
+                                 const std::filesystem::path& copy_path, const BlockSource& write_fields) {
+  // An outdated copy would be worse than none.
+  RANKCAST_RETURN_IF_ERROR(file_system.remove_file(copy_path));
+  RANKCAST_RETURN_IF_ERROR(write_state_file(file_system, path, write_fields));
+  if (!write_state_file(file_system, copy_path, write_fields))
+    std::ignore = file_system.remove_file(path.parent_path() / kTemporaryFileName);
+  return {};
+}
+
 Result<Bytes> read_state_file(FileSystem& file_system, const std::filesystem::path& path) {
   Result<Bytes> bytes = read_whole_file(file_system, path);
+  if (!bytes && bytes.error().file_cause == FileErrorCause::kDamagedData) return Bytes();
   RANKCAST_RETURN_IF_ERROR(bytes);
   if (bytes->size() <= kDigestBytes) return Bytes();
   const ByteSpan contents = ByteSpan(*bytes).first(bytes->size() - kDigestBytes);

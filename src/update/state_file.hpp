@@ -16,7 +16,11 @@ Result<std::shared_ptr<File>> write_block_file(FileSystem& file_system, const st
 Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
                           const BlockSource& write_fields);
 
-/// Returns the fields. They are empty if the file is missing or damaged.
+/// Like write_state_file(). If it can, it also writes `copy_path`, for a reader that finds `path` damaged.
+Result<> write_copied_state_file(FileSystem& file_system, const std::filesystem::path& path,
+                                 const std::filesystem::path& copy_path, const BlockSource& write_fields);
+
+/// Returns the fields. They are empty if the file is missing, damaged, or has an unreadable block.
 Result<Bytes> read_state_file(FileSystem& file_system, const std::filesystem::path& path);
 
 template <class Strings>

@@ -87,6 +87,7 @@ void TreeOutput::discard_content(TimePoint now) {
 
 void TreeOutput::handle_task_result(TimePoint now, const Result<>& result) {
   is_reading_ = result.has_value();
+  if (result && has_index_) handle_finished_task(now);
   result ? listener_->handle_output_progress(now, 0) : listener_->handle_output_result(now, result);
 }
 

@@ -37,6 +37,9 @@ class TreeOutput : public FetchOutput {
   /// A tree without its release key has only its footer.
   virtual void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) = 0;
 
+  /// Called after each successful task, once read_tree() has been called.
+  virtual void handle_finished_task(TimePoint /*now*/) {}
+
   /// Runs in the background, once the name's record is confirmed.
   virtual Result<> commit_tree() { return {}; }
 

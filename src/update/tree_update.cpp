@@ -1,6 +1,7 @@
 #include "update/tree_update.hpp"
 
 #include "client/output_comparison.hpp"
+#include "client/staging_area.hpp"
 #include "update/chunk_reuse.hpp"
 
 namespace rankcast {
@@ -31,9 +32,9 @@ void TreeUpdate::scan_output() {
 }
 
 void TreeUpdate::prepare_staging() {
-  disk_bytes_ = local_->count_changed_bytes();
   const auto prepare_files = [this]() -> Result<> {
     const auto staged_ranges = installation_->prepare_update(*local_);
+    disk_bytes_ = sum_required_bytes(local_->compute_changed_space());
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
     const std::vector<TreeEntry>& entries = remote_->get_index().files.get_entries();
     for (size_t index = 0; index < entries.size(); ++index) {
@@ -65,10 +66,14 @@ void TreeUpdate::scan_staging() {
 
 void TreeUpdate::reuse_local_pieces() {
   phase_ = OutputPhase::kDownloading;
-  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, [this](TimePoint /*now*/) {
+  const size_t unavailable_count = remote_->get_fetcher().get_unavailable_count();
+  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, [this, unavailable_count](TimePoint /*now*/) {
+    const bool has_lost_delta = remote_->get_fetcher().get_unavailable_count() > unavailable_count;
     piece_reuse_.reset();
     if (staged_.list_missing_ranges().empty()) {
       verify_staging();
+    } else if (has_lost_delta) {
+      reuse_local_pieces();  // The next plan avoids the deltas that have turned out to be unpublished.
     } else {
       remote_->fetch_layout(continue_with(&TreeUpdate::fetch_missing_pieces));
     }
@@ -87,16 +92,29 @@ void TreeUpdate::fetch_missing_pieces() {
 
 void TreeUpdate::verify_staging() {
   phase_ = OutputPhase::kVerifying;
-  const auto read_and_sync = [this](TimePoint /*now*/) {
-    const DiskTasks::Completion finish_part = join_completions(
-        2, remote_->is_plain_file() ? continue_with(&TreeUpdate::check_plain_file_hash) : completion_);
-    tasks_->run_task(
-        DiskQueue::kScanAndCommit, [this] { return installation_->sync_staged_files(); }, finish_part);
-    process_ranges(*tasks_, staged_.list_staged_pieces(),
-                   std::bind_front(&StagedPieces::verify_pieces, &staged_), finish_part);
+  const auto read_pieces = [this](TimePoint /*now*/) {
+    process_ranges(
+        *tasks_, staged_.list_staged_pieces(), std::bind_front(&StagedPieces::verify_pieces, &staged_),
+        remote_->is_plain_file() ? continue_with(&TreeUpdate::check_plain_file_hash) : completion_);
   };
-  tasks_->run_task(
-      DiskQueue::kScanAndCommit, [this] { return installation_->seal_staged_files(); }, read_and_sync);
+  const auto seal_and_sync = [this] {
+    return installation_->seal_staged_files().and_then([this] { return installation_->sync_staged_files(); });
+  };
+  tasks_->run_task(DiskQueue::kScanAndCommit, seal_and_sync, read_pieces);
+}
+
+// The queue of the sync is also that of the later steps, so they follow it.
+void TreeUpdate::start_periodic_sync(TimePoint now) {
+  if (phase_ != OutputPhase::kDownloading) return;
+  if (!next_sync_time_) next_sync_time_ = now + kStagingSyncInterval;
+  if (now < *next_sync_time_) return;
+  next_sync_time_ = kNoDeadline;
+  const auto sync_files = [this] {
+    const std::vector<const TreeEntry*> entries = staged_.take_written_entries();
+    return entries.empty() ? Result<>() : installation_->sync_partial_files(entries);
+  };
+  tasks_->run_task(DiskQueue::kScanAndCommit, sync_files,
+                   [this](TimePoint time) { next_sync_time_ = time + kStagingSyncInterval; });
 }
 
 // The piece hashes of a plain file come from a rollback delta, which its content ID does not cover.
@@ -116,7 +134,8 @@ void TreeUpdate::check_plain_file_hash() {
 FetchProgress TreeUpdate::get_progress() const {
   FetchProgress progress = staged_.get_progress();
   progress.phase = phase_;
-  progress.disk_bytes = disk_bytes_;
+  if (const uint64_t disk_bytes = disk_bytes_; disk_bytes != kUnknownDiskBytes)
+    progress.disk_bytes = disk_bytes;
   return progress;
 }
 

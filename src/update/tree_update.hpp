@@ -2,6 +2,8 @@
 // next: an interrupted fetch's pieces, local pieces and deltas, local chunks, and the packs.
 #pragma once
 
+#include <atomic>
+
 #include "update/installation.hpp"
 #include "update/piece_reuse.hpp"
 
@@ -15,10 +17,17 @@ class TreeUpdate {
 
   /// It blocks.
   Result<> commit_update();
-  Result<> defer_update() { return installation_->defer_update(remote_->get_index()); }
+  Result<> defer_update(const SourceRecorder& record_source) {
+    return installation_->defer_update(remote_->get_index(), record_source);
+  }
+
+  /// Follows each finished task. During the download, it syncs the written files once per second.
+  void start_periodic_sync(TimePoint now);
   [[nodiscard]] FetchProgress get_progress() const;
 
  private:
+  static constexpr uint64_t kUnknownDiskBytes = UINT64_MAX;
+
   DiskTasks::Completion continue_with(void (TreeUpdate::*step)());
   void scan_output();
   void prepare_staging();
@@ -37,7 +46,8 @@ class TreeUpdate {
                        std::bind_front(&Installation::open_staged_file, installation_)};
   std::optional<LocalTree> local_;
   OutputPhase phase_ = OutputPhase::kScanning;
-  std::optional<uint64_t> disk_bytes_;
+  std::atomic<uint64_t> disk_bytes_ = kUnknownDiskBytes;
+  std::optional<TimePoint> next_sync_time_;
   std::vector<LocalRange> resumable_pieces_;
   std::optional<PieceReuse> piece_reuse_;
 };

@@ -51,7 +51,8 @@ class TreeVerifier final : public TreeOutput {
   }
 
   Result<> open_local_tree(const TreeIndex& index) {
-    local_.emplace(*target_.file_system, read_local_root(*target_.file_system, target_.path, index), index);
+    local_.emplace(*target_.file_system, read_local_root(*target_.file_system, target_.path, index), index)
+        .require_read_access();
     return {};
   }
 
@@ -98,6 +99,7 @@ class PlainFileVerifier final : public FetchOutput {
   void handle_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
                          std::shared_ptr<const Generation> /*generation*/) override {}
   void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
+  void discard_content(TimePoint now) override { tasks_.cancel_tasks(now); }
   [[nodiscard]] bool has_pending_work() const override { return tasks_.has_tasks(); }
 
  private:

@@ -252,9 +252,10 @@ def test_update_on_a_windows_file_system(network, router, windows_volume):
         check_output(1)
 
 
+@pytest.mark.parametrize("system_call", ["rename", "unlink"])
 @pytest.mark.parametrize("removes_staged_files", [False, True])
 def test_commit_on_a_windows_file_system_is_recovered_after_each_rename(network, router, windows_volume,
-                                                                        removes_staged_files):
+                                                                        removes_staged_files, system_call):
     """The recovery runs while the kernel still caches the other spellings of the moved entries."""
     _, mount_path, command_prefix = windows_volume
     output_path = mount_path / "game"
@@ -265,13 +266,14 @@ def test_commit_on_a_windows_file_system_is_recovered_after_each_rename(network,
     for rename_number in itertools.count(1):
         run_fetch(network, versions[0], router, output_path, command_prefix=command_prefix)
         run_fetch(network, versions[1], router, output_path, "--stage", command_prefix=command_prefix)
-        commit = subprocess.run([*map(str, command_prefix), *STRACE, "-o/dev/null", "-etrace=rename",
-                                 f"-einject=rename:signal=KILL:when={rename_number}",
+        commit = subprocess.run([*map(str, command_prefix), *STRACE, "-o/dev/null", f"-etrace={system_call}",
+                                 f"-einject={system_call}:signal=KILL:when={rename_number}",
                                  RANKCAST, "commit", output_path], capture_output=True)
         if removes_staged_files:
             shutil.rmtree(f"{visible_path}.rankcast/staging", ignore_errors=True)
         run_command(*command_prefix, RANKCAST, "recover", output_path)
         assert fold_paths(read_files(visible_path)) in map(fold_paths, trees)
+        assert not Path(f"{visible_path}.rankcast/displaced").exists()
         if commit.returncode != -signal.SIGKILL:
             break
     assert commit.returncode == 0 and rename_number > 10

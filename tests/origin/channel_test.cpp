@@ -183,7 +183,7 @@ TEST_F(ChannelTest, LaterRunRefusesTheOlderRecordOfAStaleRouter) {
               has_error(ErrorCode::kUnavailable, "has seen version 2"));
   ASSERT_THAT(set_channel("/game/1"), is_success());
   EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
-  EXPECT_EQ(console_disk.list_directory("/state").value().size(), 1);
+  EXPECT_EQ(console_disk.list_directory("/state").value().size(), 2);  // The newest record and the first one.
 }
 
 TEST_F(ChannelTest, SavedRecordOfAnUntrustedKeyIsIgnored) {

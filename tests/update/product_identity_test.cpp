@@ -60,7 +60,10 @@ TEST_F(ProductIdentityTest, NumberedExpansionsKeepTheirFiles) {
       {{{"dlc.json", make_text("1001")}}, {{"dlc.json", make_text("1002")}}},
       {{{"uninstall", make_program("a")}}, {{"uninstall", make_program("a")}}},
       {{{"install", make_program("1001")}}, {{"install", make_program("1002")}}},
-      {{{"common.pak", make_pak(3)}}, {{"common.pak", make_pak(3)}}}};
+      {{{"common.pak", make_pak(3)}}, {{"common.pak", make_pak(3)}}},
+      {{{"common.pak", make_pak(3)}}, {{"common.pak", make_pak(4)}}},
+      {{{"a.pak", make_pak(3)}, {"b.pak", make_pak(4)}}, {{"a.pak", make_pak(5)}, {"b.pak", make_pak(6)}}},
+      {{{"game", make_program(std::string(500, '1'))}}, {{"game", make_program(std::string(500, '2'))}}}};
   for (const std::string prefix : {"/game/dlc/", "/game/dlc-", "/game/dlc/v"}) {
     for (auto [left, right] : shared_files) {
       left["dlc/1001.pak"] = make_pak(1);
@@ -91,11 +94,39 @@ TEST_F(ProductIdentityTest, CommonProgramsAndSmallFilesDoNotMakeOneProduct) {
   expect_separate_products("/game/1", game, "/expansion/1", expansion);
 }
 
-TEST_F(ProductIdentityTest, VersionWithABaseAndTheProgramCanHaveAnyName) {
+TEST_F(ProductIdentityTest, VersionWithABaseAndTheProgramCanHaveAnyNumber) {
   const Snapshot first{{"game", make_program("1")}, {"old.pak", make_pak(1)}};
   const Snapshot second{{"game", make_program("2")}, {"new.pak", make_pak(2)}};
-  const Version base = publish_product("/game/alpha", first);
-  expect_same_product(base, first, publish_product("/game/beta", second, {base}), second);
+  for (const auto& [first_name, second_name] :
+       {std::pair("/game/build-7", "/game/build-8"), std::pair("/game/2.0", "/game/2.0-hotfix")}) {
+    const Version base = publish_product(first_name, first);
+    expect_same_product(base, first, publish_product(second_name, second, {base}), second);
+  }
+}
+
+TEST_F(ProductIdentityTest, ExpansionWithItsGameAsTheBaseKeepsTheGame) {
+  const Snapshot game{{"game", make_program("1")}, {"world.pak", make_pak(1)}};
+  Snapshot expansion{{"game", make_program("2")}, {"moon.pak", make_pak(2)}};
+  const Version base = publish_product("/game/1", game);
+  Snapshot both = expansion;
+  both.merge(Snapshot(game));
+  for (const char* name : {"/expansion/1", "/game/moon", "/game/4k-textures"}) {
+    remove_output();
+    ASSERT_TRUE(install_version(base));
+    expect_installation(publish_product(name, expansion, {base}), make_directory_snapshot(both));
+  }
+}
+
+TEST_F(ProductIdentityTest, ChannelsThatDifferInANumberAreSeparateProducts) {
+  const Snapshot game{{"game", make_program("1")}, {"world.pak", make_pak(1)}};
+  Snapshot both = game;
+  both["readme"] = make_text("a");
+  channel_name = "/apps/440/stable";
+  ASSERT_TRUE(
+      install_version(publish_product("/apps/440/1.0", game, {publish_product("/apps/440/0.9", both)})));
+  channel_name = "/apps/441/stable";
+  expect_installation(publish_product("/apps/441/1.0", {{"readme", make_text("a")}}),
+                      make_directory_snapshot(both));
 }
 
 TEST_F(ProductIdentityTest, FileThatMovesToAnExpansionKeepsTheGame) {
@@ -114,10 +145,20 @@ TEST_F(ProductIdentityTest, FileThatMovesToAnExpansionKeepsTheGame) {
 
 TEST_F(ProductIdentityTest, NumberedVersionsWithoutABaseReplaceEachOther) {
   const std::vector<std::pair<Snapshot, Snapshot>> versions{
-      {{{"game", make_program(std::string(500, '1'))}, {"old.pak", make_pak(1)}},
-       {{"game", make_program(std::string(500, '2'))}, {"new.pak", make_pak(2)}}},
-      {{{"a.pak", make_pak(1)}, {"old.pak", make_pak(2)}},
-       {{"a.pak", make_pak(3)}, {"new.pak", make_pak(4)}}},
+      {{{"game", make_program(std::string(500, '1'))}, {"options", make_text("a")}, {"old.pak", make_pak(1)}},
+       {{"game", make_program(std::string(500, '2'))},
+        {"options", make_text("a")},
+        {"new.pak", make_pak(2)}}},
+      {{{"a.pak", make_pak(1)},
+        {"b", make_text("b")},
+        {"c", make_text("c")},
+        {"d", make_text("d")},
+        {"old.pak", make_pak(2)}},
+       {{"a.pak", make_pak(3)},
+        {"b", make_text("b")},
+        {"c", make_text("c")},
+        {"d", make_text("d")},
+        {"new.pak", make_pak(4)}}},
       {{{"a.pak", make_pak(1)}}, {{"a.pak", make_pak(1)}, {"new.pak", make_pak(2)}}}};
   for (const std::string prefix : {"/game/", "/game/patch-1."}) {
     for (const auto& [first, second] : versions)

@@ -88,17 +88,17 @@ class RandomUpdateTest : public TreeFixture {
     for (int count = 0; count < 6; ++count) change_random_entry(new_tree_, random, allows_unportable_entries);
     put_entry(new_tree_, "game", EntryData{EntryType::kExecutable, make_random_text(32, 2)});
     old_version_ = publish_tree(old_tree_);
-    new_version_ = publish_tree(
-        new_tree_, random.sample_below(2) == 0 ? std::vector{old_version_} : std::vector<Version>());
+    const bool has_base = random.sample_below(2) == 0;
+    new_version_ = publish_tree(new_tree_, has_base ? std::vector{old_version_} : std::vector<Version>());
     const auto expansion = std::make_shared<Manifest>(*publish_tree(make_directory_snapshot(
         {{"expansion", {EntryType::kFile, fmt::format("{}product", kForeignPrefix)}}})));
     expansion->name = "/expansion";
 
-    // Without a common program, only a channel shows that the two are one product.
+    // Without a base and a common program, only a channel shows that the two are one product.
     const bool has_program = old_tree_.contains("game") &&
                              old_tree_.at("game").type == EntryType::kExecutable &&
                              !old_tree_.at("game").bytes.empty();
-    channel_name = game_channel_name_ = has_program ? "" : "/game/stable";
+    channel_name = game_channel_name_ = has_base && has_program ? "" : "/game/stable";
     disk = {};
     write_snapshot(disk, {});
     has_expansion_ = false;

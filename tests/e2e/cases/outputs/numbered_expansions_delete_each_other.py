@@ -1,9 +1,6 @@
-"""Detects this fault: product identity is a heuristic, so an expansion deletes another product, or a
-version leaves stale files.
+"""Detects this fault: an expansion deletes another expansion, or the game that is its --base.
 
-Expected: each product keeps its own files, and a version removes those of its predecessor. CONTROL=1
-follows the advice of docs/updates.md: names such as dlc-1001, no --base for an expansion, and a channel
-for the versions.
+Expected: each product keeps its own files. CONTROL=1 has names such as dlc-1001, and no --base.
 """
 
 import os
@@ -37,14 +34,4 @@ for label in ("game/1", "expansion/1"):
     require_success(trees.fetch_tree(label, "based"))
 if not Path("based/data/world.pak").exists():
     faults.append("an expansion with --base has deleted a file of its game")
-
-for index, label in enumerate(("app/1", "app/2")):
-    trees.publish_tree(
-        label, {"readme.txt": b"Starfall\n", f"bundle-{index}.pak": generate_bytes(30 + index)}
-    )
-    if is_control:
-        trees.set_channel("app/stable", label)
-    require_success(trees.fetch_tree("app/stable" if is_control else label, "renamed"))
-if Path("renamed/bundle-0.pak").exists():
-    faults.append("app/2 has left a stale file of app/1")
-report_result(not faults, f"expected 0 of 3 wrong identities, got {len(faults)} {faults}")
+report_result(not faults, f"expected 0 of 2 wrong identities, got {len(faults)} {faults}")

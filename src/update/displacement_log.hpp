@@ -1,0 +1,17 @@
+// The displaced entries that no successful command has reported yet. Every function blocks and ignores
+// errors, because the entries themselves are safe.
+#pragma once
+
+#include "update/state_directory.hpp"
+
+namespace rankcast {
+
+/// Precedes the rename of an entry to `path`.
+void log_displacement(const StateDirectory& state, const std::filesystem::path& path, bool is_durable);
+
+/// Returns `reported_paths` and the logged entries that exist, and empties the log. It needs no lock.
+std::vector<std::string> take_displaced_paths(FileSystem& file_system,
+                                              const std::filesystem::path& output_path,
+                                              std::vector<std::string> reported_paths);
+
+}  // namespace rankcast
