@@ -35,7 +35,7 @@ std::vector<OriginEndpoint> resolve_query_endpoints(const CatalogArguments& argu
       if (std::ranges::count(addresses, router.to_string()) == 0) addresses.push_back(router.to_string());
     }
   }
-  return resolve_endpoints(addresses, 1);
+  return resolve_endpoints(addresses, 1, arguments.timeout);
 }
 
 std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const ListingQuery& query) {
@@ -57,7 +57,9 @@ nlohmann::json describe_publications(std::span<const PublicationInfo> publicatio
   for (const PublicationInfo& publication : publications) {
     nlohmann::json& description = descriptions.emplace_back(describe_manifest(publication.manifest));
     if (const std::optional<ChannelInfo>& channel = publication.channel)
-      description.update({{"channel", channel->name}, {"channel_version", channel->version}});
+      description.update({{"channel", channel->name},
+                          {"channel_version", channel->version},
+                          {"channel_publisher_key", format_hex(channel->publisher_key.bytes)}});
     nlohmann::json& holders = description["holders"] = nlohmann::json::array();
     for (const HolderInfo& holder : publication.holders) {
       holders.push_back({{"origin", holder.label},
@@ -108,8 +110,8 @@ void run_info(const CatalogArguments& arguments) {
   }
   for (const auto& [manifest, holders, channel] : publications) {
     if (channel)
-      print_line(
-          fmt::format("{} is a channel at version {}, and resolves to", channel->name, channel->version));
+      print_line(fmt::format("{} is a channel at version {} with the publisher key {}, and resolves to",
+                             channel->name, channel->version, format_hex(channel->publisher_key.bytes)));
     std::vector<std::vector<std::string>> rows = {
         {"size", fmt::format("{} ({} bytes)", format_size(manifest.size_bytes), manifest.size_bytes)},
         {"SHA-256", format_hex(manifest.content_hash)},

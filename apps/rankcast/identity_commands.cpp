@@ -38,7 +38,7 @@ void run_revoke(const RevokeArguments& arguments) {
   StoreRequestOptions options{.request = make_node_revocation(network_key, name),
                               .timeout = arguments.timeout};
   options.faces = make_face_options(Role::kPublisher, enroll_self(network_key, Role::kPublisher));
-  options.origins = resolve_endpoints(arguments.origin_addresses, 1);
+  options.origins = resolve_endpoints(arguments.origin_addresses, 1, arguments.timeout);
   StoreRequestNode node(std::move(options));
   run_store_request(node);
   const std::vector<OriginStatus> origins = node.get_origins().get_statuses();

@@ -6,6 +6,7 @@
 #include "cli/progress_bar.hpp"
 #include "config/key_files.hpp"
 #include "io/tcp_connections.hpp"
+#include "studio_operations/endpoint_lookup.hpp"
 
 namespace rankcast {
 namespace {
@@ -17,7 +18,7 @@ void log_warning(const std::string& message) { spdlog::warn("{}", message); }
 PublisherContext load_publisher_context(const NameChangeArguments& arguments, size_t required_origin_count) {
   return {.identity = load_publisher_face_options(arguments.credentials).identity,
           .private_key = get_or_throw(load_private_key(arguments.private_key_path)),
-          .origins = resolve_endpoints(arguments.origin_addresses, required_origin_count),
+          .origins = resolve_endpoints(arguments.origin_addresses, required_origin_count, arguments.timeout),
           .timeout = arguments.timeout,
           .handle_warning = log_warning,
           .handle_progress = [progress_bar = std::make_shared<ProgressBar>(detect_progress_style())](
@@ -52,8 +53,8 @@ void add_private_key_option(CLI::App& command, std::string& path) {
 }
 
 std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
-                                              size_t required_count) {
-  return resolve_endpoints(addresses, required_count, log_warning);
+                                              size_t required_count, Duration timeout) {
+  return resolve_endpoints(addresses, {required_count, timeout, log_warning});
 }
 
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,

@@ -40,7 +40,7 @@ void add_private_key_option(CLI::App& command, std::string& path);
 
 /// Logs its warnings.
 std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
-                                              size_t required_count);
+                                              size_t required_count, Duration timeout);
 
 /// Drives `node` until `is_finished` returns true. Meanwhile, the progress shows the text of `describe_wait`.
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,

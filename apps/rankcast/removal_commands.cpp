@@ -64,7 +64,8 @@ void run_purge(const PurgeArguments& arguments) {
       .request = PurgeRequest{get_or_throw(parse_name_prefix(arguments.name_prefix)), arguments.is_dry_run},
       .timeout = arguments.timeout};
   options.faces = load_publisher_face_options(arguments.credentials);
-  options.origins = resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size());
+  options.origins =
+      resolve_endpoints(arguments.origin_addresses, arguments.origin_addresses.size(), arguments.timeout);
   StoreRequestNode node(std::move(options));
   run_store_request(node);
   const auto report = std::make_shared<nlohmann::json>(describe_purge(arguments, node.get_origins()));

@@ -37,7 +37,9 @@ struct Options {
   std::chrono::duration<double> timeout = std::chrono::seconds(60);  ///< The longest time without progress.
 
   // The callbacks run on the thread that has called the operation, and must not throw.
-  std::function<bool(const Progress&)> on_progress;  ///< Up to ten times per second. False cancels the call.
+
+  /// Ten times per second, and at the start of each upload and of its vote. False cancels the call.
+  std::function<bool(const Progress&)> on_progress;
   std::function<void(const std::string& message)> on_warning;
 };
 
@@ -77,7 +79,7 @@ struct ChannelChange {
 /// They are thread-safe. A call that has failed can still take effect, and is safe to repeat.
 class Publisher {
  public:
-  /// Reads the keys, and resolves the addresses of the origins. Throws Exception.
+  /// Reads the keys, and resolves the addresses of the origins, as each call does again. Throws Exception.
   explicit Publisher(const Options& options);
 
   Publication publish_version(const Request& request) const;

@@ -22,8 +22,9 @@ std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const st
   std::vector<RecordPointer> records;
   for (const RecordPointer& record : catalog.get_records(target.name).get_records()) {
     const Manifest* manifest = record->get_manifest();
-    if (manifest != nullptr && matches_reference(*manifest, target) && catalog.is_trusted(*manifest) &&
-        (audience == ListingAudience::kPublisher || is_listed_publicly(*manifest)) &&
+    if (manifest != nullptr && matches_reference(*manifest, target) &&
+        (audience == ListingAudience::kPublisher ||
+         (catalog.is_trusted(*manifest) && is_listed_publicly(*manifest))) &&
         records.size() < kMaxRowsPerName)
       records.push_back(record);
   }

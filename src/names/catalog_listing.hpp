@@ -7,14 +7,14 @@
 
 namespace rankcast {
 
-/// Only a publisher sees aliases and names under embargo.
+/// Only a publisher sees aliases, names under embargo, and those of an untrusted key, which it can unpublish.
 enum class ListingAudience : uint8_t { kClient, kPublisher };
 
 inline bool is_hidden_name(std::string_view name, std::string_view name_prefix, ListingAudience audience) {
   return audience == ListingAudience::kClient && is_internal_name(name) && !is_internal_name(name_prefix);
 }
 
-/// Returns the trusted manifests of `name`, or the record of a channel and the manifest of its target.
+/// Returns the manifests of `name`, or the record of a channel and the manifest of its target.
 std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,
                                                 std::string_view name_prefix, ListingAudience audience);
 

@@ -35,7 +35,7 @@ Result<> NameLister::accept_rows(const DirectoryReply& reply) {
     if (const ChannelPointer* pointer = record.get_channel_pointer()) {
       if (++row == reply.rows.end()) break;
       if (!is_trusted(record) || row->record.get_reference() != pointer->target) continue;
-      channel = {pointer->name, record.sequence_number};
+      channel = {pointer->name, record.sequence_number, pointer->publisher_key};
     }
     if (row->record.get_manifest() == nullptr || !is_trusted(row->record)) continue;
     ListedName& name = page.names[record.get_name()];

@@ -15,7 +15,8 @@ struct HolderInfo {
 
 struct ChannelInfo {
   std::string name;
-  uint64_t version = 0;  ///< The sequence number of its record.
+  uint64_t version = 0;     ///< The sequence number of its record.
+  PublicKey publisher_key;  ///< It can differ from that of the target.
   bool operator==(const ChannelInfo&) const = default;
 };
 

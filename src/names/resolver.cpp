@@ -27,7 +27,8 @@ void Resolver::describe_name(const ContentReference& reference, ListingHandler h
     for (const auto& manifest : records_.list_manifests())
       publications.push_back({*manifest, holders_[manifest->content_id]});
     if (const RecordPointer record = records_.find_channel_record())
-      publications.front().channel = {record->get_name(), record->sequence_number};
+      publications.front().channel = {record->get_name(), record->sequence_number,
+                                      record->get_publisher_key()};
     return publications;
   };
   start_operation(DirectoryOperation::kDescribe, reference,

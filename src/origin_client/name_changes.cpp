@@ -83,12 +83,26 @@ NameChangeRequest make_unpublish_request(const ContentReference& reference, uint
 NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t timestamp,
                                              const PrivateKey& private_key) {
   const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
-    if (const auto current = records.find_manifest({alias.name}); current && *current != alias)
+    if (const auto current = records.find_manifest({alias.name});
+        current && (current->timestamp != alias.timestamp || current->content_id != alias.content_id))
       return *current;
     return make_tombstone({alias.name}, timestamp, private_key);
   };
   return {"unpublish " + alias.name,
           {.name = alias.name, .private_key = private_key, .choose_change = choose_change}};
+}
+
+NameChangeRequest make_signing_request(const Manifest& manifest, uint64_t timestamp,
+                                       const PrivateKey& private_key) {
+  const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
+    const auto current = records.find_manifest(get_reference(manifest));
+    if (!current) return make_error(ErrorCode::kNotFound, "{} is not published", manifest.name);
+    Manifest copy = *current;
+    if (copy.timestamp == manifest.timestamp) copy.timestamp = timestamp;
+    return sign_manifest(std::move(copy), private_key);
+  };
+  return {"sign " + manifest.name,
+          {.name = manifest.name, .private_key = private_key, .choose_change = choose_change}};
 }
 
 NameChangeRequest make_fence_request(const std::string& name, const PrivateKey& private_key) {

@@ -23,6 +23,11 @@ NameChangeRequest make_unpublish_request(const ContentReference& reference, uint
 NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t timestamp,
                                              const PrivateKey& private_key);
 
+/// Replaces `manifest` with a copy that has `timestamp` and the signature of `private_key`. It fails as not
+/// found if the name no longer has that content.
+NameChangeRequest make_signing_request(const Manifest& manifest, uint64_t timestamp,
+                                       const PrivateKey& private_key);
+
 /// Repeats the current record with the next sequence number. That cancels each unfinished publish of the name
 /// whose aliases exist; see PublisherNode::allow_vote().
 NameChangeRequest make_fence_request(const std::string& name, const PrivateKey& private_key);

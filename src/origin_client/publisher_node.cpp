@@ -62,7 +62,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
     if (!manifest_) offer_content(now);
     deposit_release_key();
     process_receipts();
-    const TimePoint deadline = std::min(session_deadline, proposer_.poll(now));
+    // After a cancellation, a ballot that has not proposed the manifest yet must not do so.
+    const TimePoint deadline = local_error_ ? now : std::min(session_deadline, proposer_.poll(now));
     result_ = decide_result(now);
     if (result_) faces_.close_all_faces();
     return std::min(deadline, server_.poll(now));
@@ -126,7 +127,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
                           (has_deferral || holders.size() >= kRequiredStoreCount));
   }
 
-  [[nodiscard]] Result<NameChange> choose_change(const RecordSet& records) const {
+  [[nodiscard]] Result<NameChange> choose_change(const RecordSet& records) {
     if (records.find_channel_pointer() != nullptr)
       return make_error(ErrorCode::kConflict,
                         "it is a channel; publish under another name, then run `rankcast channel set`");
@@ -136,6 +137,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
       return make_error(ErrorCode::kUnavailable, "a concurrent unpublish has cancelled it");
     if (!published) return *manifest_;
     if (const auto same = records.find_manifest(get_reference(*manifest_))) {
+      if (!replaced_manifest_) replaced_manifest_ = same;
       // A repeated publish must neither cancel a scheduled release nor restore an embargo.
       Manifest manifest = *manifest_;
       manifest.format = same->format;
@@ -210,6 +212,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   std::unique_ptr<SourceHasher> hasher_;  ///< Null with PayloadMode::kOmitted.
   std::shared_ptr<const HashedSource> source_;
   std::shared_ptr<const Manifest> manifest_;
+  std::shared_ptr<const Manifest> replaced_manifest_;
   bool is_vote_deferred_ = false;
   TimePoint vote_start_time_ = TimePoint::min();
   std::optional<AliasOutcome> aliases_;
@@ -233,7 +236,7 @@ TimePoint PublisherNode::poll(TimePoint now, DatagramSink& sink) {
 
 bool PublisherNode::is_vote_deferred() const { return implementation_->is_vote_deferred_ && !get_result(); }
 
-void PublisherNode::allow_vote(TimePoint now, AliasOutcome aliases) {
+void PublisherNode::allow_vote(TimePoint now, std::optional<AliasOutcome> aliases) {
   implementation_->options_.defers_vote = implementation_->is_vote_deferred_ = false;
   implementation_->vote_start_time_ = now;
   implementation_->aliases_ = std::move(aliases);
@@ -247,13 +250,22 @@ const std::optional<Result<Manifest>>& PublisherNode::get_result() const { retur
 
 const Manifest* PublisherNode::get_manifest() const { return implementation_->manifest_.get(); }
 
+std::shared_ptr<const Manifest> PublisherNode::get_replaced_manifest() const {
+  return implementation_->replaced_manifest_;
+}
+
+PublishPhase PublisherNode::get_phase() const {
+  const Implementation& node = *implementation_;
+  if (node.is_committed()) return PublishPhase::kCommitted;
+  if (!node.manifest_) return PublishPhase::kHashing;
+  return node.proposer_.has_started() ? PublishPhase::kVoting : PublishPhase::kUploading;
+}
+
 PublishProgress PublisherNode::get_progress() const {
   const Implementation& node = *implementation_;
-  PublishProgress progress{.size_bytes = node.manifest_ ? node.manifest_->size_bytes : 0,
+  PublishProgress progress{.phase = get_phase(),
+                           .size_bytes = node.manifest_ ? node.manifest_->size_bytes : 0,
                            .origins = node.origins_.get_statuses()};
-  if (node.manifest_)
-    progress.phase = node.proposer_.has_started() ? PublishPhase::kVoting : PublishPhase::kUploading;
-  if (node.is_committed()) progress.phase = PublishPhase::kCommitted;
   if (node.hasher_) {
     progress.size_bytes = node.hasher_->get_size_bytes();
     progress.hashed_bytes = node.hasher_->get_hashed_bytes();

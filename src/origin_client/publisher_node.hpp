@@ -76,7 +76,7 @@ class PublisherNode final : public Node {
   /// Returns whether two stores have the content, and only allow_vote() is missing.
   [[nodiscard]] bool is_vote_deferred() const;
 
-  void allow_vote(TimePoint now, AliasOutcome aliases);
+  void allow_vote(TimePoint now, std::optional<AliasOutcome> aliases);
 
   /// Ends the publish at the next poll(). It still succeeds if the record is committed and two stores have
   /// confirmed.
@@ -89,6 +89,10 @@ class PublisherNode final : public Node {
 
   /// Null until the source is hashed.
   [[nodiscard]] const Manifest* get_manifest() const;
+
+  /// Null unless the publish has repeated an earlier one of the same content.
+  [[nodiscard]] std::shared_ptr<const Manifest> get_replaced_manifest() const;
+  [[nodiscard]] PublishPhase get_phase() const;
   [[nodiscard]] PublishProgress get_progress() const;
   void collect_metrics(MetricList& metrics) const;
 

@@ -2,6 +2,7 @@
 #include "library/exception.hpp"
 #include "rankcast/publish.hpp"
 #include "studio_operations/channel_operations.hpp"
+#include "studio_operations/endpoint_lookup.hpp"
 #include "studio_operations/name_operations.hpp"
 #include "studio_operations/version_publish.hpp"
 
@@ -11,25 +12,33 @@ namespace {
 using client::check_argument;
 using client::unwrap_result;
 
-/// Calls `operation` with a copy of `shared_context`, and converts its exceptions.
+/// What the calls of one Publisher share.
+struct SharedContext {
+  PublisherContext context;  ///< Its origins are those that the constructor has resolved.
+  std::vector<std::string> addresses;
+};
+
+/// Calls `operation` with a context of its own, and converts its exceptions. Each call resolves the origins,
+/// because a Publisher outlives DNS answers and failures.
 template <class Operation>
-auto run_operation(const PublisherContext& shared_context, const Operation& operation) {
-  PublisherContext context = shared_context;
-  bool is_cancelled = false;
-  context.handle_progress = [&, handler = context.handle_progress](const ProgressSample& sample) {
-    is_cancelled = is_cancelled || !handler(sample);
-    return !is_cancelled;
-  };
+auto run_operation(const SharedContext& shared, const Operation& operation,
+                   size_t required_origin_count = 1) {
+  PublisherContext context = shared.context;
+  context.is_cancelled = std::make_shared<std::atomic<bool>>();
   try {
+    context.origins = resolve_endpoints(
+        shared.addresses, {required_origin_count, context.timeout, context.handle_warning,
+                           std::bind_front(&PublisherContext::report_progress, &context), context.origins});
     return operation(context);
   } catch (const CommandError& error) {
-    throw Exception(is_cancelled ? Status::kCancelled : client::to_status(error.get_code()), error.what());
+    throw Exception(*context.is_cancelled ? Status::kCancelled : client::to_status(error.get_code()),
+                    error.what());
   } catch (const std::system_error& error) {
     throw Exception(Status::kOtherError, error.what());
   }
 }
 
-PublisherContext load_context(const Options& options) {
+SharedContext load_context(const Options& options) {
   check_argument(!options.origins.empty(), "origins is empty");
   check_argument(options.identity_path.empty() != options.network_key_path.empty(),
                  "exactly one of identity_path and network_key_path is required");
@@ -43,13 +52,11 @@ PublisherContext load_context(const Options& options) {
       return on_progress({sample.label, sample.completed_bytes, sample.total_bytes, sample.note});
     };
   }
-  context.origins = run_operation(context, [&](const PublisherContext& copy) {
-    return resolve_endpoints(options.origins, 1, copy.handle_warning);
-  });
-  return context;
+  return {run_operation({context, options.origins}, [](const PublisherContext& copy) { return copy; }),
+          options.origins};
 }
 
-std::uint64_t run_set_channel(const PublisherContext& shared_context, const std::string& channel,
+std::uint64_t run_set_channel(const SharedContext& shared_context, const std::string& channel,
                               const std::string& name, SwitchTime switch_time) {
   return run_operation(shared_context, [&](const PublisherContext& context) {
     return set_channel(context, get_or_throw(parse_publishable_name(channel)),
@@ -66,7 +73,7 @@ std::chrono::system_clock::time_point convert_timestamp(uint64_t timestamp) {
 
 }  // namespace
 
-struct Publisher::Context : PublisherContext {};
+struct Publisher::Context : SharedContext {};
 
 Publisher::Publisher(const Options& options)
     : context_(std::make_shared<Context>(Context{load_context(options)})) {}
@@ -75,13 +82,15 @@ Publication Publisher::publish_version(const Request& request) const {
   const int level = request.compression_level.value_or(1);
   check_argument(level >= 1 && level <= kMaxCompressionLevel,
                  "compression_level is {}, but must be from 1 to {}", level, kMaxCompressionLevel);
-  const auto [manifest, tree, origins, update_bytes] =
-      run_operation(*context_, [&](const PublisherContext& context) {
+  const auto [manifest, tree, origins, update_bytes] = run_operation(
+      *context_,
+      [&](const PublisherContext& context) {
         return rankcast::publish_version(context, {request.source_path,
                                                    request.name,
                                                    {request.base_names, request.trusted_key_files,
                                                     request.compression_level, request.is_embargoed}});
-      });
+      },
+      kRequiredStoreCount);
   return {to_string(manifest.content_id), tree ? tree->summary.size_bytes : manifest.size_bytes,
           manifest.size_bytes, update_bytes.value_or(0)};
 }

@@ -16,21 +16,22 @@ namespace {
 constexpr size_t kMaxConcurrentVotes = 32;
 
 /// Each call takes several round trips and disk writes.
-void run_concurrently(std::span<const Manifest> aliases,
+void run_concurrently(const PublisherContext& context, std::span<const Manifest> aliases,
                       const std::function<void(const Manifest&)>& function) {
   std::deque<std::future<void>> calls;
   for (const Manifest& alias : aliases) {
     calls.push_back(std::async(std::launch::async, function, alias));
     if (calls.size() < kMaxConcurrentVotes) continue;
-    calls.front().get();
+    context.wait_for_call(calls.front());
     calls.pop_front();
   }
-  for (std::future<void>& call : calls) call.get();
+  for (std::future<void>& call : calls) context.wait_for_call(call);
 }
 
 /// Returns the stores that have verified the generations of `alias`.
 std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest& alias,
                                 const GenerationSource& repair_source) {
+  context.check_cancellation();
   EventLoop loop;
   add_default_socket(loop);
   PosixFileSystem file_system;
@@ -41,11 +42,16 @@ std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest&
                       .timestamp = get_unix_timestamp(),
                       .private_key = context.private_key,
                       .timeout = context.timeout,
+                      .format = alias.format,
                       .precomputed_manifest = alias,
                       .is_alias = true,
                       .repair_source = repair_source},
                      file_system, executor);
+  loop.add_periodic_task(kProgressInterval, [&](TimePoint /*now*/) {
+    if (*context.is_cancelled) node.cancel_publish();
+  });
   loop.run_node(node, [&] { return node.get_result().has_value(); });
+  context.check_cancellation();
   if (const Result<Manifest>& result = *node.get_result(); !result) {
     throw CommandError(
         {result.error().code,
@@ -100,7 +106,7 @@ AliasOutcome publish_aliases(const PublisherContext& context, const ContentRefer
   const uint64_t sequence_number = look_up_name(context, version.name).get_sequence_number();
   std::mutex mutex;
   std::optional<std::set<StoreId>> common_store_ids;
-  run_concurrently(make_aliases(version, contents), [&](const Manifest& alias) {
+  run_concurrently(context, make_aliases(version, contents), [&](const Manifest& alias) {
     const std::set<StoreId> store_ids = publish_alias(context, alias, repair_source);
     const std::scoped_lock lock(mutex);
     if (!common_store_ids) common_store_ids = store_ids;
@@ -109,10 +115,54 @@ AliasOutcome publish_aliases(const PublisherContext& context, const ContentRefer
   return {sequence_number, common_store_ids.value()};
 }
 
+void run_with_temporary_name(const PublisherContext& context, const Manifest& version,
+                             const std::function<void(const std::string& name)>& function) {
+  constexpr size_t kComponentBytes = 16;
+  const std::string prefix = get_alias_prefix(version.name, version.content_id);
+  // A repeated command uses the same name, and so removes one that an interruption has left.
+  const Digest digest =
+      compute_hmac(context.private_key.bytes, as_byte_span("rankcast temporary name " + prefix));
+  Manifest copy = version;
+  copy.name = get_or_throw(
+      parse_name(fmt::format("{}/{}", prefix, format_hex(ByteSpan(digest).first(kComponentBytes)))));
+  copy.embargo.reset();
+  try {
+    publish_alias(context, copy, {});
+    function(copy.name);
+  } catch (const CommandError& /*error*/) {
+    withdraw_internal_name(context.copy_for_cleanup(), copy.name);
+    throw;
+  }
+  withdraw_internal_name(context, copy.name);
+}
+
+void withdraw_internal_name(const PublisherContext& context, const std::string& name) try {
+  run_name_change(context, make_unpublish_request({name}, get_unix_timestamp(), context.private_key));
+} catch (const CommandError& error) {
+  if (error.get_code() != ErrorCode::kNotFound) throw;
+}
+
 void remove_internal_names(const PublisherContext& context, std::span<const Manifest> manifests) {
-  run_concurrently(manifests, [&](const Manifest& manifest) {
+  run_concurrently(context, manifests, [&](const Manifest& manifest) {
     run_name_change(context.copy_without_handlers(),
                     make_alias_removal_request(manifest, get_unix_timestamp(), context.private_key));
+  });
+}
+
+void sign_internal_names(const PublisherContext& context, std::vector<Manifest> manifests) {
+  std::erase_if(manifests, [public_key = derive_public_key(context.private_key)](const Manifest& manifest) {
+    return manifest.publisher_key == public_key;
+  });
+  run_concurrently(context, manifests, [&](const Manifest& manifest) {
+    try {
+      run_name_change(context.copy_without_handlers(),
+                      make_signing_request(manifest, manifest.timestamp, context.private_key));
+    } catch (const CommandError& error) {
+      // A key that is trusted for a version need not be trusted for its bases.
+      if (error.get_code() != ErrorCode::kNotFound &&
+          (error.get_code() != ErrorCode::kUntrusted || manifest.is_alias()))
+        throw;
+    }
   });
 }
 

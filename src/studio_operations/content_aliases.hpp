@@ -16,8 +16,19 @@ std::vector<Manifest> make_aliases(const ContentReference& version, std::span<co
 AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
                              std::span<const Manifest> contents, const GenerationSource& repair_source = {});
 
+/// Origins serve no content of a key that they no longer trust. While `function` runs, the content of
+/// `version` has an unlisted name that only the key of `context` can derive.
+void run_with_temporary_name(const PublisherContext& context, const Manifest& version,
+                             const std::function<void(const std::string& name)>& function);
+
+/// Also removes an unfinished upload of `name`.
+void withdraw_internal_name(const PublisherContext& context, const std::string& name);
+
 /// Unpublishes each alias, rollback delta or waypoint record that still has its manifest.
 void remove_internal_names(const PublisherContext& context, std::span<const Manifest> manifests);
+
+/// Signs each of these aliases, rollback deltas or waypoint records that has another key than `context`.
+void sign_internal_names(const PublisherContext& context, std::vector<Manifest> manifests);
 
 /// Removes those of `aliases` whose version is not published, after it has cancelled any publish of that
 /// version.

@@ -14,20 +14,27 @@ namespace rankcast {
 namespace {
 
 /// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
-/// keeps withdrawn data. The aliases of a running publish stay while its base is published.
+/// keeps withdrawn data. The aliases of a running publish stay while published versions keep their data.
 void collect_aliases(const PublisherContext& context, const std::string& unpublished_name,
                      std::vector<Manifest> manifests) {
   std::set<ContentReference> versions;
-  std::set<ContentId> named_contents;
   for (const Manifest& manifest : manifests) {
-    if (parse_alias_owner(manifest.name)) continue;
-    versions.insert(get_reference(manifest));
-    named_contents.insert(manifest.content_id);
+    if (!parse_alias_owner(manifest.name)) versions.insert(get_reference(manifest));
+  }
+  const auto is_in_use = [&](const Manifest& manifest) {
+    const Result<ContentReference> owner = parse_alias_owner(manifest.name);
+    return !owner || versions.contains(*owner);
+  };
+  std::map<ContentId, GenerationSet> used_generations;
+  for (const Manifest& manifest : manifests) {
+    if (is_in_use(manifest))
+      used_generations[manifest.content_id].add_ranges(manifest.get_generations().get_ranges());
   }
   std::erase_if(manifests, [&](const Manifest& manifest) {
-    const Result<ContentReference> version = parse_alias_owner(manifest.name);
-    if (!version || versions.contains(*version)) return true;
-    return version->name != unpublished_name && named_contents.contains(manifest.content_id);
+    if (is_in_use(manifest)) return true;
+    const auto used = used_generations.find(manifest.content_id);
+    return manifest.is_alias() && parse_alias_owner(manifest.name)->name != unpublished_name &&
+           used != used_generations.end() && used->second.contains_set(manifest.get_generations());
   });
   remove_unused_aliases(context, manifests);
 }
@@ -173,7 +180,12 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
                                uint64_t release_time) {
   const auto manifest = run_name_change(context, make_target_lookup_request(reference, context.private_key))
                             .records.find_manifest(reference);
-  if (manifest->is_embargoed()) check_dependencies_released(context, *manifest);
+  if (manifest->is_embargoed()) {
+    check_dependencies_released(context, *manifest);
+    // The release moves the manifest to this key, so the version must not depend on the previous one.
+    if (manifest->publisher_key != derive_public_key(context.private_key))
+      sign_internal_names(context, VersionGraph(list_manifests(context, "/")).list_internal_names(*manifest));
+  }
   // The check holds only for this content.
   NameChangeOutcome outcome = run_name_change(
       context, make_release_request(get_reference(*manifest), release_time, context.private_key));

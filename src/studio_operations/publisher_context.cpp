@@ -1,9 +1,5 @@
 #include "studio_operations/publisher_context.hpp"
 
-#include <atomic>
-#include <future>
-
-#include "config/address_probe.hpp"
 #include "config/key_files.hpp"
 #include "origin_client/listing_node.hpp"
 #include "origin_client/name_change_node.hpp"
@@ -12,16 +8,13 @@
 namespace rankcast {
 namespace {
 
-/// Most changes of a name end before this delay, and report no progress.
-constexpr Duration kFirstWaitReportDelay = 1s;
-
 Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& options,
-                                                    const std::atomic<bool>& is_cancelled) {
+                                                    const std::function<bool()>& should_stop) {
   EventLoop loop;
   add_default_socket(loop);
-  loop.add_periodic_task(20ms, [](TimePoint /*now*/) {});  // Wakes the loop to check `is_cancelled`.
+  loop.add_periodic_task(20ms, [](TimePoint /*now*/) {});  // Wakes the loop to call `should_stop`.
   ListingNode node(options);
-  loop.run_node(node, [&] { return node.get_result() || is_cancelled; });
+  loop.run_node(node, [&] { return node.get_result() || should_stop(); });
   if (!node.get_result()) return make_error(ErrorCode::kOther, "interrupted");
   RANKCAST_RETURN_IF_ERROR(*node.get_result());
   if (!node.is_confirmed_by_origins())
@@ -36,10 +29,11 @@ Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& option
 
 template <class OriginCommandNode>
 void run_origin_node(const PublisherContext& context, OriginCommandNode& node) {
+  context.check_cancellation();
   EventLoop loop;
   add_default_socket(loop);
   loop.add_recurring_task(kFirstWaitReportDelay, [&](TimePoint /*now*/) {
-    if (!context.handle_progress(
+    if (!context.report_progress(
             {.label = "waiting", .note = describe_stalled_origin(node.get_origins().get_statuses())}))
       loop.request_stop();
     return kProgressInterval;
@@ -80,7 +74,8 @@ RecordSet look_up_name(const PublisherContext& context, const std::string& name)
 
 // It asks each origin separately, so that an isolated one cannot supply a page of a confirmed listing.
 std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix) {
-  std::atomic<bool> is_cancelled = false;
+  context.check_cancellation();
+  std::atomic<bool> has_listing = false;
   std::vector<std::future<Result<std::vector<Manifest>>>> calls;
   for (const OriginEndpoint& endpoint : context.origins) {
     const ListingOptions options{.faces = make_face_options(Role::kPublisher, context.identity),
@@ -88,41 +83,18 @@ std::vector<Manifest> list_manifests(const PublisherContext& context, const std:
                                  .query = name_prefix,
                                  .timeout = context.timeout};
     calls.push_back(std::async(std::launch::async, [&, options] {
-      auto listing = list_origin_manifests(options, is_cancelled);
-      if (listing) is_cancelled = true;
+      auto listing = list_origin_manifests(options, [&] { return has_listing || *context.is_cancelled; });
+      if (listing) has_listing = true;
       return listing;
     }));
   }
   Error error;
   for (auto& call : calls) {
-    while (call.wait_for(kFirstWaitReportDelay) != std::future_status::ready) {
-      if (!context.handle_progress({.label = "waiting"})) is_cancelled = true;
-    }
-    auto listing = call.get();
+    auto listing = context.wait_for_call(call);
     if (listing) return std::move(*listing);
     error = listing.error();
   }
   throw CommandError(error);
-}
-
-std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
-                                              size_t required_count, const WarningHandler& handle_warning) {
-  std::vector<OriginEndpoint> endpoints;
-  size_t remaining_count = addresses.size();
-  // The lookups run concurrently, because each daemon that is down can take a probe timeout.
-  std::vector<std::pair<std::string_view, std::future<Result<SocketAddress>>>> lookups;
-  lookups.reserve(addresses.size());
-  for (const std::string& text : addresses)
-    lookups.emplace_back(text, std::async(resolve_daemon_address, text));
-  for (auto& [text, lookup] : lookups) {
-    Result<SocketAddress> address = lookup.get();
-    if (!address && address.error().code == ErrorCode::kUnavailable && --remaining_count >= required_count) {
-      handle_warning(address.error().message);
-      continue;
-    }
-    endpoints.push_back({get_or_throw(std::move(address)), std::string(trim_text(text))});
-  }
-  return endpoints;
 }
 
 void add_default_socket(EventLoop& loop) { loop.add_socket(get_or_throw(UdpSocket::open({}))); }

@@ -2,6 +2,9 @@
 // blocks, and reports a failure by throwing CommandError.
 #pragma once
 
+#include <atomic>
+#include <future>
+
 #include "base/progress_sample.hpp"
 #include "config/command_error.hpp"
 #include "io/event_loop.hpp"
@@ -13,6 +16,12 @@ namespace rankcast {
 using WarningHandler = std::function<void(const std::string& message)>;
 
 inline constexpr Duration kProgressInterval = 100ms;
+
+/// Most changes of a name end before this delay, and report no progress.
+inline constexpr Duration kFirstWaitReportDelay = 1s;
+
+/// The cleanup after a failure must not delay its error.
+inline constexpr Duration kCleanupTimeout = 5s;
 
 /// The handlers run on the thread that has called the operation.
 struct PublisherContext {
@@ -27,9 +36,40 @@ struct PublisherContext {
     return true;
   };
 
+  /// Set for good once `handle_progress` has returned false. The copies of one operation share it.
+  std::shared_ptr<std::atomic<bool>> is_cancelled = std::make_shared<std::atomic<bool>>();
+
+  /// Calls `handle_progress`, and returns false if the operation is cancelled.
+  [[nodiscard]] bool report_progress(const ProgressSample& sample) const {
+    if (!*is_cancelled && !handle_progress(sample)) *is_cancelled = true;
+    return !*is_cancelled;
+  }
+
+  /// Throws if the operation is cancelled. Each step calls it before it contacts an origin.
+  void check_cancellation() const {
+    if (*is_cancelled) throw CommandError({ErrorCode::kOther, "interrupted"});
+  }
+
+  /// Reports progress until `call` has ended. That must use copy_without_handlers().
+  template <class Value>
+  Value wait_for_call(std::future<Value>& call) const {
+    while (call.wait_for(kFirstWaitReportDelay) != std::future_status::ready)
+      std::ignore = report_progress({.label = "waiting"});
+    return call.get();
+  }
+
   /// Returns a copy for another thread.
   [[nodiscard]] PublisherContext copy_without_handlers() const {
-    return {identity, private_key, origins, timeout};
+    return {.identity = identity,
+            .private_key = private_key,
+            .origins = origins,
+            .timeout = timeout,
+            .is_cancelled = is_cancelled};
+  }
+
+  /// Returns a copy that no cancellation stops, for the removal of what a failed step has left.
+  [[nodiscard]] PublisherContext copy_for_cleanup() const {
+    return {identity, private_key, origins, std::min(timeout, kCleanupTimeout), handle_warning};
   }
 };
 
@@ -56,12 +96,8 @@ RecordSet read_name(const PublisherContext& context, const std::string& name);
 /// The same after it has completed any unfinished change of the name.
 RecordSet look_up_name(const PublisherContext& context, const std::string& name);
 
-/// Lists as a publisher, so the result includes aliases and names under embargo.
+/// Lists as a publisher, so the result includes aliases, names under embargo and those of untrusted keys.
 std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix);
-
-/// A name that DNS cannot resolve is skipped with a warning, as long as `required_count` addresses remain.
-std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
-                                              size_t required_count, const WarningHandler& handle_warning);
 
 /// Adds socket 0, on an ephemeral port.
 void add_default_socket(EventLoop& loop);

@@ -6,6 +6,7 @@
 #include "io/posix_file_system.hpp"
 #include "packer/portable_names.hpp"
 #include "packer/rollback_packer.hpp"
+#include "studio_operations/content_aliases.hpp"
 #include "studio_operations/embargo_dependencies.hpp"
 #include "studio_operations/generation_rebuilder.hpp"
 #include "studio_operations/output_fetcher.hpp"
@@ -31,6 +32,12 @@ OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherO
           EmbargoPolicy::kAccept};
 }
 
+ContentFetcher make_content_fetcher(const OutputFetcher& fetcher, const ContentReference& reference) {
+  return [&fetcher, name = to_string(reference)](const OutputFactory& factory) {
+    return fetcher.fetch_content(name, factory).map([](const auto& /*manifest*/) {});
+  };
+}
+
 Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,
                                  const PrivateKey& private_key) {
   const auto manifest =
@@ -40,10 +47,7 @@ Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string
   if (pack.content->embargo && !pack.key) {
     return make_error(ErrorCode::kUntrusted, "--base {} is under the embargo of another --key", name);
   }
-  return BaseOptions{
-      pack, [&fetcher, reference = to_string(get_reference(**manifest))](const OutputFactory& factory) {
-        return fetcher.fetch_content(reference, factory).map([](const auto& /*manifest*/) {});
-      }};
+  return BaseOptions{pack, make_content_fetcher(fetcher, get_reference(**manifest))};
 }
 
 std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<const Manifest> dependencies) {
@@ -63,6 +67,13 @@ uint64_t find_withdrawal_time(const RecordSet& records) {
     if (tombstone != nullptr && tombstone->reference.content_id != kNoContentId) return tombstone->timestamp;
   }
   return 0;
+}
+
+/// VersionGraph finds the deltas of a version by its timestamp, so a repeated publish keeps that. It fails if
+/// the name is unpublished meanwhile.
+void continue_publication(const Manifest& published, PublisherOptions& options) {
+  options.timestamp = published.timestamp;
+  options.may_start_publication = [](const RecordSet& /*records*/) { return false; };
 }
 
 /// Hashes everything that the content and its aliases depend on.
@@ -162,16 +173,20 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
   const std::vector<Manifest> dependencies = list_dependencies(context, bases);
+  // Only a publish can found a network, so a first one must not depend on a lookup.
+  const RecordSet records =
+      arguments.is_embargoed || !bases.empty() ? look_up_name(context, options.name) : RecordSet();
   if (arguments.is_embargoed) {
-    const uint64_t withdrawal_time = find_withdrawal_time(look_up_name(context, options.name));
-    options.may_start_publication = [withdrawal_time](const RecordSet& records) {
-      return find_withdrawal_time(records) == withdrawal_time;
+    const uint64_t withdrawal_time = find_withdrawal_time(records);
+    options.may_start_publication = [withdrawal_time](const RecordSet& current_records) {
+      return find_withdrawal_time(current_records) == withdrawal_time;
     };
     options.embargo_salt = make_embargo_salt(
         options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options.compression_level),
         withdrawal_time);
     pack_options.key = derive_release_key(options.private_key, options.name, *options.embargo_salt);
   }
+  if (const auto published = records.find_manifest({options.name})) continue_publication(*published, options);
   options.format = ContentFormat::kTree;
   options.source_path = temporary_directory / "content";
   const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
@@ -186,27 +201,71 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   return packed;
 }
 
+/// Reads the tables of the `published` tree, even if the origins no longer trust its key.
+BaseVersion fetch_published_tree(const PublisherContext& context, const OutputFetcher& fetcher,
+                                 const Pack& published,
+                                 const std::function<BaseVersion(BaseOptions)>& fetch_base) {
+  const auto make_options = [&](const std::string& name) {
+    return BaseOptions{published, make_content_fetcher(fetcher, {name, published.content->content_id})};
+  };
+  try {
+    return fetch_base(make_options(published.content->name));
+  } catch (const CommandError& error) {
+    if (error.get_code() != ErrorCode::kUntrusted) throw;
+  }
+  std::optional<BaseVersion> version;
+  run_with_temporary_name(context, *published.content,
+                          [&](const std::string& name) { version = fetch_base(make_options(name)); });
+  return std::move(version).value();
+}
+
+/// A plain file stays one, whichever options the repeated command has.
+std::optional<PackedSource> match_plain_file(const Manifest& manifest,
+                                             const std::filesystem::path& source_path,
+                                             PackProgress& progress) {
+  std::error_code error;
+  if (std::filesystem::file_size(source_path, error) != manifest.size_bytes) return std::nullopt;
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  const SourceTree source =
+      get_or_throw(read_source_tree(file_system, source_path, get_pack_thread_count(), progress));
+  if (source.file_hash != manifest.content_hash) return std::nullopt;
+  return PackedSource{summarize_tree(source.files, source.file_hash), manifest.size_bytes};
+}
+
+/// Returns why the key of `options` cannot sign the `published` tree again, or an empty string.
+std::string describe_signing_obstacle(const Pack& published, const TrustStore& trust_store) {
+  const Manifest& manifest = *published.content;
+  if (manifest.embargo && !published.key) {
+    return fmt::format(
+        "{} is under the embargo of another key; `rankcast release --at TIME` moves it to this key",
+        manifest.name);
+  }
+  if (trust_store.verify_manifest(manifest)) return {};
+  return fmt::format("another key has signed {}; to sign the same files again, add --trust with that key",
+                     manifest.name);
+}
+
 std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
                                                  const std::filesystem::path& temporary_directory,
-                                                 std::string& warning, PackProgress& progress,
-                                                 PublisherOptions& options) {
-  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
-  const Result<BaseOptions> published = resolve_base(fetcher, options.name, options.private_key);
-  if (!published) {
-    if (published.error().code == ErrorCode::kUntrusted)
-      warning = fmt::format(
-          "another key has signed {}; to sign the same files again, end any embargo and add --trust with "
-          "that key",
-          options.name);
-    return std::nullopt;
+                                                 const PublisherContext& context, std::string& warning,
+                                                 PackProgress& progress, PublisherOptions& options) {
+  const auto published = read_name(context, options.name).find_manifest({options.name});
+  if (!published) return std::nullopt;
+  const Manifest& manifest = *published;
+  if (manifest.format != ContentFormat::kTree) {
+    if (arguments.is_embargoed || !needs_packing(arguments, options.source_path)) return std::nullopt;
+    return match_plain_file(manifest, options.source_path, progress);
   }
-  const Manifest& manifest = *published->pack.content;
+  const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
+  const Pack pack{published, find_release_key(manifest, options.private_key)};
+  warning = describe_signing_obstacle(pack, *fetcher.trust_store);
   const bool is_embargo_compatible =
       arguments.is_embargoed ? manifest.embargo.has_value() : !manifest.is_embargoed();
-  if (manifest.name != options.name || manifest.format != ContentFormat::kTree || !is_embargo_compatible)
-    return std::nullopt;
+  if (!warning.empty() || !is_embargo_compatible) return std::nullopt;
   PosixFileSystem file_system(SyncSupport::kOptional);
-  const BaseVersion version = fetch_version(file_system, temporary_directory, progress, *published, 0);
+  const BaseVersion version = fetch_published_tree(context, fetcher, pack, [&](BaseOptions base_options) {
+    return fetch_version(file_system, temporary_directory, progress, std::move(base_options), 0);
+  });
   const TreeIndex& index = version.index;
   SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress));
@@ -224,7 +283,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   }
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
-  options.may_start_publication = [](const RecordSet& /*records*/) { return false; };
+  continue_publication(manifest, options);
   options.is_alias = true;
   options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
   return PackedSource{summarize_tree(index.files, index.file_hash), version.footer.update_offset,
@@ -235,11 +294,14 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
 template <class Function>
 auto run_with_pack_progress(const PublisherContext& context, const Function& function) {
   PackProgress progress;
+  std::ignore = context.report_progress({progress.label.load()});
+  context.check_cancellation();
   auto result = std::async(std::launch::async, [&] { return function(progress); });
   while (result.wait_for(100ms) != std::future_status::ready) {
-    if (!context.handle_progress({progress.label.load(), progress.completed_bytes, progress.total_bytes}))
+    if (!context.report_progress({progress.label.load(), progress.completed_bytes, progress.total_bytes}))
       progress.is_cancelled = true;
   }
+  context.check_cancellation();
   return result.get();
 }
 
@@ -263,7 +325,8 @@ std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
                                                  const PublisherContext& context, PublisherOptions& options) {
   std::string warning;
   auto tree = run_with_pack_progress(context, [&](PackProgress& progress) {
-    return match_published_tree(arguments, temporary_directory, warning, progress, options);
+    return match_published_tree(arguments, temporary_directory, context.copy_without_handlers(), warning,
+                                progress, options);
   });
   if (!warning.empty()) context.handle_warning(warning);
   return tree;

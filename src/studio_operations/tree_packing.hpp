@@ -39,7 +39,7 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const PublisherContext& context, PublisherOptions& options);
 
-/// If `options.name` is published as a tree with the files of `options.source_path`, makes `options` sign
+/// If `options.name` is published with the files of `options.source_path`, makes `options` sign
 /// that content again without an upload, and packs the deltas that its public `base_names` lack. Otherwise it
 /// returns no value.
 std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,

@@ -1,5 +1,7 @@
 #include "studio_operations/version_graph.hpp"
 
+#include <ranges>
+
 #include "tree/rollback_delta.hpp"
 
 namespace rankcast {
@@ -18,7 +20,9 @@ VersionGraph::VersionGraph(std::vector<Manifest> manifests) {
     const Result<ContentReference> owner = parse_alias_owner(manifest.name);
     if (!owner) {
       versions_.push_back(std::move(manifest));
-    } else if (!manifest.is_alias()) {
+    } else if (manifest.is_alias()) {
+      aliases_.push_back(std::move(manifest));
+    } else {
       if (is_data_name(manifest.name)) bases_by_timestamp_[manifest.timestamp].insert(*owner);
       internal_contents_.emplace(manifest.name, manifest);
     }
@@ -55,7 +59,9 @@ std::set<ContentReference> VersionGraph::list_bases(const Manifest& version) con
 }
 
 bool VersionGraph::is_successor(const Manifest& version, const Manifest& base) const {
-  return version.timestamp > base.timestamp && list_bases(version).contains(get_reference(base));
+  // The clocks of two publishers can differ, so they order only the pairs with a delta in each direction.
+  return list_bases(version).contains(get_reference(base)) &&
+         (version.timestamp > base.timestamp || !list_bases(base).contains(get_reference(version)));
 }
 
 bool VersionGraph::has_public_successor(const Manifest& version) const {
@@ -67,17 +73,27 @@ bool VersionGraph::has_public_successor(const Manifest& version) const {
 std::vector<Manifest> VersionGraph::list_outgoing_contents(const Manifest& version) const {
   // A later name with the same single file has found its deltas published, and so has none of its own.
   const auto can_share_deltas = [&](const Manifest& other) {
-    return other.timestamp > version.timestamp && list_bases(other).empty() &&
+    return other.name != version.name && other.timestamp > version.timestamp && list_bases(other).empty() &&
            internal_contents_.contains(locate_bases_record(make_keyless_pack(other)).name);
   };
   std::vector<Manifest> contents;
   if (std::ranges::any_of(versions_, can_share_deltas)) return contents;
   for (const auto& [name, content] : internal_contents_) {
-    if (content.timestamp == version.timestamp && content.publisher_key == version.publisher_key &&
-        parse_alias_owner(name) != get_reference(version) && !is_successor_marker(name))
+    if (content.timestamp == version.timestamp && parse_alias_owner(name) != get_reference(version) &&
+        !is_successor_marker(name))
       contents.push_back(content);
   }
   return contents;
+}
+
+std::vector<Manifest> VersionGraph::list_internal_names(const Manifest& version) const {
+  std::vector<Manifest> manifests = list_outgoing_contents(version);
+  const auto is_owned = [&](const Manifest& manifest) {
+    return parse_alias_owner(manifest.name) == get_reference(version);
+  };
+  std::ranges::copy_if(aliases_, std::back_inserter(manifests), is_owned);
+  std::ranges::copy_if(std::views::values(internal_contents_), std::back_inserter(manifests), is_owned);
+  return manifests;
 }
 
 std::vector<std::pair<const Manifest*, const Manifest*>> VersionGraph::list_broken_chains(

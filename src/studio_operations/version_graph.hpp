@@ -22,6 +22,9 @@ class VersionGraph {
   /// Returns the deltas and records that only an installation of `version` would read.
   [[nodiscard]] std::vector<Manifest> list_outgoing_contents(const Manifest& version) const;
 
+  /// Returns those, and all aliases, deltas and records that are named under `version`.
+  [[nodiscard]] std::vector<Manifest> list_internal_names(const Manifest& version) const;
+
   /// Returns each base and successor of `version` that no delta connects without it.
   [[nodiscard]] std::vector<std::pair<const Manifest*, const Manifest*>> list_broken_chains(
       const Manifest& version) const;
@@ -37,6 +40,7 @@ class VersionGraph {
 
   std::vector<Manifest> versions_;                     ///< The newest first.
   std::map<std::string, Manifest> internal_contents_;  ///< By their names, without the aliases.
+  std::vector<Manifest> aliases_;
   std::map<uint64_t, std::set<ContentReference>> bases_by_timestamp_;
 };
 

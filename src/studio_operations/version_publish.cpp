@@ -10,12 +10,10 @@
 #include "origin_client/origin_sessions.hpp"
 #include "runtime/thread_pool_executor.hpp"
 #include "studio_operations/content_aliases.hpp"
+#include "studio_operations/version_graph.hpp"
 
 namespace rankcast {
 namespace {
-
-/// The removal of a failed publish's aliases must not delay its error.
-constexpr Duration kAliasRemovalTimeout = 5s;
 
 /// The sample follows the second most advanced origin, because that one decides when the name is published.
 ProgressSample make_progress_sample(const PublishProgress& progress) {
@@ -41,8 +39,7 @@ ProgressSample make_progress_sample(const PublishProgress& progress) {
   return sample;
 }
 
-void discard_aliases(PublisherContext context, const ContentReference& version) {
-  context.timeout = std::min(context.timeout, kAliasRemovalTimeout);
+void discard_aliases(const PublisherContext& context, const ContentReference& version) {
   try {
     remove_unused_aliases(context, list_aliases(context, version));
   } catch (const CommandError& error) {
@@ -51,46 +48,54 @@ void discard_aliases(PublisherContext context, const ContentReference& version) 
   }
 }
 
-/// The aliases are published between the upload and the vote. A failed upload thus leaves none, and a
-/// published version always has them.
+/// Runs between the upload and the vote, on its own thread. It throws to prevent the vote.
+using VotePreparation =
+    std::function<std::optional<AliasOutcome>(const PublisherContext&, const ContentReference& version)>;
+
 class VersionUpload {
  public:
+  /// `prepare_vote` is required if `options.defers_vote`.
   VersionUpload(const PublisherContext& context, const PublisherOptions& options,
-                std::vector<Manifest> referenced_contents)
-      : context_(&context),
-        referenced_contents_(std::move(referenced_contents)),
-        repair_source_(options.repair_source),
-        node_(options, file_system_, executor_) {
+                VotePreparation prepare_vote = {})
+      : context_(&context), prepare_vote_(std::move(prepare_vote)), node_(options, file_system_, executor_) {
     add_default_socket(loop_);
-    loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) {
-      if (!context_->handle_progress(make_progress_sample(node_.get_progress()))) node_.cancel_publish();
-    });
+    loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) { report_progress(); });
   }
   VersionUpload(const VersionUpload&) = delete;
   VersionUpload& operator=(const VersionUpload&) = delete;
   ~VersionUpload() { executor_.stop_threads(); }
 
   PublishOutcome run_upload() {
+    context_->check_cancellation();
     loop_.run_node(node_, [this] {
-      if (node_.is_vote_deferred() && !alias_call_.valid())
-        alias_call_ = std::async(std::launch::async, &VersionUpload::prepare_vote, this,
-                                 get_reference(*node_.get_manifest()));
-      return node_.get_result().has_value();
+      if (node_.get_result()) return true;
+      // The caller can thus cancel each phase, however short it is.
+      if (const PublishPhase phase = node_.get_phase(); std::exchange(reported_phase_, phase) != phase)
+        report_progress();
+      if (node_.is_vote_deferred() && !preparation_.valid())
+        preparation_ = std::async(std::launch::async, &VersionUpload::run_preparation, this,
+                                  get_reference(*node_.get_manifest()));
+      return false;
     });
-    if (alias_call_.valid() && !*node_.get_result()) {
-      alias_call_.wait();
-      discard_aliases(*context_, get_reference(*node_.get_manifest()));
-      alias_call_.get();
-    }
+    if (preparation_.valid() && !*node_.get_result()) context_->wait_for_call(preparation_);
     return {.manifest = get_or_throw(*node_.get_result()), .origins = node_.get_progress().origins};
   }
 
+  [[nodiscard]] std::shared_ptr<const Manifest> get_replaced_manifest() const {
+    return node_.get_replaced_manifest();
+  }
+
  private:
-  /// Runs on its own thread, while the loop keeps the sessions of the upload open.
-  void prepare_vote(const ContentReference& version) {
+  void report_progress() {
+    if (context_->report_progress(make_progress_sample(node_.get_progress()))) return;
+    node_.cancel_publish();
+    loop_.post_task([](TimePoint /*now*/) {});  // Polls the node.
+  }
+
+  /// Meanwhile, the loop keeps the sessions of the upload open.
+  void run_preparation(const ContentReference& version) {
     try {
-      const AliasOutcome aliases =
-          publish_aliases(context_->copy_without_handlers(), version, referenced_contents_, repair_source_);
+      const std::optional<AliasOutcome> aliases = prepare_vote_(context_->copy_without_handlers(), version);
       loop_.post_task([this, aliases](TimePoint now) { node_.allow_vote(now, aliases); });
     } catch (const std::exception&) {
       loop_.post_task([this](TimePoint /*now*/) { node_.cancel_publish(); });
@@ -99,34 +104,93 @@ class VersionUpload {
   }
 
   const PublisherContext* context_;
-  std::vector<Manifest> referenced_contents_;
-  GenerationSource repair_source_;
+  VotePreparation prepare_vote_;
+  std::optional<PublishPhase> reported_phase_;
   EventLoop loop_;
   PosixFileSystem file_system_;
   ThreadPoolExecutor executor_{loop_, kPublisherQueueCount};
   PublisherNode node_;
-  std::future<void> alias_call_;
+  std::future<void> preparation_;
 };
 
-PublishOutcome upload_tree(const PublisherContext& context, PublisherOptions options,
-                           const PackedSource& tree) {
-  const std::vector<Manifest>& contents = tree.alias_contents;
+/// Follows a publish that has replaced the `previous` manifest of the same content with `version`. It moves
+/// everything that belongs to the version to the new key.
+void finish_repeated_publish(const PublisherContext& context, const Manifest& previous,
+                             Manifest& version) try {
+  const bool is_tree = previous.format == ContentFormat::kTree;
+  const VersionGraph graph(is_tree ? list_manifests(context, "/")
+                                   : list_aliases(context, get_reference(version)));
+  // A publish without --base does not look the name up first, but an earlier one can have added deltas.
+  if (version.timestamp != previous.timestamp && !graph.list_outgoing_contents(previous).empty()) {
+    run_name_change(context, make_signing_request(version, previous.timestamp, context.private_key));
+    version.timestamp = previous.timestamp;
+  }
+  sign_internal_names(context, graph.list_internal_names(previous));
+} catch (const CommandError& error) {
+  const std::string message = fmt::format(
+      "{} is published, but its aliases and deltas can have another key until the same command runs again: "
+      "{}",
+      version.name, error.what());
+  if (version.publisher_key != previous.publisher_key) throw CommandError({error.get_code(), message});
+  context.handle_warning(message);
+}
+
+/// The aliases of `contents` are published between the upload and the vote. A failed upload thus leaves none,
+/// and a published version always has them.
+PublishOutcome upload_version(const PublisherContext& context, PublisherOptions options,
+                              const std::vector<Manifest>& contents = {}) {
   // It also refuses, before the upload, a name that is too long for its aliases.
   options.defers_vote = !make_aliases({options.name, ContentId()}, contents).empty();
-  PublishOutcome outcome = VersionUpload(context, options, contents).run_upload();
-  outcome.tree = tree;
+  std::optional<ContentReference> alias_owner;
+  PublishOutcome outcome;
+  std::shared_ptr<const Manifest> previous;
+  try {
+    VersionUpload upload(context, options,
+                         [&](const PublisherContext& copy, const ContentReference& version) {
+                           alias_owner = version;
+                           return publish_aliases(copy, version, contents, options.repair_source);
+                         });
+    outcome = upload.run_upload();
+    previous = upload.get_replaced_manifest();
+  } catch (const CommandError& /*error*/) {
+    if (alias_owner) discard_aliases(context.copy_for_cleanup(), *alias_owner);
+    throw;
+  }
+  if (previous) finish_repeated_publish(context, *previous, outcome.manifest);
   return outcome;
 }
 
+bool is_version_published(const PublisherContext& context, const ContentReference& version) {
+  return std::ranges::count(list_manifests(context, version.name), version, get_reference) > 0;
+}
+
 /// Publishes a rollback delta or a waypoint record. An earlier publish can have stored an equivalent one.
+/// It has data of the version under which it is named, and must not outlive that version. An unpublish lists
+/// such names after its vote, so either it finds this one, or the second check finds its tombstone.
 void upload_internal_content(const PublisherContext& context, PublisherOptions options,
-                             const std::string& name, const std::filesystem::path& path) try {
+                             const std::string& name, const std::filesystem::path& path) {
+  context.check_cancellation();
   options.faces = make_face_options(Role::kPublisher, context.identity);
   options.name = get_or_throw(parse_name(name));
   options.source_path = path;
-  VersionUpload(context, options, {}).run_upload();
-} catch (const CommandError& error) {
-  if (error.get_code() != ErrorCode::kConflict) throw;
+  options.defers_vote = true;
+  const ContentReference owner = get_or_throw(parse_alias_owner(name));
+  const auto check_owner = [&](const PublisherContext& copy, const ContentReference& /*content*/) {
+    if (!is_version_published(copy, owner))
+      throw CommandError({ErrorCode::kNotFound, fmt::format("{} is no longer published", owner.name)});
+    return std::nullopt;
+  };
+  const auto withdraw_if_orphaned = [&](const PublisherContext& copy) {
+    const bool is_orphaned = !is_version_published(copy, owner);
+    if (is_orphaned) withdraw_internal_name(copy, name);
+    return is_orphaned;
+  };
+  try {
+    VersionUpload(context, options, check_owner).run_upload();
+    withdraw_if_orphaned(context);
+  } catch (const CommandError& error) {
+    if (!withdraw_if_orphaned(context.copy_for_cleanup()) && error.get_code() != ErrorCode::kConflict) throw;
+  }
 }
 
 void upload_waypoint_records(const PublisherContext& context, const PublisherOptions& options,
@@ -140,7 +204,7 @@ void upload_waypoint_records(const PublisherContext& context, const PublisherOpt
     uploads.push_back(std::async(std::launch::async, upload_internal_content, context.copy_without_handlers(),
                                  options, name, path));
   }
-  for (std::future<void>& upload : uploads) upload.get();
+  for (std::future<void>& upload : uploads) context.wait_for_call(upload);
 }
 
 /// The version is already published, so a failure is only a warning. VersionGraph relies on the timestamps.
@@ -165,15 +229,17 @@ void upload_rollbacks(const PublisherContext& context, PublisherOptions options,
               [&] { upload_waypoint_records(context, options, outcome, temporary_directory); });
 }
 
-PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments& arguments,
-                            const PublisherOptions& options) {
-  const auto upload_version = [&](const PublisherOptions& tree_options, const PackedSource& tree,
-                                  const TemporaryDirectory& directory) {
-    PublishOutcome outcome = upload_tree(context, tree_options, tree);
+PublishOutcome publish_source(const PublisherContext& context, const TreeArguments& arguments,
+                              const PublisherOptions& options) {
+  const auto upload_tree = [&](const PublisherOptions& tree_options, const PackedSource& tree,
+                               const TemporaryDirectory& directory) {
+    PublishOutcome outcome = upload_version(context, tree_options, tree.alias_contents);
+    outcome.tree = tree;
     upload_rollbacks(context, options, outcome, directory.get_path(), "the same command runs again");
     return outcome;
   };
   try {
+    if (!needs_packing(arguments, options.source_path)) return upload_version(context, options);
     const TemporaryDirectory directory;
     PublisherOptions tree_options = options;
     const PackedSource tree = pack_source(arguments, directory.get_path(), context, tree_options);
@@ -182,7 +248,7 @@ PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments
           fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy",
                       options.name, *tree.uninstallable_link_path));
     }
-    return upload_version(tree_options, tree, directory);
+    return upload_tree(tree_options, tree, directory);
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.
     if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kConflict) throw;
@@ -190,11 +256,11 @@ PublishOutcome publish_tree(const PublisherContext& context, const TreeArguments
     PublisherOptions tree_options = options;
     const auto tree = reuse_published_tree(arguments, directory.get_path(), context, tree_options);
     if (!tree) throw;
-    context.handle_warning(
-        fmt::format("{} already has these files, so it keeps its content; a public --base only adds deltas "
-                    "from and to it",
-                    options.name));
-    return upload_version(tree_options, *tree, directory);
+    context.handle_warning(fmt::format("{} already has these files, so it keeps its content{}", options.name,
+                                       tree_options.format == ContentFormat::kTree
+                                           ? "; a public --base only adds deltas from and to it"
+                                           : ""));
+    return upload_tree(tree_options, *tree, directory);
   }
 }
 
@@ -227,9 +293,7 @@ PublishOutcome publish_version(const PublisherContext& context, const PublishReq
         {ErrorCode::kInvalidArgument, "the path of the file or directory to publish is empty"});
   const PublisherOptions options = make_publisher_options(
       context, get_or_throw(parse_publishable_name(request.name)), request.source_path);
-  if (!needs_packing(request.tree, options.source_path))
-    return VersionUpload(context, options, {}).run_upload();
-  PublishOutcome outcome = publish_tree(context, request.tree, options);
+  PublishOutcome outcome = publish_source(context, request.tree, options);
   if (!request.tree.base_names.empty())
     outcome.update_bytes = outcome.manifest.size_bytes - outcome.tree->update_offset;
   return outcome;

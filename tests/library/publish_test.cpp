@@ -7,8 +7,11 @@
 #include "io/temporary_directory.hpp"
 #include "rankcast/publish.h"
 #include "studio_operations/content_aliases.hpp"
+#include "studio_operations/version_graph.hpp"
+#include "studio_operations/version_publish.hpp"
 #include "testbed/import/in_memory_manifest.hpp"
 #include "tests/library/loopback_origin.hpp"
+#include "tree/rollback_delta.hpp"
 
 namespace rankcast::studio {
 namespace {
@@ -54,6 +57,44 @@ class PublishLibraryTest : public testing::Test {
     const Status status = fetch.wait_for_outcome().status;
     return status == Status::kOk ? read_text_file(directory / "output/version").value()
                                  : fmt::format("exit {}", static_cast<int>(status));
+  }
+
+  [[nodiscard]] PublisherContext make_context() const {
+    return {enroll_self(kNetworkKey, Role::kPublisher),
+            kPrivateKey,
+            {{first_origin.get_address()}, {second_origin.get_address()}}};
+  }
+
+  [[nodiscard]] std::vector<std::string> list_names(const std::string& name_prefix) const {
+    std::vector<std::string> names;
+    std::ranges::transform(list_manifests(make_context(), name_prefix), std::back_inserter(names),
+                           &Manifest::name);
+    return names;
+  }
+
+  /// Publishes through the C API, and cancels at the first report of `phase`.
+  [[nodiscard]] Status run_cancelled_c_publish(const Request& request, std::string phase) const {
+    const std::array<const char*, 3> origins{options.origins[0].c_str(), options.origins[1].c_str()};
+    rankcast_publisher_options c_options = RANKCAST_PUBLISHER_OPTIONS_INITIALIZER;
+    c_options.origins = origins.data();
+    c_options.private_key_path = options.private_key_path.c_str();
+    c_options.network_key_path = options.network_key_path.c_str();
+    c_options.user_data = &phase;
+    c_options.on_progress = [](void* text, const rankcast_publish_progress* progress) {
+      auto& cancelled_phase = *static_cast<std::string*>(text);
+      if (cancelled_phase != progress->phase) return true;
+      cancelled_phase.clear();
+      return false;
+    };
+    rankcast_publisher* c_publisher = nullptr;
+    EXPECT_EQ(rankcast_create_publisher(&c_options, &c_publisher), RANKCAST_OK);
+    const std::array<const char*, 2> base_names{request.base_names.empty() ? nullptr
+                                                                           : request.base_names[0].c_str()};
+    const rankcast_publish_request c_request{sizeof c_request, request.source_path.c_str(),
+                                             request.name.c_str(), base_names.data()};
+    const rankcast_status status = rankcast_publish_version(c_publisher, &c_request, nullptr);
+    rankcast_destroy_publisher(c_publisher);
+    return static_cast<Status>(status);
   }
 
   TemporaryDirectory temporary_directory{"rankcast-publish"};
@@ -199,9 +240,7 @@ TEST_F(PublishLibraryTest, ProgressCallbackCancelsACall) {
 TEST_F(PublishLibraryTest, UnpublishOfABaseRemovesTheAliasesOfAKilledPublish) {
   publisher.publish_version({write_version("one"), "/game/1"});
   publisher.set_channel("/game/stable", "/game/1");
-  const PublisherContext context{enroll_self(kNetworkKey, Role::kPublisher),
-                                 kPrivateKey,
-                                 {{first_origin.get_address()}, {second_origin.get_address()}}};
+  const PublisherContext context = make_context();
   std::vector<Manifest> contents = list_manifests(context, "/game/1");
   contents.at(0).alias_generations = GenerationSet{{0, 1}};
   const uint64_t sequence_number =
@@ -212,6 +251,114 @@ TEST_F(PublishLibraryTest, UnpublishOfABaseRemovesTheAliasesOfAKilledPublish) {
   EXPECT_THAT(list_manifests(context, "/"), testing::IsEmpty());
   EXPECT_TRUE(std::filesystem::is_empty(directory / "store1/content"));
   EXPECT_GT(look_up_name(context, "/game/2").get_sequence_number(), sequence_number);
+}
+
+TEST_F(PublishLibraryTest, CancellationInAnyPhaseBeforeTheVotePublishesNothing) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  const std::filesystem::path source_path = write_version("two");
+  const std::vector<std::string> vote_phases{"hashing", "uploading", "waiting for a majority of the origins"};
+  for (const Request& request : {Request{source_path / "version", "/new"}, Request{source_path, "/new"},
+                                 Request{source_path, "/new", {"/game/1"}}}) {
+    std::vector<std::string> phases = vote_phases;
+    if (request.source_path == source_path) phases.emplace_back("scanning");
+    for (const std::string& phase : phases) {
+      SCOPED_TRACE(phase);
+      // It returns false only once, so the call itself must remember the cancellation.
+      options.on_progress = [&, is_cancelled = false](const Progress& progress) mutable {
+        return progress.phase != phase || std::exchange(is_cancelled, true);
+      };
+      EXPECT_EQ(get_publish_status(Publisher(options), request), Status::kCancelled);
+      EXPECT_EQ(run_cancelled_c_publish(request, phase), Status::kCancelled);
+      EXPECT_FALSE(look_up_name(make_context(), "/new").is_published());
+      EXPECT_THAT(list_names("/"), testing::ElementsAre("/game/1"));
+    }
+  }
+}
+
+TEST_F(PublishLibraryTest, CancellationWhilePackingStartsNoUpload) {
+  const std::filesystem::path source_path = write_version("one");
+  PublisherContext context = make_context();
+  context.handle_progress = [](const ProgressSample& /*sample*/) { return false; };
+  EXPECT_THROW(publish_version(context, {source_path, "/game/1"}), CommandError);
+  EXPECT_TRUE(std::filesystem::is_empty(directory / "store1/content"));
+}
+
+TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveABaseThatIsUnpublishedDuringItsUpload) {
+  for (const std::string phase : {"uploading", "waiting for a majority of the origins"}) {
+    SCOPED_TRACE(phase);
+    publisher.publish_version({write_version("one " + phase), "/game/1"});
+    bool is_base_published = true;
+    options.on_progress = [&](const Progress& progress) {
+      if (is_base_published && progress.phase == phase &&
+          std::ranges::count(list_names("/game/2"), "/game/2") > 0) {
+        publisher.unpublish_name("/game/1");
+        is_base_published = false;
+      }
+      return true;
+    };
+    Publisher(options).publish_version({write_version("two " + phase), "/game/2", {"/game/1"}});
+    EXPECT_FALSE(is_base_published);
+    EXPECT_THAT(list_names("/game/1"), testing::IsEmpty());
+    publisher.unpublish_name("/game/2");
+    EXPECT_TRUE(std::filesystem::is_empty(directory / "store1/content"));
+  }
+}
+
+TEST_F(PublishLibraryTest, UnrelatedUnpublishKeepsTheAliasesOfARunningPublish) {
+  std::string text;
+  for (int number = 0; text.size() < 2'000'000; ++number)
+    text += format_hex(compute_sha256(as_byte_span(std::to_string(number))));
+  publisher.publish_version({write_file("one/data", text).parent_path(), "/game/1"});
+  publisher.publish_version({write_file("two/data", text).parent_path(), "/game/2", {"/game/1"}});
+  publisher.publish_version({write_file("notes", "text"), "/other"});
+  publisher.unpublish_name("/game/1");
+  std::vector<Manifest> contents = list_manifests(make_context(), "/game/2");
+  std::erase_if(contents, [](const Manifest& manifest) { return !manifest.is_alias(); });
+  ASSERT_THAT(contents, testing::SizeIs(1));
+  publish_aliases(make_context(), {"/game/3", ContentId{{7}}}, contents);
+  publisher.unpublish_name("/other");
+  EXPECT_THAT(list_names("/game/3"), testing::SizeIs(1));
+  publisher.unpublish_name("/game/2");
+  EXPECT_THAT(list_names("/"), testing::IsEmpty());
+}
+
+TEST_F(PublishLibraryTest, RepeatedPublishKeepsTheContentAndTheDeltasOfAVersion) {
+  const std::filesystem::path first_path = write_file("first", "text");
+  const std::filesystem::path second_path = write_file("second", "other text");
+  const std::string content_id = publisher.publish_version({first_path, "/file/1"}).content_id;
+  publisher.publish_version({second_path, "/file/2", {"/file/1"}});
+  EXPECT_EQ(publisher.publish_version({first_path, "/file/1", {"/file/2"}}).content_id, content_id);
+  EXPECT_EQ(get_publish_status(publisher, {write_file("third", "TEXT"), "/file/1", {"/file/2"}}),
+            Status::kMismatch);
+  EXPECT_EQ(get_publish_status(publisher, {first_path, "/file/2"}), Status::kMismatch);
+
+  publisher.publish_version({write_version("one"), "/game/1"});
+  const std::filesystem::path source_path = write_version("two");
+  publisher.publish_version({source_path, "/game/2", {}, true});
+  publisher.publish_version({source_path, "/game/2", {"/game/1"}, true});
+  EXPECT_THAT(list_names("/game/1"), testing::SizeIs(2));
+  publisher.publish_version({source_path, "/game/2", {}, true});
+  publisher.unpublish_name("/game/2");
+  EXPECT_THAT(list_names("/game"), testing::ElementsAre("/game/1"));
+}
+
+TEST_F(PublishLibraryTest, RepeatedPublishWithoutABaseKeepsTheBasesThatWereAddedLater) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  const std::filesystem::path source_path = write_version("two");
+  for (const auto& bases : std::vector<std::vector<std::string>>{{}, {"/game/1"}, {}})
+    publisher.publish_version({source_path, "/game/2", bases});
+  const VersionGraph graph(list_manifests(make_context(), "/"));
+  EXPECT_TRUE(graph.has_public_successor(list_manifests(make_context(), "/game/1").at(0)));
+  EXPECT_FALSE(graph.has_public_successor(list_manifests(make_context(), "/game/2").at(0)));
+}
+
+TEST(VersionGraphTest, SuccessorWithASlowerClockFollowsItsBase) {
+  const Manifest base{.name = "/game/1", .timestamp = 20};
+  const Manifest version{.name = "/game/2", .timestamp = 10};
+  const Manifest rollback{.name = get_rollback_name(get_reference(base), {}), .timestamp = 10};
+  const VersionGraph graph({base, version, rollback});
+  EXPECT_TRUE(graph.has_public_successor(base));
+  EXPECT_FALSE(graph.has_public_successor(version));
 }
 
 TEST(AliasManifestTest, ManyRangesAreSplitOverValidManifests) {

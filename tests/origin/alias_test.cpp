@@ -123,7 +123,7 @@ TEST_F(AliasTest, FenceCancelsAPublishThatWaitsForItsVote) {
   get_network().run_for(2 * publisher.options.timeout);
   ASSERT_TRUE(publisher.node->is_vote_deferred());
   ASSERT_THAT(change_name(make_fence_request("/next", kTestPrivateKey), {0}), is_success());
-  publisher.node->allow_vote(get_network().get_time(), {0, list_store_ids(publisher)});
+  publisher.node->allow_vote(get_network().get_time(), AliasOutcome{0, list_store_ids(publisher)});
   EXPECT_THAT(finish_publish(publisher), has_error(ErrorCode::kUnavailable, "concurrent unpublish"));
 }
 
@@ -156,7 +156,7 @@ TEST_F(AliasTest, StoreThatHasNotVerifiedTheAliasesIsNoCopyOfTheVersion) {
   publisher.options.defers_vote = true;
   start_publisher(publisher);
   ASSERT_TRUE(wait_until([&] { return publisher.node->is_vote_deferred(); }));
-  publisher.node->allow_vote(get_network().get_time(), {0, {*list_store_ids(publisher).begin()}});
+  publisher.node->allow_vote(get_network().get_time(), AliasOutcome{0, {*list_store_ids(publisher).begin()}});
   EXPECT_THAT(finish_publish(publisher), has_error(ErrorCode::kUnavailable, "has not verified"));
   EXPECT_THAT(fetch_content({0}, "/next"), has_error(ErrorCode::kNotFound, ""));
 }

@@ -1,0 +1,80 @@
+"""The replacement of a publisher key, by the steps of docs/deployment.md."""
+import json
+import shutil
+
+import pytest
+
+from harness import Content, run_rankcast, wait_until
+from harness.network import Keys
+from harness.studio import Studio
+from test_reused_data import damage_base
+from test_rollbacks import MAX_DELTA_BYTES, derive_version, publish_history
+
+CHANNEL = "/game/stable"
+
+
+def list_public_keys(studio):
+    listing = json.loads(run_rankcast("list", "--via", studio.router.address, "--json").stdout)
+    return ({row["publisher_key"] for row in listing["publications"]}
+            | {row["channel_publisher_key"] for row in listing["channels"]})
+
+
+def restart_with_key(studio, old_keys):
+    """Restarts the origins with only the network's present key, and starts an empty router."""
+    for origin in studio.network.origins:
+        origin.kill()
+        origin.arguments = [str(studio.network.keys.public_key) if word == str(old_keys.public_key) else word
+                            for word in map(str, origin.arguments)]
+        origin.restart()
+    studio.router = studio.network.start_router()
+
+
+@pytest.mark.parametrize("kind", ["directory", "plain"])
+def test_every_version_survives_the_removal_of_the_old_key(network, kind):
+    old_keys, new_keys = network.keys, Keys(network.make_path("keys"))
+    new_keys.network_key = old_keys.network_key
+    studio = Studio(network, "--trust", new_keys.public_key)
+    first, second = publish_history(studio, kind, 2)
+    embargoed = Content("/game/2", network.make_path("version"))
+    (shutil.copytree if kind == "directory" else shutil.copy)(second.path, embargoed.path)
+    with (embargoed.path / "added" if kind == "directory" else embargoed.path).open("ab") as file:
+        file.write(b"added")
+    network.start_publish(embargoed, "--base", second.name, "--embargo").wait_for_exit()
+    withdrawn = derive_version(studio, second, "/game/withdrawn")
+    studio.install_version(withdrawn)
+    network.run_unpublish(withdrawn)
+    studio.change_name("channel", "set", CHANNEL, second.name)
+    studio.change_name("channel", "set", CHANNEL, embargoed.name, "--at-release")
+    [old_key] = list_public_keys(studio)
+
+    network.keys = new_keys
+    studio.router = network.start_router("--trust", old_keys.public_key)
+    for version in (second, first):
+        network.start_publish(version, "--trust", old_keys.public_key).wait_for_exit()
+    studio.change_name("release", embargoed.name, "--at", "2200-01-01T00:00:00Z")
+    assert old_key in list_public_keys(studio)
+    studio.change_name("channel", "set", CHANNEL, second.name)
+    studio.change_name("channel", "set", CHANNEL, embargoed.name, "--at-release")
+    assert old_key not in list_public_keys(studio)
+    restart_with_key(studio, old_keys)
+
+    assert studio.run_fetch(CHANNEL, "--estimate")["name"] == second.name
+    for version in (second, first, second):
+        assert studio.install_version(version) < MAX_DELTA_BYTES
+    studio.change_name("release", embargoed.name)
+    wait_until(lambda: studio.run_fetch(CHANNEL, "--wait")["name"] == embargoed.name, "the switch")
+    studio.assert_installed(embargoed)
+    assert studio.install_version(second) < MAX_DELTA_BYTES
+
+    for version in (first, second):
+        network.run_unpublish(version, "--force")
+    damage_base(network.origins[:1])
+    network.start_publish(embargoed).wait_for_exit()
+    studio.router = network.start_router(peers=network.origins[:1])
+    run_rankcast("prefetch", embargoed.name, "--router", studio.router.address, "--network-key",
+                 new_keys.network_key)
+    studio.output_path = network.make_path("console") / "game"
+    studio.install_version(embargoed)
+    network.run_unpublish(embargoed, "--force")
+    for origin in network.origins:
+        wait_until(lambda: not list((origin.store_directory / "content").iterdir()), "an empty store")
