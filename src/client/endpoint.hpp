@@ -11,6 +11,9 @@ namespace rankcast {
 /// The handshakes, the name and the first request of a new face.
 inline constexpr int kConnectRoundTrips = 4;
 
+/// A stalled path keeps a session or source port this long, so that the replies in flight can end the stall.
+inline constexpr int kRenewalRoundTrips = 8;
+
 /// A router that works starts a session within this time. It is also the shortest time between two attempts.
 inline constexpr Duration kEndpointConnectTimeout = 2s;
 

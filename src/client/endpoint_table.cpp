@@ -180,6 +180,9 @@ void EndpointTable::reopen_faces(TimePoint now) {
     if (get_face(endpoint).state == FaceState::kConnecting) continue;
     // The session works, and a new one would start at the end of the router's queues.
     if (endpoint.face.status.is_waiting) continue;
+    const TimePoint start_time =
+        std::max({endpoint.open_time, endpoint.face.connecting_time, progress_time_});
+    if (now < start_time + (kRenewalRoundTrips * get_face(endpoint).smoothed_rtt)) continue;
     const EndpointState state = endpoint.state;
     set_state(now, endpoint, EndpointState::kClosed);
     set_state(now, endpoint, state);

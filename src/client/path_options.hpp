@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/address.hpp"
+#include "base/time.hpp"
 
 namespace rankcast {
 
@@ -42,6 +43,7 @@ struct PathStatistics {
   uint64_t bytes_received = 0;  ///< UDP or TLS payload.
   uint64_t bytes_sent = 0;
   bool is_stalled = false;  ///< The fetch needs the path, but receives no innovative slices from it.
+  Duration max_rtt{};       ///< Of its open faces.
 };
 
 }  // namespace rankcast

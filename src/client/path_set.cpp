@@ -335,7 +335,8 @@ PathStatistics PathSet::get_statistics(PathIndex index) const {
                             .uses_tcp = router != nullptr && router->network_path.is_tcp(),
                             .bytes_received = path.bytes_received,
                             .bytes_sent = path.bytes_sent,
-                            .is_stalled = path.stall.has_value()};
+                            .is_stalled = path.stall.has_value(),
+                            .max_rtt = path.table.get_max_rtt()};
   if (path.is_removed) {
     statistics.state = PathState::kRemoved;
   } else if (path.is_budget_exhausted()) {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/endpoint.hpp"
 #include "library/path_syntax.hpp"
 #include "library/router_cache.hpp"
 #include "runtime/address_resolution.hpp"
@@ -18,7 +19,7 @@ constexpr Duration kLookupOrderTime = 250ms;
 constexpr Duration kRouterCacheInterval = 30s;
 
 /// The stall after which a path changes its source port. The delay doubles, because the replies to the old
-/// port are lost, and a handshake must be able to complete at any round-trip time.
+/// port are lost, and a handshake must be able to complete before the round-trip time is known.
 constexpr Duration kMinRebindDelay = 1s;
 constexpr Duration kMaxRebindDelay = 8s;
 
@@ -103,14 +104,16 @@ Result<> PathConnector::update_connection(TimePoint now, PathIndex index) {
 /// A new port gets a new NAT mapping, firewall entry and ECMP route. The sessions migrate to it.
 void PathConnector::update_source_port(TimePoint now, PathIndex index) {
   Connection& connection = connections_[index];
-  if (!node_->get_path_statistics(index).is_stalled) {
+  const PathStatistics statistics = node_->get_path_statistics(index);
+  if (!statistics.is_stalled) {
     connection.rebind_time = kNoDeadline;
   } else if (connection.rebind_time == kNoDeadline) {
     connection.rebind_delay = kMinRebindDelay;
-    connection.rebind_time = now + connection.rebind_delay;
-  } else if (now >= connection.rebind_time) {
+    connection.rebind_time = now;
+  } else if (now - connection.rebind_time >=
+             std::max(connection.rebind_delay, kRenewalRoundTrips * statistics.max_rtt)) {
     connection.rebind_delay = std::min(2 * connection.rebind_delay, kMaxRebindDelay);
-    connection.rebind_time = now + connection.rebind_delay;
+    connection.rebind_time = now;
     std::ignore = open_socket(index);  // On failure, the path keeps its socket.
   }
 }

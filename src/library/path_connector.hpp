@@ -41,8 +41,8 @@ class PathConnector {
     std::vector<RouterLookup> lookups;  ///< One for each of `path.routers`.
     std::vector<SocketAddress> remembered_routers;  ///< As in the file.
     TimePoint order_deadline;  ///< Until then, no router is used before those that precede it are resolved.
-    bool has_new_addresses = false;  ///< The node does not know them yet.
-    TimePoint rebind_time = kNoDeadline;
+    bool has_new_addresses = false;       ///< The node does not know them yet.
+    TimePoint rebind_time = kNoDeadline;  ///< Of the last change of the port, or the start of the stall.
     Duration rebind_delay{};
     bool is_removed = false;
 

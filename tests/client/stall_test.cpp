@@ -114,6 +114,15 @@ TEST_F(StallTest, ReplacesASessionThatRespondsButDeliversNothing) {
   EXPECT_TRUE(wait_for_result());
 }
 
+TEST_F(StallTest, KeepsASessionWhoseRepliesAreInFlight) {
+  add_path(20, 4s);
+  options.timeout = 60s;
+  start_fetch();
+  // The handshake, the name and the request take three round trips.
+  EXPECT_TRUE(network.run_until([&] { return fetch->get_counters().slices_received > 0; }, 13s));
+  EXPECT_TRUE(wait_for_result());
+}
+
 TEST_F(StallTest, KeepsTheFaceOfARouterThatStaysListed) {
   const Server& server = add_path();
   const Server& alternate = add_server();
