@@ -51,6 +51,9 @@ class ForwardingContext {
   /// Returns the most data generations that the router's memory lets it fetch at once.
   [[nodiscard]] virtual size_t get_max_fetch_count() const = 0;
 
+  /// Returns whether misses wait because the router's memory lets it fetch no more.
+  [[nodiscard]] virtual bool has_queued_misses() const = 0;
+
   /// Returns the number of consoles that wait for the content.
   [[nodiscard]] virtual uint16_t get_weight(const ContentId& content_id) const = 0;
 

@@ -56,6 +56,7 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
   // Source segments are independent only within one plan for the whole generation.
   const bool is_systematic = counts == fetch.full_ranks && tables_->options.requests_source_segments;
   const bool needs_spare_slices = is_latency_bound(fetch, hops);
+  const bool is_memory_bound = is_memory_full() && can_fill_generations(hops);
   uint8_t first_segment = 0;
   for (const Assignment& assignment :
        is_urgent ? split_by_finish_time(fetch, hops, counts) : split_by_rate(hops, counts)) {
@@ -65,7 +66,8 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
                             .is_urgent = is_urgent,
                             .first_segment = is_systematic ? std::optional(first_segment) : std::nullopt,
                             .is_relayed = fetch.target_ranks != fetch.full_ranks,
-                            .is_latency_bound = needs_spare_slices};
+                            .is_latency_bound = needs_spare_slices,
+                            .is_memory_bound = is_memory_bound};
     first_segment += assignment.counts[0];
     if (!send_interest(now, fetch, *assignment.hop, interest)) {
       fetch.content->rejections.add_rejection(now, assignment.hop->face_id, {NackReason::kOverloaded, {}});
@@ -74,6 +76,13 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
   }
   fetch.has_sent_interest = true;
   fetch.last_interest_time = now;
+}
+
+bool InterestSender::is_memory_full() const {
+  const ForwardingContext* context = tables_->options.forwarding_context;
+  return context != nullptr
+             ? context->has_queued_misses()
+             : tables_->fetches.get_active_count() >= tables_->fetches.get_max_active_generations();
 }
 
 bool InterestSender::send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,

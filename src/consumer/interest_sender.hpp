@@ -44,6 +44,7 @@ class InterestSender {
 
   /// Returns one of the Nacks if every neighbor that may be asked has rejected the generation.
   std::optional<Nack> find_common_rejection(TimePoint now, const GenerationFetch& fetch);
+  [[nodiscard]] bool is_memory_full() const;
   bool must_wait_for_window(const GenerationFetch& fetch, HopSpan hops);
   bool needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop);
 

@@ -316,6 +316,11 @@ void FaceTable::answer_interest(FaceId face_id, RequestId request_id,
     session->get_responder().answer_interest(implementation_->now, request_id, std::move(source));
 }
 
+void FaceTable::mark_memory_bound(FaceId face_id, RequestId request_id) {
+  if (Session* session = implementation_->activate_session(face_id))
+    session->get_responder().mark_memory_bound(request_id);
+}
+
 void FaceTable::reject_interest(FaceId face_id, RequestId request_id, const Nack& nack) {
   if (Session* session = implementation_->activate_session(face_id))
     session->get_responder().reject_interest(implementation_->now, request_id, nack);

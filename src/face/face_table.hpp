@@ -84,6 +84,9 @@ class FaceTable final : public Node {
   /// An Interest that exceeds the rank of a verified source is rejected as invalid.
   void answer_interest(FaceId face_id, RequestId request_id, std::shared_ptr<const SliceSource> source);
 
+  /// Repairs the answer as if the Interest were memory-bound, because the responder waits for that memory.
+  void mark_memory_bound(FaceId face_id, RequestId request_id);
+
   /// Ends an Interest, answered or not.
   void reject_interest(FaceId face_id, RequestId request_id, const Nack& nack);
 

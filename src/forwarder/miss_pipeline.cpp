@@ -256,7 +256,8 @@ void MissPipeline::send_reply(DemandReply reply) {
 void MissPipeline::answer_demand(const PitEntry& entry, const Demand& demand,
                                  std::shared_ptr<const SliceSource> source) {
   if (!source->is_verified()) ++counters_.partial_answers;
-  DemandReply reply{.id = demand.id, .source = std::move(source)};
+  DemandReply reply{
+      .id = demand.id, .source = std::move(source), .is_memory_bound = admission_.is_memory_bound()};
   if (disk_cache_ == nullptr && !context_.fits_cache(*entry.get_manifest()) &&
       !routing_->get_peer_group().get_members().empty())
     reply.paced_content_id = demand.interest.key.content_id;

@@ -22,6 +22,7 @@ class RouterContext final : public ForwardingContext {
   [[nodiscard]] std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                           FaceId face_id) const override;
   [[nodiscard]] size_t get_max_fetch_count() const override { return admission_->get_max_admitted_count(); }
+  [[nodiscard]] bool has_queued_misses() const override { return admission_->get_queued_count() > 0; }
   [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const override {
     return pit_->get_weights().get_weight(content_id);
   }

@@ -168,6 +168,7 @@ void ServingWorker::handle_forwarder_message(TimePoint now, const DemandReply& r
   if (reply.paced_content_id) interest_pacer_.add_content(now, *reply.paced_content_id);
   if (reply.source) {
     pin_limiter_.count_answer(face_id);
+    if (reply.is_memory_bound) faces_.mark_memory_bound(face_id, reply.id.request_id);
     faces_.answer_interest(face_id, reply.id.request_id, reply.source);
   } else {
     faces_.reject_interest(face_id, reply.id.request_id, reply.nack);

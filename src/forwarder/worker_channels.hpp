@@ -40,6 +40,7 @@ struct DemandReply {
 
   /// Set if the answer takes memory from the router's share of a peer group's cache.
   std::optional<ContentId> paced_content_id;
+  bool is_memory_bound = false;  ///< Other misses wait for the memory that answers pin.
 };
 
 /// Asks a worker to release generations that its faces pin without consuming them.

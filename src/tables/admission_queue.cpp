@@ -18,6 +18,9 @@ constexpr uint64_t kDecoderOverheadBytes = 16 * uint64_t{1024};
 constexpr Duration kMemoryRetryInterval = 2ms;
 constexpr Duration kPressureCheckInterval = 100ms;
 
+/// A queue that is short of memory alternates between waits for memory and for a slot.
+constexpr Duration kMemoryBoundLifetime = 2s;
+
 /// The queue is blocked if it admits fewer than kProgressAdmissions in kAdmissionTimeout.
 constexpr uint64_t kProgressAdmissions = 8;
 constexpr Duration kAdmissionTimeout = 500ms;
@@ -193,12 +196,14 @@ void AdmissionQueue::expire_oldest_entry() {
 }
 
 TimePoint AdmissionQueue::check_memory_pressure(TimePoint now) {
+  const bool is_waiting_for_memory = !data_.queue.empty() && data_.admitted_count < data_.max_admitted_count;
+  if (is_waiting_for_memory) memory_wait_time_ = now;
+  is_memory_bound_ = now < memory_wait_time_ + kMemoryBoundLifetime;
   if (data_.queue.empty()) {
     last_rounds_.clear();
     next_pressure_check_time_ = kNoDeadline;
     return kNoDeadline;
   }
-  const bool is_waiting_for_memory = data_.admitted_count < data_.max_admitted_count;
   if (next_pressure_check_time_ == kNoDeadline) {
     last_progress_time_ = now;
     next_pressure_check_time_ = now + kPressureCheckInterval;

@@ -73,6 +73,9 @@ class AdmissionQueue {
 
   /// Returns whether an entry has released its memory or become idle since the last poll().
   [[nodiscard]] bool needs_poll() const { return needs_poll_; }
+
+  /// Returns whether data entries have recently stayed queued although a slot was free.
+  [[nodiscard]] bool is_memory_bound() const { return is_memory_bound_; }
   [[nodiscard]] size_t get_max_admitted_count() const { return data_.max_admitted_count; }
   [[nodiscard]] size_t get_queued_count() const { return data_.queue.size() + pages_.queue.size(); }
   [[nodiscard]] size_t get_idle_count() const { return idle_entries_.size(); }
@@ -118,6 +121,8 @@ class AdmissionQueue {
   TimePoint last_progress_time_;
   TimePoint next_pressure_check_time_ = kNoDeadline;
   bool needs_poll_ = false;
+  TimePoint memory_wait_time_ = TimePoint::min();  ///< The last time at which an entry waited for memory.
+  bool is_memory_bound_ = false;
 };
 
 }  // namespace rankcast

@@ -41,6 +41,9 @@ struct Interest {
   /// queue.
   bool is_expedited = false;
 
+  /// Memory, and not the link, bounds the requester's rate, so each round of repairs lowers it.
+  bool is_memory_bound = false;
+
   bool operator==(const Interest&) const = default;
 };
 

@@ -15,6 +15,7 @@ constexpr uint8_t kDetourBudgetFlag = 0x40;
 constexpr uint8_t kWeightFlag = 0x80;  // Higher flags have no fields, so a reader can ignore them.
 constexpr uint16_t kLatencyBoundFlag = 0x100;
 constexpr uint16_t kExpeditedFlag = 0x200;
+constexpr uint16_t kMemoryBoundFlag = 0x400;
 
 void write_request_id(ByteWriter& writer, RequestId request_id) {
   writer.write_integer(static_cast<uint16_t>(request_id));
@@ -36,7 +37,8 @@ void write_fields(ByteWriter& writer, const InterestFrame& frame) {
       (has_equal_counts ? 0 : kPerStripeCountsFlag) | (interest.first_segment ? kFirstSegmentFlag : 0) |
       (has_distance ? kDistanceFlag : 0) | (interest.is_relayed ? kRelayedFlag : 0) |
       (interest.detour_budget > 0 ? kDetourBudgetFlag : 0) | (interest.weight != 1 ? kWeightFlag : 0) |
-      (interest.is_latency_bound ? kLatencyBoundFlag : 0) | (interest.is_expedited ? kExpeditedFlag : 0));
+      (interest.is_latency_bound ? kLatencyBoundFlag : 0) | (interest.is_expedited ? kExpeditedFlag : 0) |
+      (interest.is_memory_bound ? kMemoryBoundFlag : 0));
   writer.write_varint(interest.key.index);
   writer.write_bytes(ByteSpan(interest.counts).first(has_equal_counts ? 1 : kStripeCount));
   if (interest.first_segment) writer.write_varint(*interest.first_segment);
@@ -69,6 +71,7 @@ Interest read_interest(ByteReader& reader) {
   if ((flags & kDistanceFlag) != 0) interest.distance = reader.read_varint<Distance>();
   interest.is_latency_bound = (flags & kLatencyBoundFlag) != 0;
   interest.is_expedited = (flags & kExpeditedFlag) != 0;
+  interest.is_memory_bound = (flags & kMemoryBoundFlag) != 0;
   interest.is_relayed = (flags & kRelayedFlag) != 0;
   if ((flags & kDetourBudgetFlag) != 0) interest.detour_budget = reader.read_integer<uint8_t>();
   if ((flags & kWeightFlag) != 0) interest.weight = reader.read_varint<uint16_t>();

@@ -27,6 +27,17 @@ SEEDED_TEST_F(WindowTest, DeliversAtMostItsLimitPerRoundTrip) {
   EXPECT_NEAR(measure_steady_rate_mbps(), limit_mbps, 0.2 * limit_mbps);
 }
 
+SEEDED_TEST_F(WindowTest, TheSmallestLimitKeepsHalfOfItsRateAtTenPercentLoss) {
+  add_path(300, 200ms, 0.1);
+  options.window_limit_bytes = 4 * kGenerationBytes;
+  start_fetch();
+  network.run_for(6s);
+  const uint64_t initial_bytes = fetch->get_progress().verified_bytes;
+  network.run_for(20s);
+  const uint64_t loss_free_bytes = options.window_limit_bytes * (20s / 220ms);
+  EXPECT_GT(fetch->get_progress().verified_bytes - initial_bytes, loss_free_bytes / 2);
+}
+
 SEEDED_TEST_F(WindowTest, TheSmallestLimitSurvivesAFailedPath) {
   add_path();
   const Server& failing_server = add_path();

@@ -181,5 +181,21 @@ TEST_F(OverloadTest, StalledContentYieldsMemoryToAnother) {
   EXPECT_GT(router.get_metric("rankcast_pit_preemptions_total"), 0);
 }
 
+TEST_F(RouterNetworkTest, LossAtMostDoublesAFetchThroughTheSmallestCache) {
+  const testbed::HostId origin = add_origin(100);
+  network.run_for(1s);
+  const auto measure_fetch_s = [&](double loss_rate) {
+    const TestRouter& router = add_router({{origin, testbed::make_symmetric_link(400, 20ms, loss_rate)}},
+                                          {.cache_size_bytes = kMinCacheSizeBytes});
+    network.run_for(2s);
+    add_client({{router.host, testbed::make_symmetric_link(300, 200ms, loss_rate)}});
+    const TimePoint start_time = network.get_time();
+    complete_fetches();
+    return to_seconds(network.get_time() - start_time);
+  };
+  const double loss_free_s = measure_fetch_s(0);
+  EXPECT_LT(measure_fetch_s(0.1) / loss_free_s, 2);
+}
+
 }  // namespace
 }  // namespace rankcast

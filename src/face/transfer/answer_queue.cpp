@@ -14,6 +14,7 @@ constexpr uint8_t kMaxRepairRound = 4;
 using SpareCounts = std::array<uint8_t, kMaxRepairRound>;
 constexpr SpareCounts kClientSpareCounts{0, 0, 2, 3};
 constexpr SpareCounts kPeerSpareCounts{0, 1, 2, 2};
+constexpr uint8_t kMemoryBoundSpareCount = 3;
 constexpr uint8_t kLatencyBoundSpareCount = 4;
 
 // Chooses source segments while the Interest's range lasts, and then combinations that the face has not sent.
@@ -159,7 +160,9 @@ uint8_t AnswerQueue::get_spare_count(const OpenInterest& open_interest, uint8_t 
   // A partial source has no rank for a spare slice.
   if (!open_interest.source->is_verified()) return 0;
   if (!is_client_ && open_interest.interest.is_latency_bound) return kLatencyBoundSpareCount;
-  return normal_queue_.empty() ? (is_client_ ? kClientSpareCounts : kPeerSpareCounts)[round - 1] : 0;
+  if (!normal_queue_.empty()) return 0;
+  if (open_interest.interest.is_memory_bound) return kMemoryBoundSpareCount;
+  return (is_client_ ? kClientSpareCounts : kPeerSpareCounts)[round - 1];
 }
 
 void AnswerQueue::handle_slices_lost(const SliceRun& run) {

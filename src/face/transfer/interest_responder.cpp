@@ -53,6 +53,11 @@ void InterestResponder::answer_interest(TimePoint now, RequestId request_id,
   }
 }
 
+void InterestResponder::mark_memory_bound(RequestId request_id) {
+  if (OpenInterest* open_interest = answers_->find_interest(request_id))
+    open_interest->interest.is_memory_bound = true;
+}
+
 void InterestResponder::reject_interest(TimePoint now, RequestId request_id, const Nack& nack) {
   OpenInterest* open_interest = answers_->find_interest(request_id);
   if (open_interest == nullptr) return;

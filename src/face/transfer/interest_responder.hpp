@@ -23,6 +23,7 @@ class InterestResponder {
 
   /// FaceTable describes these three.
   void answer_interest(TimePoint now, RequestId request_id, std::shared_ptr<const SliceSource> source);
+  void mark_memory_bound(RequestId request_id);
   void reject_interest(TimePoint now, RequestId request_id, const Nack& nack);
   void shed_answers(TimePoint now, size_t retained_count, const Nack& nack);
 
