@@ -20,10 +20,19 @@ whichever console retried first.
 Our first test measured a gap of 20.7 s before and after the change. Its four contents had the same bytes, and so one content ID, and it
 counted the time after the fetches had ended.
 
+## Seed 10050771
+
+These changes lowered its failures from 6 to 4 of 256 timings. Traces of every Interest and Nack showed two more ways in which the console lost its position:
+
+| Cause | Fix | Failures left |
+|---|---|---|
+| The parent has 2 MiB of cache. It restricted the slow link's face to one open Interest, and rejected the expedited one every 200 ms, in favor of whichever was retried first | A neighbor's expedited Interests pass that restriction, and their entries survive an *overloaded* Nack | 2 |
+| A route change caused a *not closer* Nack. A router retries such a Nack only for a young entry, so it passed this one on, and the console's miss started again | An expedited entry retries every transient Nack while the router has a next hop | 0 |
+
 ## Cost
 
 A generation can be completed for a console that has left, once per outage and stalled console.
 
 ## Test
 
-`SaturatedUplinkTest.ShortOutagesDoNotRestartTheWaitOfAConsole`.
+`SaturatedUplinkTest.ShortOutagesDoNotRestartTheWaitOfAConsole` and `DegradedScenarioTest.ExpeditedMissKeepsItsPositionThroughNacks`.

@@ -372,8 +372,10 @@ void MissPipeline::handle_generation_rejected(TimePoint now, const GenerationKey
   // Without the demands of the lowest level, the consumer may ask more neighbors for the others.
   const WaitLevel level = entry->get_detour_level();
   // The consumer's one retry is cheaper than a retry from every downstream face.
+  // An expedited entry would also lose its position.
+  const bool may_retry = now - entry->get_admission().time < kConvergenceTime || entry->is_expedited();
   const bool is_transient = nack.reason != NackReason::kUnavailable && nack.reason != NackReason::kInvalid &&
-                            !route.next_hops.empty() && now - entry->get_admission().time < kConvergenceTime;
+                            !route.next_hops.empty() && may_retry;
   for (const PendingDemand& pending : list_demands(*entry)) {
     if (level == WaitLevel{} ? !is_transient : pending.demand.get_level() == level)
       reject_demand(now, pending.demand.id, filter_.make_rejection(now, pending.demand, route, nack.reason));

@@ -76,7 +76,7 @@ void ServingWorker::shut_down() { faces_.close_all_faces(); }
 void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId request_id,
                                     const Interest& interest) {
   if (const auto limit = pin_limiter_.find_interest_limit(now, face_id);
-      limit && faces_.get_open_interest_count(face_id) > *limit) {
+      limit && faces_.get_open_interest_count(face_id) > *limit && !is_expedited(face_id, interest)) {
     ++pin_limit_drop_count_;
     faces_.reject_interest(face_id, request_id, kOverloadNack);
     return;
@@ -92,6 +92,12 @@ void ServingWorker::handle_interest(TimePoint now, FaceId face_id, RequestId req
   }
   if (!answer_from_cache(now, face_id, request_id, interest.key))
     forward_demand(make_demand(face_id, request_id, interest));
+}
+
+// The neighbor's window bounds these Interests, and a Nack would give their turn to whichever request is
+// retried first.
+bool ServingWorker::is_expedited(FaceId face_id, const Interest& interest) const {
+  return interest.is_expedited && faces_.find_face(face_id)->remote_role != Role::kClient;
 }
 
 bool ServingWorker::answer_from_cache(TimePoint now, FaceId face_id, RequestId request_id,

@@ -50,6 +50,8 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
+  [[nodiscard]] bool is_expedited(FaceId face_id, const Interest& interest) const;
+
   /// Returns false after a miss.
   bool answer_from_cache(TimePoint now, FaceId face_id, RequestId request_id, const GenerationKey& key);
   Demand make_demand(FaceId face_id, RequestId request_id, const Interest& interest);

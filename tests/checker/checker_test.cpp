@@ -105,6 +105,17 @@ TEST_P(TimingVariantTest, LossLimitedConsoleClimbsOnAnIdleLink) {
 
 INSTANTIATE_TEST_SUITE_P(Timings, TimingVariantTest, testing::Range<size_t>(0, 24));
 
+// A router restarts seven times, and a console behind it then has 5 s for a link of one generation per
+// second.
+TEST(DegradedScenarioTest, ExpeditedMissKeepsItsPositionThroughNacks) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const size_t timing_index : {1, 157, 177, 206, 221}) {
+    for (const Violation& violation :
+         check_fault_scenario(10050771, NetworkKind::kDegraded, make_timing_variant(timing_index)).violations)
+      ADD_FAILURE() << "timing " << timing_index << ": " << violation.message;
+  }
+}
+
 // Three uplink loss bursts in a row hit one loss report, and the router has only 4 MiB of cache.
 TEST(LossScenarioTest, LostLossReportsDoNotMakeTheRouterShedTheClient) {
   spdlog::set_level(spdlog::level::critical);
