@@ -28,6 +28,12 @@ std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const st
         records.size() < kMaxRowsPerName)
       records.push_back(record);
   }
+  // No command names an internal content, so only an unpublish that lists its unfinished vote can remove it.
+  if (audience == ListingAudience::kPublisher && records.empty() && is_internal_name(name)) {
+    if (const std::optional<Vote> vote = catalog.find_pending_vote(name);
+        vote && vote->proposal.get_manifest() != nullptr)
+      return {std::make_shared<const NameRecord>(vote->proposal)};
+  }
   if (pointer != nullptr && !records.empty())
     records.insert(records.begin(), own_records.find_current_record());
   return records;

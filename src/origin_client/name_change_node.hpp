@@ -27,6 +27,7 @@ class NameChangeNode final : public Node {
   [[nodiscard]] const std::optional<Result<RecordSet>>& get_result() const { return result_; }
   [[nodiscard]] std::optional<Vote> find_pending_vote() const { return proposer_.find_pending_vote(); }
   [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
+  [[nodiscard]] const RevocationList& get_revocations() const { return faces_.get_revocations(); }
 
  private:
   [[nodiscard]] std::optional<Result<RecordSet>> decide_result(TimePoint now) const;

@@ -89,7 +89,10 @@ NameChangeRequest make_alias_removal_request(const Manifest& alias, uint64_t tim
     return make_tombstone({alias.name}, timestamp, private_key);
   };
   return {"unpublish " + alias.name,
-          {.name = alias.name, .private_key = private_key, .choose_change = choose_change}};
+          {.name = alias.name,
+           .private_key = private_key,
+           .choose_change = choose_change,
+           .is_withdrawal = true}};
 }
 
 NameChangeRequest make_signing_request(const Manifest& manifest, uint64_t timestamp,

@@ -29,6 +29,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
                    .required_holder_count = kRequiredStoreCount,
                    .named_origin_count = options_.origins.size()}),
         server_(faces_, executor, *this, cache_) {
+    for (const NodeRevocation& revocation : options_.revocations) faces_.add_revocation(revocation);
     if (!options_.precomputed_manifest) {
       hasher_ = std::make_unique<SourceHasher>(options_.source_path, file_system, executor);
     }
@@ -60,7 +61,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   TimePoint advance_publish(TimePoint now) {
     const TimePoint session_deadline = origins_.poll(now);
     if (!manifest_) offer_content(now);
-    deposit_release_key();
+    deposit_release_key(now);
     process_receipts();
     // After a cancellation, a ballot that has not proposed the manifest yet must not do so.
     const TimePoint deadline = local_error_ ? now : std::min(session_deadline, proposer_.poll(now));
@@ -91,14 +92,28 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
     origins_.send_request(now, PublishOffer{*manifest_, options_.is_alias});
   }
 
+  [[nodiscard]] bool is_advancing(TimePoint now, const OriginSession& session) const {
+    return !session.has_ended() && origins_.is_responsive(now, session) &&
+           now < session.progress_time + kExtraOriginTimeout;
+  }
+
   [[nodiscard]] ReleaseKey get_release_key() const {
     return derive_release_key(options_.private_key, options_.name, *options_.embargo_salt);
   }
 
-  void deposit_release_key() {
+  /// An origin sends its revocations before its first reply, so the key waits for each one that responds.
+  void deposit_release_key(TimePoint now) {
+    const auto is_reply_pending = [&](const OriginSession& session) {
+      return !session.replies.store_id && session.replies.deferral_reason.empty() &&
+             is_advancing(now, session);
+    };
+    if (!options_.embargo_salt || std::ranges::any_of(origins_.get_sessions(), is_reply_pending)) return;
     for (OriginSession& session : origins_.get_sessions()) {
       const std::optional<SealingKey> sealing_key = std::exchange(session.replies.sealing_key, std::nullopt);
-      if (!sealing_key || !options_.embargo_salt || session.face.remote_role != Role::kOrigin) continue;
+      const auto& certificate = session.face.remote_certificate;
+      if (!sealing_key || session.face.remote_role != Role::kOrigin ||
+          (certificate && faces_.get_revocations().is_revoked(*certificate)))
+        continue;
       if (const std::optional<SealedKey> sealed_key = seal_release_key(get_release_key(), *sealing_key))
         send_publish_message(faces_, session.face_id, KeyDeposit{*sealed_key});
     }
@@ -178,11 +193,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
     if (!is_committed() || origins_.count_confirmed_stores() < kRequiredStoreCount) {
       return failure ? std::optional<Result<Manifest>>(describe_failure(*failure)) : std::nullopt;
     }
-    const auto is_advancing = [&](const OriginSession& session) {
-      return !session.has_ended() && origins_.is_responsive(now, session) &&
-             now < session.progress_time + kExtraOriginTimeout;
-    };
-    if (!failure && std::ranges::any_of(origins_.get_sessions(), is_advancing)) return std::nullopt;
+    const auto is_pending = [&](const OriginSession& session) { return is_advancing(now, session); };
+    if (!failure && std::ranges::any_of(origins_.get_sessions(), is_pending)) return std::nullopt;
     return *manifest_;
   }
 

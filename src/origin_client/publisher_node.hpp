@@ -30,6 +30,9 @@ struct PublisherOptions {
   /// Set if the source is encrypted with derive_release_key(private_key, name, *embargo_salt).
   std::optional<Digest> embargo_salt;
 
+  /// Verified by an earlier step. These origins get no session, and so no release key.
+  std::vector<NodeRevocation> revocations;
+
   /// The publish fails unless this returns true for the records of the name while it is not published. A
   /// release key or a copied manifest belongs to one publication, and must not outlive its unpublish.
   std::function<bool(const RecordSet&)> may_start_publication = [](const RecordSet& /*records*/) {

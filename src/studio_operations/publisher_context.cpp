@@ -49,7 +49,8 @@ NameChangeOutcome run_name_change(const PublisherContext& context, const NameCha
   NameChangeNode node(
       {make_face_options(Role::kPublisher, context.identity), context.origins, request, context.timeout});
   run_origin_node(context, node);
-  return {get_or_throw(*node.get_result()), node.get_origins().get_statuses(), node.find_pending_vote()};
+  return {get_or_throw(*node.get_result()), node.get_origins().get_statuses(), node.find_pending_vote(),
+          node.get_revocations().list_revocations()};
 }
 
 StoreRequestOutcome run_store_request(const PublisherContext& context, const PublishMessage& request,

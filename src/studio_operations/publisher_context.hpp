@@ -76,7 +76,8 @@ struct PublisherContext {
 struct NameChangeOutcome {
   RecordSet records;
   std::vector<OriginStatus> origins;
-  std::optional<Vote> pending_vote;  ///< The unfinished change that a read has found.
+  std::optional<Vote> pending_vote;         ///< The unfinished change that a read has found.
+  std::vector<NodeRevocation> revocations;  ///< Those that the origins have sent.
 };
 
 NameChangeOutcome run_name_change(const PublisherContext& context, const NameChangeRequest& request);

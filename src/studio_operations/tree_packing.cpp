@@ -15,6 +15,9 @@
 namespace rankcast {
 namespace {
 
+/// The longest name of a waypoint record adds /.rankcast/CONTENT_ID/route- and 32 digits.
+constexpr size_t kMaxVersionNameBytes = kMaxNameBytes - 114;
+
 size_t get_pack_thread_count() { return std::max(std::thread::hardware_concurrency(), 1U); }
 
 OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
@@ -174,8 +177,17 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
   const std::vector<Manifest> dependencies = list_dependencies(context, bases);
   // Only a publish can found a network, so a first one must not depend on a lookup.
-  const RecordSet records =
-      arguments.is_embargoed || !bases.empty() ? look_up_name(context, options.name) : RecordSet();
+  const NameChangeOutcome lookup =
+      arguments.is_embargoed || !bases.empty()
+          ? run_name_change(context, make_lookup_request(options.name, context.private_key))
+          : NameChangeOutcome();
+  const RecordSet& records = lookup.records;
+  options.revocations = lookup.revocations;
+  if (!bases.empty() && !records.is_published() && options.name.size() > kMaxVersionNameBytes) {
+    throw CommandError({ErrorCode::kInvalidArgument,
+                        fmt::format("invalid name: it has {} bytes, and the limit with --base is {}",
+                                    options.name.size(), kMaxVersionNameBytes)});
+  }
   if (arguments.is_embargoed) {
     const uint64_t withdrawal_time = find_withdrawal_time(records);
     options.may_start_publication = [withdrawal_time](const RecordSet& current_records) {
@@ -197,6 +209,8 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
       summarize_tree(source.files, source.file_hash),   footer.update_offset,
       list_alias_contents(footer, dependencies),        rollbacks.take_deltas(),
       describe_lineage(index, pack_options.key, bases), find_link_beside_windows_program(source.files)};
+  for (const BaseVersion& base : std::span(bases).first(arguments.base_names.size()))
+    packed.required_bases.push_back(get_reference(base.get_manifest()));
   options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
   return packed;
 }

@@ -31,6 +31,7 @@ struct PackedSource {
   std::vector<PackedRollback> rollbacks;
   VersionLineage lineage;
   std::optional<std::string> uninstallable_link_path;  ///< On Windows.
+  std::vector<ContentReference> required_bases;        ///< They must still be published at the vote.
 };
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);

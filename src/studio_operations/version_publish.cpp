@@ -113,6 +113,16 @@ class VersionUpload {
   std::future<void> preparation_;
 };
 
+bool is_version_published(const PublisherContext& context, const ContentReference& version) {
+  return std::ranges::count(list_manifests(context, version.name), version, get_reference) > 0;
+}
+
+void check_version_published(const PublisherContext& context, const ContentReference& version) {
+  if (!is_version_published(context, version))
+    throw CommandError(
+        {ErrorCode::kUnavailable, fmt::format("{} has been unpublished during this publish", version.name)});
+}
+
 /// Follows a publish that has replaced the `previous` manifest of the same content with `version`. It moves
 /// everything that belongs to the version to the new key.
 void finish_repeated_publish(const PublisherContext& context, const Manifest& previous,
@@ -135,21 +145,27 @@ void finish_repeated_publish(const PublisherContext& context, const Manifest& pr
   context.handle_warning(message);
 }
 
-/// The aliases of `contents` are published between the upload and the vote. A failed upload thus leaves none,
+/// The aliases of `tree` are published between the upload and the vote. A failed upload thus leaves none,
 /// and a published version always has them.
 PublishOutcome upload_version(const PublisherContext& context, PublisherOptions options,
-                              const std::vector<Manifest>& contents = {}) {
+                              const PackedSource& tree = {}) {
   // It also refuses, before the upload, a name that is too long for its aliases.
-  options.defers_vote = !make_aliases({options.name, ContentId()}, contents).empty();
+  const bool has_aliases = !make_aliases({options.name, ContentId()}, tree.alias_contents).empty();
+  options.defers_vote = has_aliases || !tree.required_bases.empty();
   std::optional<ContentReference> alias_owner;
+  const auto prepare_vote = [&](const PublisherContext& copy, const ContentReference& version) {
+    std::optional<AliasOutcome> aliases;
+    if (has_aliases) {
+      alias_owner = version;
+      aliases = publish_aliases(copy, version, tree.alias_contents, options.repair_source);
+    }
+    for (const ContentReference& base : tree.required_bases) check_version_published(copy, base);
+    return aliases;
+  };
   PublishOutcome outcome;
   std::shared_ptr<const Manifest> previous;
   try {
-    VersionUpload upload(context, options,
-                         [&](const PublisherContext& copy, const ContentReference& version) {
-                           alias_owner = version;
-                           return publish_aliases(copy, version, contents, options.repair_source);
-                         });
+    VersionUpload upload(context, options, prepare_vote);
     outcome = upload.run_upload();
     previous = upload.get_replaced_manifest();
   } catch (const CommandError& /*error*/) {
@@ -158,10 +174,6 @@ PublishOutcome upload_version(const PublisherContext& context, PublisherOptions 
   }
   if (previous) finish_repeated_publish(context, *previous, outcome.manifest);
   return outcome;
-}
-
-bool is_version_published(const PublisherContext& context, const ContentReference& version) {
-  return std::ranges::count(list_manifests(context, version.name), version, get_reference) > 0;
 }
 
 /// Publishes a rollback delta or a waypoint record. An earlier publish can have stored an equivalent one.
@@ -176,8 +188,7 @@ void upload_internal_content(const PublisherContext& context, PublisherOptions o
   options.defers_vote = true;
   const ContentReference owner = get_or_throw(parse_alias_owner(name));
   const auto check_owner = [&](const PublisherContext& copy, const ContentReference& /*content*/) {
-    if (!is_version_published(copy, owner))
-      throw CommandError({ErrorCode::kNotFound, fmt::format("{} is no longer published", owner.name)});
+    check_version_published(copy, owner);
     return std::nullopt;
   };
   const auto withdraw_if_orphaned = [&](const PublisherContext& copy) {
@@ -215,7 +226,10 @@ void upload_rollbacks(const PublisherContext& context, PublisherOptions options,
     try {
       upload();
     } catch (const CommandError& error) {
-      context.handle_warning(fmt::format("{} has no delta until {}: {}", subject, remedy, error.what()));
+      context.handle_warning(
+          error.get_code() == ErrorCode::kInvalidArgument
+              ? fmt::format("{} has no delta, because the name of its target is too long", subject)
+              : fmt::format("{} has no delta until {}: {}", subject, remedy, error.what()));
     }
   };
   for (const PackedRollback& rollback : outcome.tree->rollbacks) {
@@ -233,7 +247,7 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
                               const PublisherOptions& options) {
   const auto upload_tree = [&](const PublisherOptions& tree_options, const PackedSource& tree,
                                const TemporaryDirectory& directory) {
-    PublishOutcome outcome = upload_version(context, tree_options, tree.alias_contents);
+    PublishOutcome outcome = upload_version(context, tree_options, tree);
     outcome.tree = tree;
     upload_rollbacks(context, options, outcome, directory.get_path(), "the same command runs again");
     return outcome;

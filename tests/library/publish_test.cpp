@@ -304,6 +304,18 @@ TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveABaseThatIsUnpublishedDuri
   }
 }
 
+TEST_F(PublishLibraryTest, PublishFailsIfABaseWhoseDataItDoesNotReuseIsUnpublished) {
+  publisher.publish_version({write_file("first", "text"), "/file/1"});
+  options.on_progress = [&, is_base_published = true](const Progress& progress) mutable {
+    if (progress.phase == "uploading" && std::exchange(is_base_published, false))
+      publisher.unpublish_name("/file/1");
+    return true;
+  };
+  EXPECT_EQ(get_publish_status(Publisher(options), {write_file("second", "other"), "/file/2", {"/file/1"}}),
+            Status::kUnavailable);
+  EXPECT_THAT(list_names("/"), testing::IsEmpty());
+}
+
 TEST_F(PublishLibraryTest, UnrelatedUnpublishKeepsTheAliasesOfARunningPublish) {
   std::string text;
   for (int number = 0; text.size() < 2'000'000; ++number)
