@@ -40,7 +40,7 @@ def test_every_version_survives_the_removal_of_the_old_key(network, kind):
     with (embargoed.path / "added" if kind == "directory" else embargoed.path).open("ab") as file:
         file.write(b"added")
     network.start_publish(embargoed, "--base", second.name, "--embargo").wait_for_exit()
-    withdrawn = derive_version(studio, second, "/game/withdrawn")
+    withdrawn = derive_version(studio, second, "/game/3")
     studio.install_version(withdrawn)
     network.run_unpublish(withdrawn)
     studio.change_name("channel", "set", CHANNEL, second.name)
