@@ -17,4 +17,4 @@ Case: `edge_router_hides_release_after_restore`. Found by an independent model t
 
 **Cost.** Sequence numbers of published names jump; channel versions do not. Two restores must be more hours apart than the name has had changes between them. A lost unpublish that was followed by a lost new publication has a higher epoch, and still wins.
 
-**Tests.** The case and `RecordSetTest`.
+**Test.** The case.

@@ -331,7 +331,8 @@ TimePoint FetchJob::check_deadline(TimePoint now) {
 }
 
 void FetchJob::fail_as_unavailable(const std::string& cause) {
-  const ErrorCode code = manifest_ ? ErrorCode::kUnavailable : resolver_->get_timeout_error_code();
+  const ErrorCode code =
+      manifest_ || resolver_->is_waiting() ? ErrorCode::kUnavailable : resolver_->get_timeout_error_code();
   const char* outcome = "is unavailable";
   if (code == ErrorCode::kNotFound) outcome = "is not found";
   if (code == ErrorCode::kUntrusted) outcome = "has no trusted manifest";

@@ -92,12 +92,16 @@ void DirectoryClient::start_request(DirectoryRequest request) {
   is_running_ = true;
   is_waiting_for_answers_ = false;
   confirmed_rows_.reset();
+  page_count_ = 0;
+  has_unconfirmed_page_ = false;
   pathless_deadline_ = kNoDeadline;
 }
 
 void DirectoryClient::continue_listing(const std::string& after_name) {
   request_.after_name = after_name;
   ++request_.request_id;
+  ++page_count_;
+  has_unconfirmed_page_ |= !std::exchange(confirmed_rows_, std::nullopt);
   for (auto& [face_id, path] : paths_) {
     if (path.request_time == kNoDeadline) path.request_time = TimePoint::min();
   }

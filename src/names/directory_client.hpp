@@ -48,7 +48,10 @@ class DirectoryClient : public FaceListener {
   [[nodiscard]] ErrorCode get_timeout_error_code() const;
 
   /// Returns false while the result rests only on the last records that the paths know.
-  [[nodiscard]] bool is_confirmed_by_origins() const { return confirmed_rows_.has_value(); }
+  [[nodiscard]] bool is_confirmed_by_origins() const { return confirmed_rows_ && !has_unconfirmed_page_; }
+
+  /// Returns how many pages of a listing have arrived before the requested one.
+  [[nodiscard]] size_t get_page_count() const { return page_count_; }
 
   /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
   [[nodiscard]] bool has_current_path() const;
@@ -136,6 +139,8 @@ class DirectoryClient : public FaceListener {
   bool is_waiting_for_answers_ = false;
   TimePoint wait_start_time_;  ///< Of the running wait for answers, or of the last poll().
   std::optional<std::vector<DirectoryRow>> confirmed_rows_;
+  size_t page_count_ = 0;
+  bool has_unconfirmed_page_ = false;
 };
 
 }  // namespace rankcast

@@ -108,7 +108,18 @@ void NameDirectory::confirm_later_records() {
 }
 
 void NameDirectory::handle_routes_changed(TimePoint now) {
-  if (!std::exchange(has_reachable_origin_, routes_->has_reachable_origin()) || has_reachable_origin_) return;
+  const std::vector<NodeId> previous_ids = std::exchange(origin_ids_, routes_->list_remote_origins());
+  if (std::ranges::all_of(previous_ids,
+                          [this](NodeId origin_id) { return routes_->is_reachable(origin_id); }))
+    return;
+  barrier_->start_read(now, "", [this](TimePoint report_time, auto reports, bool is_last) {
+    if (has_read_quorum(count_confirmations({}, reports))) return true;
+    if (is_last) withdraw_confirmations(report_time);
+    return is_last;
+  });
+}
+
+void NameDirectory::withdraw_confirmations(TimePoint now) {
   for (const auto& [requester_id, open] : requests_) {
     if (open->freshness != Freshness::kConfirmed) continue;
     open->freshness = Freshness::kProvisional;
@@ -125,21 +136,33 @@ void NameDirectory::send_known_records(const OpenRequest& open) const {
 void NameDirectory::start_read(TimePoint now, const std::shared_ptr<OpenRequest>& open,
                                const std::string& name) {
   ++pending_read_count_;
-  barrier_->start_read(now, name,
-                       [this, weak_request = std::weak_ptr(open), covers_all_names = name.empty()](
-                           TimePoint report_time, auto reports, bool is_last) {
-                         const std::shared_ptr<OpenRequest> request = weak_request.lock();
-                         // A read of one name says nothing about the target of a channel.
-                         const bool is_insufficient =
-                             request && !covers_all_names &&
-                             catalog_->get_records(request->request.reference.name).find_channel_pointer() !=
-                                 nullptr;
-                         if (is_insufficient) start_read(report_time, request, "");
-                         const bool has_ended = !request || is_insufficient ||
-                                                handle_reports(report_time, request, reports, is_last);
-                         if (has_ended) --pending_read_count_;
-                         return has_ended;
-                       });
+  barrier_->start_read(
+      now, name,
+      [this, weak_request = std::weak_ptr(open), name](TimePoint report_time, auto reports, bool is_last) {
+        const std::shared_ptr<OpenRequest> request = weak_request.lock();
+        const bool has_ended =
+            !request || (name.empty() ? handle_reports(report_time, request, reports, is_last)
+                                      : handle_name_reports(report_time, request, name, reports, is_last));
+        if (has_ended) --pending_read_count_;
+        return has_ended;
+      });
+}
+
+bool NameDirectory::handle_name_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,
+                                        const std::string& name, std::span<const OriginReport> reports,
+                                        bool is_last) {
+  const ContentReference& reference = open->request.reference;
+  const ChannelPointer* pointer = catalog_->get_records(reference.name).find_channel_pointer();
+  const bool is_target = name != reference.name;
+  if (pointer == nullptr && !is_target) return handle_reports(now, open, reports, is_last);
+  const bool has_quorum = has_read_quorum(count_confirmations(open->request, reports));
+  if (!has_quorum && !is_last) return false;
+  // Between the two reads, the channel can have left a target that was then unpublished. Only all logs prove
+  // a denial.
+  if (is_target && pointer != nullptr && pointer->target.name == name && find_publication_status(reference))
+    return handle_reports(now, open, reports, is_last);
+  start_read(now, open, has_quorum && !is_target ? pointer->target.name : "");
+  return true;
 }
 
 bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,

@@ -26,8 +26,8 @@ class NameDirectory {
   /// no round trip. Call it after any change of the catalog.
   void confirm_later_records();
 
-  /// Confirms the watched names again when the last origin becomes unreachable, so that a waiting client
-  /// learns that it needs another router.
+  /// Confirms the watched names again when the reachable origins stop being a read quorum, so that a waiting
+  /// client learns that it needs another router.
   void handle_routes_changed(TimePoint now);
 
   /// Call it when the node starts.
@@ -48,7 +48,15 @@ class NameDirectory {
   };
 
   void watch_target(OpenRequest& open);
+  void withdraw_confirmations(TimePoint now);
+
+  /// Reads all logs or, while they are loading, only `name`: first the requested one, then any target of
+  /// that.
   void start_read(TimePoint now, const std::shared_ptr<OpenRequest>& open, const std::string& name);
+
+  /// Like handle_reports(), for the read of one name.
+  bool handle_name_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open, const std::string& name,
+                           std::span<const OriginReport> reports, bool is_last);
 
   /// Returns true if the request needs no further report of this read.
   bool handle_reports(TimePoint now, const std::shared_ptr<OpenRequest>& open,
@@ -88,7 +96,8 @@ class NameDirectory {
   std::set<RequesterId> later_record_watchers_;                  ///< They wait for confirm_later_records().
   RateLimiter name_read_limiter_;
   TimePoint discovery_end_time_ = kNoDeadline;
-  bool has_reachable_origin_ = false;
+  std::vector<NodeId>
+      origin_ids_;  ///< The other origins that were reachable at the last change of the routes.
   size_t pending_read_count_ = 0;
   uint64_t overload_count_ = 0;
 };

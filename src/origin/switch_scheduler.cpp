@@ -183,7 +183,11 @@ RecordPointer SwitchScheduler::find_switch(const std::string& channel_name) cons
 std::vector<std::string> SwitchScheduler::list_channels(const std::string& name) const {
   std::vector<std::string> channel_names;
   for (const auto& [channel_name, scheduled] : switches_) {
-    if (channel_name == name || scheduled.record->get_channel_pointer()->target.name == name)
+    const ChannelPointer& pointer = *scheduled.record->get_channel_pointer();
+    if (channel_name != name && pointer.target.name != name) continue;
+    const RecordSet& target_records = catalog_->get_records(pointer.target.name);
+    if (!catalog_->get_records(channel_name).covers_record(*scheduled.record) &&
+        target_records.find_manifest(pointer.target) && !target_records.is_republished_after(pointer))
       channel_names.push_back(channel_name);
   }
   return channel_names;

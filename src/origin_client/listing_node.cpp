@@ -31,20 +31,37 @@ ListingNode::ListingNode(ListingOptions options) : options_(std::move(options)),
 TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
   if (result_) return faces_.poll(now, sink);
   start_time_ = std::min(start_time_, now);
-  TimePoint deadline = start_time_ + options_.timeout;
+  TimePoint deadline = kNoDeadline;
   if (now < start_time_ + kTcpFallbackDelay) {
-    deadline = std::min(deadline, start_time_ + kTcpFallbackDelay);
+    deadline = start_time_ + kTcpFallbackDelay;
   } else if (options_.faces.role == Role::kClient && face_ids_.size() == options_.endpoints.size()) {
     // A TCP session is anonymous, so it would give a publisher an incomplete listing.
     open_faces(TransportProtocol::kTcp);
   }
   const TimePoint client_deadline = client_->poll(now);
-  if (!result_ && now >= start_time_ + options_.timeout) {
-    result_ = make_error(client_->get_timeout_error_code(), "no answer within {:g} s (--timeout)\n  {}",
-                         to_seconds(options_.timeout), fmt::join(describe_paths(), "\n  "));
+  if (std::exchange(page_count_, client_->get_page_count()) != client_->get_page_count())
+    progress_time_ = now;
+  progress_time_ = std::min(progress_time_, now);
+  const size_t refusal_count = count_refusals();
+  if (!result_ && refusal_count > 0 && refusal_count == face_ids_.size()) {
+    result_ = make_error(ErrorCode::kUntrusted, "not authorized (see --identity or --network-key)\n  {}",
+                         fmt::join(describe_paths(), "\n  "));
+  } else if (!result_ && now >= progress_time_ + options_.timeout) {
+    result_ = make_error(refusal_count > 0 ? ErrorCode::kUntrusted : client_->get_timeout_error_code(),
+                         "no answer within {:g} s (--timeout)\n  {}", to_seconds(options_.timeout),
+                         fmt::join(describe_paths(), "\n  "));
   }
   if (result_) faces_.close_all_faces();
-  return std::min({deadline, client_deadline, faces_.poll(now, sink)});
+  return std::min({deadline, progress_time_ + options_.timeout, client_deadline, faces_.poll(now, sink)});
+}
+
+size_t ListingNode::count_refusals() const {
+  if (options_.faces.role == Role::kClient) return 0;
+  return std::ranges::count_if(face_ids_, [this](FaceId face_id) {
+    const FaceInfo* face = faces_.find_face(face_id);
+    return face != nullptr && face->state == FaceState::kConnecting &&
+           is_authentication_error(face->handshake_error);
+  });
 }
 
 void ListingNode::open_faces(TransportProtocol protocol) {

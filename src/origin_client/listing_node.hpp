@@ -16,7 +16,7 @@ struct ListingOptions {
   std::vector<OriginEndpoint> endpoints;
   TrustStore trust_store;  ///< If empty, any valid signature is accepted.
   ListingQuery query;
-  Duration timeout = 60s;
+  Duration timeout = 60s;  ///< The longest wait for one page.
 };
 
 class ListingNode final : public Node {
@@ -41,11 +41,16 @@ class ListingNode final : public Node {
  private:
   void open_faces(TransportProtocol protocol);
 
+  /// Counts the endpoints that have refused the publisher's identity.
+  [[nodiscard]] size_t count_refusals() const;
+
   ListingOptions options_;
   FaceTable faces_;
   std::unique_ptr<DirectoryClient> client_;
   std::vector<FaceId> face_ids_;  ///< One per endpoint over UDP, and later as many over TCP.
   TimePoint start_time_ = kNoDeadline;
+  TimePoint progress_time_ = kNoDeadline;
+  size_t page_count_ = 0;
   std::optional<Result<std::vector<PublicationInfo>>> result_;
 };
 

@@ -66,6 +66,8 @@ TimePoint Proposer::poll(TimePoint now) {
     reachable_origin_ids_ = std::move(origin_ids);
     max_backoff_ = {};
   }
+  // The first grant shows the record, which ends this phase without a repeat.
+  if (phase_ == Phase::kCommittingOnOthers && !must_commit_on_others()) start_commit();
   if (!result_ && phase_ != Phase::kIdle)
     call_->has_quorum(get_quorum_size()) ? finish_call(now) : handle_refusals(now);
   if (result_ || (phase_ == Phase::kIdle && !is_enabled_)) return routing_deadline;
@@ -76,10 +78,17 @@ TimePoint Proposer::poll(TimePoint now) {
         : start_call(Phase::kReading,
                      PrepareRequest{.publisher_key = derive_public_key(options_.private_key)});
   }
-  const std::vector<NodeId>& origin_ids =
-      phase_ == Phase::kAcceptingOnHolders ? holder_ids_ : reachable_origin_ids_;
-  return std::min({routing_deadline, call_->send_requests(now, origin_ids, get_quorum_size()),
+  return std::min({routing_deadline, call_->send_requests(now, list_called_origins(), get_quorum_size()),
                    commit_end_time_ > now ? commit_end_time_ : kNoDeadline});
+}
+
+std::vector<NodeId> Proposer::list_called_origins() const {
+  std::vector<NodeId> origin_ids = phase_ == Phase::kAcceptingOnHolders ? holder_ids_ : reachable_origin_ids_;
+  if (phase_ == Phase::kCommittingOnOthers)
+    std::erase_if(origin_ids, [holder_ids = list_proposal_holders()](NodeId origin_id) {
+      return holder_ids.contains(origin_id);
+    });
+  return origin_ids;
 }
 
 void Proposer::start_call(Phase phase, VoteRequest request) {
@@ -144,15 +153,24 @@ void Proposer::finish_call(TimePoint now) {
     must_complete_vote() ? start_ballot() : finish_read(now, {});
   } else if (phase_ == Phase::kPreparing) {
     prepared_origin_count_ = call_->get_origin_count();
+    prepared_holder_ids_.clear();
+    for (const auto& [report, result] : call_->list_answers()) {
+      for (const ContentId& content_id : result.stored_content_ids)
+        prepared_holder_ids_[content_id].insert(report.origin_id);
+    }
     choose_proposal(now);
   } else if (phase_ == Phase::kAcceptingOnHolders && !are_all_origins_holders()) {
     have_holders_accepted_ = true;
     start_accept(proposal_);
+  } else if (phase_ == Phase::kCommittingOnOthers) {
+    start_commit();
   } else if (phase_ != Phase::kCommitting) {
     progress_time_ = now;
     const bool is_checked = is_retractable_ && retraction_reason_ && is_own_proposal(proposal_);
     if (is_checked) retraction_reason_ = check_grants();
-    is_checked && !retraction_reason_ ? start_ballot() : start_commit();
+    is_checked && !retraction_reason_
+        ? start_ballot()
+        : start_commit(must_commit_on_others() ? Phase::kCommittingOnOthers : Phase::kCommitting);
   } else if (!is_own_proposal(proposal_)) {
     start_ballot();
   } else {
@@ -290,12 +308,26 @@ void Proposer::start_accept(const NameRecord& record) {
              AcceptRequest{{ballot_, proposal_}, requires_content});
 }
 
-void Proposer::start_commit() {
+std::set<NodeId> Proposer::list_proposal_holders() const {
+  std::set<NodeId> origin_ids;
+  const auto prepared = prepared_holder_ids_.find(proposal_.get_manifest()->content_id);
+  if (prepared != prepared_holder_ids_.end()) origin_ids = prepared->second;
+  if (is_own_proposal(proposal_)) origin_ids.insert(holder_ids_.begin(), holder_ids_.end());
+  return origin_ids;
+}
+
+bool Proposer::must_commit_on_others() const {
+  const Manifest* manifest = proposal_.get_manifest();
+  return manifest != nullptr && !manifest->is_alias() &&
+         !get_records().find_manifest(get_reference(*manifest)) &&
+         list_proposal_holders().size() < get_majority(get_origin_count());
+}
+
+void Proposer::start_commit(Phase phase) {
   if (is_own_proposal(proposal_)) is_retractable_ = false;
-  start_call(Phase::kCommitting,
-             CommitRequest{sign_name_record(proposal_.sequence_number, proposal_.change,
-                                            RecordStage::kCommitted, options_.private_key),
-                           ballot_});
+  start_call(phase, CommitRequest{sign_name_record(proposal_.sequence_number, proposal_.change,
+                                                   RecordStage::kCommitted, options_.private_key),
+                                  ballot_});
 }
 
 bool Proposer::has_vote_without_content() const {
@@ -333,6 +365,7 @@ bool Proposer::are_all_origins_holders() const {
 
 size_t Proposer::get_quorum_size() const {
   if (requires_all_origins()) return call_->get_origin_count();
+  if (phase_ == Phase::kCommittingOnOthers) return 1;
   const size_t majority = get_majority(get_origin_count());
   if (phase_ != Phase::kAcceptingOnHolders) return majority;
   return std::max(options_.required_holder_count, are_all_origins_holders() ? majority : 0);

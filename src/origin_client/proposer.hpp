@@ -81,7 +81,15 @@ class Proposer final : private RoutingDelegate {
   [[nodiscard]] std::string describe_wait() const;
 
  private:
-  enum class Phase : uint8_t { kIdle, kReading, kPreparing, kAcceptingOnHolders, kAccepting, kCommitting };
+  enum class Phase : uint8_t {
+    kIdle,
+    kReading,
+    kPreparing,
+    kAcceptingOnHolders,
+    kAccepting,
+    kCommittingOnOthers,
+    kCommitting
+  };
 
   void handle_vote_answer(const CatalogAnswer& answer) override;
   void start_call(Phase phase, VoteRequest request);
@@ -112,7 +120,14 @@ class Proposer final : private RoutingDelegate {
   /// Ends the operation with a `result` that follows from the current records, once a majority has them.
   void finish_read(TimePoint now, const Result<>& result);
   void start_accept(const NameRecord& record);
-  void start_commit();
+  void start_commit(Phase phase = Phase::kCommitting);
+
+  /// A holder serves a new content once it has the record. If the holders are a minority, another origin must
+  /// have the record first. Otherwise the loss of their disks lets a later publisher cancel what a client has
+  /// fetched.
+  [[nodiscard]] bool must_commit_on_others() const;
+  [[nodiscard]] std::set<NodeId> list_proposal_holders() const;
+  [[nodiscard]] std::vector<NodeId> list_called_origins() const;
 
   /// Returns whether another publisher has left a vote on a content that no prepared origin stores.
   [[nodiscard]] bool has_vote_without_content() const;
@@ -142,6 +157,8 @@ class Proposer final : private RoutingDelegate {
   std::vector<NodeId> founder_ids_;
   std::vector<NodeId> reachable_origin_ids_;
   std::vector<NodeId> holder_ids_;
+  std::map<ContentId, std::set<NodeId>>
+      prepared_holder_ids_;  ///< According to the grants of the last prepare.
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;
 

@@ -14,6 +14,14 @@ constexpr uint64_t kCacheBytesPerOrigin = uint64_t{32} << 20;
 /// After two confirmations, a further origin that makes no progress for this long is left to replication.
 constexpr Duration kExtraOriginTimeout = 10s;
 
+/// Until its first switch, a channel has no record.
+Result<> check_no_switch(const std::string& name, const RecordSet& /*records*/,
+                         const std::set<std::string>& channel_names) {
+  if (!channel_names.contains(name)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "it is a channel with a scheduled switch; publish under another name");
+}
+
 }  // namespace
 
 class PublisherNode::Implementation final : public GenerationServerDelegate {
@@ -27,7 +35,8 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
                    .private_key = options_.private_key,
                    .choose_change = [this](const RecordSet& records) { return choose_change(records); },
                    .required_holder_count = kRequiredStoreCount,
-                   .named_origin_count = options_.origins.size()}),
+                   .named_origin_count = options_.origins.size(),
+                   .check_channels = std::bind_front(check_no_switch, options_.name)}),
         server_(faces_, executor, *this, cache_) {
     for (const NodeRevocation& revocation : options_.revocations) faces_.add_revocation(revocation);
     if (!options_.precomputed_manifest) {
