@@ -16,3 +16,5 @@ and the live channel exited 5.
 **Cost.** An interrupted postponement delays the release although `info` shows the earlier time. No format changes.
 
 **Tests.** The case, `EmbargoTest` and `ReleaseLinearizabilityTest`.
+The first version of that random test found the bug in the released code with 1 of 48 seeds, and the second with none, because few kills fell between an Accept and its Commit.
+With one aimed command per history, 7 seeds undo a release there, and 4 give two records one version.

@@ -24,6 +24,12 @@ class ChannelTest : public testing::Test, public ReleaseFixture {
         });
   }
 
+  NameChangeRequest make_set_request(const std::string& target_name) {
+    const RecordSet records =
+        cluster.change_name(make_lookup_request(target_name, kTestPrivateKey), all_origins).value();
+    return make_channel_request(kChannel, {target_name}, records, 1, kTestPrivateKey);
+  }
+
   ResolveOptions load_console_state() {
     return {
         .load_channel_records = [this] { return load_channel_records(console_disk, "/state", kChannel); },
@@ -45,6 +51,44 @@ TEST_F(ChannelTest, SwitchesRollsBackAndSurvivesPowerLoss) {
   cluster.get_origin(0).disk.cut_power();
   cluster.restart_origin(0);
   EXPECT_TRUE(cluster.serves_content({0}, make_content(1000, 1), kChannel));
+}
+
+TEST_F(ChannelTest, ReadLeavesTheVoteOfAKilledCommandAndALookupCompletesIt) {
+  kill_after_votes(make_set_request("/game/2"), all_origins);
+  EXPECT_EQ(cluster.change_name(make_read_request(kChannel, kTestPrivateKey), all_origins)
+                .value()
+                .get_sequence_number(),
+            1);
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+  EXPECT_EQ(cluster.change_name(make_lookup_request(kChannel, kTestPrivateKey), all_origins)
+                .value()
+                .get_sequence_number(),
+            2);
+}
+
+TEST_F(ChannelTest, OnlyOneOfASetAndAConcurrentUnpublishOfItsTargetSucceeds) {
+  NameChangeRequest unpublish_request = make_unpublish_request({"/game/2"}, 1, kTestPrivateKey);
+  unpublish_request.proposer_options.check_channels =
+      [](const RecordSet& /*records*/, const std::set<std::string>& channel_names) -> Result<> {
+    if (channel_names.empty()) return {};
+    return make_error(ErrorCode::kConflict, "the name has a channel");
+  };
+  std::set<std::pair<bool, bool>> outcomes;
+  for (Duration delay = -60ms; delay <= 60ms; delay += 3ms) {
+    ASSERT_THAT(set_channel("/game/1"), is_success());
+    ASSERT_THAT(cluster.publish_content(make_content(1000, 2), {0, 1}, "/game/2"), is_success());
+    const NameChangeRequest set_request = make_set_request("/game/2");
+    const NameChangeNode* set = &start_name_change(delay < 0ms ? unpublish_request : set_request);
+    network.run_for(std::chrono::abs(delay));
+    const NameChangeNode* unpublish = &start_name_change(delay < 0ms ? set_request : unpublish_request);
+    if (delay < 0ms) std::swap(set, unpublish);
+    ASSERT_TRUE(cluster.wait_until([&] { return set->get_result() && unpublish->get_result(); }));
+    outcomes.emplace(set->get_result()->has_value(), unpublish->get_result()->has_value());
+    EXPECT_EQ(resolve_name(kChannel, router).value_or(Manifest{}).name,
+              *set->get_result() ? "/game/2" : "/game/1");
+  }
+  EXPECT_THAT(outcomes, testing::IsSupersetOf({std::pair(true, false), std::pair(false, true)}));
+  EXPECT_FALSE(outcomes.contains({true, true}));
 }
 
 TEST_F(ChannelTest, LongestNamesReachNewRoutersAndWipedOrigins) {
@@ -292,6 +336,40 @@ TEST_F(ScheduledSwitchTest, LaterChangeCancelsItAlsoOnAnOriginThatWasDown) {
   network.run_for(5s);
   EXPECT_EQ(resolve_name(kChannel, add_router({0})).value().name, "/game/2");
   EXPECT_FALSE(cluster.send_store_request(0, HistoryRequest{kChannel}).value().scheduled_switch);
+}
+
+TEST_F(ScheduledSwitchTest, SurvivesTheReplacementOfEveryDisk) {
+  for (const size_t index : all_origins) {
+    cluster.wipe_origin(index);
+    network.run_for(10s);
+  }
+  release_target();
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, kTestName);
+}
+
+TEST_F(ScheduledSwitchTest, LeavesItsVersionToAChosenVote) {
+  kill_after_votes(make_set_request("/game/2"), all_origins);
+  release_target();
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+  EXPECT_EQ(set_channel("/game/1").value().get_sequence_number(), 4);
+}
+
+TEST_F(ScheduledSwitchTest, SetSucceedsWhileAVoteAndTheSwitchEachLackTheirQuorum) {
+  const NameChangeRequest request = make_set_request("/game/2");
+  cluster.stop_origin(2);
+  const Signature signature =
+      std::get<ChannelPointer>(request.proposer_options.choose_change({}).value()).signature;
+  network.set_packet_filter([&](const SentPacket& packet) {
+    return packet.source != command_host || packet.destination != cluster.get_origin(1).host ||
+           !std::ranges::search(packet.datagram, signature);
+  });
+  kill_after_votes(request, {0});
+  release_target();
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+  EXPECT_EQ(set_channel("/game/2").value().get_sequence_number(), 4);
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/2");
+  EXPECT_THAT(cluster.send_store_request(0, HistoryRequest{kChannel}).value().history,
+              testing::Each(testing::Field(&NameRecord::sequence_number, testing::Ne(3))));
 }
 
 TEST_F(ScheduledSwitchTest, DoesNotFollowARepublishedTarget) {

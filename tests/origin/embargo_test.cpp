@@ -120,6 +120,21 @@ TEST_P(EmbargoTest, ReleaseIsNotUndoneByARepeatedPublishOrASchedule) {
   EXPECT_THAT(release_name(), is_success());
 }
 
+TEST_P(EmbargoTest, VoteOfAKilledPostponementOrUnpublishDelaysTheRelease) {
+  schedule_release(10s);
+  const TimePoint release_time = network.get_time() + 30s;
+  kill_after_votes(make_release_request({kTestName}, get_unix_time(30s), kTestPrivateKey), all_origins);
+  expect_release_at(release_time, all_origins);
+
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+  ASSERT_THAT(publish_under_embargo(), is_success());
+  schedule_release(10s);
+  kill_after_votes(make_unpublish_request({kTestName}, 1, kTestPrivateKey), all_origins);
+  network.run_for(30s);
+  EXPECT_THAT(resolve_name(kTestName, add_router(all_origins)),
+              has_error(ErrorCode::kUntrusted, "under embargo"));
+}
+
 TEST_P(EmbargoTest, AnyTrustedKeyCanReleaseAndNoOtherKeyCan) {
   constexpr PrivateKey kOtherKey{{9}};
   EXPECT_THAT(release_name(kImmediateRelease, kOtherKey), has_error(ErrorCode::kUntrusted, ""));

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "client/fetch_node.hpp"
+#include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {
@@ -51,6 +52,28 @@ class ReleaseFixture {
     return wait_for_manifest(start_console(name, {router_host}, std::move(options)));
   }
 
+  /// Starts a command, which runs while the test advances the time.
+  NameChangeNode& start_name_change(const NameChangeRequest& request) {
+    NameChangeNode& node = commands.emplace_back(NameChangeOptions{
+        cluster.make_face_options(Role::kPublisher), cluster.get_endpoints(all_origins), request});
+    command_host = cluster.add_host(all_origins);
+    network.start_node(command_host, node);
+    return node;
+  }
+
+  /// Kills a new command when `indexes` have stored its vote, before its commit.
+  void kill_after_votes(const NameChangeRequest& request, const OriginIndexes& indexes) {
+    start_name_change(request);
+    EXPECT_TRUE(cluster.wait_until([&] {
+      return std::ranges::all_of(indexes, [&](size_t index) {
+        return testing::Value(
+            cluster.get_origin(index).disk.list_directory(get_record_directory(kStoreDirectory)).value(),
+            testing::Contains(testing::EndsWith(".vote")));
+      });
+    }));
+    network.stop_node(command_host);
+  }
+
   /// Drops the packets between `host` and the given origins.
   void disconnect_host(HostId host, const OriginIndexes& indexes) {
     network.set_packet_filter([this, host, indexes](const SentPacket& packet) {
@@ -67,6 +90,8 @@ class ReleaseFixture {
   std::vector<std::unique_ptr<Router>> routers;
   std::deque<EmptyOutput> outputs;
   std::deque<FetchNode> consoles;
+  std::deque<NameChangeNode> commands;
+  HostId command_host{};  ///< Of the last command.
 };
 
 }  // namespace rankcast::testbed
