@@ -12,4 +12,4 @@ the user has just saved. The recovery accepts a file with both names.
 does not close it: the user would write to the placeholder, which the rename replaces.
 
 **Test.** `tests/e2e/cases/outputs/fuse_rename_replaces_new_file.py`, and `test_commit_on_a_windows_file_system_is_recovered_after_each_rename`, which
-also kills each `unlink`.
+also kills each `unlink`. `exfat_rename_replaces_new_file` is expected to fail.

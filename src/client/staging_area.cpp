@@ -66,6 +66,12 @@ Result<StagingArea> StagingArea::open(FileSystem& file_system, const std::filesy
                                       uint64_t fetch_id) {
   RANKCAST_RETURN_IF_ERROR(check_output_path(file_system, output_path));
   StagingArea area(file_system, output_path);
+  // FUSE has a separate lock for each spelling of a path, and the formats of Windows ignore case.
+  if (file_system.get_volume_traits(area.directory_).may_lack_modes) {
+    auto claim = ProcessClaim::acquire(file_system, output_path, output_path);
+    RANKCAST_RETURN_IF_ERROR(claim);
+    area.claim_ = std::move(*claim);
+  }
   const Result<bool> is_locked = area.open_shared_file();
   RANKCAST_RETURN_IF_ERROR(is_locked);
   // Staging format 1 has a second file, which a resumed fetch does not need.

@@ -8,6 +8,7 @@
 #include "base/digest.hpp"
 #include "base/file_times.hpp"
 #include "base/time.hpp"
+#include "client/process_claim.hpp"
 
 namespace rankcast {
 
@@ -93,6 +94,7 @@ class StagingArea {
   std::filesystem::path output_path_;
   std::filesystem::path directory_;
   std::filesystem::path data_path_;
+  std::shared_ptr<ProcessClaim> claim_;
   std::shared_ptr<File> data_file_;
   std::shared_ptr<File> existing_output_;
   FileStatus existing_output_status_;

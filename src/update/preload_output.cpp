@@ -115,7 +115,7 @@ class PreloadOutput final : public FileOutput {
           make_error(ErrorCode::kIo,
                      "{} is preloaded for {}, and is another product than {}; install or discard it first",
                      other.name, output_path_.string(), pack_.content->name);
-      tasks_.run_task(DiskQueue::kScanAndCommit, [error] { return error; }, {});
+      tasks_.run_task(DiskQueue::kScanAndCommit, [error] { return Result<>(error); }, {});
     });
   }
 

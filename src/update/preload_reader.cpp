@@ -26,6 +26,9 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     listener_ = &listener;
     manifest_ = std::move(manifest);
     has_read_version_ = has_requested_range_ = false;
+    std::erase_if(obsolete_versions_, [&](const ContentReference& version) {
+      return version.content_id == manifest_->content_id;
+    });
     // Another command can have changed the preload while this fetch has waited. A preload opens it under its
     // lock.
     if (role_ != PreloadRole::kPreload) store_->open_existing_contents();

@@ -1,7 +1,7 @@
 // Excludes other commands from a state directory, also where file locks do not. Every function blocks.
 #pragma once
 
-#include "base/file_system.hpp"
+#include "client/process_claim.hpp"
 
 namespace rankcast {
 
@@ -14,26 +14,19 @@ class StateLock {
 
   StateLock(FileSystem& file_system, std::filesystem::path lock_path, std::shared_ptr<File> file)
       : file_system_(&file_system), lock_path_(std::move(lock_path)), file_(std::move(file)) {}
-  StateLock(const StateLock&) = delete;
-  StateLock& operator=(const StateLock&) = delete;
-  ~StateLock() { remove_claim(); }
-
   [[nodiscard]] bool owns_entry(const std::string& name) const {
-    return name == lock_path_.filename().string() || name == claim_path_.filename().string();
+    return name == lock_path_.filename().string() ||
+           (claim_ && name == claim_->get_path().filename().string());
   }
 
   /// Removes the files of the lock, and then their directory if it is empty.
   void remove_files();
 
  private:
-  /// A claim is an empty file that names its process. Returns false if a running process has another one.
-  Result<bool> claim_directory();
-  void remove_claim();
-
   FileSystem* file_system_;
   std::filesystem::path lock_path_;
-  std::filesystem::path claim_path_;
   std::shared_ptr<File> file_;
+  std::shared_ptr<ProcessClaim> claim_;
 };
 
 }  // namespace rankcast

@@ -71,7 +71,7 @@ class WindowsFile final : public File {
 
   Result<> sync_data() override {
     // A flush needs write access. A read-only file or a running program denies that, and has no writer.
-    const Handle writable_handle = is_read_only(mode_) ? open_handle(path_, GENERIC_WRITE) : nullptr;
+    const Handle writable_handle = is_read_only(mode_) ? try_open_handle(path_, GENERIC_WRITE) : nullptr;
     if (is_read_only(mode_) && !writable_handle) return {};
     if (!::FlushFileBuffers((writable_handle ? writable_handle : handle_).get()))
       return make_path_error("sync", path_);

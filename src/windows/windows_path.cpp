@@ -92,16 +92,22 @@ std::wstring to_extended_path(const std::filesystem::path& path) {
                                          : full_path.insert(0, kExtendedPrefix);
 }
 
-Handle open_handle(const std::filesystem::path& path, DWORD access, DWORD flags, DWORD disposition) {
+Handle try_open_handle(const std::filesystem::path& path, DWORD access, DWORD flags, DWORD disposition) {
   const std::wstring extended_path = to_extended_path(path);
-  HANDLE handle = nullptr;
-  const auto open = [&] {
-    handle =
-        ::CreateFileW(extended_path.c_str(), access, FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE,
-                      nullptr, disposition, flags | FILE_FLAG_BACKUP_SEMANTICS, nullptr);
-    return handle != INVALID_HANDLE_VALUE;
-  };
-  return Handle(!extended_path.empty() && retry_while_in_use(open) ? handle : nullptr);
+  if (extended_path.empty()) return nullptr;
+  HANDLE handle =
+      ::CreateFileW(extended_path.c_str(), access, FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE,
+                    nullptr, disposition, flags | FILE_FLAG_BACKUP_SEMANTICS, nullptr);
+  return Handle(handle == INVALID_HANDLE_VALUE ? nullptr : handle);
+}
+
+Handle open_handle(const std::filesystem::path& path, DWORD access, DWORD flags, DWORD disposition) {
+  Handle handle;
+  retry_while_in_use([&] {
+    handle = try_open_handle(path, access, flags, disposition);
+    return handle != nullptr;
+  });
+  return handle;
 }
 
 Result<std::filesystem::path> resolve_windows_path(const std::filesystem::path& path) {

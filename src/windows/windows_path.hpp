@@ -16,6 +16,10 @@ std::wstring to_extended_path(const std::filesystem::path& path);
 Handle open_handle(const std::filesystem::path& path, DWORD access, DWORD flags = 0,
                    DWORD disposition = OPEN_EXISTING);
 
+/// Like open_handle(), but does not wait for a program that has the file open.
+Handle try_open_handle(const std::filesystem::path& path, DWORD access, DWORD flags = 0,
+                       DWORD disposition = OPEN_EXISTING);
+
 /// See Platform::resolve_path().
 Result<std::filesystem::path> resolve_windows_path(const std::filesystem::path& path);
 

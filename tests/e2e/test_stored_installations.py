@@ -1,11 +1,12 @@
-"""Installations that release 3e2d03f has written."""
+"""Installations that releases 3e2d03f and 968c958 have written."""
 import os
 import tarfile
 from pathlib import Path
 
 import pytest
 
-from harness import Content
+from harness import Content, run_command, run_rankcast
+from test_stored_releases import StoredNetwork, write_version
 from test_trees import describe_tree, fetch_tree, publish_version, verify_output
 
 FIXTURE_PATH = Path(__file__).parents[1] / "fixtures/installation-v1/installations.tar.gz"
@@ -32,3 +33,23 @@ def test_fetch_of_either_version_completes_a_stored_installation(network, tmp_pa
     fetch_tree(network, version, router, output_path, saves)
     verify_output(network, version, router, output_path, 0)
     assert not {"staging", "root"} & set(os.listdir(f"{output_path}.rankcast"))
+
+
+@pytest.fixture
+def stored(network):
+    return StoredNetwork(network, "installation-v2/installations.tar.xz")
+
+
+@pytest.mark.parametrize("kind, state, command", [("tree", "staged", "commit"), ("file", "staged", "commit"),
+                                                  ("tree", "committing", "recover")])
+def test_stored_update_completes_offline(stored, kind, state, command):
+    output_path = stored.directory / f"{kind}-{state}"
+    run_rankcast(command, output_path)
+    run_command("diff", "-r", write_version(stored.network.make_path(kind), 4), output_path)
+
+
+@pytest.mark.parametrize("kind", ["tree", "file"])
+def test_stored_installation_is_updated_and_uses_its_preload(stored, kind):
+    assert stored.install_version(kind, 4, f"{kind}-preloaded") == 0
+    stored.install_version(kind, 4, f"{kind}-whole")
+    assert not list(stored.directory.glob("*.rankcast/displaced"))

@@ -25,10 +25,10 @@ def write_version(path, number):
 
 
 class StoredNetwork:
-    def __init__(self, network):
+    def __init__(self, network, archive_name="releases-v1/releases.tar.xz"):
         self.network = network
         self.directory = network.make_path("fixture")
-        shutil.unpack_archive(FIXTURE_DIRECTORY / "releases-v1/releases.tar.xz", self.directory)
+        shutil.unpack_archive(FIXTURE_DIRECTORY / archive_name, self.directory)
         for path in (FIXTURE_DIRECTORY / "keys-v1").iterdir():
             shutil.copyfile(path, network.keys.private_key.with_name(path.name))
         for store_name in ("origin1", "origin2"):

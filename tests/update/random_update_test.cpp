@@ -17,11 +17,21 @@ enum class FaultKind : uint8_t { kNone, kIoError, kKill, kPowerLoss, kPartialPow
 
 enum class UpdateKind : uint8_t { kFetch, kStageAndCommit };
 
+/// What real file systems do, besides failing a call or losing power.
+enum class DiskAnomaly : uint8_t {
+  kNone,
+  kUnreportedWriteError,
+  kUnsyncedFiles,
+  kSurvivingOldNames,
+  kFullDisk
+};
+
 /// The call indexes count the calls of the file system by one fetch or recovery.
 struct FaultSchedule {
   FaultKind kind = FaultKind::kNone;
   size_t fault_call_index = 0;
   std::set<size_t> change_call_indexes;
+  DiskAnomaly anomaly = DiskAnomaly::kNone;
 };
 
 testbed::FileSystemRestrictions make_restrictions(Random& random) {
@@ -118,6 +128,7 @@ class RandomUpdateTest : public TreeFixture {
   /// Returns the number of calls of the update.
   size_t run_scenario(UpdateKind update_kind, const FaultSchedule& update_faults, Random& random) {
     disk.copy_from(initial_disk_);
+    if (update_faults.anomaly == DiskAnomaly::kUnsyncedFiles) rewrite_files_without_sync();
     file_system_.restrictions = restrictions_;
     Snapshot entries = old_tree_;
     entries.insert(new_tree_.begin(), new_tree_.end());
@@ -149,6 +160,9 @@ class RandomUpdateTest : public TreeFixture {
     } else {
       if (update_faults.kind == FaultKind::kNone && program_->change_count == 0)
         expect_refusal(result.error());
+      // A refused update need not sync the files.
+      if (update_faults.anomaly == DiskAnomaly::kUnsyncedFiles) disk.copy_from(initial_disk_);
+      if (update_faults.anomaly == DiskAnomaly::kFullDisk) expect_whole_version();
       const bool has_io_error = recover_offline(random) || update_faults.kind == FaultKind::kIoError;
       if (is_staged && !has_io_error && program_->change_count == 0) expect_offline_commit();
     }
@@ -162,6 +176,8 @@ class RandomUpdateTest : public TreeFixture {
     }
     return call_count;
   }
+
+  void disable_initial_changes() { initial_change_count_ = 0; }
 
   /// Counts the outcomes, to show what the seeds cover.
   std::map<std::string, size_t> outcome_counts;
@@ -202,6 +218,46 @@ class RandomUpdateTest : public TreeFixture {
     });
   }
 
+  void rewrite_files_without_sync() {
+    for (const auto& [path, entry] : old_tree_) {
+      if (!is_file_type(entry.type)) continue;
+      const auto file =
+          disk.open_file(std::filesystem::path(kOutputPath) / path, OpenMode::kReadWrite).value();
+      ASSERT_TRUE(file->set_size(0) && file->sync_data() && file->write_at(0, as_byte_span(entry.bytes)));
+    }
+  }
+
+  /// A full disk refuses new directories in the output from CommitPhase::kInstalling on, until a file is
+  /// removed.
+  testbed::DiskFaultInjector make_anomaly_injector(DiskAnomaly anomaly) {
+    return [this, anomaly, is_full = std::optional<bool>()](testbed::DiskOperation operation,
+                                                            const std::filesystem::path& path) mutable {
+      const bool is_staged = path.parent_path().filename() == "staging" ||
+                             path.filename().native().starts_with(kOutputStagingPrefix);
+      if (anomaly == DiskAnomaly::kUnreportedWriteError && is_staged)
+        return testbed::DiskFault::kUnreportedWritebackError;
+      if (anomaly != DiskAnomaly::kFullDisk) return testbed::DiskFault::kNone;
+      if (!is_full && path.filename() == "commit.installing") is_full = true;
+      if (is_full && operation == testbed::DiskOperation::kRemove &&
+          disk.get_status(path).value()->is_regular_file)
+        is_full = false;
+      const bool fails =
+          is_full == true && operation == testbed::DiskOperation::kCreate && !is_client_path(path.native());
+      return fails ? testbed::DiskFault::kNoSpace : testbed::DiskFault::kNone;
+    };
+  }
+
+  /// After a power loss in CommitPhase::kRemoving, Btrfs can have a moved file under its old name too.
+  void restore_old_names() {
+    if (!disk.get_status("/games/output.rankcast/commit.removing").value()) return;
+    const Snapshot current_tree = read_snapshot(disk);
+    for (const auto& [path, entry] : old_tree_) {
+      if (!current_tree.contains(path) && entry.type != EntryType::kDirectory &&
+          current_tree.contains(std::string(get_parent_path(path))))
+        write_snapshot(disk, {{path, entry}});
+    }
+  }
+
   Result<> run_with_faults(const FaultSchedule& faults, const std::function<Result<>()>& operation) {
     call_count_ = 0;
     bool is_committing = false;
@@ -227,10 +283,13 @@ class RandomUpdateTest : public TreeFixture {
       program_->changed_paths.insert(earlier_paths.begin(), earlier_paths.end());
       return {};
     };
+    disk.set_fault_injector(make_anomaly_injector(faults.anomaly));
     Result<> result = operation();
+    disk.set_fault_injector({});
     file_system_.hook = {};
     if (faults.kind == FaultKind::kPowerLoss) disk.cut_power();
     if (faults.kind == FaultKind::kPartialPowerLoss) disk.cut_power(seed_ + faults.fault_call_index);
+    if (faults.anomaly == DiskAnomaly::kSurvivingOldNames) restore_old_names();
     program_->trace += "\n  result: " + (result ? "success" : result.error().message);
     return result;
   }
@@ -414,6 +473,30 @@ TEST_F(RandomUpdateTest, FaultsAtRandomCallsLoseNoFile) {
           faults.change_call_indexes.insert(sample_call_index());
         run_scenario(update_kind, faults, random);
       }
+    }
+  }
+  fmt::print("{}\n", outcome_counts);
+}
+
+TEST_F(RandomUpdateTest, DiskAnomaliesLoseNoFile) {
+  const auto [first_seed, end_seed] = get_seed_range(30);
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1", seed));
+    create_scenario(seed);
+    disable_initial_changes();
+    Random random(~seed);
+    commit_call_index = 0;
+    run_scenario(UpdateKind::kFetch, {.anomaly = DiskAnomaly::kUnsyncedFiles}, random);
+    // An I/O error at no call allows the update to fail.
+    for (const DiskAnomaly anomaly : {DiskAnomaly::kUnreportedWriteError, DiskAnomaly::kFullDisk})
+      run_scenario(UpdateKind::kFetch, {FaultKind::kIoError, SIZE_MAX, {}, anomaly}, random);
+    for (size_t count = 0; count < 4; ++count) {
+      run_scenario(UpdateKind::kFetch,
+                   {FaultKind::kKill,
+                    commit_call_index + random.sample_below(80),
+                    {},
+                    DiskAnomaly::kSurvivingOldNames},
+                   random);
     }
   }
   fmt::print("{}\n", outcome_counts);
