@@ -52,8 +52,8 @@ Result<> check_readiness(const json& status) {
     if (status.at("voting").at("state") != "current")
       lines.push_back("not_voting: " + status.at("voting").at("description").get<std::string>());
     if (const json& backlog = status.at("store").at("replication_backlog"); backlog != 0)
-      lines.push_back(
-          fmt::format("replicating: the store lacks, or has not verified, {} contents", backlog.dump()));
+      lines.push_back(fmt::format(
+          "replicating: the store lacks, or has not verified, {} contents or release keys", backlog.dump()));
   }
   if (lines.empty()) return {};
   return make_error(ErrorCode::kUnavailable, "{}", fmt::join(lines, "\n"));

@@ -380,6 +380,15 @@ std::vector<NodeId> RoutingAgent::list_remote_origins() const {
   return implementation_->routes_.list_remote_origins();
 }
 
+std::vector<FaceId> RoutingAgent::list_origin_faces() const {
+  std::vector<FaceId> face_ids;
+  for (const NodeId origin_id : list_remote_origins()) {
+    if (const Route& route = implementation_->routes_.get_route(origin_id); route.distance == 1)
+      face_ids.push_back(route.next_hops.front());
+  }
+  return face_ids;
+}
+
 bool RoutingAgent::has_loading_logs() const { return implementation_->queries_.has_loading_logs(); }
 
 bool RoutingAgent::has_configured_peer() const {

@@ -83,6 +83,9 @@ class RoutingAgent {
   /// Returns the reachable origins other than this node.
   [[nodiscard]] std::vector<NodeId> list_remote_origins() const;
 
+  /// Returns a face to each reachable origin that is a neighbor.
+  [[nodiscard]] std::vector<FaceId> list_origin_faces() const;
+
   /// Returns the number of configured peers that have no session, or that are origins without a route.
   [[nodiscard]] size_t count_unconnected_peers() const;
 

@@ -23,22 +23,26 @@ void Catalog::set_trust_store(TrustStore trust_store) {
 }
 
 bool Catalog::is_key_trusted(const PublicKey& public_key, std::string_view name) const {
-  if (!trust_store_.is_key_trusted(public_key, name)) return false;
+  return trust_store_.is_key_trusted(public_key, name) && !is_key_rejected(public_key, name);
+}
+
+bool Catalog::is_key_rejected(const PublicKey& public_key, std::string_view name) const {
   const std::vector<StoredEntry>& entries = get_name(name).entries;
   const auto rejects_key = [&](const StoredEntry& stored) {
     return stored.entry.state == HoldingState::kUntrusted &&
            stored.entry.record->get_publisher_key() == public_key;
   };
-  if (std::ranges::none_of(entries, rejects_key)) return true;
+  if (std::ranges::none_of(entries, rejects_key)) return false;
   std::set<NodeId> rejecting_origin_ids;
   for (const StoredEntry& stored : entries) {
     if (rejects_key(stored)) rejecting_origin_ids.insert(stored.origin_id);
   }
-  return !voters_.is_majority(rejecting_origin_ids);
+  return voters_.is_majority(rejecting_origin_ids);
 }
 
 void Catalog::update_voters(const std::function<bool(NodeId)>& is_reachable) {
   std::vector<VoterSet::Origin> origins;
+  origins.reserve(logs_.size());
   for (const auto& [origin_id, log] : logs_) {
     origins.push_back({.origin_id = origin_id,
                        .store_id = log.state.description.store_id,

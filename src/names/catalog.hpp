@@ -42,6 +42,9 @@ class Catalog {
     return is_key_trusted(manifest.publisher_key, manifest.name);
   }
 
+  /// Returns whether a majority of the origins rejects the key for `name`.
+  [[nodiscard]] bool is_key_rejected(const PublicKey& public_key, std::string_view name) const;
+
   /// Selects the logs that count towards that majority. Call it after any change of the logs or the routes.
   void update_voters(const std::function<bool(NodeId)>& is_reachable);
   [[nodiscard]] bool is_origin_retired(NodeId origin_id) const { return voters_.is_retired(origin_id); }

@@ -57,6 +57,10 @@ void write_vote_request(ByteWriter& writer, const VoteRequest& request) {
     write_flag(writer, accept->requires_content);
   } else if (const auto* key_request = std::get_if<KeyRequest>(&request)) {
     write_node_id(writer, key_request->origin_id);
+  } else if (const auto* page_request = std::get_if<HashPageRequest>(&request)) {
+    writer.write_bytes(page_request->content_id.bytes);
+    writer.write_varint(page_request->page_index);
+    writer.write_varint(page_request->depth);
   } else {
     const auto& commit = std::get<CommitRequest>(request);
     write_name_record(writer, commit.record);
@@ -74,8 +78,11 @@ VoteRequest read_vote_request(ByteReader& reader) {
       return AcceptRequest{read_vote(reader), read_flag(reader)};
     case 2:
       return CommitRequest{read_name_record(reader), read_ballot(reader)};
-    default:
+    case 3:
       return KeyRequest{read_node_id(reader)};
+    default:
+      return HashPageRequest{
+          {reader.read_array<kDigestBytes>()}, reader.read_varint<uint32_t>(), reader.read_varint<uint8_t>()};
   }
 }
 

@@ -69,8 +69,16 @@ struct KeyRequest {
   bool operator==(const KeyRequest&) const = default;
 };
 
+/// From one origin to another: asks for its unverified version of a hash page that it cannot rebuild either.
+struct HashPageRequest {
+  ContentId content_id;
+  uint32_t page_index = 0;
+  uint8_t depth = 0;  ///< 0 for the stored page, or the number of levels below it from which it is computed.
+  bool operator==(const HashPageRequest&) const = default;
+};
+
 /// Every request is idempotent. The index of an alternative is its type byte.
-using VoteRequest = std::variant<PrepareRequest, AcceptRequest, CommitRequest, KeyRequest>;
+using VoteRequest = std::variant<PrepareRequest, AcceptRequest, CommitRequest, KeyRequest, HashPageRequest>;
 
 enum class VoteOutcome : uint8_t {
   kGranted,      ///< The effect of the request is durable.
@@ -85,6 +93,7 @@ struct VoteResult {
   uint64_t promised_round = 0;  ///< With kOutdated, the round that the next ballot must exceed.
 
   /// In the grant of a prepare: the name's contents of which the origin has a complete copy or a record.
+  /// In the grant of a HashPageRequest: the slots of the page.
   std::vector<ContentId> stored_content_ids;
   std::optional<SealedKey> sealed_key;  ///< In the grant of a KeyRequest.
 

@@ -42,7 +42,7 @@ class Acceptor {
   /// Stores the pending votes of all origins, which include those that this store may have lost.
   void adopt_pending_votes();
 
-  /// `request` must be neither a KeyRequest nor a scheduled switch.
+  /// `request` must be a prepare, an accept, or a commit that is not a scheduled switch.
   void handle_request(const std::string& name, const VoteRequest& request,
                       const VoteResultSender& send_result);
 

@@ -232,8 +232,11 @@ void Inventory::erase_unused_generations(const ContentId& content_id) {
   tasks_.submit_task(
       kMetadataQueue,
       [store = store_, manifest, generations] {
-        return store->open_content(*manifest, OpenMode::kReadWrite).and_then([&](const ContentFiles& files) {
-          return files.erase_other_generations(generations);
+        return store->open_content(*manifest, OpenMode::kReadWrite).and_then([&](ContentFiles files) {
+          // No data is left from which to rebuild the hashes of the erased generations.
+          return files.erase_other_generations(generations).and_then([&] {
+            return files.mirror_hash_pages();
+          });
         });
       },
       [](TimePoint /*now*/, const Result<>& result) { log_store_error(result); });
@@ -269,6 +272,16 @@ bool Inventory::is_trusted(const NameRecord& record) const {
 bool Inventory::mark_damaged(const ContentId& content_id) {
   if (!damaged_contents_.insert(content_id).second) return false;
   routing_->mark_content_damaged(content_id);
+  return true;
+}
+
+bool Inventory::set_stalled_contents(std::set<ContentId> content_ids) {
+  if (content_ids == stalled_contents_) return false;
+  for (const ContentId& content_id : std::exchange(stalled_contents_, std::move(content_ids))) {
+    if (!stalled_contents_.contains(content_id) && !damaged_contents_.contains(content_id))
+      routing_->mark_content_repaired(content_id);
+  }
+  for (const ContentId& content_id : stalled_contents_) routing_->mark_content_damaged(content_id);
   return true;
 }
 
@@ -343,6 +356,26 @@ std::shared_ptr<const Manifest> Inventory::find_served_manifest(const ContentId&
     if (is_served(entry) && (!index || !entry.manifest->omits_generation(*index))) return entry.manifest;
   }
   return nullptr;
+}
+
+std::shared_ptr<const Manifest> Inventory::find_held_manifest(const GenerationKey& key) const {
+  for (const Entry* entry : list_entries(key.content_id)) {
+    if (entry->held_record && !entry->manifest->omits_generation(key.index)) return entry->manifest;
+  }
+  return nullptr;
+}
+
+bool Inventory::lacks_reused_data(const std::string& name) const {
+  const std::string prefix = name + "/.";
+  for (auto item = entries_.lower_bound({.name = prefix});
+       item != entries_.end() && item->first.name.starts_with(prefix); ++item) {
+    const Entry& entry = *item->second;
+    const Result<ContentReference> owner = parse_alias_owner(item->first.name);
+    if (owner && owner->name == name && entry.manifest->is_alias() && entry.record && !entry.held_record &&
+        routing_->get_catalog().is_trusted(*entry.manifest))
+      return true;
+  }
+  return false;
 }
 
 std::vector<ContentId> Inventory::list_served_contents() const {

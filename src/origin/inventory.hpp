@@ -83,6 +83,9 @@ class Inventory {
   bool mark_damaged(const ContentId& content_id);
   [[nodiscard]] const std::set<ContentId>& get_damaged_contents() const { return damaged_contents_; }
 
+  /// Withdraws `content_ids` like damaged ones, without a repair. Returns whether the set has changed.
+  bool set_stalled_contents(std::set<ContentId> content_ids);
+
   /// The pointer expires when the entry is removed, even if the same publication is added again.
   [[nodiscard]] std::shared_ptr<const Entry> find_entry(const ContentReference& reference) const;
 
@@ -107,6 +110,12 @@ class Inventory {
   [[nodiscard]] std::shared_ptr<const Manifest> find_served_manifest(
       const ContentId& content_id, std::optional<GenerationIndex> index = std::nullopt) const;
   [[nodiscard]] std::vector<ContentId> list_served_contents() const;
+
+  /// Like find_served_manifest(), but the manifest need not be trusted.
+  [[nodiscard]] std::shared_ptr<const Manifest> find_held_manifest(const GenerationKey& key) const;
+
+  /// Returns whether the store has a committed alias of the version `name`, but not its content.
+  [[nodiscard]] bool lacks_reused_data(const std::string& name) const;
 
   /// Returns the manifest of any entry of the content, or nullptr.
   [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id) const;
@@ -150,6 +159,7 @@ class Inventory {
   std::map<std::pair<ContentReference, size_t>, RecordPointer> contentless_records_;
   std::set<ContentId> contents_with_files_;
   std::set<ContentId> damaged_contents_;
+  std::set<ContentId> stalled_contents_;
 };
 
 }  // namespace rankcast

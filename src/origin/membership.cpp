@@ -47,6 +47,8 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   is_discovering_ = now < discovery_end_time_;
   TimePoint deadline = is_discovering_ ? discovery_end_time_ : kNoDeadline;
   std::vector<NodeId> origin_ids = routing_->list_remote_origins();
+  // A replaced origin that has kept running still votes, and so may its replacement, out of reach.
+  has_surplus_origin_ = std::ranges::find_first_of(origin_ids, replaced_run_ids_) != origin_ids.end();
   const auto needs_read = [this] { return phase_ == Phase::kReadingLogs || has_unregistered_origin_; };
   if (origin_ids != read_origin_ids_ || (needs_read() && now >= next_read_time_)) {
     read_origin_ids_ = std::move(origin_ids);
@@ -122,7 +124,7 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   if (std::ranges::any_of(reports,
                           [](const OriginReport& report) { return report.status.origin_count > 0; })) {
     // A configured origin does not keep the counts of others, or the count could never be lowered.
-    raise_origin_count(record_.configured_count > 0 ? reports.size() : origin_count);
+    raise_origin_count(record_.configured_count > 0 || has_surplus_origin_ ? reports.size() : origin_count);
   } else if (routing_->has_configured_peer()) {
     origin_count = std::max(origin_count, routing_->list_remote_origins().size() + 1);
     origin_count =
@@ -203,6 +205,20 @@ void Membership::update_members(std::span<const OriginReport> reports) {
   member_ids.insert(member_ids.begin() + 1, running_ids.begin(), running_ids.end());
   member_ids.resize(
       std::min(member_ids.size(), std::max<size_t>(record_.origin_count, running_ids.size() + 1)));
+  for (const OriginReport& report : reports) {
+    if (running_ids.contains(get_member_id(report)))
+      member_ids_by_run_[report.origin_id] = get_member_id(report);
+    if (reports.size() >= record_.origin_count) replaced_run_ids_.erase(report.origin_id);
+  }
+  // A store that has restarted has a new node ID, and learns at its start whether it has been replaced.
+  std::erase_if(member_ids_by_run_, [&](const auto& item) {
+    const auto has_restarted = [&](const OriginReport& report) {
+      return get_member_id(report) == item.second && report.origin_id != item.first;
+    };
+    if (std::ranges::count(member_ids, item.second) > 0) return std::ranges::any_of(reports, has_restarted);
+    replaced_run_ids_.insert(item.first);
+    return true;
+  });
   write_record();
 }
 
@@ -249,7 +265,8 @@ VoterStatus Membership::get_status() const {
   if (!record_.fingerprint && is_new_store_ && routing_->get_catalog().get_name_count() == 0)
     state = VoterState::kEmpty;
   if (phase_ == Phase::kCurrent) state = VoterState::kCurrent;
-  return {state, is_discovering_, record_.origin_count, record_.max_round, record_.member_ids};
+  const auto origin_count = static_cast<uint16_t>(record_.origin_count + (has_surplus_origin_ ? 1 : 0));
+  return {state, is_discovering_, origin_count, record_.max_round, record_.member_ids};
 }
 
 Result<> Membership::check_current() const {

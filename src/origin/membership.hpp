@@ -69,7 +69,10 @@ class Membership {
   Phase phase_ = Phase::kReadingLogs;
   bool is_new_store_;
   bool is_discovering_ = true;
-  bool has_unregistered_origin_ = false;  ///< A read has not made every reachable origin a member.
+  bool has_unregistered_origin_ = false;          ///< A read has not made every reachable origin a member.
+  std::map<NodeId, MemberId> member_ids_by_run_;  ///< The runs of members that have reported.
+  std::set<NodeId> replaced_run_ids_;  ///< Those that have left MembershipRecord::member_ids since.
+  bool has_surplus_origin_ = false;    ///< One of those is reachable, and counts as a further origin.
   size_t unresolved_peer_count_ = 0;
   size_t previous_origin_count_ = 0;  ///< Before --origin-count of this run was applied.
   uint64_t initial_round_ = 0;

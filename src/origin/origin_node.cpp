@@ -82,6 +82,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
                            const VoteResultSender& send_result) override {
     if (const auto* key_request = std::get_if<KeyRequest>(&request)) {
       send_result(escrow_.answer_request(name, *key_request));
+    } else if (const auto* page_request = std::get_if<HashPageRequest>(&request)) {
+      send_result(transfers_.get_page_exchange().answer_request(*page_request));
     } else if (const auto* commit = std::get_if<CommitRequest>(&request);
                commit != nullptr && commit->is_scheduled_switch()) {
       switches_.handle_request(commit->record, send_result);
@@ -104,6 +106,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   void handle_vote_answer(const CatalogAnswer& answer) override {
     escrow_.handle_answer(answer);
     switches_.handle_answer(answer);
+    transfers_.get_page_exchange().handle_answer(answer);
   }
 
   void store_record(const RecordPointer& record) override {
@@ -140,6 +143,10 @@ class OriginNode::Implementation final : public RoutingDelegate,
     return inventory_.find_served_manifest(key.content_id, key.index);
   }
 
+  std::shared_ptr<const Manifest> find_replicated_manifest(const GenerationKey& key) override {
+    return inventory_.find_held_manifest(key);
+  }
+
   ReadFunction make_read_function(const std::shared_ptr<const Manifest>& manifest,
                                   GenerationIndex index) override {
     return [store = &store_, manifest, index](MutableByteSpan destination) {
@@ -160,8 +167,13 @@ class OriginNode::Implementation final : public RoutingDelegate,
  private:
   friend class OriginNode;
 
+  TimePoint poll_server(TimePoint now) {
+    const TimePoint deadline = server_.poll(now);
+    return inventory_.set_stalled_contents(server_.list_stalled_contents()) ? now : deadline;
+  }
+
   [[nodiscard]] size_t get_backlog() const {
-    return replicator_.get_job_count() + verifier_.get_remaining_count();
+    return replicator_.get_job_count() + verifier_.get_remaining_count() + releases_.count_missing_keys();
   }
 
   OriginOptions options_;
@@ -229,7 +241,7 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
                                        node.releases_.poll(now), node.switches_.poll(now)});
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.verifier_.poll(now), node.scrubber_.poll(now),
-                   node.replicator_.poll(now), node.transfers_.poll(now), node.server_.poll(now),
+                   node.replicator_.poll(now), node.transfers_.poll(now), node.poll_server(now),
                    node.discovery_.poll(now, sink), node.surveys_.poll(now), node.faces_.poll(now, sink)});
 }
 
@@ -265,7 +277,10 @@ bool OriginNode::holds_content(const ContentId& content_id) const {
 }
 
 std::vector<ServiceError> OriginNode::list_service_errors() const {
-  return implementation_->routing_.list_service_errors();
+  std::vector<ServiceError> errors = implementation_->routing_.list_service_errors();
+  if (!implementation_->server_.list_stalled_contents().empty())
+    errors.push_back({"stalled_disk", "the disk of --store does not complete its reads"});
+  return errors;
 }
 
 nlohmann::json OriginNode::get_status() const {
@@ -323,7 +338,7 @@ void OriginNode::collect_metrics(MetricList& metrics) const {
   node.routing_.collect_metrics(metrics);
   node.transfers_.collect_metrics(metrics);
   metrics.add_gauge("rankcast_origin_replication_backlog",
-                    "Replications, repairs and verifications of restored copies that have not succeeded yet.",
+                    "Contents and release keys that the origin has yet to copy, repair or verify.",
                     node.get_backlog());
   node.replicator_.collect_metrics(metrics);
   node.releases_.collect_metrics(metrics);

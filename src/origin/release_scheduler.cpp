@@ -105,16 +105,17 @@ RecordPointer ReleaseScheduler::attach_key_if_due(const RecordPointer& record, u
   return attach_key(*record, escrow_->find_key(manifest));
 }
 
-void ReleaseScheduler::collect_metrics(MetricList& metrics) const {
-  const std::vector<RecordPointer> records = list_embargoed_records();
-  const auto lacks_key = [this](const RecordPointer& record) {
+size_t ReleaseScheduler::count_missing_keys() const {
+  return std::ranges::count_if(list_embargoed_records(), [this](const RecordPointer& record) {
     return escrow_->lacks_durable_key(*record->get_manifest());
-  };
+  });
+}
+
+void ReleaseScheduler::collect_metrics(MetricList& metrics) const {
   metrics.add_gauge("rankcast_origin_embargoed_names", "Published names that are not released yet.",
-                    records.size());
+                    list_embargoed_records().size());
   metrics.add_gauge("rankcast_origin_missing_release_keys",
-                    "Embargoed names whose key this origin has not copied yet.",
-                    std::ranges::count_if(records, lacks_key));
+                    "Embargoed names whose key this origin has not copied yet.", count_missing_keys());
 }
 
 }  // namespace rankcast

@@ -20,6 +20,7 @@ class ReleaseScheduler {
 
   /// Call it after RoutingAgent::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
+  [[nodiscard]] size_t count_missing_keys() const;
   void collect_metrics(MetricList& metrics) const;
 
  private:

@@ -47,8 +47,32 @@ bool Replicator::is_job_needed(const Job& job) const {
   const Manifest& manifest = *job.manifest;
   if (job.is_repair) return inventory_->get_damaged_contents().contains(manifest.content_id);
   const auto entry = inventory_->find_entry(get_reference(manifest));
+  // The origins keep the content of a removed key, so a replacement needs it too.
+  const Catalog& catalog = routing_->get_catalog();
   return entry && entry->record && !entry->is_complete &&
-         routing_->get_catalog().is_trusted(*entry->manifest);
+         (catalog.is_trusted(*entry->manifest) ||
+          catalog.is_key_rejected(entry->manifest->publisher_key, manifest.name));
+}
+
+bool Replicator::can_start_job(TimePoint now, const Job& job) const {
+  const ContentId& content_id = job.manifest->content_id;
+  if (!job.is_repair && !is_trusted(job)) {
+    // It may have no source, so it must not hold up a transfer for the trusted names of its content.
+    const auto is_waiting = [&](const auto& item) {
+      return item.first.content_id == content_id && (item.second.is_repair || is_trusted(item.second));
+    };
+    return !transfers_->find_transfer(content_id) && !routing_->list_origin_faces().empty() &&
+           std::ranges::none_of(waiting_jobs_, is_waiting);
+  }
+  // A job with local files can succeed without a source, because hash pages are rebuilt from the data and a
+  // disk error can be transient.
+  return (now >= job.local_retry_time && inventory_->has_files(content_id)) ||
+         !routing_->get_route(content_id).next_hops.empty();
+}
+
+bool Replicator::is_trusted(const Job& job) const {
+  const auto entry = inventory_->find_entry(get_reference(*job.manifest));
+  return entry && routing_->get_catalog().is_trusted(*entry->manifest);
 }
 
 TimePoint Replicator::poll(TimePoint now) {
@@ -74,13 +98,10 @@ void Replicator::start_jobs(TimePoint now) {
       waiting = waiting_jobs_.erase(waiting);
       continue;
     }
-    // A repair uses whichever name of the content is still served. A job with local files can succeed without
-    // a source, because hash pages are rebuilt from the data and a disk error can be transient.
+    // A repair uses whichever name of the content is still served.
     const ContentId& content_id = job.manifest->content_id;
     const auto manifest = job.is_repair ? inventory_->find_served_manifest(content_id) : job.manifest;
-    const bool needs_source = now < job.local_retry_time || !inventory_->has_files(content_id);
-    if (!manifest || now < job.retry_time || running_jobs_.contains(key) ||
-        (needs_source && routing_->get_route(content_id).next_hops.empty())) {
+    if (!manifest || now < job.retry_time || running_jobs_.contains(key) || !can_start_job(now, job)) {
       // The other holders may lack a generation that this one has, and a failed repair may never succeed.
       if (job.is_repair && job.retry_delay > Duration{}) routing_->end_withdrawal(now, content_id);
       ++waiting;
@@ -110,8 +131,13 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
   }
   if (now < running.progress_time + kStallTimeout) return false;
   running.job.local_retry_time = now + kMaxRetryDelay;
-  if (routing_->get_route(running.job.manifest->content_id).next_hops.empty()) running.job.retry_delay = {};
-  retry_job(now, running.job, "no reachable origin supplies the missing generations");
+  const bool is_served = running.job.is_repair || is_trusted(running.job);
+  if (is_served && routing_->get_route(running.job.manifest->content_id).next_hops.empty())
+    running.job.retry_delay = {};
+  retry_job(now, running.job,
+            is_served ? "no reachable origin supplies the missing generations"
+                      : "its key is not trusted, and no neighboring origin supplies it; trust the key, or "
+                        "unpublish the name");
   return true;
 }
 

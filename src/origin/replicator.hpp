@@ -45,6 +45,8 @@ class Replicator {
   void add_job(const Job& job);
 
   [[nodiscard]] bool is_job_needed(const Job& job) const;
+  [[nodiscard]] bool is_trusted(const Job& job) const;
+  [[nodiscard]] bool can_start_job(TimePoint now, const Job& job) const;
   void start_jobs(TimePoint now);
 
   /// Returns true if the job has ended.

@@ -182,7 +182,10 @@ void Transfer::rebuild_next_page() {
       [this, index](RebuildState state) {
         attempt_.is_rebuilding = false;
         if (state != RebuildState::kInProgress) attempt_.rebuildable_pages.erase(index);
-        if (state == RebuildState::kWritten && !attempt_.is_received[index]) mark_stored(index);
+        if (attempt_.is_received[index]) return;
+        if (state == RebuildState::kWritten) mark_stored(index);
+        if (state == RebuildState::kUnrecoverable && attempt_.rebuilder->get_unrecovered_page())
+          context_.page_exchange->add_page(*manifest_, index, *attempt_.rebuilder->get_unrecovered_page());
       });
 }
 

@@ -11,7 +11,7 @@
 
 #include "base/task_scope.hpp"
 #include "consumer/consumer.hpp"
-#include "store/hash_page_rebuilder.hpp"
+#include "origin/hash_page_exchange.hpp"
 #include "store/store.hpp"
 
 namespace rankcast {
@@ -21,6 +21,7 @@ struct TransferContext {
   const Store* store = nullptr;
   Executor* executor = nullptr;
   Consumer* consumer = nullptr;
+  HashPageExchange* page_exchange = nullptr;
   PayloadMode payload_mode = PayloadMode::kIncluded;
 };
 
@@ -40,6 +41,8 @@ class Transfer {
   [[nodiscard]] const GenerationSet& get_generations() const { return generations_; }
 
   void handle_generation(GenerationIndex index, const std::shared_ptr<const Generation>& generation);
+
+  [[nodiscard]] bool has_received(GenerationIndex index) const { return attempt_.is_received[index]; }
 
   /// A read of the generation has failed. If the transfer has already passed it, the transfer repeats.
   void handle_damage(GenerationIndex index);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "coding/generation.hpp"
 #include "origin/executor_queues.hpp"
 #include "store/damage_markers.hpp"
 
@@ -27,7 +28,8 @@ TransferManager::TransferManager(const OriginOptions& options, FaceTable& faces,
       routing_(&routing),
       inventory_(&inventory),
       consumer_(faces, *this, {}),
-      context_{&store, &executor, &consumer_, faces.get_options().hooks.payload_mode},
+      page_exchange_(routing, inventory, executor),
+      context_{&store, &executor, &consumer_, &page_exchange_, faces.get_options().hooks.payload_mode},
       tasks_(executor) {}
 
 std::shared_ptr<TransferHandle> TransferManager::start_transfer(
@@ -106,6 +108,15 @@ TimePoint TransferManager::poll(TimePoint now) {
   if (now >= next_check_time_) {
     next_check_time_ = now + kSourceCheckInterval;
     for (auto& [content_id, running] : transfers_) check_sources(now, content_id, running);
+    page_exchange_.complete_pages(
+        now,
+        [this](const GenerationKey& key) {
+          const std::shared_ptr<Transfer> transfer = find_transfer(key.content_id);
+          return transfer && !transfer->has_received(key.index);
+        },
+        [this](const GenerationKey& key, ByteSpan page) {
+          find_transfer(key.content_id)->handle_generation(key.index, Generation::copy_from(page));
+        });
   }
   return std::min(consumer_.poll(now), transfers_.empty() ? kNoDeadline : next_check_time_);
 }
@@ -146,6 +157,16 @@ Route TransferManager::get_route(const ContentId& content_id) {
   Route route = routing_->get_route(content_id);
   const auto found = transfers_.find(content_id);
   if (found == transfers_.end()) return route;
+  const auto is_untrusted = [this](const std::weak_ptr<const Inventory::Entry>& weak_entry) {
+    const auto entry = weak_entry.lock();
+    return entry && entry->record && !routing_->get_catalog().is_trusted(*entry->manifest);
+  };
+  // No router forwards the content of an untrusted key, and no log shows which origins hold it.
+  if (std::ranges::any_of(found->second.entries, is_untrusted)) {
+    for (const FaceId face_id : routing_->list_origin_faces()) {
+      if (std::ranges::count(route.next_hops, face_id) == 0) route.next_hops.push_back(face_id);
+    }
+  }
   for (const auto& weak_handle : found->second.handles) {
     const auto handle = weak_handle.lock();
     if (handle && handle->publisher_face_id) route.next_hops.push_back(*handle->publisher_face_id);

@@ -37,6 +37,8 @@ class TransferManager final : public ConsumerDelegate {
   TimePoint poll(TimePoint now);
   void handle_routes_changed() { next_check_time_ = TimePoint(); }
 
+  HashPageExchange& get_page_exchange() { return page_exchange_; }
+
   [[nodiscard]] nlohmann::json get_status() const;
   void collect_metrics(MetricList& metrics) const;
 
@@ -74,6 +76,7 @@ class TransferManager final : public ConsumerDelegate {
   RoutingAgent* routing_;
   Inventory* inventory_;
   Consumer consumer_;
+  HashPageExchange page_exchange_;
   TransferContext context_;
   TaskScope tasks_;
   std::map<ContentId, RunningTransfer> transfers_;

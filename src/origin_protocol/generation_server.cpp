@@ -20,6 +20,9 @@ constexpr size_t kClientCacheDivisor = 4;
 /// Bounds the disk reads that anonymous mismatch reports can cause.
 constexpr Duration kMismatchReportInterval = 100ms;
 
+/// A busy disk completes one of its reads far more often.
+constexpr Duration kDiskStallTimeout = 3s;
+
 ContentStore& apply_min_capacity(ContentStore& cache) {
   cache.set_capacity(std::max(cache.get_budget().get_capacity_bytes(), kMinServerCacheBytes));
   return cache;
@@ -48,7 +51,7 @@ void GenerationServer::handle_interest(TimePoint now, FaceId face_id, RequestId 
     faces_->reject_interest(face_id, request_id, {NackReason::kOverloaded});
     return;
   }
-  const auto manifest = delegate_->find_served_manifest(interest.key);
+  const auto manifest = find_manifest(face_id, interest.key);
   if (!manifest || interest.key.index >= ContentLayout(manifest->size_bytes).get_generation_count()) {
     ++counters_.unknown_generation_drops;
     faces_->reject_interest(face_id, request_id, {manifest ? NackReason::kInvalid : NackReason::kNoRoute});
@@ -63,10 +66,18 @@ void GenerationServer::handle_interest(TimePoint now, FaceId face_id, RequestId 
   add_demand(face, {.id = {{0, face_id}, 0, request_id}, .interest = interest}, manifest);
 }
 
+std::shared_ptr<const Manifest> GenerationServer::find_manifest(FaceId face_id,
+                                                                const GenerationKey& key) const {
+  const FaceInfo* face = faces_->find_face(face_id);
+  return face != nullptr && face->remote_role == Role::kOrigin ? delegate_->find_replicated_manifest(key)
+                                                               : delegate_->find_served_manifest(key);
+}
+
 void GenerationServer::add_demand(const FaceInfo& face, Demand demand,
                                   const std::shared_ptr<const Manifest>& manifest) {
   const GenerationKey& key = demand.interest.key;
   demand.interest.verified_only = true;
+  requested_contents_.insert(key.content_id);
   if (face.remote_role == Role::kClient) demand.client_address = get_quota_address(face.path.remote.ip);
   if (pit_.find_or_add_entry(key, manifest).get_stage() != MissStage::kNew) ++counters_.merged_requests;
   pit_.add_demand(demand);
@@ -93,7 +104,14 @@ void GenerationServer::handle_message(TimePoint now, FaceId /*face_id*/, Message
   cache_->remove_generation(*key);
 }
 
-TimePoint GenerationServer::poll(TimePoint now) { return admission_.poll(now); }
+TimePoint GenerationServer::poll(TimePoint now) {
+  const TimePoint deadline = admission_.poll(now);
+  const bool is_idle = std::ranges::max(reads_per_queue_) == 0;
+  if (is_idle) requested_contents_.clear();
+  stall_time_ = is_idle ? kNoDeadline : std::min(stall_time_, now + kDiskStallTimeout);
+  is_disk_stalled_ = now >= stall_time_;
+  return is_disk_stalled_ ? deadline : std::min(deadline, stall_time_);
+}
 
 std::vector<DemandId> GenerationServer::remove_entry(const GenerationKey& key) {
   const auto id_view = std::views::keys(pit_.find_entry(key)->get_demands());
@@ -106,7 +124,12 @@ std::vector<DemandId> GenerationServer::remove_entry(const GenerationKey& key) {
 
 void GenerationServer::handle_admission(TimePoint /*now*/, const GenerationKey& key) {
   // The content can have been withdrawn while the entry was queued.
-  if (const auto manifest = delegate_->find_served_manifest(key)) {
+  const auto manifest = delegate_->find_replicated_manifest(key);
+  const auto is_served = [&](const auto& demand) {
+    return find_manifest(demand.first.face.face_id, key) != nullptr;
+  };
+  if (manifest && (delegate_->find_served_manifest(key) ||
+                   std::ranges::all_of(pit_.find_entry(key)->get_demands(), is_served))) {
     if (admission_.claim_memory(key)) start_read(key, manifest);
     return;
   }
@@ -121,6 +144,7 @@ void GenerationServer::start_read(const GenerationKey& key, const std::shared_pt
       static_cast<size_t>(std::ranges::min_element(reads_per_queue_) - reads_per_queue_.begin());
   ++reads_per_queue_[queue_offset];
   ++counters_.disk_reads;
+  requested_contents_.insert(key.content_id);
   pit_.find_entry(key)->set_stage(MissStage::kReadingDisk);
   // This thread frees generations, so it also allocates them: the allocator then reuses their memory.
   auto generation = Generation::allocate(ContentLayout(manifest->size_bytes).get_generation_size(key.index),
@@ -134,6 +158,7 @@ void GenerationServer::start_read(const GenerationKey& key, const std::shared_pt
       },
       [this, key, queue_offset](TimePoint /*now*/, const Result<GenerationPointer>& result) {
         --reads_per_queue_[queue_offset];
+        stall_time_ = kNoDeadline;
         finish_read(key, result);
       });
 }

@@ -2,6 +2,8 @@
 // generation share one read, faces take turns to start reads, and the generations in memory are bounded.
 #pragma once
 
+#include <set>
+
 #include "base/result.hpp"
 #include "base/task_scope.hpp"
 #include "face/face_table.hpp"
@@ -22,6 +24,11 @@ class GenerationServerDelegate {
 
   /// Returns nullptr if the content is not served, or only without that generation.
   virtual std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) = 0;
+
+  /// Replaces find_served_manifest() for the Interests of an origin.
+  virtual std::shared_ptr<const Manifest> find_replicated_manifest(const GenerationKey& key) {
+    return find_served_manifest(key);
+  }
   virtual ReadFunction make_read_function(const std::shared_ptr<const Manifest>& manifest,
                                           GenerationIndex index) = 0;
   virtual void handle_read_failure(const GenerationKey& key, const Error& error) = 0;
@@ -47,6 +54,11 @@ class GenerationServer final : public InterestHandler, public FaceListener, priv
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
+  /// Returns the contents whose requests wait for a disk that has completed no read for seconds.
+  [[nodiscard]] std::set<ContentId> list_stalled_contents() const {
+    return is_disk_stalled_ ? requested_contents_ : std::set<ContentId>();
+  }
+
   [[nodiscard]] uint64_t get_memory_bytes() const { return cache_->get_budget().get_used_bytes(); }
   [[nodiscard]] const GenerationServerCounters& get_counters() const { return counters_; }
   void collect_metrics(MetricList& metrics) const;
@@ -62,6 +74,7 @@ class GenerationServer final : public InterestHandler, public FaceListener, priv
   void handle_expiry(const GenerationKey& key) override { remove_entry(key); }
   void handle_memory_pressure(bool is_stalled) override;
 
+  [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(FaceId face_id, const GenerationKey& key) const;
   void add_demand(const FaceInfo& face, Demand demand, const std::shared_ptr<const Manifest>& manifest);
 
   /// Returns the demands that the entry had.
@@ -77,6 +90,9 @@ class GenerationServer final : public InterestHandler, public FaceListener, priv
   Pit pit_;
   AdmissionQueue admission_;
   std::array<size_t, kReadQueueCount> reads_per_queue_{};
+  std::set<ContentId> requested_contents_;  ///< Of the reads and misses since the disk was last idle.
+  TimePoint stall_time_ = kNoDeadline;
+  bool is_disk_stalled_ = false;
   TimePoint next_mismatch_report_time_;
   GenerationServerCounters counters_;
 };

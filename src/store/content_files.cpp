@@ -48,6 +48,27 @@ Result<> ContentFiles::erase_other_generations(const GenerationSet& kept_generat
   return payload_file_->sync_data();
 }
 
+Result<> ContentFiles::mirror_hash_pages() {
+  const auto file = file_system_->open_file(get_mirrored_pages_path(store_directory_, content_id_),
+                                            OpenMode::kReadWriteOrCreate);
+  RANKCAST_RETURN_IF_ERROR(file);
+  for (GenerationIndex index = layout_.get_data_generation_count(); index < layout_.get_generation_count();
+       ++index) {
+    if (Bytes page(layout_.get_generation_size(index)); read_generation(index, page))
+      RANKCAST_RETURN_IF_ERROR((*file)->write_at(locate_generation(index).second, page));
+  }
+  RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
+  return file_system_->sync_directory(get_content_directory(store_directory_));
+}
+
+Result<> ContentFiles::read_mirrored_page(GenerationIndex page_index, MutableByteSpan destination) const {
+  const auto file =
+      file_system_->open_file(get_mirrored_pages_path(store_directory_, content_id_), OpenMode::kRead);
+  RANKCAST_RETURN_IF_ERROR(file);
+  RANKCAST_RETURN_IF_ERROR((*file)->read_at(locate_generation(page_index).second, destination));
+  return {};
+}
+
 Result<Digest> ContentFiles::get_expected_hash(GenerationIndex index) {
   const std::optional<HashLocation> location = layout_.get_hash_location(index);
   if (!location) return tree_root_;

@@ -25,6 +25,11 @@ class ContentFiles {
   /// Durably deallocates each data generation that is not in `kept_generations`.
   [[nodiscard]] Result<> erase_other_generations(const GenerationSet& kept_generations) const;
 
+  /// Durably writes each intact hash page to a second file, which read_mirrored_page() reads without
+  /// verification.
+  [[nodiscard]] Result<> mirror_hash_pages();
+  [[nodiscard]] Result<> read_mirrored_page(GenerationIndex page_index, MutableByteSpan destination) const;
+
   /// Returns the generation's hash from its verified hash page, or the tree root.
   Result<Digest> get_expected_hash(GenerationIndex index);
 

@@ -13,6 +13,10 @@ Result<RebuildState> HashPageRebuilder::rebuild_page(GenerationIndex page_index)
   if (std::exchange(page_index_, page_index) != page_index) {
     versions_.clear();
     next_data_index_ = 0;
+    Bytes page(files_.get_layout().get_generation_size(page_index));
+    if (files_.read_mirrored_page(page_index, page) &&
+        files_.get_expected_hash(page_index) == compute_sha256(page))
+      return write_page(page_index, page);
   }
   // Each level costs 256 times the reads of the level above, so the data comes last.
   const bool needs_data = versions_.size() == files_.get_layout().find_level(page_index);
@@ -21,9 +25,15 @@ Result<RebuildState> HashPageRebuilder::rebuild_page(GenerationIndex page_index)
   const Result<Digest> expected_hash = files_.get_expected_hash(page_index);
   const auto page = expected_hash ? search_hash_page(versions_, *expected_hash) : std::nullopt;
   if (!page && !needs_data) return RebuildState::kInProgress;
+  if (page) return write_page(page_index, *page);
   page_index_.reset();
-  if (!page) return RebuildState::kUnrecoverable;
-  return files_.write_generation(page_index, *page).map([] { return RebuildState::kWritten; });
+  unrecovered_page_ = expected_hash ? std::optional(PageVersions{*expected_hash, versions_}) : std::nullopt;
+  return RebuildState::kUnrecoverable;
+}
+
+Result<RebuildState> HashPageRebuilder::write_page(GenerationIndex page_index, ByteSpan page) {
+  page_index_.reset();
+  return files_.write_generation(page_index, page).map([] { return RebuildState::kWritten; });
 }
 
 bool HashPageRebuilder::hash_data_batch(GenerationIndex page_index) {

@@ -10,6 +10,13 @@ namespace rankcast {
 
 enum class RebuildState : uint8_t { kInProgress, kWritten, kUnrecoverable };
 
+/// What one holder knows of a page that it cannot rebuild.
+struct PageVersions {
+  Digest expected_hash{};
+  std::vector<std::vector<Digest>>
+      versions;  ///< The slots at each depth; see HashPageRebuilder::derive_slots().
+};
+
 /// One thread at a time may use it.
 class HashPageRebuilder {
  public:
@@ -19,7 +26,12 @@ class HashPageRebuilder {
   /// intact. Only a page that matches the tree root is written, and only that write can return an error.
   Result<RebuildState> rebuild_page(GenerationIndex page_index);
 
+  /// Describes the page for which rebuild_page() has last returned kUnrecoverable.
+  [[nodiscard]] const std::optional<PageVersions>& get_unrecovered_page() const { return unrecovered_page_; }
+
  private:
+  Result<RebuildState> write_page(GenerationIndex page_index, ByteSpan page);
+
   /// Returns the page's slots, computed from its stored descendants `depth` levels below. Depth 0 is the
   /// stored page. Unknown hashes are zero.
   [[nodiscard]] std::vector<Digest> derive_slots(GenerationIndex page_index, size_t depth) const;
@@ -35,6 +47,7 @@ class HashPageRebuilder {
   std::optional<GenerationIndex> page_index_;
   std::vector<std::vector<Digest>> versions_;
   GenerationIndex next_data_index_ = 0;
+  std::optional<PageVersions> unrecovered_page_;
 };
 
 }  // namespace rankcast

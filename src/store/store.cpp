@@ -49,6 +49,7 @@ Result<> Store::acquire_lock() {
 Result<> Store::remove_content(const ContentId& content_id) const {
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_payload_path(directory_, content_id)));
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_hash_pages_path(directory_, content_id)));
+  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_mirrored_pages_path(directory_, content_id)));
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_damage_marker_path(directory_, content_id)));
   return file_system_->sync_directory(get_content_directory(directory_));
 }

@@ -36,6 +36,12 @@ inline std::filesystem::path get_hash_pages_path(const std::filesystem::path& st
   return get_content_directory(store_directory) / (to_string(content_id) + ".hashes");
 }
 
+/// Has a second copy of the hash pages of a content that lacks generations, from which to rebuild them.
+inline std::filesystem::path get_mirrored_pages_path(const std::filesystem::path& store_directory,
+                                                     const ContentId& content_id) {
+  return get_content_directory(store_directory) / (to_string(content_id) + ".mirror");
+}
+
 inline constexpr std::string_view kDamageMarkerExtension = ".damaged";
 
 inline std::filesystem::path get_damage_marker_path(const std::filesystem::path& store_directory,

@@ -138,6 +138,51 @@ TEST_F(MembershipTest, SnapshotDoesNotVoteWithARunningOriginThatHasMissedThePubl
   expect_name_is_immutable_and_others_can_be_published({0, 2});
 }
 
+TEST_F(MembershipTest, ReplacedOriginThatKeptRunningFormsNoMajorityWithALaggingOne) {
+  stop_origins({0, 1, 2, 3});
+  restart_with_count({0, 1, 2}, 3);
+  const auto isolate_origin = [this](size_t index) {
+    cluster.get_network().set_packet_filter(
+        [this, host = cluster.get_origin(index).host,
+         replaced_host = cluster.get_origin(2).host](const SentPacket& packet) {
+          return packet.source != host && packet.destination != host && packet.source != replaced_host &&
+                 packet.destination != replaced_host;
+        });
+  };
+  isolate_origin(2);
+  cluster.get_network().run_for(5s);
+  restart_with_count({3}, 3);
+  isolate_origin(1);
+  ASSERT_THAT(cluster.publish_content(content, {0, 3}), is_success());
+  stop_origins({0, 3});
+  cluster.get_network().set_packet_filter({});
+  EXPECT_THAT(cluster.publish_content(Bytes(7), {1, 2}), has_error(ErrorCode::kUnavailable, "majority"));
+  cluster.stop_origin(2);
+  restart_with_count({0, 3}, 3);
+  cluster.stop_origin(0);
+  expect_name_is_immutable_and_others_can_be_published({1, 3});
+}
+
+TEST_F(MembershipTest, ReplacementCopiesTheContentOfARemovedKey) {
+  ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+  for (const size_t index : {0, 1, 2, 3}) {
+    cluster.get_origin(index).options.trust_store = make_trust_store(PrivateKey{{9}});
+    cluster.get_origin(index).node->set_trust_store(cluster.get_origin(index).options.trust_store);
+  }
+  for (const size_t index : {0, 1, 2, 3}) {
+    cluster.wipe_origin(index);
+    ASSERT_TRUE(cluster.wait_until([&] {
+      return is_voting(index) && cluster.get_metric(index, "rankcast_origin_replication_backlog") == 0;
+    }));
+  }
+  for (const size_t index : {0, 1, 2, 3}) {
+    cluster.get_origin(index).options.trust_store = make_trust_store();
+    cluster.get_origin(index).node->set_trust_store(make_trust_store());
+  }
+  cluster.isolate_origins();
+  for (const size_t index : {0, 1, 2, 3}) EXPECT_TRUE(cluster.serves_content({index}, content));
+}
+
 TEST_F(MembershipTest, OneOfThreeOriginsCanBeRetired) {
   stop_origins({0, 1, 2, 3});
   restart_with_count({0, 1, 2}, 3);

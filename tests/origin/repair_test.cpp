@@ -80,6 +80,17 @@ TEST_F(RepairTest, TwoHoldersWithDamagedPagesAndDataCompleteAFetch) {
   for (const size_t index : {0, 1}) expect_durable_repair(index);
 }
 
+TEST_F(RepairTest, HoldersWithoutPagesAndWithDifferentDamagedGenerationsRepairEachOther) {
+  for (const size_t index : {0, 1}) {
+    cluster.corrupt_file(index, payload_path, (1 + (3 * index)) * kGenerationBytes);
+    ASSERT_TRUE(get_disk(index).remove_file(pages_path));
+    cluster.restart_origin(index);
+  }
+  EXPECT_TRUE(cluster.serves_content({0, 1}, content));
+  ASSERT_TRUE(cluster.wait_until([&] { return is_reported_repaired(0) && is_reported_repaired(1); }));
+  for (const size_t index : {0, 1}) expect_durable_copy(index);
+}
+
 TEST_F(RepairTest, HolderOfTheOnlyPageEndsItsWithdrawal) {
   for (const size_t index : {0, 1}) {
     cluster.corrupt_file(index, payload_path, index * kGenerationBytes);
