@@ -2,7 +2,9 @@
 
 #include "apps/rankcast/command.hpp"
 #include "cli/output.hpp"
+#include "config/key_files.hpp"
 #include "content/keys.hpp"
+#include "identity/node_certificate.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
 
@@ -32,16 +34,19 @@ void create_all_or_none(std::span<const KeyFile> files) {
 
 }  // namespace
 
-void generate_key_files(const std::filesystem::path& directory) {
+void generate_key_files(const std::filesystem::path& directory,
+                        const std::optional<NetworkKey>& existing_network_key) {
   get_or_throw(PosixFileSystem().create_directories(directory));
   const PrivateKey private_key{generate_random_seed()};
-  create_all_or_none(std::array<KeyFile, 3>{{
-      {.path = directory / kPrivateKeyFileName, .text = format_private_key_pem(private_key)},
-      {.path = directory / kPublicKeyFileName,
-       .text = format_public_key_pem(derive_public_key(private_key)),
-       .permissions = kPublicPermissions},
-      {.path = directory / kNetworkKeyFileName, .text = format_network_key({generate_random_seed()})},
-  }});
+  const NetworkKey network_key = existing_network_key.value_or(NetworkKey{generate_random_seed()});
+  // The network's public key makes clients require a proof of each "not found".
+  const std::string trust_text = format_public_key_pem(derive_public_key(private_key)) +
+                                 format_root_key_pem(derive_public_key(derive_root_key(network_key)));
+  std::vector<KeyFile> files{{directory / kPrivateKeyFileName, format_private_key_pem(private_key)},
+                             {directory / kPublicKeyFileName, trust_text, kPublicPermissions}};
+  if (!existing_network_key)
+    files.push_back({directory / kNetworkKeyFileName, format_network_key(network_key)});
+  create_all_or_none(files);
 }
 
 void add_keygen_command(CLI::App& app) {
@@ -50,15 +55,26 @@ void add_keygen_command(CLI::App& app) {
   command->add_option("DIRECTORY", *directory, "Output directory; existing files are never overwritten")
       ->type_name("")
       ->required();
-  command->callback([directory] {
+  auto network_key_path = std::make_shared<std::string>();
+  const CLI::Option* network_option =
+      add_network_key_option(*command, *network_key_path)
+          ->description("Generate only a publisher key pair, for the existing network of this key");
+  command->callback([directory, network_key_path, network_option] {
     const std::filesystem::path path = *directory;
     if (path.empty()) throw CLI::ValidationError("DIRECTORY", "the path is empty");
-    generate_key_files(path);
-    print_line(format_table({
+    std::optional<NetworkKey> network_key;
+    if (*network_option) network_key = get_or_throw(load_network_key(*network_key_path));
+    generate_key_files(path, network_key);
+    std::vector<std::vector<std::string>> rows{
         {path / kPrivateKeyFileName, "secret, for the publisher (--key)"},
-        {path / kPublicKeyFileName, "public, for every node and client (--trust)"},
-        {path / kNetworkKeyFileName, "secret, for the operator, who enrolls nodes with it (--network-key)"},
-    }));
+        {path / kPublicKeyFileName, "public, for every node and client (--trust)"}};
+    if (!network_key) {
+      rows.push_back({path / kNetworkKeyFileName,
+                      "secret, for the operator, who enrolls nodes with it (--network-key)"});
+    }
+    print_line(format_table(rows));
+    if (!network_key)
+      print_line("These keys belong to a new network. For an existing one, use --network-key.");
   });
 }
 

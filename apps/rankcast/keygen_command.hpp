@@ -2,6 +2,9 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+
+#include "content/keys.hpp"
 
 namespace rankcast {
 
@@ -9,7 +12,8 @@ inline constexpr const char* kPrivateKeyFileName = "publisher.key";
 inline constexpr const char* kPublicKeyFileName = "publisher.pub";
 inline constexpr const char* kNetworkKeyFileName = "network.key";
 
-/// Writes all three files or none. Throws CommandError if one of them exists.
-void generate_key_files(const std::filesystem::path& directory);
+/// Writes all files or none, and no network key if one exists. Throws CommandError if one of them exists.
+void generate_key_files(const std::filesystem::path& directory,
+                        const std::optional<NetworkKey>& existing_network_key = {});
 
 }  // namespace rankcast

@@ -51,7 +51,8 @@ bool is_absence_confirmed(const ContentReference& reference, std::span<const Cat
   if (!records) return false;
   const ContentReference target = records->follow_channel(reference);
   const std::optional<RecordSet> target_records = find_confirmed_records(target.name, answers);
-  return target_records && resolve_reference(reference, *records, *target_records).empty();
+  return target_records &&
+         std::ranges::all_of(resolve_reference(reference, *records, *target_records), &Manifest::is_alias);
 }
 
 /// Each committed record is on an origin of every read quorum, so a page on which one agrees lacks none.
@@ -90,15 +91,25 @@ bool verify_denial_proof(const DirectoryRequest& request, const DirectoryReply& 
                          const RootOfTrust& root) {
   DenialProof proof = parse_denial_proof(reply.denial_proof).value_or(DenialProof{});
   std::map<NodeId, VerifyingKey> run_keys;
+  std::set<std::string> enrolled_names;
   for (const OriginCredential& credential : proof.credentials) {
-    if (verify_credential_identity(credential, root))
+    const std::optional<NodeCertificate> certificate = verify_credential_identity(credential, root);
+    // A stolen identity can start any number of runs.
+    if (certificate &&
+        (certificate->name == kSelfEnrolledName || enrolled_names.insert(certificate->name).second))
       run_keys[credential.origin_id] = root.make_verifying_key(credential.run_key);
   }
+  std::set<std::pair<NodeId, CatalogKey>> answered_queries;
   std::erase_if(proof.answers, [&](const CatalogAnswer& answer) {
     const auto run_key = run_keys.find(answer.query.origin_id);
     return answer.query.query_id != (request.denial_nonce | kProofQueryFlag) || run_key == run_keys.end() ||
-           !is_answer_signed(answer, run_key->second);
+           !is_answer_signed(answer, run_key->second) ||
+           !answered_queries.emplace(answer.query.origin_id, answer.query.key).second;
   });
+  // It can also claim to be the only origin, but a network with a published name has two.
+  for (CatalogAnswer& answer : proof.answers) {
+    if (!enrolled_names.empty() && answer.status.origin_count == 1) answer.status.origin_count = 2;
+  }
   return is_denial_confirmed(request, reply, proof.answers);
 }
 

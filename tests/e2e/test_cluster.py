@@ -20,7 +20,17 @@ def test_keygen_writes_standard_pem_and_secret_files_with_mode_0600(tmp_path):
     modes = {path.name: path.stat().st_mode & 0o777 for path in tmp_path.iterdir()}
     assert modes == {"publisher.key": 0o600, "publisher.pub": 0o644, "network.key": 0o600}
     public_key = run_command("openssl", "pkey", "-pubout", "-in", tmp_path / "publisher.key").stdout
-    assert public_key == (tmp_path / "publisher.pub").read_text()
+    network_key = run_rankcast("export-key", "--network-key", tmp_path / "network.key").stdout
+    assert public_key + network_key == (tmp_path / "publisher.pub").read_text()
+    assert run_command("openssl", "pkey", "-pubin", "-in", tmp_path / "publisher.pub").stdout == public_key
+
+
+def test_keygen_adds_a_publisher_key_to_an_existing_network(tmp_path):
+    option = ["--network-key", Keys(tmp_path / "first").network_key]
+    run_rankcast("keygen", tmp_path / "second", *option)
+    assert {path.name for path in (tmp_path / "second").iterdir()} == {"publisher.key", "publisher.pub"}
+    network_key = run_rankcast("export-key", *option).stdout
+    assert (tmp_path / "second/publisher.pub").read_text().endswith(network_key)
 
 
 def test_keygen_changes_nothing_if_one_file_exists(tmp_path):

@@ -120,7 +120,8 @@ class Deployment(contextlib.ExitStack):
 
     def start_processes(self) -> None:
         for key_directory in ("keys", "secondary_keys", "untrusted_keys"):
-            subprocess.run([self.program, "keygen", self.directory / key_directory], check=True,
+            network = [] if key_directory == "keys" else [f"--network-key={self.directory}/keys/network.key"]
+            subprocess.run([self.program, "keygen", self.directory / key_directory, *network], check=True,
                            capture_output=True)
         for node in self._ports:
             self.daemons[node] = Daemon(node, self._build_command(node), self.directory, self.history)

@@ -56,6 +56,13 @@ def rotate_network_key(deployment: Deployment, generator: random.Random,
     """Gives the daemons a new key in random order, and calls `handle_step` after each."""
     key_directory = Path(tempfile.mkdtemp(dir=deployment.directory))
     subprocess.run([deployment.program, "keygen", key_directory], check=True, capture_output=True)
+    # Clients get the new public key in advance, as docs/identities.md requires.
+    root_text = subprocess.check_output([deployment.program, "export-key", "--network-key",
+                                         key_directory / "network.key"])
+    new_trust_path = key_directory / "publisher.pub"
+    for trust_path in deployment.directory.glob("*keys/publisher.pub"):
+        new_trust_path.write_bytes(trust_path.read_bytes() + root_text)
+        os.replace(new_trust_path, trust_path)
     for daemon in generator.sample(list(deployment.daemons.values()), len(deployment.daemons)):
         daemon.replace_key(".key", key_directory / "network.key")
         handle_step()
