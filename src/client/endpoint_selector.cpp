@@ -69,6 +69,37 @@ void EndpointSelector::handle_referral(TimePoint now, const Endpoint& sender, co
   }
 }
 
+void EndpointSelector::leave_draining_router(TimePoint now) {
+  if (now < table_->get_progress_time() + kPathIdleTime) return;
+  const Endpoints open = table_->list_endpoints(&Endpoint::is_open);
+  if (open.empty() || !open.back()->is_draining()) return;
+  if (open.size() == 1) {
+    const Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
+      return !endpoint.is_open() && now >= endpoint.retry_time && endpoint.is_tcp() == open.back()->is_tcp();
+    });
+    if (candidates.empty()) return;
+    const auto get_order = [](const Endpoint* endpoint) {
+      return std::pair(endpoint->unanswered_count, endpoint->get_tier());
+    };
+    table_->set_state(now, *std::ranges::min(candidates, {}, get_order), EndpointState::kRacing);
+    return;
+  }
+  const Endpoint& candidate =
+      open.front()->is_draining() ? *std::ranges::max(open, {}, &Endpoint::open_time) : *open.front();
+  const FaceInfo& face = table_->get_face(candidate);
+  if (!candidate.is_draining() && face.state == FaceState::kUp) {
+    // A router that drains too says so at the start of the session.
+    if (now < std::max(candidate.open_time, candidate.face.connecting_time) +
+                  (kConnectRoundTrips * face.smoothed_rtt) + kPathIdleTime)
+      return;
+    table_->set_home(candidate);
+    table_->close_endpoints(now, &Endpoint::is_draining);
+  } else if (candidate.is_draining() || now >= candidate.open_time + kEndpointDeliveryTimeout) {
+    table_->set_state(now, candidate, EndpointState::kClosed);
+    table_->delay_retry(candidate, now + add_jitter(2 * kMaxCycleInterval, random_));
+  }
+}
+
 void EndpointSelector::cancel_cycle(TimePoint now) {
   for (const EndpointState state : {EndpointState::kProbing, EndpointState::kLeaving}) {
     if (const Endpoint* endpoint = table_->find_endpoint(state))
@@ -160,14 +191,18 @@ const Endpoint* EndpointSelector::select_probe(TimePoint now, const Endpoints& o
            (worst.is_tcp() || !endpoint.is_tcp());
   });
   if (candidates.empty() || open.size() >= kMaxPathRouterCount) return nullptr;
+  // While a router drains, another one matters more than the transport.
+  const auto get_unanswered_count = [&](const Endpoint* endpoint) {
+    return worst.is_tcp() && worst.is_draining() ? endpoint->unanswered_count : 0;
+  };
   // A path over TCP tries UDP, and also other routers while they could add something.
-  const bool prefers_tcp = worst.is_tcp() && (cycle_interval_ == 0s ||
+  const bool prefers_tcp = worst.is_tcp() && (cycle_interval_ == 0s || worst.is_draining() ||
                                               (!get_round().is_link_full() && random_.sample_below(2) == 0));
   // A random choice keeps the clients of one router from all moving to the same other one.
   std::ranges::shuffle(candidates, random_);
   return std::ranges::min(candidates, {}, [&](const Endpoint* endpoint) {
-    return std::tuple(endpoint->is_tcp() != prefers_tcp, endpoint->get_tier(), !table_->is_home(*endpoint),
-                      endpoint->load);
+    return std::tuple(get_unanswered_count(endpoint), endpoint->is_tcp() != prefers_tcp, endpoint->get_tier(),
+                      !table_->is_home(*endpoint), endpoint->load);
   });
 }
 

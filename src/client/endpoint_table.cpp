@@ -144,6 +144,9 @@ void EndpointTable::set_state(TimePoint now, const Endpoint& endpoint, EndpointS
     entry.face_id = faces_->open_face(
         entry.network_path, accepts_redirect(now, entry) ? RedirectPolicy::kAccept : RedirectPolicy::kRefuse);
     entry.open_time = now;
+    // The router may have restarted, and one that still drains tells the new session.
+    if (entry.is_draining() && !get_other_transport(entry).is_open())
+      set_router_state(entry, RouterLoad::kNormal, entry.is_remote);
   }
   entry.state = state;
 }

@@ -178,9 +178,10 @@ TimePoint PathSet::poll(TimePoint now) {
   const uint64_t failure_count = consumer_->get_counters().verification_failures;
   if (std::exchange(verification_failure_count_, failure_count) != failure_count) probe_all_routers(now);
 
+  update_drained_paths(now);
   bool needs_backup = !is_paused_;
   for (Path& path : paths_) {
-    if (path.options.is_backup) continue;
+    if (path.is_backup(now)) continue;
     update_path(now, path);
     // An open backup path stays open while a stalled path tries further routers.
     if (!needs_failover(now, path) && !(path.stall && now < backup_end_time_)) needs_backup = false;
@@ -188,12 +189,28 @@ TimePoint PathSet::poll(TimePoint now) {
   // A flapping path must not restart the backup path's congestion controller repeatedly.
   if (needs_backup) backup_end_time_ = now + kPathProgressTimeout;
   for (Path& path : paths_) {
-    if (path.options.is_backup) update_path(now, path);
+    if (path.is_backup(now)) update_path(now, path);
   }
 
   update_rate_limits();
   update_time_ = is_paused_ ? kNoDeadline : now + kPathUpdateInterval;
   return update_time_;
+}
+
+void PathSet::update_drained_paths(TimePoint now) {
+  const auto is_drained = [](const Path& path) {
+    return std::ranges::all_of(path.table.get_endpoints(), &Endpoint::is_draining);
+  };
+  const bool has_other_router = std::ranges::any_of(paths_, [&](const Path& path) {
+    return !path.is_backup(now) && path.table.has_faces() && !is_drained(path);
+  });
+  for (Path& path : paths_) {
+    if (!has_other_router) {
+      path.standby_end_time = TimePoint::min();
+    } else if (path.table.has_faces() && is_drained(path)) {
+      path.standby_end_time = now + kRareProbeInterval;
+    }
+  }
 }
 
 bool PathSet::needs_failover(TimePoint now, const Path& path) const {
@@ -207,7 +224,7 @@ void PathSet::update_path(TimePoint now, Path& path) {
   const uint64_t lost_packet_count = path.table.measure_faces(now);
   path.ip_bytes += lost_packet_count * path.get_data_packet_size();
 
-  const bool is_needed = !is_paused_ && (!path.options.is_backup || now < backup_end_time_);
+  const bool is_needed = !is_paused_ && (!path.is_backup(now) || now < backup_end_time_);
   if (!is_needed || path.is_removed || path.is_budget_exhausted()) {
     path.table.close_endpoints(now, &Endpoint::is_open);
     path.stall.reset();
@@ -220,6 +237,7 @@ void PathSet::update_path(TimePoint now, Path& path) {
     path.selector.fail_over(now, limit);
   } else if (path.stall || now <= last_idle_time_ + kPathUpdateInterval) {
     path.selector.restart_round(now);
+    if (!path.stall) path.selector.leave_draining_router(now);
   } else {
     path.selector.update_selection(now, path.demand);
   }

@@ -79,8 +79,12 @@ class PathSet final : private FaceListener {
     PathDemand demand;
     bool is_removed = false;
 
+    /// Until then it is a backup path, because all its routers drain and another path has one that does not.
+    TimePoint standby_end_time = TimePoint::min();
+
     [[nodiscard]] size_t get_data_packet_size() const;  ///< IP bytes.
     [[nodiscard]] bool is_budget_exhausted() const;
+    [[nodiscard]] bool is_backup(TimePoint now) const { return options.is_backup || now < standby_end_time; }
   };
 
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
@@ -88,6 +92,7 @@ class PathSet final : private FaceListener {
   std::pair<Path*, const Endpoint*> find_face_owner(FaceId face_id);
   Path* find_path(const NetworkPath& network_path);
   [[nodiscard]] bool needs_failover(TimePoint now, const Path& path) const;
+  void update_drained_paths(TimePoint now);
   void update_path(TimePoint now, Path& path);
   void update_stall(TimePoint now, Path& path, uint64_t lost_packet_count);
   void update_rate_limits();

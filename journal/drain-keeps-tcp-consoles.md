@@ -1,0 +1,13 @@
+# Consoles over TCP stayed on a draining router
+
+Case `drain_keeps_tcp_consoles`, found by an independent model tester (operator's tools).
+
+**Symptom.** 4 of 10 consoles without UDP stayed for the whole 60 s, although their list had a healthy router.
+
+**Cause.** After the first cycle, a path on a full link probed only UDP, which was blocked.
+
+**Fix.** While its router drains, a path over TCP probes the endpoint with the fewest unanswered attempts, and TCP first.
+
+**Cost.** None.
+
+**Tests.** The case.
