@@ -17,6 +17,9 @@ constexpr Duration kWaitingPollInterval = 1s;
 /// Outlasts the rejections of a router whose routes converge.
 constexpr Duration kOptionalRequestTimeout = 2s;
 
+/// A slow callback or a starved process makes every poll look like the end of a suspension.
+constexpr int kMaxRepetitionCount = 2;
+
 /// Returns a text such as "4.1 of 6.0 GB".
 std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
   constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
@@ -74,8 +77,14 @@ void FetchJob::cancel_fetch() {
   fail_fetch(ErrorCode::kOther, fmt::format("the fetch of {} is cancelled", name_));
 }
 
+void FetchJob::handle_suspension(TimePoint now) {
+  reset_timeout(now);
+  was_suspended_ = true;
+  lookup_->extend_timeout();
+}
+
 void FetchJob::repeat_name_requests() {
-  if (result_) return;
+  was_suspended_ = false;
   has_probed_routers_ = false;
   resolver_->restart_request();
   lookup_->restart_lookup();
@@ -218,6 +227,7 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
   cancel_requests();
   requested_contents_ = {manifest_->content_id};
   phase_ = Phase::kTransferring;
+  repetition_count_ = 0;
   output_error_.reset();
   requested_count_ = 0;
   progress_ = {.size_bytes = manifest_->size_bytes, .content_hash = manifest_->content_hash};
@@ -275,6 +285,11 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
   last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);
   if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {
+    // A router may have ended the session, and the answer would then be of any age.
+    if (was_suspended_ && repetition_count_++ < kMaxRepetitionCount) {
+      repeat_name_requests();
+      return now;
+    }
     // An alternate router or a backup path may reach the origins, and know a newer record.
     if (!resolver_->is_confirmed_by_origins() && !std::exchange(has_probed_routers_, true)) {
       paths_->probe_all_routers(now);

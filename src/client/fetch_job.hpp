@@ -20,9 +20,7 @@ class FetchJob final : private FetchOutputListener {
   void reset_timeout(TimePoint now);
   void cancel_fetch();
 
-  /// Discards the paths' answers and the running waits for them, after a time in which the fetch has not
-  /// listened.
-  void repeat_name_requests();
+  void handle_suspension(TimePoint now);
 
   /// Makes the consumer forget every content of this fetch.
   void cancel_requests();
@@ -69,6 +67,10 @@ class FetchJob final : private FetchOutputListener {
   TimePoint poll_transfer(TimePoint now);
   TimePoint poll_name_requests(TimePoint now);
 
+  /// Discards the paths' answers and the running waits for them, after a time in which the fetch has not
+  /// listened.
+  void repeat_name_requests();
+
   /// Gives up the optional requests once routers that reach the origins have only rejected them for a while.
   TimePoint check_optional_requests(TimePoint now);
   void finish_content(TimePoint now);
@@ -106,6 +108,8 @@ class FetchJob final : private FetchOutputListener {
   bool is_preloading_ = false;  ///< A commit under embargo does not end the fetch.
   bool is_cancelled_ = false;
   bool was_paused_ = false;
+  bool was_suspended_ = false;  ///< Since the last request for the name.
+  int repetition_count_ = 0;    ///< Of that request, because of suspensions.
 
   // A commit defers these, and they apply if it does not end the fetch.
   bool is_cancel_requested_ = false;

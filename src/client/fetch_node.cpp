@@ -34,10 +34,7 @@ TimePoint FetchNode::poll(TimePoint now, DatagramSink& sink) {
   return next_poll_time_;
 }
 
-void FetchNode::handle_suspension(TimePoint now) {
-  job_->reset_timeout(now);
-  job_->repeat_name_requests();
-}
+void FetchNode::handle_suspension(TimePoint now) { job_->handle_suspension(now); }
 
 uint64_t FetchNode::count_useful_bytes() const {
   const ConsumerCounters& counters = get_counters();

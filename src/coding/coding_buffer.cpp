@@ -61,7 +61,7 @@ class BlockPool {
     return {start, size_bytes};
   }
 
-  void release_block(uint8_t* block) {
+  void release_block(uint8_t* block) try {
     std::unique_lock lock(mutex_);
     if (resident_blocks_.size() < max_resident_free_blocks_) {
       resident_blocks_.push_back(block);
@@ -72,6 +72,8 @@ class BlockPool {
     advise_pages({block, kBlockBytes}, PageHint::kDiscard);
     lock.lock();
     returned_blocks_.push_back(block);
+  } catch (const std::bad_alloc&) {
+    return;  // A destructor calls this, so losing the block is the alternative to an abort.
   }
 
   void raise_resident_limit(size_t block_count) {

@@ -93,9 +93,14 @@ Signature Signer::sign_message(ByteSpan message) const {
 bool is_signature_valid(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
   const KeyHandle key = import_key(public_key);
   const ContextHandle context(EVP_MD_CTX_new());
-  return EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
-         EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(),
-                          message.size()) == 1;
+  check_openssl_call(context && key &&
+                     EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1);
+  errno = 0;
+  if (EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(), message.size()) ==
+      1)
+    return true;
+  check_openssl_call(errno != ENOMEM);  // OpenSSL reports a failed allocation as a wrong signature.
+  return false;
 }
 
 std::string format_private_key_pem(const PrivateKey& private_key) {

@@ -1,5 +1,6 @@
 #include "io/posix_file_system.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
@@ -365,12 +366,14 @@ std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
 
 Result<std::vector<std::string>> PosixFileSystem::list_directory(const Path& path) {
   std::vector<std::string> names;
-  std::error_code error;
-  std::filesystem::directory_iterator entry(get_directory_path(path), error);
-  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    names.push_back(entry->path().filename());
+  // std::filesystem::directory_iterator calls std::terminate() if an allocation fails.
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(get_directory_path(path).c_str()),
+                                                      ::closedir);
+  if (!directory) return make_file_error("list directory", path);
+  for (errno = 0; const dirent* entry = ::readdir(directory.get()); errno = 0) {
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
   }
-  if (error) return make_file_error("list directory", path, error.value());
+  if (errno != 0) return make_file_error("list directory", path);
   std::ranges::sort(names);
   return names;
 }

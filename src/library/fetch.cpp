@@ -196,7 +196,10 @@ Progress Fetch::get_progress() const {
 Outcome Fetch::wait_for_outcome() const { return implementation_->outcome_.get(); }
 
 std::optional<Outcome> Fetch::wait_for_outcome(std::chrono::milliseconds timeout) const {
-  if (implementation_->outcome_.wait_for(timeout) != std::future_status::ready) return std::nullopt;
+  // A longer timeout would overflow the clock.
+  constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::years(100);
+  if (implementation_->outcome_.wait_for(std::clamp(timeout, 0ms, kMaxTimeout)) != std::future_status::ready)
+    return std::nullopt;
   return wait_for_outcome();
 }
 

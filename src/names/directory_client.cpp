@@ -219,8 +219,6 @@ void DirectoryClient::update_paths(TimePoint now) {
   }
   pathless_deadline_ =
       paths_.empty() ? std::min(pathless_deadline_, now + kPathConnectionTimeout) : kNoDeadline;
-  // A confirmation stays true only while a server would send a newer record.
-  if (request_.operation == DirectoryOperation::kResolve && !has_current_path()) confirmed_rows_.reset();
 }
 
 TimePoint DirectoryClient::send_requests(TimePoint now) {
@@ -289,6 +287,12 @@ bool DirectoryClient::has_refused_name(FaceId face_id) const {
 bool DirectoryClient::has_denial() const {
   return std::ranges::any_of(paths_,
                              [](const auto& item) { return item.second.denial_deadline != kNoDeadline; });
+}
+
+bool DirectoryClient::is_confirmed_by_origins() const {
+  // The confirmation of a record stays true only while a server would send a newer one.
+  return confirmed_rows_ && !has_unconfirmed_page_ &&
+         (request_.operation != DirectoryOperation::kResolve || has_current_path());
 }
 
 bool DirectoryClient::has_current_path() const {

@@ -48,7 +48,7 @@ class DirectoryClient : public FaceListener {
   [[nodiscard]] ErrorCode get_timeout_error_code() const;
 
   /// Returns false while the result rests only on the last records that the paths know.
-  [[nodiscard]] bool is_confirmed_by_origins() const { return confirmed_rows_ && !has_unconfirmed_page_; }
+  [[nodiscard]] bool is_confirmed_by_origins() const;
 
   /// Returns how many pages of a listing have arrived before the requested one.
   [[nodiscard]] size_t get_page_count() const { return page_count_; }

@@ -17,6 +17,7 @@ void NameLookup::look_up_name(const std::string& name, RecordHandler handler) {
   start_request({.operation = DirectoryOperation::kResolve, .reference = {name}});
   handler_ = std::move(handler);
   record_ = nullptr;
+  is_timeout_extended_ = false;
   end_time_ = kNoDeadline;
 }
 
@@ -24,6 +25,10 @@ void NameLookup::cancel_lookup() {
   end_request();
   handler_ = nullptr;
   has_timed_out_ = false;
+}
+
+void NameLookup::extend_timeout() {
+  if (!std::exchange(is_timeout_extended_, true)) end_time_ = kNoDeadline;
 }
 
 void NameLookup::restart_lookup() {

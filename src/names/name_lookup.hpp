@@ -21,6 +21,9 @@ class NameLookup final : public DirectoryClient {
 
   /// Asks every path again, with a new timeout.
   void restart_lookup();
+
+  /// Starts the timeout again, once per lookup.
+  void extend_timeout();
   [[nodiscard]] bool is_running() const { return handler_ != nullptr; }
 
  private:
@@ -34,6 +37,7 @@ class NameLookup final : public DirectoryClient {
   RecordPointer record_;
   TimePoint end_time_ = kNoDeadline;
   bool has_timed_out_ = false;
+  bool is_timeout_extended_ = false;
 };
 
 }  // namespace rankcast
