@@ -14,7 +14,8 @@ their key.
 Rejected: applying stored revocations of earlier roots after a restart. Nodes that never had that root cannot verify them, so the network would
 disagree for good, and a rotation could not undo a thief's revocations.
 
-**Cost.** A leaked old key can revoke names at a node until that restarts, which the manual already asks for after a leak. A name that the old key has
-revoked cannot be used under the new key before the restarts.
+This was not enough: see [restart-after-rotation-undoes-revocation.md](restart-after-rotation-undoes-revocation.md), which reverses that choice.
+
+**Cost.** A leaked old key can revoke names at a node until that restarts, which the manual already asks for after a leak.
 
 **Tests.** The case, `NodeRevocationOrderTest` and `NodeRevocationTest.RevocationOfTheNextRootCrossesARouterThatLacksIt`.

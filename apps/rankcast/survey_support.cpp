@@ -43,7 +43,8 @@ CLI::Option* add_inventory_option(CLI::App& command, std::string& path) {
       .add_option("--inventory", path,
                   "The routers that must answer, one name or address per line (default: those that their "
                   "neighbors know)")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->check([](const std::string& text) { return text.empty() ? "the path is empty" : ""; });
 }
 
 void run_surveys(SurveyOptions options, const std::string& inventory_path,

@@ -8,6 +8,7 @@
 #include "content/name.hpp"
 #include "daemon/default_state_directory.hpp"
 #include "daemon/peer_resolver.hpp"
+#include "forwarder/disk_cache.hpp"
 #include "forwarder/router.hpp"
 #include "runtime/address_resolution.hpp"
 
@@ -231,6 +232,9 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
   reader.read_path("disk-cache", disk_cache.directory);
   reader.read_value("disk-cache-size", disk_cache.capacity_bytes,
                     make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
+  reader.visit_values("disk-cache-size", [&](const SettingValue& /*value*/) {
+    return DiskCache::validate_size(disk_cache, options.cache_size_bytes);
+  });
 }
 
 void read_origin_settings(SettingsReader& reader, OriginOptions& options) {

@@ -13,6 +13,7 @@
 #include "config/key_files.hpp"
 #include "daemon/config_check.hpp"
 #include "daemon/ipsec_mb_gmac.hpp"
+#include "daemon/log_sink.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "daemon/worker_group.hpp"
 #include "io/posix_file_system.hpp"
@@ -216,6 +217,7 @@ Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFa
   enable_heap_trimming();
   const std::jthread prefault_thread(prefault_coding_buffers);
   set_gmac_factory(make_fastest_gmac);
+  install_dropping_log_sink();
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
   const Result<DaemonConfig> config = load_daemon_config(role, arguments);
   RANKCAST_RETURN_IF_ERROR(config);

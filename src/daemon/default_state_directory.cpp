@@ -2,14 +2,17 @@
 
 #include <cstdlib>
 
+#include "forwarder/revoked_node_files.hpp"
 #include "io/posix_file_system.hpp"
 
 namespace rankcast {
 namespace {
 
-/// The router creates missing directories, so the nearest existing ancestor decides.
-bool can_create_directory(std::filesystem::path path) {
+/// A directory that has become read-only still has the revocations. For a missing one, the nearest existing
+/// ancestor decides.
+bool is_directory_usable(std::filesystem::path path) {
   std::error_code error;
+  if (std::filesystem::is_directory(path / kRevokedNodesDirectory, error)) return true;
   while (!std::filesystem::exists(path, error) && path.has_relative_path()) path = path.parent_path();
   return std::filesystem::is_directory(path, error) && PosixFileSystem().is_directory_writable(path);
 }
@@ -25,7 +28,7 @@ std::optional<std::filesystem::path> find_default_state_directory() {
     std::string directory = value;
     if (*suffix == '\0')
       directory.resize(std::min(directory.find(':'), directory.size()));  // systemd gives a list.
-    if (can_create_directory(directory + suffix)) return directory + suffix;
+    if (is_directory_usable(directory + suffix)) return directory + suffix;
   }
   return std::nullopt;
 }

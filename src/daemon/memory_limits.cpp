@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "forwarder/disk_cache.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -77,7 +79,10 @@ uint64_t fit_cache_size(const RouterOptions& options, const MemoryLimits& limits
   // The pool of whole generations and the heap of short ones each keep the address space of their peak.
   const uint64_t fitted_bytes = std::min(subtract_or_zero(limits.resident_bytes, resident_reserve_bytes),
                                          subtract_or_zero(limits.virtual_bytes, virtual_reserve_bytes) / 2);
-  return std::min(options.cache_size_bytes, std::max(fitted_bytes, kMinFittedCacheBytes));
+  const uint64_t index_minimum_bytes =
+      options.disk_cache ? DiskCache::get_min_cache_size(*options.disk_cache) : 0;
+  return std::min(options.cache_size_bytes,
+                  std::max({fitted_bytes, kMinFittedCacheBytes, index_minimum_bytes}));
 }
 
 }  // namespace rankcast

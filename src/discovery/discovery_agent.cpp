@@ -71,6 +71,13 @@ void DiscoveryAgent::handle_face_down(TimePoint now, FaceId face_id) {
   if (sent_versions_.erase(face_id) > 0) validator_.handle_face_loss(now, face_id);
 }
 
+// With its previous root, the neighbor may have dropped announcements that it could not verify.
+void DiscoveryAgent::handle_certificate_change(FaceId face_id) {
+  if (!sent_versions_.contains(face_id)) return;
+  sent_versions_[face_id] = 0;
+  flood_time_ = TimePoint::min();
+}
+
 void DiscoveryAgent::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
   if (!sent_versions_.contains(face_id)) return;
   if (state == FaceState::kSilent) validator_.handle_face_loss(now, face_id);

@@ -26,6 +26,7 @@ class DiscoveryAgent final : private FaceListener {
  private:
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
+  void handle_certificate_change(FaceId face_id) override;
   void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
   void handle_busy_report(TimePoint now, FaceId face_id, const BusyReport& report);

@@ -267,6 +267,11 @@ void FaceTable::add_revocation(const NodeRevocation& revocation) {
   implementation_->end_revoked_sessions();
 }
 
+void FaceTable::add_revoked_name(const std::string& name) {
+  implementation_->context.revocations.add_revoked_name(name);
+  implementation_->end_revoked_sessions();
+}
+
 const RevocationList& FaceTable::get_revocations() const { return implementation_->context.revocations; }
 
 const FaceInfo* FaceTable::find_face(FaceId face_id) const {

@@ -64,6 +64,7 @@ class FaceTable final : public Node {
   /// The next poll() ends the sessions of the revoked node, and it gets no new one, once the table has had
   /// the revocation's root. It checks no signature.
   void add_revocation(const NodeRevocation& revocation);
+  void add_revoked_name(const std::string& name);
   [[nodiscard]] const RevocationList& get_revocations() const;
 
   /// Returns nullptr if the face does not exist. The pointer is valid until the face is removed.

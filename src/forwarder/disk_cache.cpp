@@ -57,18 +57,24 @@ DiskCache::DiskCache(const DiskCacheOptions& options, ContentStore& store, uint6
       index_charge_(store.get_budget().charge_bytes(slot_count_ * kIndexBytesPerSlot)),
       index_(store.get_readers(), seed) {}
 
+uint64_t DiskCache::get_min_cache_size(const DiskCacheOptions& options) {
+  return 4 * (options.capacity_bytes / kGenerationBytes) * kIndexBytesPerSlot;
+}
+
+Result<> DiskCache::validate_size(const DiskCacheOptions& options, uint64_t cache_size_bytes) {
+  const uint64_t max_bytes =
+      std::min<uint64_t>(cache_size_bytes / 4 / kIndexBytesPerSlot, UINT32_MAX) * kGenerationBytes;
+  if (options.capacity_bytes >= kGenerationBytes && options.capacity_bytes < max_bytes + kGenerationBytes)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--disk-cache-size is {} bytes, but must be from {} to {} bytes, so that its index fits "
+                    "a quarter of --cache-size",
+                    options.capacity_bytes, kGenerationBytes, max_bytes);
+}
+
 Result<std::unique_ptr<DiskCache>> DiskCache::open(const DiskCacheOptions& options, ContentStore& store,
                                                    uint64_t seed) {
-  const uint64_t max_slot_count =
-      std::min<uint64_t>(store.get_budget().get_capacity_bytes() / 4 / kIndexBytesPerSlot, UINT32_MAX);
-  if (options.capacity_bytes < kGenerationBytes ||
-      options.capacity_bytes > max_slot_count * kGenerationBytes) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "--disk-cache-size is {} bytes, but must be from {} to {} bytes, so that its index fits "
-        "a quarter of --cache-size",
-        options.capacity_bytes, kGenerationBytes, max_slot_count * kGenerationBytes);
-  }
+  RANKCAST_RETURN_IF_ERROR(validate_size(options, store.get_budget().get_capacity_bytes()));
   std::unique_ptr<DiskCache> cache(new DiskCache(options, store, seed));
   RANKCAST_RETURN_IF_ERROR(cache->open_files(options));
   RANKCAST_RETURN_IF_ERROR(cache->load_index());

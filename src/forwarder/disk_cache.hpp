@@ -50,6 +50,7 @@ class DiskCache {
   void set_retention_classifier(RetentionClassifier classify_key) {
     index_.set_retention_classifier(std::move(classify_key));
   }
+  void set_protected_keys(KeyPredicate is_protected) { index_.set_protected_keys(std::move(is_protected)); }
 
   /// Starts to erase one unused slot, unless another erasure is running. Call it after every completion. With
   /// one erasure at a time, reads never queue behind a large content.
@@ -60,7 +61,8 @@ class DiskCache {
   [[nodiscard]] size_t get_slot_count() const { return slot_count_; }
 
   /// Returns the least capacity of the memory tier, a quarter of which then holds the index.
-  [[nodiscard]] uint64_t get_min_cache_size() const { return 4 * index_charge_.get_deleter().size_bytes; }
+  static uint64_t get_min_cache_size(const DiskCacheOptions& options);
+  static Result<> validate_size(const DiskCacheOptions& options, uint64_t cache_size_bytes);
   [[nodiscard]] nlohmann::json get_status() const;
   void collect_metrics(MetricList& metrics) const;
 

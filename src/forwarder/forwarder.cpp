@@ -13,7 +13,7 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       local_fetcher_(channels),
       misses_(options, faces, routing_, channels, local_fetcher_, store, disk_cache),
       reverifier_(store, local_fetcher_),
-      prefetch_service_(faces, routing_, local_fetcher_, store.get_budget(), disk_cache),
+      prefetch_service_(faces, routing_, local_fetcher_, store, disk_cache),
       rollout_(faces, routing_.get_catalog(), store, disk_cache, load_meter, prefetch_service_),
       revocations_(routing_, store, disk_cache) {
   if (options.disk_cache) record_file_.emplace(*options.disk_cache, routing_);
@@ -86,7 +86,8 @@ void Forwarder::handle_routes_changed(TimePoint now) {
 }
 
 void Forwarder::handle_node_revoked(const NodeRevocation& revocation) {
-  if (revoked_node_writer_) revoked_node_writer_->add_revocation(revocation);
+  if (revoked_node_writer_)
+    revoked_node_writer_->add_revocation(revocation, faces_->get_options().identity->get_root_key());
 }
 
 void Forwarder::handle_content_revoked(TimePoint /*now*/, const ContentId& content_id) {

@@ -76,8 +76,9 @@ std::optional<Result<>> find_prefetch_outcome(const PrefetchProgress& progress, 
 }
 
 std::string_view describe_prefetch_stall(PrefetchState state) {
-  return state == PrefetchState::kResolving ? "the name is not in the router's catalog"
-                                            : "the router receives no data from an origin";
+  return state == PrefetchState::kResolving
+             ? "the name is not in the router's catalog, or that is still loading"
+             : "the router receives no data from an origin";
 }
 
 }  // namespace rankcast

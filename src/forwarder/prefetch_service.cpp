@@ -18,13 +18,15 @@ constexpr Duration kSurveyJobLifetime = 15s;
 }  // namespace
 
 PrefetchService::PrefetchService(FaceTable& faces, const RoutingAgent& routing, LocalFetcher& fetcher,
-                                 const MemoryBudget& budget, DiskCache* disk_cache)
+                                 ContentStore& store, DiskCache* disk_cache)
     : faces_(&faces),
       routing_(&routing),
       fetcher_(&fetcher),
+      store_(&store),
       disk_cache_(disk_cache),
-      capacity_generations_(std::max(budget.get_capacity_bytes() / get_generation_footprint(kGenerationBytes),
-                                     disk_cache == nullptr ? 0 : disk_cache->get_slot_count())) {
+      capacity_generations_(
+          std::max(store.get_budget().get_capacity_bytes() / get_generation_footprint(kGenerationBytes),
+                   disk_cache == nullptr ? 0 : disk_cache->get_slot_count())) {
   faces.add_listener(*this);
 }
 
@@ -55,20 +57,25 @@ PrefetchProgress PrefetchService::renew_job(TimePoint now, PrefetchId prefetch_i
   }
   Job& job = *jobs_.at(prefetch_id);
   job.expiry_time = now + kSurveyJobLifetime;
+  if (job.progress.state == PrefetchState::kComplete) start_pass(job);
   return job.progress;
 }
 
 void PrefetchService::cancel_jobs(const ContentSet& content_ids) {
   for (const auto& [owner, job] : jobs_) {
-    if (std::ranges::none_of(
-            job->manifests, [&](const auto& manifest) { return content_ids.contains(manifest->content_id); }))
-      continue;
-    job->progress.state = PrefetchState::kRevoked;
+    const auto is_revoked = [&](const auto& manifest) { return content_ids.contains(manifest->content_id); };
+    if (std::ranges::none_of(job->manifests, is_revoked)) continue;
+    // The version remains if only one of its rollback deltas goes.
+    const bool has_ended = std::ranges::any_of(job->manifests, [&](const auto& manifest) {
+      return is_revoked(manifest) && (manifest->is_alias() || manifest == job->manifests.back());
+    });
+    job->progress.state = has_ended ? PrefetchState::kRevoked : PrefetchState::kResolving;
     cancel_demands(*job);
   }
 }
 
 void PrefetchService::cancel_demands(Job& job) {
+  ++job.cancellation_count;
   for (const auto& [key, id] : std::exchange(job.pending_demands, {})) fetcher_->cancel_fetch(id);
 }
 
@@ -90,6 +97,7 @@ TimePoint PrefetchService::poll(TimePoint now) {
       ++position;
     }
   }
+  update_protection();
   return deadline;
 }
 
@@ -103,10 +111,18 @@ TimePoint PrefetchService::report_progress(TimePoint now, FaceId face_id, Job& j
   return has_ended ? kNoDeadline : job.report_time;
 }
 
+ManifestList PrefetchService::list_contents(const ContentReference& reference) const {
+  return routing_->has_loading_logs() ? ManifestList()
+                                      : list_name_contents(routing_->get_catalog(), reference);
+}
+
 void PrefetchService::resolve_name(Job& job) const {
-  job.manifests = list_name_contents(routing_->get_catalog(), job.reference);
+  job.missing_generations.clear();
+  job.pass_missing_count = SIZE_MAX;
+  job.manifests = list_contents(job.reference);
   if (job.manifests.empty()) return;
   size_t generation_count = 0;
+  job.progress.size_bytes = 0;
   for (const auto& content : job.manifests) {
     const ContentLayout layout(content->size_bytes);
     const uint64_t size_bytes = content->get_generations().count_bytes(content->size_bytes);
@@ -114,34 +130,74 @@ void PrefetchService::resolve_name(Job& job) const {
     generation_count += ContentLayout(size_bytes).get_data_generation_count() + page_count;
     job.progress.size_bytes += size_bytes;
   }
-  job.progress.state =
-      generation_count <= capacity_generations_ ? PrefetchState::kFetching : PrefetchState::kTooLarge;
   job.progress.capacity_bytes = get_capacity_bytes();
+  job.progress.state = PrefetchState::kTooLarge;
+  if (generation_count <= capacity_generations_) start_pass(job);
+}
+
+void PrefetchService::start_pass(Job& job) const {
+  job.progress.cached_bytes = 0;
+  for (const auto& manifest : job.manifests) {
+    const ContentLayout layout(manifest->size_bytes);
+    for (GenerationIndex index = 0; index < layout.get_generation_count(); ++index) {
+      if (manifest->omits_generation(index)) continue;
+      const GenerationKey key{manifest->content_id, index};
+      // The first pass also copies the generations that are only in memory to the disk.
+      const bool needs_copy =
+          job.pass_missing_count == SIZE_MAX && disk_cache_ != nullptr && !disk_cache_->has_generation(key);
+      if (needs_copy || !is_cached(key)) {
+        job.missing_generations.emplace_back(manifest.get(), index);
+      } else if (!layout.is_hash_page(index)) {
+        job.progress.cached_bytes += layout.get_generation_size(index);
+      }
+    }
+  }
+  const size_t missing_count = job.missing_generations.size();
+  const size_t previous_count = std::exchange(job.pass_missing_count, missing_count);
+  job.progress.state = missing_count == 0 ? PrefetchState::kComplete : PrefetchState::kFetching;
+  // Other jobs, running fetches, a memory limit or a failing disk leave less room than the cache's size.
+  if (previous_count > 0 && missing_count >= previous_count) {
+    job.progress.state = PrefetchState::kTooLarge;
+    job.progress.capacity_bytes = job.progress.cached_bytes;
+  }
+}
+
+bool PrefetchService::is_cached(const GenerationKey& key) const {
+  return store_->has_generation(key) || (disk_cache_ != nullptr && disk_cache_->has_generation(key));
+}
+
+bool PrefetchService::is_key_prefetched(const GenerationKey& key) const {
+  return std::ranges::any_of(std::views::values(jobs_), [&](const std::shared_ptr<Job>& job) {
+    const PrefetchState state = job->progress.state;
+    return (state == PrefetchState::kFetching || state == PrefetchState::kComplete) &&
+           std::ranges::any_of(job->manifests, [&](const auto& manifest) {
+             return manifest->content_id == key.content_id && !manifest->omits_generation(key.index);
+           });
+  });
+}
+
+void PrefetchService::update_protection() {
+  if (std::exchange(has_protected_keys_, !jobs_.empty()) == !jobs_.empty()) return;
+  KeyPredicate is_protected;
+  if (has_protected_keys_) is_protected = std::bind_front(&PrefetchService::is_key_prefetched, this);
+  if (disk_cache_ != nullptr && disk_cache_->get_slot_count() == capacity_generations_) {
+    disk_cache_->set_protected_keys(std::move(is_protected));
+  } else {
+    store_->set_protected_keys(std::move(is_protected));
+  }
 }
 
 void PrefetchService::advance_job(TimePoint now, const std::shared_ptr<Job>& job) {
+  if (job->missing_generations.empty() && job->pending_demands.empty()) start_pass(*job);
   // Every pending generation must find room in the disk's write queue when it arrives.
   const size_t window =
       std::min(kMaxPendingGenerations,
                disk_cache_ == nullptr ? capacity_generations_ : disk_cache_->get_free_write_count());
-  while (pending_count_ < window && now >= job->retry_time) {
-    if (!job->rejected_generations.empty()) {
-      const auto [manifest, index] = job->rejected_generations.front();
-      job->rejected_generations.pop_front();
-      request_generation(job, *manifest, index);
-    } else if (job->next_manifest_index < job->manifests.size()) {
-      const Manifest& manifest = *job->manifests[job->next_manifest_index];
-      if (job->next_index < ContentLayout(manifest.size_bytes).get_generation_count()) {
-        const GenerationIndex index = job->next_index++;
-        if (!manifest.omits_generation(index)) request_generation(job, manifest, index);
-      } else {
-        ++job->next_manifest_index;
-        job->next_index = 0;
-      }
-    } else {
-      if (job->pending_demands.empty()) job->progress.state = PrefetchState::kComplete;
-      return;
-    }
+  while (job->progress.state == PrefetchState::kFetching && !job->missing_generations.empty() &&
+         pending_count_ < window && now >= job->retry_time) {
+    const auto [manifest, index] = job->missing_generations.front();
+    job->missing_generations.pop_front();
+    request_generation(job, *manifest, index);
   }
 }
 
@@ -150,12 +206,14 @@ void PrefetchService::request_generation(const std::shared_ptr<Job>& job, const 
   ++pending_count_;
   const GenerationKey key{manifest.content_id, index};
   job->pending_demands[key] = fetcher_->fetch_generation(
-      key, [this, job, &manifest, key](TimePoint now, const GenerationPointer& generation) {
+      key, [this, job, &manifest, key, cancellation_count = job->cancellation_count](
+               TimePoint now, const GenerationPointer& generation) {
         --pending_count_;
         // A reply that was queued before a revocation must not reach the disk.
-        if (job->pending_demands.erase(key) == 0) return;
+        if (job->cancellation_count != cancellation_count) return;
+        job->pending_demands.erase(key);
         if (!generation) {
-          job->rejected_generations.emplace_back(&manifest, key.index);
+          job->missing_generations.emplace_front(&manifest, key.index);
           job->retry_time = now + kRetryDelay;
           return;
         }

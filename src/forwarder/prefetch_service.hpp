@@ -15,14 +15,17 @@ namespace rankcast {
 class PrefetchService final : private FaceListener {
  public:
   /// Registers itself with `faces`. `disk_cache` is nullptr if the router has none.
-  PrefetchService(FaceTable& faces, const RoutingAgent& routing, LocalFetcher& fetcher,
-                  const MemoryBudget& budget, DiskCache* disk_cache);
+  PrefetchService(FaceTable& faces, const RoutingAgent& routing, LocalFetcher& fetcher, ContentStore& store,
+                  DiskCache* disk_cache);
 
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
   /// Starts the job unless it exists, and keeps it for some seconds more.
   PrefetchProgress renew_job(TimePoint now, PrefetchId prefetch_id, const ContentReference& reference);
+
+  /// Returns list_name_contents(), or nothing while the catalog can still lack some of them.
+  [[nodiscard]] ManifestList list_contents(const ContentReference& reference) const;
 
   /// Returns the most that a content may have.
   [[nodiscard]] uint64_t get_capacity_bytes() const { return capacity_generations_ * kGenerationBytes; }
@@ -35,10 +38,10 @@ class PrefetchService final : private FaceListener {
     ContentReference reference;
     ManifestList manifests;
     PrefetchProgress progress;
-    size_t next_manifest_index = 0;
-    GenerationIndex next_index = 0;
+    std::deque<std::pair<const Manifest*, GenerationIndex>> missing_generations;  ///< Not yet requested.
+    size_t pass_missing_count = SIZE_MAX;  ///< At the start of the running pass.
     std::map<GenerationKey, DemandId> pending_demands;
-    std::deque<std::pair<const Manifest*, GenerationIndex>> rejected_generations;
+    size_t cancellation_count = 0;
     TimePoint retry_time;
     TimePoint report_time;  ///< For a face.
     TimePoint expiry_time;  ///< For surveys.
@@ -48,6 +51,15 @@ class PrefetchService final : private FaceListener {
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void cancel_demands(Job& job);
   void resolve_name(Job& job) const;
+
+  /// Compares the job with the cache, and ends it or starts a pass over the generations that are missing.
+  void start_pass(Job& job) const;
+  [[nodiscard]] bool is_cached(const GenerationKey& key) const;
+  [[nodiscard]] bool is_key_prefetched(const GenerationKey& key) const;
+
+  /// Keeps the generations of all jobs in the largest tier, where they would otherwise rank below any with a
+  /// hit.
+  void update_protection();
   void advance_job(TimePoint now, const std::shared_ptr<Job>& job);
   void request_generation(const std::shared_ptr<Job>& job, const Manifest& manifest, GenerationIndex index);
 
@@ -58,9 +70,11 @@ class PrefetchService final : private FaceListener {
   FaceTable* faces_;
   const RoutingAgent* routing_;
   LocalFetcher* fetcher_;
+  ContentStore* store_;
   DiskCache* disk_cache_;
   size_t capacity_generations_;
   std::map<std::variant<FaceId, PrefetchId>, std::shared_ptr<Job>> jobs_;
+  bool has_protected_keys_ = false;
   size_t pending_count_ = 0;  ///< Over all jobs, ended ones included.
 };
 

@@ -8,8 +8,12 @@
 
 namespace rankcast {
 
-/// Creates the directory, and returns its revocations of all roots. It skips damaged files, and blocks.
-Result<std::vector<NodeRevocation>> load_revoked_nodes(const StateDirectoryOptions& options);
+inline constexpr const char* kRevokedNodesDirectory = "revoked-nodes";
+
+/// Creates the directory, and returns the revocations that were stored under `root_key`, or all. It skips
+/// damaged files, and blocks.
+Result<std::vector<NodeRevocation>> load_revoked_nodes(const StateDirectoryOptions& options,
+                                                       const std::optional<PublicKey>& root_key = {});
 
 /// Worker 0 calls it.
 class RevokedNodeWriter {
@@ -17,7 +21,10 @@ class RevokedNodeWriter {
   explicit RevokedNodeWriter(const StateDirectoryOptions& options)
       : options_(options), tasks_(*options.executor) {}
 
-  void add_revocation(const NodeRevocation& revocation) { unwritten_revocations_.push_back(revocation); }
+  /// Stores it under `root_key`, the router's current one, which by default is the one that has signed it.
+  void add_revocation(const NodeRevocation& revocation, const std::optional<PublicKey>& root_key = {}) {
+    unwritten_revocations_.emplace_back(revocation, root_key.value_or(revocation.root_key));
+  }
 
   /// Starts the writes, and repeats those that have failed. Returns the next deadline.
   TimePoint poll(TimePoint now);
@@ -25,7 +32,7 @@ class RevokedNodeWriter {
  private:
   StateDirectoryOptions options_;
   TaskScope tasks_;
-  std::vector<NodeRevocation> unwritten_revocations_;
+  std::vector<std::pair<NodeRevocation, PublicKey>> unwritten_revocations_;
   TimePoint retry_time_ = TimePoint::min();
 };
 

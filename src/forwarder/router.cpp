@@ -49,6 +49,7 @@ struct Router::State {
   WorkerChannels channels;
   RouterDiscovery discovery;
   std::unique_ptr<DiskCache> disk_cache;
+  uint64_t min_cache_size_bytes = 0;
   std::vector<std::unique_ptr<ServingWorker>> workers;
   std::unique_ptr<Forwarder> forwarder;
 };
@@ -60,6 +61,7 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
   if (options.disk_cache) {
     auto disk_cache = DiskCache::open(*options.disk_cache, state->store, random.generate_integer());
     RANKCAST_RETURN_IF_ERROR(disk_cache);
+    state->min_cache_size_bytes = DiskCache::get_min_cache_size(*options.disk_cache);
     state->disk_cache = std::move(*disk_cache);
   }
   const auto egress_limiter =
@@ -76,13 +78,12 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
                                   state->store, state->disk_cache.get(), state->discovery.load_meter);
   first_worker.attach_forwarder(*state->forwarder);
   if (options.state_directory) {
-    const auto revocations = load_revoked_nodes(*options.state_directory);
-    RANKCAST_RETURN_IF_ERROR(revocations);
     // The routers of several networks can share the default directory.
-    for (const NodeRevocation& revocation : *revocations) {
-      if (revocation.root_key == options.faces.identity->get_root_key())
-        state->forwarder->get_routing_agent().add_revocation(revocation);
-    }
+    const auto revocations =
+        load_revoked_nodes(*options.state_directory, options.faces.identity->get_root_key());
+    RANKCAST_RETURN_IF_ERROR(revocations);
+    for (const NodeRevocation& revocation : *revocations)
+      state->forwarder->get_routing_agent().add_revocation(revocation);
   }
   return std::unique_ptr<Router>(new Router(std::move(state)));
 }
@@ -104,8 +105,7 @@ void Router::set_trust_store(const TrustStore& trust_store) {
 }
 
 void Router::set_cache_size(uint64_t size_bytes) {
-  const uint64_t min_size_bytes = state_->disk_cache ? state_->disk_cache->get_min_cache_size() : 0;
-  state_->store.set_capacity(std::max(size_bytes, min_size_bytes));
+  state_->store.set_capacity(std::max(size_bytes, state_->min_cache_size_bytes));
 }
 
 std::vector<ServiceError> Router::list_service_errors() const {

@@ -33,9 +33,16 @@ NodeRevocation read_node_revocation(ByteReader& reader) {
   return revocation;
 }
 
-bool RevocationList::is_name_revoked(const std::string& name) const {
-  return std::ranges::any_of(trusted_root_keys_,
-                             [&](const PublicKey& root_key) { return has_revocation(root_key, name); });
+void RevocationList::add_revocation(const NodeRevocation& revocation) {
+  revocations_.try_emplace({revocation.root_key, revocation.name}, revocation);
+  if (is_root_trusted(revocation.root_key)) add_revoked_name(revocation.name);
+}
+
+bool RevocationList::add_trusted_root(const PublicKey& root_key) {
+  for (const auto& [key, revocation] : revocations_) {
+    if (revocation.root_key == root_key) add_revoked_name(revocation.name);
+  }
+  return trusted_root_keys_.insert(root_key).second;
 }
 
 std::vector<NodeRevocation> RevocationList::list_revocations() const {
@@ -46,14 +53,6 @@ std::vector<NodeRevocation> RevocationList::list_revocations() const {
 size_t RevocationList::count_untrusted_revocations() const {
   return std::ranges::count_if(revocations_,
                                [this](const auto& item) { return !is_root_trusted(item.second.root_key); });
-}
-
-std::set<std::string> RevocationList::list_revoked_names() const {
-  std::set<std::string> names;
-  for (const auto& [key, revocation] : revocations_) {
-    if (is_root_trusted(revocation.root_key)) names.insert(revocation.name);
-  }
-  return names;
 }
 
 }  // namespace rankcast

@@ -303,6 +303,15 @@ std::shared_ptr<const Manifest> Catalog::find_manifest(const ContentId& content_
   return trusted_manifest;
 }
 
+std::shared_ptr<const Manifest> Catalog::find_named_manifest(const ContentId& content_id) const {
+  std::shared_ptr<const Manifest> named_manifest;
+  visit_manifests(content_id, [&](const auto& manifest) {
+    if (!manifest->is_alias() && is_trusted(*manifest)) named_manifest = manifest;
+    return named_manifest == nullptr;
+  });
+  return named_manifest;
+}
+
 bool Catalog::is_generation_withdrawn(const GenerationKey& key) const {
   bool is_withdrawn = false;
   visit_manifests(key.content_id, [&](const auto& manifest) {

@@ -128,6 +128,9 @@ class Catalog {
   /// Returns a current, trusted manifest of the content, or nullptr.
   [[nodiscard]] std::shared_ptr<const Manifest> find_manifest(const ContentId& content_id) const;
 
+  /// Like find_manifest(), but skips aliases.
+  [[nodiscard]] std::shared_ptr<const Manifest> find_named_manifest(const ContentId& content_id) const;
+
   /// Returns whether the content has only aliases as its trusted manifests, and all of them omit the
   /// generation.
   [[nodiscard]] bool is_generation_withdrawn(const GenerationKey& key) const;

@@ -136,7 +136,16 @@ TimePoint SurveyRelay::advance_survey(TimePoint now, Survey& survey) {
       return !item.second.has_responded;
     });
   }
-  const bool is_last = survey.reply.is_last = survey.children.empty() || now >= end_time;
+  if (now >= end_time) {
+    // Such a child has reported itself, so its own description would count as answered.
+    for (const auto& [face_id, child] : std::exchange(survey.children, {})) {
+      add_silent_node(
+          now, survey,
+          {.node_id = NodeId{~static_cast<uint64_t>(child.node.node_id)},
+           .name = ("the network behind " + child.node.get_label()).substr(0, kMaxNodeNameBytes)});
+    }
+  }
+  const bool is_last = survey.reply.is_last = survey.children.empty();
   if (is_last || now >= survey.send_time) flush_reply(survey);
   return is_last ? kNoDeadline
                  : std::min(survey.send_time, now < response_deadline ? response_deadline : end_time);

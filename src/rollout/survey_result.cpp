@@ -54,6 +54,19 @@ SurveyResult make_survey_result(std::span<const SurveyReply> replies) {
   return result;
 }
 
+std::vector<NodeDescription> list_missing_nodes(const std::vector<NodeDescription>& expected_nodes,
+                                                const SurveyResult& result) {
+  NodeIndex index;
+  for (const RouterReport& router : result.routers) index.add_node(router.node);
+  for (const NodeDescription& node : result.silent_nodes) index.add_node(node);
+  std::vector<NodeDescription> nodes = result.silent_nodes;
+  for (const NodeDescription& node : expected_nodes) {
+    if (!index.has_node(node)) nodes.push_back(node);
+    index.add_node(node);
+  }
+  return nodes;
+}
+
 void apply_inventory(std::span<const std::string> inventory, SurveyResult& result) {
   NodeIndex index;
   for (const RouterReport& router : result.routers) index.add_node(router.node);

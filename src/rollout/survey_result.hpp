@@ -21,6 +21,10 @@ struct SurveyResult {
 /// Merges the replies. A node that is silent for one neighbor and has answered another counts as answered.
 SurveyResult make_survey_result(std::span<const SurveyReply> replies);
 
+/// Returns the silent nodes of `result`, and those of `expected_nodes` that it does not mention.
+std::vector<NodeDescription> list_missing_nodes(const std::vector<NodeDescription>& expected_nodes,
+                                                const SurveyResult& result);
+
 /// Replaces the silent nodes by the members of `inventory` that have not answered. Each is the name of an
 /// identity, or a numeric address.
 void apply_inventory(std::span<const std::string> inventory, SurveyResult& result);

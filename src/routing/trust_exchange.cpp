@@ -63,16 +63,25 @@ void TrustExchange::handle_revocation(const NodeRevocation& revocation) {
     ++invalid_count_;
     return;
   }
+  if (!is_trusted) {
+    ++invalid_count_;
+    relay_revocation(revocation);
+    return;
+  }
   add_revocation(revocation);
-  if (is_trusted) received_revocations_.push_back(revocation);
+  received_revocations_.push_back(revocation);
+}
+
+void TrustExchange::relay_revocation(const NodeRevocation& revocation) {
+  faces_->add_revocation(revocation);
+  for (const auto& [face_id, neighbor] : *neighbors_) send_message_(face_id, revocation);
 }
 
 void TrustExchange::add_revocation(const NodeRevocation& revocation) {
-  faces_->add_revocation(revocation);
-  for (const auto& [face_id, neighbor] : *neighbors_) send_message_(face_id, revocation);
-  if (!faces_->get_revocations().is_root_trusted(revocation.root_key)) return;
   if (faces_->get_options().role != Role::kPublisher)
     log_message(LogLevel::kInfo, "the node {} is revoked", revocation.name);
+  faces_->add_revoked_name(revocation.name);
+  relay_revocation(revocation);
   remove_revoked_origins();
 }
 
@@ -93,7 +102,8 @@ void TrustExchange::handle_identity_change() {
   if (identity_->get_root_key() == previous->get_root_key()) return;
   remove_revoked_origins();
   for (const NodeRevocation& revocation : faces_->get_revocations().list_revocations()) {
-    if (revocation.root_key == identity_->get_root_key()) received_revocations_.push_back(revocation);
+    if (faces_->get_revocations().is_name_revoked(revocation.name))
+      received_revocations_.push_back(revocation);
   }
   for (const auto& [face_id, neighbor] : *neighbors_) send_message_(face_id, RootChange{});
 }

@@ -30,11 +30,11 @@ class TrustExchange {
   void handle_neighbor_identity(FaceId face_id, const IdentityChange& change);
   void handle_revocation(const NodeRevocation& revocation);
 
-  /// Tells all neighbors. If the root is trusted, it ends the sessions and routes of the revoked node. It
-  /// checks no signature.
+  /// Ends the sessions and routes of the revoked node, and tells all neighbors. It checks no signature.
   void add_revocation(const NodeRevocation& revocation);
 
-  /// Returns the revocations of neighbors that have taken effect since the last call.
+  /// Returns the revocations to store: those that neighbors have brought since the last call, and all after a
+  /// change of the root.
   std::vector<NodeRevocation> take_received_revocations() { return std::exchange(received_revocations_, {}); }
 
   /// Call it in every poll, because FaceTable::set_identity() invokes no callback.
@@ -48,6 +48,7 @@ class TrustExchange {
 
  private:
   void handle_identity_change();
+  void relay_revocation(const NodeRevocation& revocation);
   void send_identity(FaceId face_id);
   void remove_revoked_origins();
 

@@ -40,6 +40,25 @@ std::string take_openssl_error() {
   return reason == nullptr ? "unknown error" : reason;
 }
 
+/// A key on another curve, or a chain above a client's limit, loads without an error.
+bool can_complete_handshake(SSL_CTX& server_context) {
+  using Connection = std::unique_ptr<SSL, decltype(&SSL_free)>;
+  const Connection server(SSL_new(&server_context), SSL_free);
+  const Connection client(SSL_new(make_client_tls_context().get()), SSL_free);
+  BIO* server_bio = nullptr;
+  BIO* client_bio = nullptr;
+  constexpr size_t kBufferBytes = size_t{1} << 20;
+  check_openssl_call(server && client &&
+                     BIO_new_bio_pair(&server_bio, kBufferBytes, &client_bio, kBufferBytes) == 1);
+  SSL_set_bio(server.get(), server_bio, server_bio);
+  SSL_set_bio(client.get(), client_bio, client_bio);
+  for (int round_index = 0; round_index < 3; ++round_index) {
+    SSL_connect(client.get());
+    if (SSL_accept(server.get()) == 1) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 TlsContext make_client_tls_context() { return make_tls_context(TLS_client_method()); }
@@ -77,6 +96,12 @@ Result<TlsContext> load_server_tls_context(const std::filesystem::path& path) {
       SSL_CTX_check_private_key(context.get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} must also contain the unencrypted private key of its certificate: {}",
+                      path.string(), take_openssl_error());
+  }
+  if (!can_complete_handshake(*context)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no client can connect with the certificate in {}: {}; use an RSA, P-256, P-384, P-521 "
+                      "or Ed25519 key",
                       path.string(), take_openssl_error());
   }
   return context;

@@ -26,6 +26,7 @@ enum class RetentionClass : uint8_t {
   kFormerOwner,  ///< The new owner has not requested it yet, so it is still the group's only copy.
   kOwner,
 };
+using KeyPredicate = std::function<bool(const GenerationKey&)>;
 using RetentionClassifier = std::function<RetentionClass(const GenerationKey&)>;
 
 /// Several threads may call the const methods at once.
@@ -35,6 +36,9 @@ class CacheIndex {
   CacheIndex(const ReaderTracker& readers, uint64_t seed) : readers_(&readers), random_(seed) {}
 
   void set_retention_classifier(RetentionClassifier classify_key) { classify_key_ = std::move(classify_key); }
+
+  /// A key that `is_protected` accepts is evicted only if no other can be. An empty function protects none.
+  void set_protected_keys(KeyPredicate is_protected) { is_protected_ = std::move(is_protected); }
 
   [[nodiscard]] const Value* find_value(const GenerationKey& key) const {
     const auto found = entries_.find(key);
@@ -78,21 +82,13 @@ class CacheIndex {
   /// accepts none. It may run concurrently with the const methods.
   template <class Predicate>
   std::optional<GenerationKey> select_victim(const Predicate& is_evictable) {
-    const std::vector<Item*> candidates = sample_candidates(samples_.items, is_evictable);
-    if (candidates.empty()) return std::nullopt;
-    const GenerationKey& least_valuable_key = candidates.front()->first;
-    Content& content = contents_.at(least_valuable_key.content_id);
-    for (Item* item : candidates) {
-      if (item->first.content_id == least_valuable_key.content_id) update_retention_class(content, *item);
+    const auto is_item_evictable = [&](const Item* item) { return is_evictable(item->second.value); };
+    if (is_protected_) {
+      if (const auto victim = select_victim_item(
+              [&](const Item* item) { return is_item_evictable(item) && !is_protected_(item->first); }))
+        return victim;
     }
-    // A sample of all entries would often miss a few replicas, and evict the group's only copy instead.
-    for (const RetentionClass retention_class :
-         {RetentionClass::kReplica, RetentionClass::kSuccessor, RetentionClass::kFormerOwner}) {
-      for (Item* item : sample_candidates(content.get_items(retention_class).items, is_evictable)) {
-        if (update_retention_class(content, *item) <= retention_class) return item->first;
-      }
-    }
-    return least_valuable_key;
+    return select_victim_item(is_item_evictable);
   }
 
   /// Returns the fraction of a sample of the entries that `is_evictable` accepts.
@@ -164,17 +160,35 @@ class CacheIndex {
     }
   };
 
+  template <class Predicate>
+  std::optional<GenerationKey> select_victim_item(const Predicate& is_evictable) {
+    const std::vector<Item*> candidates = sample_candidates(samples_.items, is_evictable);
+    if (candidates.empty()) return std::nullopt;
+    const GenerationKey& least_valuable_key = candidates.front()->first;
+    Content& content = contents_.at(least_valuable_key.content_id);
+    for (Item* item : candidates) {
+      if (item->first.content_id == least_valuable_key.content_id) update_retention_class(content, *item);
+    }
+    // A sample of all entries would often miss a few replicas, and evict the group's only copy instead.
+    for (const RetentionClass retention_class :
+         {RetentionClass::kReplica, RetentionClass::kSuccessor, RetentionClass::kFormerOwner}) {
+      for (Item* item : sample_candidates(content.get_items(retention_class).items, is_evictable)) {
+        if (update_retention_class(content, *item) <= retention_class) return item->first;
+      }
+    }
+    return least_valuable_key;
+  }
+
   /// Returns a sample of the evictable items, the least valuable first. It is empty only if there is none.
   template <class Predicate>
   std::vector<Item*> sample_candidates(const std::vector<Item*>& items, const Predicate& is_evictable) {
     std::vector<std::pair<double, Item*>> candidates;
     for (size_t count = 0; count < kSampleSize && !items.empty(); ++count) {
       Item* item = items[random_.sample_below(items.size())];
-      if (is_evictable(item->second.value)) candidates.emplace_back(get_priority(*item), item);
+      if (is_evictable(item)) candidates.emplace_back(get_priority(*item), item);
     }
     if (candidates.empty()) {
-      const auto item =
-          std::ranges::find_if(items, [&](const Item* other) { return is_evictable(other->second.value); });
+      const auto item = std::ranges::find_if(items, is_evictable);
       if (item != items.end()) return {*item};
     }
     std::ranges::stable_sort(candidates, {}, [](const auto& candidate) { return candidate.first; });
@@ -206,6 +220,7 @@ class CacheIndex {
 
   const ReaderTracker* readers_;
   RetentionClassifier classify_key_;
+  KeyPredicate is_protected_;
   std::unordered_map<GenerationKey, Entry> entries_;
   ItemSet<&Entry::sample_index> samples_;  ///< Every entry.
   std::unordered_map<ContentId, Content> contents_;

@@ -68,6 +68,7 @@ class ContentStore {
   void set_retention_classifier(RetentionClassifier classify_key) {
     index_.set_retention_classifier(std::move(classify_key));
   }
+  void set_protected_keys(KeyPredicate is_protected) { index_.set_protected_keys(std::move(is_protected)); }
 
   [[nodiscard]] ReaderTracker& get_readers() { return readers_; }
   [[nodiscard]] MemoryBudget& get_budget() { return budget_; }

@@ -1,6 +1,8 @@
 // Follows a prefetch into all routers through the results of its surveys.
 #pragma once
 
+#include <map>
+
 #include "base/result.hpp"
 #include "rollout/survey_result.hpp"
 
@@ -31,12 +33,14 @@ class NetworkPrefetch {
   [[nodiscard]] const Summary& get_summary() const { return summary_; }
 
  private:
-  void add_router(const RouterReport& router);
+  /// Returns whether the router has cached more than at its previous report.
+  bool add_router(const RouterReport& router);
 
   std::string name_;
   Duration timeout_;
   Summary summary_;
-  uint64_t max_cached_bytes_ = 0;
+  std::map<NodeId, uint64_t> router_cached_bytes_;
+  std::map<NodeId, NodeDescription> answered_routers_;  ///< Of all surveys so far.
   TimePoint deadline_ = kNoDeadline;
   int idle_survey_count_ = 0;
 };

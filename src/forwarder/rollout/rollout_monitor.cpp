@@ -50,7 +50,7 @@ void RolloutMonitor::add_sample(TimePoint now, const StarvationSample& sample) {
 Bytes RolloutMonitor::answer_survey(TimePoint now, const SurveyRequest& request) {
   RouterStatus status;
   if (const Result<ContentReference> reference = parse_content_reference(request.name)) {
-    measure_cached_share(list_name_contents(*catalog_, *reference), kMaxSurveyLookups, status);
+    measure_cached_share(prefetch_service_->list_contents(*reference), kMaxSurveyLookups, status);
     if (request.prefetch_id) {
       status.prefetch_progress =
           encode_prefetch_progress(prefetch_service_->renew_job(now, *request.prefetch_id, *reference));
@@ -119,7 +119,7 @@ void RolloutMonitor::collect_name_metrics(TimePoint now, MetricList& metrics) co
   const std::map<ContentId, ContentFetches> contents = fetches_.list_contents(now);
   std::vector<std::pair<std::shared_ptr<const Manifest>, const ContentFetches*>> rows;
   for (const auto& [content_id, fetches] : contents) {
-    if (auto manifest = catalog_->find_manifest(content_id); manifest && !manifest->is_alias())
+    if (auto manifest = catalog_->find_named_manifest(content_id))
       rows.emplace_back(std::move(manifest), &fetches);
   }
   std::ranges::sort(rows, std::greater(), [](const auto& row) {

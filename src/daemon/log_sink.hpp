@@ -1,0 +1,9 @@
+// The log of a daemon, which a reader that has stalled must not stop.
+#pragma once
+
+namespace rankcast {
+
+/// Makes the default logger drop its lines while stderr accepts none, and then report their count.
+void install_dropping_log_sink();
+
+}  // namespace rankcast
