@@ -18,7 +18,7 @@ version 3, and `channel wait --after 3` never returned.
 a restart. A log is ordered, so a log with the release and without a vote proves the reservation. With a read quorum of those, no majority can accept another record, and the switch is announced.
 
 While an origin is down, the others can be split between a vote and the reservation. A rollback must not wait for that origin, so `channel set` then takes the following number. That is safe
-only for a change that does not depend on the previous record, and only if the skipped slot cannot hold a manifest.
+only for a change that does not depend on the previous record, and only if the skipped slot has no vote for a manifest.
 
 **Cost.** A switch needs a read quorum where one origin was enough, and follows the release by one more one-way delay between origins. A `channel set` that was killed after its
 Accept prevents the switch, since it may be chosen. No message changes its encoding: the reserved number uses a field that grants left at 0.

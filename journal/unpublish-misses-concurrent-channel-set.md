@@ -17,6 +17,6 @@ Case: `unpublish_misses_concurrent_channel_set`. The manual had it as a limit, a
 It then retracts its proposal. Paxos allows that here, because only a ballot's owner can commit it: if no higher ballot has adopted the proposal, the owner replaces it by a repeat of the previous record.
 `unpublish` then checks the channels again, and counts an unfinished `channel set`. `channel set` decides the unpublish with a vote on the target, and starts again or exits 4.
 
-**Cost.** No round trip without a conflict. A retracted `channel set` raises the version once more. If the command that sees the conflict is also killed before it retracts, the next command on its name completes it.
+**Cost.** No round trip without a conflict. A retracted `channel set` raises the version once more. The vote of a killed `unpublish` needed [one more rule](minority-unpublish-withdraws-later-target.md).
 
 **Tests.** The case and `ChannelTest`.

@@ -132,12 +132,15 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Accept
     return make_refusal({ErrorCode::kUnavailable, "does not hold the content"});
   const Decision promise = promise_ballot(name, vote.ballot);
   RANKCAST_RETURN_IF_ERROR(promise);
-  const uint64_t last_number =
-      std::max(routing_->get_catalog().get_records(name).get_sequence_number(), get_reserved_number(name));
-  if (!is_slot_open(vote.proposal.sequence_number, last_number) ||
+  if (!is_slot_open(vote.proposal.sequence_number,
+                    routing_->get_catalog().get_records(name).get_sequence_number()) ||
       (votes_.contains(name) && votes_.at(name).takes_precedence_over(vote))) {
     return make_outdated_refusal(vote.ballot.round);
   }
+  // A refusal as outdated would end the ballot, although a majority may not have reserved the number.
+  if (const uint64_t reserved_number = get_reserved_number(name);
+      reserved_number != 0 && !is_slot_open(vote.proposal.sequence_number, reserved_number))
+    return make_refusal({ErrorCode::kUnavailable, "keeps the next version for the scheduled switch"});
   store_vote(vote);
   return [this, name, ballot = vote.ballot, is_promise_durable = *promise] {
     return is_promise_durable() &&

@@ -3,7 +3,7 @@
 namespace rankcast {
 namespace {
 
-/// Bounds the wait of a publisher for an origin that is reachable, but does not store the switch.
+/// Bounds the wait for an origin that is reachable, but ignores the switch because it has an earlier release.
 constexpr Duration kSwitchCopyTimeout = 2s;
 
 bool is_release_of_target(const NameRecord& record, const ChannelPointer& pointer) {
@@ -69,8 +69,9 @@ void SwitchScheduler::store_switch(const NameRecord& record, const ResultHandler
 void SwitchScheduler::handle_answer(const CatalogAnswer& answer) {
   const auto* name = std::get_if<std::string>(&answer.query.key);
   const auto found = name != nullptr ? switches_.find(*name) : switches_.end();
-  if (found != switches_.end() && answer.query.query_id == found->second.record->sequence_number &&
-      answer.vote_result->outcome == VoteOutcome::kGranted)
+  if (found == switches_.end() || answer.query.query_id != found->second.record->sequence_number) return;
+  found->second.unanswered_times[answer.query.origin_id] = kNoDeadline;
+  if (answer.vote_result->outcome == VoteOutcome::kGranted)
     found->second.holder_ids.insert(answer.query.origin_id);
 }
 
@@ -87,7 +88,7 @@ TimePoint SwitchScheduler::poll(TimePoint now) {
     origin_ids_ = std::move(origin_ids);
     copy_time_ = now;
   }
-  announce_due_switches();
+  announce_due_switches(now);
   return std::min(send_copies(now), send_confirmations(now));
 }
 
@@ -102,8 +103,9 @@ std::vector<NodeId> SwitchScheduler::list_origins_without_copy(const std::string
 TimePoint SwitchScheduler::send_copies(TimePoint now) {
   if (now < copy_time_) return copy_time_;
   copy_time_ = kNoDeadline;
-  for (const auto& [name, scheduled] : switches_) {
+  for (auto& [name, scheduled] : switches_) {
     for (const NodeId origin_id : list_origins_without_copy(name)) {
+      scheduled.unanswered_times.try_emplace(origin_id, now);
       routing_->send_query({.origin_id = origin_id,
                             .query_id = scheduled.record->sequence_number,
                             .key = name,
@@ -127,7 +129,7 @@ TimePoint SwitchScheduler::send_confirmations(TimePoint now) {
   return deadline;
 }
 
-void SwitchScheduler::announce_due_switches() {
+void SwitchScheduler::announce_due_switches(TimePoint now) {
   if (std::exchange(checked_revision_, catalog_->get_revision()) != catalog_->get_revision()) {
     due_names_.clear();
     for (const auto& [name, scheduled] : switches_) {
@@ -142,7 +144,10 @@ void SwitchScheduler::announce_due_switches() {
     if (found == switches_.end()) continue;
     const Switch& scheduled = found->second;
     const auto reservation_count = std::ranges::count_if(reports, [&](const OriginReport& report) {
-      return scheduled.holder_ids.contains(report.origin_id) &&
+      const auto unanswered = scheduled.unanswered_times.find(report.origin_id);
+      const bool ignores_switch =
+          unanswered != scheduled.unanswered_times.end() && unanswered->second <= now - kSwitchCopyTimeout;
+      return (scheduled.holder_ids.contains(report.origin_id) || ignores_switch) &&
              has_reserved_number(report.origin_id, *scheduled.record);
     });
     if (!reports.empty() &&

@@ -45,6 +45,9 @@ class SwitchScheduler {
   struct Switch {
     RecordPointer record;
     std::set<NodeId> holder_ids;  ///< The origins that have confirmed a durable copy, and this one.
+
+    /// When each origin got its first copy, or kNoDeadline once it has answered.
+    std::map<NodeId, TimePoint> unanswered_times;
   };
 
   struct PendingConfirmation {
@@ -57,7 +60,7 @@ class SwitchScheduler {
   [[nodiscard]] std::vector<NodeId> list_origins_without_copy(const std::string& channel_name) const;
   TimePoint send_copies(TimePoint now);
   TimePoint send_confirmations(TimePoint now);
-  void announce_due_switches();
+  void announce_due_switches(TimePoint now);
 
   /// Returns whether the log of the origin shows the release, and no vote or record for the number of
   /// `record`.

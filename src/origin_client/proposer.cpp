@@ -114,11 +114,16 @@ void Proposer::handle_refusals(TimePoint now) {
   bool is_outdated =
       phase_ == Phase::kAcceptingOnHolders && holder_ids_.size() < options_.required_holder_count;
   size_t untrusting_count = 0;
+  size_t grant_count = 0;
   for (const auto& [report, result] : call_->list_answers()) {
     if (result.outcome == VoteOutcome::kUntrusted) ++untrusting_count;
+    if (result.outcome == VoteOutcome::kGranted) ++grant_count;
     is_outdated |= result.outcome == VoteOutcome::kOutdated;
     ballot_.round = std::max(ballot_.round, result.promised_round);
   }
+  // The next prepare shows whether the origins are split; see get_skipped_number().
+  is_outdated |= options_.is_channel_set && phase_ == Phase::kAccepting && call_->have_all_answered() &&
+                 grant_count < get_quorum_size();
   const size_t origin_count = std::max(call_->get_origin_count(), options_.named_origin_count);
   if (untrusting_count >= get_read_quorum(origin_count)) {
     result_ = make_error(ErrorCode::kUntrusted, "not authorized: {}", describe_wait());
@@ -194,9 +199,7 @@ void Proposer::choose_proposal(TimePoint now) {
   } else if (pending && !is_own_vote) {
     start_accept(requires_all_origins() ? make_cancellation(*pending) : pending->proposal);
   } else if (own_proposal_ && !retraction_reason_ && skipped_number == 0) {
-    const RecordSet& records = get_records();
-    const NameChange change = make_neutral_change(options_.name, options_.private_key, records);
-    start_accept({records.choose_next_sequence_number(change, get_epoch(ballot_.round)), change});
+    start_accept(make_neutral_record());
   } else {
     propose_change(now, skipped_number);
   }
@@ -254,8 +257,8 @@ uint64_t Proposer::get_skipped_number() const {
   const auto is_reserved = [&](const QuorumCall::Answer& answer) {
     return answer.result.conflicting_number == next_number;
   };
-  const bool is_split = options_.is_channel_set && get_records().find_channel_pointer() != nullptr &&
-                        pending && get_slot(pending->proposal.sequence_number) == get_slot(next_number) &&
+  const bool is_split = options_.is_channel_set && pending && pending->proposal.get_manifest() == nullptr &&
+                        get_slot(pending->proposal.sequence_number) == get_slot(next_number) &&
                         std::ranges::any_of(call_->list_answers(), is_reserved);
   return is_split ? next_number : 0;
 }
@@ -342,13 +345,27 @@ bool Proposer::has_vote_without_content() const {
   });
 }
 
+bool Proposer::has_vote_against_channel() const {
+  const std::optional<Vote> pending = find_pending_vote();
+  const auto manifest = get_records().find_manifest({options_.name});
+  return pending && pending->proposal.get_manifest() == nullptr && !is_own_proposal(pending->proposal) &&
+         manifest && !manifest->is_embargoed() && !list_channel_names().empty();
+}
+
+NameRecord Proposer::make_neutral_record() const {
+  const NameChange change = make_neutral_change(options_.name, options_.private_key, get_records());
+  return {get_records().choose_next_sequence_number(change, get_epoch(ballot_.round)), change};
+}
+
 NameRecord Proposer::make_cancellation(const Vote& vote) const {
+  if (get_records().is_published()) return make_neutral_record();  // It must keep the epoch.
   return {vote.proposal.sequence_number,
           make_neutral_change(options_.name, options_.private_key, get_records())};
 }
 
 bool Proposer::requires_all_origins() const {
-  if (phase_ != Phase::kPreparing || !has_vote_without_content()) return false;
+  if (phase_ != Phase::kPreparing || !(has_vote_without_content() || has_vote_against_channel()))
+    return false;
   const auto is_refusal = [](const QuorumCall::Answer& answer) {
     return answer.result.outcome >= VoteOutcome::kUnavailable;
   };
@@ -398,8 +415,10 @@ std::string Proposer::describe_wait() const {
   size_t origin_count = get_origin_count();
   if (requires_all_origins()) {
     return fmt::format(
-        "an interrupted publish has left a vote on content that no responding origin has; all {} origins "
+        "an interrupted {}; all {} origins "
         "must vote to cancel it, but {} voted{}\n  start the other origins, or unpublish the name",
+        has_vote_against_channel() ? "unpublish has left a vote to withdraw the target of a channel"
+                                   : "publish has left a vote on content that no responding origin has",
         origin_count, grant_count, refusals);
   }
   if (grant_count >= get_majority(origin_count) && !are_records_replicated())

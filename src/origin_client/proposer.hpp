@@ -132,7 +132,13 @@ class Proposer final : private RoutingDelegate {
   /// Returns whether another publisher has left a vote on a content that no prepared origin stores.
   [[nodiscard]] bool has_vote_without_content() const;
 
-  /// Returns a record that takes the sequence number of such a vote, and publishes nothing.
+  /// Returns whether another publisher has left a vote to withdraw the public target of a channel. The
+  /// `channel set` may have missed that vote.
+  [[nodiscard]] bool has_vote_against_channel() const;
+
+  [[nodiscard]] NameRecord make_neutral_record() const;
+
+  /// Returns a record that takes the slot of either kind of vote, and changes nothing.
   [[nodiscard]] NameRecord make_cancellation(const Vote& vote) const;
 
   /// Only the promises of all origins prove that such a vote is not committed, and never will be.

@@ -128,6 +128,11 @@ void check_broken_channels(const PublisherContext& context, const ContentReferen
   context.handle_warning(fmt::format("fetches of {} will fail until the next `rankcast channel set`", names));
 }
 
+bool is_under_embargo(const RecordSet& records, const ContentReference& reference) {
+  const auto manifest = records.find_manifest(reference);
+  return manifest && manifest->is_embargoed();
+}
+
 /// The vote reports the channels that point to the name. It stops for new ones, and restarts after their
 /// check. `target_records` receives the records that the vote replaces.
 NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentReference& reference,
@@ -137,6 +142,9 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
   NameChangeRequest request = make_unpublish_request(reference, get_unix_timestamp(), context.private_key);
   request.proposer_options.check_channels = [&](const RecordSet& records,
                                                 const std::set<std::string>& channel_names) -> Result<> {
+    // A release makes the channels live that were checked under embargo.
+    if (is_under_embargo(records, reference) != is_under_embargo(target_records, reference))
+      checked_names.clear();
     target_records = records;
     std::ranges::set_difference(channel_names, checked_names,
                                 std::inserter(unchecked_names, unchecked_names.end()));
