@@ -8,7 +8,10 @@ sufficed, and so did an override of the program and half of the bytes.
 **Fix.** Such a record has the rules for unrelated names. `--base` counts if it explains most missing paths, most paths are common, and no executable
 is dropped. See also [numbered-expansions-delete-each-other.md](numbered-expansions-delete-each-other.md).
 
-**Cost.** The first update of such an installation by name keeps the old files if it renames most of them, even with `--base`. Without a name, it
-equals an expansion with its game as the base.
+Those rules alone broke `test_both_releases_alternately_update_one_output`: without a name, a successor that renames most files equals an expansion
+with its game as the base. The fetch now looks up the names that precede its own number. A guess counts only if its index equals the installed one.
+
+**Cost.** The first update of such an installation can take about 20 lookups. It keeps the old files, with a warning, if it renames most of them and
+finds no name.
 
 **Test.** `tests/e2e/cases/outputs/expansion_deletes_game_of_earlier_release.py`.

@@ -11,7 +11,7 @@ class Installation {
  public:
   virtual ~Installation() = default;
 
-  /// Precedes open_root() if the requested channel has installed the product that has no name.
+  /// Precedes open_root() if the version is known to replace the product that has no name.
   virtual void adopt_unnamed_product() {}
 
   /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.

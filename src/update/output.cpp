@@ -76,13 +76,12 @@ class TreeInstaller final : public TreeOutput {
     } else if (file_hash) {
       update_.emplace(*file_system_, tasks, tree, **file_, std::move(completion));
     } else {
-      const auto start_update = [this, &tasks, &tree,
-                                 completion = std::move(completion)](bool is_installed_by_channel) {
-        if (is_installed_by_channel) directory_->adopt_unnamed_product();
+      const auto start_update = [this, &tasks, &tree, completion = std::move(completion)](bool is_replaced) {
+        if (is_replaced) directory_->adopt_unnamed_product();
         update_.emplace(*file_system_, tasks, tree, *directory_, completion);
       };
       product_check_.emplace(tasks, tree, start_update)
-          .check_channel(*file_system_, output_path_, options_.requested_name, options_.channel_directories);
+          .check_product(*file_system_, output_path_, options_.requested_name, options_.channel_directories);
     }
   }
 

@@ -1,5 +1,7 @@
 #include "update/product_identity.hpp"
 
+#include <charconv>
+
 #include "update/entry_content.hpp"
 
 namespace rankcast {
@@ -10,6 +12,8 @@ namespace {
 constexpr uint64_t kIncidentalBytesDivisor = 100;
 
 constexpr std::string_view kDigits = "0123456789";
+constexpr uint64_t kMaxPrecedingDistance = 4;
+constexpr size_t kMaxPrecedingNameCount = 20;
 
 /// Returns the offset of the version number in `component`, which it extends to the end of.
 std::optional<size_t> find_version_number(std::string_view component) {
@@ -184,6 +188,38 @@ std::string make_name_pattern(std::string_view name) {
   return std::string(name);
 }
 
+std::vector<std::string> list_preceding_names(const std::string& name) {
+  const std::string pattern = make_name_pattern(name);
+  if (pattern == name) return {};
+  const size_t begin = std::ranges::mismatch(name, pattern).in1 - name.begin();
+  const size_t end = std::min(name.find('/', begin), name.size());
+  std::vector<std::string> names;
+  for (size_t field_end = end; field_end > begin && names.size() < kMaxPrecedingNameCount;) {
+    const size_t last = name.find_last_of(kDigits, field_end - 1);
+    if (last == std::string::npos || last < begin) break;
+    const size_t first = name.find_last_not_of(kDigits, last) + 1;
+    uint64_t number = 0;
+    std::from_chars(&name[first], &name[last] + 1, number);
+    const size_t width = name[first] == '0' ? last + 1 - first : 0;
+    const auto add_name = [&](uint64_t distance, std::string_view suffix) {
+      names.push_back(fmt::format("{}{:0{}}{}", name.substr(0, first), number - distance,
+                                  std::max<size_t>(width, 1), suffix));
+    };
+    const std::string suffix = name.substr(last + 1);
+    for (uint64_t distance = 1; distance <= std::min(number, kMaxPrecedingDistance); ++distance)
+      add_name(distance, suffix);
+    // 2.0 can follow 1.1 to 1.9.
+    for (char digit = '9'; number > 0 && suffix.starts_with(".0") && digit > '0'; --digit)
+      add_name(1, fmt::format(".{}{}", digit, suffix.substr(2)));
+    field_end = first;
+  }
+  return names;
+}
+
+bool has_common_lineage(const ProductRecord& record, const TreeIndex& index) {
+  return FileOverlap(record, index).has_lineage();
+}
+
 bool are_numbered_alike(std::string_view left, std::string_view right) {
   return !left.empty() && make_loose_name_pattern(left) == make_loose_name_pattern(right);
 }
@@ -219,7 +255,8 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
         const FileOverlap overlap(record, index);
         return overlap.confirms_any_name() ||
                (has_key_numbered_alike(name, record.keys) && overlap.confirms_numbered_name()) ||
-               ((name.empty() || lacks_product_name(record.keys)) && overlap.confirms_unknown_name());
+               (name.empty() && overlap.has_lineage()) ||
+               (lacks_product_name(record.keys) && overlap.confirms_unknown_name());
       }};
   for (const auto& is_replaced : rules) {
     if (const auto record = std::ranges::find_if(records, is_replaced); record != records.end())

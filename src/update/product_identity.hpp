@@ -18,7 +18,7 @@ inline constexpr const char* kUnknownProductKey = "";
 struct ProductRequest {
   std::string version_name;
   std::string requested_name;           ///< The channel, if there is one.
-  bool adopts_unnamed_product = false;  ///< That channel has installed the record with kUnknownProductKey.
+  bool adopts_unnamed_product = false;  ///< See UnnamedProductCheck.
 };
 
 struct ProductRecord {
@@ -40,6 +40,12 @@ std::string make_name_pattern(std::string_view name);
 /// Returns whether the names differ only from the start of their last number on, as "build-7" and "build-8"
 /// or "2.0" and "2.0-hotfix" do.
 bool are_numbered_alike(std::string_view left, std::string_view right);
+
+/// Returns likely names of the versions before `name`, with the nearest first.
+std::vector<std::string> list_preceding_names(const std::string& name);
+
+/// Returns whether `--base` connects the two.
+bool has_common_lineage(const ProductRecord& record, const TreeIndex& index);
 
 /// Returns the index of the record that the version with `index` replaces. Without a name in `request`, it is
 /// a version that state format 1 has recorded.

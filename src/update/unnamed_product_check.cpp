@@ -7,30 +7,47 @@
 
 namespace rankcast {
 
-void UnnamedProductCheck::check_channel(FileSystem& file_system, const std::filesystem::path& output_path,
+void UnnamedProductCheck::check_product(FileSystem& file_system, const std::filesystem::path& output_path,
                                         const std::string& channel_name,
                                         const std::vector<std::filesystem::path>& channel_directories) {
   const auto read_state = [=, this, &file_system] {
+    installed_index_ = read_unnamed_index(file_system, output_path);
+    if (installed_index_.empty()) return Result<>();
     for (const std::filesystem::path& directory : channel_directories) {
-      if (!earlier_target_) earlier_target_ = load_first_channel_target(file_system, directory, channel_name);
+      if (const auto target = load_first_channel_target(file_system, directory, channel_name))
+        candidates_.push_back(*target);
     }
-    if (earlier_target_) installed_index_ = read_unnamed_index(file_system, output_path);
+    const Result<TreeIndex> index = parse_tree_index(installed_index_);
+    if (index && has_common_lineage(make_product_record({}, *index), remote_->get_index())) {
+      for (std::string& name : list_preceding_names(remote_->get_pack().content->name))
+        candidates_.push_back({std::move(name)});
+    }
     return Result<>();
   };
-  tasks_->run_task(DiskQueue::kScanAndCommit, read_state, [this](TimePoint /*now*/) {
-    if (!earlier_target_ || installed_index_.empty()) {
-      handler_(false);
-      return;
-    }
-    remote_->get_rollback().look_up_content(earlier_target_->name,
-                                            std::bind_front(&UnnamedProductCheck::fetch_footer, this));
-  });
+  tasks_->run_task(DiskQueue::kScanAndCommit, read_state,
+                   [this](TimePoint /*now*/) { try_next_candidate(); });
 }
 
-void UnnamedProductCheck::fetch_footer(const std::shared_ptr<const Manifest>& content) {
-  if (!content || get_reference(*content) != earlier_target_ || content->format != ContentFormat::kTree ||
-      content->is_embargoed() || content->size_bytes == 0) {
-    handler_(false);
+void UnnamedProductCheck::try_next_candidate() {
+  if (is_equal_ || candidates_.empty()) {
+    handler_(is_equal_);
+    return;
+  }
+  const ContentReference candidate = candidates_.front();
+  candidates_.pop_front();
+  index_frame_.reset();
+  remote_->get_rollback().look_up_content(
+      candidate.name, std::bind_front(&UnnamedProductCheck::fetch_footer, this, candidate));
+}
+
+void UnnamedProductCheck::fetch_footer(const ContentReference& candidate,
+                                       const std::shared_ptr<const Manifest>& content) {
+  if (!content || (candidate.content_id && content->content_id != candidate.content_id) ||
+      content->format != ContentFormat::kTree || content->is_embargoed() || content->size_bytes == 0) {
+    // Through a task, because a lookup must not start inside the handler of another.
+    tasks_->run_task(
+        DiskQueue::kScanAndCommit, [] { return Result<>(); },
+        [this](TimePoint /*now*/) { try_next_candidate(); });
     return;
   }
   pack_ = {.content = content, .key = content->get_release_key(), .is_optional = true};
@@ -46,7 +63,7 @@ void UnnamedProductCheck::fetch_footer(const std::shared_ptr<const Manifest>& co
 
 void UnnamedProductCheck::compare_index() {
   if (!index_frame_) {
-    handler_(false);
+    try_next_candidate();
     return;
   }
   const auto compare = [this](size_t /*request_index*/, ByteSpan bytes) {
@@ -54,7 +71,7 @@ void UnnamedProductCheck::compare_index() {
     return Result<>();
   };
   remote_->get_fetcher().fetch_frames({{&pack_, *index_frame_}}, compare,
-                                      [this](TimePoint /*now*/) { handler_(is_equal_); });
+                                      [this](TimePoint /*now*/) { try_next_candidate(); });
 }
 
 }  // namespace rankcast

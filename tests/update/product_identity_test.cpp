@@ -1,5 +1,7 @@
 #include "update/product_identity.hpp"
 
+#include <gmock/gmock.h>
+
 #include "tests/update/tree_fixture.hpp"
 
 namespace rankcast {
@@ -179,6 +181,14 @@ TEST_F(ProductIdentityTest, VersionsWithUnrelatedNamesShareTheProgramAndMostPath
   const Snapshot second{{"game", make_program("2")}, {"a.pak", make_pak(1)}, {"new.pak", make_pak(3)}};
   expect_same_product(publish_product("/game/alpha", first), first, publish_product("/game/beta", second),
                       second);
+}
+
+TEST(ProductKeyTest, PrecedingNamesLowerEachFieldOfTheVersionNumber) {
+  EXPECT_THAT(list_preceding_names("/game/v2/linux"),
+              testing::ElementsAre("/game/v1/linux", "/game/v0/linux"));
+  EXPECT_THAT(list_preceding_names("/440/2.0"), testing::IsSupersetOf({"/440/1.0", "/440/1.9", "/440/1.1"}));
+  EXPECT_EQ(list_preceding_names("/game/2027-01-08").front(), "/game/2027-01-07");
+  EXPECT_THAT(list_preceding_names("/game/moon"), testing::IsEmpty());
 }
 
 TEST(ProductKeyTest, OnlyTheLastVersionNumberIsReplaced) {
