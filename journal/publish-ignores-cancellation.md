@@ -11,4 +11,4 @@ aliases uses a copy with a flag of its own, and a timeout of 5 s.
 
 The cost is a few more calls of `on_progress`, and as many progress lines of the command.
 
-Tests: the case, `PublishLibraryTest.CancellationInAnyPhaseBeforeTheVotePublishesNothing` for the C and the C++ API, and `PublishLibraryTest.CancellationWhilePackingStartsNoUpload`.
+Tests: the case, `PublishLibraryTest.CancellationInAnyPhaseBeforeTheVotePublishesNothing` for the C and the C++ API, and `PublishLibraryTest.CancellationDuringTheLastFrameStartsNoUpload`.

@@ -1,5 +1,6 @@
 #include "studio_operations/endpoint_lookup.hpp"
 
+#include <csignal>
 #include <thread>
 
 #include "config/address_probe.hpp"
@@ -35,7 +36,13 @@ AddressLookup start_address_lookup(const std::string& text,
   std::packaged_task<Result<SocketAddress>()> task([text] { return resolve_daemon_address(text); });
   AddressLookup lookup{std::string(trim_text(text)), task.get_future()};
   if (const auto target = parse_host_and_port(text); target && !parse_ip_address(target->host)) {
-    std::thread(std::move(task)).detach();
+    std::thread([task = std::move(task)]() mutable {
+      // The thread can outlast the start of a command that handles SIGINT and SIGTERM itself.
+      sigset_t signals;
+      ::sigfillset(&signals);
+      ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+      task();
+    }).detach();
   } else {
     task();
   }

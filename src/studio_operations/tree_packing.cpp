@@ -307,9 +307,8 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
 
 template <class Function>
 auto run_with_pack_progress(const PublisherContext& context, const Function& function) {
-  PackProgress progress;
-  std::ignore = context.report_progress({progress.label.load()});
   context.check_cancellation();
+  PackProgress progress;
   auto result = std::async(std::launch::async, [&] { return function(progress); });
   while (result.wait_for(100ms) != std::future_status::ready) {
     if (!context.report_progress({progress.label.load(), progress.completed_bytes, progress.total_bytes}))

@@ -8,36 +8,12 @@
 #include "io/system.hpp"
 #include "io/temporary_directory.hpp"
 #include "origin_client/origin_sessions.hpp"
-#include "runtime/thread_pool_executor.hpp"
 #include "studio_operations/content_aliases.hpp"
+#include "studio_operations/content_upload.hpp"
 #include "studio_operations/version_graph.hpp"
 
 namespace rankcast {
 namespace {
-
-/// The sample follows the second most advanced origin, because that one decides when the name is published.
-ProgressSample make_progress_sample(const PublishProgress& progress) {
-  if (progress.phase == PublishPhase::kHashing) {
-    return {.label = "hashing", .completed_bytes = progress.hashed_bytes, .total_bytes = progress.size_bytes};
-  }
-  ProgressSample sample{.label = "uploading", .total_bytes = progress.size_bytes};
-  uint64_t highest_bytes = 0;
-  for (const OriginStatus& origin : progress.origins) {
-    sample.paths.push_back({origin.label, origin.sent_bytes});
-    sample.completed_bytes = std::max(sample.completed_bytes, std::min(highest_bytes, origin.stored_bytes));
-    highest_bytes = std::max(highest_bytes, origin.stored_bytes);
-  }
-  const auto stalled_count =
-      static_cast<size_t>(std::ranges::count(progress.origins, true, &OriginStatus::is_stalled));
-  if (progress.origins.size() - stalled_count < kRequiredStoreCount && stalled_count > 0) {
-    sample.note = describe_stalled_origin(progress.origins);
-  } else if (progress.phase == PublishPhase::kVoting) {
-    sample.label = "waiting for a majority of the origins";
-  } else if (progress.phase == PublishPhase::kCommitted) {
-    sample.label = "committed; finishing the remaining origins";
-  }
-  return sample;
-}
 
 void discard_aliases(const PublisherContext& context, const ContentReference& version) {
   try {
@@ -47,71 +23,6 @@ void discard_aliases(const PublisherContext& context, const ContentReference& ve
                                        version.name, error.what()));
   }
 }
-
-/// Runs between the upload and the vote, on its own thread. It throws to prevent the vote.
-using VotePreparation =
-    std::function<std::optional<AliasOutcome>(const PublisherContext&, const ContentReference& version)>;
-
-class VersionUpload {
- public:
-  /// `prepare_vote` is required if `options.defers_vote`.
-  VersionUpload(const PublisherContext& context, const PublisherOptions& options,
-                VotePreparation prepare_vote = {})
-      : context_(&context), prepare_vote_(std::move(prepare_vote)), node_(options, file_system_, executor_) {
-    add_default_socket(loop_);
-    loop_.add_periodic_task(kProgressInterval, [this](TimePoint /*now*/) { report_progress(); });
-  }
-  VersionUpload(const VersionUpload&) = delete;
-  VersionUpload& operator=(const VersionUpload&) = delete;
-  ~VersionUpload() { executor_.stop_threads(); }
-
-  PublishOutcome run_upload() {
-    context_->check_cancellation();
-    loop_.run_node(node_, [this] {
-      if (node_.get_result()) return true;
-      // The caller can thus cancel each phase, however short it is.
-      if (const PublishPhase phase = node_.get_phase(); std::exchange(reported_phase_, phase) != phase)
-        report_progress();
-      if (node_.is_vote_deferred() && !preparation_.valid())
-        preparation_ = std::async(std::launch::async, &VersionUpload::run_preparation, this,
-                                  get_reference(*node_.get_manifest()));
-      return false;
-    });
-    if (preparation_.valid() && !*node_.get_result()) context_->wait_for_call(preparation_);
-    return {.manifest = get_or_throw(*node_.get_result()), .origins = node_.get_progress().origins};
-  }
-
-  [[nodiscard]] std::shared_ptr<const Manifest> get_replaced_manifest() const {
-    return node_.get_replaced_manifest();
-  }
-
- private:
-  void report_progress() {
-    if (context_->report_progress(make_progress_sample(node_.get_progress()))) return;
-    node_.cancel_publish();
-    loop_.post_task([](TimePoint /*now*/) {});  // Polls the node.
-  }
-
-  /// Meanwhile, the loop keeps the sessions of the upload open.
-  void run_preparation(const ContentReference& version) {
-    try {
-      const std::optional<AliasOutcome> aliases = prepare_vote_(context_->copy_without_handlers(), version);
-      loop_.post_task([this, aliases](TimePoint now) { node_.allow_vote(now, aliases); });
-    } catch (const std::exception&) {
-      loop_.post_task([this](TimePoint /*now*/) { node_.cancel_publish(); });
-      throw;
-    }
-  }
-
-  const PublisherContext* context_;
-  VotePreparation prepare_vote_;
-  std::optional<PublishPhase> reported_phase_;
-  EventLoop loop_;
-  PosixFileSystem file_system_;
-  ThreadPoolExecutor executor_{loop_, kPublisherQueueCount};
-  PublisherNode node_;
-  std::future<void> preparation_;
-};
 
 bool is_version_published(const PublisherContext& context, const ContentReference& version) {
   return std::ranges::count(list_manifests(context, version.name), version, get_reference) > 0;
@@ -162,18 +73,15 @@ PublishOutcome upload_version(const PublisherContext& context, PublisherOptions 
     for (const ContentReference& base : tree.required_bases) check_version_published(copy, base);
     return aliases;
   };
-  PublishOutcome outcome;
-  std::shared_ptr<const Manifest> previous;
+  UploadOutcome upload;
   try {
-    VersionUpload upload(context, options, prepare_vote);
-    outcome = upload.run_upload();
-    previous = upload.get_replaced_manifest();
+    upload = upload_content(context, options, prepare_vote);
   } catch (const CommandError& /*error*/) {
     if (alias_owner) discard_aliases(context.copy_for_cleanup(), *alias_owner);
     throw;
   }
-  if (previous) finish_repeated_publish(context, *previous, outcome.manifest);
-  return outcome;
+  if (upload.replaced_manifest) finish_repeated_publish(context, *upload.replaced_manifest, upload.manifest);
+  return {.manifest = upload.manifest, .origins = upload.origins};
 }
 
 /// Publishes a rollback delta or a waypoint record. An earlier publish can have stored an equivalent one.
@@ -197,7 +105,7 @@ void upload_internal_content(const PublisherContext& context, PublisherOptions o
     return is_orphaned;
   };
   try {
-    VersionUpload(context, options, check_owner).run_upload();
+    upload_content(context, options, check_owner);
     withdraw_if_orphaned(context);
   } catch (const CommandError& error) {
     if (!withdraw_if_orphaned(context.copy_for_cleanup()) && error.get_code() != ErrorCode::kConflict) throw;

@@ -8,7 +8,6 @@
 #include "rankcast/publish.h"
 #include "studio_operations/content_aliases.hpp"
 #include "studio_operations/version_graph.hpp"
-#include "studio_operations/version_publish.hpp"
 #include "testbed/import/in_memory_manifest.hpp"
 #include "tests/library/loopback_origin.hpp"
 #include "tree/rollback_delta.hpp"
@@ -27,6 +26,13 @@ Status get_call_status(const std::function<void()>& call) {
 
 Status get_publish_status(const Publisher& publisher, const Request& request) {
   return get_call_status([&] { publisher.publish_version(request); });
+}
+
+std::string make_hexadecimal_text(size_t min_size_bytes) {
+  std::string text;
+  for (int number = 0; text.size() < min_size_bytes; ++number)
+    text += format_hex(compute_sha256(as_byte_span(std::to_string(number))));
+  return text;
 }
 
 class PublishLibraryTest : public testing::Test {
@@ -256,12 +262,9 @@ TEST_F(PublishLibraryTest, UnpublishOfABaseRemovesTheAliasesOfAKilledPublish) {
 TEST_F(PublishLibraryTest, CancellationInAnyPhaseBeforeTheVotePublishesNothing) {
   publisher.publish_version({write_version("one"), "/game/1"});
   const std::filesystem::path source_path = write_version("two");
-  const std::vector<std::string> vote_phases{"hashing", "uploading", "waiting for a majority of the origins"};
   for (const Request& request : {Request{source_path / "version", "/new"}, Request{source_path, "/new"},
                                  Request{source_path, "/new", {"/game/1"}}}) {
-    std::vector<std::string> phases = vote_phases;
-    if (request.source_path == source_path) phases.emplace_back("scanning");
-    for (const std::string& phase : phases) {
+    for (const std::string phase : {"hashing", "uploading", "waiting for a majority of the origins"}) {
       SCOPED_TRACE(phase);
       // It returns false only once, so the call itself must remember the cancellation.
       options.on_progress = [&, is_cancelled = false](const Progress& progress) mutable {
@@ -275,12 +278,14 @@ TEST_F(PublishLibraryTest, CancellationInAnyPhaseBeforeTheVotePublishesNothing) 
   }
 }
 
-TEST_F(PublishLibraryTest, CancellationWhilePackingStartsNoUpload) {
-  const std::filesystem::path source_path = write_version("one");
-  PublisherContext context = make_context();
-  context.handle_progress = [](const ProgressSample& /*sample*/) { return false; };
-  EXPECT_THROW(publish_version(context, {source_path, "/game/1"}), CommandError);
-  EXPECT_TRUE(std::filesystem::is_empty(directory / "store1/content"));
+TEST_F(PublishLibraryTest, CancellationDuringTheLastFrameStartsNoUpload) {
+  const std::filesystem::path source_path = write_file("data", make_hexadecimal_text(1'000'000));
+  // A starved thread can miss the compression, and then cancels the next phase.
+  options.on_progress = [is_cancelled = false](const Progress& /*progress*/) mutable {
+    return std::exchange(is_cancelled, true);
+  };
+  EXPECT_EQ(get_publish_status(Publisher(options), {source_path, "/new", {}, false, 19}), Status::kCancelled);
+  EXPECT_FALSE(look_up_name(make_context(), "/new").is_published());
 }
 
 TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveABaseThatIsUnpublishedDuringItsUpload) {
@@ -317,9 +322,7 @@ TEST_F(PublishLibraryTest, PublishFailsIfABaseWhoseDataItDoesNotReuseIsUnpublish
 }
 
 TEST_F(PublishLibraryTest, UnrelatedUnpublishKeepsTheAliasesOfARunningPublish) {
-  std::string text;
-  for (int number = 0; text.size() < 2'000'000; ++number)
-    text += format_hex(compute_sha256(as_byte_span(std::to_string(number))));
+  const std::string text = make_hexadecimal_text(2'000'000);
   publisher.publish_version({write_file("one/data", text).parent_path(), "/game/1"});
   publisher.publish_version({write_file("two/data", text).parent_path(), "/game/2", {"/game/1"}});
   publisher.publish_version({write_file("notes", "text"), "/other"});
