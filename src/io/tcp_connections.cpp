@@ -5,6 +5,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "io/bbr_restarter.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -31,7 +33,10 @@ class EpollStreamSocket final : public StreamSocket {
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
   std::optional<size_t> send_bytes(ByteSpan bytes) override {
-    return convert_result(::send(descriptor_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    const auto sent_bytes =
+        convert_result(::send(descriptor_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    bbr_restarter_.record_write(descriptor_.get(), sent_bytes.value_or(0));
+    return sent_bytes;
   }
 
   std::optional<size_t> receive_bytes(MutableByteSpan buffer) override {
@@ -55,6 +60,7 @@ class EpollStreamSocket final : public StreamSocket {
   FileDescriptor descriptor_;
   std::shared_ptr<const FileDescriptor> epoll_descriptor_;
   ConnectionId connection_id_;
+  BbrRestarter bbr_restarter_;
 };
 
 }  // namespace
