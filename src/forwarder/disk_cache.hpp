@@ -26,7 +26,7 @@ class DiskCache {
   }
 
   /// Reads a generation that has_generation() reports, and removes it unless it has `expected_hash`.
-  void read_generation(TimePoint now, const GenerationKey& key, size_t size_bytes,
+  void read_generation(TimePoint start_time, const GenerationKey& key, size_t size_bytes,
                        const Digest& expected_hash, ReadHandler handler);
 
   /// Calls the handlers of the reads that have timed out. Their generations stay.

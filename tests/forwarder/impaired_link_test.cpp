@@ -55,6 +55,7 @@ TEST_P(ImpairedLinkTest, GenerationsMoveToAParentWhoseWindowIsFull) {
       add_router({{add_router({{origin}}).host, link}, {add_router({{origin}}).host, link}});
   ProbeNode& probe = add_probe(edge);
   std::vector<const ProbeNode::Request*> requests;
+  requests.reserve(200);
   for (GenerationIndex index = 0; index < 200; ++index)
     requests.push_back(&probe.send_interest({get_key(index)}));
   network.run_for(1s);
@@ -74,6 +75,7 @@ TEST_F(RouterNetworkTest, ParentThatMissesLargeControlPacketsIsReplaced) {
     return packet.link != edge.links[0] || packet.source != edge.host || packet.datagram.size() < 900;
   });
   std::vector<const ProbeNode::Request*> requests;
+  requests.reserve(100);
   network.pause_node(edge.host);
   for (GenerationIndex index = 0; index < 100; ++index)
     requests.push_back(&probe.send_interest({.key = get_key(index), .is_urgent = true}));

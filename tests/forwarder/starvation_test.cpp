@@ -104,6 +104,7 @@ TEST_P(SharedAddressTest, EachConsoleWaitsForOneGenerationOfEachOther) {
     other_probes[index % other_probes.size()]->send_interest({get_key(index)});
   network.run_for(4s);
   std::vector<const ProbeNode::Request*> requests;
+  requests.reserve(probes.size());
   for (GenerationIndex index = 0; index < probes.size(); ++index)
     requests.push_back(&probes[index]->send_interest({get_key(index % generation_count)}));
   network.run_for(max_wait);
@@ -165,6 +166,7 @@ TEST_F(SaturatedUplinkTest, WaitingConsoleUsesFourOfItsRouters) {
   for (const TestRouter*& edge : edges) edge = &add_router({{parent.host}});
   while (clients.size() < 8) {
     std::vector<Uplink> uplinks;
+    uplinks.reserve(edges.size());
     for (size_t index = 0; index < edges.size(); ++index)
       uplinks.push_back({edges[(clients.size() + index) % edges.size()]->host, kAccessLink});
     TestClient& client = *clients.emplace_back(&add_client(uplinks, names[clients.size()]));
