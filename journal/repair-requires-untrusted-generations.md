@@ -13,7 +13,7 @@ The repair required the generations of every complete entry. No origin serves th
 ## Fix
 
 A transfer requires only what trusted names and its own publishers need. A repair marks the entries that it has not covered as incomplete, so that they do not count as
-copies, and are replicated once their key is trusted again.
+copies, and are [replicated separately](replacement-drops-untrusted-content.md).
 
 ## Cost
 

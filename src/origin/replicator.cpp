@@ -10,6 +10,9 @@ constexpr size_t kMaxRunningJobs = 8;
 /// Repairs have slots of their own, because a damaged content is withdrawn until its repair ends.
 constexpr size_t kReservedRepairJobs = 4;
 
+/// The content of a removed key may have no source, and must leave slots for the others.
+constexpr size_t kMaxUntrustedJobs = 2;
+
 /// A job whose sources send nothing for this long gives its slot to another.
 constexpr Duration kStallTimeout = 30s;
 constexpr Duration kJobPollInterval = 1s;
@@ -61,7 +64,11 @@ bool Replicator::can_start_job(TimePoint now, const Job& job) const {
     const auto is_waiting = [&](const auto& item) {
       return item.first.content_id == content_id && (item.second.is_repair || is_trusted(item.second));
     };
-    return !transfers_->find_transfer(content_id) && !routing_->list_origin_faces().empty() &&
+    const auto is_untrusted = [this](const auto& item) {
+      return !item.second.job.is_repair && !is_trusted(item.second.job);
+    };
+    return std::cmp_less(std::ranges::count_if(running_jobs_, is_untrusted), kMaxUntrustedJobs) &&
+           !transfers_->find_transfer(content_id) && !routing_->list_origin_faces().empty() &&
            std::ranges::none_of(waiting_jobs_, is_waiting);
   }
   // A job with local files can succeed without a source, because hash pages are rebuilt from the data and a
@@ -142,6 +149,10 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
 }
 
 void Replicator::finish_job(const Job& job) {
+  if (!job.is_repair && is_job_needed(job)) {
+    add_job(job);  // A trusted name has taken over the transfer.
+    return;
+  }
   ++(job.is_repair ? repair_count_ : replication_count_);
   spdlog::info("{} {}", job.is_repair ? "repaired" : "replicated", job.manifest->name);
 }

@@ -39,7 +39,12 @@ std::shared_ptr<TransferHandle> TransferManager::start_transfer(
   update_damage_marker(manifest->content_id, create_damage_marker);
   RunningTransfer& running = transfers_[manifest->content_id];
   const auto entry = inventory_->find_entry(get_reference(*manifest));
-  std::erase_if(running.entries, [&](const auto& other) { return other.expired() || other.lock() == entry; });
+  const bool has_publisher = std::ranges::any_of(
+      running.handles, [](const auto& other) { return !other.expired() && other.lock()->publisher_face_id; });
+  std::erase_if(running.entries, [&](const auto& other) {
+    // An untrusted name may have no source, and must not hold up this one, unless a publisher may supply it.
+    return other.expired() || other.lock() == entry || (is_untrusted(other) && !has_publisher);
+  });
   running.entries.push_back(entry);
   update_generations(manifest->content_id);
   auto handle = std::make_shared<TransferHandle>(TransferHandle{running.transfer.lock(), publisher_face_id});
@@ -148,6 +153,11 @@ void TransferManager::check_rejections(TimePoint now, const ContentId& content_i
     routing_->end_withdrawal(now, content_id);
 }
 
+bool TransferManager::is_untrusted(const std::weak_ptr<const Inventory::Entry>& weak_entry) const {
+  const auto entry = weak_entry.lock();
+  return entry && entry->record && !routing_->get_catalog().is_trusted(*entry->manifest);
+}
+
 bool TransferManager::is_face_up(FaceId face_id) const {
   const FaceInfo* face = faces_->find_face(face_id);
   return face != nullptr && face->state == FaceState::kUp;
@@ -157,12 +167,8 @@ Route TransferManager::get_route(const ContentId& content_id) {
   Route route = routing_->get_route(content_id);
   const auto found = transfers_.find(content_id);
   if (found == transfers_.end()) return route;
-  const auto is_untrusted = [this](const std::weak_ptr<const Inventory::Entry>& weak_entry) {
-    const auto entry = weak_entry.lock();
-    return entry && entry->record && !routing_->get_catalog().is_trusted(*entry->manifest);
-  };
   // No router forwards the content of an untrusted key, and no log shows which origins hold it.
-  if (std::ranges::any_of(found->second.entries, is_untrusted)) {
+  if (std::ranges::any_of(found->second.entries, [this](const auto& entry) { return is_untrusted(entry); })) {
     for (const FaceId face_id : routing_->list_origin_faces()) {
       if (std::ranges::count(route.next_hops, face_id) == 0) route.next_hops.push_back(face_id);
     }

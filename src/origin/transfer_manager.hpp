@@ -65,6 +65,7 @@ class TransferManager final : public ConsumerDelegate {
 
   /// Does nothing unless the inventory has the content as damaged.
   void update_damage_marker(const ContentId& content_id, MarkerUpdate update);
+  [[nodiscard]] bool is_untrusted(const std::weak_ptr<const Inventory::Entry>& weak_entry) const;
   [[nodiscard]] bool is_face_up(FaceId face_id) const;
   void check_sources(TimePoint now, const ContentId& content_id, RunningTransfer& running);
 

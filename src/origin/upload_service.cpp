@@ -102,14 +102,16 @@ std::optional<Result<>> UploadService::poll_session(TimePoint now, FaceId face_i
                                : result.has_value();
   if (!is_complete || escrow_->lacks_durable_key(*session.manifest)) return std::nullopt;
   if (!std::exchange(session.has_sent_receipt, true)) send_publish_message(*faces_, face_id, UploadReceipt{});
-  if (!session.is_committed || entry->held_record != entry->record) return std::nullopt;
-  // A store that was restored during the command has lost reused data that it had confirmed.
-  if (session.manifest->format == ContentFormat::kTree && !session.is_alias &&
-      (!catalog_->find_log(options_->faces.node_id)->checkpoint.is_origin_current ||
-       inventory_->lacks_reused_data(session.manifest->name)))
+  if (!session.is_committed || entry->held_record != entry->record || may_lack_reused_data(session))
     return std::nullopt;
   spdlog::info("published {}", to_string(get_reference(*session.manifest)));
   return Result<>{};
+}
+
+bool UploadService::may_lack_reused_data(const Session& session) const {
+  return session.manifest->format == ContentFormat::kTree && !session.is_alias &&
+         (!catalog_->find_log(options_->faces.node_id)->checkpoint.is_origin_current ||
+          inventory_->lacks_reused_data(session.manifest->name));
 }
 
 void UploadService::admit_session(FaceId face_id, Session& session) {

@@ -56,6 +56,9 @@ class UploadService {
 
   /// Returns the result of a session that has ended.
   std::optional<Result<>> poll_session(TimePoint now, FaceId face_id, Session& session);
+
+  /// A store that was restored during the command has lost reused data that it had confirmed.
+  [[nodiscard]] bool may_lack_reused_data(const Session& session) const;
   void admit_session(FaceId face_id, Session& session);
 
   /// Has the reused data read, and repaired from the other holders and the publisher. Returns the next

@@ -37,6 +37,8 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
   const Path identity_path = get_identity_path();
   const Result<Record> identity = is_missing(identity_path) ? new_store_id : read_record(identity_path);
   RANKCAST_RETURN_IF_ERROR(identity);
+  // The clone of a disk has original markers, and must not keep the fingerprint of its source.
+  if (is_missing(identity_path)) RANKCAST_RETURN_IF_ERROR(restore_detector_.remove_markers());
   // Format 1 keeps its spare space in this file. It makes room for the migration.
   RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(store_directory_ / "reserve"));
   // The current version in the identity stops an earlier release, which would ignore the newer records.

@@ -66,6 +66,13 @@ Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
   return remove_files(*old_names);
 }
 
+Result<> RestoreDetector::remove_markers() const {
+  RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory_));
+  return file_system_->list_directory(directory_).and_then([this](const auto& names) {
+    return remove_files(names);
+  });
+}
+
 Result<std::string> RestoreDetector::get_status_file_name(const std::string& marker_name) const {
   return file_system_->open_file(directory_ / marker_name, OpenMode::kRead)
       .and_then([](const std::shared_ptr<File>& file) { return file->get_status(); })

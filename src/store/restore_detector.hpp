@@ -26,6 +26,9 @@ class RestoreDetector {
   /// Call it after a record is written and before that is acknowledged, and before a record is removed.
   [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
+  /// Makes the next load_fingerprint() take its new fingerprint.
+  [[nodiscard]] Result<> remove_markers() const;
+
  private:
   /// Returns the name of the file that has the status of the marker `marker_name`.
   [[nodiscard]] Result<std::string> get_status_file_name(const std::string& marker_name) const;

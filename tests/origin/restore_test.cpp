@@ -1,5 +1,7 @@
 // Stores that are restored from a backup of a running origin, whose records can be newer than its content
 // files.
+#include <nlohmann/json.hpp>
+
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
@@ -59,6 +61,15 @@ TEST_F(RestoreTest, RestartDoesNotSkipTheVerification) {
   cluster.restart_origin(0);
   expect_copy_once_ready();
   EXPECT_FALSE(cluster.get_origin(0).disk.read_file(get_unverified_marker_path(kStoreDirectory)));
+}
+
+TEST_F(RestoreTest, CloneOfADiskWithoutItsIdentityIsNotIntact) {
+  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+  SimulatedFileSystem& disk = cluster.get_origin(0).disk;
+  disk.copy_from(cluster.get_origin(1).disk, CopyKind::kSnapshot);
+  ASSERT_THAT(disk.remove_file(std::filesystem::path(kStoreDirectory) / "identity"), is_success());
+  cluster.restart_origin(0);
+  EXPECT_EQ(cluster.get_origin(0).node->get_status().at("voting").at("state"), "incomplete");
 }
 
 TEST_F(RestoreTest, LoneRestoredHolderServesItsContent) {
