@@ -12,4 +12,6 @@ index, and origins serve no content of an untrusted key.
 | **Give the content a temporary name under the new key** | Chosen |
 
 The name is internal, unlisted and derived from the private key, and is withdrawn once the index is read. It exists only if `--trust` names the old key. The cost is that the origins verify the
-content once more, and serve it by its content ID for that time. The case is the test.
+content once more, and serve it by its content ID for that time. A `--base` that still has the removed key no longer stops the command either.
+
+Tests: the case, and `test_key_rotation.py`.

@@ -173,7 +173,10 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
     return upload_tree(tree_options, tree, directory);
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.
-    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kConflict) throw;
+    const ErrorCode code = error.get_code();
+    const bool may_lack_base =
+        !arguments.base_names.empty() && (code == ErrorCode::kNotFound || code == ErrorCode::kUntrusted);
+    if (!may_lack_base && code != ErrorCode::kConflict) throw;
     const TemporaryDirectory directory;
     PublisherOptions tree_options = options;
     const auto tree = reuse_published_tree(arguments, directory.get_path(), context, tree_options);

@@ -78,3 +78,23 @@ def test_every_version_survives_the_removal_of_the_old_key(network, kind):
     network.run_unpublish(embargoed, "--force")
     for origin in network.origins:
         wait_until(lambda: not list((origin.store_directory / "content").iterdir()), "an empty store")
+
+
+def test_version_is_signed_again_before_its_base_after_the_removal_of_their_key(network):
+    old_keys, new_keys = network.keys, Keys(network.make_path("keys"))
+    new_keys.network_key = old_keys.network_key
+    studio = Studio(network, "--trust", new_keys.public_key)
+    first, second = studio.publish_two_trees("--embargo")
+    studio.change_name("release", second.name)
+    network.keys = new_keys
+    restart_with_key(studio, old_keys)
+    arguments = ("--base", first.name, "--embargo", "--trust", old_keys.public_key)
+    network.start_publish(Content(second.name, first.path), *arguments).wait_for_exit(5)
+    studio.run_fetch(second.name, expected_code=5)
+    network.start_publish(second, *arguments).wait_for_exit()
+    studio.router = network.start_router()
+    studio.install_version(second)
+    for version in (first, second):
+        network.run_unpublish(version)
+    for origin in network.origins:
+        wait_until(lambda: not list((origin.store_directory / "content").iterdir()), "an empty store")
