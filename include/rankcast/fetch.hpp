@@ -57,8 +57,8 @@ struct Path {
   /// be metered, and applies `is_backup` and `budget_bytes` only to each of those.
   std::string interface_name;
   std::string source_address;  ///< If not empty, the path uses only this local IP address.
-  std::string label;           ///< For messages and progress. The default is the first router.
-  bool is_backup = false;      ///< A backup path is used only while no other path delivers data.
+  std::string label;       ///< For messages. The default is the first router, or the text of parse_path().
+  bool is_backup = false;  ///< A backup path is used only while no other path delivers data.
 
   /// The path is closed before its IP bytes, in both directions, exceed this value.
   std::optional<std::uint64_t> budget_bytes;
@@ -174,7 +174,7 @@ struct Outcome {
 
 enum class Mode {
   kInstall,  ///< Creates, updates or repairs the output.
-  kVerify,   ///< Compares the output with the name, and changes nothing.
+  kVerify,   ///< Compares the output with the name, and leaves it unchanged.
   kPreload,  ///< Downloads what kInstall will need, also under embargo, and leaves the output unchanged.
   kResolve,  ///< Only fills in Progress::release, also under embargo. Options::output_path can be empty.
 

@@ -27,7 +27,9 @@ struct Progress {
 };
 
 struct Options {
-  std::vector<std::string> origins;  ///< HOST:PORT each. A publish needs two, and the other operations one.
+  /// HOST:PORT each. A publish needs two, as does an unpublish that adds deltas. See also
+  /// set_channel_at_release().
+  std::vector<std::string> origins;
   std::filesystem::path private_key_path;
 
   // Exactly one of these is required.

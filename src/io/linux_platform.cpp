@@ -28,6 +28,8 @@ class LinuxPlatform final : public StandardPlatform {
     });
   }
 
+  uint64_t get_process_id() override { return ::getpid(); }
+
   FileSystem& get_file_system() override { return file_system_; }
 
   Result<std::filesystem::path> resolve_path(const std::filesystem::path& path) override try {

@@ -129,6 +129,7 @@ class Fetch::Implementation {
     if (options_.on_progress) options_.on_progress(progress);
   }
 
+  uint64_t process_id_ = get_platform().get_process_id();
   Options options_;
   InterfacePaths interface_paths_;
   TimePoint interface_check_time_;
@@ -147,7 +148,10 @@ class Fetch::Implementation {
   std::unique_ptr<Thread> thread_;
 };
 
-Client::Client() : pool_(std::make_shared<ConnectionPool>()) {}
+Client::Client()
+    : pool_(new ConnectionPool, [process_id = get_platform().get_process_id()](const ConnectionPool* pool) {
+        if (process_id == get_platform().get_process_id()) delete pool;  // See ~Fetch().
+      }) {}
 
 Fetch::Fetch(Options options) : Fetch(nullptr, std::move(options)) {}
 
@@ -160,6 +164,11 @@ Fetch::Fetch(const std::shared_ptr<ConnectionPool>& pool, Options options) try
 }
 
 Fetch::~Fetch() {
+  // A forked child that calls exit() would wait for its parent's threads, and delete its parent's files.
+  if (implementation_->process_id_ != get_platform().get_process_id()) {
+    std::ignore = implementation_.release();
+    return;
+  }
   cancel_transfer();
   implementation_->thread_.reset();  // The callbacks may use this object until they return.
 }

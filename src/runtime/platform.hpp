@@ -44,6 +44,9 @@ class Platform {
   /// `name` is a literal of at most 15 characters. The stack needs 256 KiB.
   virtual std::unique_ptr<Thread> start_thread(const char* name, std::function<void()> function) = 0;
 
+  /// Must differ in a child of fork(), which has none of its parent's threads.
+  virtual uint64_t get_process_id() { return 0; }
+
   virtual FileSystem& get_file_system() = 0;
 
   /// Returns `path` as an absolute path without symbolic links. Its last components need not exist.

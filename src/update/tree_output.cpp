@@ -88,7 +88,9 @@ void TreeOutput::discard_content(TimePoint now) {
 void TreeOutput::handle_task_result(TimePoint now, const Result<>& result) {
   is_reading_ = result.has_value();
   if (result && has_index_) handle_finished_task(now);
-  result ? listener_->handle_output_progress(now, 0) : listener_->handle_output_result(now, result);
+  // The copy constructor of tl::expected is noexcept, and so would abort if memory is exhausted.
+  result ? listener_->handle_output_progress(now, 0)
+         : listener_->handle_output_result(now, tl::unexpected(result.error()));
 }
 
 }  // namespace rankcast
