@@ -7,7 +7,7 @@ edited file in `displaced`.
 
 **Fix.** Each command removes the permissions of the state directory that the output does not grant. Each directory in `displaced` gets the same from
 its counterpart, and `backup` from the ancestors of the files that will be displaced. If the groups differ, only what both classes have remains; with
-a different ACL, nothing.
+a different ACL, what all its entries grant.
 
 Mode 0700 for all state would have broken game libraries that a group shares. Copying all attributes of the output would have changed what staged
 files inherit.

@@ -6,7 +6,7 @@ missing files.
 **Cause.** Any commit removed the marker, after it had checked only its own product.
 
 **Fix.** The copy of the log removes this trigger. For any other commit that neither completes nor rolls back, `mixed-product` names the product, and
-a fetch that has none of its files exits 7.
+a fetch of another product exits 7.
 
 **Cost.** Such a fetch must wait for the repair. Without the log and its copy, the product is unknown.
 

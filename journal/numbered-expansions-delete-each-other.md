@@ -11,7 +11,7 @@ large. Otherwise the files stay, and the fetch warns.
 
 - **Still open, as `version_without_base_keeps_stale_file`:** `app/2` without `--base` leaves a file of `app/1` if the two share only a readme. No rule on the published data can fix that. `dlc/1001` and `dlc/1002` with a common license have the same names, paths and hashes up to renaming, and must not delete each other. Only the publisher knows, and says so with a channel or `--base`.
 - A rule without any overlap heuristic was considered. Every numbered version without `--base` would then have displaced all files that it changes, at each update.
-- The stricter rules first refused an update that replaces a directory with a file, because the directory counted as another product's. Two such trees cannot be installed together, so that conflict now counts as evidence.
+- The stricter rules first refused an update that replaces a directory with a file, because the directory counted as another product's. Two such trees cannot be installed together, so that conflict counts as evidence, but only with a common executable.
 
 **Cost.** A version without `--base` and without a channel is installed beside its predecessor unless they share most paths. So is one with `--base`,
 an unrelated name and few common paths. Its changed files are then displaced instead of deleted.

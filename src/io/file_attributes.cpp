@@ -1,9 +1,12 @@
 #include "io/file_attributes.hpp"
 
+#include <endian.h>
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <linux/fscrypt.h>
 #include <linux/limits.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -11,6 +14,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <sstream>
 
 #include "io/file_descriptor.hpp"
@@ -53,6 +57,18 @@ std::string read_access_acl(const std::filesystem::path& path) {
   std::string value(std::max<ssize_t>(0, ::getxattr(path.c_str(), kAclAttribute, nullptr, 0)), '\0');
   if (!value.empty()) ::getxattr(path.c_str(), kAclAttribute, value.data(), value.size());
   return value;
+}
+
+/// Returns the permissions, as the bits for others, that `acl` grants every user except the owner.
+mode_t get_common_acl_bits(const std::string& acl) {
+  mode_t bits = S_IRWXO;
+  posix_acl_xattr_entry entry{};
+  for (size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof entry <= acl.size();
+       offset += sizeof entry) {
+    std::memcpy(&entry, &acl[offset], sizeof entry);
+    if (le16toh(entry.e_tag) != ACL_USER_OBJ) bits &= le16toh(entry.e_perm);
+  }
+  return bits;
 }
 
 /// Returns the bits that a directory may grant the group and the other users, if it holds data of an entry
@@ -145,7 +161,9 @@ void restrict_directory_permissions(const std::filesystem::path& directory,
   const std::string acl = read_access_acl(reference);
   if (status.st_gid != reference_status.st_gid || acl != read_access_acl(directory)) {
     // The two group classes have different members, and an ACL can exclude any user.
-    permitted_bits = acl.empty() ? intersect_group_and_other(permitted_bits) : 0;
+    const mode_t acl_bits = get_common_acl_bits(acl);
+    permitted_bits = intersect_group_and_other(
+        get_permitted_directory_bits(reference_status.st_mode & (S_IFMT | (acl_bits << 3) | acl_bits)));
   }
   const mode_t excess_bits = status.st_mode & (S_IRWXG | S_IRWXO) & ~permitted_bits;
   if (excess_bits != 0) ::fchmod(descriptor.get(), status.st_mode & ALLPERMS & ~excess_bits);

@@ -1,5 +1,7 @@
 #include "update/change_planner.hpp"
 
+#include <utility>
+
 namespace rankcast {
 namespace {
 
@@ -8,6 +10,16 @@ std::string reduce_spelling(std::string path) {
   std::erase_if(path, [](unsigned char byte) { return byte >= 0x80; });
   return convert_to_lower_case(std::move(path));
 }
+
+/// By size and modification time, which all spellings of an entry share: whether one is not the listed
+/// spelling.
+using Spellings = std::map<std::pair<uint64_t, int64_t>, bool>;
+
+/// The paths of other products with one result of reduce_spelling().
+struct SimilarPaths {
+  std::vector<const TreeEntry*> uninspected_entries;
+  Spellings spellings;
+};
 
 class ChangePlanner {
  public:
@@ -77,23 +89,30 @@ class ChangePlanner {
       other_paths_.emplace();
       for (const ProductRecord& record : products_->other_products) {
         for (const TreeEntry& entry : record.files.get_entries())
-          other_paths_->emplace(reduce_spelling(entry.get_path()), &entry);
+          (*other_paths_)[reduce_spelling(entry.get_path())].uninspected_entries.push_back(&entry);
       }
     }
-    const auto [begin, end] = other_paths_->equal_range(reduce_spelling(path));
-    for (auto match = begin; match != end; ++match) {
-      const std::string other_path = match->second->get_path();
-      const auto status = inspector_.get_status(other_path);
-      RANKCAST_RETURN_IF_ERROR(status);
-      if (!*status) continue;
-      // A directory lists one spelling of each entry.
-      for (const std::string& spelling : {path, other_path}) {
-        const Result<bool> is_exact = inspector_.has_exact_spelling(spelling);
-        RANKCAST_RETURN_IF_ERROR(is_exact);
-        if (!*is_exact) return true;
-      }
-    }
-    return false;
+    const auto match = other_paths_->find(reduce_spelling(path));
+    if (match == other_paths_->end()) return false;
+    SimilarPaths& similar = match->second;
+    for (const TreeEntry* entry : std::exchange(similar.uninspected_entries, {}))
+      RANKCAST_RETURN_IF_ERROR(inspect_spelling(entry->get_path(), similar.spellings));
+    Spellings own_spellings;
+    RANKCAST_RETURN_IF_ERROR(inspect_spelling(path, own_spellings));
+    // A directory lists one spelling of each entry.
+    return std::ranges::any_of(own_spellings, [&](const auto& own) {
+      const auto other = similar.spellings.find(own.first);
+      return other != similar.spellings.end() && (own.second || other->second);
+    });
+  }
+
+  Result<> inspect_spelling(const std::string& path, Spellings& spellings) {
+    const auto status = inspector_.get_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status) return {};
+    return inspector_.has_exact_spelling(path).map([&](bool is_exact) {
+      spellings[{(*status)->size_bytes, (*status)->modification_time_ns}] |= !is_exact;
+    });
   }
 
   [[nodiscard]] bool is_mount_point(const Removal& removal) const {
@@ -290,7 +309,7 @@ class ChangePlanner {
   PathInspector inspector_;
   size_t obsolete_count_ = 0;
   std::set<EntryContent> obsolete_contents_;
-  std::optional<std::multimap<std::string, const TreeEntry*>> other_paths_;  ///< By reduce_spelling().
+  std::optional<std::map<std::string, SimilarPaths>> other_paths_;
   std::vector<FileTimes>
       respelled_directory_times_;  ///< Of the obsolete ones that are listed in another spelling.
 };
@@ -300,6 +319,34 @@ class ChangePlanner {
 Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
                       CommitPlan& plan) {
   return ChangePlanner(file_system, local, products, plan).plan_changes();
+}
+
+Result<> plan_occupied_paths(FileSystem& file_system, const FileTable& files, CommitPlan& plan) {
+  PathInspector inspector(file_system, plan.root);
+  for (const TreeEntry& entry : files.get_entries()) {
+    const std::filesystem::path path = plan.root.path / entry.get_path();
+    const auto status = inspector.get_status(entry.get_path());
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status) continue;
+    const bool needs_directory = entry.type == EntryType::kDirectory;
+    if (needs_directory && (*status)->is_directory) {
+      plan.entries[files.get_entry_index(entry)].action = EntryAction::kKeep;
+      continue;
+    }
+    if ((*status)->is_directory || (needs_directory && (*status)->is_symbolic_link))
+      return make_error(ErrorCode::kIo,
+                        "cannot install {}: another program has created a directory or link there",
+                        path.string());
+    const Result<EntryContent> content = read_entry_content(file_system, path, **status);
+    RANKCAST_RETURN_IF_ERROR(content);
+    plan.removals.push_back({.path = entry.get_path(),
+                             .reason = *content == get_listed_content(files, entry)
+                                           ? RemovalReason::kReplaced
+                                           : RemovalReason::kDisplaced,
+                             .content = *content});
+  }
+  std::ranges::sort(plan.removals, std::greater(), &Removal::path);
+  return {};
 }
 
 }  // namespace rankcast

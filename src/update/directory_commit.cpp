@@ -1,5 +1,7 @@
 #include "update/directory_commit.hpp"
 
+#include "update/change_planner.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -23,7 +25,7 @@ DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& 
       editor_(*file_system_, locations, index.files, plan) {}
 
 Result<> DirectoryCommit::commit_plan() {
-  adopt_new_output();
+  RANKCAST_RETURN_IF_ERROR(adopt_new_output());
   const std::vector<size_t> unsynced_indexes = list_unsynced_entries();
   RANKCAST_RETURN_IF_ERROR(verify_entries(Verification::kBeforeCommit));
   RANKCAST_RETURN_IF_ERROR(sync_entries(unsynced_indexes, Verification::kBeforeCommit));
@@ -59,7 +61,7 @@ Result<> DirectoryCommit::commit_staged_plan() {
   return result;
 }
 
-void DirectoryCommit::adopt_new_output() {
+Result<> DirectoryCommit::adopt_new_output() {
   const std::filesystem::path& output_path = state_->get_output_path();
   if (!plan_->is_first_installation ||
       !file_system_->get_link_status(output_path)
@@ -67,9 +69,10 @@ void DirectoryCommit::adopt_new_output() {
            .value_or(FileStatus())
            .is_directory ||
       StateDirectory::find_path(*file_system_, output_path) != state_->get_path())
-    return;
+    return {};
   plan_->is_first_installation = false;
   plan_->root.path = output_path;
+  return plan_occupied_paths(*file_system_, index_->files, *plan_);
 }
 
 Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {

@@ -45,7 +45,7 @@ class DirectoryCommit {
   Result<> prepare_root();
   Result<> remove_marker();
   /// Turns a first installation into an update, if another program has created the output since the plan.
-  void adopt_new_output();
+  Result<> adopt_new_output();
 
   [[nodiscard]] std::vector<size_t> list_unsynced_entries() const;
   Result<> sync_entries(std::span<const size_t> indexes, Verification verification);

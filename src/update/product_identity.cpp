@@ -123,6 +123,7 @@ class FileOverlap {
   }
 
   [[nodiscard]] bool has_common_path() const { return common_count_ > 0; }
+  [[nodiscard]] bool has_common_program() const { return has_common_executable_ && has_substantial_bytes(); }
 
   /// Only `--base` records the files that a version drops. This holds if it explains most of the paths that
   /// one of the two lacks.
@@ -246,10 +247,11 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
         return request.adopts_unnamed_product && record.keys.contains(kUnknownProductKey);
       },
       [&](const ProductRecord& record) {
-        return has_common_pattern(name, record.keys) &&
-               (FileOverlap(record, index).confirms_similar_name() ||
-                has_file_at_directory_path(record.files, index.files) ||
-                has_file_at_directory_path(index.files, record.files));
+        if (!has_common_pattern(name, record.keys)) return false;
+        const FileOverlap overlap(record, index);
+        return overlap.confirms_similar_name() ||
+               (overlap.has_common_program() && (has_file_at_directory_path(record.files, index.files) ||
+                                                 has_file_at_directory_path(index.files, record.files)));
       },
       [&](const ProductRecord& record) {
         const FileOverlap overlap(record, index);

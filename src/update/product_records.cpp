@@ -237,11 +237,11 @@ Result<> check_mixed_product(const StateDirectory& state, const InstalledProduct
   ByteReader reader(*fields);
   const auto keys = read_string_list<ProductKeys>(reader);
   const auto is_fetched = [&](const TreeEntry& entry) {
-    return is_file_type(entry.type) && index.find_path(entry.get_path());
+    return index.find_path(entry.get_path()).has_value();
   };
   for (const ProductRecord& record : products.other_products) {
-    if (!has_common_key(keys, record.keys) || std::ranges::any_of(record.files.get_entries(), is_fetched))
-      continue;
+    const std::vector<TreeEntry>& entries = record.files.get_entries();
+    if (!has_common_key(keys, record.keys) || std::ranges::all_of(entries, is_fetched)) continue;
     return make_error(ErrorCode::kConflict, "{} has parts of two versions of another product; fetch {} first",
                       state.get_output_path().string(), *keys.rbegin());
   }

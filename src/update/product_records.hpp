@@ -51,7 +51,7 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
 Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys);
 
 /// For an output with the update marker. Fails with ErrorCode::kConflict if the noted product is one of the
-/// other `products` and `index` has none of its files, because the installation would remove the marker
+/// other `products` and `index` lacks one of its paths, because the installation would remove the marker
 /// without a repair.
 Result<> check_mixed_product(const StateDirectory& state, const InstalledProducts& products,
                              const TreeIndex& index);

@@ -4,6 +4,10 @@ namespace rankcast {
 
 Result<RecoveryReport> recover_output(FileSystem& file_system, const std::filesystem::path& output_path) {
   const auto phase = CommitLog(file_system, StateDirectory::find_path(file_system, output_path)).find_phase();
+  // A player can have access to the output only. The marker then shows whether it is whole.
+  if (!phase && phase.error().file_cause == FileErrorCause::kAccessDenied &&
+      file_system.get_link_status(output_path / kUpdateMarkerName) == std::nullopt)
+    return RecoveryReport();
   RANKCAST_RETURN_IF_ERROR(phase);
   if (*phase <= CommitPhase::kStaged && !has_unfinished_commit(file_system, output_path))
     return RecoveryReport();

@@ -169,6 +169,26 @@ TEST_F(DurabilityTest, OtherProductDoesNotRemoveTheMarker) {
   expect_installation(new_version, new_tree);
 }
 
+TEST_F(DurabilityTest, SimilarPathOfAnotherProductIsInspectedOnce) {
+  std::array<Snapshot, 2> trees;
+  for (size_t index = 0; index < 20; ++index)
+    trees.at(index % 2)[fmt::format("\xC3{}.ogg", static_cast<char>(0xA0 + index))] = make_entry("voice");
+  ASSERT_TRUE(install_version(publish_tree(make_directory_snapshot(trees[0]))));
+  const auto expansion = std::make_shared<Manifest>(*publish_tree(make_directory_snapshot(trees[1])));
+  expansion->name = "/expansion";
+  const std::string game_channel_name = std::exchange(channel_name, "");
+  ASSERT_TRUE(install_version(expansion));
+  channel_name = game_channel_name;
+  size_t call_count = 0;
+  file_system.hook = [&](const FilePath& source, const FilePath& /*destination*/) {
+    call_count += trees[1].count(source.filename());
+    return Result<>();
+  };
+  ASSERT_TRUE(fetch_version(publish_tree(make_directory_snapshot({}))));
+  EXPECT_EQ(read_snapshot(disk), make_directory_snapshot(trees[1]));
+  EXPECT_EQ(call_count, trees[1].size());
+}
+
 TEST_F(DurabilityTest, FetchUsesAPreloadThatFollowsItsStart) {
   expect_installation(old_version, old_tree);
   MemoryFetch fetch(contents);

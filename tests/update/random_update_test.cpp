@@ -133,11 +133,7 @@ class RandomUpdateTest : public TreeFixture {
     Snapshot entries = old_tree_;
     entries.insert(new_tree_.begin(), new_tree_.end());
     program_.emplace(disk, file_system_, entries, seed_ + update_faults.fault_call_index);
-    for (const Snapshot* tree : {&old_tree_, &new_tree_}) {
-      program_->trace += tree == &old_tree_ ? "\n  from" : "\n  to";
-      for (const auto& [path, entry] : *tree)
-        program_->trace += fmt::format(" {}:{}", path, static_cast<int>(entry.type));
-    }
+    trace_trees();
     for (size_t count = 0; count < initial_change_count_; ++count) program_->change_file({});
     const auto initial_files = program_->user_files;
     program_->change_count = 0;
@@ -216,6 +212,14 @@ class RandomUpdateTest : public TreeFixture {
              (!other_tree.contains(path) || other_tree.at(path) != entry ||
               program_->changed_paths.contains(fold_ascii_case(path)));
     });
+  }
+
+  void trace_trees() {
+    for (const Snapshot* tree : {&old_tree_, &new_tree_}) {
+      program_->trace += tree == &old_tree_ ? "\n  from" : "\n  to";
+      for (const auto& [path, entry] : *tree)
+        program_->trace += fmt::format(" {}:{}", path, static_cast<int>(entry.type));
+    }
   }
 
   void rewrite_files_without_sync() {
