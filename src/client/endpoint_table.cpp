@@ -157,6 +157,15 @@ void EndpointTable::close_endpoints(TimePoint now, const Filter& filter) {
   }
 }
 
+void EndpointTable::open_all_routers(TimePoint now) {
+  const Endpoint* main = find_main_endpoint();
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.is_tcp() == main->is_tcp() && may_open_face(now, endpoint) &&
+        !get_other_transport(endpoint).is_open())
+      set_state(now, endpoint, EndpointState::kRacing);
+  }
+}
+
 void EndpointTable::close_face(TimePoint now, Endpoint& endpoint) {
   const FaceInfo& face = get_face(endpoint);
   endpoint.unanswered_count = face.has_had_session() ? 0 : endpoint.unanswered_count + 1;

@@ -30,6 +30,9 @@ class EndpointTable {
   void set_state(TimePoint now, const Endpoint& endpoint, EndpointState state);
   void close_endpoints(TimePoint now, const Filter& filter);
 
+  /// Makes each closed router race, over the transport of the main endpoint.
+  void open_all_routers(TimePoint now);
+
   /// Postpones the next probe of `endpoint` to at least `retry_time`.
   void delay_retry(const Endpoint& endpoint, TimePoint retry_time);
 

@@ -292,7 +292,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
     }
     // An alternate router or a backup path may reach the origins, and know a newer record.
     if (!resolver_->is_confirmed_by_origins() && !std::exchange(has_probed_routers_, true)) {
-      paths_->probe_all_routers(now);
+      paths_->open_all_routers(now);
       return now;
     }
     resolver_->load_channel_records();

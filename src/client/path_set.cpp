@@ -173,6 +173,11 @@ void PathSet::probe_all_routers(TimePoint now) {
   update_time_ = TimePoint::min();
 }
 
+void PathSet::open_all_routers(TimePoint now) {
+  probe_all_routers(now);
+  opens_all_routers_ = true;
+}
+
 TimePoint PathSet::poll(TimePoint now) {
   if (now < update_time_) return update_time_;
   const uint64_t failure_count = consumer_->get_counters().verification_failures;
@@ -192,6 +197,7 @@ TimePoint PathSet::poll(TimePoint now) {
     if (path.is_backup(now)) update_path(now, path);
   }
 
+  opens_all_routers_ = false;
   update_rate_limits();
   update_time_ = is_paused_ ? kNoDeadline : now + kPathUpdateInterval;
   return update_time_;
@@ -231,6 +237,7 @@ void PathSet::update_path(TimePoint now, Path& path) {
     return;
   }
   const RaceLimit limit = now < probe_end_time_ ? RaceLimit::kNone : RaceLimit::kPathRouterCount;
+  if (opens_all_routers_) path.table.open_all_routers(now);
   if (!path.table.has_faces()) path.selector.fail_over(now, limit);
   update_stall(now, path, lost_packet_count);
   if (needs_failover(now, path)) {

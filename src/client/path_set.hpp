@@ -38,6 +38,9 @@ class PathSet final : private FaceListener {
   /// Opens the alternate routers and the backup paths for a few seconds.
   void probe_all_routers(TimePoint now);
 
+  /// Like probe_all_routers(), but the next poll() opens all of them at once.
+  void open_all_routers(TimePoint now);
+
   /// Call it before Consumer::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
@@ -111,6 +114,7 @@ class PathSet final : private FaceListener {
   uint64_t remaining_bytes_ = 0;
   uint64_t verification_failure_count_ = 0;
   bool is_paused_ = false;
+  bool opens_all_routers_ = false;
 };
 
 }  // namespace rankcast
