@@ -8,6 +8,7 @@ hidden.
 **Fix.** A recovery exits 6 and changes nothing while a moved directory is a link without a target. The list stays while one of its directories is
 behind such a link.
 
-**Cost.** No recovery runs until the disk is back or the link is removed. An empty mount point is still indistinguishable from an emptied directory.
+**Cost.** No recovery runs until the disk is back or the link is removed. The same
+holds for an empty mount point in which the plan has staged files (`unmounted_directory_breaks_recovery`).
 
 **Test.** `tests/e2e/cases/outputs/unattached_disk_breaks_recovery.py`.

@@ -75,16 +75,43 @@ Result<> DirectoryCommit::adopt_new_output() {
   return plan_occupied_paths(*file_system_, index_->files, *plan_);
 }
 
+// Backups and staged files can be on a disk that is not mounted yet, so neither version is lost.
+Result<> DirectoryCommit::check_attached_volumes() {
+  const auto make_volume_error = [this](std::string_view path, std::string_view problem) {
+    return make_error(ErrorCode::kIo, "cannot recover {}: {} {}; attach its disk, or remove it",
+                      state_->get_output_path().string(), path, problem);
+  };
+  for (const std::string& path : plan_->root.relocated_directories) {
+    if (is_dangling_link(*file_system_, plan_->root.path / path))
+      return make_volume_error(path, "is a link whose target is missing");
+  }
+  // Such a location has the staged or installed file throughout the commit.
+  std::set<LocationIndex> location_indexes;
+  for (const TreeEntry& entry : index_->files.get_entries()) {
+    const EntryPlan& entry_plan = plan_->entries[index_->files.get_entry_index(entry)];
+    if (entry_plan.location_index > 0 && entry.type != EntryType::kDirectory)
+      location_indexes.insert(entry_plan.location_index);
+  }
+  for (const LocationIndex location_index : location_indexes) {
+    std::string_view path = plan_->staging_directories[location_index - 1];
+    while (!path.empty() && file_system_->get_status(plan_->root.path / path) == std::nullopt)
+      path = get_parent_path(path);
+    if (path.empty() || file_system_->list_directory(plan_->root.path / path) != std::vector<std::string>())
+      continue;
+    // The plan would not have staged files in a directory with the traits of the state directory.
+    const DirectoryTraits traits = file_system_->get_directory_traits(plan_->root.path / path);
+    if (plan_->root.relocated_directories.contains(path)
+            ? !file_system_->is_mount_point(plan_->root.path / path)
+            : traits.has_predictable_renames &&
+                  traits == file_system_->get_directory_traits(state_->get_path()))
+      return make_volume_error(path, "is empty, and no longer on its volume");
+  }
+  return {};
+}
+
 Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
   phase_ = phase;
-  // Backups and staged files can be on that disk, so neither version is lost yet.
-  for (const std::string& path : plan_->root.relocated_directories) {
-    if (!is_dangling_link(*file_system_, plan_->root.path / path)) continue;
-    return make_error(
-        ErrorCode::kIo,
-        "cannot recover {}: the target of the link {} is missing; attach its disk, or remove the link",
-        state_->get_output_path().string(), path);
-  }
+  RANKCAST_RETURN_IF_ERROR(check_attached_volumes());
   // The user can have edited an old file since the interruption. If the log cannot record that, only a
   // repeated rollback mistakes the edit for a damaged backup.
   if (phase == CommitPhase::kRemoving && update_removals(Verification::kAfterRecovery) == true)

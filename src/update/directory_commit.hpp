@@ -47,6 +47,7 @@ class DirectoryCommit {
   /// Turns a first installation into an update, if another program has created the output since the plan.
   Result<> adopt_new_output();
 
+  Result<> check_attached_volumes();
   [[nodiscard]] std::vector<size_t> list_unsynced_entries() const;
   Result<> sync_entries(std::span<const size_t> indexes, Verification verification);
   Result<> sync_all_entries();
