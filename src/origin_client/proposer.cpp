@@ -157,13 +157,7 @@ void Proposer::finish_call(TimePoint now) {
   if (phase_ == Phase::kReading) {
     must_complete_vote() ? start_ballot() : finish_read(now, {});
   } else if (phase_ == Phase::kPreparing) {
-    prepared_origin_count_ = call_->get_origin_count();
-    prepared_holder_ids_.clear();
-    for (const auto& [report, result] : call_->list_answers()) {
-      for (const ContentId& content_id : result.stored_content_ids)
-        prepared_holder_ids_[content_id].insert(report.origin_id);
-    }
-    choose_proposal(now);
+    finish_prepare(now);
   } else if (phase_ == Phase::kAcceptingOnHolders && !are_all_origins_holders()) {
     have_holders_accepted_ = true;
     start_accept(proposal_);
@@ -171,11 +165,7 @@ void Proposer::finish_call(TimePoint now) {
     start_commit();
   } else if (phase_ != Phase::kCommitting) {
     progress_time_ = now;
-    const bool is_checked = is_retractable_ && retraction_reason_ && is_own_proposal(proposal_);
-    if (is_checked) retraction_reason_ = check_grants();
-    is_checked && !retraction_reason_
-        ? start_ballot()
-        : start_commit(must_commit_on_others() ? Phase::kCommittingOnOthers : Phase::kCommitting);
+    finish_accept();
   } else if (!is_own_proposal(proposal_)) {
     start_ballot();
   } else {
@@ -183,6 +173,27 @@ void Proposer::finish_call(TimePoint now) {
     commit_end_time_ = std::min(commit_end_time_, now + kRemainingCommitTimeout);
     if (call_->have_all_answered() || now >= commit_end_time_) result_ = Result<>{};
   }
+}
+
+void Proposer::finish_prepare(TimePoint now) {
+  prepared_origin_count_ = call_->get_origin_count();
+  prepared_holder_ids_.clear();
+  for (const auto& [report, result] : call_->list_answers()) {
+    for (const ContentId& content_id : result.stored_content_ids)
+      prepared_holder_ids_[content_id].insert(report.origin_id);
+  }
+  choose_proposal(now);
+}
+
+void Proposer::finish_accept() {
+  if (is_retractable_ && retraction_reason_ && is_own_proposal(proposal_)) {
+    retraction_reason_ = check_grants();
+    if (!retraction_reason_) {
+      start_ballot();
+      return;
+    }
+  }
+  start_commit(must_commit_on_others() ? Phase::kCommittingOnOthers : Phase::kCommitting);
 }
 
 void Proposer::choose_proposal(TimePoint now) {

@@ -100,6 +100,8 @@ class Proposer final : private RoutingDelegate {
   void handle_refusals(TimePoint now);
   void found_network_if_new();
   void finish_call(TimePoint now);
+  void finish_prepare(TimePoint now);
+  void finish_accept();
   void choose_proposal(TimePoint now);
 
   /// Returns false if it has started to commit the own proposal, which another publisher has completed.

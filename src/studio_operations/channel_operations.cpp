@@ -10,6 +10,18 @@ namespace {
 /// A warning must not hold up a rollback. An origin of release 3e2d03f never sends a history.
 constexpr Duration kSwitchQueryTimeout = 3s;
 
+/// A command that has voted before the switch was stored cannot warn of it.
+void warn_if_switch_is_replaced(const PublisherContext& context, const NameRecord& record) {
+  const NameChangeOutcome read =
+      run_name_change(context, make_read_request(record.get_name(), context.private_key));
+  const RecordPointer current = read.records.find_current_record();
+  if (read.pending_vote || (current && supersedes(*current, record))) {
+    context.handle_warning(
+        fmt::format("a concurrent change of {} may have cancelled the switch; see `rankcast channel history`",
+                    record.get_name()));
+  }
+}
+
 ChannelOutcome schedule_switch(const PublisherContext& context, const std::string& channel_name,
                                const ContentReference& target, const RecordSet& target_records) {
   if (context.origins.size() < kRequiredStoreCount)
@@ -21,8 +33,10 @@ ChannelOutcome schedule_switch(const PublisherContext& context, const std::strin
           .records;
   const NameRecord record = make_scheduled_switch(records, target, target_records, context.private_key);
   try {
-    return {record.sequence_number, *record.get_channel_pointer()->target.content_id, true,
-            run_store_request(context, ScheduledSwitch{record}, kRequiredStoreCount).origins};
+    const StoreRequestOutcome outcome =
+        run_store_request(context, ScheduledSwitch{record}, kRequiredStoreCount);
+    warn_if_switch_is_replaced(context, record);
+    return {record.sequence_number, *record.get_channel_pointer()->target.content_id, true, outcome.origins};
   } catch (const CommandError& error) {
     throw CommandError(
         {error.get_code(),
@@ -53,13 +67,19 @@ RecordSet look_up_target(const PublisherContext& context, const ContentReference
 }
 
 /// If the vote meets an unpublish of the target, this decides that unpublish, and starts again if the target
-/// remains.
+/// remains. `has_switch` receives whether the origins had a scheduled switch when they voted.
 NameChangeOutcome switch_channel(const PublisherContext& context, const std::string& channel_name,
-                                 const ContentReference& target, RecordSet target_records) {
+                                 const ContentReference& target, RecordSet target_records, bool& has_switch) {
   while (true) {
+    NameChangeRequest request =
+        make_channel_request(channel_name, target, target_records, get_unix_timestamp(), context.private_key);
+    request.proposer_options.check_channels = [&](const RecordSet& /*records*/,
+                                                  const std::set<std::string>& channel_names) {
+      has_switch = channel_names.contains(channel_name);
+      return Result<>{};
+    };
     try {
-      return run_name_change(context, make_channel_request(channel_name, target, target_records,
-                                                           get_unix_timestamp(), context.private_key));
+      return run_name_change(context, request);
     } catch (const CommandError& error) {
       if (error.get_code() != ErrorCode::kNotFound) throw;
     }
@@ -75,12 +95,15 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
   auto switch_query = std::async(std::launch::async, find_scheduled_target, context, channel_name);
   const RecordSet target_records = look_up_target(context, target);
   const auto manifest = target_records.find_manifest(target);
-  if (const auto scheduled_name = switch_query.get(); scheduled_name.value_or(target.name) != target.name)
+  const std::optional<std::string> scheduled_name = switch_query.get();
+  if (scheduled_name.value_or(target.name) != target.name)
     warn_of_cancelled_switch(context, channel_name, *scheduled_name);
   if (manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease)
     return schedule_switch(context, channel_name, target, target_records);
+  bool has_switch = false;
   const NameChangeOutcome outcome =
-      switch_channel(context, channel_name, get_reference(*manifest), target_records);
+      switch_channel(context, channel_name, get_reference(*manifest), target_records, has_switch);
+  if (has_switch && !scheduled_name) warn_of_cancelled_switch(context, channel_name, "a name under embargo");
   if (manifest->is_embargoed()) {
     context.handle_warning(
         fmt::format("{} is under embargo: the channel shows its name, and can only be preloaded until the "
