@@ -30,6 +30,7 @@ class CountingSink final : public DatagramSink {
 ClientConnection::ClientConnection(const FetchOptions& options)
     : faces_(options.faces), resolver_(faces_, {}), consumer_(faces_, *this, {}), paths_(faces_, consumer_) {
   for (const PathOptions& path : options.paths) paths_.add_path(path);
+  paths_.set_current_face_predicate(std::bind_front(&Resolver::is_path_current, &resolver_));
   faces_.add_listener(*this);
 }
 

@@ -203,13 +203,21 @@ TimePoint PathSet::poll(TimePoint now) {
   return update_time_;
 }
 
+bool PathSet::is_path_working(TimePoint now, const Path& path) const {
+  const bool is_idle = now <= last_idle_time_ + kPathUpdateInterval;
+  return !path.stall && std::ranges::any_of(path.table.get_endpoints(), [&](const Endpoint& endpoint) {
+    if (!endpoint.is_open() || endpoint.is_draining()) return false;
+    return (endpoint.has_delivered() && now < endpoint.progress_time + kPathIdleTime) ||
+           (is_idle && is_face_current_ && is_face_current_(endpoint.face_id));
+  });
+}
+
 void PathSet::update_drained_paths(TimePoint now) {
   const auto is_drained = [](const Path& path) {
     return std::ranges::all_of(path.table.get_endpoints(), &Endpoint::is_draining);
   };
-  const bool has_other_router = std::ranges::any_of(paths_, [&](const Path& path) {
-    return !path.is_backup(now) && path.table.has_faces() && !is_drained(path);
-  });
+  const bool has_other_router = std::ranges::any_of(
+      paths_, [&](const Path& path) { return !path.is_backup(now) && is_path_working(now, path); });
   for (Path& path : paths_) {
     if (!has_other_router) {
       path.standby_end_time = TimePoint::min();

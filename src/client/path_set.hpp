@@ -57,6 +57,11 @@ class PathSet final : private FaceListener {
   /// Returns why the path has no routers, or what happens to its Data packets, or an empty string.
   [[nodiscard]] std::string describe_path_error(PathIndex index) const;
 
+  /// `is_face_current` returns whether the face's router reaches the origins.
+  void set_current_face_predicate(std::function<bool(FaceId)> is_face_current) {
+    is_face_current_ = std::move(is_face_current);
+  }
+
  private:
   /// The state of a path from its stall until its next progress.
   struct Stall {
@@ -95,6 +100,10 @@ class PathSet final : private FaceListener {
   std::pair<Path*, const Endpoint*> find_face_owner(FaceId face_id);
   Path* find_path(const NetworkPath& network_path);
   [[nodiscard]] bool needs_failover(TimePoint now, const Path& path) const;
+
+  /// Returns whether a router of the path that does not drain delivers or, while the fetch is idle, reaches
+  /// the origins.
+  [[nodiscard]] bool is_path_working(TimePoint now, const Path& path) const;
   void update_drained_paths(TimePoint now);
   void update_path(TimePoint now, Path& path);
   void update_stall(TimePoint now, Path& path, uint64_t lost_packet_count);
@@ -104,6 +113,7 @@ class PathSet final : private FaceListener {
   FaceTable* faces_;
   Consumer* consumer_;
   Duration initial_reconnect_delay_{};
+  std::function<bool(FaceId)> is_face_current_;
   Random random_;
   std::deque<Path> paths_;
   std::optional<double> rate_limit_bps_;

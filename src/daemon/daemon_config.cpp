@@ -201,12 +201,20 @@ void read_tcp_settings(SettingsReader& reader, DaemonConfig& config) {
   });
 }
 
-void read_state_directory(SettingsReader& reader, RouterOptions& options) {
+void read_state_directory(SettingsReader& reader, const DaemonArguments& arguments, DaemonConfig& config) {
+  RouterOptions& options = config.router;
   const std::string key = reader.has_key("state-directory") ? "state-directory" : "disk-cache";
   if (reader.has_key(key)) {
     reader.read_path(key, options.state_directory.emplace().directory);
   } else if (const auto directory = find_default_state_directory()) {
-    options.state_directory.emplace().directory = *directory;
+    std::error_code error;
+    const std::string instance = fmt::format(
+        "{} {}",
+        std::filesystem::absolute(arguments.config_path.empty() ? "." : arguments.config_path, error)
+            .native(),
+        config.socket.local_address.to_string());
+    options.state_directory = {.directory = *directory,
+                               .instance_label = format_hex(compute_sha256(as_byte_span(instance)))};
   } else if (reader.has_key("identity")) {
     reader.require_keys({"state-directory"});  // A restart would forget the revocations.
   }
@@ -225,7 +233,6 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
                         kMaxClientPrefixes);
     return parse_ip_prefix(value.text).map([&](const IpPrefix& prefix) { prefixes.push_back(prefix); });
   });
-  read_state_directory(reader, options);
   if (!reader.has_key("disk-cache") && !reader.has_key("disk-cache-size")) return;
   reader.require_keys({"disk-cache", "disk-cache-size"});
   DiskCacheOptions& disk_cache = options.disk_cache.emplace();
@@ -272,6 +279,7 @@ Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& argume
   read_identity(reader, role, config.identity);
   if (role == Role::kRouter) {
     read_router_settings(reader, config.router);
+    read_state_directory(reader, arguments, config);
     read_tcp_settings(reader, config);
   } else {
     read_origin_settings(reader, config.origin);

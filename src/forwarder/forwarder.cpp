@@ -86,8 +86,7 @@ void Forwarder::handle_routes_changed(TimePoint now) {
 }
 
 void Forwarder::handle_node_revoked(const NodeRevocation& revocation) {
-  if (revoked_node_writer_)
-    revoked_node_writer_->add_revocation(revocation, faces_->get_options().identity->get_root_key());
+  if (revoked_node_writer_) revoked_node_writer_->add_revocation(revocation);
 }
 
 void Forwarder::handle_content_revoked(TimePoint /*now*/, const ContentId& content_id) {

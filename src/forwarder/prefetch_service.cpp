@@ -167,9 +167,12 @@ bool PrefetchService::is_cached(const GenerationKey& key) const {
 }
 
 bool PrefetchService::is_key_prefetched(const GenerationKey& key) const {
+  // A complete job can outlive its command, so it yields to a running one.
+  const bool has_running_job = std::ranges::any_of(std::views::values(jobs_), [](const auto& job) {
+    return job->progress.state == PrefetchState::kFetching;
+  });
   return std::ranges::any_of(std::views::values(jobs_), [&](const std::shared_ptr<Job>& job) {
-    const PrefetchState state = job->progress.state;
-    return (state == PrefetchState::kFetching || state == PrefetchState::kComplete) &&
+    return job->progress.state == (has_running_job ? PrefetchState::kFetching : PrefetchState::kComplete) &&
            std::ranges::any_of(job->manifests, [&](const auto& manifest) {
              return manifest->content_id == key.content_id && !manifest->omits_generation(key.index);
            });

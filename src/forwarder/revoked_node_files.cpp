@@ -25,22 +25,24 @@ Result<NodeRevocation> read_revocation_file(FileSystem& file_system, const std::
   return *revocation;
 }
 
-Result<> write_revocation_file(const StateDirectoryOptions& options, const NodeRevocation& revocation,
-                               const PublicKey& root_key) {
+Result<> write_revocation_file(const StateDirectoryOptions& options, const NodeRevocation& revocation) {
   Bytes bytes{kRevocationFileVersion};
   ByteWriter writer(bytes);
   write_node_revocation(writer, revocation);
-  const std::string file_name =
-      fmt::format("{}-{}{}", format_hex(root_key.bytes), revocation.name, kRevocationExtension);
-  RANKCAST_RETURN_IF_ERROR(replace_whole_file(*options.file_system,
-                                              options.directory / kRevokedNodesDirectory / file_name, bytes));
+  const std::string root_label = format_hex(revocation.root_key.bytes);
+  for (const std::string& label : {options.instance_label, root_label}) {
+    if (label.empty()) continue;
+    const std::string file_name = fmt::format("{}-{}{}", label, revocation.name, kRevocationExtension);
+    RANKCAST_RETURN_IF_ERROR(replace_whole_file(
+        *options.file_system, options.directory / kRevokedNodesDirectory / file_name, bytes));
+  }
   return options.file_system->sync_directory(options.directory);
 }
 
 }  // namespace
 
 Result<std::vector<NodeRevocation>> load_revoked_nodes(const StateDirectoryOptions& options,
-                                                       const std::optional<PublicKey>& root_key) {
+                                                       const PublicKey& root_key) {
   const std::filesystem::path directory = options.directory / kRevokedNodesDirectory;
   RANKCAST_RETURN_IF_ERROR(options.file_system->create_directories(directory));
   // The parent need not be readable.
@@ -50,7 +52,8 @@ Result<std::vector<NodeRevocation>> load_revoked_nodes(const StateDirectoryOptio
   std::vector<NodeRevocation> revocations;
   for (const std::string& file_name : *file_names) {
     if (!file_name.ends_with(kRevocationExtension)) continue;
-    if (root_key && !file_name.starts_with(format_hex(root_key->bytes))) continue;
+    if (!file_name.starts_with(options.instance_label) && !file_name.starts_with(format_hex(root_key.bytes)))
+      continue;
     if (const auto revocation = read_revocation_file(*options.file_system, directory / file_name)) {
       revocations.push_back(*revocation);
     } else {
@@ -62,17 +65,17 @@ Result<std::vector<NodeRevocation>> load_revoked_nodes(const StateDirectoryOptio
 
 TimePoint RevokedNodeWriter::poll(TimePoint now) {
   if (now < retry_time_) return retry_time_;
-  for (const auto& entry : std::exchange(unwritten_revocations_, {})) {
+  for (const NodeRevocation& revocation : std::exchange(unwritten_revocations_, {})) {
     tasks_.submit_task(
-        0, [options = options_, entry] { return write_revocation_file(options, entry.first, entry.second); },
-        [this, entry](TimePoint end_time, const Result<>& result) {
+        0, [options = options_, revocation] { return write_revocation_file(options, revocation); },
+        [this, revocation](TimePoint end_time, const Result<>& result) {
           if (result) return;
           if (end_time >= retry_time_) {
-            spdlog::error("cannot store the revocation of {} (--state-directory): {}", entry.first.name,
+            spdlog::error("cannot store the revocation of {} (--state-directory): {}", revocation.name,
                           result.error().message);
           }
           retry_time_ = end_time + kRevocationRetryDelay;
-          unwritten_revocations_.push_back(entry);
+          add_revocation(revocation);
         });
   }
   return kNoDeadline;

@@ -10,10 +10,10 @@ namespace rankcast {
 
 inline constexpr const char* kRevokedNodesDirectory = "revoked-nodes";
 
-/// Creates the directory, and returns the revocations that were stored under `root_key`, or all. It skips
-/// damaged files, and blocks.
+/// Creates the directory, and returns its revocations of all roots, or those of `root_key` and of this
+/// instance if it has a label. It skips damaged files, and blocks.
 Result<std::vector<NodeRevocation>> load_revoked_nodes(const StateDirectoryOptions& options,
-                                                       const std::optional<PublicKey>& root_key = {});
+                                                       const PublicKey& root_key = {});
 
 /// Worker 0 calls it.
 class RevokedNodeWriter {
@@ -21,10 +21,7 @@ class RevokedNodeWriter {
   explicit RevokedNodeWriter(const StateDirectoryOptions& options)
       : options_(options), tasks_(*options.executor) {}
 
-  /// Stores it under `root_key`, the router's current one, which by default is the one that has signed it.
-  void add_revocation(const NodeRevocation& revocation, const std::optional<PublicKey>& root_key = {}) {
-    unwritten_revocations_.emplace_back(revocation, root_key.value_or(revocation.root_key));
-  }
+  void add_revocation(const NodeRevocation& revocation) { unwritten_revocations_.push_back(revocation); }
 
   /// Starts the writes, and repeats those that have failed. Returns the next deadline.
   TimePoint poll(TimePoint now);
@@ -32,7 +29,7 @@ class RevokedNodeWriter {
  private:
   StateDirectoryOptions options_;
   TaskScope tasks_;
-  std::vector<std::pair<NodeRevocation, PublicKey>> unwritten_revocations_;
+  std::vector<NodeRevocation> unwritten_revocations_;
   TimePoint retry_time_ = TimePoint::min();
 };
 

@@ -78,7 +78,6 @@ Result<std::unique_ptr<Router>> Router::create(const RouterOptions& options, con
                                   state->store, state->disk_cache.get(), state->discovery.load_meter);
   first_worker.attach_forwarder(*state->forwarder);
   if (options.state_directory) {
-    // The routers of several networks can share the default directory.
     const auto revocations =
         load_revoked_nodes(*options.state_directory, options.faces.identity->get_root_key());
     RANKCAST_RETURN_IF_ERROR(revocations);

@@ -24,6 +24,10 @@ struct StateDirectoryOptions {
   FileSystem* file_system = nullptr;
   Executor* executor = nullptr;
   std::filesystem::path directory;
+
+  /// Is set if routers of other networks may use the directory. It names this router's files of earlier
+  /// roots.
+  std::string instance_label;
 };
 
 /// The requests that a client keeps open on one face: 10 Gbit/s with 200 ms from Interest to last repair.

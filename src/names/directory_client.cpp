@@ -296,12 +296,14 @@ bool DirectoryClient::is_confirmed_by_origins() const {
 }
 
 bool DirectoryClient::has_current_path() const {
-  return std::ranges::any_of(paths_, [this](const auto& item) {
-    const auto& [face_id, path] = item;
-    const FaceInfo* face = faces_->find_face(face_id);
-    return face != nullptr && face->state == FaceState::kUp && path.reply &&
-           path.reply->freshness == Freshness::kConfirmed;
-  });
+  return std::ranges::any_of(paths_, [this](const auto& item) { return is_path_current(item.first); });
+}
+
+bool DirectoryClient::is_path_current(FaceId face_id) const {
+  const auto path = paths_.find(face_id);
+  const FaceInfo* face = faces_->find_face(face_id);
+  return path != paths_.end() && face != nullptr && face->state == FaceState::kUp && path->second.reply &&
+         path->second.reply->freshness == Freshness::kConfirmed;
 }
 
 ErrorCode DirectoryClient::get_timeout_error_code() const {

@@ -55,6 +55,7 @@ class DirectoryClient : public FaceListener {
 
   /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
   [[nodiscard]] bool has_current_path() const;
+  [[nodiscard]] bool is_path_current(FaceId face_id) const;
 
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;

@@ -102,8 +102,7 @@ void TrustExchange::handle_identity_change() {
   if (identity_->get_root_key() == previous->get_root_key()) return;
   remove_revoked_origins();
   for (const NodeRevocation& revocation : faces_->get_revocations().list_revocations()) {
-    if (faces_->get_revocations().is_name_revoked(revocation.name))
-      received_revocations_.push_back(revocation);
+    if (revocation.root_key == identity_->get_root_key()) received_revocations_.push_back(revocation);
   }
   for (const auto& [face_id, neighbor] : *neighbors_) send_message_(face_id, RootChange{});
 }

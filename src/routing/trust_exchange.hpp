@@ -33,8 +33,7 @@ class TrustExchange {
   /// Ends the sessions and routes of the revoked node, and tells all neighbors. It checks no signature.
   void add_revocation(const NodeRevocation& revocation);
 
-  /// Returns the revocations to store: those that neighbors have brought since the last call, and all after a
-  /// change of the root.
+  /// Returns the revocations of neighbors that have taken effect since the last call.
   std::vector<NodeRevocation> take_received_revocations() { return std::exchange(received_revocations_, {}); }
 
   /// Call it in every poll, because FaceTable::set_identity() invokes no callback.
