@@ -75,11 +75,13 @@ void EndpointSelector::leave_draining_router(TimePoint now) {
   if (open.empty() || !open.back()->is_draining()) return;
   if (open.size() == 1) {
     const Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
-      return !endpoint.is_open() && now >= endpoint.retry_time && endpoint.is_tcp() == open.back()->is_tcp();
+      return !endpoint.is_open() && now >= endpoint.retry_time &&
+             &endpoint != &table_->get_other_transport(*open.back());
     });
     if (candidates.empty()) return;
-    const auto get_order = [](const Endpoint* endpoint) {
-      return std::pair(endpoint->unanswered_count, endpoint->get_tier());
+    const auto get_order = [&](const Endpoint* endpoint) {
+      return std::tuple(endpoint->unanswered_count, endpoint->is_tcp() != open.back()->is_tcp(),
+                        endpoint->get_tier());
     };
     table_->set_state(now, *std::ranges::min(candidates, {}, get_order), EndpointState::kRacing);
     return;

@@ -64,7 +64,8 @@ PrefetchProgress PrefetchService::renew_job(TimePoint now, PrefetchId prefetch_i
 void PrefetchService::cancel_jobs(const ContentSet& content_ids) {
   for (const auto& [owner, job] : jobs_) {
     const auto is_revoked = [&](const auto& manifest) { return content_ids.contains(manifest->content_id); };
-    if (std::ranges::none_of(job->manifests, is_revoked)) continue;
+    if (job->progress.state == PrefetchState::kRevoked || std::ranges::none_of(job->manifests, is_revoked))
+      continue;
     // The version remains if only one of its rollback deltas goes.
     const bool has_ended = std::ranges::any_of(job->manifests, [&](const auto& manifest) {
       return is_revoked(manifest) && (manifest->is_alias() || manifest == job->manifests.back());
@@ -72,6 +73,14 @@ void PrefetchService::cancel_jobs(const ContentSet& content_ids) {
     job->progress.state = has_ended ? PrefetchState::kRevoked : PrefetchState::kResolving;
     cancel_demands(*job);
   }
+}
+
+void PrefetchService::detect_withdrawal(Job& job) {
+  if (job.manifests.empty() || routing_->has_loading_logs() ||
+      !routing_->get_catalog().resolve_reference(get_reference(*job.manifests.back())).empty())
+    return;
+  job.progress.state = PrefetchState::kRevoked;
+  cancel_demands(job);
 }
 
 void PrefetchService::cancel_demands(Job& job) {
@@ -84,6 +93,7 @@ TimePoint PrefetchService::poll(TimePoint now) {
   for (auto position = jobs_.begin(); position != jobs_.end();) {
     const auto& [owner, job] = *position;
     const PrefetchState& state = job->progress.state;
+    detect_withdrawal(*job);
     if (state == PrefetchState::kResolving) resolve_name(*job);
     if (state == PrefetchState::kFetching) advance_job(now, job);
     const FaceId* face_id = std::get_if<FaceId>(&owner);
@@ -141,11 +151,8 @@ void PrefetchService::start_pass(Job& job) const {
     const ContentLayout layout(manifest->size_bytes);
     for (GenerationIndex index = 0; index < layout.get_generation_count(); ++index) {
       if (manifest->omits_generation(index)) continue;
-      const GenerationKey key{manifest->content_id, index};
-      // The first pass also copies the generations that are only in memory to the disk.
-      const bool needs_copy =
-          job.pass_missing_count == SIZE_MAX && disk_cache_ != nullptr && !disk_cache_->has_generation(key);
-      if (needs_copy || !is_cached(key)) {
+      // The first pass requests everything, which verifies the disk's copies and writes those that it lacks.
+      if (job.pass_missing_count == SIZE_MAX || !is_cached({manifest->content_id, index})) {
         job.missing_generations.emplace_back(manifest.get(), index);
       } else if (!layout.is_hash_page(index)) {
         job.progress.cached_bytes += layout.get_generation_size(index);

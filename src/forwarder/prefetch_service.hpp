@@ -50,6 +50,9 @@ class PrefetchService final : private FaceListener {
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void cancel_demands(Job& job);
+
+  /// A successor's aliases keep the content of a withdrawn version, so cancel_jobs() is not called for it.
+  void detect_withdrawal(Job& job);
   void resolve_name(Job& job) const;
 
   /// Compares the job with the cache, and ends it or starts a pass over the generations that are missing.
