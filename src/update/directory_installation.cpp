@@ -4,6 +4,7 @@
 #include "update/change_planner.hpp"
 #include "update/directory_commit.hpp"
 #include "update/installation.hpp"
+#include "update/preload_store.hpp"
 #include "update/staged_source.hpp"
 #include "update/staging_planner.hpp"
 
@@ -215,8 +216,7 @@ class DirectoryInstallation final : public Installation {
     const auto& [plan, index] = *deferred_commit_;
     const ProductRecord record = make_product_record(plan.product_keys, index);
     if (has_common_key(plan_.product_keys, record.keys) ||
-        find_replaced_product({&record, 1}, {plan_.name}, *index_) ||
-        is_similar_product(record, plan_.name, *index_))
+        find_replaced_product({&record, 1}, {plan_.name}, *index_))
       return {};
     return make_error(ErrorCode::kIo,
                       "{} is staged for {}, and is another product than {}; commit or discard it first",
@@ -242,6 +242,10 @@ class DirectoryInstallation final : public Installation {
         space.subtract_file(locations_->get_location(plan, entry_plan.location_index).directory,
                             entry.range.size_bytes);
     }
+    // The caller erases the preload if the update then fits only without it.
+    PreloadStore preload(*file_system_, state_->get_path() / kPreloadDirectoryName);
+    preload.open_existing_contents();
+    space.subtract_file(state_->get_path(), preload.count_stored_bytes());
     RANKCAST_RETURN_IF_ERROR(check_volume_space(*file_system_, space.get_volumes()));
     return drop_staged_version();
   }

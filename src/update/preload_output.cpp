@@ -90,11 +90,12 @@ class PreloadOutput final : public FileOutput {
     store_->open_existing_contents();
     const ContentReference stored = store_->get_version();
     const std::string& name = pack_.content->name;
-    // Under embargo, only the names are known.
-    const bool is_same_product =
-        stored.name.empty() || stored.content_id == pack_.content->content_id ||
-        get_parent_path(stored.name) == get_parent_path(name) || are_numbered_alike(stored.name, name) ||
-        (!requested_name_.empty() && store_->read_requested_name() == requested_name_);
+    // Under embargo, only the names are known. An earlier release has not stored the channel.
+    const std::string stored_channel = store_->read_requested_name();
+    const bool is_same_product = stored.name.empty() || stored.content_id == pack_.content->content_id ||
+                                 get_parent_path(stored.name) == get_parent_path(name) ||
+                                 are_numbered_alike(stored.name, name) || stored_channel.empty() ||
+                                 stored_channel == requested_name_;
     other_product_ = is_same_product ? std::nullopt : std::optional(stored);
     return {};
   }

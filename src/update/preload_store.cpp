@@ -146,7 +146,10 @@ Result<> PreloadStore::check_free_space(uint64_t missing_bytes,
 
 bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {
   const uint64_t free_bytes = file_system_->get_free_space(directory_).value_or(required_bytes);
-  if (required_bytes <= free_bytes) return false;
+  return required_bytes > free_bytes && required_bytes <= free_bytes + count_stored_bytes();
+}
+
+uint64_t PreloadStore::count_stored_bytes() const {
   // The files are sparse, except on the formats of Windows.
   const bool is_sparse = !file_system_->get_volume_traits(directory_).may_lack_modes;
   uint64_t stored_bytes = 0;
@@ -158,7 +161,7 @@ bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {
         stored_bytes += std::min(get_slot_offset(index + 1), size_bytes) - get_slot_offset(index);
     }
   }
-  return required_bytes <= free_bytes + stored_bytes;
+  return stored_bytes;
 }
 
 bool PreloadStore::has_generation(const GenerationKey& key) const {

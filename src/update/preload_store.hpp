@@ -45,6 +45,7 @@ class PreloadStore {
 
   /// Returns whether `required_bytes` are not free, but can be without the store.
   [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
+  [[nodiscard]] uint64_t count_stored_bytes() const;
 
   [[nodiscard]] bool has_content(const ContentId& content_id) const {
     return find_file(content_id) != nullptr;

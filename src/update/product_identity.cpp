@@ -217,6 +217,16 @@ std::vector<std::string> list_preceding_names(const std::string& name) {
   return names;
 }
 
+bool has_sibling_channel(const ProductRecord& record, const ProductRequest& request) {
+  const std::string& channel = request.requested_name;
+  const std::string pattern = make_name_pattern(channel);
+  // A channel whose name ends with its number, such as "game/1.2", belongs to a series of versions.
+  return channel != request.version_name && record.keys.contains(channel) && !pattern.ends_with('*') &&
+         std::ranges::any_of(record.keys, [&](const std::string& key) {
+           return key != channel && make_name_pattern(key) == pattern;
+         });
+}
+
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index) {
   return FileOverlap(record, index).has_lineage();
 }
@@ -241,7 +251,8 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
   };
   const std::array<std::function<bool(const ProductRecord&)>, 4> rules{
       [&](const ProductRecord& record) {
-        return has_key(name, record) || has_key(request.requested_name, record);
+        return (has_key(name, record) || has_key(request.requested_name, record)) &&
+               !has_sibling_channel(record, request);
       },
       [&](const ProductRecord& record) {
         return request.adopts_unnamed_product && record.keys.contains(kUnknownProductKey);

@@ -44,6 +44,11 @@ bool are_numbered_alike(std::string_view left, std::string_view right);
 /// Returns likely names of the versions before `name`, with the nearest first.
 std::vector<std::string> list_preceding_names(const std::string& name);
 
+/// Returns whether the record has the requested channel and one that differs only in a number, as
+/// "440/stable" and "441/stable" do. Release 968c958 has merged such products, so only the files can show
+/// that they are one.
+bool has_sibling_channel(const ProductRecord& record, const ProductRequest& request);
+
 /// Returns whether `--base` connects the two.
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index);
 

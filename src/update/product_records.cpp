@@ -123,8 +123,9 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
     products.own_product = std::move((*records)[*own_index]);
     products.keys.merge(products.own_product->keys);
     records->erase(records->begin() + static_cast<ptrdiff_t>(*own_index));
-    const auto merged = std::ranges::stable_partition(
-        *records, [&](const ProductRecord& record) { return !has_common_key(products.keys, record.keys); });
+    const auto merged = std::ranges::stable_partition(*records, [&](const ProductRecord& record) {
+      return !has_common_key(products.keys, record.keys) || has_sibling_channel(record, request);
+    });
     std::ranges::move(merged, std::back_inserter(products.merged_products));
     records->erase(merged.begin(), merged.end());
     for (const ProductRecord& record : products.merged_products)
