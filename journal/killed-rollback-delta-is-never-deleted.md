@@ -1,6 +1,6 @@
 # A rollback delta with an unfinished vote was never deleted
 
-Two independent model testers (history, operator) found it. The case, which is also the test, is `killed_rollback_delta_is_never_deleted`. The other report, `killed_rollback_vote_keeps_withdrawn_data`, has the same trigger.
+Two independent model testers (history, operator) found it. The cases, which are also the tests, are `killed_rollback_delta_is_never_deleted` and `killed_rollback_vote_keeps_withdrawn_data`.
 
 A publish was killed during the vote on its rollback delta, which had a deleted file of the base. The unpublish of both versions left it, because a listing had only committed records.
 `purge` left it too, because the vote can still publish it. Only a command on that internal name would have decided the vote.

@@ -7,16 +7,17 @@
 #include "studio_operations/version_publish.hpp"
 
 namespace rankcast::studio {
-namespace {
-
-using client::check_argument;
-using client::unwrap_result;
 
 /// What the calls of one Publisher share.
 struct SharedContext {
   PublisherContext context;  ///< Its origins are those that the constructor has resolved.
   std::vector<std::string> addresses;
 };
+
+namespace {
+
+using client::check_argument;
+using client::unwrap_result;
 
 /// Calls `operation` with a context of its own, and converts its exceptions. Each call resolves the origins,
 /// because a Publisher outlives DNS answers and failures.
