@@ -8,6 +8,9 @@ Case `drain_keeps_tcp_consoles`, found by an independent model tester (operator'
 
 **Fix.** While its router drains, a path over TCP probes the endpoint with the fewest unanswered attempts, and TCP first.
 
+That passed once, and then failed in 12 of 12 runs on a loaded machine. A trace showed a second cause: a console that already had both routers open found a UDP
+candidate in every cycle, and so never reached the handover. The handover now comes first.
+
 **Cost.** None.
 
 **Tests.** The case.

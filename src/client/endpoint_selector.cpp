@@ -172,12 +172,15 @@ void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, c
   // A rise would count as the gain of a probe, and may make it unnecessary.
   if (round.is_rising) return;
 
+  // Probes that never succeed, as those of blocked UDP, must not postpone the handover from a draining
+  // router.
+  const bool has_replacement = open.back()->is_draining() && !open.front()->is_draining();
   // After a slowdown, the other routers of the same tier come first.
   if (const Endpoint* fallback = cycle_interval_ > 0s ? select_fallback_probe(now, open, demand) : nullptr) {
     start_probe(now, *fallback);
   } else if (cycle_delay_ > 0s) {
     return;
-  } else if (candidate != nullptr && (!is_ideal || open.size() == 1)) {
+  } else if (candidate != nullptr && (!is_ideal || open.size() == 1) && !has_replacement) {
     start_probe(now, *candidate);
   } else if (open.size() > 1) {
     start_handover(now, open, nullptr);
