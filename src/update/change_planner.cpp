@@ -314,6 +314,21 @@ class ChangePlanner {
       respelled_directory_times_;  ///< Of the obsolete ones that are listed in another spelling.
 };
 
+Result<> add_retired_files(FileSystem& file_system, const FileTable& retired_files, CommitPlan& plan) {
+  PathInspector inspector(file_system, plan.root);
+  for (const TreeEntry& entry : retired_files.get_entries()) {
+    const auto status = inspector.get_status(entry.get_path());
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status || (*status)->is_directory) continue;
+    const Result<EntryContent> content =
+        read_entry_content(file_system, plan.root.path / entry.get_path(), **status);
+    RANKCAST_RETURN_IF_ERROR(content);
+    if (*content == get_listed_content(retired_files, entry))
+      plan.removals.push_back({.path = entry.get_path(), .content = *content});
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
@@ -321,7 +336,8 @@ Result<> plan_changes(FileSystem& file_system, LocalTree& local, const Installed
   return ChangePlanner(file_system, local, products, plan).plan_changes();
 }
 
-Result<> plan_occupied_paths(FileSystem& file_system, const FileTable& files, CommitPlan& plan) {
+Result<> plan_occupied_paths(FileSystem& file_system, const TreeIndex& index, CommitPlan& plan) {
+  const FileTable& files = index.files;
   PathInspector inspector(file_system, plan.root);
   for (const TreeEntry& entry : files.get_entries()) {
     const std::filesystem::path path = plan.root.path / entry.get_path();
@@ -345,6 +361,9 @@ Result<> plan_occupied_paths(FileSystem& file_system, const FileTable& files, Co
                                            : RemovalReason::kDisplaced,
                              .content = *content});
   }
+  // As in any output without a record, the retired paths count only beside a file of the product.
+  if (!plan.removals.empty())
+    RANKCAST_RETURN_IF_ERROR(add_retired_files(file_system, index.retired_files, plan));
   std::ranges::sort(plan.removals, std::greater(), &Removal::path);
   return {};
 }

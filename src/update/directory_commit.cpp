@@ -72,7 +72,7 @@ Result<> DirectoryCommit::adopt_new_output() {
     return {};
   plan_->is_first_installation = false;
   plan_->root.path = output_path;
-  return plan_occupied_paths(*file_system_, index_->files, *plan_);
+  return plan_occupied_paths(*file_system_, *index_, *plan_);
 }
 
 // Backups and staged files can be on a disk that is not mounted yet, so neither version is lost.

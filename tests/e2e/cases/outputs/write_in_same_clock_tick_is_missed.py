@@ -19,7 +19,7 @@ second_version = {**first_version, "game.bin": Executable(generate_bytes(3, 3_00
 trees.publish_tree("1", first_version)
 trees.publish_tree("2", second_version, "1")
 volume = Volume("ext4", "disk", 128 << 20, "-I 128")
-for attempt_index in range(5):
+for attempt_index in range(15):
     output = volume.directory / f"starfall{attempt_index}"
     kept_file, staging_directory = output / "world.pak", Path(f"{output}.rankcast/staging")
     require_success(trees.fetch_tree("1", output))
