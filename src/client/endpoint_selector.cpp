@@ -71,35 +71,46 @@ void EndpointSelector::handle_referral(TimePoint now, const Endpoint& sender, co
 
 void EndpointSelector::leave_draining_router(TimePoint now) {
   if (now < table_->get_progress_time() + kPathIdleTime) return;
+  const auto is_up = [this](const Endpoint* endpoint) {
+    return table_->get_face(*endpoint).state == FaceState::kUp;
+  };
   const Endpoints open = table_->list_endpoints(&Endpoint::is_open);
   if (open.empty() || !open.back()->is_draining()) return;
-  if (open.size() == 1) {
-    const Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
-      return !endpoint.is_open() && now >= endpoint.retry_time &&
-             &endpoint != &table_->get_other_transport(*open.back());
-    });
-    if (candidates.empty()) return;
-    const auto get_order = [&](const Endpoint* endpoint) {
-      return std::tuple(endpoint->unanswered_count, endpoint->is_tcp() != open.back()->is_tcp(),
-                        endpoint->get_tier());
-    };
-    table_->set_state(now, *std::ranges::min(candidates, {}, get_order), EndpointState::kRacing);
-    return;
-  }
-  const Endpoint& candidate =
-      open.front()->is_draining() ? *std::ranges::max(open, {}, &Endpoint::open_time) : *open.front();
-  const FaceInfo& face = table_->get_face(candidate);
-  if (!candidate.is_draining() && face.state == FaceState::kUp) {
-    // A router that drains too says so at the start of the session.
-    if (now < std::max(candidate.open_time, candidate.face.connecting_time) +
-                  (kConnectRoundTrips * face.smoothed_rtt) + kPathIdleTime)
+  // An idle path never finishes a race, so any number of endpoints can be open.
+  const Endpoint& current = *std::ranges::min(open, {}, [&](const Endpoint* endpoint) {
+    return std::tuple(!endpoint->is_draining(), !is_up(endpoint), endpoint->open_time);
+  });
+  bool has_candidate = false;
+  for (const Endpoint* candidate : open) {
+    if (candidate == &current || candidate == &table_->get_other_transport(current)) continue;
+    has_candidate = true;
+    if (!candidate->is_draining() && is_up(candidate)) {
+      // A router that drains too says so at the start of the session.
+      const Duration delay = (kConnectRoundTrips * table_->get_face(*candidate).smoothed_rtt) + kPathIdleTime;
+      if (now < std::max(candidate->open_time, candidate->face.connecting_time) + delay) continue;
+      table_->set_home(*candidate);
+      table_->close_endpoints(now, &Endpoint::is_draining);
       return;
-    table_->set_home(candidate);
-    table_->close_endpoints(now, &Endpoint::is_draining);
-  } else if (candidate.is_draining() || now >= candidate.open_time + kEndpointDeliveryTimeout) {
-    table_->set_state(now, candidate, EndpointState::kClosed);
-    table_->delay_retry(candidate, now + add_jitter(2 * kMaxCycleInterval, random_));
+    }
+    if (candidate->is_draining() || now >= candidate->open_time + kEndpointDeliveryTimeout) {
+      table_->set_state(now, *candidate, EndpointState::kClosed);
+      table_->delay_retry(*candidate, now + add_jitter(2 * kMaxCycleInterval, random_));
+    }
   }
+  if (!has_candidate) open_drain_candidate(now, current);
+}
+
+void EndpointSelector::open_drain_candidate(TimePoint now, const Endpoint& current) {
+  const Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
+    return !endpoint.is_open() && now >= endpoint.retry_time &&
+           &endpoint != &table_->get_other_transport(current);
+  });
+  if (candidates.empty()) return;
+  const auto get_order = [&](const Endpoint* endpoint) {
+    return std::tuple(endpoint->unanswered_count, endpoint->is_tcp() != current.is_tcp(),
+                      endpoint->get_tier());
+  };
+  table_->set_state(now, *std::ranges::min(candidates, {}, get_order), EndpointState::kRacing);
 }
 
 void EndpointSelector::cancel_cycle(TimePoint now) {

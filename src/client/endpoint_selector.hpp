@@ -63,6 +63,7 @@ class EndpointSelector {
 
   /// Closes the active endpoints that deliver little or lose much, except for the one that delivers most.
   void close_congested_endpoints(TimePoint now);
+  void open_drain_candidate(TimePoint now, const Endpoint& current);
   void update_idle_cycle(TimePoint now, const Endpoints& open, const PathDemand& demand);
   const Endpoint* select_probe(TimePoint now, const Endpoints& open);
   const Endpoint* select_fallback_probe(TimePoint now, const Endpoints& open, const PathDemand& demand);

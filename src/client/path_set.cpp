@@ -203,12 +203,16 @@ TimePoint PathSet::poll(TimePoint now) {
   return update_time_;
 }
 
+bool PathSet::is_waiting_on(TimePoint now, const Endpoint& endpoint) const {
+  return endpoint.is_open() && now <= last_idle_time_ + kPathUpdateInterval && is_face_current_ &&
+         is_face_current_(endpoint.face_id);
+}
+
 bool PathSet::is_path_working(TimePoint now, const Path& path) const {
-  const bool is_idle = now <= last_idle_time_ + kPathUpdateInterval;
   return !path.stall && std::ranges::any_of(path.table.get_endpoints(), [&](const Endpoint& endpoint) {
     if (!endpoint.is_open() || endpoint.is_draining()) return false;
     return (endpoint.has_delivered() && now < endpoint.progress_time + kPathIdleTime) ||
-           (is_idle && is_face_current_ && is_face_current_(endpoint.face_id));
+           is_waiting_on(now, endpoint);
   });
 }
 
@@ -261,6 +265,10 @@ void PathSet::update_path(TimePoint now, Path& path) {
 void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count) {
   const Duration rtt = path.table.get_max_rtt();
   TimePoint wait_start_time = path.table.get_progress_time();
+  // A path that has had nothing to deliver has needed only a router that reaches the origins.
+  if (wait_start_time == TimePoint::min() &&
+      std::ranges::any_of(path.table.get_endpoints(), std::bind_front(&PathSet::is_waiting_on, this, now)))
+    path.stall.reset();
   // A new face or an idle fetch postpones a stall, but only progress ends one.
   if (!path.stall)
     wait_start_time = std::max({wait_start_time, last_idle_time_,

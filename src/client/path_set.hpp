@@ -101,6 +101,9 @@ class PathSet final : private FaceListener {
   Path* find_path(const NetworkPath& network_path);
   [[nodiscard]] bool needs_failover(TimePoint now, const Path& path) const;
 
+  /// Returns whether the fetch is idle, and the router of `endpoint` would send it a newer record.
+  [[nodiscard]] bool is_waiting_on(TimePoint now, const Endpoint& endpoint) const;
+
   /// Returns whether a router of the path that does not drain delivers or, while the fetch is idle, reaches
   /// the origins.
   [[nodiscard]] bool is_path_working(TimePoint now, const Path& path) const;
