@@ -1,4 +1,4 @@
-"""Detects this fault: detects this fault: with the trust file of `keygen`, `list` exits 3 while other
+"""Detects this fault: with the trust file of `keygen`, `list` exits 3 while other
 names are being published.
 
 Expected: each `list` exits 0, as all nodes are up and honest. CONTROL=1 removes the network's public key
