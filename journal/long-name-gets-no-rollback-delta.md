@@ -1,8 +1,8 @@
-# Long names got no rollback delta
+# Long names get no rollback delta
 
-An independent model tester (operator) found it. The case, which is also the test, is `long_name_gets_no_rollback_delta`.
+An independent model tester (operator) found it. The case `long_name_gets_no_rollback_delta` is an expected failure; this bug is open.
 
-`publish --base` accepted names of 400 to 430 bytes, and warned that a repeat would add the missing rollback delta, which it never could. It checked only the length of the aliases, and the names of deltas and waypoint records are up to 37 bytes longer.
-Released consoles derive those names, so they cannot be shortened.
+`publish --base` accepts names of up to about 430 bytes, but the names of rollback deltas and waypoint records are up to 37 bytes longer than those of aliases. A rollback to such a base uses frames.
+Released consoles derive those names, so they cannot be shortened without a new format.
 
-A new name with `--base` now has a limit of 398 bytes, and exits 2 before the upload. A published one can still be repeated. For a longer base, the warning names the cause. The cost is 32 bytes of the limit.
+We first refused a new name of more than 398 bytes with `--base`. That broke publishes that the manual allows, so we undid it. The warning now names the cause; it used to advise a repeat that could not help.

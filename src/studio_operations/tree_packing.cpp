@@ -15,9 +15,6 @@
 namespace rankcast {
 namespace {
 
-/// The longest name of a waypoint record adds /.rankcast/CONTENT_ID/route- and 32 digits.
-constexpr size_t kMaxVersionNameBytes = kMaxNameBytes - 114;
-
 size_t get_pack_thread_count() { return std::max(std::thread::hardware_concurrency(), 1U); }
 
 OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
@@ -183,11 +180,6 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
           : NameChangeOutcome();
   const RecordSet& records = lookup.records;
   options.revocations = lookup.revocations;
-  if (!bases.empty() && !records.is_published() && options.name.size() > kMaxVersionNameBytes) {
-    throw CommandError({ErrorCode::kInvalidArgument,
-                        fmt::format("invalid name: it has {} bytes, and the limit with --base is {}",
-                                    options.name.size(), kMaxVersionNameBytes)});
-  }
   if (arguments.is_embargoed) {
     const uint64_t withdrawal_time = find_withdrawal_time(records);
     options.may_start_publication = [withdrawal_time](const RecordSet& current_records) {
