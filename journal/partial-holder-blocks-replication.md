@@ -12,8 +12,8 @@ Routes led to the nearest holder of any name of a content, and an alias is such 
 
 ## Fix
 
-Routes lead to the holders of the whole content or, if there is none, of all of its aliases. Other holders are used only while none of those is reachable. A damaged holder no
-longer withdraws in favor of a partial one.
+Routes lead to the holders of the whole content or, if there is none, of all of its aliases. Other holders are used only while none of those is reachable. A damaged holder
+[withdraws only briefly](damaged-base-holder-hides-intact-version.md) in favor of a partial one.
 
 ## Cost
 

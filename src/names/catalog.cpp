@@ -34,10 +34,10 @@ bool Catalog::is_key_rejected(const PublicKey& public_key, std::string_view name
   };
   if (std::ranges::none_of(entries, rejects_key)) return false;
   std::set<NodeId> rejecting_origin_ids;
-  for (const StoredEntry& stored : entries) {
-    if (rejects_key(stored)) rejecting_origin_ids.insert(stored.origin_id);
-  }
-  return voters_.is_majority(rejecting_origin_ids);
+  std::set<NodeId> other_origin_ids;
+  for (const StoredEntry& stored : entries)
+    (rejects_key(stored) ? rejecting_origin_ids : other_origin_ids).insert(stored.origin_id);
+  return voters_.is_majority(rejecting_origin_ids, other_origin_ids);
 }
 
 void Catalog::update_voters(const std::function<bool(NodeId)>& is_reachable) {

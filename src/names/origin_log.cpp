@@ -53,7 +53,7 @@ bool OriginLog::mark_current() {
 void OriginLog::end_withdrawal(TimePoint now, const ContentId& content_id) {
   const auto damaged = damaged_contents_.find(content_id);
   if (damaged != damaged_contents_.end() && damaged->second.is_withdrawn &&
-      now >= damaged->second.state_end_time - kMaxWithdrawalTime + kMinWithdrawalTime)
+      now >= damaged->second.state_start_time + kMinWithdrawalTime)
     damaged->second.state_end_time = TimePoint();
 }
 
@@ -66,12 +66,17 @@ void OriginLog::mark_repaired(const ContentId& content_id) {
 TimePoint OriginLog::poll(TimePoint now) {
   TimePoint deadline = kNoDeadline;
   for (auto& [content_id, damaged] : damaged_contents_) {
-    std::vector<NodeId> holders = catalog_->find_complete_holders(content_id);
-    if (holders.empty()) holders = catalog_->find_holders(content_id);
-    const bool has_other_holder = !routes_->get_anycast_route(holders).next_hops.empty();
+    const bool has_other_holder =
+        !routes_->get_anycast_route(catalog_->find_holders(content_id)).next_hops.empty();
     const bool has_expired = now >= damaged.state_end_time;
     if (!damaged.is_withdrawn && has_other_holder && has_expired) {
-      announce_withdrawal(content_id, {.is_withdrawn = true, .state_end_time = now + kMaxWithdrawalTime});
+      // A holder of a part may have the damaged generation, and lacks others, so the two take turns.
+      const bool has_complete_holder =
+          !routes_->get_anycast_route(catalog_->find_complete_holders(content_id)).next_hops.empty();
+      announce_withdrawal(content_id, {.is_withdrawn = true,
+                                       .state_start_time = now,
+                                       .state_end_time = now + (has_complete_holder ? kMaxWithdrawalTime
+                                                                                    : kMinWithdrawalTime)});
     } else if (damaged.is_withdrawn && (!has_other_holder || has_expired)) {
       const Duration backoff =
           1ms + from_seconds(random_.sample_uniform() * to_seconds(kMaxWithdrawalBackoff));

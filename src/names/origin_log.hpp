@@ -30,6 +30,7 @@ class OriginLog {
   struct DamagedContent {
     bool is_withdrawn = false;
     std::set<std::string> withdrawn_names;  ///< Those that are held, but announced as absent.
+    TimePoint state_start_time;
     TimePoint state_end_time = TimePoint::min();
   };
 

@@ -32,14 +32,20 @@ void VoterSet::set_origins(std::vector<Origin> origins) {
   if (running_count > 0 && running_count >= origin_count_) retired_ids_ = std::move(unreachable_ids);
 }
 
-bool VoterSet::is_majority(const std::set<NodeId>& origin_ids) const {
+bool VoterSet::is_majority(const std::set<NodeId>& origin_ids, const std::set<NodeId>& other_ids) const {
   const auto is_selected = [&](const Origin& origin) { return origin_ids.contains(origin.origin_id); };
-  const auto is_reachable = [](const Origin& origin) { return origin.is_reachable; };
   // The route to a store that has just been replaced can outlast the start of its successor.
-  const size_t reachable_count =
-      count_stores([&](const Origin& origin) { return is_selected(origin) && is_reachable(origin); });
-  if (reachable_count >= get_majority(std::max(origin_count_, count_stores(is_reachable)))) return true;
-  const size_t store_count = count_stores([](const Origin& /*origin*/) { return true; });
+  const auto is_majority_among = [&](const auto& is_voter) {
+    return count_stores([&](const Origin& origin) { return is_selected(origin) && is_voter(origin); }) >=
+           get_majority(std::max(origin_count_, count_stores(is_voter)));
+  };
+  if (is_majority_among([](const Origin& origin) { return origin.is_reachable; }) ||
+      is_majority_among([](const Origin& origin) { return origin.is_reachable && origin.is_current; }))
+    return true;
+  // A new store overrules its predecessor only once it has copied the name.
+  const size_t store_count = count_stores([&](const Origin& origin) {
+    return origin.is_current || is_selected(origin) || other_ids.contains(origin.origin_id);
+  });
   const size_t replaced_count = store_count - std::min(store_count, origin_count_);
   return count_stores(is_selected) >= get_majority(origin_count_) + replaced_count;
 }

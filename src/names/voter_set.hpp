@@ -25,7 +25,9 @@ class VoterSet {
   [[nodiscard]] bool has_origins(const std::vector<Origin>& origins) const { return origins == origins_; }
 
   /// Returns whether `origin_ids` are a majority, whichever of the unreachable stores have been replaced.
-  [[nodiscard]] bool is_majority(const std::set<NodeId>& origin_ids) const;
+  /// `other_ids` are the origins that have stated the opposite.
+  [[nodiscard]] bool is_majority(const std::set<NodeId>& origin_ids,
+                                 const std::set<NodeId>& other_ids = {}) const;
 
   /// Returns whether a complete set of other origins has been running since this one became unreachable.
   [[nodiscard]] bool is_retired(NodeId origin_id) const { return retired_ids_.contains(origin_id); }

@@ -128,7 +128,7 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
       run_with_spare_files(write_copies, count_usable_spare_files(record, spare_use, is_new)).and_then([&] {
         return run_with_spare_files(replace_marker, kSpareFileCount);
       });
-  restore_deleted_spare_files();
+  restore_used_spare_files();
   return result;
 }
 
@@ -140,38 +140,48 @@ Result<> RecordFiles::remove_record(const std::string& file_name) const {
               [&] { return file_system_->remove_file(get_mirror_directory(store_directory_) / file_name); })
           .and_then(
               [&] { return file_system_->remove_file(get_record_directory(store_directory_) / file_name); });
-  restore_deleted_spare_files();
+  restore_used_spare_files();
   return result;
 }
 
 Result<> RecordFiles::run_with_spare_files(const FileSystem::Operation& operation,
                                            size_t usable_count) const {
   Result<> result = operation();
+  // An emptied file can grow again on a disk that is too full to create one, so inodes are freed last.
   for (size_t index = 0; !result && index < usable_count; ++index) {
-    const Path spare_path = get_spare_path(index);
-    if (!is_missing(spare_path) && file_system_->remove_file(spare_path)) result = operation();
+    const Path path = get_spare_path(index);
+    const auto empty_file = [](const std::shared_ptr<File>& file) { return file->set_size(0); };
+    if (get_file_size(path) > 0 && file_system_->open_file(path, OpenMode::kReadWrite).and_then(empty_file))
+      result = operation();
+  }
+  for (size_t index = 0; !result && index < usable_count; ++index) {
+    const Path path = get_spare_path(index);
+    if (!is_missing(path) && file_system_->remove_file(path)) result = operation();
   }
   return result;
 }
 
-void RecordFiles::restore_deleted_spare_files() const {
-  if (is_missing(get_spare_path(0))) restore_spare_files();
+void RecordFiles::restore_used_spare_files() const {
+  if (get_file_size(get_spare_path(0)) < kSpareFileBytes) restore_spare_files();
 }
 
 void RecordFiles::restore_spare_files() const {
-  const Bytes bytes(kSpareFileBytes);
-  // File 0 is deleted first and restored last.
+  const Bytes block(kMaxRecordBytes);
+  // File 0 is used first and restored last. Single blocks leave nothing that another writer could take.
   for (size_t index = kSpareFileCount; index-- > 0;) {
     const Path path = get_spare_path(index);
-    const auto status = file_system_->get_status(path).value_or(std::nullopt);
-    if (status && status->size_bytes == bytes.size()) continue;
-    // A file that stays shorter still reserves the space that it has.
-    if (!file_system_->open_file(path, OpenMode::kReadWriteOrCreate)
-             .and_then([&](const std::shared_ptr<File>& file) { return file->write_at(0, bytes); })) {
-      if (!status) std::ignore = file_system_->remove_file(path);
-      return;
+    uint64_t offset = get_file_size(path) / block.size() * block.size();
+    if (offset >= kSpareFileBytes) continue;
+    const auto file = file_system_->open_file(path, OpenMode::kReadWriteOrCreate);
+    for (; offset < kSpareFileBytes; offset += block.size()) {
+      if (!file || !(*file)->write_at(offset, block)) return;
     }
   }
+}
+
+uint64_t RecordFiles::get_file_size(const Path& path) const {
+  const auto status = file_system_->get_status(path).value_or(std::nullopt);
+  return status ? status->size_bytes : 0;
 }
 
 std::array<RecordFiles::Path, 2> RecordFiles::list_copy_directories() const {

@@ -24,7 +24,7 @@ struct StoreRecords {
   std::vector<std::pair<std::string, Error>> lost_files;  ///< The file names that have no readable copy.
 };
 
-/// Whether a write that fails may delete spare files and try again.
+/// Whether a write that fails may use spare files and try again.
 enum class SpareUse : uint8_t {
   kForbidden,
   kAllowed,
@@ -75,10 +75,14 @@ class RecordFiles {
   [[nodiscard]] Result<> replace_file(const Path& path, ByteSpan bytes) const;
   [[nodiscard]] Result<> create_unverified_marker() const;
 
-  /// Repeats `operation` while it fails, each time without one more of the first `usable_count` spare files.
+  /// Repeats `operation` while it fails, each time after it has emptied or deleted one more of the first
+  /// `usable_count` spare files.
   [[nodiscard]] Result<> run_with_spare_files(const FileSystem::Operation& operation,
                                               size_t usable_count) const;
-  void restore_deleted_spare_files() const;
+  void restore_used_spare_files() const;
+
+  /// Returns 0 for a missing file.
+  [[nodiscard]] uint64_t get_file_size(const Path& path) const;
   [[nodiscard]] Result<std::shared_ptr<File>> create_file(const Path& path, ByteSpan bytes) const;
 
   FileSystem* file_system_;

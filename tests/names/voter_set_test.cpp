@@ -38,6 +38,16 @@ TEST(VoterSetTest, ReplacementWhileAnotherOriginIsUnreachableCountsOnce) {
   EXPECT_TRUE(voters.is_majority({kSecondVoter, kFourthVoter}));
 }
 
+TEST(VoterSetTest, MajorityRemainsOneWhileAReplacementCatchesUp) {
+  VoterSet voters;
+  for (const char* states : {"+++", "+++?", "++-?"}) {
+    voters.set_origins(make_voters(states, 3));
+    EXPECT_TRUE(voters.is_majority({kSecondVoter, kThirdVoter}, {kFirstVoter})) << states;
+    EXPECT_TRUE(voters.is_majority({kFirstVoter, kSecondVoter}, {kThirdVoter, kFourthVoter})) << states;
+  }
+  EXPECT_FALSE(voters.is_majority({kSecondVoter, kThirdVoter}, {kFirstVoter, kFourthVoter}));
+}
+
 TEST(VoterSetTest, MajorityRemainsOneWhileItIsUnreachableAfterARetirement) {
   VoterSet voters;
   voters.set_origins(make_voters("++++", 4));
