@@ -48,6 +48,7 @@ Result<std::unique_ptr<DaemonService>> create_service(const DaemonContext& conte
   OriginOptions options = context.config.origin;
   options.faces = context.faces;
   options.trust_store = context.config.trust_store;
+  options.witness_directory = "/dev/shm";
   options.label = make_label(context.listen_address);
   options.get_unix_time = [](TimePoint /*now*/) { return get_unix_timestamp(); };
   Result<std::unique_ptr<OriginNode>> origin =

@@ -33,6 +33,7 @@ struct VoterStatus {
   uint64_t unix_time = 0;  ///< The origin's wall clock has reached this many microseconds.
 
   /// The origin has seen each record of its log, up to this version, in the logs of a majority.
+  /// With VoterState::kIntact, 1 means that the store is known not to be a snapshot.
   uint64_t replicated_version = 0;
   bool operator==(const VoterStatus&) const = default;
 };

@@ -10,6 +10,9 @@ constexpr Duration kCatchUpRetryInterval = 250ms;
 /// Rounds are reserved in blocks, so that most promises need no disk write.
 constexpr uint64_t kRoundBlockSize = 1024;
 
+/// The VoterStatus::replicated_version of an intact store that is known not to be a snapshot.
+constexpr uint64_t kWitnessedVersion = 1;
+
 MemberId get_member_id(const OriginReport& report) {
   return report.status.member_ids.empty() ? MemberId{} : report.status.member_ids.front();
 }
@@ -24,6 +27,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
       routing_(&routing),
       writer_(&writer),
       adopt_votes_(std::move(adopt_votes)),
+      has_witness_(store.get_record_files().has_witness()),
       is_new_store_(loaded.lost_files.empty()) {
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* record = std::get_if<MembershipRecord>(&loaded_record.record)) record_ = *record;
@@ -67,6 +71,7 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   }
   if (phase_ == Phase::kStoringMembership && writer_->is_durable(record_)) {
     phase_ = Phase::kCurrent;
+    writer_->create_witness();
     initial_round_ = record_.max_round;
     spdlog::info("caught up; voting as one of {} origins", record_.origin_count);
     deadline = now;
@@ -74,7 +79,8 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   if (phase_ == Phase::kCurrent) advance_replicated_version();
   VoterStatus status = get_status();
   status.unix_time = unix_time;
-  status.replicated_version = replicated_version_;
+  status.replicated_version =
+      status.state == VoterState::kIntact && has_witness_ ? kWitnessedVersion : replicated_version_;
   routing_->set_voter_status(status);
   return needs_read() ? std::min(deadline, next_read_time_) : deadline;
 }
@@ -149,10 +155,14 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
       }));
   const auto current_count = static_cast<size_t>(std::ranges::count(
       reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; }));
-  // A store that has not caught up since its start may be a snapshot, which looks intact. Fewer than half of
-  // the stores are.
-  const size_t snapshot_count =
-      std::min(intact_count - std::min(intact_count, current_count), (origin_count - 1) / 2);
+  // Without a witness, a store that has not caught up since its start may be a snapshot, which looks intact.
+  // Fewer than half of the stores are.
+  const auto unproven_count =
+      static_cast<size_t>(std::ranges::count_if(reports, [](const OriginReport& report) {
+        return report.status.state == VoterState::kIntact &&
+               report.status.replicated_version != kWitnessedVersion;
+      }));
+  const size_t snapshot_count = std::min({unproven_count, intact_count, (origin_count - 1) / 2});
   // The origins that have not restarted yet still count one that the operator has retired.
   const bool reaches_all_remaining_origins =
       record_.origin_count < previous_origin_count_ && reports.size() == record_.origin_count;

@@ -211,7 +211,8 @@ Result<std::unique_ptr<OriginNode>> OriginNode::open(OriginOptions options, File
                                                      Executor& executor) {
   RANKCAST_ASSERT(options.faces.role == Role::kOrigin && options.faces.identity);
   Result<Store> store =
-      Store::open(file_system, options.store_directory, make_store_id(derive_seed(options, "store ID")));
+      Store::open(file_system, options.store_directory, make_store_id(derive_seed(options, "store ID")),
+                  options.witness_directory);
   RANKCAST_RETURN_IF_ERROR(store);
   Result<StoreRecords> records = store->get_record_files().load_records();
   RANKCAST_RETURN_IF_ERROR(records);

@@ -19,6 +19,9 @@ struct OriginOptions {
   TrustStore trust_store;
   std::vector<SocketAddress> peers;
   std::filesystem::path store_directory;
+
+  /// A directory in memory for the store's witness; see RestoreDetector. If it is empty, there is none.
+  std::filesystem::path witness_directory;
   uint16_t origin_count = 0;  ///< 0 if unknown.
   std::string label;          ///< Shown in listings, such as the listen address.
 

@@ -121,6 +121,16 @@ void RecordWriter::remove_file(const std::string& file_name) {
       [](TimePoint /*now*/, const Result<>& result) { log_store_error(result); });
 }
 
+void RecordWriter::create_witness() {
+  tasks_.submit_task(
+      kMetadataQueue,
+      [files = files_] {
+        files->create_witness();
+        return true;
+      },
+      [](TimePoint /*now*/, bool /*result*/) {});
+}
+
 void RecordWriter::run_after_writes(Callback callback) {
   tasks_.submit_task(
       kMetadataQueue, [] { return true; },

@@ -21,6 +21,9 @@ class RecordWriter {
   void write_record(const Record& record, Callback handle_durable = [] {});
   void remove_record(const Record& record);
 
+  /// Call it when the origin has caught up; see RestoreDetector::create_witness().
+  void create_witness();
+
   /// Runs `callback` once every write and removal that has started so far has ended.
   void run_after_writes(Callback callback);
 

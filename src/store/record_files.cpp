@@ -33,7 +33,7 @@ bool is_record_file_name(std::string_view file_name) {
 
 }  // namespace
 
-Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
+Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const Path& witness_directory) {
   const Path identity_path = get_identity_path();
   const Result<Record> identity = is_missing(identity_path) ? new_store_id : read_record(identity_path);
   RANKCAST_RETURN_IF_ERROR(identity);
@@ -57,6 +57,9 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id) {
   const Result<int64_t> record_count_change =
       restore_detector_.load_fingerprint(compute_sha256(new_store_id.bytes), file_names->size());
   RANKCAST_RETURN_IF_ERROR(record_count_change);
+  has_witness_ = !witness_directory.empty() &&
+                 restore_detector_.load_witness(witness_directory /
+                                                ("rankcast-" + to_string(std::get<StoreId>(*identity))));
   has_unverified_content_ = !is_missing(get_unverified_marker_path(store_directory_)) ||
                             (!restore_detector_.is_intact() && !file_names->empty());
   if (!restore_detector_.is_intact() || *record_count_change != 0) {

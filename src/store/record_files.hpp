@@ -41,10 +41,15 @@ class RecordFiles {
 
   /// Creates the directories, and the identity with `new_store_id`, unless they exist. Returns the store's
   /// ID.
-  [[nodiscard]] Result<StoreId> initialize_files(const StoreId& new_store_id);
+  [[nodiscard]] Result<StoreId> initialize_files(const StoreId& new_store_id,
+                                                 const std::filesystem::path& witness_directory = {});
 
   /// Changes when the store is copied, or restored from a copy of its files.
   [[nodiscard]] const Digest& get_fingerprint() const { return restore_detector_.get_fingerprint(); }
+
+  /// Returns whether the store was opened in the state in which a caught-up run on this host had left it.
+  [[nodiscard]] bool has_witness() const { return has_witness_; }
+  void create_witness() const { restore_detector_.create_witness(); }
 
   /// Returns whether the store is a copy whose content files had not been verified when it was opened.
   [[nodiscard]] bool has_unverified_content() const { return has_unverified_content_; }
@@ -89,6 +94,7 @@ class RecordFiles {
   Path store_directory_;
   RestoreDetector restore_detector_;
   bool has_unverified_content_ = false;
+  bool has_witness_ = false;
 };
 
 }  // namespace rankcast

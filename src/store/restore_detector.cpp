@@ -1,5 +1,7 @@
 #include "store/restore_detector.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cinttypes>
 #include <cstdio>
@@ -54,6 +56,7 @@ Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint,
 Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
   const auto old_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(old_names);
+  const bool has_witness = !witness_path_.empty() && file_system_->read_link(witness_path_);
   const Marker newest = find_newest_marker(*old_names);
   const std::string marker_name =
       fmt::format("{}-{}-{}", format_hex(fingerprint_), newest.serial_number + 1,
@@ -63,7 +66,33 @@ Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
     std::ignore = file_system_->remove_file(directory_ / marker_name);
     return result;
   }
-  return remove_files(*old_names);
+  RANKCAST_RETURN_IF_ERROR(remove_files(*old_names));
+  if (has_witness) create_witness();
+  return {};
+}
+
+bool RestoreDetector::load_witness(std::filesystem::path witness_path) {
+  witness_path_ = std::move(witness_path);
+  const Result<std::string> text = file_system_->read_link(witness_path_);
+  if (is_intact_ && text && text == make_witness_text().value_or("")) return true;
+  std::ignore = file_system_->remove_file(witness_path_);
+  return false;
+}
+
+void RestoreDetector::create_witness() const {
+  if (witness_path_.empty()) return;
+  // Without a witness, the next start only needs more origins to catch up.
+  std::ignore = file_system_->remove_file(witness_path_)
+                    .and_then([this] { return make_witness_text(); })
+                    .and_then([this](const std::string& text) {
+                      return file_system_->create_link(witness_path_, text);
+                    });
+}
+
+Result<std::string> RestoreDetector::make_witness_text() const {
+  return file_system_->list_directory(directory_).map([](const std::vector<std::string>& file_names) {
+    return format_hex(compute_sha256(as_byte_span(fmt::to_string(fmt::join(file_names, "/")))));
+  });
 }
 
 Result<> RestoreDetector::remove_markers() const {

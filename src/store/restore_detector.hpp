@@ -3,6 +3,10 @@
 // Each write of a record replaces an empty marker file, whose inode number and change time are in the name of
 // a second file. A restore must create the backup's marker again, and no tool can preserve those two values.
 // The marker's name also has the number of records, which shows whether any have been deleted.
+//
+// A snapshot of the device preserves all of that. The witness, a link outside the store that does not survive
+// a reboot, names the latest marker, and so proves after a restart of the process that the store has not gone
+// back.
 #pragma once
 
 #include "base/digest.hpp"
@@ -26,17 +30,29 @@ class RestoreDetector {
   /// Call it after a record is written and before that is acknowledged, and before a record is removed.
   [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
+  /// Call it after load_fingerprint(). Returns whether the witness names the latest marker, and otherwise
+  /// removes it.
+  bool load_witness(std::filesystem::path witness_path);
+
+  /// Call it once the store has all that its origin has acknowledged. replace_marker() keeps the witness
+  /// current.
+  void create_witness() const;
+
   /// Makes the next load_fingerprint() take its new fingerprint.
   [[nodiscard]] Result<> remove_markers() const;
 
  private:
   /// Returns the name of the file that has the status of the marker `marker_name`.
   [[nodiscard]] Result<std::string> get_status_file_name(const std::string& marker_name) const;
+
+  /// Returns the digest of the names of all markers.
+  [[nodiscard]] Result<std::string> make_witness_text() const;
   [[nodiscard]] Result<> create_marker(const std::string& marker_name) const;
   [[nodiscard]] Result<> remove_files(const std::vector<std::string>& file_names) const;
 
   FileSystem* file_system_;
   std::filesystem::path directory_;
+  std::filesystem::path witness_path_;  ///< Empty if the origin keeps no witness.
   Digest fingerprint_{};
   bool is_intact_ = false;
 };

@@ -9,12 +9,13 @@ using Path = std::filesystem::path;
 
 }  // namespace
 
-Result<Store> Store::open(FileSystem& file_system, const Path& directory, const StoreId& new_store_id) {
+Result<Store> Store::open(FileSystem& file_system, const Path& directory, const StoreId& new_store_id,
+                          const Path& witness_directory) {
   Store store(file_system, directory);
   RANKCAST_RETURN_IF_ERROR(store.create_directory());
   RANKCAST_RETURN_IF_ERROR(store.acquire_lock());
   RANKCAST_RETURN_IF_ERROR(file_system.create_directories(get_content_directory(directory)));
-  const Result<StoreId> store_id = store.record_files_.initialize_files(new_store_id);
+  const Result<StoreId> store_id = store.record_files_.initialize_files(new_store_id, witness_directory);
   RANKCAST_RETURN_IF_ERROR(store_id);
   store.id_ = *store_id;
   return store;

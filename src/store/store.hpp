@@ -13,7 +13,7 @@ class Store {
  public:
   /// Creates the store with `new_store_id` if it does not exist, and locks it while the result lives.
   static Result<Store> open(FileSystem& file_system, const std::filesystem::path& directory,
-                            const StoreId& new_store_id);
+                            const StoreId& new_store_id, const std::filesystem::path& witness_directory = {});
 
   [[nodiscard]] const StoreId& get_id() const { return id_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
