@@ -12,7 +12,8 @@ An origin checked whether it had been replaced only at its start. The other orig
 
 ## Fix
 
-In the case, the lagging origin has restarted, so the [rule for snapshots](snapshot-restore-undoes-publish.md) already stops it. For one that kept running, an origin now remembers the
+In the case, the lagging origin has restarted, and [deducts](snapshot-restore-undoes-publish.md) a store that its full member list lacks like a snapshot.
+At first it deducted only its own store, and the case failed again when the witness made that one reliable. For one that kept running, an origin now remembers the
 runs that it has dropped from its members. While it has a route to one of them, the origin reports a count that is higher by one, until it reaches as many origins as its count.
 
 ## Rejected options and wrong guesses

@@ -12,8 +12,8 @@ The repair required the generations of every complete entry. No origin serves th
 
 ## Fix
 
-A transfer requires only what trusted names and its own publishers need. A repair marks the entries that it has not covered as incomplete, so that they do not count as
-copies, and are [replicated separately](replacement-drops-untrusted-content.md).
+A transfer requires only what trusted names and its own publishers need. Damage in the rest is found once its key is trusted again.
+The first version marked that rest as incomplete, which [lost both copies](repairs-drop-both-copies-of-untrusted-base.md).
 
 ## Cost
 

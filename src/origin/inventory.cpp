@@ -84,13 +84,13 @@ void Inventory::mark_complete(const ContentId& content_id, const GenerationSet& 
   mark_repaired(content_id);
   erase_unused_generations(content_id);  // A write can have been queued during a removal.
   for (Entry* entry : list_entries(content_id)) {
-    const bool is_complete = generations.contains_set(entry->manifest->get_generations());
-    // A repair omits the generations that no origin serves, so those may still be damaged.
-    if (!is_complete && !(was_damaged && entry->is_complete)) continue;
-    entry->was_complete |= entry->is_complete && !is_complete;
-    entry->is_complete = is_complete;
-    if (!is_complete) entry->held_record = nullptr;
-    entry->record ? write_record(entry->record, is_complete) : write_upload_record(*entry);
+    if (generations.contains_set(entry->manifest->get_generations())) {
+      entry->is_complete = true;
+      entry->record ? write_record(entry->record, true) : write_upload_record(*entry);
+    } else if (was_damaged && !entry->record) {
+      // A repair omits the generations that no origin serves, so this upload may still be damaged.
+      entry->was_complete |= std::exchange(entry->is_complete, false);
+    }
   }
 }
 

@@ -158,10 +158,7 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   // Without a witness, a store that has not caught up since its start may be a snapshot, which looks intact.
   // Fewer than half of the stores are.
   const auto unproven_count =
-      static_cast<size_t>(std::ranges::count_if(reports, [](const OriginReport& report) {
-        return report.status.state == VoterState::kIntact &&
-               report.status.replicated_version != kWitnessedVersion;
-      }));
+      static_cast<size_t>(std::ranges::count_if(reports, std::bind_front(&Membership::is_unproven, this)));
   const size_t snapshot_count = std::min({unproven_count, intact_count, (origin_count - 1) / 2});
   // The origins that have not restarted yet still count one that the operator has retired.
   const bool reaches_all_remaining_origins =
@@ -187,6 +184,15 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   store_logs(origin_count);
 }
 
+bool Membership::is_unproven(const OriginReport& report) const {
+  const VoterStatus& status = report.status;
+  // A store that this one does not list may have been replaced without knowing it.
+  if (record_.member_ids.size() >= record_.origin_count &&
+      std::ranges::count(record_.member_ids, get_member_id(report)) == 0)
+    return status.state >= VoterState::kIntact;
+  return status.state == VoterState::kIntact && status.replicated_version != kWitnessedVersion;
+}
+
 bool Membership::has_history(std::span<const OriginReport> reports) const {
   const auto is_restored = [](const OriginReport& report) {
     return report.status.state == VoterState::kIncomplete && report.status.max_round > 0;
@@ -202,8 +208,10 @@ void Membership::update_members(std::span<const OriginReport> reports) {
   std::set<MemberId> running_ids;
   for (const OriginReport& report : reports) {
     // A replaced store must not become a member before it has learned that it is not intact.
-    if (report.status.state != VoterState::kIntact ||
-        std::ranges::count(record_.member_ids, get_member_id(report)) > 0) {
+    const bool may_be_replaced =
+        report.status.state == VoterState::kIntact ||
+        (phase_ == Phase::kReadingLogs && reports.size() < record_.origin_count && is_unproven(report));
+    if (!may_be_replaced || std::ranges::count(record_.member_ids, get_member_id(report)) > 0) {
       running_ids.insert(get_member_id(report));
     } else {
       has_unregistered_origin_ = true;

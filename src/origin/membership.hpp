@@ -49,6 +49,9 @@ class Membership {
   void advance_replicated_version();
   void handle_reports(std::span<const OriginReport> reports, uint64_t unix_time);
 
+  /// Returns whether the store looks intact, but may lack changes that its position has acknowledged.
+  [[nodiscard]] bool is_unproven(const OriginReport& report) const;
+
   /// Returns false if the network is new. A store of format 1 can be a backup from before later changes.
   [[nodiscard]] bool has_history(std::span<const OriginReport> reports) const;
 

@@ -127,9 +127,6 @@ class OriginNode::Implementation final : public RoutingDelegate,
     acceptor_.handle_durable_record(record);
     history_.handle_durable_record(record);
     switches_.handle_durable_record(record);
-    // A repair can have left an untrusted name incomplete.
-    if (const auto entry = inventory_.find_entry(record.get_reference()))
-      replicator_.handle_publication(entry->manifest);
   }
 
   void handle_removed_entry(const ContentReference& reference) override {
