@@ -22,4 +22,4 @@ An origin votes only after it has loaded the log of the most distant origin.
 
 ## Tests
 
-The case. Its setup published with a restarted origin while one of three was down, which is now refused. It stops that origin after the restart instead.
+The case.

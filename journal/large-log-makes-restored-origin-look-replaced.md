@@ -20,5 +20,4 @@ Up to 4 reads per second while a reachable origin is not a member.
 
 ## Tests
 
-The case. Its last step published with 2 of 3 restarted origins, which the [rule for snapshots](snapshot-restore-undoes-publish.md) forbids. It now requires the state
-`intact` and no such warning, and publishes with those two once the third has returned.
+The case. Its last step publishes with 2 of 3 restarted origins, which needs their [witnesses](restart-beside-stopped-origin-blocks-release.md).

@@ -32,7 +32,7 @@ been lowered therefore omits it if it reaches as many origins as its new count.
 Availability, after a restart without a [witness](restart-beside-stopped-origin-blocks-release.md), such as a reboot. With 3 origins of which one is down, a restart of another stops changes and confirmations until the first returns, is replaced or is retired. With 5,
 the same holds for a restart with two down, or two restarts at once with one down. With 2 and 4 origins, only a restart beside a wiped store waits longer. Fetches continue.
 
-These tests restarted an origin while one of three was down, and now let it catch up first: `large_log_lets_snapshot_undo_publish`, two of `RemovalTest`,
+These tests restarted an origin while one of three was down, and now let it catch up first: two of `RemovalTest`,
 `ScheduledSwitchTest`, and one of `test_name_history.py`. The promise checker no longer demands progress in these states.
 
 ## Tests
