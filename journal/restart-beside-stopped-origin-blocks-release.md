@@ -13,7 +13,7 @@ The [deduction for snapshots](snapshot-restore-undoes-publish.md). Its cost had 
 ## Fix
 
 Nothing on a disk can show that the disk has not gone back, but the host's memory can. An origin that has caught up keeps a link in `/dev/shm` whose target is the digest of its
-marker files, and replaces it with every marker, before the write is acknowledged. A store that matches the link at the start is not deducted. A mismatch removes the link,
+latest marker, and replaces it with every marker, before the write is acknowledged. A store that matches the link at the start is not deducted. A mismatch removes the link,
 and only catching up creates one, so a snapshot cannot earn it by restarting twice. Peers learn of it from `replicated_version`, which an intact origin otherwise reports as 0.
 
 ## Rejected options and wrong guesses

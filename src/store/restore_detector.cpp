@@ -1,7 +1,5 @@
 #include "store/restore_detector.hpp"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <cinttypes>
 #include <cstdio>
@@ -26,6 +24,10 @@ Marker find_newest_marker(const std::vector<std::string>& file_names) {
       newest = std::max(newest, marker);
   }
   return newest;
+}
+
+std::string make_witness_text(const std::string& marker_file_name) {
+  return format_hex(compute_sha256(as_byte_span(marker_file_name)));
 }
 
 }  // namespace
@@ -66,15 +68,17 @@ Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
     std::ignore = file_system_->remove_file(directory_ / marker_name);
     return result;
   }
-  RANKCAST_RETURN_IF_ERROR(remove_files(*old_names));
+  // The previous marker stays until then, so a process that is killed in between still matches its witness.
   if (has_witness) create_witness();
-  return {};
+  return remove_files(*old_names);
 }
 
 bool RestoreDetector::load_witness(std::filesystem::path witness_path) {
   witness_path_ = std::move(witness_path);
   const Result<std::string> text = file_system_->read_link(witness_path_);
-  if (is_intact_ && text && text == make_witness_text().value_or("")) return true;
+  const auto file_names = file_system_->list_directory(directory_);
+  if (is_intact_ && text && file_names && std::ranges::count(*file_names, *text, make_witness_text) > 0)
+    return true;
   std::ignore = file_system_->remove_file(witness_path_);
   return false;
 }
@@ -82,17 +86,13 @@ bool RestoreDetector::load_witness(std::filesystem::path witness_path) {
 void RestoreDetector::create_witness() const {
   if (witness_path_.empty()) return;
   // Without a witness, the next start only needs more origins to catch up.
-  std::ignore = file_system_->remove_file(witness_path_)
-                    .and_then([this] { return make_witness_text(); })
-                    .and_then([this](const std::string& text) {
-                      return file_system_->create_link(witness_path_, text);
-                    });
-}
-
-Result<std::string> RestoreDetector::make_witness_text() const {
-  return file_system_->list_directory(directory_).map([](const std::vector<std::string>& file_names) {
-    return format_hex(compute_sha256(as_byte_span(fmt::to_string(fmt::join(file_names, "/")))));
-  });
+  const auto file_names = file_system_->list_directory(directory_);
+  if (!file_system_->remove_file(witness_path_) || !file_names || file_names->empty()) return;
+  const auto get_order = [](const std::string& file_name) {
+    return std::pair(find_newest_marker({file_name}), file_name);
+  };
+  std::ignore = file_system_->create_link(witness_path_,
+                                          make_witness_text(std::ranges::max(*file_names, {}, get_order)));
 }
 
 Result<> RestoreDetector::remove_markers() const {

@@ -30,7 +30,7 @@ class RestoreDetector {
   /// Call it after a record is written and before that is acknowledged, and before a record is removed.
   [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
-  /// Call it after load_fingerprint(). Returns whether the witness names the latest marker, and otherwise
+  /// Call it after load_fingerprint(). Returns whether the witness names a marker of the store, and otherwise
   /// removes it.
   bool load_witness(std::filesystem::path witness_path);
 
@@ -44,9 +44,6 @@ class RestoreDetector {
  private:
   /// Returns the name of the file that has the status of the marker `marker_name`.
   [[nodiscard]] Result<std::string> get_status_file_name(const std::string& marker_name) const;
-
-  /// Returns the digest of the names of all markers.
-  [[nodiscard]] Result<std::string> make_witness_text() const;
   [[nodiscard]] Result<> create_marker(const std::string& marker_name) const;
   [[nodiscard]] Result<> remove_files(const std::vector<std::string>& file_names) const;
 
