@@ -4,6 +4,7 @@
 #include "cli/output.hpp"
 #include "config/key_files.hpp"
 #include "content/keys.hpp"
+#include "content/trust_file.hpp"
 #include "identity/node_certificate.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
@@ -40,8 +41,9 @@ void generate_key_files(const std::filesystem::path& directory,
   const PrivateKey private_key{generate_random_seed()};
   const NetworkKey network_key = existing_network_key.value_or(NetworkKey{generate_random_seed()});
   // The network's public key makes clients require a proof of each "not found".
-  const std::string trust_text = format_public_key_pem(derive_public_key(private_key)) +
-                                 format_root_key_pem(derive_public_key(derive_root_key(network_key)));
+  const std::string trust_text =
+      fmt::format("{}{}\n{}", format_public_key_pem(derive_public_key(private_key)), kDefaultRootKeyLine,
+                  format_root_key_pem(derive_public_key(derive_root_key(network_key))));
   std::vector<KeyFile> files{{directory / kPrivateKeyFileName, format_private_key_pem(private_key)},
                              {directory / kPublicKeyFileName, trust_text, kPublicPermissions}};
   if (!existing_network_key)

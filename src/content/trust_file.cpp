@@ -47,7 +47,7 @@ std::string_view get_pem_block(std::string_view text) {
   return dashes_offset == std::string_view::npos ? text : text.substr(0, dashes_offset + kPemDashes.size());
 }
 
-Result<> add_pem_block(std::string_view block, TrustFile& file) {
+Result<> add_pem_block(std::string_view block, std::string_view previous_item, TrustFile& file) {
   if (block.rfind("-----BEGIN") != 0)
     return make_error(ErrorCode::kInvalidArgument, "the key lacks its END line");
   if (block.starts_with(kPublicKeyPemHeader)) {
@@ -64,15 +64,16 @@ Result<> add_pem_block(std::string_view block, TrustFile& file) {
                       "expected a PEM public key (BEGIN PUBLIC KEY), such as publisher.pub, or the output of "
                       "`rankcast export-key`");
   }
-  file.root_keys.push_back(root_keys->front());
+  (previous_item == kDefaultRootKeyLine ? file.default_root_keys : file.root_keys)
+      .push_back(root_keys->front());
   return {};
 }
 
 /// Returns the length of the block or the comment line with which `text` starts.
-Result<size_t> parse_trust_file_item(std::string_view text, TrustFile& file) {
+Result<size_t> parse_trust_file_item(std::string_view text, std::string_view previous_item, TrustFile& file) {
   if (text.starts_with("-----BEGIN ")) {
     const std::string_view block = get_pem_block(text);
-    return add_pem_block(block, file).map([&] { return block.size(); });
+    return add_pem_block(block, previous_item, file).map([&] { return block.size(); });
   }
   const std::string_view line = text.substr(0, text.find('\n'));
   // A power loss during an append can leave zeros in place of a key.
@@ -89,17 +90,19 @@ Result<size_t> parse_trust_file_item(std::string_view text, TrustFile& file) {
 
 Result<TrustFile> parse_trust_file(std::string_view text) {
   TrustFile file;
+  std::string_view previous_item;
   for (std::string_view rest = trim_text(text); !rest.empty(); rest = trim_text(rest)) {
     // Each of several concatenated files can have a byte order mark.
     rest = trim_text(rest);
-    const Result<size_t> length = parse_trust_file_item(rest, file);
+    const Result<size_t> length = parse_trust_file_item(rest, previous_item, file);
     if (!length) {
       return make_error(ErrorCode::kInvalidArgument, "line {}: {}",
                         1 + std::count(text.begin(), rest.begin(), '\n'), length.error().message);
     }
+    previous_item = trim_text(rest.substr(0, *length));
     rest.remove_prefix(*length);
   }
-  if (file.publisher_key || !file.root_keys.empty()) return file;
+  if (file.publisher_key || !file.root_keys.empty() || !file.default_root_keys.empty()) return file;
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a PEM public key (BEGIN PUBLIC KEY), such as publisher.pub");
 }

@@ -5,9 +5,14 @@
 
 namespace rankcast {
 
+/// Precedes a network key that applies only to the names for which no other is given. Earlier releases take
+/// it for a comment.
+inline constexpr std::string_view kDefaultRootKeyLine = "Default network key:";
+
 struct TrustFile {
   std::optional<PublicKey> publisher_key;
   std::vector<PublicKey> root_keys;
+  std::vector<PublicKey> default_root_keys;
 };
 
 /// Comments may surround the PEM blocks, as in RFC 7468. Text that can be part of a key is an error, because

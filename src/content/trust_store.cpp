@@ -14,25 +14,32 @@ void TrustStore::add_key(const PublicKey& public_key, std::string name_prefix) {
 Result<> TrustStore::add_keys_pem(std::string_view text, const std::string& name_prefix) {
   return parse_trust_file(text).map([&](const TrustFile& file) {
     for (const PublicKey& root_key : file.root_keys) root_entries_.push_back({root_key, name_prefix});
+    for (const PublicKey& root_key : file.default_root_keys)
+      default_root_entries_.push_back({root_key, name_prefix});
     if (file.publisher_key) add_key(*file.publisher_key, name_prefix);
   });
 }
 
-std::vector<PublicKey> TrustStore::list_root_keys(std::string_view name) const {
+std::vector<PublicKey> TrustStore::select_root_keys(
+    const std::function<bool(std::string_view)>& matches_prefix) const {
   std::vector<PublicKey> root_keys;
-  for (const Entry& entry : root_entries_) {
-    if (has_name_prefix(name, entry.name_prefix)) root_keys.push_back(entry.public_key);
+  for (const std::vector<Entry>* entries : {&root_entries_, &default_root_entries_}) {
+    for (const Entry& entry : *entries) {
+      if (matches_prefix(entry.name_prefix)) root_keys.push_back(entry.public_key);
+    }
+    if (!root_keys.empty()) break;
   }
   return root_keys;
+}
+
+std::vector<PublicKey> TrustStore::list_root_keys(std::string_view name) const {
+  return select_root_keys([&](std::string_view prefix) { return has_name_prefix(name, prefix); });
 }
 
 std::vector<PublicKey> TrustStore::list_overlapping_root_keys(std::string_view name_prefix) const {
   std::vector<PublicKey> root_keys = list_root_keys(name_prefix);
   if (!root_keys.empty()) return root_keys;
-  for (const Entry& entry : root_entries_) {
-    if (has_name_prefix(entry.name_prefix, name_prefix)) root_keys.push_back(entry.public_key);
-  }
-  return root_keys;
+  return select_root_keys([&](std::string_view prefix) { return has_name_prefix(prefix, name_prefix); });
 }
 
 std::vector<std::string> TrustStore::describe_keys() const {

@@ -2,6 +2,8 @@
 // prefix.
 #pragma once
 
+#include <functional>
+
 #include "content/name_record.hpp"
 
 namespace rankcast {
@@ -38,8 +40,13 @@ class TrustStore {
     std::string name_prefix;
   };
 
+  /// Returns the networks' keys whose prefix matches, or else the default keys whose prefix does.
+  [[nodiscard]] std::vector<PublicKey> select_root_keys(
+      const std::function<bool(std::string_view)>& matches_prefix) const;
+
   std::vector<Entry> entries_;
   std::vector<Entry> root_entries_;
+  std::vector<Entry> default_root_entries_;
 };
 
 }  // namespace rankcast

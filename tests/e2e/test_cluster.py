@@ -21,7 +21,7 @@ def test_keygen_writes_standard_pem_and_secret_files_with_mode_0600(tmp_path):
     assert modes == {"publisher.key": 0o600, "publisher.pub": 0o644, "network.key": 0o600}
     public_key = run_command("openssl", "pkey", "-pubout", "-in", tmp_path / "publisher.key").stdout
     network_key = run_rankcast("export-key", "--network-key", tmp_path / "network.key").stdout
-    assert public_key + network_key == (tmp_path / "publisher.pub").read_text()
+    assert f"{public_key}Default network key:\n{network_key}" == (tmp_path / "publisher.pub").read_text()
     assert run_command("openssl", "pkey", "-pubin", "-in", tmp_path / "publisher.pub").stdout == public_key
 
 

@@ -78,9 +78,7 @@ def test_client_with_the_public_key_of_a_network_accepts_only_its_denials(networ
             run_rankcast("info", name, "--via", server.address, "--trust", trust_path, expected_code=4)
 
     other_path = export_key(network, Keys(network.make_path("keys")))
-    publisher_path = network.make_path("publisher.pub")
-    publisher_path.write_text(run_command("openssl", "pkey", "-pubin", "-in", network.keys.public_key).stdout)
-    arguments = ["--trust", publisher_path, "--trust"]
+    arguments = ["--trust", network.keys.public_key, "--trust"]
     run_fetch("/missing", router, "--timeout", 1, *arguments, other_path, expected_code=3)
     run_fetch("/missing", router, *arguments, f"{other_path}=/other", expected_code=4)
 

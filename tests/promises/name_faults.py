@@ -56,9 +56,10 @@ def rotate_network_key(deployment: Deployment, generator: random.Random,
     """Gives the daemons a new key in random order, and calls `handle_step` after each."""
     key_directory = Path(tempfile.mkdtemp(dir=deployment.directory))
     subprocess.run([deployment.program, "keygen", key_directory], check=True, capture_output=True)
-    # Clients get the new public key in advance, as docs/identities.md requires.
-    root_text = subprocess.check_output([deployment.program, "export-key", "--network-key",
-                                         key_directory / "network.key"])
+    # Clients get both public keys in advance, as docs/identities.md requires.
+    root_text = b"".join(
+        subprocess.check_output([deployment.program, "export-key", "--network-key", path / "network.key"])
+        for path in (deployment.directory / "keys", key_directory))
     new_trust_path = key_directory / "publisher.pub"
     for trust_path in deployment.directory.glob("*keys/publisher.pub"):
         new_trust_path.write_bytes(trust_path.read_bytes() + root_text)
