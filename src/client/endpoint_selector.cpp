@@ -69,7 +69,7 @@ void EndpointSelector::handle_referral(TimePoint now, const Endpoint& sender, co
   }
 }
 
-void EndpointSelector::leave_draining_router(TimePoint now) {
+void EndpointSelector::leave_draining_router(TimePoint now, const EndpointTable::Filter& reaches_origins) {
   if (now < table_->get_progress_time() + kPathIdleTime) return;
   const auto is_up = [this](const Endpoint* endpoint) {
     return table_->get_face(*endpoint).state == FaceState::kUp;
@@ -84,7 +84,7 @@ void EndpointSelector::leave_draining_router(TimePoint now) {
   for (const Endpoint* candidate : open) {
     if (candidate == &current || candidate == &table_->get_other_transport(current)) continue;
     has_candidate = true;
-    if (!candidate->is_draining() && is_up(candidate)) {
+    if (!candidate->is_draining() && reaches_origins(*candidate)) {
       // A router that drains too says so at the start of the session.
       const Duration delay = (kConnectRoundTrips * table_->get_face(*candidate).smoothed_rtt) + kPathIdleTime;
       if (now < std::max(candidate->open_time, candidate->face.connecting_time) + delay) continue;

@@ -34,9 +34,9 @@ class EndpointSelector {
   /// Call it after EndpointTable::measure_faces(), while the path makes progress.
   void update_selection(TimePoint now, const PathDemand& demand);
 
-  /// Moves a path without a transfer from a draining router to one that answers. Call it while the path is
-  /// idle.
-  void leave_draining_router(TimePoint now);
+  /// Moves a path without a transfer from a draining router to one that reaches the origins. Call it while
+  /// the path is idle.
+  void leave_draining_router(TimePoint now, const EndpointTable::Filter& reaches_origins);
 
   /// Discards the current round, whose goodput says nothing about the endpoints.
   void restart_round(TimePoint now) { meter_.start_round(now); }

@@ -256,7 +256,8 @@ void PathSet::update_path(TimePoint now, Path& path) {
     path.selector.fail_over(now, limit);
   } else if (path.stall || now <= last_idle_time_ + kPathUpdateInterval) {
     path.selector.restart_round(now);
-    if (!path.stall) path.selector.leave_draining_router(now);
+    if (!path.stall)
+      path.selector.leave_draining_router(now, std::bind_front(&PathSet::is_waiting_on, this, now));
   } else {
     path.selector.update_selection(now, path.demand);
   }
