@@ -216,7 +216,8 @@ class DirectoryInstallation final : public Installation {
     const auto& [plan, index] = *deferred_commit_;
     const ProductRecord record = make_product_record(plan.product_keys, index);
     if (has_common_key(plan_.product_keys, record.keys) ||
-        find_replaced_product({&record, 1}, {plan_.name}, *index_))
+        find_replaced_product({&record, 1}, {plan_.name}, *index_) ||
+        has_common_base(record, plan_.name, *index_))
       return {};
     return make_error(ErrorCode::kIo,
                       "{} is staged for {}, and is another product than {}; commit or discard it first",

@@ -55,6 +55,22 @@ std::string make_loose_name_pattern(std::string_view name) {
   return std::string(name);
 }
 
+/// Returns whether the names differ only in a number, which has equally many fields in both. That excludes
+/// the channel "1.2/linux" and its version "1.2.0/linux".
+bool are_sibling_names(const std::string& left, const std::string& right) {
+  const auto count_separators = [](const std::string& name) {
+    return std::ranges::count_if(
+        name, [](char character) { return character == '.' || character == '-' || character == '_'; });
+  };
+  return left != right && make_name_pattern(left) == make_name_pattern(right) &&
+         count_separators(left) == count_separators(right);
+}
+
+/// A build for Windows has no executable bits.
+bool is_program_entry(const TreeEntry& entry) {
+  return entry.type == EntryType::kExecutable || convert_to_lower_case(entry.get_path()).ends_with(".exe");
+}
+
 /// Such tables cannot be installed together, at least on a file system that ignores case.
 bool has_file_at_directory_path(const FileTable& files, const FileTable& other_files) {
   PathList directories;
@@ -123,7 +139,7 @@ class FileOverlap {
   }
 
   [[nodiscard]] bool has_common_path() const { return common_count_ > 0; }
-  [[nodiscard]] bool has_common_program() const { return has_common_executable_ && has_substantial_bytes(); }
+  [[nodiscard]] bool has_common_program() const { return has_common_program_ && has_substantial_bytes(); }
 
   /// Only `--base` records the files that a version drops. This holds if it explains most of the paths that
   /// one of the two lacks.
@@ -140,6 +156,7 @@ class FileOverlap {
     has_changed_file_ |= is_changed;
     unchanged_bytes_ += is_changed ? 0 : new_entry.range.size_bytes;
     has_common_executable_ |= installed_entry.type == EntryType::kExecutable;
+    has_common_program_ |= is_program_entry(installed_entry);
   }
 
   [[nodiscard]] bool has_common_majority() const {
@@ -172,6 +189,7 @@ class FileOverlap {
 
   bool has_changed_file_ = false;
   bool has_common_executable_ = false;
+  bool has_common_program_ = false;
 };
 
 }  // namespace
@@ -218,13 +236,31 @@ std::vector<std::string> list_preceding_names(const std::string& name) {
 }
 
 bool has_sibling_channel(const ProductRecord& record, const ProductRequest& request) {
-  const std::string& channel = request.requested_name;
-  const std::string pattern = make_name_pattern(channel);
-  // A channel whose name ends with its number, such as "game/1.2", belongs to a series of versions.
-  return channel != request.version_name && record.keys.contains(channel) && !pattern.ends_with('*') &&
-         std::ranges::any_of(record.keys, [&](const std::string& key) {
-           return key != channel && make_name_pattern(key) == pattern;
-         });
+  const std::string version_pattern = make_name_pattern(request.version_name);
+  const auto is_channel_of_version = [&](const std::string& key) {
+    if (key == request.version_name) return false;
+    // "440/stable" is a channel of "440/1.0", also if the request does not name it.
+    return key == request.requested_name ||
+           version_pattern.starts_with(fmt::format("{}/", get_parent_path(key)));
+  };
+  return std::ranges::any_of(record.keys, [&](const std::string& channel) {
+    // A channel whose name ends with its number, such as "game/1.2", belongs to a series of versions.
+    return is_channel_of_version(channel) && !make_name_pattern(channel).ends_with('*') &&
+           std::ranges::any_of(record.keys,
+                               [&](const std::string& key) { return are_sibling_names(channel, key); });
+  });
+}
+
+bool has_common_base(const ProductRecord& record, const std::string& version_name, const TreeIndex& index) {
+  bool has_common_retired_file = false;
+  for (const TreeEntry& entry : index.retired_files.get_entries()) {
+    if (!record.retired_files.contains(entry.get_path())) continue;
+    // Two expansions that have their game as `--base` both drop its program.
+    if (is_program_entry(entry)) return false;
+    has_common_retired_file = true;
+  }
+  return has_common_retired_file && has_common_pattern(version_name, record.keys) &&
+         FileOverlap(record, index).has_common_program();
 }
 
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index) {

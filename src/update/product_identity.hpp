@@ -44,10 +44,13 @@ bool are_numbered_alike(std::string_view left, std::string_view right);
 /// Returns likely names of the versions before `name`, with the nearest first.
 std::vector<std::string> list_preceding_names(const std::string& name);
 
-/// Returns whether the record has the requested channel and one that differs only in a number, as
-/// "440/stable" and "441/stable" do. Release 968c958 has merged such products, so only the files can show
+/// Returns whether the record has a channel of the requested version and one that differs only in a number,
+/// as "440/stable" and "441/stable" do. Release 968c958 has merged such products, so only the files can show
 /// that they are one.
 bool has_sibling_channel(const ProductRecord& record, const ProductRequest& request);
+
+/// Returns whether the two have one program, names that differ only in a number, and a common `--base`.
+bool has_common_base(const ProductRecord& record, const std::string& version_name, const TreeIndex& index);
 
 /// Returns whether `--base` connects the two.
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index);
