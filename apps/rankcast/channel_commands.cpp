@@ -14,9 +14,9 @@ struct ChannelArguments : NameChangeArguments {
 void run_channel_set(const ChannelArguments& arguments) {
   const std::string channel_name = get_or_throw(parse_publishable_name(arguments.channel_name));
   const ContentReference target = get_or_throw(parse_content_reference(arguments.reference));
-  const auto [channel_version, content_id, is_scheduled, origins] =
-      set_channel(load_publisher_context(arguments), channel_name, target,
-                  arguments.waits_for_release ? SwitchTime::kAtRelease : SwitchTime::kNow);
+  const auto [channel_version, content_id, is_scheduled, origins] = set_channel(
+      load_publisher_context(arguments, 1, arguments.waits_for_release ? kRequiredStoreCount : 1),
+      channel_name, target, arguments.waits_for_release ? SwitchTime::kAtRelease : SwitchTime::kNow);
   if (arguments.prints_json) {
     print_json({{"channel", channel_name},
                 {"channel_version", channel_version},

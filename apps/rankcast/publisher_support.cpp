@@ -15,17 +15,22 @@ void log_warning(const std::string& message) { spdlog::warn("{}", message); }
 
 }  // namespace
 
-PublisherContext load_publisher_context(const NameChangeArguments& arguments, size_t required_origin_count) {
-  return {.identity = load_publisher_face_options(arguments.credentials).identity,
-          .private_key = get_or_throw(load_private_key(arguments.private_key_path)),
-          .origins = resolve_endpoints(arguments.origin_addresses, required_origin_count, arguments.timeout),
-          .timeout = arguments.timeout,
-          .handle_warning = log_warning,
-          .handle_progress = [progress_bar = std::make_shared<ProgressBar>(detect_progress_style())](
-                                 const ProgressSample& sample) {
-            progress_bar->add_sample(get_current_time(), sample);
-            return true;
-          }};
+PublisherContext load_publisher_context(const NameChangeArguments& arguments, size_t required_origin_count,
+                                        size_t preferred_origin_count) {
+  return {
+      .identity = load_publisher_face_options(arguments.credentials).identity,
+      .private_key = get_or_throw(load_private_key(arguments.private_key_path)),
+      .origins = resolve_endpoints(arguments.origin_addresses, {.required_count = required_origin_count,
+                                                                .timeout = arguments.timeout,
+                                                                .handle_warning = log_warning,
+                                                                .preferred_count = preferred_origin_count}),
+      .timeout = arguments.timeout,
+      .handle_warning = log_warning,
+      .handle_progress = [progress_bar = std::make_shared<ProgressBar>(detect_progress_style())](
+                             const ProgressSample& sample) {
+        progress_bar->add_sample(get_current_time(), sample);
+        return true;
+      }};
 }
 
 void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,

@@ -27,7 +27,7 @@ struct NameChangeArguments : OriginCommandArguments {
 
 /// The context shows a progress bar until it is destroyed.
 PublisherContext load_publisher_context(const NameChangeArguments& arguments,
-                                        size_t required_origin_count = 1);
+                                        size_t required_origin_count = 1, size_t preferred_origin_count = 1);
 
 /// Adds the positional argument NAME, --key, and the options of add_origin_command_options().
 void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,

@@ -18,8 +18,9 @@ struct UnpublishArguments : NameChangeArguments {
 
 void run_unpublish(const UnpublishArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
+  // The repair of a delta chain uploads to kRequiredStoreCount origins.
   const std::vector<OriginStatus> origins =
-      unpublish_name(load_publisher_context(arguments), reference,
+      unpublish_name(load_publisher_context(arguments, 1, kRequiredStoreCount), reference,
                      arguments.is_forced ? LiveChannelPolicy::kForce : LiveChannelPolicy::kRefuse)
           .origins;
   if (arguments.prints_json) {

@@ -22,14 +22,15 @@ using client::unwrap_result;
 /// Calls `operation` with a context of its own, and converts its exceptions. Each call resolves the origins,
 /// because a Publisher outlives DNS answers and failures.
 template <class Operation>
-auto run_operation(const SharedContext& shared, const Operation& operation,
-                   size_t required_origin_count = 1) {
+auto run_operation(const SharedContext& shared, const Operation& operation, size_t required_origin_count = 1,
+                   size_t preferred_origin_count = 1) {
   PublisherContext context = shared.context;
   context.is_cancelled = std::make_shared<std::atomic<bool>>();
   try {
-    context.origins = resolve_endpoints(
-        shared.addresses, {required_origin_count, context.timeout, context.handle_warning,
-                           std::bind_front(&PublisherContext::report_progress, &context), context.origins});
+    context.origins =
+        resolve_endpoints(shared.addresses, {required_origin_count, context.timeout, context.handle_warning,
+                                             std::bind_front(&PublisherContext::report_progress, &context),
+                                             context.origins, preferred_origin_count});
     return operation(context);
   } catch (const CommandError& error) {
     throw Exception(*context.is_cancelled ? Status::kCancelled : client::to_status(error.get_code()),
@@ -59,11 +60,22 @@ SharedContext load_context(const Options& options) {
 
 std::uint64_t run_set_channel(const SharedContext& shared_context, const std::string& channel,
                               const std::string& name, SwitchTime switch_time) {
-  return run_operation(shared_context, [&](const PublisherContext& context) {
-    return set_channel(context, get_or_throw(parse_publishable_name(channel)),
-                       get_or_throw(parse_content_reference(name)), switch_time)
-        .channel_version;
-  });
+  return run_operation(
+      shared_context,
+      [&](const PublisherContext& context) {
+        return set_channel(context, get_or_throw(parse_publishable_name(channel)),
+                           get_or_throw(parse_content_reference(name)), switch_time)
+            .channel_version;
+      },
+      1, switch_time == SwitchTime::kAtRelease ? kRequiredStoreCount : 1);
+}
+
+/// The repair of a delta chain uploads to kRequiredStoreCount origins.
+void run_unpublish(const SharedContext& shared_context, const std::string& name, LiveChannelPolicy policy) {
+  const auto operation = [&](const PublisherContext& context) {
+    unpublish_name(context, get_or_throw(parse_content_reference(name)), policy);
+  };
+  run_operation(shared_context, operation, 1, kRequiredStoreCount);
 }
 
 /// A time after the year 2262 becomes the last one that the clock can represent.
@@ -97,16 +109,11 @@ Publication Publisher::publish_version(const Request& request) const {
 }
 
 void Publisher::unpublish_name(const std::string& name) const {
-  run_operation(*context_, [&](const PublisherContext& context) {
-    rankcast::unpublish_name(context, get_or_throw(parse_content_reference(name)),
-                             LiveChannelPolicy::kRefuse);
-  });
+  run_unpublish(*context_, name, LiveChannelPolicy::kRefuse);
 }
 
 void Publisher::force_unpublish_name(const std::string& name) const {
-  run_operation(*context_, [&](const PublisherContext& context) {
-    rankcast::unpublish_name(context, get_or_throw(parse_content_reference(name)), LiveChannelPolicy::kForce);
-  });
+  run_unpublish(*context_, name, LiveChannelPolicy::kForce);
 }
 
 void Publisher::release_name(const std::string& name,

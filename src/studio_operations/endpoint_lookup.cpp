@@ -77,7 +77,7 @@ void wait_for_lookups(std::vector<AddressLookup>& lookups, const EndpointLookupO
     if (options.handle_progress &&
         !options.handle_progress({.label = "waiting", .note = pending->label + ": DNS has not answered"}))
       throw CommandError({ErrorCode::kOther, "interrupted"});
-    if (probe_known_addresses(lookups) >= options.required_count) return;
+    if (probe_known_addresses(lookups) >= std::max(options.required_count, options.preferred_count)) return;
   }
 }
 

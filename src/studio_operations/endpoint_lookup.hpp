@@ -16,9 +16,13 @@ struct EndpointLookupOptions {
 
   /// The results of an earlier call. Each replaces a lookup of its address that fails.
   std::vector<OriginEndpoint> previous_endpoints;
+
+  /// For an operation that needs more than `required_count` addresses only in some cases.
+  size_t preferred_count = 1;
 };
 
-/// It does not wait for a slow lookup while `required_count` other addresses respond.
+/// It does not wait for a slow lookup while at least `required_count` and `preferred_count` other addresses
+/// respond.
 std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& addresses,
                                               const EndpointLookupOptions& options);
 

@@ -84,6 +84,15 @@ PublishOutcome upload_version(const PublisherContext& context, PublisherOptions 
   return {.manifest = upload.manifest, .origins = upload.origins};
 }
 
+/// Origins that reach each other only through the sessions of an upload confirm no listing after it.
+/// read_name() needs no route between them.
+bool is_owner_published(const PublisherContext& context, const ContentReference& owner) try {
+  return is_version_published(context, owner);
+} catch (const CommandError& error) {
+  if (error.get_code() != ErrorCode::kUnavailable) throw;
+  return read_name(context, owner.name).find_manifest(owner) != nullptr;
+}
+
 /// Publishes a rollback delta or a waypoint record. An earlier publish can have stored an equivalent one.
 /// It has data of the version under which it is named, and must not outlive that version. An unpublish lists
 /// such names after its vote, so either it finds this one, or the second check finds its tombstone.
@@ -99,13 +108,16 @@ void upload_internal_content(const PublisherContext& context, PublisherOptions o
     check_version_published(copy, owner);
     return std::nullopt;
   };
+  bool is_uploaded = false;
   const auto withdraw_if_orphaned = [&](const PublisherContext& copy) {
-    const bool is_orphaned = !is_version_published(copy, owner);
+    const bool is_orphaned =
+        !(is_uploaded ? is_owner_published(copy, owner) : is_version_published(copy, owner));
     if (is_orphaned) withdraw_internal_name(copy, name);
     return is_orphaned;
   };
   try {
     upload_content(context, options, check_owner);
+    is_uploaded = true;
     withdraw_if_orphaned(context);
   } catch (const CommandError& error) {
     if (!withdraw_if_orphaned(context.copy_for_cleanup()) && error.get_code() != ErrorCode::kConflict) throw;

@@ -286,6 +286,23 @@ TEST_F(PublishLibraryTest, CancellationDuringTheLastFrameStartsNoUpload) {
   };
   EXPECT_EQ(get_publish_status(Publisher(options), {source_path, "/new", {}, false, 19}), Status::kCancelled);
   EXPECT_FALSE(look_up_name(make_context(), "/new").is_published());
+  EXPECT_TRUE(std::filesystem::is_empty(directory / "store1/content"));
+  EXPECT_TRUE(std::filesystem::is_empty(directory / "store2/content"));
+}
+
+TEST_F(PublishLibraryTest, CancellationStopsThePacker) {
+  // The packer reports only every 100 ms. These sockets never answer, so it stays in the phase of the base.
+  const UdpSocketOptions socket_options{.local_address = {IpAddress::from_ipv4(0x7F000001)}};
+  const UdpSocket first_socket = UdpSocket::open(socket_options).value();
+  const UdpSocket second_socket = UdpSocket::open(socket_options).value();
+  options.origins = {first_socket.get_local_address().to_string(),
+                     second_socket.get_local_address().to_string()};
+  options.on_progress = [is_cancelled = false](const Progress& progress) mutable {
+    return progress.phase != "reading the base" || std::exchange(is_cancelled, true);
+  };
+  const Request request{write_version("two"), "/new", {"/game/1"}};
+  EXPECT_EQ(get_publish_status(Publisher(options), request), Status::kCancelled);
+  EXPECT_EQ(run_cancelled_c_publish(request, "reading the base"), Status::kCancelled);
 }
 
 TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveABaseThatIsUnpublishedDuringItsUpload) {
